@@ -57,7 +57,7 @@ since the gap was cut into pieces. A read of a client's own write must still wai
 An import empties every cache. The longest read was then 197 ms with 50M keys and 204 ms with 1M, so that does not come from the size.
 
 **Not measured:** a cache of 16 GB, or real machines 2 ms apart. There each piece takes a round trip more, which for 50M keys is
-another 12 s of listing. `sim/tests/large_cache.rs` moves a cache over a round trip of 60 ms.
+another 12 s of listing. `sim/tests/read_path/large_cache.rs` moves a cache over a round trip of 60 ms.
 
 **The gap is sent in pieces too.** It was one message of up to 32 MB, which is also the backlog at which a relay drops a cache. Records now wait
 in a queue, and go a tick to a message while the connection has under 1 MB unread. Ticks are where relays cut joined changes, so a cache

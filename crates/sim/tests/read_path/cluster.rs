@@ -17,13 +17,35 @@ use wire::message::miss::Miss;
 use wire::message::read::{Query, Unable, Want};
 use wire::message::watch::Watch;
 use wire::{Address, Message, Peer, Settings};
-use world::{Fate, World};
+use world::{Fate, Host, World};
 
 const LAYOUT: [(usize, Role); 5] =
     [(1, Role::Cache), (6, Role::Relay), (3, Role::Ledger), (6, Role::Store), (3, Role::Controller)];
 
 pub fn key(name: &str, kind: Kind, id: &str) -> Key {
     Key { family: Family::new("app", name, kind), id: id.into() }
+}
+
+/// Starts every node of the map on its host, and returns the registry.
+pub fn start_roles(world: &mut World, map: &Map, hosts: &[Host], regions: &Regions) -> registry::Memory {
+    let registry = registry::Memory::new(map.clone());
+    let controllers: Vec<Address> = map.with_role(Role::Controller).map(|(_, at)| at).collect();
+    for ((&node, entry), &host) in map.nodes.iter().zip(hosts) {
+        for (role, &at) in &entry.roles {
+            let me = Identity { node, tenure: 0, pid: node, controllers: controllers.clone() };
+            match role {
+                Role::Controller => world.start(host, at, control::Controller::new(me, registry.client())),
+                Role::Ledger => {
+                    let disk = ledger::MemoryDisk::default();
+                    world.start(host, at, ledger::LedgerNode::new(me, disk, Default::default()));
+                }
+                Role::Store => world.start(host, at, store::Store::simulated(me, Default::default())),
+                Role::Relay => world.start(host, at, relay::Relay::new(me, node.into())),
+                _ => world.start(host, at, CacheServer::new(me, regions.clone())),
+            }
+        }
+    }
+    registry
 }
 
 /// Real roles at their default settings, but for the executor, which the test plays.
@@ -56,22 +78,7 @@ impl Cluster {
         let settings = Settings { shards, cache_bytes: Some(16 << 20), ..Settings::default() };
         let (map, regions) = (control::found([7; 32], settings, 1, nodes), Regions::default());
         let region = regions.open("app", || 1).unwrap();
-        let registry = registry::Memory::new(map.clone());
-        let controllers: Vec<Address> = map.with_role(Role::Controller).map(|(_, at)| at).collect();
-        for ((&node, entry), &host) in map.nodes.iter().zip(&hosts) {
-            let me = Identity { node, pid: node, tenure: 0, controllers: controllers.clone() };
-            let (role, &at) = entry.roles.iter().next().unwrap();
-            match role {
-                Role::Controller => world.start(host, at, control::Controller::new(me, registry.client())),
-                Role::Ledger => {
-                    let disk = ledger::MemoryDisk::default();
-                    world.start(host, at, ledger::LedgerNode::new(me, disk, Default::default()));
-                }
-                Role::Store => world.start(host, at, store::Store::simulated(me, Default::default())),
-                Role::Relay => world.start(host, at, relay::Relay::new(me, node.into())),
-                _ => world.start(host, at, CacheServer::new(me, regions.clone())),
-            }
-        }
+        let registry = start_roles(&mut world, &map, &hosts, &regions);
         world.run_for(Duration::from_secs(3));
 
         let relay = Rc::new(Cell::new(None));

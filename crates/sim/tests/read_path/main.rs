@@ -2,5 +2,6 @@
 
 mod cluster;
 mod costs;
+mod large_cache;
 mod races;
 mod ranges;

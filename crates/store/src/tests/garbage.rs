@@ -299,6 +299,17 @@ fn a_store_may_have_more_files_than_it_may_open() {
     assert!(mappings as u64 <= LIMIT, "{mappings} mappings");
 }
 
+/// Compacts for a day, on a disk that is four fifths full.
+fn purge_with_little_room(engine: &Engine, volume: &medium::Volume) {
+    volume.resize(volume.used() * 5 / 4);
+    let (limits, mut collector) =
+        (Limits::new(u64::MAX, Duration::from_secs(DAY), None, 0), Collector::default());
+    for _ in 0..DAY {
+        write(engine, Kind::Register, []);
+        while compaction::step(engine, limits, &mut collector).is_ok_and(|has_worked| has_worked) {}
+    }
+}
+
 /// One set is larger than the room that is left, and lies in enough runs to be due a merge.
 #[test]
 fn a_key_that_is_too_large_to_merge_does_not_stop_the_purging_of_others() {
@@ -312,13 +323,7 @@ fn a_key_that_is_too_large_to_merge_does_not_stop_the_purging_of_others() {
         write(&engine, Kind::Set, (0..500).map(insert));
     }
     write(&engine, Kind::Register, (0..20).map(delete));
-    volume.resize(volume.used() * 5 / 4);
-    let (limits, mut collector) =
-        (Limits::new(u64::MAX, Duration::from_secs(DAY), None, 0), Collector::default());
-    for _ in 0..DAY {
-        write(&engine, Kind::Register, []);
-        while compaction::step(&engine, limits, &mut collector).is_ok_and(|has_worked| has_worked) {}
-    }
+    purge_with_little_room(&engine, &volume);
     assert!(!disk.holds(b"secret"), "a deleted value stays on the disk");
 }
 
@@ -368,12 +373,6 @@ fn known_issue_a_key_that_is_too_large_to_rewrite_keeps_deleted_data_in_its_file
     let members = (0..4000).map(|member| ("large".into(), Op::Insert(format!("{member:<100}").into())));
     write(&engine, Kind::Set, members.chain([("large".into(), Op::Insert("secret".into()))]));
     write(&engine, Kind::Set, [("large".into(), Op::Remove("secret".into()))]);
-    volume.resize(volume.used() * 5 / 4);
-    let (limits, mut collector) =
-        (Limits::new(u64::MAX, Duration::from_secs(DAY), None, 0), Collector::default());
-    for _ in 0..DAY {
-        write(&engine, Kind::Register, []);
-        while compaction::step(&engine, limits, &mut collector).is_ok_and(|has_worked| has_worked) {}
-    }
+    purge_with_little_room(&engine, &volume);
     assert!(!disk.holds(b"secret"), "a deleted value stays on the disk");
 }

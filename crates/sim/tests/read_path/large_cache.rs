@@ -6,16 +6,17 @@ use std::time::Duration;
 
 use cache::{Reader, Regions};
 use causal::{Time, View};
-use follow::Identity;
 use lattice::{Count, Family, Key, Kind, Op, Selector, Value, Write};
 use wire::codec::MAX_FRAME;
-use wire::map::{Map, Node, Role};
+use wire::map::{Node, Role};
 use wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
 use wire::message::invoke::Outcome;
 use wire::message::miss::Miss;
 use wire::message::read::{Query, Want};
 use wire::{Address, Message, Peer, Settings};
 use world::{Host, World};
+
+use crate::cluster::start_roles;
 
 const KEYS: usize = 200_000;
 const TICK: Duration = Duration::from_millis(10);
@@ -37,26 +38,6 @@ struct Cluster {
     writes: u64,
     /// The length of a value that is written in each tick, to a key that is not cached.
     uncached_bytes: usize,
-}
-
-fn start_roles(world: &mut World, map: &Map, hosts: &[Host], regions: &Regions) {
-    let registry = registry::Memory::new(map.clone());
-    let controllers: Vec<Address> = map.with_role(Role::Controller).map(|(_, at)| at).collect();
-    for ((&node, entry), &host) in map.nodes.iter().zip(hosts) {
-        for (role, &at) in &entry.roles {
-            let me = Identity { node, tenure: 0, pid: node, controllers: controllers.clone() };
-            match role {
-                Role::Controller => world.start(host, at, control::Controller::new(me, registry.client())),
-                Role::Ledger => {
-                    let disk = ledger::MemoryDisk::default();
-                    world.start(host, at, ledger::LedgerNode::new(me, disk, Default::default()));
-                }
-                Role::Store => world.start(host, at, store::Store::simulated(me, Default::default())),
-                Role::Relay => world.start(host, at, relay::Relay::new(me, node.into())),
-                _ => world.start(host, at, cache_server::CacheServer::new(me, regions.clone())),
-            }
-        }
-    }
 }
 
 impl Cluster {
