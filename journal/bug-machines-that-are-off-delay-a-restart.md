@@ -14,3 +14,6 @@ With 3,000 such machines, on a debug build, service returned after 14.8 s with t
 
 **Cost.** If the first machines to be heard all have the same wrong date, that is given 7 s sooner than before, and until others are heard. With most machines off and a wrong clock among the rest, the wait is still 10 s.
 In a large fleet, a new controller takes an agent for gone after 5 s without a first word, and not 8.5.
+
+**An independent check** read what goes by that early date. A key is refused for its date only by bounds that still wait the full 10 s, and a receipt goes only once it has had its life by the monotonic clock.
+So three wrong clocks that are heard first make `ctx.now()` wrong for a few seconds, but apply no write twice.
