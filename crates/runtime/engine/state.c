@@ -185,10 +185,13 @@ struct State *hence_note_state(JSContext *ctx) {
     if (!state)
         return NULL;
     struct list_head *link;
-    list_for_each(link, &ctx->rt->gc_obj_list) {
-        JSGCObjectHeader *holder = list_entry(link, JSGCObjectHeader, link);
-        if (JS_GC_TYPE(holder) == JS_GC_OBJ_TYPE_JS_OBJECT || JS_GC_TYPE(holder) == JS_GC_OBJ_TYPE_VAR_REF)
-            hold(state, holder);
+    /* Variables first, as they are the likeliest to keep a `ctx`. */
+    for (int are_objects = 0; are_objects < 2; are_objects++) {
+        list_for_each(link, &ctx->rt->gc_obj_list) {
+            JSGCObjectHeader *holder = list_entry(link, JSGCObjectHeader, link);
+            if (JS_GC_TYPE(holder) == (are_objects ? JS_GC_OBJ_TYPE_JS_OBJECT : JS_GC_OBJ_TYPE_VAR_REF))
+                hold(state, holder);
+        }
     }
     state->module_count = count_modules(ctx);
     return list_contents(&(struct Listing){ctx, &state->contents, .most = SIZE_MAX}, state) ? state : NULL;

@@ -255,6 +255,37 @@ fn a_ctx_or_a_promise_that_lies_in_garbage_costs_no_second_run() {
 }
 
 #[test]
+fn nor_does_a_ctx_that_is_kept_in_a_field() {
+    let main = "const runs = new Map(), logger = {};
+        const main = async (ctx, id) => {
+          runs.set(id, 1 + (runs.get(id) ?? 0));
+          await work((logger.ctx = ctx), id);
+          return [...runs.values(), typeof logger.ctx].join('');
+        };";
+    assert_eq!(outcomes(main, &["a", "b"]), ["11object wrote a", "11object wrote b"]);
+}
+
+/// A collection moves the promise away from its call's other objects.
+#[test]
+fn work_in_a_modules_queue_counts_after_a_collection() {
+    for join in
+        ["queue.push(() => work(ctx, id))", "await new Promise((go) => queue.push(go)), await work(ctx, id)"]
+    {
+        assert_each_does_its_work(&format!(
+            "const queue = [];
+             const main = async (ctx, id) => {{
+               const isFirst = !queue.length, joined = (async () => {{ {join} }})();
+               const large = new Uint8Array(8 << 20);
+               for (const key of isFirst ? 'stuv' : 'y') await read(ctx, key);
+               for (const task of isFirst ? queue.splice(0) : []) await task();
+               await joined;
+               return id;
+             }};"
+        ));
+    }
+}
+
+#[test]
 fn a_request_that_finds_anothers_ctx_in_place_of_its_own_does_not_fail() {
     assert_each_does_its_work(
         "let current;
