@@ -278,11 +278,6 @@ impl Cluster {
         self.set(Settings { copy_rate, ..self.map().settings });
     }
 
-    /// Gives the stores this much memory, in place of what the seed has picked.
-    pub fn set_memory(&mut self, bytes: u64) {
-        self.set(Settings { store_memory_bytes: Some(bytes), ..self.map().settings });
-    }
-
     /// Asks the controller for these settings.
     pub fn set(&mut self, settings: Settings) {
         let command =

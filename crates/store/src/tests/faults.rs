@@ -487,10 +487,7 @@ fn a_thousand_tiny_ranges_are_copied_from_slow_stores_in_a_few_turns() {
     let (ranges, version) = (all.divide(1000).map(range).collect(), cluster.map().version + 1000);
     cluster.restore_registry(Map { ranges, version, ..cluster.map() }, 3);
     cluster.with_ledger(|ledger| ledger.is_idle = true);
-    cluster.run(seconds(2));
-    // With the least memory that a seed may pick, it takes a few turns more.
-    cluster.set_memory(1 << 20);
-    cluster.run(seconds(1));
+    cluster.run(seconds(3));
     super::damage::restart(&mut cluster, 0, crate::MemoryDisk::wipe);
     let turn = Duration::from_millis(200);
     (1..3).for_each(|store| {
