@@ -23,3 +23,7 @@ Other seeds showed that the first form of this fix had a store report for a mome
 
 **Cost.** While files are set aside, the store adds up the sizes in its folder twice a second. A replica whose new disk is too small now fills it to 90%, and not 75%. Not measured.
 If something else keeps a disk full for `--repair-after-s` after a read error, the store drops those rows too, provided that two other replicas are whole.
+
+**An independent check** found that it did so on [old news](bug-store-drops-rows-on-old-news.md) too. It also ran three tests with the least memory that a seed may pick, 200 KB, which no operator can set:
+the flag takes whole megabytes, and all three pass with one. `a_thousand_tiny_ranges…` had copied 99.9% in its time, and the stores of `rule_145_…` stop at their bound on memory, as the scripted ledger refuses no writes.
+`snapshots_stay_readable…` fails with seed 604 because history gives way when memory is short; it passes if that is switched off. All three keep the seeds and memory that they always had.

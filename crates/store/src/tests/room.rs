@@ -1,11 +1,13 @@
 //! Repairs and fan-outs on disks that have little to spare.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use causal::{Stamp, Time, View};
 use lattice::{Kind, Op, Origin, Record, Span, Value, Write};
 use medium::Volume;
+use wire::message::control::Control;
 use wire::message::replicate::Stretch;
 use wire::{Message, Settings, Space};
 use world::Fate;
@@ -281,6 +283,48 @@ fn rows_that_find_no_room_to_come_back_do_not_block_a_store_for_good() {
             open(&cluster.stores[0].1.fork()).version().set_aside_files().is_empty(),
             "with {spare} to spare"
         );
+    }
+}
+
+/// Restarts these stores with all their rows set aside and readable again, on disks that writes keep full.
+fn leave_no_room_to_come_back(cluster: &mut Cluster, stores: Range<usize>) {
+    stores.clone().for_each(|store| restart(cluster, store, |disk| fail_data_reads(disk, true)));
+    cluster.world.run_for(seconds(3));
+    stores.for_each(|store| resize(cluster, store, |bytes| bytes));
+    cluster.with_ledger(|ledger| ledger.is_idle = false);
+}
+
+fn is_whole_once_there_is_room(mut cluster: Cluster) -> bool {
+    (0..3).for_each(|store| resize(&mut cluster, store, |_| 1 << 30));
+    cluster.run(seconds(10));
+    reads_large_values(&mut cluster) && cluster.problems().is_empty()
+}
+
+/// The last that it has heard is that the other two are whole.
+#[test]
+fn rule_222_a_store_that_hears_no_controller_drops_no_rows() {
+    let mut cluster = with_large_values(40);
+    leave_no_room_to_come_back(&mut cluster, 0..1);
+    cluster.world.run_for(seconds(1));
+    cluster.world.set_filter(|it| match it.message {
+        Message::Control(Control::Pulse(_)) => Fate::Break,
+        _ => Fate::Deliver,
+    });
+    (1..3).for_each(|store| restart(&mut cluster, store, MemoryDisk::wipe));
+    cluster.world.run_for(seconds(10));
+    cluster.world.clear_filter();
+    assert!(is_whole_once_there_is_room(cluster), "the last copy is gone");
+}
+
+/// Two or all three lack room at once, and the last disk is then lost.
+#[test]
+fn replicas_whose_rows_find_no_room_do_not_drop_them_on_each_others_word() {
+    for together in [0..2, 0..3] {
+        let mut cluster = with_large_values(40);
+        leave_no_room_to_come_back(&mut cluster, together);
+        cluster.world.run_for(seconds(10));
+        restart(&mut cluster, 2, MemoryDisk::wipe);
+        assert!(is_whole_once_there_is_room(cluster), "the last copy is gone");
     }
 }
 
