@@ -8,4 +8,8 @@
 
 **Test.** `rule_216_a_salvage_keeps_a_delete_that_only_stores_have`.
 
-**Cost.** A second record where one did. A tombstone that a merge has dropped is no copy, and that delete can still be lost with its ledger.
+**Cost.** A second record where one did.
+
+**What stays.** A merge may drop the tombstone while the ledger that lost the delete still has the put, as it has if trimming is held back. If every replica is then damaged in that id,
+the value comes back: `known_issue_a_lost_delete_is_undone_once_its_tombstone_is_merged_away`. A key that is absent from damaged rows was either deleted or in the damaged block, and the salvage cannot tell which.
+Merges could keep tombstones until the ledgers have trimmed past them, but `--purge-after-s` would then not hold for deleted ids while a store is down. That has not been tried.

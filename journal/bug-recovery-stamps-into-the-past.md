@@ -11,6 +11,10 @@ lacked nothing. By reading, a write that is stamped into the time which stores h
 themselves, and a recovery begins above it.
 
 **What stays.** If every controller has restarted too, a store that has been down since before that cannot be heard. The guide says to start every store first.
+Where another replica was up, such a store gives way and copies what it would skip (`a_store_that_was_down_and_ahead_of_a_recovered_ledger_copies_what_it_would_skip`).
+Where none was, its rows are kept, and it never takes in the writes that were stamped below their time: `known_issue_a_write_is_skipped_if_every_replica_was_down_and_ahead_of_a_recovery`.
+That takes cluster time that is further ahead of the date than the stores have been down. No running node can tell this from a run in which those stores are not ahead, so no choice of a time is safe.
+The command could refuse until every range has a replica up, or a store that returns could replay the new epoch over its rows. Neither has been tried.
 
 **Tests.** `rule_175_a_recovered_ledger_goes_on_above_what_followers_have_passed`, and the simulation's series `--focus losses`.
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use causal::Time;
 use lattice::{Place, Salvage, Span, Write};
+use wire::import::Phase;
 use wire::map::{NodeId, Role};
 use wire::message::admin::Status;
 use wire::message::control::{Detail, Flaw, Imported, Salvageable};
@@ -31,7 +32,7 @@ pub struct Lost {
     in_pieces: Spans,
     /// The rows that can be salvaged, by store. The best come first.
     salvageable: Vec<(NodeId, Salvageable)>,
-    /// The last import that some store knows to have taken effect, and whether a ledger has lost its record.
+    /// The last import that the map or some store knows to have taken effect, and whether a ledger has lost its record.
     last_import: Option<(Imported, bool)>,
     /// Every store that lacks anything has heeded the remedies up to this time.
     frontier: Time,
@@ -83,10 +84,17 @@ impl Lost {
         files.retain(|(_, file)| spans.overlaps(file.span));
         unusable.retain(|&(_, span)| spans.overlaps(span));
         salvageable.retain(|(_, rows)| rows.spans.iter().any(|&span| spans.overlaps(span)));
-        // A store that began with nothing after an import's record has taken a repeat for that.
-        let last_import = imports.into_iter().max_by_key(|import| (import.id, Reverse(import.time)));
         let is_lost =
             |time| status.map.lost_records().any(|(ledger, loss)| ledger == 0 && loss.contains(time));
+        // A record that is lost has taken effect only if a store says so.
+        imports.extend(status.map.import.as_ref().and_then(|import| match import.phase {
+            Phase::Committed(time) | Phase::Done(time) if !is_lost(time) => {
+                Some(Imported { id: import.id, time })
+            }
+            _ => None,
+        }));
+        // A store that began with nothing after an import's record has taken a repeat for that.
+        let last_import = imports.into_iter().max_by_key(|import| (import.id, Reverse(import.time)));
         let last_import = last_import.map(|import| (import, is_lost(import.time)));
         salvageable.sort_by_key(|(_, it)| {
             // Rule 215: only rows from before an import can take in keys from both sides of it, and they need its record.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use causal::Time;
 use lattice::spans::Spans;
 use lattice::{Family, Kind, Op, Place, Span, Value, Write};
+use wire::import::{Import, Phase};
 use wire::loss::{Kept, Prefix, Settlement};
 use wire::map::{MAX_KEPT_SPANS, Map};
 use wire::message::replicate::Stretch;
@@ -582,8 +583,7 @@ fn known_issue_a_salvage_drops_a_write_that_stores_had_kept_of_a_loss() {
 }
 
 /// The ledger still has a put, and has lost the delete that followed. The id's only value is damaged on every store.
-#[test]
-fn rule_216_a_salvage_keeps_a_delete_that_only_stores_have() {
+fn keeps_a_delete_that_only_stores_have(is_merged: bool) -> bool {
     let mut cluster = Cluster::new(1, 3, 3);
     cluster.set(wire::Settings { purge_after: seconds(3600), ..cluster.map().settings });
     let write = |name: &str, text: Option<&str>| {
@@ -602,12 +602,64 @@ fn rule_216_a_salvage_keeps_a_delete_that_only_stores_have() {
     // One fold has both, so no row has the put.
     cluster.world.run_for(Duration::from_millis(20));
     keep_a_lost_write(&mut cluster, write("extra", None));
+    if is_merged {
+        cluster.set(wire::Settings { purge_after: seconds(10), ..cluster.map().settings });
+        cluster.run(seconds(15));
+    }
     assert_eq!(has_value(&mut cluster, "lost"), Some(false));
     (0..3).for_each(|store| corrupt(&mut cluster, store, "large"));
     cluster.run(seconds(5));
     assert!(!recover(&mut cluster), "no flag is needed");
     cluster.run(seconds(5));
-    assert_eq!(has_value(&mut cluster, "lost"), Some(false), "the deleted value is back");
+    !has_value(&mut cluster, "lost").expect("the id can be read")
+}
+
+#[test]
+fn rule_216_a_salvage_keeps_a_delete_that_only_stores_have() {
+    assert!(keeps_a_delete_that_only_stores_have(false), "the deleted value is back");
+}
+
+#[test]
+#[should_panic(expected = "the deleted value is back")]
+fn known_issue_a_lost_delete_is_undone_once_its_tombstone_is_merged_away() {
+    assert!(keeps_a_delete_that_only_stores_have(true), "the deleted value is back");
+}
+
+/// Whether a write is taken in, if a recovered ledger has gone on from a time that the stores `ahead` had passed.
+/// They are down until after the write, and the controller restarts, so nobody knows how far they had come.
+fn takes_a_write_below_the_frontier_of(ahead: std::ops::Range<usize>) -> bool {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.with_ledger(|ledger| (ledger.trims, ledger.is_idle) = (false, true));
+    cluster.world.run_for(seconds(2));
+    (0..ahead.start).for_each(|store| cluster.world.kill(cluster.stores[store].0));
+    let through = cluster.ledger().closed + seconds(1);
+    cluster.world.run_for(seconds(6));
+    put_unread(&mut cluster, &["old"]);
+    cluster.world.run_for(seconds(2));
+    ahead.clone().for_each(|store| cluster.world.kill(cluster.stores[store].0));
+    cluster.with_ledger(|ledger| {
+        ledger.fork_at(through);
+        ledger.closed = through;
+        ledger.lose(Stretch { after: through - seconds(1), through });
+    });
+    cluster.restore_registry(cluster.map(), ahead.start);
+    cluster.world.run_for(seconds(2));
+    put_unread(&mut cluster, &["new"]);
+    ahead.for_each(|store| cluster.start(store));
+    cluster.world.run_for(seconds(15));
+    assert_eq!(cluster.problems(), [""; 0]);
+    has_value(&mut cluster, "new").expect("the id can be read")
+}
+
+#[test]
+fn a_store_that_was_down_and_ahead_of_a_recovered_ledger_copies_what_it_would_skip() {
+    assert!(takes_a_write_below_the_frontier_of(1..3));
+}
+
+#[test]
+#[should_panic(expected = "the write is never taken in")]
+fn known_issue_a_write_is_skipped_if_every_replica_was_down_and_ahead_of_a_recovery() {
+    assert!(takes_a_write_below_the_frontier_of(0..3), "the write is never taken in");
 }
 
 /// Only the third store has the lost write, and another key of its id is damaged there.
@@ -685,6 +737,49 @@ fn rule_210_replicas_that_never_saw_an_import_know_its_repeat_through_restarts()
         assert_eq!(has_value(&mut cluster, "deleted"), Some(true));
         assert_eq!(cluster.problems(), [""; 0]);
     }
+}
+
+/// Whether a write between an import's record and a repeat outlasts the loss of every store's disk. The first record
+/// is trimmed, and `recorded` picks the time that the map has.
+fn keeps_a_write_that_no_store_knows_to_follow_an_import(
+    recorded: fn(first: Time, repeat: Time) -> Time,
+) -> bool {
+    let mut cluster = Cluster::new(1, 3, 3);
+    let id = cluster.ledger().closed;
+    (0..3).for_each(|store| restart(&mut cluster, store, |disk| prepare_deletion(disk, id)));
+    let append = |cluster: &mut Cluster| {
+        cluster.with_ledger(|ledger| (ledger.is_idle, ledger.extra_writes) = (true, vec![Write::import(id)]));
+        cluster.world.run_for(Duration::from_millis(20));
+        cluster.ledger().closed
+    };
+    let first = append(&mut cluster);
+    cluster.world.run_for(seconds(5));
+    cluster.with_ledger(|ledger| ledger.trims = false);
+    put_unread(&mut cluster, &["between"]);
+    let phase = Phase::Done(recorded(first, append(&mut cluster)));
+    put_unread(&mut cluster, &["after"]);
+    let import =
+        Import { id, app: "test".into(), name: "".into(), families: [].into(), ends: Vec::new(), phase };
+    (0..3).for_each(|store| restart(&mut cluster, store, MemoryDisk::wipe));
+    let map = cluster.map();
+    cluster.restore_registry(Map { import: Some(import), version: map.version + 1, ..map }, 3);
+    for _ in 0..2 {
+        cluster.world.run_for(seconds(4));
+        recover_if_all_are_heard(&mut cluster);
+    }
+    assert_eq!(has_value(&mut cluster, "after"), Some(true));
+    has_value(&mut cluster, "between").expect("the id can be read")
+}
+
+#[test]
+fn rule_210_a_discard_knows_a_repeat_from_the_map_if_no_store_does() {
+    assert!(keeps_a_write_that_no_store_knows_to_follow_an_import(|first, _| first));
+}
+
+#[test]
+#[should_panic(expected = "the write is gone")]
+fn known_issue_a_repeat_passes_for_an_import_that_nothing_remembers() {
+    assert!(keeps_a_write_that_no_store_knows_to_follow_an_import(|_, repeat| repeat), "the write is gone");
 }
 
 /// Nothing reads the rows that are set aside, until they have been chosen.
