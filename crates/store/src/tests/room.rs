@@ -46,7 +46,7 @@ fn filled(mut cluster: Cluster, percent: u64) -> Cluster {
 }
 
 /// Restarts a store on a disk whose size follows from that of its files.
-fn resize(cluster: &mut Cluster, store: usize, size: impl FnOnce(u64) -> u64) {
+pub fn resize(cluster: &mut Cluster, store: usize, size: impl FnOnce(u64) -> u64) {
     let volume = Volume::default();
     let disk = MemoryDisk::on(volume.clone());
     cluster.world.kill(cluster.stores[store].0);
