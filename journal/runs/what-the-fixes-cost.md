@@ -29,7 +29,6 @@ reach; their shares were not measured apart. Nor were the top rate, cold data, o
 | Calls | Cost | Why |
 |---|---|---|
 | Those that meet at a module's lock, queue or loader, or leave their `ctx` in one | Each runs again in an engine of its own, and evicts those beside it | [Locks](../bug-requests-meet-in-a-module.md), [queues](../bug-callback-in-a-modules-queue.md), [memos](../bug-memo-waits-for-a-modules-lock.md) |
-| Mutations whose `ctx` lies in a cycle, as with a recursive closure | A search for leftovers, which is quadratic in how many wait at once | [Queues](../bug-callback-in-a-modules-queue.md) |
 | Those on a guard that 100 clients fight over | A third to a half as many are served, as slow ones now get turns | [Guards](../bug-slow-guarded-call-starves.md) |
 | One that breaks a limit after it has missed the cache | It is run again, so an endless loop of cold reads takes up to 15 s to get its 422 | [Reruns](../bug-reruns-prolong-runaways.md) |
 | A memo that compiles code in every run | It is never kept | [Memos](../bug-memo-leaks-module-variable.md) |
@@ -51,7 +50,7 @@ reach; their shares were not measured apart. Nor were the top rate, cold data, o
 | A revocation, while a gateway is down | A lease and a quarter | [Revocations](../bug-revocation-leaves-a-lease.md) |
 | A fan-out above one ledger's share of the free space | That ledger to claim more | [Fan-outs](../bug-fan-out-disk.md) |
 | A call with a new key to a removed mutation | One commit, before its 404 | [Receipts](../bug-replaced-leader-denies-a-receipt.md) |
-| The repair of a store that has no room for the copy | `--repair-after-s`, before it drops its damaged rows | [Crowded stores](../bug-crowded-store-drops-sound-rows.md) |
+| The repair of a store that has no room for the copy | `--repair-after-s` and a controller's word, before it drops its damaged rows | [Crowded stores](../bug-crowded-store-drops-sound-rows.md), [old news](../bug-store-drops-rows-on-old-news.md) |
 | `hence verify` | The disks, and not the kernel's cache; and members of etcd that are being replaced, about 12 s after two disks are lost | [Verify](../bug-verify-reads-the-cache.md), [etcd](../bug-verify-silent-on-etcd.md) |
 | `hence state` | The folder's last call to show, about a tick. It fails after 10 s | [State](../bug-state-misses-the-last-call.md) |
 | `hence ledger recover` | Most controllers to pass the new epoch. Caches then start empty, even if nothing was lost | [Holes](../bug-cache-outlasts-a-hole.md), [forks](../bug-caches-outlast-a-fork.md) |
