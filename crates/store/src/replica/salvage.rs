@@ -19,26 +19,46 @@ pub type Keys = BTreeSet<(Place, Vec<u8>, Family)>;
 /// Writes the sound keys in `spans` to new runs, one for each of `runs`, and adds them to `sound`.
 pub fn sound_part(engine: &Engine, runs: &[Run], spans: &Spans, sound: &mut Keys) -> Result<Vec<Run>> {
     let reader = &Reader::new(Rows::default(), Mode::Scan);
-    let mut writers = Vec::from_iter(runs.iter().map(|_| engine.writer()));
+    let (mut writers, mut written) = (Vec::from_iter(runs.iter().map(|_| engine.writer())), Keys::new());
     for key in legible_keys(runs, spans, reader)? {
         let head = RowKey::new(key.0, &key.1, key.2);
         let Some(depth) = depth(runs, head, reader)? else { continue };
         for (run, writer) in runs[..depth].iter().zip(&mut writers) {
             read_key(run, head, reader, &mut |key, cell| writer.push(key, cell))?;
         }
-        sound.insert(key);
+        written.insert(key);
     }
+    // Rule 217. A read that fails looks like damage, and the other keys are about to be given up.
+    if !engine.reads_back()? || sound_keys(runs, spans)? != written {
+        return Err(Fault::Unavailable("reads fail while damaged rows are salvaged".into()));
+    }
+    sound.append(&mut written);
     writers.into_iter().map(|writer| Ok(Run::new(0, writer.finish(spans)?))).collect()
 }
 
-/// The sound keys that were set aside in `spans`, as an export.
+/// The keys in `spans` that can be read in full.
+pub fn sound_keys(runs: &[Run], spans: &Spans) -> Result<Keys> {
+    let (reader, mut sound) = (&Reader::new(Rows::default(), Mode::Scan), Keys::new());
+    for key in legible_keys(runs, spans, reader)? {
+        if depth(runs, RowKey::new(key.0, &key.1, key.2), reader)?.is_some() {
+            sound.insert(key);
+        }
+    }
+    Ok(sound)
+}
+
+/// The sound keys that were set aside in `spans`, as an export. It fails unless it has all those rows (rule 217).
 pub fn lend(engine: &Engine, set_aside: &[SetAside], spans: &Spans) -> Result<Export> {
-    let mut all = Vec::new();
+    let (mut all, mut lacking) = (Vec::new(), spans.clone());
     for kept in set_aside {
         let (runs, missing) = engine.reopen(kept, &BTreeSet::new())?;
         let opened = kept.spans.intersection(spans).difference(&missing.places);
         let sound = sound_part(engine, &runs, &opened, &mut Keys::new())?;
         all.extend(sound.iter().map(|run| run.within(&opened)));
+        lacking = lacking.difference(&opened);
+    }
+    if !lacking.is_empty() {
+        return Err(Fault::Unavailable("rows that were offered for a salvage are not there".into()));
     }
     Export::with_tombstones(all)
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lattice::Span;
 use lattice::spans::Spans;
 
-use super::salvage::{Keys, sound_part};
+use super::salvage::{Keys, sound_keys};
 use crate::engine::{Engine, MemoryDisk, Pass, Result};
 
 /// The damage on a store's disk, whether or not the store has found it.
@@ -30,7 +30,7 @@ impl Unreadable {
     fn scrub(disk: &MemoryDisk) -> Result<Unreadable> {
         let (engine, mut pass) = (Engine::open(disk, 1 << 20)?, Pass::default());
         while pass.step(&engine)? {}
-        let (version, damage, mut sound_keys) = (engine.version(), engine.take_damage(), Keys::new());
+        let (version, damage) = (engine.version(), engine.take_damage());
         let mut files = Vec::from_iter(damage.iter().filter_map(|it| it.unindexed.clone()));
         for kept in &version.set_aside {
             files.extend(engine.reopen(kept, &BTreeSet::new())?.1.files);
@@ -38,7 +38,7 @@ impl Unreadable {
         let unlisted = version.damaged().union(&files.iter().map(|file| file.span).collect());
         let spans = damage.iter().fold(unlisted.clone(), |all, it| all.union(&it.spans));
         let runs = Vec::from_iter(version.runs.iter().cloned().map(Arc::unwrap_or_clone));
-        sound_part(&engine, &runs, &spans.difference(&unlisted), &mut sound_keys)?;
+        let sound_keys = sound_keys(&runs, &spans.difference(&unlisted))?;
         let unharmed = version.checkpoint.as_ref().map(|it| it.whole.difference(&spans)).unwrap_or_default();
         Ok(Unreadable { spans, sound_keys, unharmed })
     }

@@ -1,0 +1,18 @@
+# `hence storage recover` gave up sound keys for a read error that passed
+
+**How it showed.** An independent check of [rule 215](bug-salvage-picks-the-worse-store.md) reproduced three forms.
+
+- A store's reads failed while it gathered or lent its sound keys. Those keys were erased on every replica.
+- A store's reads failed while the command looked for copies. Its whole, sound copy was given up.
+- A lender's rows became whole just before the record. It lent nothing, and gave way to the damaged ones.
+
+**Cause.** What a disk fails to read comes back as zeroes, and so looks like damage. A salvage read its rows once, and took an empty loan for a complete one.
+
+**Fix** (rules 217 and 218). The sound keys are read twice, with a read of a new file in between, and the salvage tries again unless all that agrees. A lender is asked only for the spans that it offered, and refuses
+unless it has them. The id then stays lost, so the command goes on to the best rows that there are now. A round in which the disk failed to read a new file does not count as one of the two that the command waits for.
+
+**Tests.** Three of `rule_217_…`, and `rule_218_nothing_is_confirmed_as_lost_while_a_store_can_read_no_file`.
+
+**Cost.** Salvaged rows are read once more, which was not measured. A store whose disk reads nothing holds up the command until it is stopped. No format or message changed.
+
+**Limit.** A sector that fails in both readings, on a disk that reads other files, counts as damaged. Nothing tells it from one that will never be read again.
