@@ -23,9 +23,18 @@ A lender that does not answer is asked again in each round, and meanwhile the id
 
 **Cost.** A new purpose of a survey, a list in the manifest's third appendix, and a record up to three times as long. A lender writes its sound keys afresh, so it needs room for them. The time was not measured.
 
-## What is left
+An independent check tried read errors during a salvage, and a lender that is mended just before the record. [Both lost keys](bug-salvage-during-a-read-error.md). By reading, it found no order of lenders that applies a write twice.
+A replica cannot have rows from before the last two imports: an import is over only once every replica of every range is whole past it, and the next cannot begin sooner. A store that has left the range can.
+It never had the earlier import's rows, so nothing says which of its keys were replaced, and to lend them could bring back what was deleted. The command needs its flag there. That was not run.
 
-`hence ledger recover` goes on from a replica that has an id whole, though one that is damaged there had more of the lost records in its sound keys (9103449 and 9103666).
-`known_issue_a_whole_replica_is_preferred_to_sound_keys_with_more_of_a_loss` shows it, and the simulation does not judge those records.
-A settlement gives each place one prefix of the loss, and the damaged replica is mended by a copy from the whole one, often before any operator has come. To keep more, a store would have to hold its damaged rows until
-no ledger could lose what they have, and lend them to replicas that are whole. That was not built.
+## A whole replica was preferred to sound keys with more of a loss
+
+`hence ledger recover` went on from a replica that had an id whole, though one that was damaged there had more of the lost records in its sound keys (9103449 and 9103666).
+If the damage was known, the settlement did not count those rows. If it was found later, the salvage went back to the whole rows alone.
+
+**Fix** (rule 219). Stores report how much of a loss their damaged rows have, and the settlement counts that wherever a replica is whole. The whole ones then give way. If the damaged rows can be read after all, they go on.
+If not, the command salvages the whole rows, and the damaged ones lend them their sound keys. No copy can mend those rows first, as no other replica has come as far.
+
+**Test.** `rule_219_sound_keys_with_more_of_a_loss_are_added_to_a_replica_that_is_whole`, in both orders. The simulation judges these keys again.
+
+**Cost.** A field in stores' reports of a loss. Those ids cannot be read for the few seconds until the command has salvaged them, which was not measured. If the damaged store lacks a table, that may take `hence storage recover --without-missing-files`.

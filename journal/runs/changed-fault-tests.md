@@ -310,3 +310,12 @@ This covers `6b04ebd` and `b2e2a68`, by someone who wrote neither.
 | It skips the sound keys of an id that another replica has whole | **Eased, to pass over a bug**, which is open and now has its own test. It hides only records that a ledger has lost, as the whole replica's copy is still checked |
 | A lost table or piece of index counts as damage to its whole span | It matches the guide, and the command refuses there without its flag. It does accept the loss of a register whose newest value lies above that table |
 | An import's record can be lost with ledger 0's others | Right: that ledger saves it |
+
+The second of those has [since been fixed](../bug-salvage-picks-the-worse-store.md), and the check restored. Someone else then read the changes that came with rules 214 to 216.
+
+| Change | Verdict |
+|---|---|
+| The inspector asks for 600 keys at a time | As strict. Every key is still asked of every replica at one snapshot. The burst was the inspector's own, and no client's |
+| The simulated operator also recovers a range whose last replica never folded | Justified: such a range waits for an operator by design, and what is given up is still held against every disk |
+| The model picks a salvage's source for each key | Needed, as keys now come from different stores. The check of surviving copies rejects a poorer source |
+| Two known issues became ordinary tests, and the scripted controller takes any answers | The same assertions, and one has more seeds |

@@ -42,7 +42,8 @@ pub fn draft(map: &Map, census: &Census, (trim, frontier): (Time, Time), now: Mo
             Settlement { ledger, loss, floor, changed: frontier, kept: Vec::new() }
         });
         let settled = new.kept.len();
-        add(&mut new, remnants, map.version + 1);
+        let damaged = damaged_parts(&remnants);
+        add(&mut new, remnants.into_iter().chain(&damaged).collect(), map.version + 1);
         if !has_room(map, &new.kept[settled..]) {
             // Rule 142: every store gives way, and the choice is left to a salvage, which is not kept in the map.
             new.kept.truncate(settled);
@@ -75,6 +76,17 @@ fn floor(map: &Map, remnants: &[&Remnant], is_any_down: bool) -> Time {
         true => (newest - 2 * map.settings.history).max(Time(1)),
         false => newest.min(Time(1)),
     }
+}
+
+/// Rule 219. Damaged rows count where a replica that is whole would otherwise go on without what they have.
+fn damaged_parts(remnants: &[&Remnant]) -> Vec<Remnant> {
+    let whole = Spans::from_iter(remnants.iter().flat_map(|it| &it.spans).copied());
+    let parts = remnants.iter().flat_map(|&remnant| remnant.damaged.iter().map(move |part| (remnant, part)));
+    let part = |(remnant, (prefix, spans)): (&Remnant, &(Prefix, Vec<_>))| {
+        let spans = Spans::from_iter(spans.iter().copied()).intersection(&whole).iter().collect();
+        Remnant { prefix: *prefix, spans, ..remnant.clone() }
+    };
+    parts.map(part).collect()
 }
 
 /// Gives each place that has no prefix yet the longest that a store has there.

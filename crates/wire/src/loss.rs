@@ -102,6 +102,8 @@ pub struct Remnant {
     pub set_aside: Vec<Span>,
     /// Those whose rows have been read again, have none of them, and wait for the settlement to list them.
     pub waiting: Vec<Span>,
+    /// Those whose rows are damaged and have some of them, though they may have sound keys.
+    pub damaged: Vec<(Prefix, Vec<Span>)>,
     /// They agree with every settlement in this version of the map.
     pub map_version: u64,
 }

@@ -227,9 +227,7 @@ impl Simulation {
         let disk = |node: usize| &self.cluster.nodes[node].disks.as_ref().expect("it stores").store;
         let damage = Vec::from_iter(rows.iter().map(|&(node, _)| Unreadable::on(disk(node))));
         for ((_, rows), own) in rows.into_iter().zip(&damage) {
-            // A known issue: a replica that has an id whole is preferred to one that is damaged there.
-            let is_best = |place| !damage.iter().any(|it| it.unharmed.contains(place));
-            let keys = own.sound_keys.iter().filter(|key| is_best(key.0)).map(|key| (key.0, key.2));
+            let keys = own.sound_keys.iter().map(|key| (key.0, key.2));
             self.cluster.history.borrow_mut().losses.note_copies(rows, &own.spans, &Vec::from_iter(keys));
         }
         damage.iter().flat_map(|it| it.spans.iter()).collect()

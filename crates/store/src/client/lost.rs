@@ -28,8 +28,8 @@ pub struct Lost {
     pub files: BTreeSet<(NodeId, String)>,
     /// The stores that have rows in these places which are not known to be damaged, though they cannot use them.
     pub unusable: BTreeSet<NodeId>,
-    /// Where some of those rows cannot be salvaged whole.
-    in_pieces: Spans,
+    /// Where those rows cannot be salvaged whole, by store.
+    in_pieces: Vec<(NodeId, Spans)>,
     /// The rows that can be salvaged, by store. The best come first.
     salvageable: Vec<(NodeId, Salvageable)>,
     /// The last import that the map or some store knows to have taken effect, and whether a ledger has lost its record.
@@ -44,6 +44,8 @@ pub struct Remedy {
     pub writes: Vec<Write>,
     /// Whether they could erase rows that no damage is known to have touched, and that nothing as good replaces (rule 90).
     pub may_erase_sound_rows: bool,
+    /// Whether every place goes on from rows that are whole.
+    pub is_whole: bool,
 }
 
 impl Lost {
@@ -62,8 +64,10 @@ impl Lost {
                 salvageable.extend(report.salvageable.iter().map(|rows| (store.node, rows.clone())));
                 let complete = report.salvageable.iter().filter(|rows| rows.flaw != Flaw::Damaged);
                 let complete = complete.flat_map(|rows| &rows.spans).copied().collect();
-                in_pieces
-                    .extend(Spans::from_iter(report.unusable.iter().copied()).difference(&complete).iter());
+                in_pieces.push((
+                    store.node,
+                    Spans::from_iter(report.unusable.iter().copied()).difference(&complete),
+                ));
                 untold.extend(&report.untold);
                 imports.extend(report.last_import);
                 if !report.spans.is_empty() {
@@ -111,7 +115,7 @@ impl Lost {
             frontier,
             untold: untold.into_iter().collect(),
             salvageable,
-            in_pieces: in_pieces.into_iter().collect(),
+            in_pieces,
             unusable: unusable.into_iter().map(|(node, _)| node).collect(),
             files: files.into_iter().map(|(node, file)| (node, file.name.clone())).collect(),
             unheard: stores.filter(|node| !missing.contains_key(node)).collect(),
@@ -143,7 +147,11 @@ impl Lost {
             let discard_through = (rows.flaw == Flaw::Damaged).then_some(trimmed);
             if discard_through.is_some() {
                 damaged = damaged.union(&spans);
-                spans = damaged.intersection(&offered).difference(named);
+                // Rule 219: their sound keys have more of what a ledger lost than older rows that are whole.
+                let is_behind = |it: &&Salvage| it.discard_through.is_none() && it.base < rows.base;
+                let behind =
+                    salvages.iter().filter(is_behind).flat_map(|it| it.spans.iter().copied()).collect();
+                spans = damaged.union(&behind).intersection(&offered).difference(named);
                 *named = named.union(&spans);
             }
             let salvage =
@@ -151,13 +159,18 @@ impl Lost {
             salvages.extend((!spans.is_empty()).then_some(salvage));
         }
         let is_too_old = |(_, rows): &(_, Salvageable)| rows.spans.iter().any(|&span| rest.overlaps(span));
+        let erases = |(store, pieces): &(NodeId, Spans)| {
+            let lent_to_whole = named.get(store).map(|it| it.difference(&damaged)).unwrap_or_default();
+            !pieces.difference(&lent_to_whole).intersection(&self.spans).is_empty()
+        };
         let may_erase_sound_rows = !self.files.is_empty()
             || self.has_untold()
-            || !self.in_pieces.intersection(&self.spans).is_empty()
+            || self.in_pieces.iter().any(erases)
             || self.salvageable.iter().any(is_too_old);
         let salvage = (!salvages.is_empty()).then(|| Write::salvage(salvages.into()));
         let discard = (!rest.is_empty()).then(|| self.discard(trimmed, rest.iter().collect()));
-        Remedy { writes: salvage.into_iter().chain(discard).collect(), may_erase_sound_rows }
+        let is_whole = salvage.is_some() && rest.is_empty() && damaged.is_empty();
+        Remedy { writes: salvage.into_iter().chain(discard).collect(), may_erase_sound_rows, is_whole }
     }
 
     /// Gives up `spans`, but for the records after `trimmed`. Their replay must begin afresh at the last import, and at

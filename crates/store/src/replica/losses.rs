@@ -5,6 +5,7 @@
 //! are set aside until a copy has come, since there may be only one store to copy from (rule 140).
 
 use causal::{LedgerId, Time};
+use lattice::Span;
 use lattice::spans::Spans;
 use wire::loss::{Prefix, Remnant};
 use wire::map::NodeId;
@@ -124,6 +125,18 @@ impl Replica {
         Spans::from_iter(rows.flat_map(|kept| kept.spans.iter())).difference(self.rereader.unreadable())
     }
 
+    /// The damaged rows that could be salvaged and have records of a loss, by how much they have.
+    fn set_aside_with(&self, ledger: LedgerId, loss: Stretch) -> Vec<(Prefix, Vec<Span>)> {
+        let version = self.engine.version();
+        let rows =
+            version.set_aside.iter().filter(|kept| kept.standing == Standing::Agreed).filter_map(|kept| {
+                let offer = self.rereader.salvageable(kept, &kept.spans).into_iter().next()?;
+                let frontier = offer.base.min(loss.through);
+                Some((Prefix { frontier, newest: kept.newest.of(ledger).min(frontier) }, offer.spans))
+            });
+        rows.filter(|(prefix, _)| prefix.newest > loss.after).collect()
+    }
+
     /// Whether it may drop disputed rows to make room. Of the `settling` stores that share a range, the one with the
     /// lowest number goes first, and the others keep theirs until it has its copies (rule 144).
     pub(super) fn has_turn(&self, settling: &[NodeId]) -> bool {
@@ -155,6 +168,7 @@ impl Replica {
                 spans: whole.iter().collect(),
                 set_aside: self.set_aside_without(ledger, loss).iter().collect(),
                 waiting: self.rereader.waiting_at(ledger, loss).iter().collect(),
+                damaged: self.set_aside_with(ledger, loss),
                 map_version: self.map.version,
             })
         };

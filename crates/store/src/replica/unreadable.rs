@@ -17,8 +17,6 @@ pub struct Unreadable {
     pub spans: Spans,
     /// The keys that can be read in full, at the others of those places.
     pub sound_keys: Keys,
-    /// What is whole, and has no damage.
-    pub unharmed: Spans,
 }
 
 impl Unreadable {
@@ -39,7 +37,6 @@ impl Unreadable {
         let spans = damage.iter().fold(unlisted.clone(), |all, it| all.union(&it.spans));
         let runs = Vec::from_iter(version.runs.iter().cloned().map(Arc::unwrap_or_clone));
         let sound_keys = sound_keys(&runs, &spans.difference(&unlisted))?;
-        let unharmed = version.checkpoint.as_ref().map(|it| it.whole.difference(&spans)).unwrap_or_default();
-        Ok(Unreadable { spans, sound_keys, unharmed })
+        Ok(Unreadable { spans, sound_keys })
     }
 }

@@ -664,8 +664,12 @@ fn known_issue_a_write_is_skipped_if_every_replica_was_down_and_ahead_of_a_recov
 
 /// Only the third store has the lost write, and another key of its id is damaged there.
 #[test]
-#[should_panic(expected = "a write that one store could read is gone")]
-fn known_issue_a_whole_replica_is_preferred_to_sound_keys_with_more_of_a_loss() {
+fn rule_219_sound_keys_with_more_of_a_loss_are_added_to_a_replica_that_is_whole() {
+    [true, false].into_iter().for_each(lose_what_only_damaged_rows_have);
+}
+
+/// Unless the damage `is_found_first`, that store passes for the best until the others copy from it.
+fn lose_what_only_damaged_rows_have(is_found_first: bool) {
     let mut cluster = Cluster::new(1, 3, 3);
     let write = |name: &str, text: String| {
         let (family, op) =
@@ -682,12 +686,28 @@ fn known_issue_a_whole_replica_is_preferred_to_sound_keys_with_more_of_a_loss() 
         ledger.extra_writes = vec![write("extra", "1".into())];
     });
     cluster.world.run_for(seconds(4));
-    corrupt(&mut cluster, 2, "large");
-    cluster.world.run_for(seconds(4));
+    if is_found_first {
+        corrupt(&mut cluster, 2, "large");
+        cluster.world.run_for(seconds(4));
+    }
     cluster.with_ledger(|ledger| ledger.lose(Stretch { after, through: after + seconds(1) }));
+    if !is_found_first {
+        assert!(cluster.stores[2].1.corrupt_text(b"value of large.") > 0);
+    }
     (0..2).for_each(|store| cluster.start(store));
     cluster.world.run_for(seconds(8));
+    assert!(Lost::of(&cluster.status()).remedy(cluster.ledger().trimmed).is_whole);
+    assert!(!recover(&mut cluster), "`hence ledger recover` does this by itself");
+    cluster.world.run_for(seconds(8));
     assert!(has_value(&mut cluster, "lost").unwrap(), "a write that one store could read is gone");
+    let large = value(&mut cluster, Family::new("test", "large", Kind::Register), "lost");
+    assert!(
+        matches!(large, Some(lattice::Value::Register(Some(_)))),
+        "the key that it could not read is gone"
+    );
+    cluster.with_ledger(|ledger| (ledger.trims, ledger.is_idle) = (true, false));
+    cluster.world.run_for(seconds(4));
+    assert_whole(&mut cluster);
 }
 
 #[test]
