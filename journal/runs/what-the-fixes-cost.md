@@ -55,6 +55,7 @@ reach; their shares were not measured apart. Nor were the top rate, cold data, o
 | `hence state` | The folder's last call to show, about a tick. It fails after 10 s | [State](../bug-state-misses-the-last-call.md) |
 | `hence ledger recover` | Most controllers to pass the new epoch. Caches then start empty, even if nothing was lost | [Holes](../bug-cache-outlasts-a-hole.md), [forks](../bug-caches-outlast-a-fork.md) |
 | `hence storage recover` | Every store that has sound keys of a damaged id | [Salvage](../bug-salvage-picks-the-worse-store.md) |
+| `hence storage recover` | Every store that is up and can read no file | [Read errors](../bug-salvage-during-a-read-error.md) |
 | Ledgers' trimming, after records were lost | The stores to copy the best rows | [Losses](../bug-range-lost-with-one-store.md) |
 | A guarded mutation, after records were lost | A snapshot past the loss | [Guards](../bug-guard-forgets-a-lost-write.md) |
 | A store or relay whose map lacks a loss | That map | [Holes](../bug-cache-outlasts-a-hole.md) |
