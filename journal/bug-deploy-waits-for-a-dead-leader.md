@@ -10,3 +10,6 @@
 
 **Cost.** `LedgerReport::is_sealed` is new. A reprieve can still let that leader go on by its old map, until it hears a controller or is deposed for hearing none.
 That takes its return while the registry is down, and a request that began before the deploy. It has not been reproduced.
+
+An independent check deployed on real clusters with a leader frozen, with etcd frozen over a leader's death, with up to three of four storage nodes killed under `--recover-after-s`, and straight after `hence up`.
+None took over a second. With every member down, [a rollback failed](bug-rollback-fails-in-an-outage.md).

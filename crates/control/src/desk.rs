@@ -80,10 +80,14 @@ impl Pending {
         Ok(false)
     }
 
-    /// Whether it is a deploy or a rollback, of an app that now has a feed.
-    fn declares_feeds(&self, map: &Map) -> bool {
+    /// Whether it may have told a feed to keep more. Earlier code keeps more only where a loss has been allowed since.
+    fn may_raise_a_keep(&self, map: &Map) -> bool {
         let (Edit::Deploy { app, .. } | Edit::Rollback { app, .. }) = &self.edit else { return false };
-        map.apps.get(app).is_some_and(|app| app.manifest.families.values().any(|it| it.kind == Kind::Feed))
+        let Some(app) = map.apps.get(app) else { return false };
+        let mut feeds = app.manifest.families.iter().filter(|(_, family)| family.kind == Kind::Feed);
+        feeds.any(|(name, _)| {
+            matches!(self.edit, Edit::Deploy { .. }) || app.retired.losses.contains_key(name)
+        })
     }
 
     /// Has the map remember it, even if it changed nothing: a copy that came later might.
@@ -263,11 +267,13 @@ impl Desk {
             let late = now >= pending.deadline;
             let reply = match pending.stage {
                 // Rule 78.
-                Stage::Spreading(version) if pending.declares_feeds(map) && !ledgers_have(version) => {
+                Stage::Spreading(version) if pending.may_raise_a_keep(map) && !ledgers_have(version) => {
                     if !late {
                         return true;
                     }
-                    Err(Declined::NotNow("the ledgers have yet to note how much its feeds keep".into()))
+                    Err(Declined::NotNow(
+                        "the code is live, but the ledgers have yet to note how much its feeds keep".into(),
+                    ))
                 }
                 // Rule 266.
                 Stage::Spreading(version)

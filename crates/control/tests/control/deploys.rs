@@ -223,3 +223,23 @@ fn no_change_of_settings_moves_the_age_at_which_inserts_collapse() {
         assert_eq!((settings.history.as_secs(), settings.collapse_age()), (seconds, age));
     }
 }
+
+#[test]
+fn rule_78_a_rollback_waits_for_the_ledgers_only_if_it_may_raise_a_keep() {
+    let mut cluster = Cluster::start();
+    let member = start_ledger_node(&mut cluster);
+    cluster.edit(0, deploy("many", family(Kind::Feed, 1000))).unwrap();
+    cluster.world.pause(member);
+    let mut more = family(Kind::Feed, 1000);
+    more.families.insert("y".into(), more.families["x"].clone());
+    assert!(matches!(cluster.edit(0, deploy("more", more)), Err(Declined::NotNow(_))));
+    roll_back(&mut cluster).unwrap();
+
+    cluster.world.resume(member);
+    let mut fewer = deploy("few", family(Kind::Feed, 5));
+    let Edit::Deploy { allow_loss, .. } = &mut fewer else { panic!() };
+    allow_loss.push("x".into());
+    cluster.edit(0, fewer).unwrap();
+    cluster.world.pause(member);
+    assert!(matches!(roll_back(&mut cluster), Err(Declined::NotNow(_))));
+}
