@@ -17,6 +17,10 @@ A store does not wait if its disk is too full to fold, as that could be for ever
 It now needs a replica's word that there is no record (rule 280): `rule_280_no_import_is_aborted_until_a_replica_shows_that_it_has_no_record`.
 So an ordinary abort fails too, after 10 s, while no store is up, or while one has prepared the import and no store's frontier moves.
 
-**Open.** A replica of the restored map may have been replaced before the commit, or wiped since. If only such stores are up, they look just like those of an import that never ended, with two machines down.
+**A second check** wiped one store after such a restore on a real cluster, started it alone, and had the abort accepted. One replica's word now counts only if it has rows and has passed the present.
+Otherwise it takes most replicas of some range: `rule_280_a_replica_that_may_have_missed_the_commit_is_not_believed_alone`. So an abort also fails with two of three stores down, unless the third follows the ledgers.
+
+**Open.** Two replicas of a range in the restored map may have been replaced before the commit, or wiped since. If only such stores are up, they look just like those of an import that never ended, with one machine down.
+A replaced store does not know that it was, and a wiped one stages the import afresh, so neither can say whether it was there.
 The abort is accepted and the import shows: `known_issue_an_import_that_is_aborted_after_a_restore_may_show`. Then rule 272 is the only protection, and a slow clock or a full disk defeats it: `known_issue_…_whose_clocks_are_slow`.
 To ask for a moving frontier every time would close both, but an import that has filled the disks could then not be aborted.

@@ -12,12 +12,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use causal::Time;
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
+use lattice::spans::Spans;
 use store::import::{
     BadLine, Batch, ImportError, ImportRequest, Imported, Importer, Input, MAX_LINE_BYTES, Next, Schema,
 };
 use wire::import::{ImportEdit, Phase};
+use wire::map::Range;
 use wire::message::admin::{Edit, Status};
-use wire::message::control::Report;
+use wire::message::control::{Missing, Report};
 
 use crate::cluster::{Cluster, app_named};
 use crate::terminal::{print, spinner};
@@ -151,20 +153,27 @@ fn rule_out_a_record(cluster: &Cluster, mut status: Status, id: Time) -> Result<
     Ok(())
 }
 
-/// It was not if some replica answers and no store has prepared it, or if one has passed `present` without it.
+/// It was not if a replica has passed `present` without it, or if most of a range's replicas answer and no store has
+/// prepared it. One replica may have been wiped since the commit, or replaced before it.
 fn may_be_committed(Status { map, roles, .. }: &Status, id: Time, present: Time) -> bool {
     let mut taken_in = roles.iter().filter_map(|role| role.report.missing.as_ref()?.last_import);
     let mut votes = roles.iter().filter_map(|role| role.report.prepared.as_ref());
     let is_prepared = votes.any(|vote| vote.import == id && !vote.spans.is_empty());
-    let rules_it_out = |Report { missing, prepared, .. }: &Report| match missing {
-        Some(store) => !is_prepared || (Time::ZERO < present && present < store.frontier),
-        // It has yet to hear the ledgers, and to say what it has taken in.
-        None => !is_prepared && prepared.as_ref().is_some_and(|vote| vote.import == id),
+    // Until it hears the ledgers, a store does not say what it has taken in.
+    let answers = |Report { missing, prepared, .. }: &&Report| {
+        missing.is_some() || prepared.as_ref().is_some_and(|vote| vote.import == id)
     };
-    let is_replica = |node| map.ranges.iter().any(|range| range.replicas.contains(&node));
-    let is_ruled_out =
-        roles.iter().any(|role| role.up && rules_it_out(&role.report) && is_replica(role.node));
-    taken_in.any(|import| import.id >= id) || !(is_ruled_out || map.ranges.is_empty())
+    let rules_it_out = |Range { span, replicas, .. }: &Range| {
+        let up = roles.iter().filter(|role| role.up && replicas.contains(&role.node));
+        let reports = up.map(|role| &role.report).filter(answers);
+        let has_passed = |store: &Missing| {
+            let has_rows = !Spans::from_iter(store.spans.iter().copied()).covers(*span);
+            has_rows && Time::ZERO < present && present < store.frontier
+        };
+        reports.clone().any(|report| report.missing.as_deref().is_some_and(has_passed))
+            || (!is_prepared && reports.count() > replicas.len() / 2)
+    };
+    taken_in.any(|import| import.id >= id) || !(map.ranges.iter().any(rules_it_out) || map.ranges.is_empty())
 }
 
 /// The size of all the files, or `None` if one is a stream and so can be read only once.
@@ -318,7 +327,10 @@ impl Text {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use lattice::Span;
+    use wire::message::admin::RoleStatus;
     use wire::message::control::{Imported, Prepared};
 
     use super::*;
@@ -354,5 +366,22 @@ mod tests {
         assert!(may_be_committed(&status, id, Time::ZERO), "the store may have taken it in");
         status.roles[0].report.prepared = Some(Prepared { import: id, spans: Vec::new() });
         assert!(!may_be_committed(&status, id, Time::ZERO));
+    }
+
+    #[test]
+    fn rule_280_a_replica_that_may_have_missed_the_commit_is_not_believed_alone() {
+        let (id, present) = (Time(1000), Time(2000));
+        let one_of_three = |missing: &[Span], frontier| {
+            let mut status = status_with_store(false, missing, 0);
+            Arc::make_mut(&mut status.map).ranges[0].replicas = vec![1, 2, 3];
+            status.roles[0].report.missing.as_mut().unwrap().frontier = frontier;
+            status
+        };
+        assert!(may_be_committed(&one_of_three(&[Span::ALL], Time(2001)), id, present), "it was wiped");
+        assert!(!may_be_committed(&one_of_three(&[], Time(2001)), id, present));
+        let mut status = one_of_three(&[], Time(1500));
+        assert!(may_be_committed(&status, id, present), "it may have been replaced");
+        status.roles.push(RoleStatus { node: 2, ..status.roles[0].clone() });
+        assert!(!may_be_committed(&status, id, present));
     }
 }
