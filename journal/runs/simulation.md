@@ -42,7 +42,7 @@ The model was then made strict again, and what is given up is now held against e
 |---|---|
 | 9100434 and three more | [A salvage picked the worse store](../bug-salvage-picks-the-worse-store.md) |
 | 9100859, 9100940 | [An id's keys all came from one store](../bug-salvage-picks-the-worse-store.md). Since fixed, and judged again |
-| 9103449, 9103666 | Open: [a whole replica is preferred](../bug-salvage-picks-the-worse-store.md#what-is-left) to sound keys with more of a loss. The check leaves those keys out |
+| 9103449, 9103666 | [A whole replica was preferred](../bug-salvage-picks-the-worse-store.md) to sound keys with more of a loss. Since fixed, and judged again |
 | 9103508, 9103994, 9104450 | Sound rows in the span of a lost table or piece of index, which the guide says that the flag erases. The check now takes that span for damaged |
 | 9105213 | [Rows went past a loss unlisted](../bug-reread-past-an-unsettled-hole.md) |
 | 9104848 | The model did not know that an import's record can be lost like any other of its ledger's |

@@ -46,7 +46,7 @@ reach; their shares were not measured apart. Nor were the top rate, cold data, o
 | A controller that moves to another address | A majority without it to know. With two of five down, that takes one of them or `--take-over` | [Controllers](../bug-replaced-controller-misses-barrier.md) |
 | A failover whose first choices lack room | The other nodes' answers, 60 ms at most | [Newcomers](../bug-move-fills-the-newcomer.md) |
 | A former member that keeps failing, before it is taken back | 2 s, doubled after each failure | [Members](../bug-flapping-member-is-taken-back-for-ever.md) |
-| A deploy of an app with feeds | Every ledger's leader, or a backup to stop it. It fails while all of a ledger's members are down | [Old code](../bug-old-code-cuts-a-feed.md), [dead leaders](../bug-deploy-waits-for-a-dead-leader.md) |
+| A deploy of an app with feeds, and a rollback that may raise a `keep` | Every ledger's leader, or a backup to stop it. It may fail while all of a ledger's members are down | [Old code](../bug-old-code-cuts-a-feed.md), [dead leaders](../bug-deploy-waits-for-a-dead-leader.md) |
 | A revocation, while a gateway is down | A lease and a quarter | [Revocations](../bug-revocation-leaves-a-lease.md) |
 | A fan-out above one ledger's share of the free space | That ledger to claim more | [Fan-outs](../bug-fan-out-disk.md) |
 | A call with a new key to a removed mutation | One commit, before its 404 | [Receipts](../bug-replaced-leader-denies-a-receipt.md) |
@@ -56,6 +56,7 @@ reach; their shares were not measured apart. Nor were the top rate, cold data, o
 | `hence ledger recover` | Most controllers to pass the new epoch. Caches then start empty, even if nothing was lost | [Holes](../bug-cache-outlasts-a-hole.md), [forks](../bug-caches-outlast-a-fork.md) |
 | `hence storage recover` | Every store that has sound keys of a damaged id | [Salvage](../bug-salvage-picks-the-worse-store.md) |
 | `hence storage recover` | Every store that is up and can read no file | [Read errors](../bug-salvage-during-a-read-error.md) |
+| Reads of an id whose damaged replica has the most of a loss | Its salvage | [Salvage](../bug-salvage-picks-the-worse-store.md) |
 | Ledgers' trimming, after records were lost | The stores to copy the best rows | [Losses](../bug-range-lost-with-one-store.md) |
 | A guarded mutation, after records were lost | A snapshot past the loss | [Guards](../bug-guard-forgets-a-lost-write.md) |
 | A store or relay whose map lacks a loss | That map | [Holes](../bug-cache-outlasts-a-hole.md) |
@@ -68,7 +69,7 @@ reach; their shares were not measured apart. Nor were the top rate, cold data, o
 | A node's old folder, without `--take-over` | It has been replaced from another address | [Replaced nodes](../bug-replaced-node-returns.md) |
 | An app's mutations, with `503 held` | A restore has brought back a lower `keep`, until the next deploy | [Feeds](../bug-restored-registry-destroys-feed.md) |
 | A deploy or rollback that changes a family | An import into the app is unfinished | [Imports](../bug-resumed-import-keeps-old-families.md) |
-| To abort an import | No store is up, one has taken it in, or one has prepared it and none follows the ledgers | [Aborts](../bug-abort-after-a-restore-spoils-every-range.md) |
+| To abort an import | A store has taken it in; or none follows the ledgers, and one has prepared it or no range has most of its replicas up | [Aborts](../bug-abort-after-a-restore-spoils-every-range.md) |
 | A UUIDv7 key with no receipt, with 410 | It is dated before a recovery that lost records or ended a fork. So are the keys of clients with fast clocks, for up to half a receipt's life | [Retries](../bug-recover-applies-retry-twice.md), [forks](../bug-retry-after-a-fork.md) |
 | A mutation with no dated key, with 503 or 504 | It came before such a recovery, or a second ledger still waits for one | [Recoveries](../bug-call-outlasts-a-recovery.md) |
 | A call, with 503 in place of 400, 409, 410 or 507 | It had been hedged | [Statuses](../bug-refused-key-applied-later.md) |
