@@ -97,7 +97,7 @@ impl Executor {
         let members = &directory.ledgers[usize::from(ledger)];
         let Some(&first) = members.first() else { return };
         let same_leader = *leader == Some(first);
-        if same_leader && now < *again {
+        if (same_leader || leader.is_none()) && now < *again {
             return;
         }
         let mut after_the_silent = members.iter().skip_while(|&&member| Some(member) != *sent_to).skip(1);
@@ -199,8 +199,10 @@ impl Executor {
                 return self.commit(id, outcome, writes, io);
             }
             Verdict::NotNow => return (*sent_to, *again) = (None, io.now() + SOON),
-            // The ledger is up and in reach, so there is no cause to give up.
-            Verdict::GuardKept => return (*sent_to, *again, job.since) = (None, io.now() + SOON, io.now()),
+            // The ledger is up and in reach, so there is no cause to give up. That copy is as if never sent (rule 87).
+            Verdict::GuardKept => {
+                return (*leader, *sent_to, *again, job.since) = (None, None, io.now() + SOON, io.now());
+            }
             Verdict::KeyReused => return self.refuse(id, Refusal::KeyReused, io),
             Verdict::NoReceipt => return self.refuse(id, Refusal::NoReceipt, io),
             Verdict::StorageFull => return self.refuse(id, Refusal::StorageFull, io),

@@ -155,9 +155,7 @@ fn rule_260_a_request_is_saved_with_the_keep_that_its_ledger_asks_for() {
     assert!(matches!(io.sent.pop(), Some((_, Invoke::Reply { reply: Ok(_), .. }))));
 }
 
-#[test]
-fn an_attempt_waits_for_as_long_as_its_guard_is_kept_for_another() {
-    let io = &mut Outbox::default();
+fn with_a_guarded_attempt(io: &mut Outbox) -> Executor {
     let app = "import { mutation } from 'hence'; export const pay = mutation({ guard: 'id' }, () => 1);";
     let mut executor = start(app, Limits::default(), io);
     let key = Some(IdempotencyKey::Client { key: "k".into(), sent: Time::ZERO });
@@ -165,6 +163,41 @@ fn an_attempt_waits_for_as_long_as_its_guard_is_kept_for_another() {
     executor.poll(io);
     let directory = Directory { ledgers: vec![vec![address(20)]], ..Directory::default() };
     executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(directory)).into(), io);
+    executor
+}
+
+/// In a crowd, a request that has waited for a turn is often refused as overloaded, and must then go back to its queue.
+#[test]
+fn rule_87_an_attempt_that_was_told_that_its_guard_is_kept_cannot_have_been_saved() {
+    use Verdict::{GuardKept, NotNow, StorageFull};
+    for (verdicts, expected) in [
+        ([Some(GuardKept), Some(GuardKept), Some(StorageFull)], Refusal::StorageFull),
+        ([None, Some(GuardKept), Some(StorageFull)], Refusal::Unavailable),
+        ([Some(GuardKept), None, Some(StorageFull)], Refusal::Unavailable),
+        ([Some(NotNow), Some(GuardKept), Some(StorageFull)], Refusal::Unavailable),
+    ] {
+        let io = &mut Outbox::default();
+        let mut executor = with_a_guarded_attempt(io);
+        for verdict in verdicts {
+            io.now = io.now + Duration::from_millis(1100);
+            executor.poll(io);
+            let Some(Append::Submit { id, .. }) = io.appends.pop() else { panic!("it has given up") };
+            let Some(verdict) = verdict else { continue };
+            let verdict = Append::Verdict { id, verdict, commit_time: Duration::ZERO };
+            executor.receive(Peer::At(address(20)), verdict.into(), io);
+            io.now = io.now + Duration::from_millis(6);
+            executor.poll(io);
+            assert!(io.appends.is_empty(), "it is sent again without a pause");
+        }
+        let Some((_, Invoke::Reply { reply, .. })) = io.sent.pop() else { panic!("it has no answer") };
+        assert_eq!(reply.err(), Some(expected));
+    }
+}
+
+#[test]
+fn an_attempt_waits_for_as_long_as_its_guard_is_kept_for_another() {
+    let io = &mut Outbox::default();
+    let mut executor = with_a_guarded_attempt(io);
     for _ in 0..100 {
         io.now = io.now + Duration::from_millis(100);
         executor.poll(io);

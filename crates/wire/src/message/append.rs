@@ -112,6 +112,6 @@ pub enum Verdict {
     StorageFull,
     /// This node does not lead the ledger, or not yet, or has too much in flight. Send it again.
     NotNow,
-    /// The guard is kept for another request, which may take long. Send it again.
+    /// The guard is kept for another request, which may take long. Nothing was saved. Send it again.
     GuardKept,
 }
