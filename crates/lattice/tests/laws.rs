@@ -196,6 +196,37 @@ proptest! {
         prop_assert_eq!(value, fold(whole(kind), &records));
     }
 
+    /// Each record has several ops, and sees only some of the records before it.
+    #[test]
+    fn a_change_keeps_the_order_of_each_members_inserts_and_removes(
+        records in prop::collection::vec((any::<Index>(), prop::collection::vec(any::<(u8, Option<Index>)>(), 1..12)), 1..8),
+    ) {
+        let key = Key { family: Family::new("app", "f", Kind::Set), id: "id".into() };
+        let (mut change, mut inserts) = (None::<Change>, BTreeSet::new());
+        for ((cut, ops), time) in records.into_iter().zip(1..) {
+            let cut = cut.index(time);
+            let origin = Origin { stamp: Stamp::new(Time(time as u64), 0), view: View::at(Time(cut as u64)) };
+            for (choice, seen) in ops {
+                let (op, covered) = match (op(Kind::Set, choice, 0), seen.map(|seen| seen.index(cut + 1))) {
+                    (Op::Remove(name), Some(seen)) => (Op::RemoveSeen(name, View::at(Time(seen as u64)).into()), seen),
+                    (op, _) => (op, cut),
+                };
+                let member = op.element().unwrap().to_string();
+                inserts.retain(|(name, at)| *name != member || (covered + 1..time).contains(at));
+                inserts.extend(matches!(op, Op::Insert(_)).then_some((member, time)));
+                match &mut change {
+                    Some(change) => change.push(&op, &origin),
+                    None => change = Some(Change::new(key.clone(), &op, &origin)),
+                }
+            }
+        }
+        let mut value = whole(Kind::Set);
+        change.unwrap().apply_to(&mut value);
+        let members = BTreeSet::from_iter(inserts.iter().map(|(name, _)| name));
+        prop_assert_eq!(answer(&value, &Selector::Size), [members.len().to_string()]);
+        prop_assert_eq!(answer(&value, &EVERYTHING), Vec::from_iter(members.iter().map(|name| format!("{name}="))));
+    }
+
     #[test]
     fn a_part_of_a_collection_answers_as_the_whole_does(
         (kind, records) in histories(),
