@@ -28,6 +28,7 @@ A slow call may wait 2 s longer for its turn. If the client of a long run goes a
 **A second check found that turns had brought 503s.** With 200 clients on one guard and runs of a few milliseconds, 9 to 41 of about 300 calls got one; with no turns, none did. An attempt that was sent again after `GuardKept`
 counted as a stray copy (rule 87), so when its next run was refused as overloaded, it could not go back to its gateway's queue. Such a copy no longer counts (`rule_87_an_attempt_that_was_told_that_its_guard_is_kept_…`), and no call got 503.
 Every count was exact, with nested guarded callees too. With empty runs, 50 to 200 clients had about as many answers as with no turns.
+One cost is inherent: a call whose `Hence-Timeout` is shorter than another's turn gets 504. With a limit of 500 ms beside a run of 740 ms, 57 of 5,706 did. With no turns none did, but the slow call won only once the others had stopped.
 
 **What is left.** A request is given a turn only at its second loss, or at a retry's first. So it needs time for three runs, or for two in a retry (`known_issue_a_guarded_run_of_over_half_its_time_loses_to_quick_ones`).
 To cure that, a guard would have to be taken before the first run, like a lock. That was not tried.
