@@ -7,14 +7,14 @@ Between 258 and 439 got a 422, though each works alone. With `p-limit` 3 and wor
 Its work then went on in the other's step, where its `ctx` threw, and the error could fail that call too. A lock that a finished call had kept stayed locked for later ones.
 
 **The fix** (rule 252). Each pending promise knows the call that made it, as each `await` already did. A call is *entangled* if it settles another's promise or wakes another's work.
-So it is if it, or a mutation's unawaited work, is left waiting while a promise that it made is pending and still in use. It then runs again in an engine of its own, and the calls beside
+So it is if it waits on nothing, or is a mutation and returns, with a pending promise that is still in use. It then runs again in an engine of its own, and the calls beside
 it are evicted, as under rule 55. The same loads now give 480 answers of 200, each with its write.
 
 **Tests.** The executor's `sharing.rs`.
 
 **Cost.** A word in each promise. An entangled call loads an engine, and so may those beside it: in a debug build those loads took 0.6 to 1.7 s, against 0.4 with no lock.
 One request's 300 callees that all took the lock took 1.4 s, and 3,000 ran out of a limit of 6 s.
-Each such run logs a warning.
+The cost is also paid by a mutation that leaves a promise of its own pending and still in use, as by racing a module's that never settles. Each such run logs a warning.
 
 Two forms were fixed later: [a callback with no promise](bug-callback-in-a-modules-queue.md), and [a memo at a lock](bug-memo-waits-for-a-modules-lock.md).
 

@@ -1,4 +1,4 @@
-/* Whether a call leaves anything that another could go on with: its `ctx`, or a promise that it waits for. See rule 253.
+/* Whether a call leaves anything that another could go on with: its `ctx`, or a promise that is pending. See rule 253.
 
    Those that are garbage do not count, though a cycle keeps them. They are told apart as the collector does it, by trial
    deletion. What is garbage within a part of the heap is garbage, so it tries a small part first, and then larger ones.
@@ -59,15 +59,9 @@ static bool is_own_and_pending(JSRuntime *rt, JSGCObjectHeader *object) {
     return state && state->promise_state == JS_PROMISE_PENDING && state->maker == rt->extras.parked.call;
 }
 
-/* Whether the call, or some of its work, waits. Otherwise its pending promises are of no account. */
-static bool is_parked(JSRuntime *rt, JSValueConst promise) {
-    return rt->extras.parked.count || (state_of(promise) && state_of(promise)->promise_state == JS_PROMISE_PENDING);
-}
-
 /* Whether the part of the list before `end` shows that the token and all such promises are garbage. */
 static bool shows_no_leftovers(JSContext *ctx, struct list_head *end, JSValueConst token, JSValueConst promise) {
     JSRuntime *rt = ctx->rt;
-    bool minds_promises = is_parked(rt, promise);
     size_t promises = 0;
     FOR_EACH_BEFORE(end, object) {
         JS_GC_MARK(object) = 1;
@@ -84,10 +78,10 @@ static bool shows_no_leftovers(JSContext *ctx, struct list_head *end, JSValueCon
     FOR_EACH_IN(JSGCObjectHeader *, object, in_use)
         JS_GC_MARK(*object) = 0;
     /* The count is too high if some were collected in another call's step. */
-    bool is_shown = !minds_promises || promises >= rt->extras.parked.promises || end == &rt->gc_obj_list;
+    bool is_shown = promises >= rt->extras.parked.promises || end == &rt->gc_obj_list;
     for (size_t at = 0; is_shown && at < in_use.size; at += sizeof(void *)) {
         JSGCObjectHeader *object = *(JSGCObjectHeader **)(in_use.buf + at);
-        is_shown = object != JS_VALUE_GET_PTR(token) && !(minds_promises && is_own_and_pending(rt, object));
+        is_shown = object != JS_VALUE_GET_PTR(token) && !is_own_and_pending(rt, object);
         mark_children(rt, object, note_in_use);
     }
     FOR_EACH_BEFORE(end, object)
@@ -129,7 +123,7 @@ bool hence_has_leftovers(JSContext *ctx, struct State *top_level, JSValueConst t
     /* It has returned another's. */
     if (state_of(promise) && state_of(promise)->promise_state == JS_PROMISE_PENDING && !is_own_and_pending(rt, JS_VALUE_GET_PTR(promise)))
         return true;
-    if (JS_REF_COUNT(first) == 1 && !is_parked(rt, promise))
+    if (JS_REF_COUNT(first) == 1 && !rt->extras.parked.promises)
         return false;
     move_head_after(rt, first->link.prev);
     DynBuf holders = top_level ? top_level->holders : (DynBuf){0}, keepers;

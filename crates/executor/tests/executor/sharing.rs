@@ -133,6 +133,33 @@ fn a_batch_holds_no_write_of_another_request() {
     }
 }
 
+/// The others leave only an id and a promise that nothing awaits. The first would settle that, and so count for nothing.
+#[test]
+fn a_write_that_is_left_to_a_batch_counts_though_it_was_not_awaited() {
+    assert_each_does_its_work(
+        "const batch = [];
+         const flush = async (ctx) => {
+           await read(ctx, 'y');
+           for (const [id, resolve] of batch.splice(0)) notes.put(ctx, id, 1), resolve();
+         };
+         const join = (id) => new Promise((resolve) => batch.push([id, resolve]));
+         const main = (ctx, id) => (join(id), batch.length === 1 && flush(ctx), id);",
+    );
+}
+
+#[test]
+#[should_panic = r#""b wrote ", "c wrote ""#]
+fn known_issue_a_write_that_is_left_in_a_module_as_plain_data_is_lost() {
+    assert_each_does_its_work(
+        "const batch = { ids: [] };
+         const flush = async () => {
+           await read(batch.ctx, 'y');
+           for (const id of batch.ids.splice(0)) notes.put(batch.ctx, id, 1);
+         };
+         const main = (ctx, id) => ((batch.ctx = ctx), batch.ids.push(id) === 1 && flush(), id);",
+    );
+}
+
 #[test]
 fn the_work_of_a_request_that_has_thrown_fails_no_other() {
     for limiter in [LOCK, QUEUE] {
@@ -263,6 +290,33 @@ fn nor_does_a_ctx_that_is_kept_in_a_field() {
           return [...runs.values(), typeof logger.ctx].join('');
         };";
     assert_eq!(outcomes(main, &["a", "b"]), ["11object wrote a", "11object wrote b"]);
+}
+
+/// The engine keeps a list of all that memos can reach, to see whether it changes.
+#[test]
+fn nor_does_a_ctx_that_a_memo_can_reach() {
+    for keep in ["loaders.set(ctx, {})", "logger.ctx = ctx"] {
+        let main = format!(
+            "const runs = new Set(), loaders = new WeakMap(), logger = {{}};
+             const card = memo((ctx) => (loaders.get(ctx), logger.level, read(ctx, 'x')));
+             const main = async (ctx, id) => {{
+               runs.add(id), ({keep});
+               await card.get(ctx), await work(ctx, id);
+               return runs.size;
+             }};"
+        );
+        assert_eq!(outcomes(&main, &["a", "b"]), ["2 wrote a", "2 wrote b"], "{keep}");
+    }
+}
+
+/// Each is run again in an engine of its own, where it counts only itself.
+#[test]
+#[should_panic = r#"left: ["1 wrote a", "1 wrote b"]"#]
+fn known_issue_a_ctx_that_is_left_in_a_new_object_costs_each_call_a_run_of_the_top_level() {
+    let main = "const runs = new Set();
+        let current;
+        const main = async (ctx, id) => { runs.add(id); await work((current = { ctx }).ctx, id); return runs.size };";
+    assert_eq!(outcomes(main, &["a", "b"]), ["2 wrote a", "2 wrote b"]);
 }
 
 /// A collection moves the promise away from its call's other objects.
