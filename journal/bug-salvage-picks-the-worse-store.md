@@ -35,6 +35,6 @@ If the damage was known, the settlement did not count those rows. If it was foun
 **Fix** (rule 219). Stores report how much of a loss their damaged rows have, and the settlement counts that wherever a replica is whole. The whole ones then give way. If the damaged rows can be read after all, they go on.
 If not, the command salvages the whole rows, and the damaged ones lend them their sound keys. No copy can mend those rows first, as no other replica has come as far.
 
-**Test.** `rule_219_sound_keys_with_more_of_a_loss_are_added_to_a_replica_that_is_whole`, in both orders. The simulation judges these keys again.
+**Test.** `rule_219_sound_keys_with_more_of_a_loss_are_added_to_a_replica_that_is_whole`, in both orders. The simulation judges these keys again. On real processes, a counter kept an add that it had lost before, also from folders of 8813138.
 
-**Cost.** A field in stores' reports of a loss. Those ids cannot be read for the few seconds until the command has salvaged them, which was not measured. If the damaged store lacks a table, that may take `hence storage recover --without-missing-files`.
+**Cost.** A field in stores' reports of a loss. Those ids cannot be read until the command has salvaged them. In one run it took 5.8 s, against 2.3 s. If the damaged store lacks a table, that may take `hence storage recover --without-missing-files`.

@@ -668,6 +668,32 @@ fn rule_219_sound_keys_with_more_of_a_loss_are_added_to_a_replica_that_is_whole(
     [true, false].into_iter().for_each(lose_what_only_damaged_rows_have);
 }
 
+/// No replica has the id whole when the loss is settled, so the settlement leaves it out.
+#[test]
+fn rows_that_are_mended_with_part_of_a_loss_can_be_salvaged() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    put_extra(&mut cluster, &["lost"]);
+    let after = cluster.ledger().closed;
+    cluster.with_ledger(|ledger| ledger.trims = false);
+    cluster.run(seconds(4));
+    (0..3).for_each(|store| cluster.world.kill(cluster.stores[store].0));
+    cluster.with_ledger(|ledger| ledger.is_idle = true);
+    (0..3).for_each(|store| corrupt(&mut cluster, store, "lost"));
+    cluster.world.run_for(seconds(4));
+    (0..3).for_each(|store| cluster.world.kill(cluster.stores[store].0));
+    cluster.world.run_for(seconds(2));
+    let through = cluster.ledger().closed;
+    cluster.with_ledger(|ledger| ledger.lose(Stretch { after, through }));
+    (0..3).for_each(|store| cluster.start(store));
+    cluster.world.run_for(seconds(6));
+    // A second flip mends the first letter.
+    restart(&mut cluster, 2, |disk| assert!(disk.corrupt_text(b"walue of lost.") > 0));
+    cluster.world.run_for(seconds(6));
+    recover(&mut cluster);
+    cluster.world.run_for(seconds(8));
+    assert_eq!(has_value(&mut cluster, "lost"), Some(true), "a value that one store could read is gone");
+}
+
 /// Unless the damage `is_found_first`, that store passes for the best until the others copy from it.
 fn lose_what_only_damaged_rows_have(is_found_first: bool) {
     let mut cluster = Cluster::new(1, 3, 3);
