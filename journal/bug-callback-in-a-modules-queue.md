@@ -36,8 +36,10 @@ It found no fault in the collector's new order. test262 has as many failures as 
 
 - A request that leaves only plain data in a module, with no promise and its `ctx` at most in a variable or field, gets a 200. If the call that was to make its write is run again, that is lost.
   When it returns, it has done just what a request does that adds an id to a module's table of those seen. Counting a `ctx` in a field was tried first: it slows every app with a logger, and misses a batch that keeps none.
-- `current = { ctx }` is slow, as below. With zod and one executor, 32 clients got 40 answers a second (debug build), against 1,700 without that line, and 256 waited up to 9 s, so more would time out.
+- `current = { ctx }` is slow, as below. With zod and one executor, 32 clients got 40 answers a second (debug build), against 1,700 without that line, and 512 waited up to 19 s, though all got a 200.
   Another app on the machine was not held up.
+- A call whose pending promise lay in a cycle of garbage, and was collected in another's step, searches the whole heap for it. 1,000 such callees took 0.03 s, but 9,000 passed a limit of 4 s.
+  Ignoring promises that nothing awaits avoided that, and lost the write above. Each call's count would have to be kept where the finalizer can reach it.
 
 **Cost** (debug build, with zod; a plain call takes 1.5 ms). An entangled call loads an engine, and evicts those beside it. So does a mutation that leaves `current = { ctx }`, or a closure over its `ctx`, in a module for no purpose,
 as nothing tells that from a queue of one job. It gets its answer and a warning, in 70 ms, or 280 with 200,000 objects at the top level. With that many, `logger.ctx = ctx` takes 14 ms.
