@@ -9,3 +9,6 @@
 **Test.** `rows_that_are_mended_with_part_of_a_loss_can_be_salvaged`.
 
 **Cost.** Such rows are read once a round until the operator comes, which was not measured. They do not go on by themselves, as a store that is down may have more.
+
+An independent check found that this fix took the id off the store's list of what is lost for part of each round, while the rows were replayed. The command acts only on what is lost in every report, so it could
+say that nothing was lost, and leave the id unreadable. Such rows now stay on the list, and the test looks at every report.

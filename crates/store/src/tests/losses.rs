@@ -689,6 +689,11 @@ fn rows_that_are_mended_with_part_of_a_loss_can_be_salvaged() {
     // A second flip mends the first letter.
     restart(&mut cluster, 2, |disk| assert!(disk.corrupt_text(b"walue of lost.") > 0));
     cluster.world.run_for(seconds(6));
+    // The command acts only on what is lost in every report, for two rounds.
+    for _ in 0..3000 {
+        cluster.world.run_for(Duration::from_millis(10));
+        assert!(Lost::of(&cluster.status()).contains("lost"), "the command would find nothing to do");
+    }
     recover(&mut cluster);
     cluster.world.run_for(seconds(8));
     assert_eq!(has_value(&mut cluster, "lost"), Some(true), "a value that one store could read is gone");
