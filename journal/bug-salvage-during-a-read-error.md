@@ -15,4 +15,6 @@ unless it has them. The id then stays lost, so the command goes on to the best r
 
 **Cost.** Salvaged rows are read once more, which was not measured. A store whose disk reads nothing holds up the command until it is stopped. No format or message changed.
 
+An independent check found that the command waited for such a store even when no id was lost, and failed after two minutes. It now ends at once then (`no_store_is_waited_for_if_nothing_is_lost`).
+
 **Limit.** A sector that fails in both readings, on a disk that reads other files, counts as damaged. Nothing tells it from one that will never be read again.
