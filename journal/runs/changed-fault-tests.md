@@ -319,3 +319,11 @@ The second of those has [since been fixed](../bug-salvage-picks-the-worse-store.
 | The simulated operator also recovers a range whose last replica never folded | Justified: such a range waits for an operator by design, and what is given up is still held against every disk |
 | The model picks a salvage's source for each key | Needed, as keys now come from different stores. The check of surviving copies rejects a poorer source |
 | Two known issues became ordinary tests, and the scripted controller takes any answers | The same assertions, and one has more seeds |
+
+A third reader judged those that came with rules 217 to 219.
+
+| Change | Verdict |
+|---|---|
+| The test of sound keys with more of a loss salvages before it reads | Justified: `hence ledger recover` does so too, and the test asserts the two conditions on which it does. It keeps its assertion, and has more |
+| The simulation lists a disk's sound keys without writing them | The same keys, by the same two steps. It judges more of them than it did |
+| Two tests share one filter of messages | The same filter |
