@@ -13,6 +13,9 @@ use crate::engine::{
 };
 use crate::export::Export;
 
+/// Counting a key takes a read, and holds up rows that may be readable again. Other stores lend what the chosen one lacks.
+const MAX_COUNTED_KEYS: u32 = 256;
+
 /// Keys, in the order of their rows.
 pub type Keys = BTreeSet<(Place, Vec<u8>, Family)>;
 
@@ -82,10 +85,13 @@ pub fn with_loan(
     write(vec![write(vec![lent], &is_taken)?, write(vec![own], &|key| !is_taken(key))?], &|_| true)
 }
 
-/// How many keys with sound values each place in `spans` has, if it has any sound key. The others are tombstones.
+/// How many keys with sound values each place in `spans` has, up to a limit, if it has any sound key. The others are tombstones.
 pub fn count_sound_keys(runs: &[Run], spans: &Spans) -> Result<BTreeMap<Place, u32>> {
     let (reader, mut counts) = (&Reader::new(Rows::default(), Mode::Scan), BTreeMap::new());
     for (place, id, family) in legible_keys(runs, spans, reader)? {
+        if counts.get(&place) >= Some(&MAX_COUNTED_KEYS) {
+            continue;
+        }
         let (head, mut has_value) = (RowKey::new(place, &id, family), false);
         let Some(depth) = depth(runs, head, reader)? else { continue };
         for run in &runs[..depth] {

@@ -1,9 +1,12 @@
 //! What `hence storage recover` keeps of an id that is damaged on every replica.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use causal::{Stamp, Time, View};
 use lattice::spans::Spans;
-use lattice::{Family, Kind, Op, Place, Value, Write};
+use lattice::{Family, Kind, Op, Origin, Place, Record, Value, Write};
 use wire::Message;
 use wire::message::survey::{Purpose, Survey};
 use world::Fate;
@@ -13,9 +16,9 @@ use super::damage::{
     assert_whole, corrupt, fail_data_reads, has_value, prepare_deletion, put_extra, recover, restart,
     seconds, value,
 };
-use super::rows::{open, put, write};
+use super::rows::{fold_into, open, put, write};
 use crate::engine::{Fault, Standing};
-use crate::replica::lend;
+use crate::replica::{count_sound_keys, lend};
 use crate::{Lost, MemoryDisk, Operation};
 
 fn register(name: &str) -> Family {
@@ -162,6 +165,25 @@ fn rule_217_a_salvage_gives_up_no_key_for_a_read_error_that_passes() {
         });
         assert_eq!(kept, [false, true, true], "store {store}");
     }
+}
+
+/// The store does this between two tries at rows whose read errors may be over.
+#[test]
+fn the_keys_of_a_crowded_place_are_not_each_read_to_be_counted() {
+    let (disk, all, keys) = (MemoryDisk::default(), Spans::default().complement(), 5000);
+    let (engine, reads) = (open(&disk), Arc::new(AtomicU64::new(0)));
+    let write = |key: u64| Write {
+        family: register(&key.to_string()),
+        op: Op::Assign(Some("1".into())),
+        ids: ["crowded".into()].into(),
+    };
+    let origin = Origin { stamp: Stamp::new(Time(2), 0), view: View::at(Time(1)) };
+    fold_into(&engine, &[Arc::new(Record { origin, writes: (0..keys).map(write).collect() })]);
+    let counted = reads.clone();
+    disk.before_each_operation(move |_, _| _ = counted.fetch_add(1, Ordering::Relaxed));
+    let runs = Vec::from_iter(engine.version().runs.iter().cloned().map(Arc::unwrap_or_clone));
+    assert!(count_sound_keys(&runs, &all).unwrap()[&Place::of("crowded")] > 0);
+    assert!(reads.load(Ordering::Relaxed) < keys, "{reads:?} reads");
 }
 
 #[test]
