@@ -14,7 +14,21 @@ themselves, and a recovery begins above it.
 Where another replica was up, such a store gives way and copies what it would skip (`a_store_that_was_down_and_ahead_of_a_recovered_ledger_copies_what_it_would_skip`).
 Where none was, its rows are kept, and it never takes in the writes that were stamped below their time: `known_issue_a_write_is_skipped_if_every_replica_was_down_and_ahead_of_a_recovery`.
 That takes cluster time that is further ahead of the date than the stores have been down. No running node can tell this from a run in which those stores are not ahead, so no choice of a time is safe.
-The command could refuse until every range has a replica up, or a store that returns could replay the new epoch over its rows. Neither has been tried.
+
+**An attempt that failed: the store goes back for the writes.** A store that found every ledger recovered below its rows, in epochs that it had not seen, moved its checkpoint back
+to just inside the loss and followed from there. It was built and run in the store's scripted cluster, which has one ledger. None of it is kept.
+
+- The known issue's test then passed, once the scripted ledger listed its recoveries in `Epoch::forced`, as a real one does.
+- A store that was only cut off still skipped the write, and replicas that had stopped at different times differed. Both were mended: the first by opening its disk again, the second by settling the loss on each replica's newest record.
+- With writes of every kind, no replica was left with a whole copy. The rows now held stamps above those of later records, and a key's versions are taken to be in order of stamp. Twelve seeds passed once their fold no longer relied on that.
+- **What stopped it:** a set's member that only the stores had kept could be read, but a later remove did nothing, for good. A remove cancels the inserts in its writer's view, and this insert was stamped in the future.
+  The same remove worked once cluster time had passed that stamp. By reading, a put of versions fails to replace a kept one in the same way, and `Adds` relies on the order of its stamps too. So an acknowledged write was still without effect.
+- `a_ledgers_loss_costs_only_what_no_store_had_and_leaves_the_replicas_alike` also failed with it, at seed 8. That was not traced; the changed script, which listed holes as recoveries too, may be the cause.
+
+Nor did it cover a recovery in which some ledger loses nothing, as that one's records would be folded twice.
+
+**What is left to try.** The rows' stamps would have to be rewritten, or the new writes must not be stamped below them. A recovered ledger could refuse writes to a range until one of its replicas has been heard, and go on above that replica's time.
+Or the command could refuse until every range has a replica up, but the guide lets it recover without one, and those stores may be gone for good. Neither has been built.
 
 **Tests.** `rule_175_a_recovered_ledger_goes_on_above_what_followers_have_passed`, and the simulation's series `--focus losses`.
 
