@@ -17,6 +17,9 @@ Each run of unused seeds also had a tenth as many with `--focus caches`, of whic
 | Just after 7fee5a2* | 2,000 | 0 | 1: [**two ranges were lost**](../bug-crowded-store-drops-sound-rows.md) |
 | Eight builds, from 72d0a22 to b7bf7b6 | 14,400: the first 800 of each thousand | 6000000 | 1, which is open: [an audit that retries kept from an answer](../bug-retries-starve-a-large-read.md) |
 | b7bf7b6, and again 2f61591 | 2,000 | 0 | None |
+| 8813138, with no seeds for caches | 6,000 | 9000000 | None |
+| f39f1b1, with no seeds for caches | 12,000 | 9400000 | None |
+| b15e27d, and again f39f1b1 | 2,000 | 0 | None |
 
 The new series `--focus losses` ran about 8,000 seeds, as it was being written. It found [a recovery that stamped into the past](../bug-recovery-stamps-into-the-past.md),
 [a replica that gave itself up](../bug-copied-rows-claim-later-records.md), [caches and memos that outlasted a loss](../bug-cache-outlasts-a-hole.md) and [three stalls](../bug-stalls-around-losses.md).
