@@ -10,6 +10,20 @@
 
 **Cost.** A second record where one did.
 
-**What stays.** A merge may drop the tombstone while the ledger that lost the delete still has the put, as it has if trimming is held back. If every replica is then damaged in that id,
-the value comes back: `known_issue_a_lost_delete_is_undone_once_its_tombstone_is_merged_away`. A key that is absent from damaged rows was either deleted or in the damaged block, and the salvage cannot tell which.
-Merges could keep tombstones until the ledgers have trimmed past them, but `--purge-after-s` would then not hold for deleted ids while a store is down. That has not been tried.
+## Once the tombstone is merged away
+
+**How it showed.** A merge dropped the tombstone while the ledger that lost the delete still had the put. Every replica was then damaged in that id, and the value came back.
+
+**Cause.** A salvage took only keys with rows for sound, and replayed the ledgers' records for all the others.
+
+**Fix** (rule 226). A key is sound too if every run can be searched for it and none has a row. It then takes no record from before the salvaged rows, and no loan from an older store.
+Each key is judged once, so a read error that passes cannot let a put through and hold back its delete. An id with any legible row is salvaged, and not emptied.
+Merges are unchanged. To keep tombstones until the ledgers trim would have kept deleted ids beyond `--purge-after-s`, and was not built.
+
+**Tests.** `rule_226_a_salvage_keeps_a_delete_whose_tombstone_is_merged_away`, and `rule_226_an_older_store_lends_no_key_that_the_salvaged_rows_have_deleted`.
+
+**Cost.** A salvage looks up each key that the older records name, holds those records until a worker has done so, and may write the id's rows once more. Not measured. No format or message changed.
+
+**What stays.** Only the chosen store's rows can show that a key is empty, as a loan is made of rows. If that store missed the delete, or cannot read the block in which the key would be,
+a lender that has merged the tombstone away cannot correct it: `known_issue_a_lost_delete_is_undone_if_only_a_lender_has_merged_it`.
+A loan would have to say which keys the lender cannot read, which needs a new message. Choosing the newest rows first, in place of rule 213, would mend the first form alone. Neither has been tried.

@@ -253,7 +253,7 @@ impl Store {
                 }
                 Done::Reread(reread) => {
                     if let Some(replica) = &mut self.replica {
-                        replica.reread(reread);
+                        replica.reread(*reread);
                     }
                 }
                 Done::Measured(measurement) => self.space.measured(measurement, now),

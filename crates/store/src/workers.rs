@@ -81,7 +81,7 @@ pub enum Done {
     Written(Written),
     Compacted(Compacted),
     Ingested(Ingested),
-    Reread(Reread),
+    Reread(Box<Reread>),
     Paged(Paged),
     Staged(Staged),
     Measured(Measurement),

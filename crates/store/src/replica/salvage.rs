@@ -1,7 +1,8 @@
 //! Telling a damaged id's sound keys from the rest (rule 141).
 //!
 //! Where an id has several blocks, the index says at which key each ends. So a key is sound if a search for its rows
-//! meets no damage in any run, from the newest down to one that hides the older ones.
+//! meets no damage in any run, from the newest down to one that hides the older ones. That goes for a key
+//! with no rows too: it may have been deleted, and a merge has dropped the tombstone (rule 226).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,11 +17,34 @@ use crate::export::Export;
 /// Counting a key takes a read, and holds up rows that may be readable again. Other stores lend what the chosen one lacks.
 const MAX_COUNTED_KEYS: u32 = 256;
 
+type Key = (Place, Vec<u8>, Family);
 /// Keys, in the order of their rows.
-pub type Keys = BTreeSet<(Place, Vec<u8>, Family)>;
+pub type Keys = BTreeSet<Key>;
+
+/// Which keys of some damaged rows are sound.
+#[derive(Default)]
+pub struct Sound {
+    /// Each key is judged once, as a read that fails may succeed later.
+    verdicts: BTreeMap<Key, bool>,
+    /// The damaged rows, by the spans that they hold.
+    sources: Vec<(Spans, Vec<Run>)>,
+}
+
+impl Sound {
+    /// Whether a key's rows have been kept, or it is certain to have none. This may read the disk.
+    pub fn has(&mut self, head: RowKey) -> bool {
+        let Some((_, runs)) = self.sources.iter().find(|(spans, _)| spans.contains(head.place)) else {
+            return false;
+        };
+        *self
+            .verdicts
+            .entry((head.place, head.id.into(), head.family))
+            .or_insert_with(|| is_absent(runs, head))
+    }
+}
 
 /// Writes the sound keys in `spans` to new runs, one for each of `runs`, and adds them to `sound`.
-pub fn sound_part(engine: &Engine, runs: &[Run], spans: &Spans, sound: &mut Keys) -> Result<Vec<Run>> {
+pub fn sound_part(engine: &Engine, runs: &[Run], spans: &Spans, sound: &mut Sound) -> Result<Vec<Run>> {
     let reader = &Reader::new(Rows::default(), Mode::Scan);
     let (mut writers, mut written) = (Vec::from_iter(runs.iter().map(|_| engine.writer())), Keys::new());
     for key in legible_keys(runs, spans, reader)? {
@@ -35,7 +59,8 @@ pub fn sound_part(engine: &Engine, runs: &[Run], spans: &Spans, sound: &mut Keys
     if !engine.reads_back()? || sound_keys(runs, spans)? != written {
         return Err(Fault::Unavailable("reads fail while damaged rows are salvaged".into()));
     }
-    sound.append(&mut written);
+    sound.verdicts.extend(written.into_iter().map(|key| (key, true)));
+    sound.sources.push((spans.clone(), runs.to_vec()));
     writers.into_iter().map(|writer| Ok(Run::new(0, writer.finish(spans)?))).collect()
 }
 
@@ -56,7 +81,7 @@ pub fn lend(engine: &Engine, set_aside: &[SetAside], spans: &Spans) -> Result<Ex
     for kept in set_aside {
         let (runs, missing) = engine.reopen(kept, &BTreeSet::new())?;
         let opened = kept.spans.intersection(spans).difference(&missing.places);
-        let sound = sound_part(engine, &runs, &opened, &mut Keys::new())?;
+        let sound = sound_part(engine, &runs, &opened, &mut Sound::default())?;
         all.extend(sound.iter().map(|run| run.within(&opened)));
         lacking = lacking.difference(&opened);
     }
@@ -72,10 +97,11 @@ pub fn with_loan(
     spans: &Spans,
     own: Vec<Slice>,
     lent: Vec<Slice>,
-    kept: &Keys,
+    kept: &mut Sound,
 ) -> Result<Vec<Slice>> {
     let reader = &Reader::new(Rows::default(), Mode::Scan);
-    let taken = &legible_keys(&[Run::new(0, lent.clone())], spans, reader)? - kept;
+    let mut taken = legible_keys(&[Run::new(0, lent.clone())], spans, reader)?;
+    taken.retain(|(place, id, family)| !kept.has(RowKey::new(*place, id, *family)));
     let write = |runs, wanted: &dyn Fn(RowKey) -> bool| {
         let (mut export, mut writer) = (Export::of_runs(runs)?, engine.writer());
         while export.step(&mut |key, cell| if wanted(key) { writer.push(key, cell) } else { Ok(()) })? {}
@@ -85,7 +111,7 @@ pub fn with_loan(
     write(vec![write(vec![lent], &is_taken)?, write(vec![own], &|key| !is_taken(key))?], &|_| true)
 }
 
-/// How many keys with sound values each place in `spans` has, up to a limit, if it has any sound key. The others are tombstones.
+/// How many keys with sound values each place in `spans` has, up to a limit, if any of its rows can be read.
 pub fn count_sound_keys(runs: &[Run], spans: &Spans) -> Result<BTreeMap<Place, u32>> {
     let (reader, mut counts) = (&Reader::new(Rows::default(), Mode::Scan), BTreeMap::new());
     for (place, id, family) in legible_keys(runs, spans, reader)? {
@@ -93,6 +119,7 @@ pub fn count_sound_keys(runs: &[Run], spans: &Spans) -> Result<BTreeMap<Place, u
             continue;
         }
         let (head, mut has_value) = (RowKey::new(place, &id, family), false);
+        let count = counts.entry(place).or_default();
         let Some(depth) = depth(runs, head, reader)? else { continue };
         for run in &runs[..depth] {
             unless_damaged(read_key(run, head, reader, &mut |_, cell| {
@@ -100,7 +127,7 @@ pub fn count_sound_keys(runs: &[Run], spans: &Spans) -> Result<BTreeMap<Place, u
                 Ok(())
             }))?;
         }
-        *counts.entry(place).or_default() += u32::from(has_value);
+        *count += u32::from(has_value);
     }
     Ok(counts)
 }
@@ -133,6 +160,16 @@ fn depth(runs: &[Run], head: RowKey, reader: &Reader) -> Result<Option<usize>> {
         }
     }
     Ok(Some(runs.len()))
+}
+
+/// Whether every run can be searched for a key, and none has a row of it.
+fn is_absent(runs: &[Run], head: RowKey) -> bool {
+    let (reader, mut has_row) = (&Reader::new(Rows::default(), Mode::Scan), false);
+    let mut note = |_: RowKey, _: Cell| {
+        has_row = true;
+        Ok(())
+    };
+    runs.iter().all(|run| read_key(run, head, reader, &mut note).is_ok()) && !has_row
 }
 
 /// Shows `sink` the rows that a run has of a key. It reads no block in which the key can have none.

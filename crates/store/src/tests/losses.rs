@@ -620,9 +620,49 @@ fn rule_216_a_salvage_keeps_a_delete_that_only_stores_have() {
 }
 
 #[test]
-#[should_panic(expected = "the deleted value is back")]
-fn known_issue_a_lost_delete_is_undone_once_its_tombstone_is_merged_away() {
+fn rule_226_a_salvage_keeps_a_delete_whose_tombstone_is_merged_away() {
     assert!(keeps_a_delete_that_only_stores_have(true), "the deleted value is back");
+}
+
+/// Store 0 is down during a delete, which the others merge away. They can read two of the id's three other keys.
+fn keeps_a_delete_that_a_store_has_missed(is_lost: bool, its_damage: &[&str]) -> bool {
+    let mut cluster = Cluster::new(1, 3, 3);
+    super::salvage::put_large(&mut cluster, "lost", &["a", "b", "c"]);
+    cluster.with_ledger(|ledger| (ledger.trims, ledger.is_idle) = (false, true));
+    put_extra(&mut cluster, &["lost"]);
+    cluster.world.kill(cluster.stores[0].0);
+    let family = Family::new("test", "extra", Kind::Register);
+    let delete = Write { family, op: Op::Assign(None), ids: ["lost".into()].into() };
+    match is_lost {
+        true => keep_a_lost_write(&mut cluster, delete),
+        false => cluster.with_ledger(|ledger| ledger.extra_writes = vec![delete]),
+    }
+    cluster.run(seconds(15));
+    assert_eq!(has_value(&mut cluster, "lost"), Some(false));
+    (1..3).for_each(|store| corrupt(&mut cluster, store, "a"));
+    its_damage.iter().for_each(|name| corrupt(&mut cluster, 0, name));
+    cluster.run(seconds(8));
+    assert!(recover(&mut cluster));
+    cluster.run(seconds(5));
+    !has_value(&mut cluster, "lost").expect("the id can be read")
+}
+
+#[test]
+fn rule_226_an_older_store_lends_no_key_that_the_salvaged_rows_have_deleted() {
+    for is_lost in [false, true] {
+        assert!(keeps_a_delete_that_a_store_has_missed(is_lost, &["a", "b", "c"]), "lost: {is_lost}");
+    }
+}
+
+#[test]
+fn a_salvage_of_older_rows_replays_a_delete() {
+    assert!(keeps_a_delete_that_a_store_has_missed(false, &["a"]));
+}
+
+#[test]
+#[should_panic(expected = "the deleted value is back")]
+fn known_issue_a_lost_delete_is_undone_if_only_a_lender_has_merged_it() {
+    assert!(keeps_a_delete_that_a_store_has_missed(true, &["a"]), "the deleted value is back");
 }
 
 /// Whether a write is taken in, if a recovered ledger has gone on from a time that the stores `ahead` had passed.

@@ -26,7 +26,7 @@ fn register(name: &str) -> Family {
 }
 
 /// Gives an id a register for each name, too large to share a block, and waits until that is only in rows.
-fn put_large(cluster: &mut Cluster, id: &str, names: &[&str]) {
+pub fn put_large(cluster: &mut Cluster, id: &str, names: &[&str]) {
     let put = |name: &&str| {
         let value = format!("\"value of {name}.{}\"", " ".repeat(20_000));
         Write { family: register(name), op: Op::Assign(Some(value.as_str().into())), ids: [id.into()].into() }
