@@ -1,6 +1,6 @@
 # `hence dev` missed saves of files outside the app's folder
 
-**How it showed.** A save of `../shared.ts`, or of a file in a linked folder, deployed nothing, and the old code went on running.
+**How it showed.** A save of `../common.ts`, or of a file in a linked folder, deployed nothing, and the old code went on running.
 
 **Cause.** It watched the folder alone.
 

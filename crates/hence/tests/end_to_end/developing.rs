@@ -44,16 +44,16 @@ fn a_new_app_is_deployed_at_every_save() {
 #[test]
 fn dev_deploys_a_save_of_a_file_that_is_imported_from_outside_the_folder() {
     let cluster = Cluster::unstarted();
-    let (log, shared) = (cluster.scratch.path().join("log"), cluster.scratch.path().join("shared.ts"));
-    cluster.write_app("app", "export * from '../shared';");
+    let (log, common) = (cluster.scratch.path().join("log"), cluster.scratch.path().join("common.ts"));
+    cluster.write_app("app", "export * from '../common';");
     let export = |name| format!("import {{ query }} from 'hence'; export const {name} = query(() => 1);");
-    std::fs::write(&shared, export("first")).unwrap();
+    std::fs::write(&common, export("first")).unwrap();
     let mut dev =
         Foreground::start(&mut cluster.command(&format!("dev app --port {}", cluster.ports.first)), &log);
     let shows =
         |text: &str| eventually(text, || std::fs::read_to_string(&log).unwrap().contains(text).then_some(()));
     shows(": first");
-    std::fs::write(&shared, export("second")).unwrap();
+    std::fs::write(&common, export("second")).unwrap();
     shows(": second");
     dev.interrupt();
 }
