@@ -1,7 +1,9 @@
 # Class fields ignored the app's `tsconfig.json`
 
 **How it showed.** With a `target` before ES2022, or `useDefineForClassFields: false`, `tsc` assigns fields in the constructor and drops those with no value.
-The bundler always defined them as JavaScript does. So `id!: number` wiped what the base class had set, and `copy = this.text` was `undefined`, with a 200.
+Once deployed, `id!: number` wiped what the base class had set, and `copy = this.text` was `undefined`, with a 200.
+
+**The cause.** The bundler always defined fields as JavaScript does.
 
 **The fix.** The bundler reads those two options from the folder's `tsconfig.json`, and from what it extends. Without either, fields are JavaScript's, as in the file that `hence new` writes.
 

@@ -1,3 +1,7 @@
 # A large cache panicked for want of addresses
 
-It had the same cause, and has the same fix, as [the cache that outgrew its limit](bug-cache-outgrows-its-limit.md).
+**How it showed.** A cache of over 8 GB panicked, and ended its node, once it held 131,072 values of just over 64 KB.
+
+Its cause, its fix and their cost are those of [the cache that outgrew its limit](bug-cache-outgrows-its-limit.md).
+
+**Test.** `a_cache_that_is_short_of_addresses_evicts`.

@@ -1,6 +1,8 @@
 # Murmurline's archive replaced other users' posts
 
-**How it showed.** `archive` looked only at the id of a batch's first thread. Under any other id it replaced a post, author and all.
+**How it showed.** One user's `archive` replaced another's post, author and all.
+
+**The cause.** It looked only at the id of a batch's first thread.
 
 **The fix.** It reads every id, of threads and of replies. A thread that the user has brought in already is left alone, and any other id
 that is taken, or given twice, fails the batch. A read alone is not enough, as the snapshot may lack a new post. So an id of the app's

@@ -65,7 +65,11 @@ reach; their shares were not measured apart. Nor were the top rate, cold data, o
 
 | What is refused | When | Why |
 |---|---|---|
-| Every request | Storage is on fewer than three machines | [Copies](../bug-two-copies-on-one-machine.md) |
+| Every write | Storage is on fewer than three machines | [Copies](../bug-two-copies-on-one-machine.md) |
+| `hence node remove` | It would leave most controllers down, or no running gateway, relay or agent | [Removals](../bug-removal-takes-controllers-majority.md) |
+| A new node, key, import or deploy | Nodes and apps would pass 384 KiB compressed, which is about 10,000 nodes | [The map](../bug-map-outgrows-etcd.md) |
+| A client's first mutation, as `"unknown"` | Its device's clock is far out. It used to be sent again under a key with no date | [Statuses](../bug-refused-key-applied-later.md) |
+| A call whose key has no date, with 504 | It took over about 200 s to reach its ledger | [Thawed attempts](../bug-thawed-attempt-applied-again.md) |
 | A node's old folder, without `--take-over` | It has been replaced from another address | [Replaced nodes](../bug-replaced-node-returns.md) |
 | An app's mutations, with `503 held` | A restore has brought back a lower `keep`, until the next deploy | [Feeds](../bug-restored-registry-destroys-feed.md) |
 | A deploy or rollback that changes a family | An import into the app is unfinished | [Imports](../bug-resumed-import-keeps-old-families.md) |
@@ -75,6 +79,20 @@ reach; their shares were not measured apart. Nor were the top rate, cold data, o
 | A call, with 503 in place of 400, 409, 410 or 507 | It had been hedged | [Statuses](../bug-refused-key-applied-later.md) |
 | A call, with 429 | Its queue is growing and it would wait 160 ms; or it is large, and has found no room at its ledger in 1 s | [Queues](../bug-overload-tests-without-margin.md), [large writes](../bug-large-writes-and-reads-cut-links.md) |
 | A new address at HAProxy | Three quarters of the connections are in use, and it has 32 | [Strangers](../bug-stranger-fills-balancer.md) |
+
+### The same faults on both builds
+
+The guides' narrower sentences were tried on real processes, once each with b050f8b and 4371b8c9, to tell a cost from a more exact wording.
+
+| Case | b050f8b | 4371b8c9 |
+|---|---|---|
+| Three storage nodes are left, on two machines | Writes go on | **No write is saved** |
+| Two of six storage nodes are dead and made up for, and the other four restart | Writes after 0.1 s | After 1.1 s |
+| One of six is dead, the others restart, and a ledger's member has an empty disk | After 0.1 s | After 1.2 s |
+| Two of six are dead, the others restart, and a member has an empty disk | After 0.1 s | **It waits for an operator** |
+| A key that got a 422 is sent with other arguments | 409 | 409 |
+| With etcd down, a controller starts on an emptied folder | It serves | It serves |
+| The same, with another `--data` | It waits for etcd | It waits for etcd |
 
 ## What now fails that passed in silence
 
