@@ -307,7 +307,7 @@ This covers `6b04ebd` and `b2e2a68`, by someone who wrote neither.
 | Change | Verdict |
 |---|---|
 | It skips ids whose sound keys no one store has | **Eased, to pass over a bug.** That is [fixed](../bug-salvage-picks-the-worse-store.md), and the check restored |
-| It skips the sound keys of an id that another replica has whole | **Eased, to pass over a bug**, which is open and now has its own test. It hides only records that a ledger has lost, as the whole replica's copy is still checked |
+| It skips the sound keys of an id that another replica has whole | **Eased, to pass over a bug**, which was then open, and has [since been fixed](../bug-salvage-picks-the-worse-store.md). It hides only records that a ledger has lost, as the whole replica's copy is still checked |
 | A lost table or piece of index counts as damage to its whole span | It matches the guide, and the command refuses there without its flag. It does accept the loss of a register whose newest value lies above that table |
 | An import's record can be lost with ledger 0's others | Right: that ledger saves it |
 

@@ -15,7 +15,7 @@ Each run of unused seeds also had a tenth as many with `--focus caches`, of whic
 | 72d0a22, with no seeds for caches | 1,500 | 5400000 | None |
 | fd32f70, and again 3fb9529 | 2,000 | 0 | None |
 | Just after 7fee5a2* | 2,000 | 0 | 1: [**two ranges were lost**](../bug-crowded-store-drops-sound-rows.md) |
-| Eight builds, from 72d0a22 to b7bf7b6 | 14,400: the first 800 of each thousand | 6000000 | 1, which is open: [an audit that retries kept from an answer](../bug-retries-starve-a-large-read.md) |
+| Eight builds, from 72d0a22 to b7bf7b6 | 14,400: the first 800 of each thousand | 6000000 | 1, since fixed: [an audit that retries kept from an answer](../bug-retries-starve-a-large-read.md) |
 | b7bf7b6, and again 2f61591 | 2,000 | 0 | None |
 | 8813138, with no seeds for caches | 6,000 | 9000000 | None |
 | f39f1b1, with no seeds for caches | 12,000 | 9400000 | None |
