@@ -27,6 +27,7 @@ use std::time::Duration;
 use causal::Time;
 use planner::Planner;
 pub use room::{disk_warning, fullest, headroom, room};
+pub use sightings::FRESH;
 use sightings::Sightings;
 use wire::Space;
 use wire::map::{COPIES, MIN_ZONES, Map, NodeId, Range};

@@ -9,7 +9,7 @@ use super::cost::Demand;
 use super::{COPIES, Sighting, Stores};
 
 /// A report older than this may be of a disk that has since been lost.
-const FRESH: Duration = Duration::from_millis(1500);
+pub const FRESH: Duration = Duration::from_millis(1500);
 
 /// What is known of the stores.
 pub struct Sightings<'a> {

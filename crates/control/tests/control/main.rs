@@ -7,5 +7,6 @@ mod fleet;
 mod imports;
 mod leases;
 mod names;
+mod pulses;
 mod restores;
 mod stand_ins;
