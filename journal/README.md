@@ -121,7 +121,23 @@ Begin with the first two.
 | [tags-are-not-names](tags-are-not-names.md) | A wrong answer that no test could have drawn |
 
 Each bug that was found after b050f8b has a file `bug-NAME.md`: how it showed, its cause, the fix, its test and what that cost.
-[What the fixes cost](runs/what-the-fixes-cost.md) adds those up.
+[What the fixes cost](runs/what-the-fixes-cost.md) adds those up. Those of two earlier reviews were fixed before b050f8b, and are told with their designs:
+
+| The bug | Where |
+|---|---|
+| Work that was not awaited counted in part | [what-a-function-is-promised](what-a-function-is-promised.md) |
+| A deploy changed a guard, a kind or a `keep`, also by a declaration inside a function | [what-a-deploy-may-change](what-a-deploy-may-change.md) |
+| A jump of the clocks stopped writes | [wrong-clocks](wrong-clocks.md) |
+| Old code filled the registry | [room-in-the-registry](room-in-the-registry.md) |
+| The loss of one store filled the rest | [full-disks](full-disks.md) |
+| Read errors, bad sectors or one flipped bit cost sound rows, and a lost id could not be given up | [damage-and-lost-keys](damage-and-lost-keys.md) |
+| Overwrites filled a disk, a large delete freed nothing, and files piled up | [garbage](garbage.md) |
+| A drain stopped reads | [records-during-a-copy](records-during-a-copy.md) |
+| A large cache could not change its relay | [moving-a-large-cache](moving-a-large-cache.md) |
+| A flood of HTTP/2 settings, and a bare line feed in a chunk | [hostile-input](hostile-input.md) |
+| An import kept what had moved away, and took longer names and other spellings than functions do | Commit 38f2bf6f |
+| Recalled memos escaped the limit on CPU time, and `mergeNewest` counted repeats | Commit 7bcf801a |
+| A very large key could not be copied | Commit 8f693d24 |
 
 [`runs/`](runs) has the logs of benchmarks, simulations and checks, failures included.
 

@@ -97,7 +97,7 @@ The guides' narrower sentences were tried on real processes, once each with b050
 ## What now fails that passed in silence
 
 Storing a `Map`, a `Set` or a promise; an amount that a counter cannot hold; using a global that is missing; a memo that reads a variable
-which a function assigns; an empty idempotency key; an option that `hence up` cannot apply; a node's name of over 255 bytes; over 256 ledgers in a new cluster;
+which a function assigns; an empty idempotency key; an option that `hence up` cannot apply; a node's name of over 255 bytes; over 256 ledgers in a new cluster; over 100,000 calls in one request;
 a function that is exported inside a `Map` or a `Set`; a `require` of a computed name that may mean a file; a `call` that has been taken off another call's `ctx`; and a few rare forms of enum, namespace and `super()`.
 Class fields now follow the nearest `tsconfig.json`, from an app's next deploy. The client says `applied: "unknown"` of a proxy's own 4xx, where it said `"no"`.
 
