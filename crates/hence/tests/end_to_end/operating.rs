@@ -178,6 +178,19 @@ fn murmurline_gives_the_bench_no_wrong_answer() {
 }
 
 #[test]
+fn rule_66_a_history_that_is_given_to_up_does_not_move_the_age_of_a_collapse() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3 --serving 1 --history-s 50");
+    let registry = registry::open(&registry::Location::File(cluster.dir().join("registry"))).unwrap();
+    for history in [600, 35] {
+        cluster.run("down");
+        cluster.run(&format!("up --detach --history-s {history}"));
+        let settings = registry.read().unwrap().unwrap().settings;
+        assert_eq!((settings.history.as_secs(), settings.collapse_age().as_secs()), (history, 50));
+    }
+}
+
+#[test]
 fn settings_that_are_changed_at_once_all_take_effect() {
     let cluster = Cluster::unstarted();
     cluster.up("--storage 3");
