@@ -13,3 +13,7 @@ lease. So such connections now take turns at 1 ms of each of their worker's turn
 **What it cost.** HTTP/2 connections that have sent much and never a key may be closed while memory is in fact free. During a flood a user's new HTTP/2 connection waits among them until its first request has been read.
 
 **An independent check** tried eight floods over HTTPS, on a gateway with three HTTP threads. Its node grew by 390 MB at most, logged nothing, and answered every call of a user.
+
+**A second** found that this closed users' connections with no flood at all. Of 300 new ones that each sent a call of 100 KB with a good key, 171 got no answer: each counted as 4 MiB while its first read waited for a turn.
+Bytes now count 64 times only once the crate has taken them, and by then a user's key has been seen (`connections_are_not_closed_for_what_has_yet_to_be_decoded`).
+Three such bursts on a local cluster lost 216, 135 and 153 calls before that change, and none after.

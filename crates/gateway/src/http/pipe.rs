@@ -104,8 +104,10 @@ impl Pipe {
         shared.unread_capacity + shared.stream.held_bytes()
     }
 
-    pub fn received(&self) -> usize {
-        self.lock().stream.received()
+    /// Returns how many bytes the crate has taken so far, at most.
+    pub fn taken(&self) -> usize {
+        let shared = self.lock();
+        shared.stream.received().saturating_sub(shared.unread.len())
     }
 
     pub fn tls_bytes(&self) -> usize {

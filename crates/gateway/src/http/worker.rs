@@ -363,6 +363,7 @@ impl Machine for Worker {
 #[allow(clippy::disallowed_methods)]
 mod tests {
     use std::cell::Cell;
+    use std::io::Write;
     use std::os::unix::net::UnixStream;
 
     use super::*;
@@ -390,8 +391,8 @@ mod tests {
         fn halt(&mut self, _: String) {}
     }
 
-    #[test]
-    fn many_strangers_floods_share_a_small_part_of_each_turn() {
+    /// A worker with so many new HTTP/2 connections, and their clients' ends.
+    fn with_connections(count: usize) -> (Worker, Vec<UnixStream>) {
         let driver = net::Driver::new(None, None).unwrap();
         let ((inbox, deliveries), (outbox, _batches)) = (Inbox::new(driver.waker()), Outbox::new(0, None));
         let mut worker =
@@ -403,10 +404,29 @@ mod tests {
             worker.open_http2(stream, Vec::new(), Moment(0));
             theirs
         };
-        let _clients = Vec::from_iter((0..10).map(connect));
+        let clients = Vec::from_iter((0..count).map(connect));
+        (worker, clients)
+    }
+
+    #[test]
+    fn many_strangers_floods_share_a_small_part_of_each_turn() {
+        let (mut worker, _clients) = with_connections(10);
         for waiting in (0..10).rev() {
             worker.poll(&mut Slow::default());
             assert_eq!(worker.resumable_strangers.len(), waiting);
         }
+    }
+
+    /// Any of them may be a user's, whose key has yet to be seen.
+    #[test]
+    fn connections_are_not_closed_for_what_has_yet_to_be_decoded() {
+        let (mut worker, mut clients) = with_connections(100);
+        for (slot, client) in clients.iter_mut().enumerate() {
+            client.write_all(&[0; 60_000]).unwrap();
+            worker.step(slot, Moment(0), |connection, calls, scratch| connection.read(scratch, calls));
+            worker.limit_memory(Moment(0));
+        }
+        assert_eq!(worker.connections.len(), 100);
+        assert!(worker.held_bytes > 100 * 60_000);
     }
 }
