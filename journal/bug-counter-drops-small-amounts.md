@@ -14,3 +14,6 @@ The reference now has the unit and the limits.
 
 **An independent check** found that the fix refused differences of ordinary prices, such as 19.94 - 19.93, which carry the error of their larger terms. One part in 10^9, up to 10^-11,
 is now rounded off too, which allows for cents up to 65,536 (`a_counter_takes_what_ordinary_sums_of_money_come_to`). An amount that would round to nothing still throws.
+
+**A second** found the same of larger balances: `250000.10 - 249999.99` threw, though it had been taken before the fix. Such a difference has no bit finer than its terms' last, so its own last bit bounds
+its error. An amount that rounds to whole cents, and is off by no more than that, is now taken, which allows for terms up to 2^22 (`a_counter_takes_the_difference_of_two_large_balances`). `0.0100000004` still throws.

@@ -6,9 +6,19 @@ const UNIT: i128 = 1_000_000_000;
 
 /// How much of an amount may be rounded off, as the error of the floating-point sums that gave it. A product's error
 /// goes with its own size. A difference, as of two prices, has that of its larger terms, and this allows for terms up to 65,536.
+/// Between larger sums of money it is whole cents but for an error that its own last bit bounds, as the terms had no finer one.
 fn tolerance(amount: f64) -> f64 {
     let of_a_difference = (amount.abs() * 1e-9).min(1e-11);
-    of_a_difference.max(amount.abs() * 1e-13)
+    let cents = (amount * 100.0).round();
+    let is_cents = cents != 0.0 && (amount - cents / 100.0).abs() * (UNIT as f64) < 0.5;
+    let of_balances = if is_cents { 2.0 * last_bit(amount) } else { 0.0 };
+    of_a_difference.max(of_balances).max(amount.abs() * 1e-13)
+}
+
+/// The worth of the lowest bit that is set in a number. That of a power of two is only approximate.
+fn last_bit(number: f64) -> f64 {
+    let bits = number.to_bits();
+    (number - f64::from_bits(bits & (bits - 1))).abs()
 }
 
 /// A counter's value, or an amount to add, in billionths. Floating-point sums depend on how they

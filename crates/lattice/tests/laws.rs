@@ -285,3 +285,16 @@ fn a_counter_takes_what_ordinary_sums_of_money_come_to() {
     }
     assert_eq!(Count::from_number(1e15).map(Count::to_number), Ok(1e15));
 }
+
+#[test]
+fn a_counter_takes_the_difference_of_two_large_balances() {
+    for old in (6_000_000..400_000_000_i64).step_by(99_991) {
+        for change in [1, -10, 99, 12_345] {
+            let amount = (old + change) as f64 / 100.0 - old as f64 / 100.0;
+            assert_eq!(Count::from_number(amount), Ok(Count(i128::from(change) * 10_000_000)), "{amount}");
+        }
+    }
+    for amount in [0.010_000_000_4, 1.0 / 1024.0, 0.5f64.powi(32), 100.0 / 3.0] {
+        assert!(Count::from_number(amount).is_err(), "{amount}");
+    }
+}
