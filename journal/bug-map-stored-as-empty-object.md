@@ -12,3 +12,6 @@ returned, so their results and a memo's argument are now refused too. A result f
 **Test.** The two `what_json_would_empty_...` in `runtime/tests/values.rs`, and `executor/tests/executor/results.rs`.
 
 **Cost.** An app that stored such a value now gets a 422. Plain objects and arrays take no new step.
+
+**A later check** found that this failed ordinary apps, and only when something else had gone wrong: a callee or a memo that returned what `Promise.allSettled` or zod's `safeParse` gave made
+the request a 422. An error in such a result is now written as its `message` and its own fields, so it is neither refused nor emptied (`a_result_may_hold_an_error`). Writes and arguments still refuse one.

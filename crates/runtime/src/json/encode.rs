@@ -38,19 +38,24 @@ impl From<Thrown> for Unencodable {
 impl Codec {
     /// Returns what `JSON.stringify(value)` would.
     pub fn encode(&self, vm: &Vm, value: Ref, max_bytes: usize) -> Result<Json, Unencodable> {
-        self.walk(vm, value, max_bytes, false)
+        self.walk(vm, value, max_bytes, Opaque::Emptied)
     }
 
     /// The same, but it refuses what that would silently make `{}` of, such as a `Map` or a promise.
     pub fn encode_strictly(&self, vm: &Vm, value: Ref, max_bytes: usize) -> Result<Json, Unencodable> {
-        self.walk(vm, value, max_bytes, true)
+        self.walk(vm, value, max_bytes, Opaque::Refused)
     }
 
-    fn walk(&self, vm: &Vm, value: Ref, max_bytes: usize, is_strict: bool) -> Result<Json, Unencodable> {
+    /// As strict, but an error is written as its message and its fields. `Promise.allSettled` gives those, for one.
+    pub fn encode_for_caller(&self, vm: &Vm, value: Ref, max_bytes: usize) -> Result<Json, Unencodable> {
+        self.walk(vm, value, max_bytes, Opaque::RefusedUnlessError)
+    }
+
+    fn walk(&self, vm: &Vm, value: Ref, max_bytes: usize, opaque: Opaque) -> Result<Json, Unencodable> {
         let held: usize = self.suspended.borrow().iter().map(Vec::capacity).sum();
         let max_bytes = if held > MAX_NESTED_BYTES { 0 } else { max_bytes };
         let mut walk =
-            Walk { vm, codec: self, out: self.buffer.take(), max_bytes, is_strict, are_literals_data: None };
+            Walk { vm, codec: self, out: self.buffer.take(), max_bytes, opaque, are_literals_data: None };
         walk.out.clear();
         let json =
             walk.member(Key::NONE, value, &Path::TOP, Place::Top).and_then(|()| walk.reserve(0)).map(|()| {
@@ -66,6 +71,14 @@ impl Codec {
 }
 
 type Written = Result<(), Unencodable>;
+
+/// What becomes of an object whose contents are not among its enumerable properties.
+#[derive(Clone, Copy, PartialEq)]
+enum Opaque {
+    Emptied,
+    Refused,
+    RefusedUnlessError,
+}
 
 /// The objects that a value lies in, the innermost first.
 struct Path<'a> {
@@ -96,7 +109,7 @@ struct Walk<'a> {
     codec: &'a Codec,
     out: Vec<u8>,
     max_bytes: usize,
-    is_strict: bool,
+    opaque: Opaque,
     /// `None` if JavaScript has run since this was found out.
     are_literals_data: Option<bool>,
 }
@@ -216,7 +229,9 @@ impl<'a> Walk<'a> {
         } else if self.vm.is_raw_json(object) {
             self.out.extend(self.vm.display(self.vm.property(object, "rawJSON")?.get())?.bytes());
             return Ok(());
-        } else if let Some(kind) = self.vm.opaque_kind(object).filter(|_| self.is_strict) {
+        } else if self.opaque == Opaque::RefusedUnlessError && object.is_error() {
+            self.error_fields(&path)?
+        } else if let Some(kind) = self.vm.opaque_kind(object).filter(|_| self.opaque != Opaque::Emptied) {
             return Err(Unencodable::Opaque(kind));
         } else if let Some(length) = self.ask(|vm| vm.array_length(object))? {
             self.elements(length, &path)?
@@ -244,6 +259,16 @@ impl<'a> Walk<'a> {
             }
         }
         Ok(*b"{}")
+    }
+
+    /// Does the same for an error, whose message is seldom enumerable.
+    fn error_fields(&mut self, path: &Path) -> Result<[u8; 2], Unencodable> {
+        let keys = self.ask(|vm| vm.list_keys(path.object))?;
+        let brackets = self.fields(&keys, path)?;
+        if (0..keys.len()).all(|place| keys.key(place) != Some(Key::MESSAGE)) {
+            self.member_from_engine(Key::MESSAGE, path, Place::Field)?;
+        }
+        Ok(brackets)
     }
 
     /// Does the same for an array. The output is too large long before an index is.

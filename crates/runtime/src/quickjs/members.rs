@@ -31,6 +31,7 @@ pub struct Key(sys::JSAtom);
 impl Key {
     /// The key of a value that is nobody's member.
     pub const NONE: Key = Key(0);
+    pub const MESSAGE: Key = Key(sys::JS_ATOM_message as sys::JSAtom);
 
     /// `index` must be below 2^31.
     pub fn index(index: u32) -> Key {
