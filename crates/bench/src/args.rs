@@ -80,6 +80,10 @@ pub struct Target {
     /// PEM file of the authority that signed the gateways' certificates, for https
     #[arg(long, global = true)]
     pub ca: Option<PathBuf>,
+    // Off by default, as it saves little where packets are cheap: over loopback the driver took 44 µs a request, or 30
+    // to 36 with `--grain-us 1000`, against 37 to 43 for HTTP/1.1. Behind HAProxy, HTTP/2 cost a gateway 11 µs more.
+    // Turn it on between machines, for fewer packets and connections. See journal/cold-pages-that-are-cold.md and
+    // journal/http-2.md.
     /// Speaks HTTP/2 on few connections, as a load balancer does
     #[arg(long, global = true)]
     pub http2: bool,
@@ -211,12 +215,17 @@ pub(crate) struct Drivers {
     /// Threads of each driver [default: one for each 8,000 requests/s; one with --driver]
     #[arg(long, global = true, value_parser = clap::value_parser!(u32).range(1..))]
     pub threads: Option<u32>,
+    // Off by default, as a pinned thread cannot leave a core that others crowd. It keeps the driver's threads from
+    // waiting for each other, so turn it on if the driver has its machine to itself. That gain was not measured;
+    // journal/pinning-threads.md has it for nodes.
     /// Keeps each thread on a core of its own, for a driver that has its machine to itself
     #[arg(long, global = true)]
     pub pin: bool,
     /// Most connections of each thread, or streams with --http2
     #[arg(long, global = true, default_value_t = 512)]
     pub connections: usize,
+    // Off by default, as it gains no speed: it loaded 5,300 to 8,600 keys a second a store, against 32,100 to 42,700
+    // for an import. Turn it on to have the load go the way that an app's writes do. See journal/bulk-import.md.
     /// Loads the data by calling the app, and not with `hence import`
     #[arg(long, global = true)]
     pub through_calls: bool,
@@ -240,6 +249,8 @@ pub(crate) struct Limits {
     /// From a post's acknowledgement until a follower has it, over the run
     #[arg(long, global = true, default_value_t = 100.0)]
     pub visibility_ms: f64,
+    // Off by default, so that a slow run fails. Turn it on to check answers on a busy host, or under overload. It has
+    // no gain to measure, and no journal entry of its own.
     /// Report missed limits, but fail only on wrong answers or no progress
     #[arg(long, global = true)]
     pub no_limits: bool,

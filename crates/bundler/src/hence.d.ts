@@ -28,6 +28,8 @@ declare module "hence" {
   }
 
   export interface CallOptions {
+    // Off by default, as it costs a trip to another executor. Give it if the callee reads much that is likely to be
+    // cached there. That gain was not measured. Hence's journal/busy-callees.md has how such calls fare under load.
     /** Runs the function on the executor that this string maps to, and not here. */
     affinity?: string;
   }
@@ -43,8 +45,13 @@ declare module "hence" {
   }
 
   export interface MutationOptions<A> {
+    // Off by default, as the answer waits for every gateway: barriers' p99 was 22 to 32 ms. Turn it on for a write that
+    // nobody may miss, such as a block. The gain is that guarantee, and has no figure. See Hence's
+    // journal/links-and-wake-ups.md.
     /** No request that begins after this one is answered misses its writes, in any session. */
     barrier?: boolean;
+    // Off by default, as mutations that share a value must wait or run again. Turn it on where a write depends on a
+    // read, as in claiming a name. The gain is that guarantee, and has no figure; Hence's journal has no entry on it.
     /** Mutations that guard on an argument of this name, with the same value, run as if one at a time. */
     guard?: keyof A & string;
   }
@@ -97,6 +104,9 @@ declare module "hence" {
 
   /** Which earlier writes a set's `remove` or a `versions` `put` overrules. */
   export interface OverruleOptions {
+    // Off by default, as a client with no token could then remove nothing. It costs 8 bytes a write, and 8 for each
+    // reference in the token. Turn it on where a delayed request must not undo what its user never saw. That gain has
+    // no figure. See Hence's journal/what-a-function-is-promised.md.
     /**
      * Only those that the client's session token had seen, and this request's own. A request with no
      * token has seen none. Default: all in the request's snapshot, which may be far newer than the token.
@@ -155,6 +165,8 @@ declare module "hence" {
     with?: readonly T[];
   }
 
+  // `keep` is off by default, as it destroys older entries for good. It bounds a feed's size, so give it where only the
+  // newest are read. That gain was not measured. See Hence's journal/what-a-deploy-may-change.md.
   /** Entries in one order that respects causes. With `keep`, all but that many of the newest may be dropped. */
   export function feed<T>(name: string, options?: { keep?: number }): FeedFamily<T>;
   export interface FeedFamily<T> {

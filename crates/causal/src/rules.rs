@@ -25,6 +25,9 @@ pub const fn holds(_rule: u8) -> bool {
     true
 }
 
+// Off by default, and never for real data: it gives wrong answers on purpose. Turn it on to see that a test notices a
+// missing rule (journal/simulation.md), or to price causality. That cost about 9% in CPU on hot data and 6% on cold,
+// and leaving it out gave 1,800 to 4,800 wrong answers a run (journal/what-causality-costs.md).
 #[cfg(break_rules)]
 #[track_caller]
 pub fn holds(rule: u8) -> bool {

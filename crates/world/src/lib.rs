@@ -66,6 +66,8 @@ pub struct Config {
     pub max_frame: fn(&Message) -> usize,
     /// Whether what arrives is decoded from its bytes, or is the sender's own value (faster).
     pub decode: bool,
+    // Off by default, as it prints a great deal. Set `HENCE_TRACE`, or give `hence-sim --replay`, to follow one failing
+    // seed. No gain was measured, and there is no journal entry.
     /// Whether to print every message and fault.
     pub trace: bool,
 }

@@ -50,6 +50,8 @@ impl Role {
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct Layout {
+    // For tests only. Off by default, so that each role can be harmed alone. Turn it on to check the layout of a large
+    // fleet. It has no gain to measure; journal/runs/outside-check.md has runs with it.
     /// Run all the roles of a gateway's machine as one node
     #[arg(long)]
     pub colocated: bool,

@@ -24,6 +24,8 @@ pub struct Deploy {
 /// The losses that a deploy or a rollback may cause.
 #[derive(clap::Args)]
 struct Consent {
+    // Off by default, as the deploy that it lets through hides or destroys data. Give it only for a family whose old
+    // data you no longer need. It has no gain to measure. See journal/what-a-deploy-may-change.md.
     /// Goes ahead though this family changes its kind, which hides its data, or is a feed that will
     /// keep less, which destroys entries. May be repeated
     #[arg(long, value_name = "FAMILY")]
@@ -133,6 +135,10 @@ impl Prune {
 #[derive(clap::Args)]
 pub struct Scale {
     app: String,
+    // It is 0 by default, so that an idle app costs no process. With more, no call waits for a start: such a call took
+    // a median of 6.0 ms (docs/scaling.md). Raise it before a sudden load: a step from 1,600 to 16,000 requests/s on
+    // one executor had a p99 of 193 ms in its first second. The same step with a higher minimum was not measured. See
+    // journal/scaling-by-cpu-time.md.
     /// With 0, an idle app has none, and the next call starts one
     #[arg(long, value_name = "N")]
     min: Option<u32>,

@@ -31,6 +31,9 @@ pub enum Ledger {
         /// Which ledgers [default: all that `hence status` advises it for]
         #[arg(value_name = "N")]
         ledgers: Vec<LedgerId>,
+        // Off by default, as it gives up acknowledged writes that only those members hold. It gets the ledger going
+        // again, so give it once they are gone for good. No gain was measured. See
+        // journal/bug-restored-registry-empties-ledger.md.
         /// After a restore of etcd, go on even if none of a ledger's latest members has come back
         #[arg(long)]
         without_latest_members: bool,

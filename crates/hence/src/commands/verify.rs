@@ -13,6 +13,8 @@ use crate::terminal::{print, spinner};
 /// Compares the copies of every key and ledger; fails unless all are there and identical
 #[derive(clap::Args)]
 pub struct Verify {
+    // Off by default, as it seldom finds one wrong key. On a store of 1.5 GB, 1% took 0.05 s, against 2.5 s for all.
+    // Use it for frequent checks of a large cluster. See journal/copying-and-verifying.md.
     /// Checks that every copy is there, but compares only this percentage of the keys, and no ledger
     #[arg(long, value_name = "PERCENT", num_args = 0..=1, default_missing_value = "1", value_parser = percentage)]
     quick: Option<f64>,

@@ -11,6 +11,8 @@ const BATCH: usize = 256;
 const GATHER: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(5);
 
+// Off by default, as it needs a collector. Turn it on to see where a sampled call spends its time. Neither gain nor
+// cost was measured, and there is no journal entry.
 /// `None` unless OpenTelemetry's usual variables name a collector.
 pub fn exporter() -> Option<impl FnMut(Trace) + Send> {
     let variable =

@@ -237,6 +237,8 @@ pub struct Bundle {
     /// What the top level declared when it was bundled. Deploys are checked against that, so every later run is
     /// held to it. Without one, each executor goes by its own first run.
     pub manifest: Option<Manifest>,
+    // Off by default, as it runs recalled memos again, which undoes what they save. It shows a memo that depends on a
+    // module's variable, so `hence dev` turns it on. Neither gain nor cost was measured. See journal/memos.md.
     /// Whether each memo whose result is recalled is run again, and any difference logged.
     pub checks_memos: bool,
 }
