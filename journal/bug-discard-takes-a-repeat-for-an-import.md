@@ -12,10 +12,14 @@ Now (rule 210) stores report the last import that they know of, and the operator
 import and of earlier ones. If every store that saw the first record is down or has lost its disk,
 the command goes by the map's time for the import. An independent check found that it did not, and so dropped writes that it could have kept.
 
-**What stays.** The map may have the time of the repeat, or a later import may have taken its place without being committed. With no store to say otherwise, the repeat then passes for the first record.
-In the first case no fix of the command can help, since every disk that is left is as it would be had the repeat been the first. `known_issue_a_repeat_passes_for_an_import_that_nothing_remembers` shows that.
+**If nothing remembered the first record,** because the map had the time of the repeat and every store that saw the first was lost, no fix of the command could help: every disk that is left is as it would be had
+the repeat been the first. So now there are no repeats (rule 310). A controller dates the record by the frontier of a store that has voted, has rows, and has seen no record. The ledger's receipts cover the time since,
+and if they may not, it refuses. The controller then learns the record's time from a store that has taken it in. If every replica has lost both that and the prepared rows, the import is aborted, as a record could bring in nothing.
+Rule 210 stays for the repeats that earlier builds have left in logs.
 
 **Tests.** `a_discard_keeps_the_writes_between_an_imports_record_and_its_repeat`, `an_imports_record_is_not_sent_again_while_the_registry_is_down`,
 `rule_210_a_discard_knows_a_repeat_though_the_imports_record_is_trimmed`, `rule_210_a_discard_knows_a_repeat_from_the_map_if_no_store_does` and `rule_210_replicas_that_never_saw_an_import_know_its_repeat_through_restarts`.
+`rule_310_a_record_whose_receipt_has_expired_is_not_saved_again` and `rule_310_nor_is_one_that_nothing_remembers` each lost the write before.
 
 **Cost.** A new op, `DiscardAfterImport`, and a field in stores' reports. The manifest has a third appendix, and one without it is read as before.
+Rule 310 changes no format. An import that began over a receipt's life ago commits only while some store that has voted has a whole range, and follows the ledgers.

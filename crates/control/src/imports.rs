@@ -2,7 +2,8 @@
 //!
 //! Stores vote by reporting that they have prepared the import. A swap of the map decides, so the
 //! decision is about exactly the replicas that the map names, and an abort cannot cross it. Any controller
-//! may then append the record, and more than one may: stores count only the first.
+//! may then send the record, and the ledger saves it once (rule 310). Earlier builds could repeat it, so stores
+//! count only the first.
 //!
 //! A store that reaches the record without having prepared a span must copy that span. So the replicas
 //! that voted are kept until three are synced past the record (rule 60).
@@ -140,20 +141,25 @@ pub struct Committer {
     due: Moment,
     /// The last import whose record is known to be saved, and the time of that record.
     saved: Option<(Time, Time)>,
+    /// The last import whose record the ledger has refused, as it may have forgotten an earlier one.
+    expired: Option<Time>,
 }
 
 impl Committer {
     /// Sends the record of an import that is committing, unless that has just been done or it is saved.
-    pub fn submit(&mut self, map: &Map, io: &mut dyn Io) {
-        // While the registry is down the receipt may expire, and the record would then be saved again.
+    pub fn submit(&mut self, map: &Map, census: &Census, io: &mut dyn Io) {
         let is_due = |it: &&Import| {
             it.phase == Phase::Committing && self.saved.is_none_or(|(saved, _)| saved != it.id)
         };
         let Some(import) = map.import.as_ref().filter(is_due) else { return };
         let Some(leader) = map.leader(0).filter(|_| io.now() >= self.due) else { return };
         let key = u128::from(Place::of("import").0) << 64 | u128::from(import.id.0);
+        // Rule 310. A voter shows that there is no record until some time, and the ledger's receipts show the rest.
+        let voters = census.present(Role::Store, io.now()).map(|store| &store.heartbeat.report);
+        let voters = voters.filter(|it| it.prepared.as_ref().is_some_and(|vote| vote.import == import.id));
+        let after = voters.filter_map(|it| it.unrecorded_until(import.id)).fold(import.id, Time::max);
         let attempt = Arc::new(Attempt {
-            claim: Claim { key, fingerprint: 0, issued: Issued::Unknown },
+            claim: Claim { key, fingerprint: 0, issued: Issued::After(after) },
             guard: None,
             view: View::at(import.id),
             writes: vec![Write::import(import.id)],
@@ -173,6 +179,7 @@ impl Committer {
             _ if *id != import.id.0 => {}
             Verdict::Saved(stamp) => self.saved = Some((import.id, stamp.time())),
             Verdict::Earlier { barrier: Some(time), .. } => self.saved = Some((import.id, *time)),
+            Verdict::KeyExpired => self.expired = Some(import.id),
             _ => {}
         }
     }
@@ -188,24 +195,30 @@ impl Committer {
             };
             !map.ranges.is_empty() && map.ranges.iter().all(passes)
         };
-        let last_import = |report: &Report| report.missing.as_ref()?.last_import;
         // A store prepares only once every part has ended, though a restored map may not say so.
         let needs_no_votes = !rules::holds(60) && !import.ends.contains(&None);
         let has_voted = |report: &Report, span| {
-            let has_it = last_import(report).is_some_and(|last| last.id == import.id);
+            let has_it = report.last_import().is_some_and(|last| last.id == import.id);
             durable(report, span).is_some()
                 && (has_prepared(report, import.id, span) || has_it || needs_no_votes)
         };
-        let is_passed = |report: &Report, _| last_import(report).is_some_and(|last| last.id >= import.id);
+        let is_passed = |report: &Report, _| report.last_import().is_some_and(|last| last.id >= import.id);
+        let has_lost_it =
+            |report: &Report, span| report.missing.is_some() && !has_prepared(report, import.id, span);
+        let taken_in = reports.values().filter_map(|report| report.last_import());
+        let earliest = taken_in.filter(|last| last.id >= import.id).min_by_key(|last| (last.id, last.time));
         let phase = match (import.phase, self.saved) {
             // Rule 271: the registry has been restored to a moment that the stores have left behind.
-            (Phase::Staging, _) if every_replica(&is_passed) => {
-                let known = reports.values().filter_map(|report| last_import(report));
-                let time = known.filter(|last| last.id == import.id).map(|last| last.time).min();
-                time.map_or(Phase::Aborted, Phase::Committed)
-            }
+            (Phase::Staging, _) if every_replica(&is_passed) => earliest
+                .filter(|it| it.id == import.id)
+                .map_or(Phase::Aborted, |it| Phase::Committed(it.time)),
             (Phase::Staging, _) if every_replica(&has_voted) => Phase::Committing,
             (Phase::Committing, Some((id, time))) if id == import.id => Phase::Committed(time),
+            (Phase::Committing, _) if let Some(last) = earliest => Phase::Committed(last.time),
+            // Nothing can say whether it has a record, and no rows are left for one to bring in.
+            (Phase::Committing, _) if self.expired == Some(import.id) && every_replica(&has_lost_it) => {
+                Phase::Aborted
+            }
             (Phase::Committed(time), _)
                 if every_replica(&|report, span| durable(report, span) >= Some(time)) =>
             {

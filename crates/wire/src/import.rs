@@ -51,7 +51,7 @@ impl Import {
 pub enum Phase {
     /// Stores take its batches, and once every part has ended they prepare its rows.
     Staging,
-    /// Every replica has prepared it, and controllers append its record. There is no way back.
+    /// Every replica has prepared it, and controllers append its record. Only the loss of all its rows aborts it now.
     Committing,
     /// Its record is saved, at this time or earlier.
     Committed(Time),

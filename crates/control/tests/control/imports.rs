@@ -40,7 +40,6 @@ fn no_two_imports_have_ids_in_one_millisecond() {
     assert_eq!(latest_after(begin(6_000)), Time(6_000));
 }
 
-/// Once its receipt had expired, the ledger would save it a second time.
 #[test]
 fn an_imports_record_is_not_sent_again_while_the_registry_is_down() {
     let mut cluster = Cluster::start();

@@ -10,6 +10,7 @@ use lattice::{Discard, Origin, Place, Record, Span, Write};
 use wire::loss::Loss;
 use wire::map::{Epoch, Map, Member, Node, NodeId, Role};
 use wire::message::admin::{Admin, Command, Edit, Reply, Status};
+use wire::message::append::{Append, Issued, Verdict};
 use wire::message::control::{Amendment, Detail, LedgerReport, Report};
 use wire::message::publish::Publish;
 use wire::message::read::{Query, Read, Want};
@@ -33,6 +34,8 @@ pub struct Ledger {
     pub is_idle: bool,
     /// Each is published in a record of its own, which has seen no other. The model knows only of discards.
     pub extra_writes: Vec<Write>,
+    /// If it is set, an import's record is saved when a controller sends it. Receipts are forgotten up to this time.
+    pub forgotten: Option<Time>,
     /// How often a store has said that its rows are of another branch.
     pub objections: usize,
     /// It proposes an epoch for any that the map lacks.
@@ -68,6 +71,18 @@ impl Machine for Ledger {
                 self.streams.extend((!spans.is_empty()).then_some(((from, true), (stream, after, spans))));
             }
             Message::Replicate(Replicate { step: Step::Objection(_), .. }) => self.objections += 1,
+            Message::Append(Append::Submit { id, attempt, .. })
+                if let Some(forgotten) = self.forgotten.filter(|_| !attempt.is_probe()) =>
+            {
+                let verdict = match attempt.claim.issued {
+                    Issued::After(time) if time < forgotten => Verdict::KeyExpired,
+                    _ => {
+                        self.extra_writes.clone_from(&attempt.writes);
+                        Verdict::Saved(Stamp::new(self.closed + TICK, 0))
+                    }
+                };
+                io.send(from, Append::Verdict { id, verdict, commit_time: Duration::ZERO }.into());
+            }
             Message::Control(message) => _ = self.uplink.receive(from, message, io),
             _ => {}
         }
@@ -213,6 +228,7 @@ impl Cluster {
             stalled: false,
             is_idle: false,
             extra_writes: Vec::new(),
+            forgotten: None,
             objections: 0,
             losses: Vec::new(),
             records: VecDeque::new(),

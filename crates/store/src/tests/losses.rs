@@ -830,47 +830,83 @@ fn rule_210_replicas_that_never_saw_an_import_know_its_repeat_through_restarts()
     }
 }
 
-/// Whether a write between an import's record and a repeat outlasts the loss of every store's disk. The first record
-/// is trimmed, and `recorded` picks the time that the map has.
-fn keeps_a_write_that_no_store_knows_to_follow_an_import(
-    recorded: fn(first: Time, repeat: Time) -> Time,
-) -> bool {
+/// Has the ledger save the record of the import `id`, and returns its time.
+fn append_import(cluster: &mut Cluster, id: Time) -> Time {
+    cluster.with_ledger(|ledger| (ledger.is_idle, ledger.extra_writes) = (true, vec![Write::import(id)]));
+    cluster.world.run_for(Duration::from_millis(20));
+    cluster.ledger().closed
+}
+
+/// Restarts everything with a map whose import is in this phase, and a ledger that has forgotten every receipt.
+fn restore_import(cluster: &mut Cluster, id: Time, phase: Phase) {
+    let import =
+        Import { id, app: "test".into(), name: "".into(), families: [].into(), ends: Vec::new(), phase };
+    cluster.with_ledger(|ledger| ledger.forgotten = Some(ledger.closed));
+    let map = cluster.map();
+    cluster.restore_registry(Map { import: Some(import), version: map.version + 1, ..map }, 3);
+}
+
+/// A cluster whose stores have prepared an import, and its id.
+fn with_a_prepared_import() -> (Cluster, Time) {
     let mut cluster = Cluster::new(1, 3, 3);
     let id = cluster.ledger().closed;
     (0..3).for_each(|store| restart(&mut cluster, store, |disk| prepare_deletion(disk, id)));
-    let append = |cluster: &mut Cluster| {
-        cluster.with_ledger(|ledger| (ledger.is_idle, ledger.extra_writes) = (true, vec![Write::import(id)]));
-        cluster.world.run_for(Duration::from_millis(20));
-        cluster.ledger().closed
-    };
-    let first = append(&mut cluster);
+    (cluster, id)
+}
+
+/// Whether a write outlasts the loss of every store's disk, if it follows an import whose record has been trimmed.
+/// `meanwhile` is given the import's id and time, and returns the phase that the map has after the loss.
+fn keeps_a_write_that_no_store_knows_to_follow_an_import(
+    meanwhile: fn(&mut Cluster, Time, Time) -> Phase,
+) -> bool {
+    let (mut cluster, id) = with_a_prepared_import();
+    let first = append_import(&mut cluster, id);
     cluster.world.run_for(seconds(5));
     cluster.with_ledger(|ledger| ledger.trims = false);
     put_unread(&mut cluster, &["between"]);
-    let phase = Phase::Done(recorded(first, append(&mut cluster)));
+    let phase = meanwhile(&mut cluster, id, first);
     put_unread(&mut cluster, &["after"]);
-    let import =
-        Import { id, app: "test".into(), name: "".into(), families: [].into(), ends: Vec::new(), phase };
     (0..3).for_each(|store| restart(&mut cluster, store, MemoryDisk::wipe));
-    let map = cluster.map();
-    cluster.restore_registry(Map { import: Some(import), version: map.version + 1, ..map }, 3);
+    restore_import(&mut cluster, id, phase);
     for _ in 0..2 {
         cluster.world.run_for(seconds(4));
         recover_if_all_are_heard(&mut cluster);
     }
+    assert!(cluster.map().import.unwrap().is_over());
     assert_eq!(has_value(&mut cluster, "after"), Some(true));
     has_value(&mut cluster, "between").expect("the id can be read")
 }
 
 #[test]
 fn rule_210_a_discard_knows_a_repeat_from_the_map_if_no_store_does() {
-    assert!(keeps_a_write_that_no_store_knows_to_follow_an_import(|first, _| first));
+    assert!(keeps_a_write_that_no_store_knows_to_follow_an_import(|cluster, id, first| {
+        append_import(cluster, id);
+        Phase::Done(first)
+    }));
 }
 
 #[test]
-#[should_panic(expected = "the write is gone")]
-fn known_issue_a_repeat_passes_for_an_import_that_nothing_remembers() {
-    assert!(keeps_a_write_that_no_store_knows_to_follow_an_import(|_, repeat| repeat), "the write is gone");
+fn rule_310_a_record_whose_receipt_has_expired_is_not_saved_again() {
+    assert!(keeps_a_write_that_no_store_knows_to_follow_an_import(|cluster, id, _| {
+        restore_import(cluster, id, Phase::Committing);
+        cluster.world.run_for(seconds(4));
+        cluster.map().import.unwrap().phase
+    }));
+}
+
+#[test]
+fn rule_310_nor_is_one_that_nothing_remembers() {
+    assert!(keeps_a_write_that_no_store_knows_to_follow_an_import(|_, _, _| Phase::Committing));
+}
+
+#[test]
+fn an_import_that_is_older_than_any_receipt_commits_once_a_store_shows_that_it_has_no_record() {
+    let (mut cluster, id) = with_a_prepared_import();
+    put_extra(&mut cluster, &["deleted"]);
+    restore_import(&mut cluster, id, Phase::Committing);
+    cluster.world.run_for(seconds(6));
+    assert!(matches!(cluster.map().import.unwrap().phase, Phase::Done(_)));
+    assert_eq!(has_value(&mut cluster, "deleted"), Some(false));
 }
 
 /// Nothing reads the rows that are set aside, until they have been chosen.

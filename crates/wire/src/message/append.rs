@@ -76,7 +76,7 @@ pub enum Issued {
     Unknown,
     /// The key is a UUIDv7, with this date from its client's wall clock.
     Dated(Time),
-    /// A gateway made the key, and every attempt with it is stamped above this cluster time.
+    /// A gateway or a controller made the key, and every attempt with it is stamped above this cluster time.
     After(Time),
     /// A client's key that says nothing, and so counts as new in a call that comes after its receipt's life.
     /// This attempt's call came no earlier than this cluster time.

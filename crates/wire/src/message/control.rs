@@ -140,6 +140,18 @@ impl Report {
         self.missing.as_ref().is_none_or(|missing| missing.is_settling)
     }
 
+    /// The last import that a store knows to have taken effect.
+    pub fn last_import(&self) -> Option<Imported> {
+        self.missing.as_ref()?.last_import
+    }
+
+    /// A time until which a store shows that the import `id` has no record. One with no whole range may have skipped it.
+    pub fn unrecorded_until(&self, id: Time) -> Option<Time> {
+        let (Detail::Store(ranges), Some(store)) = (&self.detail, &self.missing) else { return None };
+        let has_rows = ranges.iter().any(|range| range.durable.is_some());
+        (has_rows && store.last_import.is_none_or(|last| last.id < id)).then_some(store.frontier)
+    }
+
     pub fn has_forked(&self) -> bool {
         matches!(&self.detail, Detail::Ledger(ledgers) if ledgers.iter().any(|ledger| ledger.has_forked))
     }
