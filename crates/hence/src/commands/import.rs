@@ -12,14 +12,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use causal::Time;
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
-use lattice::spans::Spans;
 use store::import::{
-    BadLine, Batch, ImportError, ImportRequest, Imported, Importer, Input, MAX_LINE_BYTES, Next, Schema,
+    BadLine, Batch, ImportError, ImportRequest, Imported, Importer, Input, MAX_LINE_BYTES, Next,
+    RecordSearch, Schema,
 };
 use wire::import::{ImportEdit, Phase};
-use wire::map::Range;
-use wire::message::admin::{Edit, Status};
-use wire::message::control::{Missing, Report};
+use wire::message::admin::Edit;
 
 use crate::cluster::{Cluster, app_named};
 use crate::terminal::{print, spinner};
@@ -57,6 +55,9 @@ pub struct Import {
     /// Gives up the app's unfinished import, so that the stores delete what they have of it
     #[arg(long, conflicts_with = "files")]
     abort: bool,
+    /// Aborts it though ledgers or stores are down. Only if the registry has not been restored since it began
+    #[arg(long, requires = "abort")]
+    not_restored: bool,
 }
 
 fn part(text: &str) -> Result<(u32, u32), &'static str> {
@@ -66,17 +67,12 @@ fn part(text: &str) -> Result<(u32, u32), &'static str> {
 
 impl Import {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
-        let (status, app) = (cluster.status()?, self.app);
-        let map = status.map.clone();
+        let (map, app) = (cluster.status()?.map, self.app);
         app_named(&map, &app)?;
         if self.abort {
             let import = map.import.as_ref().filter(|import| import.app == app && !import.is_over());
             let import = import.with_context(|| format!("no import into {app} is under way"))?;
-            let id = import.id;
-            if import.phase == Phase::Staging {
-                rule_out_a_record(cluster, status, id)?;
-            }
-            cluster.edit(Edit::Import(ImportEdit::Abort { id }))?;
+            abort(cluster, import.id, self.not_restored)?;
             print(format!("Aborted the import into {app}; nothing of it was applied"));
             return Ok(());
         }
@@ -121,11 +117,10 @@ impl Import {
                 let seconds = began.elapsed().as_secs_f64();
                 print(format!("Imported {lines} lines ({bytes}) into {app} in {seconds:.1} s"));
             }
-            (Err(ImportError::Input(why)), Some(id)) => {
-                cluster.edit(Edit::Import(ImportEdit::Abort { id }))?;
-                bail!("{why}; nothing was imported");
+            (Err(ImportError::Input(why)), Some(id)) if abort(cluster, id, false).is_ok() => {
+                bail!("{why}; nothing was imported")
             }
-            (Err(ImportError::Input(why)), None) => bail!(
+            (Err(ImportError::Input(why)), _) => bail!(
                 "{why}; nothing is visible yet: mend it and run this again to resume, or `hence import {app} --abort`"
             ),
             (Err(error @ ImportError::NeedsInputAgain), _) => {
@@ -138,42 +133,28 @@ impl Import {
     }
 }
 
-/// Rule 280: a restored map may not know that the import was committed, so it takes a store to show that it was not.
-fn rule_out_a_record(cluster: &Cluster, mut status: Status, id: Time) -> Result<()> {
-    let (began, present) = (Instant::now(), status.frontier);
-    while may_be_committed(&status, id, present) {
+/// Aborts the import `id` once the stores show that it has no record (rule 280), or on the operator's word.
+fn abort(cluster: &Cluster, id: Time, is_not_restored: bool) -> Result<()> {
+    let (began, mut search) = (Instant::now(), RecordSearch::new(id));
+    loop {
+        let status = cluster.status()?;
+        let is_staging = status.map.import.as_ref().is_some_and(|import| import.phase == Phase::Staging);
+        let has_record = search.look(&status);
+        ensure!(
+            has_record != Some(true),
+            "it is too late to abort the import: it or a later one has been committed"
+        );
+        if has_record.is_some() || is_not_restored || !is_staging {
+            return cluster.edit(Edit::Import(ImportEdit::Abort { id })).map(drop);
+        }
         ensure!(
             began.elapsed() < ABORT_PATIENCE,
-            "it may be too late to abort the import, as it may have been committed: bring back the ledgers \
-             and stores that are down or stuck, and see `hence status`"
+            "no store can show that the import has not been committed: bring back the ledgers and stores that \
+             are down or stuck (see `hence status`). If the registry has not been restored since the import \
+             began, `--abort --not-restored` goes ahead without them"
         );
-        std::thread::sleep(Duration::from_millis(100));
-        status = cluster.status()?;
+        std::thread::sleep(Duration::from_millis(50));
     }
-    Ok(())
-}
-
-/// It was not if a replica has passed `present` without it, or if most of a range's replicas answer and no store has
-/// prepared it. One replica may have been wiped since the commit, or replaced before it.
-fn may_be_committed(Status { map, roles, .. }: &Status, id: Time, present: Time) -> bool {
-    let mut taken_in = roles.iter().filter_map(|role| role.report.missing.as_ref()?.last_import);
-    let mut votes = roles.iter().filter_map(|role| role.report.prepared.as_ref());
-    let is_prepared = votes.any(|vote| vote.import == id && !vote.spans.is_empty());
-    // Until it hears the ledgers, a store does not say what it has taken in.
-    let answers = |Report { missing, prepared, .. }: &&Report| {
-        missing.is_some() || prepared.as_ref().is_some_and(|vote| vote.import == id)
-    };
-    let rules_it_out = |Range { span, replicas, .. }: &Range| {
-        let up = roles.iter().filter(|role| role.up && replicas.contains(&role.node));
-        let reports = up.map(|role| &role.report).filter(answers);
-        let has_passed = |store: &Missing| {
-            let has_rows = !Spans::from_iter(store.spans.iter().copied()).covers(*span);
-            has_rows && Time::ZERO < present && present < store.frontier
-        };
-        reports.clone().any(|report| report.missing.as_deref().is_some_and(has_passed))
-            || (!is_prepared && reports.count() > replicas.len() / 2)
-    };
-    taken_in.any(|import| import.id >= id) || !(map.ranges.iter().any(rules_it_out) || map.ranges.is_empty())
 }
 
 /// The size of all the files, or `None` if one is a stream and so can be read only once.
@@ -322,66 +303,5 @@ impl Text {
         let explain =
             |BadLine { index, why }| format!("{}, line {}: {why}", self.file, self.first_line + index);
         Batch::parse(&self.bytes, schema).map_err(explain)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use lattice::Span;
-    use wire::message::admin::RoleStatus;
-    use wire::message::control::{Imported, Prepared};
-
-    use super::*;
-    use crate::cluster::tests::status_with_store;
-
-    #[test]
-    fn a_prepared_import_is_not_aborted_before_the_ledgers_are_heard() {
-        let (mut status, id) = (status_with_store(false, &[], 0), Time(1000));
-        status.frontier = Time::ZERO;
-        assert!(!may_be_committed(&status, id, status.frontier));
-        status.roles[0].report.prepared = Some(Prepared { import: id, spans: vec![Span::ALL] });
-        assert!(may_be_committed(&status, id, status.frontier));
-        status.frontier = Time(2000);
-        status.roles[0].report.missing.as_mut().unwrap().frontier = Time(2001);
-        assert!(!may_be_committed(&status, id, status.frontier));
-        status.roles[0].report.missing.as_mut().unwrap().last_import =
-            Some(Imported { id, time: Time(1500) });
-        assert!(may_be_committed(&status, id, status.frontier));
-    }
-
-    #[test]
-    fn rule_280_no_import_is_aborted_until_a_replica_shows_that_it_has_no_record() {
-        let (mut status, id, present) = (status_with_store(false, &[], 0), Time(1000), Time(2000));
-        status.roles[0].up = false;
-        assert!(may_be_committed(&status, id, present), "no store answers");
-        status.roles[0].up = true;
-        assert!(!may_be_committed(&status, id, present));
-        status.roles[0].report.prepared = Some(Prepared { import: id, spans: vec![Span::ALL] });
-        status.roles[0].report.missing.as_mut().unwrap().frontier = Time(1500);
-        assert!(may_be_committed(&status, id, present), "the store has yet to come to the record");
-        assert!(!may_be_committed(&status, id, Time(1400)));
-        status.roles[0].report = Report::default();
-        assert!(may_be_committed(&status, id, Time::ZERO), "the store may have taken it in");
-        status.roles[0].report.prepared = Some(Prepared { import: id, spans: Vec::new() });
-        assert!(!may_be_committed(&status, id, Time::ZERO));
-    }
-
-    #[test]
-    fn rule_280_a_replica_that_may_have_missed_the_commit_is_not_believed_alone() {
-        let (id, present) = (Time(1000), Time(2000));
-        let one_of_three = |missing: &[Span], frontier| {
-            let mut status = status_with_store(false, missing, 0);
-            Arc::make_mut(&mut status.map).ranges[0].replicas = vec![1, 2, 3];
-            status.roles[0].report.missing.as_mut().unwrap().frontier = frontier;
-            status
-        };
-        assert!(may_be_committed(&one_of_three(&[Span::ALL], Time(2001)), id, present), "it was wiped");
-        assert!(!may_be_committed(&one_of_three(&[], Time(2001)), id, present));
-        let mut status = one_of_three(&[], Time(1500));
-        assert!(may_be_committed(&status, id, present), "it may have been replaced");
-        status.roles.push(RoleStatus { node: 2, ..status.roles[0].clone() });
-        assert!(!may_be_committed(&status, id, present));
     }
 }

@@ -312,6 +312,32 @@ fn an_import_that_has_filled_the_disks_ends_once_stores_are_added() {
     }
 }
 
+/// No store can tell this from a restore to the middle of an import that was then committed.
+#[test]
+fn while_the_ledgers_are_down_it_takes_the_operators_word_to_abort_an_import() {
+    let (cluster, _) = Cluster::serving_with("--storage 3 --serving 1");
+    end(begin(&cluster, &numbered(1)));
+    cluster.nodes("store").iter().for_each(|node| node.kill());
+    eventually("the stores are down", || cluster.nodes("store").is_empty().then_some(()));
+    assert!(cluster.refuses("import contract --abort").contains("--not-restored"));
+    cluster.run("import contract --abort --not-restored");
+    assert!(!cluster.run("status").contains("import into contract"));
+}
+
+#[test]
+fn an_import_that_has_filled_the_disks_can_be_aborted() {
+    let (cluster, mut client) = Cluster::serving_with(&format!("--storage 3 --store-disk-mb 24 {BRISK}"));
+    let value = "x".repeat(2000);
+    let lines = (0..15_000).map(|id| line("register", &id.to_string(), value.as_str().into()));
+    write_file(&cluster, "lines", &String::from_iter(lines));
+    let command = Running(cluster.command("import contract lines").spawn().unwrap());
+    eventually("storage is full", || cluster.run("status").contains("storage is full").then_some(()));
+    drop(command);
+    cluster.run("import contract --abort");
+    eventually("there is room", || (!cluster.run("status").contains("storage is full")).then_some(()));
+    client.write(json!([["counter.add", "a", 1]]));
+}
+
 #[test]
 fn an_import_is_not_mixed_with_another_and_can_be_aborted() {
     let (cluster, mut client) = Cluster::serving();

@@ -9,13 +9,13 @@ use causal::Time;
 use lattice::{Kind, Write};
 use wire::import::{Import, Phase, Position};
 use wire::map::{App, CodeId, Declaration, Map, Node, Role, Scale};
-use wire::message::admin::{Admin, Command, Reply};
+use wire::message::admin::{Admin, Command, Reply, Status};
 use wire::{Address, Machine, Message, Moment, Peer, Settings};
 
 use super::cluster::Cluster;
 use super::damage::{prepare_deletion, restart, seconds};
 use super::serving::Outbox;
-use crate::import::{Batch, ImportError, ImportRequest, Importer, Input, Next, Schema};
+use crate::import::{Batch, ImportError, ImportRequest, Importer, Input, Next, RecordSearch, Schema};
 
 /// An input of no lines, whose end comes when the test says.
 struct Slow(Rc<Cell<bool>>);
@@ -178,16 +178,11 @@ fn no_input_passes_for_that_of_an_import_whose_end_a_restore_has_lost() {
 
 /// A cluster whose ledger stands still, and whose stores have prepared an import of which the map knows little.
 fn restored_to(phase: Phase) -> (Cluster, Time) {
-    restored_with_wall_error(phase, 0)
-}
-
-fn restored_with_wall_error(phase: Phase, error: i64) -> (Cluster, Time) {
     let mut cluster = Cluster::new(1, 3, 3);
     cluster.run(seconds(1));
     cluster.with_ledger(|ledger| ledger.stalled = true);
     cluster.world.run_for(seconds(1));
     let (map, id) = (cluster.map(), cluster.ledger().closed);
-    cluster.stores.iter().for_each(|&(host, _)| cluster.world.set_wall_error(host, error));
     (0..3).for_each(|store| restart(&mut cluster, store, |disk| prepare_deletion(disk, id)));
     cluster.restore_registry(Map { import: Some(import(id, None, phase)), ..map }, 3);
     cluster.world.run_for(seconds(4));
@@ -218,21 +213,57 @@ fn a_store_keeps_an_aborted_import_until_no_record_of_it_can_come() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the aborted import shows")]
-fn known_issue_an_import_that_is_aborted_after_a_restore_may_show() {
-    let (mut cluster, id) = restored_to(Phase::Aborted);
-    cluster.with_ledger(|ledger| (ledger.stalled, ledger.extra_writes) = (false, vec![Write::import(id)]));
-    cluster.run(seconds(6));
-    let roles = cluster.status().roles;
-    let mut taken_in = roles.iter().filter_map(|role| role.report.missing.as_ref()?.last_import);
-    assert!(taken_in.all(|import| import.id != id), "the aborted import shows");
+/// What `hence import --abort` learns of the import's record in 2 s. It goes ahead only if there is none.
+fn search(cluster: &mut Cluster, id: Time) -> Option<bool> {
+    let mut search = RecordSearch::new(id);
+    (0..40).find_map(|_| search.look(&cluster.status()))
+}
+
+/// A map that was restored to the middle of an import. The only store that has its rows is down, and the other two
+/// have been wiped since or were away. The ledger stands still.
+fn with_one_voter_down(are_wiped: bool) -> (Cluster, Time) {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.with_ledger(|ledger| (ledger.stalled, ledger.trims) = (true, false));
+    cluster.world.run_for(seconds(1));
+    let (map, id) = (cluster.map(), cluster.ledger().closed);
+    cluster.stores.iter().for_each(|&(host, _)| cluster.world.kill(host));
+    prepare_deletion(&cluster.stores[2].1, id);
+    cluster.stores[..2].iter().filter(|_| are_wiped).for_each(|(_, disk)| disk.wipe());
+    cluster.restore_registry(Map { import: Some(import(id, None, Phase::Staging)), ..map }, 2);
+    cluster.world.run_for(seconds(1));
+    (cluster, id)
 }
 
 #[test]
-#[should_panic(expected = "its record may yet come")]
-fn known_issue_an_import_that_is_aborted_after_a_restore_is_dropped_by_stores_whose_clocks_are_slow() {
-    let (mut cluster, _) = restored_with_wall_error(Phase::Aborted, -60);
-    let is_kept = cluster.status().roles.iter().any(|role| role.report.prepared.is_some());
-    assert!(is_kept, "no store has the import, though its record may yet come");
+fn rule_280_stores_that_had_no_part_in_a_commit_cannot_have_the_import_aborted() {
+    for are_wiped in [false, true] {
+        let (mut cluster, id) = with_one_voter_down(are_wiped);
+        assert_eq!(search(&mut cluster, id), None, "the ledger may have the record");
+        cluster
+            .with_ledger(|ledger| (ledger.stalled, ledger.extra_writes) = (false, vec![Write::import(id)]));
+        assert_ne!(search(&mut cluster, id), Some(false));
+        cluster.start(2);
+        assert_eq!(search(&mut cluster, id), Some(true));
+    }
+}
+
+#[test]
+fn rule_280_it_takes_a_store_with_rows_to_show_that_an_import_has_no_record() {
+    for are_wiped in [false, true] {
+        let (mut cluster, id) = with_one_voter_down(are_wiped);
+        cluster.with_ledger(|ledger| ledger.stalled = false);
+        assert_eq!(search(&mut cluster, id), (!are_wiped).then_some(false));
+        cluster.start(2);
+        assert_eq!(search(&mut cluster, id), Some(false));
+    }
+}
+
+#[test]
+fn rule_280_a_store_that_has_yet_to_come_to_the_present_shows_nothing() {
+    let (mut cluster, id) = with_one_voter_down(false);
+    let (behind, mut search) = (cluster.status(), RecordSearch::new(id));
+    for ahead in 0..3 {
+        let frontier = behind.frontier + seconds(ahead);
+        assert_eq!(search.look(&Status { frontier, ..behind.clone() }), None);
+    }
 }
