@@ -47,6 +47,7 @@ reach; their shares were not measured apart. Nor were the top rate, cold data, o
 | A failover whose first choices lack room | The other nodes' answers, 60 ms at most | [Newcomers](../bug-move-fills-the-newcomer.md) |
 | A former member that keeps failing, before it is taken back | 2 s, doubled after each failure | [Members](../bug-flapping-member-is-taken-back-for-ever.md) |
 | A deploy of an app with feeds, and a rollback that may raise a `keep` | Every ledger's leader, or a backup to stop it. It may fail while all of a ledger's members are down | [Old code](../bug-old-code-cuts-a-feed.md), [dead leaders](../bug-deploy-waits-for-a-dead-leader.md) |
+| The commit of an import that began over a receipt's life ago | A store that has voted, has a whole range and follows the ledgers | [Repeats](../bug-discard-takes-a-repeat-for-an-import.md) |
 | A revocation, while a gateway is down | A lease and a quarter | [Revocations](../bug-revocation-leaves-a-lease.md) |
 | A fan-out above one ledger's share of the free space | That ledger to claim more | [Fan-outs](../bug-fan-out-disk.md) |
 | A call with a new key to a removed mutation | One commit, before its 404 | [Receipts](../bug-replaced-leader-denies-a-receipt.md) |
@@ -73,7 +74,7 @@ reach; their shares were not measured apart. Nor were the top rate, cold data, o
 | A node's old folder, without `--take-over` | It has been replaced from another address | [Replaced nodes](../bug-replaced-node-returns.md) |
 | An app's mutations, with `503 held` | A restore has brought back a lower `keep`, until the next deploy | [Feeds](../bug-restored-registry-destroys-feed.md) |
 | A deploy or rollback that changes a family | An import into the app is unfinished | [Imports](../bug-resumed-import-keeps-old-families.md) |
-| To abort an import | A store has taken it in; or none follows the ledgers, and one has prepared it or no range has most of its replicas up | [Aborts](../bug-abort-after-a-restore-spoils-every-range.md) |
+| To abort an import | A store has taken it in; or, without `--not-restored`, a ledger is stopped or a range has no whole replica | [Aborts](../bug-abort-after-a-restore-spoils-every-range.md) |
 | A UUIDv7 key with no receipt, with 410 | It is dated before a recovery that lost records or ended a fork. So are the keys of clients with fast clocks, for up to half a receipt's life | [Retries](../bug-recover-applies-retry-twice.md), [forks](../bug-retry-after-a-fork.md) |
 | A mutation with no dated key, with 503 or 504 | It came before such a recovery, or a second ledger still waits for one | [Recoveries](../bug-call-outlasts-a-recovery.md) |
 | A call, with 503 in place of 400, 409, 410 or 507 | It had been hedged | [Statuses](../bug-refused-key-applied-later.md) |
