@@ -95,14 +95,33 @@ pub fn visible_exports<'a>(name: &'a String, files: &'a BTreeMap<String, Compile
 
 /// An ES module's exports must be named in advance, so this offers the `names` that the file seems
 /// to export and those that anyone asks of it.
-pub fn for_importers<'a>(name: &str, names: impl Iterator<Item = &'a String>) -> Module {
+pub fn for_importers(name: &str, names: Vec<&String>) -> Module {
     let mut code = format!("import {{ load }} from {};\nconst all = load();\n", quote(&required(name)));
-    code += "export default all?.__esModule && 'default' in all ? all.default : all;\n";
-    for (index, export) in names.filter(|name| *name != "default").collect::<BTreeSet<_>>().iter().enumerate()
+    code += match name.ends_with(".json") {
+        true => "export default all;\n",
+        false => "export default all?.__esModule && 'default' in all ? all.default : all;\n",
+    };
+    for (index, export) in
+        names.into_iter().filter(|name| *name != "default").collect::<BTreeSet<_>>().iter().enumerate()
     {
         code += &format!("const _{index} = all?.[{0}]; export {{ _{index} as {0} }};\n", quote(export));
     }
     Module { name: name.into(), code, mappings: Vec::new() }
+}
+
+pub fn json_keys(name: &str) -> String {
+    format!("{name}?keys")
+}
+
+/// What an `import *` or `import()` of a JSON file gives. It is a plain object, because the time to link a module grows with the square
+/// of its exports.
+pub fn json_namespace(name: &str) -> Module {
+    let code = format!(
+        "import all from {};
+export default Object.freeze({{ __proto__: null, ...(typeof all === 'object' && !Array.isArray(all) && all), default: all }});",
+        quote(name)
+    );
+    Module { name: json_keys(name), code, mappings: Vec::new() }
 }
 
 /// An ES module's exports are live, so this gives getters.

@@ -1,5 +1,6 @@
 //! One file: parsed, checked, stripped of its types, and printed with a map back to its lines.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use oxc::allocator::Allocator;
@@ -11,6 +12,7 @@ use oxc::parser::{ParseOptions, Parser};
 use oxc::semantic::SemanticBuilder;
 use oxc::span::{SourceType, Span};
 use oxc::transformer::{TransformOptions, Transformer};
+use serde::de::IgnoredAny;
 use wire::message::invoke::{Mapping, Module};
 
 use crate::literals::Literals;
@@ -80,11 +82,13 @@ pub fn compile(resolver: &Resolver, name: &str, literals: &mut Literals) -> Resu
 }
 
 fn json(source: &Source) -> Result<Compiled, Error> {
-    serde_json::from_str::<serde::de::IgnoredAny>(source.text)
+    serde_json::from_str::<IgnoredAny>(source.text)
         .map_err(|error| Error(format!("{}:{}: {error}", source.name, error.line())))?;
     let code = format!("module.exports = JSON.parse({});", crate::commonjs::quote(source.text));
     let module = Module { name: source.name.into(), code, mappings: Vec::new() };
-    Ok(Compiled { module, format: Format::CommonJs, links: Links::default() })
+    let members: BTreeMap<String, IgnoredAny> = serde_json::from_str(source.text).unwrap_or_default();
+    let links = Links { exports: members.into_keys().collect(), ..Links::default() };
+    Ok(Compiled { module, format: Format::CommonJs, links })
 }
 
 fn script(

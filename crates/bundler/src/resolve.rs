@@ -1,8 +1,9 @@
 //! Finds the file that an import means, as a bundler for browsers would, and names it.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use oxc_resolver::{ResolveError, ResolveOptions};
+use oxc_resolver::{ResolveError, ResolveOptions, TsConfig};
 
 use crate::Error;
 
@@ -17,8 +18,38 @@ const NODE_MODULES: [&str; 9] =
 
 pub struct Resolver {
     folder: PathBuf,
-    for_import: oxc_resolver::Resolver,
-    for_require: oxc_resolver::Resolver,
+    for_import: Finder,
+    for_require: Finder,
+}
+
+/// Where there is both an `x.ts` and an `x.js`, an app means its source, and an installed package what it was built to.
+struct Finder {
+    source_first: oxc_resolver::Resolver,
+    built_first: oxc_resolver::Resolver,
+}
+
+impl Finder {
+    fn new(options: ResolveOptions) -> Finder {
+        let mut built_first = options.clone();
+        let aliases = built_first.extension_alias.iter_mut().map(|(_, extensions)| extensions);
+        for extensions in aliases.chain([&mut built_first.extensions]) {
+            extensions.sort_by_key(|extension| extension.ends_with("ts"));
+        }
+        let source_first = oxc_resolver::Resolver::new(options);
+        Finder { built_first: source_first.clone_with_options(built_first), source_first }
+    }
+
+    fn find(&self, folder: &Path, specifier: &str) -> Result<PathBuf, ResolveError> {
+        Ok(match self.source_first.resolve(folder, specifier)? {
+            found if is_installed(found.path()) => self.built_first.resolve(folder, specifier)?,
+            found => found,
+        }
+        .into_path_buf())
+    }
+}
+
+fn is_installed(file: &Path) -> bool {
+    file.iter().any(|part| part == "node_modules")
 }
 
 impl Resolver {
@@ -26,8 +57,8 @@ impl Resolver {
         let folder = folder
             .canonicalize()
             .map_err(|error| Error(format!("cannot open {}: {error}", folder.display())))?;
-        let for_import = oxc_resolver::Resolver::new(options("import", &["browser", "module", "main"]));
-        let for_require = for_import.clone_with_options(options("require", &["browser", "main"]));
+        let for_import = Finder::new(options("import", &["browser", "module", "main"]));
+        let for_require = Finder::new(options("require", &["browser", "main"]));
         Ok(Resolver { folder, for_import, for_require })
     }
 
@@ -43,21 +74,31 @@ impl Resolver {
 
     /// Whether the nearest `package.json` above a file says that its `.js` files are ES modules.
     pub fn is_in_module_package(&self, name: &str) -> bool {
-        let file = self.path(name);
-        let file = file.canonicalize().unwrap_or(file);
-        let mut folders = file.ancestors().skip(1).take_while(|folder| !folder.ends_with("node_modules"));
-        let package = folders.find_map(|folder| std::fs::read(folder.join("package.json")).ok());
-        let package = package.and_then(|text| serde_json::from_slice::<serde_json::Value>(&text).ok());
-        package.is_some_and(|package| package["type"] == "module")
+        self.packages_above(name).next().is_some_and(|package| package["type"] == "module")
     }
 
-    /// Whether a file's fields are assigned in the constructor, as TypeScript did before JavaScript had them. That is up to
-    /// the `tsconfig.json` that `tsc` would find from its package, or else from the app.
-    pub fn assigns_class_fields(&self, name: &str) -> bool {
+    /// Each `package.json` above a file, the nearest first, up to the folder that it is installed in.
+    fn packages_above(&self, name: &str) -> impl Iterator<Item = serde_json::Value> + use<> {
+        let file = self.path(name);
+        let file = file.canonicalize().unwrap_or(file);
+        let folders = file.ancestors().skip(1).take_while(|folder| !folder.ends_with("node_modules"));
+        let paths: Vec<_> = folders.map(|folder| folder.join("package.json")).collect();
+        paths
+            .into_iter()
+            .flat_map(std::fs::read)
+            .map(|text| serde_json::from_slice(&text).unwrap_or_default())
+    }
+
+    /// The `tsconfig.json` that `tsc` would find from a file's package, or else from the app.
+    fn tsconfig(&self, name: &str) -> Option<Arc<TsConfig>> {
         let root = self.root_of(name);
         let mut paths = root.ancestors().chain(self.folder.ancestors()).map(|it| it.join("tsconfig.json"));
-        let config = paths.find(|it| it.is_file()).and_then(|it| self.for_import.resolve_tsconfig(it).ok());
-        let Some(config) = config else { return false };
+        self.for_import.source_first.resolve_tsconfig(paths.find(|it| it.is_file())?).ok()
+    }
+
+    /// Whether a file's fields are assigned in the constructor, as TypeScript did before JavaScript had them.
+    pub fn assigns_class_fields(&self, name: &str) -> bool {
+        let Some(config) = self.tsconfig(name) else { return false };
         let options = &config.compiler_options;
         let is_old = |target: &str| {
             target.get(2..).and_then(|year| year.parse::<u32>().ok()).is_some_and(|year| year < 2022)
@@ -81,19 +122,34 @@ impl Resolver {
         self.resolve(&self.for_require, importer, specifier)
     }
 
-    fn resolve(
-        &self,
-        by: &oxc_resolver::Resolver,
-        importer: &str,
-        specifier: &str,
-    ) -> Result<String, String> {
+    /// The source file that a `tsconfig.json` has the name of a package stand for, by its `paths` or its `baseUrl`.
+    fn mapped(&self, by: &Finder, importer: &str, specifier: &str) -> Option<String> {
+        if specifier.starts_with(['.', '/']) || is_installed(Path::new(importer)) {
+            return None;
+        }
+        let paths = self.tsconfig(importer)?.resolve_path_alias_or_base_url(specifier);
+        let file = self.name(&paths.iter().find_map(|path| by.find(&self.folder, path.to_str()?).ok())?);
+        let has_only_types = file.contains(".d.") && file.ends_with("ts");
+        (!has_only_types && !is_installed(Path::new(&file))).then_some(file)
+    }
+
+    fn resolve(&self, by: &Finder, importer: &str, specifier: &str) -> Result<String, String> {
         if specifier == HENCE {
             return Ok(HENCE.into());
         }
-        let importer = self.path(importer);
-        let importer = importer.canonicalize().unwrap_or(importer);
-        match by.resolve(importer.parent().unwrap_or(&self.folder), specifier) {
-            Ok(found) => Ok(self.name(found.path())),
+        let from = self.path(importer);
+        let from = from.canonicalize().unwrap_or(from);
+        let found = by.find(from.parent().unwrap_or(&self.folder), specifier).map(|file| self.name(&file));
+        // A workspace may map a package's name to that package's own source.
+        if let Some(meant) = self.mapped(by, importer, specifier)
+            && !found.as_ref().is_ok_and(|found| self.is_built_from(found, &meant))
+        {
+            return Err(format!(
+                "tsconfig.json has {specifier:?} stand for {meant}, which a deploy does not follow: use a relative path"
+            ));
+        }
+        match found {
+            Ok(found) => Ok(found),
             Err(ResolveError::Ignored(_)) => Ok(NOTHING.into()),
             Err(_) if specifier.starts_with("node:") || NODE_MODULES.contains(&specifier) => Err(format!(
                 "{specifier:?} is part of Node, and functions have no files, sockets or environment"
@@ -102,6 +158,14 @@ impl Resolver {
             Err(ResolveError::NotFound(_)) => Err(format!("cannot find {specifier:?}: npm install it first")),
             Err(error) => Err(format!("cannot import {specifier:?}: {error}")),
         }
+    }
+
+    /// Whether both files are of one package, be it linked or copied to where it is installed.
+    fn is_built_from(&self, file: &str, source: &str) -> bool {
+        let package = |name: &str| {
+            self.packages_above(name).find_map(|package| package["name"].as_str().map(String::from))
+        };
+        file == source || package(source).is_some_and(|name| package(file) == Some(name))
     }
 
     /// Relative, so that the same app makes the same bundle wherever it lies.

@@ -8,11 +8,12 @@ use oxc::ast::ast::{
     ImportDeclaration, ImportDeclarationSpecifier, ObjectPropertyKind, Program, StaticMemberExpression,
     StringLiteral, VariableDeclarator,
 };
+use oxc::ast::builder::AstBuilder;
 use oxc::ast_visit::{VisitMut, walk_mut};
 use oxc::semantic::{Scoping, SemanticBuilder};
 use oxc::span::GetSpan;
 
-use crate::commonjs::{MODULE_REQUIRE, quote, throw_not_found};
+use crate::commonjs::{MODULE_REQUIRE, json_keys, quote, throw_not_found};
 use crate::compile::{Format, Source, snippet};
 use crate::resolve::Resolver;
 use crate::{Error, unbundled};
@@ -30,7 +31,11 @@ pub struct Links {
     pub uses: Vec<Use>,
     /// The modules of its `export *`s.
     pub stars: BTreeSet<String>,
-    /// What a CommonJS file can be seen to export.
+    /// The modules of which it may use names that it does not spell: by `import *`, `export *` or `import()`.
+    pub taken_whole: BTreeSet<String>,
+    /// The JSON files for which a plain object stands in, and which so are not among those.
+    pub json_namespaces: BTreeSet<String>,
+    /// What a CommonJS or JSON file can be seen to export.
     pub exports: BTreeSet<String>,
     /// The modules whose exports it can be seen to pass on, in the ways that Node knows.
     pub reexports: BTreeSet<String>,
@@ -161,7 +166,14 @@ impl<'a> Scanner<'a, '_> {
             return;
         };
         if let Ok(module) = self.resolver.import(self.source.name, specifier) {
-            *expression = snippet(self.allocator, &format!("import({})", quote(&module)), import.span, []);
+            let text = if module.ends_with(".json") {
+                self.links.json_namespaces.insert(module.clone());
+                format!("import({}).then((it) => it.default)", quote(&json_keys(&module)))
+            } else {
+                self.links.taken_whole.insert(module.clone());
+                format!("import({})", quote(&module))
+            };
+            *expression = snippet(self.allocator, &text, import.span, []);
             self.links.imports.insert(module);
         }
     }
@@ -198,6 +210,17 @@ impl<'a> VisitMut<'a> for Scanner<'a, '_> {
     fn visit_import_declaration(&mut self, import: &mut ImportDeclaration<'a>) {
         let module = self.import(&mut import.source);
         import.with_clause = None;
+        if let Some([all]) = import.specifiers.as_mut().map(|it| &mut it[..])
+            && let ImportDeclarationSpecifier::ImportNamespaceSpecifier(it) = all
+            && module.ends_with(".json")
+        {
+            let builder = &AstBuilder::new(self.allocator);
+            *all =
+                ImportDeclarationSpecifier::new_import_default_specifier(it.span, it.local.clone(), builder);
+            import.source.value = self.allocator.alloc_str(&json_keys(&module)).into();
+            self.links.json_namespaces.insert(module);
+            return;
+        }
         for specifier in import.specifiers.iter().flatten() {
             match specifier {
                 ImportDeclarationSpecifier::ImportSpecifier(it) => {
@@ -207,6 +230,7 @@ impl<'a> VisitMut<'a> for Scanner<'a, '_> {
                     self.note_use(&module, "default", specifier)
                 }
                 ImportDeclarationSpecifier::ImportNamespaceSpecifier(it) => {
+                    self.links.taken_whole.insert(module.clone());
                     self.namespaces.insert(it.local.name.to_string(), module.clone());
                 }
             }
@@ -224,6 +248,7 @@ impl<'a> VisitMut<'a> for Scanner<'a, '_> {
     fn visit_export_all_declaration(&mut self, export: &mut ExportAllDeclaration<'a>) {
         let module = self.import(&mut export.source);
         export.with_clause = None;
+        self.links.taken_whole.insert(module.clone());
         if export.exported.is_none() {
             self.links.stars.insert(module);
         }

@@ -1,0 +1,13 @@
+# An import that `tsconfig.json` mapped to a file got a package
+
+**How it showed.** An independent tester set `baseUrl`, and imported `MAX_LENGTH` from `"constants"`, meaning the app's `constants.ts`. A CommonJS package of that name was installed.
+The app passed `tsc` and was deployed, `MAX_LENGTH` was undefined, and no text was too long.
+
+**The cause.** The bundler does not follow `paths` or `baseUrl`, and did not look at them.
+
+**The fix.** It refuses an import that they map to source, and names both. Following them would change which code runs in an app that was written for Node, which ignores them.
+A mapping to types alone, to `node_modules`, or to the source of the very package that is installed under that name is allowed.
+
+**The test** is `a_name_that_tsconfig_maps_to_a_file_is_not_taken_for_a_package`.
+
+**The cost.** Such an app must use a relative path. A `require` or `import()` of that name fails when it runs, as one of a missing file does.
