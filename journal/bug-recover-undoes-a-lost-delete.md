@@ -24,6 +24,15 @@ Merges are unchanged. To keep tombstones until the ledgers trim would have kept 
 
 **Cost.** A salvage looks up each key that the older records name, holds those records until a worker has done so, and may write the id's rows once more. Not measured. No format or message changed.
 
-**What stays.** Only the chosen store's rows can show that a key is empty, as a loan is made of rows. If that store missed the delete, or cannot read the block in which the key would be,
-a lender that has merged the tombstone away cannot correct it: `known_issue_a_lost_delete_is_undone_if_only_a_lender_has_merged_it`.
-A loan would have to say which keys the lender cannot read, which needs a new message. Choosing the newest rows first, in place of rule 213, would mend the first form alone. Neither has been tried.
+## If only a lender has merged it away
+
+**How it showed.** A review of the first fix found it. The chosen store had missed the delete, or could not read that key, and the value came back though a lender had the delete. So did a counter's old sum, where the lender's rows added up to zero.
+
+**Cause.** A loan was made of rows, so it could not say that a key is empty.
+
+**Fix** (rule 301). The salvaged rows are first brought to the time of the lender's. The request for the loan then names their keys, and the lender adds a tombstone for each that it can search for in every run, and finds empty.
+That is taken in like any other lent key, so it never replaces a newer sound one. Feeds are left out, as no op empties one.
+
+**Tests.** `rule_301_a_salvage_keeps_a_lost_delete_that_only_a_lender_has_merged`, `rule_301_a_lender_deletes_a_key_that_the_salvaged_rows_cannot_read` and `rule_301_a_lender_empties_only_the_keys_that_it_knows_to_be_empty`.
+
+**Cost.** `Survey::Begin` has a new field, `keys`. One loan covers about 16,000 keys, and the other ids wait for the next round, a second later. Speed was not measured.

@@ -124,9 +124,9 @@ impl Store {
 
     fn survey(&mut self, from: Peer, message: Survey, io: &mut dyn Io) {
         let (id, outcome) = match (message, self.replica.as_mut().filter(|_| !self.is_closing)) {
-            (Survey::Begin { id, spans, snapshot, purpose }, replica) => {
+            (Survey::Begin { id, spans, snapshot, purpose, keys }, replica) => {
                 let begin = |replica: &mut Replica| {
-                    let question = Question { spans, snapshot, purpose };
+                    let question = Question { spans, snapshot, purpose, keys };
                     Some(self.surveys.begin(
                         (from, id),
                         question,

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lattice::spans::Spans;
 use lattice::{Family, Kind, Place, Span};
 
+use crate::engine::pack::text;
 use crate::engine::{
     Cell, Cursor, Engine, Fault, Mode, Reader, Result, RowKey, Rows, Run, SetAside, Sink, Slice,
 };
@@ -16,6 +17,8 @@ use crate::export::Export;
 
 /// Counting a key takes a read, and holds up rows that may be readable again. Other stores lend what the chosen one lacks.
 const MAX_COUNTED_KEYS: u32 = 256;
+/// This bounds the message that asks for a loan. Other ids wait for the next round.
+const MAX_ASKED_KEYS: usize = 16_384;
 
 type Key = (Place, Vec<u8>, Family);
 /// Keys, in the order of their rows.
@@ -76,19 +79,43 @@ pub fn sound_keys(runs: &[Run], spans: &Spans) -> Result<Keys> {
 }
 
 /// The sound keys that were set aside in `spans`, as an export. It fails unless it has all those rows (rule 217).
-pub fn lend(engine: &Engine, set_aside: &[SetAside], spans: &Spans) -> Result<Export> {
-    let (mut all, mut lacking) = (Vec::new(), spans.clone());
+///
+/// Rule 301. A merge may have dropped a key's tombstone, so it makes one anew for each that is `asked` about and has no rows.
+pub fn lend(
+    engine: &Engine,
+    set_aside: &[SetAside],
+    spans: &Spans,
+    asked: &[lattice::Key],
+) -> Result<Export> {
+    let (mut all, mut lacking, mut sound) = (Vec::new(), spans.clone(), Sound::default());
     for kept in set_aside {
         let (runs, missing) = engine.reopen(kept, &BTreeSet::new())?;
         let opened = kept.spans.intersection(spans).difference(&missing.places);
-        let sound = sound_part(engine, &runs, &opened, &mut Sound::default())?;
-        all.extend(sound.iter().map(|run| run.within(&opened)));
+        all.extend(sound_part(engine, &runs, &opened, &mut sound)?.iter().map(|run| run.within(&opened)));
         lacking = lacking.difference(&opened);
     }
     if !lacking.is_empty() {
         return Err(Fault::Unavailable("rows that were offered for a salvage are not there".into()));
     }
+    // They are the oldest run, so they hide no rows. A feed has no tombstone, as no op empties one.
+    let asked = asked.iter().filter(|key| key.family.kind() != Kind::Feed);
+    let heads = asked.map(|key| RowKey::head(Place::of(&key.id), key.family, &key.id));
+    let mut tombstones = engine.scratch_writer();
+    for head in BTreeSet::from_iter(heads.filter(|&head| sound.has(head))) {
+        tombstones.push(head.resetting(), Cell::Tombstone)?;
+    }
+    all.push(tombstones.finish(spans)?);
     Export::with_tombstones(all)
+}
+
+/// The keys of some rows, for a lender to be asked about. It cuts `spans` short if they are too many.
+pub fn keys_to_ask(rows: &[Slice], spans: &mut Spans) -> Result<Vec<lattice::Key>> {
+    let keys = legible_keys(&[Run::new(0, rows.to_vec())], spans, &Reader::new(Rows::default(), Mode::Scan))?;
+    if let Some(&(last, ..)) = keys.iter().nth(MAX_ASKED_KEYS) {
+        *spans = spans.within(Span { last, ..Span::ALL }).collect();
+    }
+    let asked = keys.into_iter().filter(|(place, ..)| spans.contains(*place));
+    asked.map(|(_, id, family)| Ok(lattice::Key { family, id: text(&id)?.into() })).collect()
 }
 
 /// The `own` rows of `spans`, in which each key that is `lent` has taken the place of the same, unless that is `kept`.

@@ -660,9 +660,44 @@ fn a_salvage_of_older_rows_replays_a_delete() {
 }
 
 #[test]
-#[should_panic(expected = "the deleted value is back")]
-fn known_issue_a_lost_delete_is_undone_if_only_a_lender_has_merged_it() {
+fn rule_301_a_salvage_keeps_a_lost_delete_that_only_a_lender_has_merged() {
     assert!(keeps_a_delete_that_a_store_has_missed(true, &["a"]), "the deleted value is back");
+}
+
+/// The chosen store cannot read the deleted key, so the put is replayed.
+#[test]
+fn rule_301_a_lender_deletes_a_key_that_the_salvaged_rows_cannot_read() {
+    assert!(keeps_a_delete_that_a_store_has_missed(true, &["lost"]), "the deleted value is back");
+}
+
+/// Only store 0 can read the large value, and it is down while the others take in a write that the ledger then loses.
+#[test]
+fn rule_301_a_lender_empties_only_the_keys_that_it_knows_to_be_empty() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    super::salvage::put_large(&mut cluster, "lost", &["a", "b"]);
+    let [counter, feed, set] =
+        [Kind::Counter, Kind::Feed, Kind::Set].map(|it| Family::new("test", "other", it));
+    let write = |family, op| Write { family, op, ids: ["lost".into()].into() };
+    cluster.with_ledger(|ledger| {
+        ledger.extra_writes = vec![
+            write(counter, Op::Add(lattice::Count(5))),
+            write(feed, Op::Append { entry: "1".into(), keep: 10 }),
+            write(set, Op::Insert("member".into())),
+        ]
+    });
+    cluster.run(seconds(4));
+    let others =
+        [feed, set, Family::new("test", "a", Kind::Register), Family::new("test", "b", Kind::Register)];
+    let before = others.map(|family| value(&mut cluster, family, "lost").unwrap());
+    cluster.world.kill(cluster.stores[0].0);
+    keep_a_lost_write(&mut cluster, write(counter, Op::Add(lattice::Count(-5))));
+    (1..3).for_each(|store| corrupt(&mut cluster, store, "a"));
+    corrupt(&mut cluster, 0, "b");
+    cluster.run(seconds(8));
+    recover(&mut cluster);
+    cluster.run(seconds(5));
+    assert_eq!(value(&mut cluster, counter, "lost"), Some(Value::Counter(lattice::Count(0))));
+    assert!(others.map(|family| value(&mut cluster, family, "lost").unwrap()) == before, "a key has changed");
 }
 
 /// Whether a write is taken in, if a recovered ledger has gone on from a time that the stores `ahead` had passed.

@@ -193,7 +193,7 @@ fn rule_217_a_loan_is_whole_or_refused_whichever_reads_fail() {
     write(&engine, Kind::Register, (0..3).map(|id| put(id, "a blob", 3000)));
     engine.commit(|version| version.set_aside(&all, Standing::Agreed)).unwrap();
     let count = || {
-        let (mut export, mut rows) = (lend(&engine, &engine.version().set_aside, &all)?, 0);
+        let (mut export, mut rows) = (lend(&engine, &engine.version().set_aside, &all, &[])?, 0);
         disk.remove_hook();
         disk.fail_reads(0);
         while export.step(&mut |_, _| {

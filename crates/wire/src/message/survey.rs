@@ -1,7 +1,7 @@
 //! Going through all that a store holds in some spans, at one snapshot, a page at a time.
 
 use causal::Time;
-use lattice::{Family, Place, Span, Text};
+use lattice::{Family, Key, Place, Span, Text};
 use serde::{Deserialize, Serialize};
 pub use serde_bytes::ByteBuf;
 
@@ -17,6 +17,8 @@ pub enum Survey {
         spans: Vec<Span>,
         snapshot: Time,
         purpose: Purpose,
+        /// For a loan: the keys that the asker has. It is sent a tombstone for each that is certain to have no rows.
+        keys: Vec<Key>,
     },
     /// Asks for the page after the last one.
     Next {
