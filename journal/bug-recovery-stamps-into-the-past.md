@@ -10,10 +10,18 @@ lacked nothing. By reading, a write that is stamped into the time which stores h
 **Fix** (rule 175). Each store reports the highest time that it knows to be closed. Controllers pass on the highest that they have heard, or followed
 themselves, and a recovery begins above it.
 
-**What stays.** If every controller has restarted too, a store that has been down since before that cannot be heard. The guide says to start every store first.
+**If the controllers have restarted too,** a store that has been down since before that cannot be heard. A review of the code found this.
 Where another replica was up, such a store gives way and copies what it would skip (`a_store_that_was_down_and_ahead_of_a_recovered_ledger_copies_what_it_would_skip`).
-Where none was, its rows are kept, and it never takes in the writes that were stamped below their time: `known_issue_a_write_is_skipped_if_every_replica_was_down_and_ahead_of_a_recovery`.
-That takes cluster time that is further ahead of the date than the stores have been down. No running node can tell this from a run in which those stores are not ahead, so no choice of a time is safe.
+Where none was, its rows were kept, and it never took in the writes that were stamped below their time. That takes cluster time that is further ahead of the date than the stores have been down.
+
+**Second fix** (rules 300 and 302). Each controller notes the highest closed time in its folder, once a second, and reports it to the others. A recovery begins two seconds above that.
+Stores may have gone on after every controller had stopped, so the command also refuses while most of a range's replicas are down and none has told its time. `--without-down-stores` overrides that.
+It does not refuse if a store has rows and no part in the map, as a restored map may name only replicas that are long gone.
+A first form refused for one replica that was down. That stopped ordinary recoveries of new clusters, whose stores had yet to fold and so had no time to tell.
+
+**What stays.** The stores must have got further than any controller's note, and the refusal must not apply: the flag was given and the stores return all the same, or the map is a restored one,
+or the range's two other replicas were wiped, or the replica that was heard fails before the loss is settled. The test is `known_issue_a_write_is_skipped_if_every_replica_outlasted_the_controllers_and_is_ahead_of_a_recovery`.
+No running node can tell that from a run in which those stores are not ahead, so no choice of a time is safe.
 
 **An attempt that failed: the store goes back for the writes.** A store that found every ledger recovered below its rows, in epochs that it had not seen, moved its checkpoint back
 to just inside the loss and followed from there. It was built and run in the store's scripted cluster, which has one ledger. None of it is kept.
@@ -27,12 +35,12 @@ to just inside the loss and followed from there. It was built and run in the sto
 
 Nor did it cover a recovery in which some ledger loses nothing, as that one's records would be folded twice.
 
-**What is left to try.** The rows' stamps would have to be rewritten, or the new writes must not be stamped below them. A recovered ledger could refuse writes to a range until one of its replicas has been heard, and go on above that replica's time.
-Or the command could refuse until every range has a replica up, but the guide lets it recover without one, and those stores may be gone for good. Neither has been built.
+**Not built.** A recovered ledger could refuse writes to a range until one of its replicas has been heard, and then leap above that replica's time.
 
-**Tests.** `rule_175_a_recovered_ledger_goes_on_above_what_followers_have_passed`, and the simulation's series `--focus losses`.
+**Tests.** `rule_175_a_recovered_ledger_goes_on_above_what_followers_have_passed`, two named `rule_300_…`, `rule_302_…`, and the simulation's series `--focus losses`, whose controllers keep no note.
 
-**Cost.** `Report` and `Pulse` each have a new field, `closed`. Speed was not measured.
+**Cost.** `Report` and `Pulse` each have a new field, `closed`. A controller's folder has a new file of 16 bytes, `closed`, which a thread of its own syncs once a second.
+A recovery that used to go on without any replica of some range now waits 10 s and needs the flag. Speed was not measured.
 
 **An independent check** set a local cluster's clocks back by 100 s, wiped all of a ledger's members and recovered it. The next write was taken in, the replicas agreed, and no cache or memo showed a lost write.
 The same held with no change to the clocks. With a block damaged on every store as well, both commands brought every key back to be read.

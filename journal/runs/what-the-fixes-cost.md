@@ -109,7 +109,7 @@ Class fields now follow the nearest `tsconfig.json`, from an app's next deploy. 
 | Messages between nodes | The greeting names the cluster, and many messages have new fields. Sets and maps are packed. Among the new ones are `Step::Closed`, twice a tick from each leader, `Read::Cancel`, `Verdict::KeepMore` and `Verdict::GuardKept` | Builds refuse each other: stop everything, then start the new one |
 | A ledger's folder | New kinds of op (`Salvage`, `DiscardAfterImport`) and key; files for its epoch and its receipts' ages; sums in tables of receipts | Read as it is, and marked anew. There is no way back |
 | A store's folder | Three appendices to the manifest; a mark on collapsed stamps; a list of ids beside each recent table | Read as it is |
-| A node's folder | Small files for its tenure, the epochs that it has heard of, and feeds' `keep` | Made when missing |
+| A node's folder | Small files for its tenure, the epochs and the time that it has heard of, and feeds' `keep` | Made when missing |
 | The map | Tenures, machines, recent edits, branches, each ledger's newest member, losses and settlements; gzip above 1.25 MiB | Read with defaults |
 | A local cluster's folder | Private, with credentials and more locks | Given them at the next `hence up` |
 | The file of an app's key | A leading dot in the app's name is escaped | `hence key` makes such an app [a new key](../bug-app-key-opens-the-console.md), and the old one still works |

@@ -27,4 +27,4 @@ mod placement;
 pub use agent::{Agent, AgentConfig, Equip, Launch, Launched, Launcher, Processes, Processors};
 pub use controller::Controller;
 pub use edits::{SETTINGS_CHANGED, change_folder, code_id, found, join};
-pub use milestones::SaveMilestones;
+pub use milestones::{SaveClosed, SaveMilestones};

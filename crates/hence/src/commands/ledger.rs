@@ -1,12 +1,12 @@
 //! Ledgers that cannot go on by themselves: what `hence status` says of them, and `hence ledger recover`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use causal::{LedgerId, Time};
-use wire::map::{Member, NodeId, Role};
+use wire::map::{Member, NodeId, Range, Role};
 use wire::message::admin::Status;
 use wire::message::control::{Detail, LedgerReport, Report};
 use wire::message::oversee::Oversee;
@@ -17,7 +17,7 @@ use crate::terminal::{print, wait};
 /// A leader that has copied for this long is left to it. If it then finds a hole, `hence status` says so.
 const HOLES_FOUND_WITHIN: Duration = Duration::from_secs(10);
 
-/// How long nodes that are joining have to be heard, before the command says that a ledger's members are missing.
+/// How long nodes that are joining have to be heard, before the command says that a ledger's members or stores are missing.
 const MEMBERS_HEARD_WITHIN: Duration = Duration::from_secs(10);
 
 /// An operator's commands for ledgers.
@@ -37,13 +37,16 @@ pub enum Ledger {
         /// After a restore of etcd, go on even if none of a ledger's latest members has come back
         #[arg(long)]
         without_latest_members: bool,
+        /// Go on although most replicas of some range are down, and none has been heard with its rows
+        #[arg(long)]
+        without_down_stores: bool,
     },
 }
 
 impl Ledger {
     /// Returns once each ledger that needed help has a new epoch, and the stores have had time to agree.
     pub fn run(self, cluster: &Cluster) -> Result<()> {
-        let Ledger::Recover { mut ledgers, without_latest_members } = self;
+        let Ledger::Recover { mut ledgers, without_latest_members, without_down_stores } = self;
         let status = cluster.status()?;
         if let Some(mismatch) = mismatch(cluster, &status) {
             bail!("nothing was recovered, as that could lose data that is not gone: {mismatch}");
@@ -65,6 +68,9 @@ impl Ledger {
         if orders.is_empty() {
             print("No ledger was recovered, as none is waiting for an operator");
             return Ok(());
+        }
+        if !without_down_stores {
+            await_stores(cluster, MEMBERS_HEARD_WITHIN)?;
         }
 
         let recovered = Vec::from_iter(orders.iter().map(|&(ledger, _)| ledger));
@@ -102,6 +108,42 @@ impl Ledger {
         })?;
         super::lost::settle_stores(cluster, &recovered)
     }
+}
+
+/// Fails unless there are no [`unheard_replicas`] within `patience`.
+fn await_stores(cluster: &Cluster, patience: Duration) -> Result<()> {
+    let began = Instant::now();
+    wait("Listening for the stores", Duration::MAX, || {
+        let status = cluster.status()?;
+        let unheard = unheard_replicas(&status).into_iter().map(|node| &*status.map.nodes[&node].name);
+        let names = Vec::from_iter(unheard).join(", ");
+        ensure!(
+            names.is_empty() || began.elapsed() < patience,
+            "nothing was recovered: no replica of some range has said how far it had come, so it could skip the next \
+             writes. Start {names}, which loses nothing. If they are gone for good, add --without-down-stores"
+        );
+        Ok((!names.is_empty()).then(|| format!("{names} may yet be heard")))
+    })
+}
+
+/// Rule 302. The replicas that are down, where they are most of a range's and none has said how far it has come. They may
+/// be past the time from which a recovery would go on, and would have no peer to copy the writes below theirs from.
+///
+/// A store that has yet to fold has no time to tell, so one that is merely away from a new cluster must not count.
+fn unheard_replicas(status: &Status) -> BTreeSet<NodeId> {
+    let (stores, ranges) = (|| status.roles.iter().filter(|it| it.role == Role::Store), &status.map.ranges);
+    let told = BTreeSet::from_iter(stores().filter(|it| it.report.closed > Time::ZERO).map(|it| it.node));
+    // A restored map may name only replicas that are long gone, and give no part to the stores that now have the rows.
+    if told.iter().any(|&node| !ranges.iter().any(|range| range.involves(node))) {
+        return BTreeSet::new();
+    }
+    let down = BTreeSet::from_iter(stores().filter(|it| !it.up).map(|it| it.node));
+    let is_untold = |range: &&Range| !range.replicas.iter().any(|node| told.contains(node));
+    let is_mostly_down = |range: &&Range| {
+        2 * range.replicas.iter().filter(|it| down.contains(it)).count() > range.replicas.len()
+    };
+    let replicas = ranges.iter().filter(is_untold).filter(is_mostly_down).flat_map(|range| &range.replicas);
+    replicas.copied().filter(|node| down.contains(node)).collect()
 }
 
 /// Says why some node may be missing only because of its build: its messages differ or, on a local
@@ -191,4 +233,37 @@ fn has_holes(status: &Status, ledger: LedgerId) -> bool {
 
 fn epoch_of(status: &Status, ledger: LedgerId) -> u64 {
     status.map.ledgers[usize::from(ledger)].number
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use wire::message::admin::RoleStatus;
+
+    use super::*;
+    use crate::cluster::tests::status_with_store;
+
+    /// The first three stores are the replicas of the only range. Each is up or not, and has told this time.
+    fn unheard(stores: &[(bool, u64)]) -> Vec<NodeId> {
+        let mut status = status_with_store(false, &[], 0);
+        Arc::make_mut(&mut status.map).ranges[0].replicas = vec![1, 2, 3];
+        let store = |(node, &(up, closed))| {
+            let report = Report { closed: Time(closed), ..Report::default() };
+            RoleStatus { node, role: Role::Store, up, pid: None, map_version: 1, report }
+        };
+        status.roles = (1..).zip(stores).map(store).collect();
+        unheard_replicas(&status).into_iter().collect()
+    }
+
+    #[test]
+    fn only_a_range_of_which_no_store_has_told_a_time_holds_a_recovery_up() {
+        let (silent, empty, running, stopped) = ((false, 0), (true, 0), (true, 7), (false, 7));
+        assert_eq!(unheard(&[silent, silent, silent, empty]), [1, 2, 3]);
+        assert_eq!(unheard(&[silent, empty, silent]), [1, 3]);
+        for stores in [[empty, empty, silent], [silent, running, silent], [silent, silent, stopped]] {
+            assert!(unheard(&stores).is_empty(), "{stores:?}");
+        }
+        assert!(unheard(&[silent, silent, silent, running]).is_empty(), "the map is a restored one");
+    }
 }

@@ -1,7 +1,7 @@
 //! Real stores and a real controller, around a ledger that makes up records and never fails.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use causal::{Stamp, Time, View};
@@ -52,6 +52,11 @@ impl Ledger {
         self.records.retain(|record| !stretch.contains(record.stamp().time()));
         self.losses.push(Loss { part: Some(Part::Records), stretch, date: Time::ZERO });
         self.closed = self.closed.max(stretch.through);
+    }
+
+    /// The highest time that its controller knows to have been closed.
+    pub fn followed(&self) -> Time {
+        self.uplink.pulse().closed
     }
 
     /// Goes on as if it had never had its records after this time.
@@ -165,6 +170,8 @@ pub struct Cluster {
     registry: registry::Memory,
     controller: Address,
     controller_host: Host,
+    /// The closed time that is on the controller's disk.
+    noted: Arc<Mutex<Time>>,
     ledger: Address,
     probe: Address,
     asked: Vec<(Time, Want, bool)>,
@@ -212,13 +219,13 @@ impl Cluster {
             registry: registry::Memory::new(map),
             controller,
             controller_host: hosts[stores],
+            noted: Arc::default(),
             ledger,
             probe: world.add_probe("probe"),
             asked: Vec::new(),
             world,
         };
-        let machine = control::Controller::new(cluster.identity(stores), cluster.registry.client());
-        cluster.world.start(hosts[stores], controller, machine);
+        cluster.start_controller();
         let machine = Ledger {
             uplink: Uplink::new(cluster.identity(stores + 1), Role::Ledger),
             model: Model::new(cluster.world.random().fork(), 90),
@@ -264,13 +271,22 @@ impl Cluster {
 
     /// Restarts the controller and the first `stores`, with a registry that has gone back to `map`.
     pub fn restore_registry(&mut self, map: Map, stores: usize) {
-        let host = self.controller_host;
-        self.world.kill(host);
+        self.stop_controller();
         self.stores[..stores].iter().for_each(|&(host, _)| self.world.kill(host));
         self.registry = registry::Memory::new(map);
-        let machine = control::Controller::new(self.identity(self.stores.len()), self.registry.client());
-        self.world.start(host, self.controller, machine);
+        self.start_controller();
         (0..stores).for_each(|store| self.start(store));
+    }
+
+    pub fn start_controller(&mut self) {
+        let (saved, noted) = (*self.noted.lock().unwrap(), self.noted.clone());
+        let machine = control::Controller::new(self.identity(self.stores.len()), self.registry.client())
+            .remembering_closed(saved, Box::new(move |time| *noted.lock().unwrap() = time));
+        self.world.start(self.controller_host, self.controller, machine);
+    }
+
+    pub fn stop_controller(&mut self) {
+        self.world.kill(self.controller_host);
     }
 
     pub fn map(&self) -> Map {

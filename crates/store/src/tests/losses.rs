@@ -700,24 +700,30 @@ fn rule_301_a_lender_empties_only_the_keys_that_it_knows_to_be_empty() {
     assert!(others.map(|family| value(&mut cluster, family, "lost").unwrap()) == before, "a key has changed");
 }
 
-/// Whether a write is taken in, if a recovered ledger has gone on from a time that the stores `ahead` had passed.
-/// They are down until after the write, and the controller restarts, so nobody knows how far they had come.
-fn takes_a_write_below_the_frontier_of(ahead: std::ops::Range<usize>) -> bool {
+/// Whether a write is taken in, if a ledger is recovered while the date is behind the stores `ahead`. They are down until
+/// after the write, and the controller restarts. If it `stops_first`, nobody knows how far they had come.
+fn takes_a_write_after_a_recovery_without(ahead: std::ops::Range<usize>, stops_first: bool) -> bool {
     let mut cluster = Cluster::new(1, 3, 3);
     cluster.with_ledger(|ledger| (ledger.trims, ledger.is_idle) = (false, true));
     cluster.world.run_for(seconds(2));
     (0..ahead.start).for_each(|store| cluster.world.kill(cluster.stores[store].0));
-    let through = cluster.ledger().closed + seconds(1);
+    let date = cluster.ledger().closed;
+    stops_first.then(|| cluster.stop_controller());
     cluster.world.run_for(seconds(6));
     put_unread(&mut cluster, &["old"]);
     cluster.world.run_for(seconds(2));
     ahead.clone().for_each(|store| cluster.world.kill(cluster.stores[store].0));
     cluster.with_ledger(|ledger| {
-        ledger.fork_at(through);
-        ledger.closed = through;
-        ledger.lose(Stretch { after: through - seconds(1), through });
+        ledger.fork_at(date);
+        (ledger.closed, ledger.stalled) = (date, true);
     });
-    cluster.restore_registry(cluster.map(), ahead.start);
+    cluster.restore_registry(cluster.map(), 0);
+    cluster.world.run_for(seconds(2));
+    cluster.with_ledger(|ledger| {
+        ledger.lose(Stretch { after: date, through: date.max(ledger.followed()) + seconds(1) });
+        ledger.stalled = false;
+    });
+    (0..ahead.start).for_each(|store| cluster.start(store));
     cluster.world.run_for(seconds(2));
     put_unread(&mut cluster, &["new"]);
     ahead.for_each(|store| cluster.start(store));
@@ -728,13 +734,18 @@ fn takes_a_write_below_the_frontier_of(ahead: std::ops::Range<usize>) -> bool {
 
 #[test]
 fn a_store_that_was_down_and_ahead_of_a_recovered_ledger_copies_what_it_would_skip() {
-    assert!(takes_a_write_below_the_frontier_of(1..3));
+    assert!(takes_a_write_after_a_recovery_without(1..3, true));
+}
+
+#[test]
+fn rule_300_a_restarted_controller_has_a_recovery_go_on_above_replicas_that_are_all_down() {
+    assert!(takes_a_write_after_a_recovery_without(0..3, false), "the write is never taken in");
 }
 
 #[test]
 #[should_panic(expected = "the write is never taken in")]
-fn known_issue_a_write_is_skipped_if_every_replica_was_down_and_ahead_of_a_recovery() {
-    assert!(takes_a_write_below_the_frontier_of(0..3), "the write is never taken in");
+fn known_issue_a_write_is_skipped_if_every_replica_outlasted_the_controllers_and_is_ahead_of_a_recovery() {
+    assert!(takes_a_write_after_a_recovery_without(0..3, true), "the write is never taken in");
 }
 
 /// Only the third store has the lost write, and another key of its id is damaged there.
