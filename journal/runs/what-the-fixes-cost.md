@@ -100,6 +100,7 @@ The guides' narrower sentences were tried on real processes, once each with b050
 Storing a `Map`, a `Set` or a promise; an amount that a counter cannot hold; using a global that is missing; a memo that reads a variable
 which a function assigns; an empty idempotency key; an option that `hence up` cannot apply; a node's name of over 255 bytes; over 256 ledgers in a new cluster; over 100,000 calls in one request;
 a function that is exported inside a `Map` or a `Set`; a `require` of a computed name that may mean a file; a `call` that has been taken off another call's `ctx`; and a few rare forms of enum, namespace and `super()`.
+A `require` fails if it [would have to wait](../bug-required-module-runs-early.md) for a top-level `await`, or if it is in a function and its module both declares a family and computes.
 Class fields now follow the nearest `tsconfig.json`, from an app's next deploy. The client says `applied: "unknown"` of a proxy's own 4xx, where it said `"no"`.
 
 ## Formats and messages
@@ -113,7 +114,7 @@ Class fields now follow the nearest `tsconfig.json`, from an app's next deploy. 
 | The map | Tenures, machines, recent edits, branches, each ledger's newest member, losses and settlements; gzip above 1.25 MiB | Read with defaults |
 | A local cluster's folder | Private, with credentials and more locks | Given them at the next `hence up` |
 | The file of an app's key | A leading dot in the app's name is escaped | `hence key` makes such an app [a new key](../bug-app-key-opens-the-console.md), and the old one still works |
-| Bundles | The natives for object literals are named by their keys | Older ones load as before |
+| Bundles | The natives for object literals are named by their keys. A required ES module is run by a native, [at its `require`](../bug-required-module-runs-early.md) | Older ones load as before |
 | Tokens | Two more versions, which older builds refuse | Still work, but an `onlySeen` remove with one [may leave its session's last adds](../bug-old-token-undoes-unseen-hide.md) |
 | HTTP | `POST /v1/apps/{app}/session` joins tokens; `503 held`; a refused date comes with `now` | |
 

@@ -61,18 +61,24 @@ function resolve(name) {{
   {check}
   {not_found};
 }}
-var module;
+var module, hasRun, importer;
+export function watch(take) {{
+  if (!hasRun) importer = take;
+  take(module.exports);
+}}
 export function load() {{
   if (!module) {{
     const {{ exports }} = (module = {{ exports: {{}} }});
     require.resolve = resolve;
-    let hasRun = false;
     try {{
       __script({})(module, exports, require, globalThis).call(exports);
       hasRun = true;
     }} finally {{
       if (!hasRun) module = undefined;
     }}
+    const take = importer;
+    importer = undefined;
+    take?.(module.exports);
   }}
   return module.exports;
 }}"#,
@@ -94,18 +100,22 @@ pub fn visible_exports<'a>(name: &'a String, files: &'a BTreeMap<String, Compile
 }
 
 /// An ES module's exports must be named in advance, so this offers the `names` that the file seems
-/// to export and those that anyone asks of it.
+/// to export and those that anyone asks of it. If a module that the file requires imports it in turn, they are taken
+/// again when the file has run.
 pub fn for_importers(name: &str, names: Vec<&String>) -> Module {
-    let mut code = format!("import {{ load }} from {};\nconst all = load();\n", quote(&required(name)));
-    code += match name.ends_with(".json") {
-        true => "export default all;\n",
-        false => "export default all?.__esModule && 'default' in all ? all.default : all;\n",
-    };
+    let mut code = format!("import {{ load, watch }} from {};\nload();\n", quote(&required(name)));
+    code += "let _default; export { _default as default };\n";
+    let mut takes = String::from(match name.ends_with(".json") {
+        true => "_default = all;\n",
+        false => "_default = all?.__esModule && 'default' in all ? all.default : all;\n",
+    });
     for (index, export) in
         names.into_iter().filter(|name| *name != "default").collect::<BTreeSet<_>>().iter().enumerate()
     {
-        code += &format!("const _{index} = all?.[{0}]; export {{ _{index} as {0} }};\n", quote(export));
+        code += &format!("let _{index}; export {{ _{index} as {} }};\n", quote(export));
+        takes += &format!("_{index} = all?.[{}];\n", quote(export));
     }
+    code += &format!("watch((all) => {{\n{takes}}});\n");
     Module { name: name.into(), code, mappings: Vec::new() }
 }
 
@@ -124,18 +134,27 @@ export default Object.freeze({{ __proto__: null, ...(typeof all === 'object' && 
     Module { name: json_keys(name), code, mappings: Vec::new() }
 }
 
-/// An ES module's exports are live, so this gives getters.
-pub fn for_requirers(name: &str) -> Module {
+/// Rule 340: the module runs when it is first required. The engine links what `f?linked` imports, but does not run it.
+/// Only the [`declarers`](crate::inert::declarers) run before. An ES module's exports are live, so this gives getters.
+pub fn for_requirers(name: &str, declarers: &[&str]) -> [Module; 2] {
+    let (linked, target) = (format!("{name}?linked"), quote(name));
+    let early: String = declarers.iter().map(|name| format!("import {};\n", quote(name))).collect();
     let code = format!(
-        r#"import * as all from {};
-var view;
+        r#"import {{ __require }} from "hence";
+import {{ all }} from {};
+{early}var view;
 export function load() {{
+  __require({target});
   if (view) return view;
   const names = Reflect.ownKeys(all).filter((name) => typeof name === "string");
   const getters = names.map((name) => [name, {{ get: () => all[name], enumerable: true }}]);
   return (view = Object.defineProperties({{}}, {{ ...Object.fromEntries(getters), __esModule: {{ value: true }} }}));
 }}"#,
-        quote(name)
+        quote(&linked)
     );
-    Module { name: required(name), code, mappings: Vec::new() }
+    [(required(name), code), (linked, format!("export * as all from {target};"))].map(|(name, code)| Module {
+        name,
+        code,
+        mappings: Vec::new(),
+    })
 }

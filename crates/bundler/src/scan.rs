@@ -16,7 +16,7 @@ use oxc::span::GetSpan;
 use crate::commonjs::{MODULE_REQUIRE, json_keys, quote, throw_not_found};
 use crate::compile::{Format, Source, snippet};
 use crate::resolve::Resolver;
-use crate::{Error, unbundled};
+use crate::{Error, inert, unbundled};
 
 /// A file's ties to others.
 #[derive(Default)]
@@ -28,6 +28,8 @@ pub struct Links {
     pub other_requires: isize,
     /// Whether it has an `import()` of a computed name.
     pub computes_imports: bool,
+    /// Whether it is an ES module whose own top level [neither has nor sees effects](inert::is_inert).
+    pub is_inert: bool,
     pub uses: Vec<Use>,
     /// The modules of its `export *`s.
     pub stars: BTreeSet<String>,
@@ -61,6 +63,7 @@ pub fn scan<'a>(
     let mut scanner =
         Scanner { allocator, scoping, format, resolver, source, links, namespaces, variables, error: None };
     scanner.visit_program(program);
+    scanner.links.is_inert = format == Format::Module && inert::is_inert(program);
     scanner.error.map_or(Ok(scanner.links), Err)
 }
 

@@ -1,0 +1,113 @@
+//! Finds the modules that may run before they are required, since no program could tell.
+//!
+//! A family or a memo must be declared before the top level ends, even if only a function requires its module.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use oxc::ast::ast::{
+    Declaration, ExportDefaultDeclarationKind, Expression, ObjectPropertyKind, Program, PropertyKind,
+    Statement, VariableDeclaration,
+};
+
+use crate::compile::Compiled;
+use crate::resolve::HENCE;
+
+/// Those among `name` and all that it imports which use `hence`, and are inert with all that they import.
+pub fn declarers<'a>(name: &'a str, files: &'a BTreeMap<String, Compiled>) -> Vec<&'a str> {
+    let declares = |name: &&str| {
+        files[*name].links.imports.contains(HENCE)
+            && graph(name, files).iter().all(|it| files[*it].links.is_inert)
+    };
+    graph(name, files).into_iter().filter(declares).collect()
+}
+
+fn graph<'a>(name: &'a str, files: &'a BTreeMap<String, Compiled>) -> BTreeSet<&'a str> {
+    let (mut seen, mut wanted) = (BTreeSet::new(), vec![name]);
+    while let Some(name) = wanted.pop() {
+        if let Some(file) = files.get(name)
+            && seen.insert(name)
+        {
+            wanted.extend(file.links.imports.iter().map(String::as_str));
+        }
+    }
+    seen
+}
+
+/// Whether a module's top level only makes functions, plain data and what `hence` makes, from nothing of another's.
+pub fn is_inert(program: &Program) -> bool {
+    let mut names = Names { hence: BTreeSet::new(), own: BTreeSet::from(["undefined", "Infinity"]) };
+    for statement in &program.body {
+        match statement {
+            Statement::ImportDeclaration(it) if it.source.value == HENCE => {
+                names.hence.extend(it.specifiers.iter().flatten().map(|it| it.local().name.as_str()));
+            }
+            _ => match declaration(statement) {
+                Some(Declaration::FunctionDeclaration(it)) => {
+                    names.own.extend(it.name().map(|it| it.as_str()))
+                }
+                Some(Declaration::VariableDeclaration(it)) => {
+                    let declared = it.declarations.iter().filter_map(|it| it.id.get_identifier_name());
+                    names.own.extend(declared.map(|it| it.as_str()));
+                }
+                _ => {}
+            },
+        }
+    }
+    program.body.iter().all(|statement| match (statement, declaration(statement)) {
+        (_, Some(Declaration::VariableDeclaration(it))) => names.are_inert(it),
+        (_, Some(it)) => matches!(it, Declaration::FunctionDeclaration(_)),
+        (Statement::ExportDefaultDeclaration(it), _) => {
+            matches!(it.declaration, ExportDefaultDeclarationKind::FunctionDeclaration(_))
+                || names.is_inert(it.declaration.as_expression())
+        }
+        _ => statement.is_module_declaration() || matches!(statement, Statement::EmptyStatement(_)),
+    })
+}
+
+fn declaration<'a, 'b>(statement: &'b Statement<'a>) -> Option<&'b Declaration<'a>> {
+    match statement {
+        Statement::ExportDeclaration(it) => Some(&it.declaration),
+        _ => statement.as_declaration(),
+    }
+}
+
+struct Names<'a> {
+    hence: BTreeSet<&'a str>,
+    own: BTreeSet<&'a str>,
+}
+
+impl Names<'_> {
+    fn are_inert(&self, variables: &VariableDeclaration) -> bool {
+        !variables.kind.is_using()
+            && variables.declarations.iter().all(|it| {
+                it.id.is_binding_identifier() && it.init.as_ref().is_none_or(|it| self.is_inert(Some(it)))
+            })
+    }
+
+    /// `None` is a spread or the like.
+    fn is_inert(&self, expression: Option<&Expression>) -> bool {
+        let Some(expression) = expression.map(Expression::without_parentheses) else { return false };
+        match expression {
+            Expression::Identifier(it) => self.own.contains(it.name.as_str()),
+            Expression::ArrayExpression(it) => it.elements.iter().all(|it| self.is_inert(it.as_expression())),
+            Expression::ObjectExpression(it) => it.properties.iter().all(|it| {
+                matches!(it, ObjectPropertyKind::ObjectProperty(it)
+                    if it.kind == PropertyKind::Init && !it.computed && self.is_inert(Some(&it.value)))
+            }),
+            Expression::CallExpression(it) => {
+                let callee = it.callee.get_identifier_reference();
+                callee.is_some_and(|it| self.hence.contains(it.name.as_str()))
+                    && it.arguments.iter().all(|it| self.is_inert(it.as_expression()))
+            }
+            _ => expression.is_function() || is_constant(expression),
+        }
+    }
+}
+
+fn is_constant(expression: &Expression) -> bool {
+    match expression.without_parentheses() {
+        Expression::UnaryExpression(it) => is_constant(&it.argument),
+        Expression::BinaryExpression(it) => is_constant(&it.left) && is_constant(&it.right),
+        it => it.is_literal() || it.is_no_substitution_template(),
+    }
+}
