@@ -30,8 +30,17 @@ feeds to a cluster of one machine, while others joined, and with one machine of 
 A deploy also succeeded when no ledger node's disk had room for the note. Such a node cannot refuse the map, as failovers need it. It now says in its heartbeats (a new
 field of `Report`) that it has not saved the note, does not count for rule 78, and tries again every 2 s. The test is `rule_78_a_deploy_is_not_done_until_a_member_has_its_keeps_on_its_disk`.
 
-**What is left.** A deploy that fails may be live, and a restore forgets it if no ledger node has noted it. Rule 260 does not help, as the leader's map has the old `keep` too. On a real cluster whose ledger nodes could not write `feeds`,
-such a deploy's code appended 50 entries, and after a restore the old code left 5. `known_issue_a_failed_deploy_that_raised_a_keep_…` has the other form, in which they never hear of it.
+**A deploy that failed could still be live,** and a restore forgot it if no ledger node had noted it. Rule 260 did not help, as the leader's map had the old `keep` too. On a real cluster whose ledger nodes could not write `feeds`,
+such a deploy's code appended 50 entries, and after a restore the old code left 5.
 
 One attempt had a leader put off any append that keeps more than its map says. It was undone. It cannot tell code that is too new from code whose `keep` an operator has since lowered, and so failed rule 260's test.
-It would also stop a live app's appends for as long as the controllers were down, and it does nothing for a note that cannot be saved. Gateways would have to hold new code back until rule 78 is met, which was not tried.
+It would also stop a live app's appends for as long as the controllers were down, and it does nothing for a note that cannot be saved.
+
+**Fix** (rule 311). A deploy or rollback that raises a `keep` takes two maps. The first only announces it, among the app's retired families, and holds no mutation. The second makes the code live, once rule 78 is met for the first.
+So whenever that code has run, a disk of every ledger knows its `keep`. A feed that is new needs no announcement, as no earlier code appends to it.
+
+**Tests.** `rule_311_code_that_keeps_more_is_not_live_until_the_ledgers_have_noted_that` and `an_operator_can_take_back_a_keep_that_was_only_announced`.
+The first replaces a known issue's test, which sent a ledger the appends of code that can now not be live.
+
+**Cost.** One more swap, and the field `Retired::announced`, which older maps lack harmlessly. Such code cannot go live while some ledger's members are all down or full.
+An announcement outlasts a deploy that fails: the old code's appends then keep the higher number, at one more trip each (rule 260), and a deploy or rollback of the lower one needs `--allow-loss`, as it did when the failed deploy was live.

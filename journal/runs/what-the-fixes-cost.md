@@ -48,6 +48,7 @@ reach; their shares were not measured apart. Nor were the top rate, cold data, o
 | A former member that keeps failing, before it is taken back | 2 s, doubled after each failure | [Members](../bug-flapping-member-is-taken-back-for-ever.md) |
 | A deploy of an app with feeds, and a rollback that may raise a `keep` | Every ledger's leader, or a backup to stop it. It may fail while all of a ledger's members are down | [Old code](../bug-old-code-cuts-a-feed.md), [dead leaders](../bug-deploy-waits-for-a-dead-leader.md) |
 | The commit of an import that began over a receipt's life ago | A store that has voted, has a whole range and follows the ledgers | [Repeats](../bug-discard-takes-a-repeat-for-an-import.md) |
+| Code that raises a `keep`, before it is live | The same. A reprieve waits for its leader to have heard of it | [Feeds](../bug-restored-registry-destroys-feed.md), [dead leaders](../bug-deploy-waits-for-a-dead-leader.md) |
 | A revocation, while a gateway is down | A lease and a quarter | [Revocations](../bug-revocation-leaves-a-lease.md) |
 | A fan-out above one ledger's share of the free space | That ledger to claim more | [Fan-outs](../bug-fan-out-disk.md) |
 | A call with a new key to a removed mutation | One commit, before its 404 | [Receipts](../bug-replaced-leader-denies-a-receipt.md) |
@@ -111,7 +112,7 @@ Class fields now follow the nearest `tsconfig.json`, from an app's next deploy. 
 | A ledger's folder | New kinds of op (`Salvage`, `DiscardAfterImport`) and key; files for its epoch and its receipts' ages; sums in tables of receipts | Read as it is, and marked anew. There is no way back |
 | A store's folder | Three appendices to the manifest; a mark on collapsed stamps; a list of ids beside each recent table | Read as it is |
 | A node's folder | Small files for its tenure, the epochs and the time that it has heard of, and feeds' `keep` | Made when missing |
-| The map | Tenures, machines, recent edits, branches, each ledger's newest member, losses and settlements; gzip above 1.25 MiB | Read with defaults |
+| The map | Tenures, machines, recent edits, branches, each ledger's newest member, losses and settlements, announced `keep`s; gzip above 1.25 MiB | Read with defaults |
 | A local cluster's folder | Private, with credentials and more locks | Given them at the next `hence up` |
 | The file of an app's key | A leading dot in the app's name is escaped | `hence key` makes such an app [a new key](../bug-app-key-opens-the-console.md), and the old one still works |
 | Bundles | The natives for object literals are named by their keys. A required ES module is run by a native, [at its `require`](../bug-required-module-runs-early.md) | Older ones load as before |

@@ -8,13 +8,15 @@
 //!   name of a receipt and chooses its ledger, so a retry under another guard would be applied again.
 //! - Rule 25: a family keeps its kind, and a feed keeps as much, unless the command names it. The
 //!   kind is part of every key, and each append drops the entries beyond its `keep`.
+//! - Rule 311: a higher `keep` is announced in one map, and its code goes live in a later one, once the
+//!   ledger nodes have noted it. Only they would remember it after a restore.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::replace;
 
-use lattice::Text;
+use lattice::{Kind, Text};
 use wire::Moment;
-use wire::map::{App, CodeId, Declaration, Deploy, Map, RetiredMutation};
+use wire::map::{App, CodeId, Declaration, Deploy, Manifest, Map, RetiredMutation};
 
 const MAX_EARLIER_DEPLOYS: usize = 5;
 /// How much of an app's earlier code is kept. The last deploy is kept whatever its size.
@@ -31,7 +33,7 @@ pub fn deploy(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> 
         {
             app.earlier.remove(0);
         }
-    } else if app.outdated_feeds().next().is_some() {
+    } else if app.outdated_feeds().next().is_some() || !app.retired.announced.is_empty() {
         switch(app, new, allow_loss, version)?;
     }
     Ok(())
@@ -44,6 +46,23 @@ pub fn roll_back(app: &mut App, from: CodeId, allow_loss: &[Text], version: u64)
         switch(app, earlier, allow_loss, version)?;
     }
     Ok(())
+}
+
+/// Announces the `keep`s that `new` raises. Returns whether it has to wait for the ledger nodes to note any.
+pub fn announce(app: &mut App, new: &Manifest) -> bool {
+    let keep = |family: Option<&Declaration>| family.filter(|it| it.kind == Kind::Feed).map(|it| it.keep);
+    let mut must_wait = false;
+    for (name, family) in new.families.iter().filter(|(_, family)| family.kind == Kind::Feed) {
+        let live = keep(app.manifest.families.get(name));
+        // No code that a restore could bring back cuts a feed that is new. One that has changed its kind may not be.
+        let last = live.max(keep(app.retired.families.get(name)));
+        if last.or(app.retired.losses.get(name).map(|_| 0)).is_some_and(|last| last < family.keep) {
+            app.retired.families.insert(name.clone(), family.clone());
+            app.retired.announced.insert(name.clone());
+        }
+        must_wait |= live < Some(family.keep) && app.retired.announced.contains(name);
+    }
+    must_wait
 }
 
 /// Returns the deploy that was replaced.
@@ -78,6 +97,7 @@ fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Resu
 
     let (mut losses, mut flags) = (Vec::new(), String::new());
     for (name, family) in &new.manifest.families {
+        retired.announced.remove(name);
         match retired.families.remove(name).and_then(|before| loss(name, &before, family)) {
             None => {}
             Some(_) if allow_loss.contains(name) => *retired.losses.entry(name.clone()).or_default() += 1,

@@ -10,7 +10,7 @@ use wire::map::{CodeId, Map, NodeId, Role};
 use wire::message::admin::{Admin, Declined, Edit, Reply, Ticket};
 use wire::{Io, Moment, Peer};
 
-use crate::edits;
+use crate::{deploys, edits};
 
 const MOST_PENDING: usize = 256;
 /// How many edits the map remembers. One that is tried again after more than these is refused.
@@ -26,6 +26,10 @@ enum Stage {
     Ready,
     /// A deploy's code is stored once the deploy is known to be allowed, and before any map names it.
     Storing,
+    /// Its code keeps more of a feed, and a map that says so is being swapped in.
+    Announcing,
+    /// It waits for the ledger nodes to note that, from this version.
+    Announced(u64),
     Swapping,
     /// Its caller will use it at once, so it is not done until the gateways have this version.
     Spreading(u64),
@@ -88,6 +92,13 @@ impl Pending {
         feeds.any(|(name, _)| {
             matches!(self.edit, Edit::Deploy { .. }) || app.retired.losses.contains_key(name)
         })
+    }
+
+    /// Rule 311. The map that the ledger nodes must have before `draft` may follow it, if its code keeps more of a feed.
+    fn announcement(&self, map: &Map, draft: &Map) -> Option<Map> {
+        let (Edit::Deploy { app, .. } | Edit::Rollback { app, .. }) = &self.edit else { return None };
+        let mut first = map.clone();
+        deploys::announce(first.apps.get_mut(app)?, &draft.apps[app].manifest).then_some(first)
     }
 
     /// Has the map remember it, even if it changed nothing: a copy that came later might.
@@ -172,8 +183,9 @@ impl Desk {
 
     /// The code and the deadline of the edit that is being swapped in, if any is.
     pub fn terms_of_swap(&self) -> (Option<CodeId>, Option<Moment>) {
-        let swapping = self.pending.iter().find(|pending| pending.stage == Stage::Swapping);
-        swapping.map_or((None, None), |pending| (pending.code, Some(pending.deadline)))
+        let swapping = self.pending.iter().find(|it| matches!(it.stage, Stage::Announcing | Stage::Swapping));
+        swapping
+            .map_or((None, None), |it| (it.code.filter(|_| it.stage == Stage::Swapping), Some(it.deadline)))
     }
 
     pub fn wants_read(&self) -> bool {
@@ -193,6 +205,7 @@ impl Desk {
         for pending in self.pending.iter_mut().filter(|pending| pending.stage == Stage::Swapping) {
             pending.is_stored = false;
         }
+        self.advance(Stage::Announcing, Stage::Ready);
         self.advance(Stage::Swapping, version.map_or(Stage::Ready, Stage::Spreading));
     }
 
@@ -209,6 +222,7 @@ impl Desk {
         map: &Map,
         council_may_change: bool,
         is_up: &dyn Fn(NodeId, Role) -> bool,
+        ledgers_have: impl Fn(u64) -> bool,
         registry: &mut dyn Registry,
         io: &mut dyn Io,
     ) -> Option<Map> {
@@ -236,11 +250,16 @@ impl Desk {
                 return false;
             }
             pending.note_in(&mut draft);
+            let announcement = pending.announcement(map, &draft);
             if let (Edit::Deploy { bundle, .. }, Some(code), false) =
                 (&pending.edit, pending.code, pending.is_stored)
             {
                 pending.stage = Stage::Storing;
                 registry.submit(Request::PutCode(code, bundle.clone()), io.now());
+            } else if announcement.as_ref().is_some_and(|first| first != map) {
+                (pending.stage, chosen) = (Stage::Announcing, announcement);
+            } else if announcement.is_some() && !ledgers_have(map.version) {
+                pending.stage = Stage::Announced(map.version);
             } else if draft == *map {
                 pending.stage = Stage::Spreading(map.version);
             } else if council_may_change || draft.has_controllers_of(map) {
@@ -266,6 +285,14 @@ impl Desk {
         self.pending.retain_mut(|pending| {
             let late = now >= pending.deadline;
             let reply = match pending.stage {
+                Stage::Announced(_) if late => Err(Declined::NotNow(
+                    "the old code is still live, as the ledgers have yet to note that a feed is to keep more"
+                        .into(),
+                )),
+                Stage::Announced(version) if ledgers_have(version) => {
+                    pending.stage = Stage::Ready;
+                    return true;
+                }
                 // Rule 78.
                 Stage::Spreading(version) if pending.may_raise_a_keep(map) && !ledgers_have(version) => {
                     if !late {

@@ -463,7 +463,10 @@ impl App {
     /// The feeds that were last told to keep more than its code says, by a deploy that a restore of the registry has undone.
     /// While there are any, it is held: its mutations are refused until the next deploy (rule 77).
     pub fn outdated_feeds(&self) -> impl Iterator<Item = (&Text, &Declaration)> {
-        self.retired.families.iter().filter(|(name, _)| self.manifest.families.contains_key(*name))
+        let Retired { families, announced, .. } = &self.retired;
+        families
+            .iter()
+            .filter(|(name, _)| self.manifest.families.contains_key(*name) && !announced.contains(*name))
     }
 }
 
@@ -486,6 +489,9 @@ pub struct Retired {
     /// How often an operator has let each family lose data.
     #[serde(default)]
     pub losses: BTreeMap<Text, u64>,
+    /// The feeds among `families` that are declared there for code which is yet to go live (rule 311).
+    #[serde(default)]
+    pub announced: BTreeSet<Text>,
 }
 
 /// A mutation that is no longer exported, but whose receipts may still be asked for.

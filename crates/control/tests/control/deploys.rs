@@ -77,6 +77,58 @@ fn rule_78_a_deploy_is_not_done_until_a_member_has_its_keeps_on_its_disk() {
     cluster.edit(0, deploy("many", family(Kind::Feed, 1000))).unwrap();
 }
 
+/// A restore would bring back the old code, and no ledger node could say that the feed had since been given more to keep.
+#[test]
+fn rule_311_code_that_keeps_more_is_not_live_until_the_ledgers_have_noted_that() {
+    let with_consent = |code, manifest| {
+        let bundle = Bundle::of(code).into();
+        Edit::Deploy { app: "app".into(), bundle, manifest, allow_loss: vec!["x".into()] }
+    };
+    let (nothing, set) =
+        (deploy("nothing", Manifest::default()), with_consent("set", family(Kind::Set, u64::MAX)));
+    for between in [None, Some(nothing), Some(set)] {
+        let mut cluster = Cluster::start();
+        let (host, uplink) =
+            (cluster.world.add_host("member"), Uplink::new(cluster.identity(7), Role::Ledger));
+        let has_room = Rc::new(Cell::new(true));
+        let (member, can_save) = (Listener { uplink, rosters: Vec::new() }, has_room.clone());
+        let witness = Witness::new(member, Keeps::default(), Box::new(move |_| can_save.get()));
+        cluster.world.start(host, host.address(1), witness);
+        cluster.edit(0, deploy("few", family(Kind::Feed, 5))).unwrap();
+        between.into_iter().for_each(|edit| drop(cluster.edit(0, edit).unwrap()));
+        let old = cluster.registry.map().apps["app"].code;
+
+        has_room.set(false);
+        for controller in 0..2 {
+            let outcome = cluster.edit(controller, with_consent("many", family(Kind::Feed, 1000)));
+            assert!(matches!(outcome, Err(Declined::NotNow(_))), "{:?}", outcome.map(drop));
+            let app = &cluster.registry.map().apps["app"];
+            assert_eq!(app.code, old, "the new code is live");
+            assert_eq!(app.outdated_feeds().count(), 0, "the old code is held");
+        }
+        // This map may be a snapshot, from just before the new code went live.
+        assert!(is_refused(cluster.edit(0, deploy("few", family(Kind::Feed, 5)))));
+        has_room.set(true);
+        let map = cluster.edit(0, deploy("many", family(Kind::Feed, 1000))).unwrap();
+        assert_eq!(map.apps["app"].manifest, family(Kind::Feed, 1000));
+        assert!(map.apps["app"].retired.families.is_empty() && map.apps["app"].retired.announced.is_empty());
+    }
+}
+
+#[test]
+fn an_operator_can_take_back_a_keep_that_was_only_announced() {
+    let mut cluster = Cluster::start();
+    let member = start_ledger_node(&mut cluster);
+    cluster.edit(0, deploy("few", family(Kind::Feed, 5))).unwrap();
+    cluster.world.pause(member);
+    assert!(cluster.edit(0, deploy("many", family(Kind::Feed, 1000))).is_err());
+    cluster.world.resume(member);
+    let (bundle, manifest) = (Bundle::of("few").into(), family(Kind::Feed, 5));
+    let map =
+        cluster.edit(0, Edit::Deploy { app: "app".into(), bundle, manifest, allow_loss: vec!["x".into()] });
+    assert_eq!(Vec::from_iter(Keeps::of(&map.unwrap()).feeds().map(|(_, keep)| keep)), [5]);
+}
+
 /// A leader that hears no controller goes on for some seconds, and would let old code cut the feed meanwhile.
 #[test]
 fn rule_78_a_deploy_that_raises_a_keep_waits_for_a_leader_that_seems_to_be_down() {

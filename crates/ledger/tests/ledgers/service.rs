@@ -448,16 +448,6 @@ fn rule_260_old_code_does_not_cut_a_feed_that_now_keeps_more() {
     stamp_of(append(&mut script, 4, 5));
 }
 
-/// The gateways have heard of a deploy and the ledger nodes have not, so it fails. A restore then brings back the old code.
-#[test]
-#[should_panic(expected = "old code cuts the feed")]
-fn known_issue_a_failed_deploy_that_raised_a_keep_is_forgotten_by_a_restore() {
-    let mut script = Script::new(3, Tuning::default());
-    deploy_a_feed(&mut script, 5);
-    let are_saved = [1000, 5].map(|keep| matches!(append(&mut script, keep, keep), Verdict::Saved(_)));
-    assert_ne!(are_saved, [true, true], "old code cuts the feed");
-}
-
 /// Such an attempt is a retry whose function has gone since. Its client would get 404, in place of its outcome.
 #[test]
 fn rule_265_a_leader_that_has_been_replaced_does_not_say_that_a_key_has_no_receipt() {
