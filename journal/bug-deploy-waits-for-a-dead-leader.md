@@ -8,8 +8,11 @@
 
 **Test.** `a_feed_is_deployed_while_any_storage_node_is_down`.
 
-**Cost.** `LedgerReport::is_sealed` is new. A reprieve can still let that leader go on by its old map, until it hears a controller or is deposed for hearing none.
-That takes its return while the registry is down, and a request that began before the deploy. It has not been reproduced.
+**Cost.** `LedgerReport::is_sealed` is new.
+
+**A review of the code** found that a reprieve could let that leader go on by its old map, if it came back while the registry was down. A request that began before the deploy then cut the feed.
+Its plea now carries its `keep`s (a new field of `Step::Resume`), and a backup that knows of a later one does not unseal (rule 312, `rule_312_a_leader_that_has_missed_a_keep_is_not_unsealed`).
+So that reprieve waits until the leader has heard a controller.
 
 An independent check deployed on real clusters with a leader frozen, with etcd frozen over a leader's death, with up to three of four storage nodes killed under `--recover-after-s`, and straight after `hence up`.
 None took over a second. With every member down, [a rollback failed](bug-rollback-fails-in-an-outage.md).

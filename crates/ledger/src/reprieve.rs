@@ -29,6 +29,7 @@ use std::time::Duration;
 
 use causal::Time;
 use wire::Moment;
+use wire::keeps::Keeps;
 use wire::map::{Epoch, Member, NodeId};
 use wire::message::replicate::{Step, Terms};
 
@@ -100,7 +101,10 @@ impl Plea {
         if cx.now() >= self.next_ask {
             self.next_ask = cx.now() + ASK_AGAIN;
             for backup in epoch.members[1..].iter().filter(|backup| !self.agreed.contains(&backup.node)) {
-                cx.send(backup.node, Step::Resume { epoch: epoch.number, terms: terms.clone() });
+                cx.send(
+                    backup.node,
+                    Step::Resume { epoch: epoch.number, terms: terms.clone(), keeps: Keeps::of(cx.map) },
+                );
             }
         }
         (cx.now() < self.gives_up).then_some(self.next_ask)

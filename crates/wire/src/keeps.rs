@@ -68,6 +68,11 @@ impl Keeps {
             .any(|(app, family, keep)| map.apps.get(app).is_some_and(|app| keep > Keep::of(app, family)))
     }
 
+    /// Whether the map has something later.
+    pub fn is_behind(&self, map: &Map) -> bool {
+        self.clone().join(&Keeps::of(map))
+    }
+
     /// Puts back what the map has forgotten. An app whose code keeps less is then [held](App::outdated_feeds).
     pub fn mend(&self, map: &mut Map) {
         for (app, family, keep) in self.iter() {

@@ -141,7 +141,14 @@ fn a_seal_that_a_restarted_member_relies_on_is_not_taken_back() {
     script.wait(millis(200));
     let terms =
         wire::message::replicate::Terms { joint_members: Vec::new(), above: script.wall() + seconds(60) };
-    script.tell(second, Replicate { ledger: 0, from: leader, step: Step::Resume { epoch: 1, terms } });
+    script.tell(
+        second,
+        Replicate {
+            ledger: 0,
+            from: leader,
+            step: Step::Resume { epoch: 1, terms, keeps: Default::default() },
+        },
+    );
     script.world.resume(frozen);
     assert!(matches!(script.request(1), Verdict::NotNow));
     script.release();

@@ -9,6 +9,7 @@ use lattice::{Family, Kind, Op, Place, Span, Write};
 use wire::Message;
 use wire::map::{App, CodeId, Declaration, Manifest, Scale};
 use wire::message::append::{Attempt, Claim, Issued, Verdict};
+use wire::message::control::Control;
 use wire::message::invoke::Outcome;
 use wire::message::publish::{Publish, WINDOW_BYTES};
 use world::Fate;
@@ -427,10 +428,14 @@ fn deploy_a_feed(script: &mut Script, keep: u64) {
     script.wait(seconds(1));
 }
 
-fn append(script: &mut Script, key: u64, keep: u64) -> Verdict {
+fn appending(script: &mut Script, key: u64, keep: u64) -> Attempt {
     let (family, op) = (Family::new("app", "feed", Kind::Feed), Op::Append { entry: "1".into(), keep });
     let writes = vec![Write { family, op, ids: [key.to_string().into()].into() }];
-    let attempt = Attempt { writes, ..script.attempt(key) };
+    Attempt { writes, ..script.attempt(key) }
+}
+
+fn append(script: &mut Script, key: u64, keep: u64) -> Verdict {
+    let attempt = appending(script, key, keep);
     script.ask(attempt)
 }
 
@@ -446,6 +451,35 @@ fn rule_260_old_code_does_not_cut_a_feed_that_now_keeps_more() {
     deploy_a_feed(&mut script, 5);
     stamp_of(append(&mut script, 3, 1000));
     stamp_of(append(&mut script, 4, 5));
+}
+
+/// A deploy does not wait for a leader whose epoch is sealed, and that one may come back without having heard of it.
+#[test]
+fn rule_312_a_leader_that_has_missed_a_keep_is_not_unsealed() {
+    let mut script = Script::new(3, Tuning::default());
+    deploy_a_feed(&mut script, 5);
+    let leader = script.members()[0];
+    let (host, address) = (script.host(leader), script.address(leader));
+    script.world.set_filter(move |envelope| match envelope.message {
+        Message::Control(Control::Propose(_)) => Fate::Hold,
+        Message::Control(Control::Map(_)) if envelope.to == address => Fate::Hold,
+        _ => Fate::Deliver,
+    });
+    script.world.pause(host);
+    script.wait(seconds(1));
+    deploy_a_feed(&mut script, 1000);
+    script.registry.borrow_mut().down = true;
+    script.world.resume(host);
+    script.wait(seconds(1));
+    let attempt = appending(&mut script, 1, 5);
+    script.submit(leader, attempt);
+    script.wait(millis(100));
+    let verdicts = script.verdicts();
+    assert!(matches!(verdicts[..], [Verdict::NotNow]), "old code cuts the feed: {verdicts:?}");
+    script.release();
+    assert!(matches!(append(&mut script, 1, 5), Verdict::KeepMore(_)));
+    stamp_of(append(&mut script, 1, 1000));
+    assert_eq!(script.epoch().number, 1);
 }
 
 /// Such an attempt is a retry whose function has gone since. Its client would get 404, in place of its outcome.

@@ -13,6 +13,7 @@ use serde_bytes::ByteBuf;
 use super::append::Claim;
 use super::invoke::Outcome;
 use crate::Dates;
+use crate::keeps::Keeps;
 use crate::map::{Epoch, Member, NodeId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,6 +91,8 @@ pub enum Step {
     Resume {
         epoch: u64,
         terms: Terms,
+        /// Those of its map.
+        keeps: Keeps,
     },
     /// The answer: those terms if they do, or else its own.
     Terms {
