@@ -31,3 +31,15 @@ The authors of replies are taken on the word of whoever holds the app's key. Tha
 
 **No fix within the app is left.** A request that saves its writes gets a 200, and without a guard the loser's run is that of a batch with no rival, which must be saved. So the loser can be told only
 by a guard, which a running cluster refuses under this name, or by a second request, which its callers would have to send. They can do that today: the same batch under a new key gets a 422 if another user won.
+
+**A third attempt** looked for a way to bring the guard to a running cluster. On real processes, with `{ barrier: true, guard: "all" }`, an argument that no caller gives:
+
+| | As it is | With the guard |
+|---|---|---|
+| Races in which both batches got 200 | 15 of 20 | None of 20 |
+| Archives for 3,000 users, on a busy host | 1.2 s | 25 s |
+| A deploy over the Murmurline that is running | Succeeds | Refused (rule 24) |
+
+It can be done in two deploys: one without `archive`, and the guarded one twice `--receipt-life-s` later. That worked, and no race was then lost unawares. But `archive` gave 404 in between, which is two hours by default,
+and the earlier Murmurline was refused afterwards. The speed would be a cost to bear. An example that no existing cluster can deploy, or that drops a function which its callers use, is a worse bug than this one, so the attempt was undone.
+A copy of the app that is new, or can spare `archive` for two hours, may add that guard.
