@@ -11,7 +11,7 @@ around it. The operator's word records the holes in the next epoch, and every me
 [settle](bug-recover-leaves-replicas-apart.md) what they have of them. The command stays for up to 10 s while a new leader copies, and
 gives up any holes that it finds.
 
-**What stays.** The batch just before a damaged one is part of the hole if only the damaged one said that it was saved.
+The hole also took in [sound batches](bug-hole-takes-in-sound-batches.md) at first.
 
 **Test.** `a_hole_costs_only_what_lay_in_it_whichever_member_leads`.
 

@@ -6,8 +6,8 @@
 //!
 //! Damage loses a frame or the rest of a file, and perhaps a batch that cut the log. The void entries
 //! stay void: no time is stamped twice, so the next batch that is read cannot follow one of them.
-//! It follows an earlier entry, and cuts them again, or a later one, and a gap drops whatever was
-//! not known to be saved.
+//! It follows an earlier entry, and cuts them again, or a later one, and a gap between two epochs drops
+//! whatever was not known to be saved.
 //!
 //! If no batch follows, the log has lost its end, and must not pass for a shorter one (rule 20). A
 //! torn last write looks much the same, but was never acknowledged. Three things show that bytes were
@@ -172,7 +172,9 @@ impl Log {
     fn apply(&mut self, batch: &Batch, file: Name, bytes: Range<u64>, recent_limit: usize) {
         if batch.after > self.last {
             // The gap may be a lost segment, and that may have cut off what was not yet saved.
-            self.cut(self.marks.saved);
+            // Only a new epoch does that, so within one the later batch can say what was (rule 320).
+            let vouched = if batch.epoch == self.epoch { batch.marks.saved } else { Time::ZERO };
+            self.cut(self.marks.saved.max(vouched));
             self.recent.clear();
             (self.recent_after, self.recent_bytes, self.complete) = (batch.after, 0, false);
         } else if batch.after < self.last {
@@ -267,15 +269,16 @@ impl Log {
             (at.file == file && at.bytes.end > end) || (file.kind == Kind::Log && in_doubt)
         };
         let lost = self.extents.values().filter(is_lost).map(|at| at.stretch);
-        let lost: Vec<Stretch> = lost.filter(|lost| lost.through <= self.marks.saved).collect();
+        let mut lost: VecDeque<Stretch> = lost.filter(|lost| lost.through <= self.marks.saved).collect();
         let mut copies: Vec<(Stretch, Vec<Arc<Entry>>, usize)> = Vec::new();
-        for stretch in lost {
+        while let Some(stretch) = lost.pop_front() {
             let (entries, reached) = self.read(stretch, usize::MAX, cx.files)?;
-            self.extents.remove(&stretch.through);
             self.complete = false;
             if reached < stretch.through {
+                lost.extend(self.held(stretch));
                 continue;
             }
+            self.extents.extract_if(Time(stretch.after.0 + 1)..=stretch.through, |_, _| true).for_each(drop);
             let weight = entries.iter().map(|entry| entry.weight()).sum();
             match copies.last_mut() {
                 Some((run, all, bytes)) if run.through == stretch.after && *bytes < cx.tuning.batch_bytes => {
@@ -334,11 +337,13 @@ impl Log {
             let Some(extent) = next.filter(|extent| extent.stretch.after <= reached && bytes < limit) else {
                 return Ok((entries, reached));
             };
-            let Some(found) = extent.read(files)? else {
+            let contents = files.read(extent.file, extent.bytes.clone())?;
+            let Some(found) = extent.entries(&contents) else {
                 files.note_damage(extent.file, format_args!("bytes {:?} are unreadable", extent.bytes));
                 self.extents.remove(&extent.stretch.through);
+                self.extents.extend(extent.sound_parts(&contents).map(|part| (part.stretch.through, part)));
                 self.complete = false;
-                return Ok((entries, reached));
+                continue;
             };
             let wanted = extent.stretch.within(Stretch { after: reached, ..stretch });
             entries.extend(found.into_iter().filter(|entry| wanted.contains(entry.time())));
@@ -395,13 +400,24 @@ impl Extent {
     }
 
     /// `None` if the bytes are not as they were written.
-    fn read(&self, files: &mut Files) -> io::Result<Option<Vec<Arc<Entry>>>> {
+    fn entries(&self, bytes: &[u8]) -> Option<Vec<Arc<Entry>>> {
         let (mut entries, mut end) = (Vec::new(), 0);
-        for (range, batch) in batches(self.file, &files.read(self.file, self.bytes.clone())?) {
+        for (range, batch) in batches(self.file, bytes) {
             entries.extend(batch.entries);
             end = range.end as usize;
         }
-        Ok((end == self.length()).then_some(entries))
+        (end == self.length()).then_some(entries)
+    }
+
+    /// An extent for each of its batches that is sound. No other node may have them.
+    fn sound_parts(&self, bytes: &[u8]) -> impl Iterator<Item = Extent> {
+        self.file.framing().frames_past_damage(bytes).filter_map(|(range, body)| {
+            let batch = decode(body)?;
+            let stretch = Stretch { after: batch.after, through: batch.entries.last()?.time() };
+            let bytes = self.bytes.start + range.start..self.bytes.start + range.end;
+            let part = Extent { stretch: stretch.within(self.stretch), file: self.file, bytes };
+            (!part.stretch.is_empty()).then_some(part)
+        })
     }
 }
 

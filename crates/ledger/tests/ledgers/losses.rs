@@ -3,11 +3,12 @@
 use causal::{Time, View};
 use hence_ledger::{Disk, Tuning};
 use lattice::Span;
-use wire::Message;
 use wire::loss::{Kept, Prefix, Settlement};
+use wire::map::NodeId;
 use wire::message::append::{Issued, Verdict};
 use wire::message::control::Control;
 use wire::message::publish::Publish;
+use wire::{Message, Settings};
 use world::Fate;
 
 use crate::clocks::{DAY, set_clocks};
@@ -202,11 +203,7 @@ fn a_hole_costs_only_what_lay_in_it_whichever_member_leads() {
         script.wait(millis(200));
         (0..3).for_each(|node| script.kill(node));
         (0..3).filter(|&node| node != survivor).for_each(|node| script.destroy(node));
-        let mut disk = script.disk(survivor).clone();
-        for file in disk.list().unwrap() {
-            let at = disk.read(&file, 0, usize::MAX).unwrap().windows(9).position(|it| it == b"123456789");
-            at.into_iter().for_each(|at| disk.commit(&file, at as u64, b"0").unwrap());
-        }
+        rot(&script, survivor, |_| true);
         (0..3).for_each(|node| script.start(node));
         script.wait(seconds(4));
         assert!(script.waiting_for()[0].contains("no running node has"), "{:?}", script.waiting_for());
@@ -222,6 +219,57 @@ fn a_hole_costs_only_what_lay_in_it_whichever_member_leads() {
             (0..3).for_each(|node| script.kill(node));
             (0..3).for_each(|node| script.start(node));
         }
+    }
+}
+
+/// Nine writes come with no pause, so only the fifth batch says that the fourth was saved. It rots on the last disk.
+fn lose_one_batch(find_damage: impl FnOnce(&mut Script, NodeId)) {
+    let mut script = Script::new(3, Tuning { table_bytes: 1 << 20, segment_bytes: 1 << 20, ..small() });
+    script.wait(millis(500));
+    (0..9).for_each(|key| _ = script.write(if key == 4 { 123_456_789 } else { key }));
+    script.wait(seconds(1));
+    script.write(9);
+    let [survivor, lost @ ..] = script.members();
+    lost.into_iter().for_each(|node| script.destroy(node));
+    rot(&script, survivor, |_| true);
+    find_damage(&mut script, survivor);
+    lost.into_iter().for_each(|node| script.start(node));
+    script.wait(seconds(4));
+    script.recover();
+    script.wait(seconds(1));
+    let Published { keys, lost, .. } = script.replay();
+    assert_eq!(keys, [0, 1, 2, 3]);
+    assert_eq!(replay_after(&mut script, lost.unwrap().through).keys, [5, 6, 7, 8, 9]);
+    assert!(script.audit().is_empty());
+}
+
+#[test]
+fn rule_320_a_restart_keeps_the_batch_that_only_a_damaged_one_said_was_saved() {
+    lose_one_batch(|script, node| {
+        script.kill(node);
+        script.start(node);
+    });
+}
+
+#[test]
+fn a_read_that_finds_a_damaged_batch_keeps_its_neighbours() {
+    lose_one_batch(|_, _| {});
+}
+
+#[test]
+fn a_scrub_that_finds_a_damaged_batch_keeps_its_neighbours() {
+    lose_one_batch(|script, node| {
+        script.wait(Settings::default().scrub_rest + seconds(1));
+        assert!(script.disk(node).clone().list().unwrap().iter().any(|file| file.ends_with(".copy")));
+    });
+}
+
+/// Changes the text `123456789` in these of a node's files.
+fn rot(script: &Script, node: NodeId, is_wanted: impl Fn(&String) -> bool) {
+    let mut disk = script.disk(node).clone();
+    for file in disk.list().unwrap().into_iter().filter(is_wanted) {
+        let at = disk.read(&file, 0, usize::MAX).unwrap().windows(9).position(|it| it == b"123456789");
+        at.into_iter().for_each(|at| disk.commit(&file, at as u64, b"0").unwrap());
     }
 }
 
@@ -253,11 +301,7 @@ fn lose_files_after_a_hole(endings: &[&str], starts_with_an_old_map: bool) {
     let is_table = |file: &String| file.ends_with(".receipts");
     for node in 0..3 {
         script.kill(node);
-        let mut disk = script.disk(node).clone();
-        for file in disk.list().unwrap().into_iter().filter(|file| !is_table(file)) {
-            let at = disk.read(&file, 0, usize::MAX).unwrap().windows(9).position(|it| it == b"123456789");
-            at.into_iter().for_each(|at| disk.commit(&file, at as u64, b"0").unwrap());
-        }
+        rot(&script, node, |file| !is_table(file));
     }
     (0..3).for_each(|node| script.start(node));
     script.wait(seconds(4));
