@@ -139,13 +139,18 @@ pub fn with_loan(
 }
 
 /// How many keys with sound values each place in `spans` has, up to a limit, if any of its rows can be read.
+///
+/// Tombstones and damaged keys take reads too, so it looks at no more than four times as many keys.
 pub fn count_sound_keys(runs: &[Run], spans: &Spans) -> Result<BTreeMap<Place, u32>> {
     let (reader, mut counts) = (&Reader::new(Rows::default(), Mode::Scan), BTreeMap::new());
-    for (place, id, family) in legible_keys(runs, spans, reader)? {
+    let keys = Vec::from_iter(legible_keys(runs, spans, reader)?);
+    let by_place = keys.chunk_by(|one, other| one.0 == other.0);
+    for &(place, ref id, family) in by_place.flat_map(|keys| keys.iter().take(4 * MAX_COUNTED_KEYS as usize))
+    {
         if counts.get(&place) >= Some(&MAX_COUNTED_KEYS) {
             continue;
         }
-        let (head, mut has_value) = (RowKey::new(place, &id, family), false);
+        let (head, mut has_value) = (RowKey::new(place, id, family), false);
         let count = counts.entry(place).or_default();
         let Some(depth) = depth(runs, head, reader)? else { continue };
         for run in &runs[..depth] {

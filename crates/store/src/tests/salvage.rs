@@ -170,11 +170,21 @@ fn rule_217_a_salvage_gives_up_no_key_for_a_read_error_that_passes() {
 /// The store does this between two tries at rows whose read errors may be over.
 #[test]
 fn the_keys_of_a_crowded_place_are_not_each_read_to_be_counted() {
+    assert!(count_crowded_place(Op::Assign(Some("1".into()))) > 0);
+}
+
+#[test]
+fn the_tombstones_of_a_crowded_place_are_not_each_read_to_be_counted() {
+    assert_eq!(count_crowded_place(Op::Assign(None)), 0);
+}
+
+/// Counts the sound keys of a place at which `op` has written thousands, in fewer reads than there are keys.
+fn count_crowded_place(op: Op) -> u32 {
     let (disk, all, keys) = (MemoryDisk::default(), Spans::default().complement(), 5000);
     let (engine, reads) = (open(&disk), Arc::new(AtomicU64::new(0)));
     let write = |key: u64| Write {
         family: register(&key.to_string()),
-        op: Op::Assign(Some("1".into())),
+        op: op.clone(),
         ids: ["crowded".into()].into(),
     };
     let origin = Origin { stamp: Stamp::new(Time(2), 0), view: View::at(Time(1)) };
@@ -182,8 +192,9 @@ fn the_keys_of_a_crowded_place_are_not_each_read_to_be_counted() {
     let counted = reads.clone();
     disk.before_each_operation(move |_, _| _ = counted.fetch_add(1, Ordering::Relaxed));
     let runs = Vec::from_iter(engine.version().runs.iter().cloned().map(Arc::unwrap_or_clone));
-    assert!(count_sound_keys(&runs, &all).unwrap()[&Place::of("crowded")] > 0);
+    let count = count_sound_keys(&runs, &all).unwrap()[&Place::of("crowded")];
     assert!(reads.load(Ordering::Relaxed) < keys, "{reads:?} reads");
+    count
 }
 
 #[test]
