@@ -25,7 +25,8 @@ A lender that does not answer is asked again in each round, and meanwhile the id
 
 An independent check tried read errors during a salvage, and a lender that is mended just before the record. [Both lost keys](bug-salvage-during-a-read-error.md). By reading, it found no order of lenders that applies a write twice.
 A replica cannot have rows from before the last two imports: an import is over only once every replica of every range is whole past it, and the next cannot begin sooner. A store that has left the range can.
-It never had the earlier import's rows, so nothing says which of its keys were replaced, and to lend them could bring back what was deleted. The command needs its flag there. That was not run.
+It never had the earlier import's rows, so nothing says which of its keys were replaced, and to lend them could bring back what was deleted. The command needs its flag there.
+If such rows are chosen, they cannot pass the import, and the command picks again. Nothing comes back, and no key goes that a replica can read: `a_former_replica_that_missed_two_imports_…`.
 
 ## A whole replica was preferred to sound keys with more of a loss
 

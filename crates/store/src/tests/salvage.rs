@@ -401,6 +401,49 @@ fn a_former_replica_that_missed_an_import_is_not_said_to_have_sound_rows() {
     assert_whole(&mut cluster);
 }
 
+/// The store is replaced while it is down, and returns once its successors are damaged. The first import deleted a key.
+#[test]
+fn a_former_replica_that_missed_two_imports_brings_back_nothing_that_they_deleted() {
+    for is_damaged in [false, true] {
+        let mut cluster = Cluster::new(1, 3, 4);
+        put_large(&mut cluster, "deleted", &["a", "b", "c", "extra"]);
+        cluster.with_ledger(|ledger| ledger.trims = false);
+        if is_damaged {
+            break_copies(&mut cluster);
+            corrupt(&mut cluster, 0, "a");
+            cluster.run(seconds(4));
+        }
+        cluster.world.kill(cluster.stores[0].0);
+        cluster.world.clear_filter();
+        cluster.drain(3, false);
+        cluster.drain(0, true);
+        cluster.run(seconds(15));
+        assert!(cluster.map().ranges.iter().all(|range| !range.involves(1)));
+        for _ in 0..2 {
+            let id = cluster.ledger().closed;
+            (1..4).for_each(|store| restart(&mut cluster, store, |disk| prepare_deletion(disk, id)));
+            cluster.with_ledger(|ledger| ledger.extra_writes = vec![Write::import(id)]);
+            cluster.run(seconds(4));
+        }
+        (1..4).for_each(|store| cluster.world.kill(cluster.stores[store].0));
+        (1..4).for_each(|store| ["b", "c"].into_iter().for_each(|name| corrupt(&mut cluster, store, name)));
+        cluster.run(seconds(4));
+        cluster.start(0);
+        cluster.run(seconds(6));
+        assert!(recover(&mut cluster), "it needs the flag");
+        cluster.run(seconds(8));
+        // Its damaged rows are chosen, and cannot pass the import. The command then picks again (rule 212).
+        if is_damaged {
+            recover(&mut cluster);
+        }
+        cluster.with_ledger(|ledger| ledger.trims = true);
+        cluster.run(seconds(8));
+        assert_whole(&mut cluster);
+        let has = |name| value(&mut cluster, register(name), "deleted") != Some(Value::Register(None));
+        assert_eq!(["a", "extra"].map(has), [true, false], "{is_damaged}");
+    }
+}
+
 /// The map lies in several blocks, of which one in the middle is damaged.
 #[test]
 fn a_salvaged_id_keeps_no_part_of_a_damaged_map() {
