@@ -17,4 +17,5 @@ unless it has them. The id then stays lost, so the command goes on to the best r
 
 An independent check found that the command waited for such a store even when no id was lost, and failed after two minutes. It now ends at once then (`no_store_is_waited_for_if_nothing_is_lost`).
 
-**Limit.** A sector that fails in both readings, on a disk that reads other files, counts as damaged. Nothing tells it from one that will never be read again.
+**Still open.** A sector that fails in both readings, on a disk that reads other files, counts as damaged: `known_issue_a_block_that_fails_throughout_a_salvage_is_given_up`.
+Take that run, and one in which the sector is never read again. They are the same until the salvage ends, and in the second it must end. More readings would only move the moment.

@@ -316,6 +316,19 @@ fn rule_222_a_store_that_hears_no_controller_drops_no_rows() {
     assert!(is_whole_once_there_is_room(cluster), "the last copy is gone");
 }
 
+/// The other two disks are lost after the last pulse that it acts on, which is the same to it as just after the drop.
+#[test]
+#[should_panic(expected = "the last copy is gone")]
+fn known_issue_a_long_loss_of_some_files_for_lack_of_room_ends_in_a_drop_just_as_the_others_are_lost() {
+    let mut cluster = with_large_values(40);
+    leave_no_room_to_come_back(&mut cluster, 0..1);
+    let disk = cluster.stores[0].1.clone();
+    let full = disk.bytes();
+    _ = cluster.world.run_until(seconds(10), |_| disk.bytes() < full / 2);
+    (1..3).for_each(|store| restart(&mut cluster, store, MemoryDisk::wipe));
+    assert!(is_whole_once_there_is_room(cluster), "the last copy is gone");
+}
+
 /// Two or all three lack room at once, and the last disk is then lost.
 #[test]
 fn replicas_whose_rows_find_no_room_do_not_drop_them_on_each_others_word() {

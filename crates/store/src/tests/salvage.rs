@@ -167,6 +167,20 @@ fn rule_217_a_salvage_gives_up_no_key_for_a_read_error_that_passes() {
     }
 }
 
+/// Only the last store has the second key. Its block fails from just before the salvage until after it.
+#[test]
+#[should_panic(expected = "the key is gone")]
+fn known_issue_a_block_that_fails_throughout_a_salvage_is_given_up() {
+    let kept = salvage_unlike_damage_and([&["a", "b"], &["a", "b"], &["a", "c"]], |cluster| {
+        let disk = cluster.stores[2].1.clone();
+        assert!(disk.corrupt_text(b"value of b.") > 0);
+        cluster.run(seconds(5));
+        // A second flip mends the first letter.
+        disk.corrupt_text(b"walue of b.");
+    });
+    assert!(kept[1], "the key is gone");
+}
+
 /// The store does this between two tries at rows whose read errors may be over.
 #[test]
 fn the_keys_of_a_crowded_place_are_not_each_read_to_be_counted() {
