@@ -13,5 +13,7 @@ Then none of 150 such reads was refused, against 17 of 137.
 **Cost.** Two more turns for a large read; not measured. No message changed.
 
 **What is left.** One answer may be 60 MiB, and took up to 100 ms of a barely optimised build. A server that gets half of a core may still seem frozen for that.
+That breaks no promise: such a machine is a slow one, its calls go to others, and a gateway tries again for 5 s even if there are none (`cache_servers_that_are_all_taken_for_frozen_for_a_moment_fail_no_read`).
+With a release build and one serving machine on a crowded host, ten clients read 55 MB at a time. All 103 reads were answered. With that machine stopped for 10 ms in every 20, 3 of 56 got 503, which says to retry.
 
 **An independent check** ran 200 seeds of the simulation with the limit at one byte, so that nearly every fetch and answer waited for its own turn. All passed.

@@ -12,3 +12,4 @@ reads some other part of the folder, both before and after. Until it does the re
 **Cost.** The node's other chores wait behind such a scrub. If the read is the serving thread's, the other members see a pause, and replace the node.
 
 **Not covered.** Errors that hit some reads at random, and the same block twice, count as damage to that member. It then copies from the others.
+That breaks no promise: it is one disk's damage, and the file is kept. The same piece on all three members at once is more than may be lost, and the ledger then stops rather than guesses.

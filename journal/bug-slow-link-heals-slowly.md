@@ -10,6 +10,6 @@ finds out only by its first keepalive, after 20 s. The test shows that this can 
 **Fix.** A connection that has not been greeted after 1.2 s is probed each second. A peer that is only frozen still answers those. And a retransmission waits at most 1.5 s, where the kernel lets that be set (Linux 6.15).
 Service then returned within 1.4 s in all of 14 faults. The two changes were not measured apart.
 
-**Tests.** `a_peer_that_vanishes_in_the_middle_of_a_handshake_is_soon_lost` (net). The bound on retransmissions has none, as it needs a shaped link.
+**Tests.** `a_peer_that_vanishes_in_the_middle_of_a_handshake_is_soon_lost` (net). `retransmissions_are_bounded_where_the_kernel_lets_them_be` shows only that the bound is set, as its effect needs a shaped link.
 
 **Cost.** Those probes, and needless retransmissions where a round trip takes over 1.5 s. No message changed. On an older kernel, a connection can still wait out one timer of some three times the slow link's round trip.

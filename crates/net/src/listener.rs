@@ -149,3 +149,24 @@ pub fn raise_file_limit() -> u64 {
         if libc::setrlimit(libc::RLIMIT_NOFILE, &raised) == 0 { raised.rlim_cur } else { limit.rlim_cur }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The longest that a node's socket waits to retransmit. `None` if the kernel does not say.
+    fn longest_wait_millis() -> Option<libc::c_int> {
+        let socket = node_socket(([127, 0, 0, 1], 0).into()).expect("any kernel gives a socket");
+        let (mut millis, mut length) = (0, size_of::<libc::c_int>() as _);
+        let (descriptor, value) = (socket.as_raw_fd(), (&raw mut millis).cast());
+        // SAFETY: `value` is valid for `length` bytes.
+        let failed =
+            unsafe { libc::getsockopt(descriptor, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, &mut length) };
+        (failed == 0).then_some(millis)
+    }
+
+    #[test]
+    fn retransmissions_are_bounded_where_the_kernel_lets_them_be() {
+        assert!(longest_wait_millis().is_none_or(|millis| millis < 2000));
+    }
+}

@@ -284,6 +284,15 @@ fn there_is_a_date_though_most_machines_have_been_off_since_before_the_controlle
     assert!(pulse.wall > world::GENESIS && pulse.date_bounds.is_some());
 }
 
+#[test]
+fn a_wrong_clock_among_few_machines_holds_the_date_back_for_ten_seconds_and_does_not_change_it() {
+    let mut cluster = restart_with_most_machines_off();
+    cluster.world.set_wall_error(cluster.controllers[2], 7200);
+    cluster.world.run_for(ms(11_000));
+    let wall = cluster.gateway(0).uplink.pulse().wall;
+    assert!(wall > world::GENESIS && wall < world::GENESIS + ms(60_000), "{wall:?}");
+}
+
 /// No gateway serves until there is a date.
 #[test]
 fn machines_that_are_off_hold_the_date_back_for_long_only_if_the_others_disagree() {

@@ -381,6 +381,19 @@ fn an_only_executor_leaves_a_second_frozen_cache_server() {
     });
 }
 
+/// Every cache server is silent for as long as one with half a core may be, if it sends an answer of 60 MiB.
+#[test]
+fn cache_servers_that_are_all_taken_for_frozen_for_a_moment_fail_no_read() {
+    let (mut rig, traffic) = (Rig::cold(NEAR), [Traffic("page", 200.0, 0..1 << 40)]);
+    let start = rig.offer(&traffic, SECOND).start;
+    let hold = |it: Envelope| if let Message::Miss(_) = it.message { Fate::Hold } else { Fate::Deliver };
+    rig.cluster.world.set_filter(hold);
+    let busy = rig.offer(&traffic, 400 * MILLISECOND);
+    rig.cluster.world.clear_filter();
+    rig.finish(start);
+    rig.pages(&busy).assert_all_answered();
+}
+
 #[test]
 fn stalls_of_any_node_cause_no_refusal() {
     simulate(|round_trip| {
