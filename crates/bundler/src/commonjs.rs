@@ -32,10 +32,12 @@ pub fn required(name: &str) -> String {
 /// A `require.resolve` of a literal name has been replaced with its outcome by now.
 pub fn wrap(file: &Compiled, checker: Option<&Module>) -> [Module; 2] {
     let Module { name, code, mappings } = &file.module;
+    // In Node these are the file's parameters, which a `var` does not hide.
+    let redeclared = file.links.redeclared.join(", ");
     let script = Module {
         name: format!("{name}?script"),
         code: format!(
-            "(function (module, exports, require, global, {MODULE_REQUIRE} = require) {{ return function () {{\n{code}\n}} }})"
+            "(function (module, exports, require, global, {MODULE_REQUIRE} = require) {{ return function ({redeclared}) {{\n{code}\n}} }})"
         ),
         mappings: mappings.iter().map(|mapping| Mapping { line: mapping.line + 1, ..*mapping }).collect(),
     };
@@ -71,7 +73,7 @@ export function load() {{
     const {{ exports }} = (module = {{ exports: {{}} }});
     require.resolve = resolve;
     try {{
-      __script({})(module, exports, require, globalThis).call(exports);
+      __script({})(module, exports, require, globalThis).call(exports, {redeclared});
       hasRun = true;
     }} finally {{
       if (!hasRun) module = undefined;

@@ -30,6 +30,8 @@ pub struct Links {
     pub computes_imports: bool,
     /// Whether it is an ES module whose own top level [neither has nor sees effects](inert::is_inert).
     pub is_inert: bool,
+    /// Those of `exports`, `require` and `module` that its top level declares with `var`.
+    pub redeclared: Vec<&'static str>,
     pub uses: Vec<Use>,
     /// The modules of its `export *`s.
     pub stars: BTreeSet<String>,
@@ -63,6 +65,11 @@ pub fn scan<'a>(
     let mut scanner =
         Scanner { allocator, scoping, format, resolver, source, links, namespaces, variables, error: None };
     scanner.visit_program(program);
+    let is_var = |name: &&str| {
+        let symbol = scanner.scoping.get_root_binding((*name).into());
+        symbol.is_some_and(|it| scanner.scoping.symbol_flags(it).is_function_scoped_declaration())
+    };
+    scanner.links.redeclared = ["exports", "require", "module"].into_iter().filter(is_var).collect();
     scanner.links.is_inert = format == Format::Module && inert::is_inert(program);
     scanner.error.map_or(Ok(scanner.links), Err)
 }
