@@ -102,6 +102,7 @@ Storing a `Map`, a `Set` or a promise; an amount that a counter cannot hold; usi
 which a function assigns; an empty idempotency key; an option that `hence up` cannot apply; a node's name of over 255 bytes; over 256 ledgers in a new cluster; over 100,000 calls in one request;
 a function that is exported inside a `Map` or a `Set`; a `require` of a computed name that may mean a file; a `call` that has been taken off another call's `ctx`; and a few rare forms of enum, namespace and `super()`.
 A `require` fails if it [would have to wait](../bug-required-module-runs-early.md) for a top-level `await`, or if it is in a function and its module both declares a family and computes.
+A `.mjs` file's default import of CommonJS is now [what Node gives](../bug-default-import-differs-from-node.md).
 Class fields now follow the nearest `tsconfig.json`, from an app's next deploy. The client says `applied: "unknown"` of a proxy's own 4xx, where it said `"no"`.
 
 ## Formats and messages

@@ -63,9 +63,9 @@ function resolve(name) {{
   {check}
   {not_found};
 }}
-var module, hasRun, importer;
+var module, hasRun, importers;
 export function watch(take) {{
-  if (!hasRun) importer = take;
+  if (!hasRun) importers = {{ take, next: importers }};
   take(module.exports);
 }}
 export function load() {{
@@ -78,9 +78,7 @@ export function load() {{
     }} finally {{
       if (!hasRun) module = undefined;
     }}
-    const take = importer;
-    importer = undefined;
-    take?.(module.exports);
+    for (; importers; importers = importers.next) importers.take(module.exports);
   }}
   return module.exports;
 }}"#,
@@ -119,6 +117,24 @@ pub fn for_importers(name: &str, names: Vec<&String>) -> Module {
     }
     code += &format!("watch((all) => {{\n{takes}}});\n");
     Module { name: name.into(), code, mappings: Vec::new() }
+}
+
+pub fn node_face(name: &str) -> String {
+    format!("{name}?node")
+}
+
+/// Rule 341: to a file that Node would run as an ES module, the default is `module.exports`, whatever `__esModule` says.
+pub fn for_node(name: &str) -> Module {
+    let code = format!(
+        "export * from {};
+import {{ load, watch }} from {};
+load();
+let _default; export {{ _default as default }};
+watch((all) => {{ _default = all }});",
+        quote(name),
+        quote(&required(name))
+    );
+    Module { name: node_face(name), code, mappings: Vec::new() }
 }
 
 pub fn json_keys(name: &str) -> String {

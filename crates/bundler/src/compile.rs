@@ -1,6 +1,7 @@
 //! One file: parsed, checked, stripped of its types, and printed with a map back to its lines.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use oxc::allocator::Allocator;
@@ -64,7 +65,13 @@ impl<'a> Source<'a> {
     }
 }
 
-pub fn compile(resolver: &Resolver, name: &str, literals: &mut Literals) -> Result<Compiled, Error> {
+/// Its imports of the files in `as_node` get [the face that Node gives](crate::commonjs::for_node).
+pub fn compile(
+    resolver: &Resolver,
+    name: &str,
+    as_node: &BTreeSet<String>,
+    literals: &mut Literals,
+) -> Result<Compiled, Error> {
     let text = match name {
         NOTHING => "{}".into(),
         _ => std::fs::read_to_string(resolver.path(name))
@@ -78,7 +85,7 @@ pub fn compile(resolver: &Resolver, name: &str, literals: &mut Literals) -> Resu
         Some("js" | "cjs") => SourceType::unambiguous(),
         _ => return Err(Error(format!("{name} is not TypeScript, JavaScript or JSON"))),
     };
-    script(resolver, &source, source_type, literals)
+    script(resolver, &source, source_type, as_node, literals)
 }
 
 fn json(source: &Source) -> Result<Compiled, Error> {
@@ -95,6 +102,7 @@ fn script(
     resolver: &Resolver,
     source: &Source,
     source_type: SourceType,
+    as_node: &BTreeSet<String>,
     literals: &mut Literals,
 ) -> Result<Compiled, Error> {
     let allocator = Allocator::default();
@@ -122,7 +130,7 @@ fn script(
         && !scoping.root_unresolved_references().keys().any(|name| is_commonjs(name))
         && resolver.is_in_module_package(source.name)
     {
-        return script(resolver, source, SourceType::mjs(), literals);
+        return script(resolver, source, SourceType::mjs(), as_node, literals);
     }
     if source_type.is_typescript() {
         let members = namespaces::check(&program, &scoping, source)?;
@@ -135,7 +143,7 @@ fn script(
         enums::mend(&allocator, &mut program, &computed);
         namespaces::qualify(&allocator, &mut program, members);
     }
-    let links = scan::scan(&allocator, &mut program, format, resolver, source)?;
+    let links = scan::scan(&allocator, &mut program, format, as_node, resolver, source)?;
     // A package has many literals that never run, and each would add to the time that loading takes.
     let is_own = format == Format::Module
         && !source.name.contains("node_modules/")

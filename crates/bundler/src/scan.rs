@@ -13,7 +13,7 @@ use oxc::ast_visit::{VisitMut, walk_mut};
 use oxc::semantic::{Scoping, SemanticBuilder};
 use oxc::span::GetSpan;
 
-use crate::commonjs::{MODULE_REQUIRE, json_keys, quote, throw_not_found};
+use crate::commonjs::{MODULE_REQUIRE, json_keys, node_face, quote, throw_not_found};
 use crate::compile::{Format, Source, snippet};
 use crate::resolve::Resolver;
 use crate::{Error, inert, unbundled};
@@ -32,6 +32,8 @@ pub struct Links {
     pub is_inert: bool,
     /// Those of `exports`, `require` and `module` that its top level declares with `var`.
     pub redeclared: Vec<&'static str>,
+    /// The CommonJS files among its imports that it sees as Node would.
+    pub node_faces: BTreeSet<String>,
     pub uses: Vec<Use>,
     /// The modules of its `export *`s.
     pub stars: BTreeSet<String>,
@@ -56,14 +58,25 @@ pub fn scan<'a>(
     allocator: &'a Allocator,
     program: &mut Program<'a>,
     format: Format,
+    as_node: &BTreeSet<String>,
     resolver: &Resolver,
     source: &Source,
 ) -> Result<Links, Error> {
     let (links, namespaces, variables) = Default::default();
     // Afresh, now that there are no declarations of types.
     let scoping = SemanticBuilder::new().build(program).semantic.into_scoping();
-    let mut scanner =
-        Scanner { allocator, scoping, format, resolver, source, links, namespaces, variables, error: None };
+    let mut scanner = Scanner {
+        allocator,
+        scoping,
+        format,
+        as_node,
+        resolver,
+        source,
+        links,
+        namespaces,
+        variables,
+        error: None,
+    };
     scanner.visit_program(program);
     let is_var = |name: &&str| {
         let symbol = scanner.scoping.get_root_binding((*name).into());
@@ -78,6 +91,7 @@ struct Scanner<'a, 'b> {
     allocator: &'a Allocator,
     scoping: Scoping,
     format: Format,
+    as_node: &'b BTreeSet<String>,
     resolver: &'b Resolver,
     source: &'b Source<'b>,
     links: Links,
@@ -89,10 +103,18 @@ struct Scanner<'a, 'b> {
 }
 
 impl<'a> Scanner<'a, '_> {
+    fn face(&mut self, module: &str) -> String {
+        if !self.as_node.contains(module) {
+            return module.into();
+        }
+        self.links.node_faces.insert(module.into());
+        node_face(module)
+    }
+
     fn rewrite(&mut self, specifier: &mut StringLiteral<'a>) -> Result<String, Error> {
         let resolved = self.resolver.import(self.source.name, &specifier.value);
         let module = resolved.map_err(|problem| self.source.error(specifier.span.start, &problem))?;
-        (specifier.value, specifier.raw) = (self.allocator.alloc_str(&module).into(), None);
+        (specifier.value, specifier.raw) = (self.allocator.alloc_str(&self.face(&module)).into(), None);
         self.links.imports.insert(module.clone());
         Ok(module)
     }
@@ -181,7 +203,7 @@ impl<'a> Scanner<'a, '_> {
                 format!("import({}).then((it) => it.default)", quote(&json_keys(&module)))
             } else {
                 self.links.taken_whole.insert(module.clone());
-                format!("import({})", quote(&module))
+                format!("import({})", quote(&self.face(&module)))
             };
             *expression = snippet(self.allocator, &text, import.span, []);
             self.links.imports.insert(module);
