@@ -9,6 +9,8 @@ use serde_json::value::RawValue;
 use wire::message::append::{Attempt, Claim, Issued};
 use wire::message::invoke::IdempotencyKey;
 
+const YEAR_2100_MILLIS: u64 = 4_102_444_800_000;
+
 fn hash(parts: &[&[u8]]) -> u128 {
     let mut hasher = blake3::Hasher::new();
     for part in parts {
@@ -73,7 +75,10 @@ fn uuid_v7_time(key: &str) -> Option<Time> {
         return None;
     }
     let hex = |text| u64::from_str_radix(text, 16).ok();
-    Some(Time::from_millis(hex(&key[..8])? << 16 | hex(&key[9..13])?))
+    let millis = hex(&key[..8])? << 16 | hex(&key[9..13])?;
+    // Without the variant bits it may be a hash. If a clock could have made it, it may be a careless generator's.
+    let has_variant = b"89abAB".contains(&key.as_bytes()[19]);
+    (has_variant || millis < YEAR_2100_MILLIS).then(|| Time::from_millis(millis))
 }
 
 #[cfg(test)]
@@ -96,5 +101,12 @@ mod tests {
         assert_eq!(uuid_v7_time("01901234-abcd-7000-8000-000000000000"), Some(time));
         assert_eq!(uuid_v7_time("01901234-abcd-4000-8000-000000000000"), None);
         assert_eq!(uuid_v7_time("order 7"), None);
+    }
+
+    #[test]
+    fn a_hash_that_is_no_uuid_v7_is_not_from_the_future() {
+        assert_eq!(uuid_v7_time("c4ca4238-a0b9-7382-0dcc-509a6f75849b"), None);
+        assert!(uuid_v7_time("c4ca4238-a0b9-7382-Bdcc-509a6f75849b").is_some());
+        assert!(uuid_v7_time("01901234-abcd-7000-0000-000000000000").is_some());
     }
 }
