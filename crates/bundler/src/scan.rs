@@ -16,7 +16,7 @@ use oxc::span::GetSpan;
 use crate::commonjs::{MODULE_REQUIRE, json_keys, node_face, quote, throw_not_found};
 use crate::compile::{Format, Source, snippet};
 use crate::resolve::Resolver;
-use crate::{Error, inert, unbundled};
+use crate::{Error, inert, stars, unbundled};
 
 /// A file's ties to others.
 #[derive(Default)]
@@ -37,6 +37,8 @@ pub struct Links {
     pub uses: Vec<Use>,
     /// The modules of its `export *`s.
     pub stars: BTreeSet<String>,
+    /// What an ES module exports besides.
+    pub own_exports: BTreeSet<String>,
     /// The modules of which it may use names that it does not spell: by `import *`, `export *` or `import()`.
     pub taken_whole: BTreeSet<String>,
     /// The JSON files for which a plain object stands in, and which so are not among those.
@@ -78,6 +80,7 @@ pub fn scan<'a>(
         error: None,
     };
     scanner.visit_program(program);
+    scanner.links.own_exports = stars::own_exports(program);
     let is_var = |name: &&str| {
         let symbol = scanner.scoping.get_root_binding((*name).into());
         symbol.is_some_and(|it| scanner.scoping.symbol_flags(it).is_function_scoped_declaration())
