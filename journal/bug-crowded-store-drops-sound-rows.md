@@ -35,3 +35,10 @@ An independent check found that the report of 70% also hid a store that was full
 **Still open.** Some files fail for `--repair-after-s` while the disk reads others, their copy does not fit, and they come back just as the two other replicas are lost:
 `known_issue_a_long_loss_of_some_files_…`. Up to the drop, the store sees just what it would if the files were gone for good. Then a repair must reuse their room, since files of blobs
 have values from all over and [are freed only together](bug-missing-table-never-repaired.md). To wait for ever would leave two copies for ever.
+
+**An attempt that failed: never drop damaged rows.** The known issue's test then passed, and five of the other 25 tests of room failed, as repairs did not end:
+`a_crowded_store_that_has_lost_tables_for_good_…`, `a_repair_that_has_used_all_the_room_…`, `a_repair_on_a_crowded_disk_outlasts_crashes`, `a_store_that_waits_to_drop_…` and `rows_that_find_no_room_to_come_back_…`.
+Files that are gone for good would leave two copies until an operator came, which is worse. It is not kept.
+
+**Not built.** A controller could move the range to a store with room before the rows are dropped, which would not help a cluster of three. Or a copy could reuse the values that the old files of blobs already hold,
+which needs a way to find them without the lost tables.

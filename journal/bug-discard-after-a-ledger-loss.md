@@ -20,8 +20,19 @@ A sound key of a salvaged id lacks the records that a ledger has lost, if its ro
 the lost request wrote only to the other id: every disk that is left is the same in both. So it is `hence ledger recover` that loses the write, and this is one more way in which a lost request is kept in part.
 
 Only a fourth copy would help. Stores could keep such records in memory for a salvage to use, but the loss of a ledger's disks is apt to restart them. On the disk they would be a second log, with no bound while the ids stay lost,
-that settlements would have to count too. Neither was built.
+that settlements would have to count too. The second was not built.
 
 An independent check agreed that no recovery can mend it. The argument does not rule out those two designs, since the stores had been sent the write.
+
+**An attempt that fell short: the store keeps those writes in memory.** Each store kept what it was sent for its damaged spans, up to a sixteenth of its memory. The store that a salvage chose
+put those that lay in a loss into its replay. It was built and run, and none of it is kept.
+
+- The known issue's test then passed. With a restart of the stores between the loss and the salvage, it failed as before. So the issue would have stayed open.
+- It had to leave out every span that the loss's settlement lists. By reading, a settlement that keeps nothing lets a retry through (rule 111), which the salvage would then apply again.
+  A store that returns during the salvage could still have such a span listed, and that race was not closed.
+- Of 800 seeds of `--focus losses` from 6009000, one used those records, and it failed: 6009135, which passes without the change. The check says that a set lacks a record which a disk had.
+  That was not traced. The likely cause is the model, which expects a sound key to have just the lost records that its rows had. What a key kept would now depend on when a store last started,
+  so the check would have to accept more.
+- While any span is damaged, it hashes every id that the store is sent, also in the usual case that a peer has a copy.
 
 The simulation now fails if a key lacks a record that any disk could still read, which [found another bug](bug-salvage-picks-the-worse-store.md).
