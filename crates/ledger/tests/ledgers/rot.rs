@@ -237,6 +237,24 @@ fn a_former_member_keeps_no_deleted_data_for_longer_than_is_set() {
     assert!(script.disk(leaving).clone().list().unwrap().iter().all(|name| !name.ends_with(".log")));
 }
 
+#[test]
+fn a_log_is_purged_by_the_setting_of_now() {
+    let mut script = Script::new(3, Tuning::default());
+    script.write(0);
+    let logs = |script: &mut Script| {
+        let names = script.disk(0).clone().list().unwrap();
+        Vec::from_iter(names.into_iter().filter(|name| name.ends_with(".log")))
+    };
+    let first = logs(&mut script);
+    script.edit(|map| map.settings.purge_after = seconds(10));
+    for _ in 0..10 {
+        script.registry.borrow_mut().trim = script.wall();
+        script.wait(seconds(1));
+    }
+    let last = logs(&mut script);
+    assert!(!first.is_empty() && last.iter().all(|name| !first.contains(name)), "{first:?}, then {last:?}");
+}
+
 /// This is a third disk harmed, and more than is promised.
 #[test]
 fn the_last_copy_does_not_pass_for_a_shorter_log_because_one_frame_has_rotted() {
