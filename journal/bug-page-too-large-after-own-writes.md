@@ -25,3 +25,6 @@ Steps now double, up to the number of writes, and fall to a quarter after one th
 The test is `a_short_page_past_many_deleted_fields_takes_few_trips`. The cost is a read of 32 MiB in vain for every two or three that succeed, once steps have grown that long.
 
 **An independent check** asked a cluster for pages of 1 to 20, alone and side by side, past up to 110 MB of deleted fields of 10 bytes, 5 KB and 1 MB. All were right, and the slowest request took 9.5 s.
+
+**A fourth form,** from an independent tester: the newest entries of a feed, or a `versions` key, that the session had just made small. The fix covered only pages, and
+now covers every read. The test is `a_value_is_not_too_large_for_what_its_session_has_replaced`.

@@ -385,6 +385,38 @@ fn a_page_is_not_too_large_for_its_sessions_recent_writes() {
 }
 
 #[test]
+fn a_value_is_not_too_large_for_what_its_session_has_replaced() {
+    const APP: &str = "import { query, versions } from 'hence';
+        const drafts = versions('drafts');
+        export const read = query((ctx) => drafts.get(ctx, '0'));";
+    for (is_small_later, expected) in [(true, "Returned"), (false, "Threw(\"a read was too large")] {
+        let io = &mut Outbox::default();
+        let (mut executor, mut read) = (start(APP, Limits::default(), io), query(0, "read"));
+        let origin = Origin { stamp: Stamp::new(Time(2), 0), view: read.token.clone() };
+        let (family, op) = (Family::new("app", "drafts", Kind::Versions), Op::Revise("1".into()));
+        let record = Record { origin, writes: vec![Write { family, op, ids: ["0".into()].into() }] };
+        read.token.include(record.stamp());
+        executor.receive(CALLER, Invoke::Request(read).into(), io);
+        connect_cache(&mut executor, io);
+        executor.receive(CALLER, Append::Fetched(record.stamp(), Some(record.into())).into(), io);
+        for _ in 0..10 {
+            executor.poll(io);
+            io.now = io.now + Duration::from_millis(10);
+            let Some((server, Miss::Read { id, query, .. })) = io.misses.drain(..).next_back() else {
+                continue;
+            };
+            let values = match is_small_later && query.snapshot >= Time(2) {
+                true => Ok(vec![Some(Value::empty(Kind::Versions))]),
+                false => Err(Unable::TooLarge),
+            };
+            executor.receive(server, Miss::Filled { id, values, timing: Default::default() }.into(), io);
+        }
+        let Some((_, Invoke::Reply { reply: Ok(answer), .. })) = io.sent.pop() else { panic!("no answer") };
+        assert!(format!("{:?}", answer.outcome).starts_with(expected), "{:?}", answer.outcome);
+    }
+}
+
+#[test]
 fn a_page_is_not_too_large_for_its_requests_own_writes() {
     for (function, expected, max_reads) in
         [("pageAfterPuts", "100,101", 1), ("pageAfterDeletes", "150,200", 52)]
