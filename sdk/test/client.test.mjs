@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { test } from "node:test";
 import { Client, Session, newKey } from "../dist/index.js";
@@ -172,6 +173,17 @@ test("sessions can be saved and handed over", () => {
   const session = new Session("a, b");
   session.join(`${new Session("b,c")}`);
   assert.equal(`${session}`, "a,b,c");
+});
+
+test("a write with a kept token is seen by the client's next call, if the reference's recipe is followed", async (t) => {
+  const reference = await readFile(new URL("../../docs/reference.md", import.meta.url), "utf8");
+  const [, afterwards] = reference.match(/Afterwards call `(.*?)`/);
+  const one = await gateway(t, (response, count) => ok(response, `t${count}`));
+  const hence = client([one]), session = new Session("kept");
+  await hence.call("remove", {}, { session });
+  new Function("client", "session", afterwards)(hence, session);
+  await hence.call("read");
+  assert.deepEqual(one.seen.map((headers) => headers["hence-session"]), ["kept", "t1"]);
 });
 
 test("calls that have waited their turn keep off a gateway that has meanwhile failed", async () => {
