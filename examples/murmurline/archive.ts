@@ -41,9 +41,14 @@ export const archive = mutation(
       archivedPosts.append(ctx, id, { author, text, parent });
       if (parent !== null) replies.append(ctx, parent, id);
     }
+    // A timeline needs its feeds in order of time, so a thread with no time, or behind a later one, stays out of them.
+    for (const feed of [outbox, inbox]) {
+      let [newest = ""] = await feed.newest(ctx, user, 1);
+      for (const { id } of fresh) {
+        if (timeOf(id) > 0 && id > newest) feed.append(ctx, user, (newest = id));
+      }
+    }
     for (const thread of fresh) {
-      outbox.append(ctx, user, thread.id);
-      inbox.append(ctx, user, thread.id);
       if (thread.reactions > 0) reactionCounts.add(ctx, thread.id, thread.reactions);
       if (thread.replies.length > 0) replyCounts.add(ctx, thread.id, thread.replies.length);
     }

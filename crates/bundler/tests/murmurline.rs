@@ -188,6 +188,26 @@ fn an_archive_replaces_no_post() {
 }
 
 #[test]
+fn archived_threads_push_no_newer_post_off_a_timeline() {
+    let mut app = Murmurline::new();
+    app.0.host.now = 1_800_000_000_000;
+    (0..CROWD).for_each(|fan| app.follow(&format!("fan{fan}"), &["star"]));
+    app.follow("ada", &["star", "bob"]);
+    let archive = |app: &mut Murmurline, ids: Vec<String>| {
+        let threads: Vec<_> = ids.iter().map(|id| old_thread(&json!(id), &[])).collect();
+        assert_eq!(app.call("archive", json!({ "user": "star", "threads": threads })), Value::Null);
+    };
+    let dated = |time: u32| format!("{time:09}{:012}", 0);
+    archive(&mut app, vec![dated(1)]);
+    archive(&mut app, (0..30).map(|number| format!("old-{number:02}")).collect());
+    app.post("star", "first");
+    archive(&mut app, (2..32).map(dated).collect());
+    app.post("bob", "second");
+    assert_eq!(app.timeline("ada"), ["second", "first", "old"]);
+    assert_eq!(app.timeline("star"), ["first", "old"]);
+}
+
+#[test]
 fn a_reply_to_an_archived_post_takes_no_time_from_an_id_of_another_form() {
     let mut app = Murmurline::new();
     for id in [json!("zzzzzzzzz"), json!("#1")] {
