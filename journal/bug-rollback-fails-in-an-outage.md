@@ -12,4 +12,4 @@ After 30 s the command says to try again, and that goes back a second deploy.
 **Cost.** A rollback's success no longer shows that the ledgers have noted the keeps of deploys that failed before it. No format changed.
 A deploy still fails in such an outage, even if it changes no `keep`, though it takes effect and is safe to repeat.
 Nothing in the map tells it from the retry of one that raised a `keep`, of which the ledgers never heard.
-That breaks no promise: no request fails for it, the message says that the code is live, and the reference says to run it again. What a restore can then forget is [a known issue](bug-restored-registry-destroys-feed.md) of its own.
+That breaks no promise: no request fails for it, the message says that the code is live, and the reference says to run it again. Code that raises a `keep` [no longer goes live](bug-restored-registry-destroys-feed.md) then.

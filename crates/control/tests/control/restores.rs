@@ -2,13 +2,13 @@
 
 use causal::Time;
 use registry::{Backend, Memory};
-use wire::map::{AppKey, Map};
+use wire::map::{AppKey, Map, Role};
 use wire::message::admin::{Command, Declined, Edit};
 use wire::message::control::Control;
 use wire::{Message, Moment};
 use world::Fate;
 
-use crate::cluster::{Cluster, deploy, ms};
+use crate::cluster::{CONTROLLER, Cluster, deploy, ms, node};
 use crate::commands::ticket;
 
 /// Makes an edit as a command does, with a ticket of this `id`.
@@ -53,6 +53,18 @@ fn a_key_that_is_revoked_after_a_restore_is_gone_from_gateways_that_ran_through_
             assert_eq!(cluster.gateway(gateway).uplink.map().unwrap().apps["app"].keys, [], "{later_keys}");
         }
     }
+}
+
+/// Two of the snapshot's three have gone. The third cannot tell that from a partition, in which they may be serving.
+#[test]
+#[should_panic(expected = "it needs an operator")]
+fn known_issue_controllers_that_replaced_most_of_a_snapshots_do_not_join_again_by_themselves() {
+    let (mut cluster, snapshot) = cluster_with_a_snapshot(0);
+    restore_and_restart_controllers(&mut cluster, snapshot);
+    [0, 1].into_iter().for_each(|gone| cluster.world.kill(cluster.controllers[gone]));
+    cluster.world.run_for(ms(5000));
+    let later = node("c4", &[(Role::Controller, cluster.world.add_host("c4").address(CONTROLLER))]);
+    cluster.edit(2, Edit::Join(later)).expect("it needs an operator");
 }
 
 #[test]

@@ -357,6 +357,70 @@ fn a_restored_snapshot_whose_members_have_all_left_loses_no_write() {
     cluster.wait_until_whole();
 }
 
+/// Replaces so many of three controllers' machines after a snapshot, restores that, and follows the advice.
+fn restore_from_before_controllers_were_replaced(replaced: usize) {
+    let fleet = Fleet::init("etcds", 3);
+    let (cluster, roles) = (&fleet.cluster, "controller,storage");
+    let start = |machines: std::ops::Range<usize>| {
+        let nodes = machines.map(|machine| fleet.join(machine, roles));
+        Vec::from_iter(nodes.chain([fleet.join(9, "gateway,executor")]))
+    };
+    let start_etcd = || Vec::from_iter((0..3).map(|machine| fleet.start("etcd", machine)));
+    let name = |machine| format!("{}:{}", host(machine), cluster.ports.first);
+    let drain_the_first = || {
+        (0..replaced).for_each(|machine| drop(cluster.run(&format!("storage drain {}", name(machine)))));
+    };
+    let first = (start_etcd(), start(0..3));
+    fleet.wait_until_serving(4);
+    let mut client = fleet.client();
+    cluster.run("settings --request-limit-s 3 --history-s 4");
+    client.write(json!([["counter.add", "orders", 1]]));
+    fleet.ask_etcd(0, "snapshot save snapshot");
+
+    let later = Vec::from_iter((3..3 + replaced).map(|machine| fleet.join(machine, roles)));
+    fleet.wait_until_serving(4 + replaced);
+    drain_the_first();
+    client.write(json!([["counter.add", "orders", 1]]));
+    drop((first, later));
+    restore_snapshot(&fleet);
+    let _running = (start_etcd(), start(replaced..3 + replaced));
+    eventually("the operator is told what to do", || {
+        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
+        let advice = if replaced < 3 { status } else { fleet.log("join-3") };
+        advice.contains("--name, --zone and --roles, an empty folder and --take-over").then_some(())
+    });
+
+    let stand_in = |machine| {
+        let (name, port) = (name(machine), cluster.ports.first);
+        let words =
+            format!("join --https --name {name} --zone z{machine} --roles {roles} --port {port} --take-over");
+        fleet.start(&words, 6 + machine)
+    };
+    let stand_ins = Vec::from_iter((0..replaced).map(stand_in));
+    eventually("all have joined", || {
+        let status: Value =
+            serde_json::from_slice(&cluster.command("status --json").output().unwrap().stdout).ok()?;
+        let up =
+            status["nodes"].as_array()?.iter().filter(|node| node["up"] == true && node["app"].is_null());
+        (up.count() == 4 + replaced).then_some(())
+    });
+    recover(cluster);
+    drain_the_first();
+    drop(stand_ins);
+    assert_eq!(client.read(json!([["counter.get", "orders"]])), json!([2]));
+    cluster.wait_until_whole();
+}
+
+#[test]
+fn stand_ins_bring_back_a_restored_cluster_whose_controllers_have_mostly_been_replaced() {
+    restore_from_before_controllers_were_replaced(2);
+}
+
+#[test]
+fn stand_ins_bring_back_a_restored_cluster_whose_controllers_have_all_been_replaced() {
+    restore_from_before_controllers_were_replaced(3);
+}
+
 /// By the guide's steps. The controllers' machines lose their disks, as they are etcd's too.
 #[test]
 fn a_restored_snapshot_destroys_no_entry_of_a_feed() {
