@@ -74,6 +74,7 @@ reach; their shares were not measured apart. Nor were the top rate, cold data, o
 | A call whose key has no date, with 504 | It took over about 200 s to reach its ledger | [Thawed attempts](../bug-thawed-attempt-applied-again.md) |
 | A node's old folder, without `--take-over` | It has been replaced from another address | [Replaced nodes](../bug-replaced-node-returns.md) |
 | An app's mutations, with `503 held` | A restore has brought back a lower `keep`, until the next deploy | [Feeds](../bug-restored-registry-destroys-feed.md) |
+| The same | A restore has brought back an earlier guard, until the next deploy or for two lives of a receipt | [Guards](../bug-restore-changes-a-guard.md) |
 | A deploy or rollback that changes a family | An import into the app is unfinished | [Imports](../bug-resumed-import-keeps-old-families.md) |
 | To abort an import | A store has taken it in; or, without `--not-restored`, a ledger is stopped or a range has no whole replica | [Aborts](../bug-abort-after-a-restore-spoils-every-range.md) |
 | A UUIDv7 key with no receipt, with 410 | It is dated before a recovery that lost records or ended a fork. So are the keys of clients with fast clocks, for up to half a receipt's life | [Retries](../bug-recover-applies-retry-twice.md), [forks](../bug-retry-after-a-fork.md) |
@@ -109,11 +110,11 @@ Class fields now follow the nearest `tsconfig.json`, from an app's next deploy. 
 
 | What | Change | From b050f8b |
 |---|---|---|
-| Messages between nodes | The greeting names the cluster, and many messages have new fields. Sets and maps are packed. Among the new ones are `Step::Closed`, twice a tick from each leader, `Read::Cancel`, `Verdict::KeepMore` and `Verdict::GuardKept` | Builds refuse each other: stop everything, then start the new one |
+| Messages between nodes | The greeting names the cluster, and many messages have new fields. Sets and maps are packed. Among the new ones are `Step::Closed`, twice a tick from each leader, `Read::Cancel`, `Verdict::KeepMore`, `Verdict::Held` and `Verdict::GuardKept` | Builds refuse each other: stop everything, then start the new one |
 | A ledger's folder | New kinds of op (`Salvage`, `DiscardAfterImport`) and key; files for its epoch and its receipts' ages; sums in tables of receipts | Read as it is, and marked anew. There is no way back |
 | A store's folder | Three appendices to the manifest; a mark on collapsed stamps; a list of ids beside each recent table | Read as it is |
-| A node's folder | Small files for its tenure, the epochs and the time that it has heard of, and feeds' `keep` | Made when missing |
-| The map | Tenures, machines, recent edits, branches, each ledger's newest member, losses and settlements, announced `keep`s; gzip above 1.25 MiB | Read with defaults |
+| A node's folder | Small files for its tenure, the epochs and the time that it has heard of, and feeds' `keep` with mutations' guards | Made when missing |
+| The map | Tenures, machines, recent edits, branches, each ledger's newest member, losses and settlements, announced `keep`s, names' last guards; gzip above 1.25 MiB | Read with defaults |
 | A local cluster's folder | Private, with credentials and more locks | Given them at the next `hence up` |
 | The file of an app's key | A leading dot in the app's name is escaped | `hence key` makes such an app [a new key](../bug-app-key-opens-the-console.md), and the old one still works |
 | Bundles | The natives for object literals are named by their keys. A required ES module is run by a native, [at its `require`](../bug-required-module-runs-early.md) | Older ones load as before |

@@ -16,7 +16,7 @@ use std::mem::replace;
 
 use lattice::{Kind, Text};
 use wire::Moment;
-use wire::map::{App, CodeId, Declaration, Deploy, Manifest, Map, RetiredMutation};
+use wire::map::{App, CodeId, Declaration, Deploy, LastGuard, Manifest, Map, Retired, RetiredMutation};
 
 const MAX_EARLIER_DEPLOYS: usize = 5;
 /// How much of an app's earlier code is kept. The last deploy is kept whatever its size.
@@ -33,7 +33,7 @@ pub fn deploy(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> 
         {
             app.earlier.remove(0);
         }
-    } else if app.outdated_feeds().next().is_some() || !app.retired.announced.is_empty() {
+    } else if app.is_held() || !app.retired.announced.is_empty() {
         switch(app, new, allow_loss, version)?;
     }
     Ok(())
@@ -67,13 +67,17 @@ pub fn announce(app: &mut App, new: &Manifest) -> bool {
 
 /// Returns the deploy that was replaced.
 fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Result<Deploy, String> {
+    note_guards(app);
     // Everything is retired, and then what the new code declares is brought back.
     let retired = &mut app.retired;
     for (name, function) in app.manifest.functions.iter().filter(|(_, function)| function.mutation) {
-        retired.mutations.insert(name.clone(), RetiredMutation { guard: function.guard.clone(), version });
+        // If it is there already, that is the later declaration, and this code came back with a restore.
+        retired
+            .mutations
+            .entry(name.clone())
+            .or_insert(RetiredMutation { guard: function.guard.clone(), version });
     }
     for (name, family) in &app.manifest.families {
-        // If it is there already, that is the later declaration, and this code came back with a restore.
         retired.families.entry(name.clone()).or_insert_with(|| family.clone());
     }
 
@@ -114,11 +118,27 @@ fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Resu
             losses.join("; and ")
         ));
     }
-    Ok(Deploy {
+    let replaced = Deploy {
         code: replace(&mut app.code, new.code),
         code_bytes: replace(&mut app.code_bytes, new.code_bytes),
         manifest: replace(&mut app.manifest, new.manifest),
-    })
+    };
+    note_guards(app);
+    Ok(replaced)
+}
+
+/// Rule 313: counts each change of the guard under which a name may have receipts, for ledger nodes to remember.
+fn note_guards(app: &mut App) {
+    let Retired { mutations, guards, .. } = &mut app.retired;
+    let live =
+        app.manifest.functions.iter().filter(|(name, it)| it.mutation && !mutations.contains_key(*name));
+    let retired = mutations.iter().map(|(name, it)| (name, &it.guard));
+    for (name, guard) in live.map(|(name, it)| (name, &it.guard)).chain(retired) {
+        let last = guards.get(name).cloned().unwrap_or_default();
+        if last.guard != *guard {
+            guards.insert(name.clone(), LastGuard { changes: last.changes + 1, guard: guard.clone() });
+        }
+    }
 }
 
 /// What a family would lose by being declared as `after`.
@@ -166,6 +186,7 @@ impl Retirements {
         let mut draft = self.first_seen.values().any(is_over).then(|| map.clone())?;
         for app in draft.apps.values_mut() {
             app.retired.mutations.retain(|_, it| !self.first_seen.get(&it.version).is_some_and(is_over));
+            note_guards(app);
         }
         Some(draft)
     }

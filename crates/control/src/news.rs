@@ -28,7 +28,7 @@ impl News {
         // Rule 152. Grants name the last edit by `of_serving`, so gateways' maps must still have that.
         let is_forgotten =
             new.recent_edits.last_by(self.of_serving) != old.recent_edits.last_by(self.of_serving);
-        if skipped || (old.apps != new.apps && Keeps::of(old) != Keeps::of(new)) {
+        if skipped || (old.apps != new.apps && !Keeps::of(old).has_feeds_of(&Keeps::of(new))) {
             News::of(new)
         } else if is_forgotten
             || (&old.apps, &old.settings, old.council()) != (&new.apps, &new.settings, new.council())

@@ -203,6 +203,7 @@ impl Executor {
             Verdict::GuardKept => {
                 return (*leader, *sent_to, *again, job.since) = (None, None, io.now() + SOON, io.now());
             }
+            Verdict::Held => return self.refuse(id, Refusal::Unavailable, io),
             Verdict::KeyReused => return self.refuse(id, Refusal::KeyReused, io),
             Verdict::NoReceipt => return self.refuse(id, Refusal::NoReceipt, io),
             Verdict::StorageFull => return self.refuse(id, Refusal::StorageFull, io),

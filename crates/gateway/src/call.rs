@@ -100,7 +100,7 @@ impl Directory {
     pub fn new(map: Arc<Map>) -> Directory {
         let keys =
             map.apps.iter().flat_map(|(name, app)| app.keys.iter().map(|key| (key.hash, name.clone())));
-        let held = map.apps.iter().filter(|(_, app)| app.outdated_feeds().next().is_some());
+        let held = map.apps.iter().filter(|(_, app)| app.is_held());
         let held = held.map(|(name, _)| name.clone()).collect();
         let keys = Arc::new(Keys { map_version: map.version, apps: keys.collect() });
         Directory { signer: Signer::new(&map.secret), held, keys, map }

@@ -5,17 +5,33 @@
 //!
 //! A map's version cannot say which is newer, as a restored one is raised again. But a feed keeps less only by an
 //! operator's consent, and those are counted. So the pair of that count and the `keep` never falls, unless by a restore.
+//!
+//! Mutations' guards are remembered in the same way (rule 313), since a retry under another guard is applied again.
 
 use std::collections::BTreeMap;
 
 use lattice::{Family, Kind, Text};
 use serde::{Deserialize, Serialize};
 
-use crate::map::{App, Declaration, Map};
+use crate::map::{App, Declaration, LastGuard, Map, RetiredMutation};
 
-/// By app and family. It only grows, by joins.
+/// It only grows, by joins.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Keeps(BTreeMap<Text, BTreeMap<Text, Keep>>);
+pub struct Keeps {
+    feeds: FeedKeeps,
+    /// By app and mutation.
+    guards: BTreeMap<Text, BTreeMap<Text, LastGuard>>,
+}
+
+/// By app and family. Earlier builds saved this alone.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FeedKeeps(BTreeMap<Text, BTreeMap<Text, Keep>>);
+
+impl From<FeedKeeps> for Keeps {
+    fn from(feeds: FeedKeeps) -> Keeps {
+        Keeps { feeds, ..Keeps::default() }
+    }
+}
 
 /// The greater is the later.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,12 +60,19 @@ impl Keeps {
             for family in app.manifest.families.keys().chain(app.retired.families.keys()) {
                 keeps.raise(name, family, Keep::of(app, family));
             }
+            if !app.retired.guards.is_empty() {
+                keeps.guards.insert(name.clone(), app.retired.guards.clone());
+            }
         }
         keeps
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.feeds.0.is_empty() && self.guards.is_empty()
+    }
+
+    pub fn has_feeds_of(&self, other: &Keeps) -> bool {
+        self.feeds == other.feeds
     }
 
     /// How many entries each feed keeps.
@@ -59,13 +82,24 @@ impl Keeps {
 
     /// Takes in whatever is later in `other`. Returns whether anything was.
     pub fn join(&mut self, other: &Keeps) -> bool {
-        other.iter().fold(false, |rose, (app, family, keep)| self.raise(app, family, keep) | rose)
+        let mut rose =
+            other.iter().fold(false, |rose, (app, family, keep)| self.raise(app, family, keep) | rose);
+        for (app, name, last) in other.guards() {
+            let known = self.guards.entry(app.clone()).or_default().entry(name.clone()).or_default();
+            if last > known {
+                (*known, rose) = (last.clone(), true);
+            }
+        }
+        rose
     }
 
     /// Whether the map has forgotten something of an app that it has.
     pub fn is_ahead_of(&self, map: &Map) -> bool {
         self.iter()
             .any(|(app, family, keep)| map.apps.get(app).is_some_and(|app| keep > Keep::of(app, family)))
+            || self.guards().any(|(app, name, last)| {
+                map.apps.get(app).is_some_and(|app| Some(last) > app.retired.guards.get(name))
+            })
     }
 
     /// Whether the map has something later.
@@ -73,8 +107,22 @@ impl Keeps {
         self.clone().join(&Keeps::of(map))
     }
 
-    /// Puts back what the map has forgotten. An app whose code keeps less is then [held](App::outdated_feeds).
+    /// Puts back what the map has forgotten. An app whose code keeps less, or has an earlier guard, is then [held](App::is_held).
     pub fn mend(&self, map: &mut Map) {
+        for (app, name, last) in self.guards() {
+            let Some(app) = map.apps.get_mut(app).filter(|app| Some(last) > app.retired.guards.get(name))
+            else {
+                continue;
+            };
+            app.retired.guards.insert(name.clone(), last.clone());
+            // It is as if the later mutation had been dropped just now.
+            if app.manifest.functions.get(name).is_none_or(|live| live.mutation && live.guard != last.guard) {
+                let retired = RetiredMutation { guard: last.guard.clone(), version: map.version };
+                app.retired.mutations.insert(name.clone(), retired);
+            } else {
+                app.retired.mutations.remove(name);
+            }
+        }
         for (app, family, keep) in self.iter() {
             let Some(app) = map.apps.get_mut(app).filter(|app| keep > Keep::of(app, family)) else {
                 continue;
@@ -91,16 +139,21 @@ impl Keeps {
     }
 
     fn raise(&mut self, app: &Text, family: &Text, keep: Keep) -> bool {
-        let known = self.0.get(app).and_then(|families| families.get(family));
+        let known = self.feeds.0.get(app).and_then(|families| families.get(family));
         let is_later = keep > known.copied().unwrap_or_default();
         if is_later {
-            self.0.entry(app.clone()).or_default().insert(family.clone(), keep);
+            self.feeds.0.entry(app.clone()).or_default().insert(family.clone(), keep);
         }
         is_later
     }
 
+    fn guards(&self) -> impl Iterator<Item = (&Text, &Text, &LastGuard)> {
+        self.guards.iter().flat_map(|(app, names)| names.iter().map(move |(name, last)| (app, name, last)))
+    }
+
     fn iter(&self) -> impl Iterator<Item = (&Text, &Text, Keep)> {
-        self.0
+        self.feeds
+            .0
             .iter()
             .flat_map(|(app, families)| families.iter().map(move |(family, &keep)| (app, family, keep)))
     }

@@ -468,6 +468,17 @@ impl App {
             .iter()
             .filter(|(name, _)| self.manifest.families.contains_key(*name) && !announced.contains(*name))
     }
+
+    /// The mutations whose requests may be retried from under another guard, of a deploy that a restore has undone (rule 313).
+    pub fn outdated_guards(&self) -> impl Iterator<Item = &Text> {
+        let is_live = |name: &&Text| self.manifest.functions.get(*name).is_some_and(|it| it.mutation);
+        self.retired.mutations.keys().filter(is_live)
+    }
+
+    /// Whether its mutations are refused until the next deploy.
+    pub fn is_held(&self) -> bool {
+        self.outdated_feeds().next().is_some() || self.outdated_guards().next().is_some()
+    }
 }
 
 /// One version of an app's code.
@@ -482,7 +493,7 @@ pub struct Deploy {
 /// What earlier code declared and the current code does not. Later code must agree with it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Retired {
-    /// Each is kept until no request to it can be retried.
+    /// Each is kept until no request to it can be retried. One that the current code has too is [outdated](App::outdated_guards).
     pub mutations: BTreeMap<Text, RetiredMutation>,
     /// These are kept for good, as their data is. One that the current code declares too is [outdated](App::outdated_feeds).
     pub families: BTreeMap<Text, Declaration>,
@@ -492,6 +503,17 @@ pub struct Retired {
     /// The feeds among `families` that are declared there for code which is yet to go live (rule 311).
     #[serde(default)]
     pub announced: BTreeSet<Text>,
+    /// The last guard of each name that has ever had one (rule 313).
+    #[serde(default)]
+    pub guards: BTreeMap<Text, LastGuard>,
+}
+
+/// The greater is the later.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LastGuard {
+    /// How often the name has gained, lost or changed its guard.
+    pub changes: u64,
+    pub guard: Option<Text>,
 }
 
 /// A mutation that is no longer exported, but whose receipts may still be asked for.

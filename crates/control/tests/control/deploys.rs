@@ -219,6 +219,60 @@ fn a_dropped_mutations_name_is_free_after_its_receipts_whatever_the_wall_clocks_
     assert!(is_refused(roll_back(&mut cluster)), "the guarded one may now be retried");
 }
 
+/// Deploys `before` and `after`, with the name `f` set free between them. Then the app goes back to `before`, as by a restore.
+fn restored_over_a_change(before: Manifest, after: Manifest) -> Cluster {
+    let mut cluster = Cluster::start();
+    let (host, uplink) = (cluster.world.add_host("member"), Uplink::new(cluster.identity(7), Role::Ledger));
+    let member = Listener { uplink, rosters: Vec::new() };
+    cluster.world.start(host, host.address(1), Witness::new(member, Keeps::default(), Box::new(|_| true)));
+    let settings = Settings { receipt_life: Duration::from_secs(10), ..Settings::default() };
+    cluster.edit(0, Edit::Settings { from: Box::default(), to: settings.into() }).unwrap();
+    let apps = cluster.edit(0, deploy("before", before)).unwrap().apps.clone();
+    cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
+    cluster.world.run_for(ms(55_000));
+    cluster.edit(0, deploy("after", after)).unwrap();
+    cluster.world.run_for(ms(1000));
+    let map = cluster.registry.map();
+    assert!(!map.apps["app"].is_held());
+    assert!(cluster.registry.swap(&Map { apps, version: map.version + 1, ..map }).unwrap());
+    cluster.world.run_for(ms(3000));
+    cluster
+}
+
+#[test]
+fn rule_313_code_with_an_earlier_guard_is_held_after_a_restore() {
+    let is_held = |cluster: &Cluster| cluster.registry.map().apps["app"].is_held();
+    for (before, after) in [(None, Some("a")), (Some("a"), None), (Some("b"), Some("a"))] {
+        let mut cluster = restored_over_a_change(mutation(before), mutation(after));
+        assert!(is_held(&cluster), "a retry would miss its receipt");
+        assert!(is_refused(cluster.edit(0, deploy("before", mutation(before)))));
+        cluster.edit(0, deploy("after", mutation(after))).unwrap();
+        cluster.world.run_for(ms(3000));
+        assert!(!is_held(&cluster));
+
+        let mut cluster = restored_over_a_change(mutation(before), mutation(after));
+        cluster.world.run_for(ms(55_000));
+        assert!(!is_held(&cluster), "no request can be retried any more");
+        assert!(is_refused(cluster.edit(0, deploy("after", mutation(after)))));
+    }
+    for guard in [None, Some("a")] {
+        assert!(!is_held(&restored_over_a_change(mutation(guard), mutation(guard))));
+    }
+    let mut cluster = restored_over_a_change(Manifest::default(), mutation(Some("a")));
+    assert!(!is_held(&cluster) && is_refused(cluster.edit(0, deploy("plain", mutation(None)))));
+}
+
+/// Only the names that have had a guard are remembered.
+#[test]
+#[should_panic(expected = "a retry would miss its receipt")]
+fn known_issue_a_mutation_that_a_restore_has_undone_can_come_back_with_a_guard() {
+    let mut cluster = restored_over_a_change(Manifest::default(), mutation(None));
+    assert!(
+        is_refused(cluster.edit(0, deploy("guarded", mutation(Some("a"))))),
+        "a retry would miss its receipt"
+    );
+}
+
 #[test]
 fn only_the_code_that_a_rollback_may_need_is_kept_by_count_and_by_bytes() {
     let mut cluster = Cluster::start();

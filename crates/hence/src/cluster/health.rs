@@ -74,6 +74,13 @@ pub fn warnings(status: &Status) -> Vec<String> {
                  --allow-loss {feed}`"
             )
         }));
+        warnings.extend(app.outdated_guards().map(|mutation| {
+            format!(
+                "{name} takes no mutations: a restore of the registry has brought back code in which {mutation} has \
+                 another guard than in a later deploy, so a retry could be applied twice. Deploy that code again, or \
+                 code without {mutation}, or wait for twice --receipt-life-s"
+            )
+        }));
     }
     warnings
         .extend(lost_keys(status, &Lost::of(status)).map(|lost| format!("{lost}; see `hence storage lost`")));

@@ -1,0 +1,21 @@
+# A restore brought back an earlier guard, and a retry was applied twice
+
+**How it showed.** An independent tester deployed `pay`, took a snapshot of etcd, dropped `pay`, and brought it back with a guard once the name was free. A call was made, and the snapshot restored by the guide.
+The call's retry got a second 200, and paid again. Deploying the later code again was refused.
+
+**Cause.** The guard is part of a receipt's name. Rule 24 compares a deploy with the map, and a restore changes the code without one.
+
+**Fix** (rule 313). The map counts the changes of each name's guard, and ledger nodes remember that beside [feeds' `keep`](bug-restored-registry-destroys-feed.md). A controller puts a guard that the map has forgotten among the
+retired mutations, so rule 24 applies again. If the restored code has that name under another guard, the app is held. A gateway may have taken a call before that, so leaders refuse the app's writes too.
+
+**Tests.** `rule_313_code_with_an_earlier_guard_is_held_after_a_restore`, `rule_313_no_write_is_saved_for_code_that_has_an_earlier_guard`.
+
+**Cost.** The hold lasts until a deploy of the later code or of code without the name, or for two lives of a receipt. The map keeps each name that has had a guard for good, in `Retired::guards`. A ledger node syncs `feeds` when one changes,
+and takes no map from before that. The file has a new form, and the old one is still read. `Verdict::Held` is new.
+
+**What is left.**
+
+- A name that has never had a guard is not remembered. If a restore takes it away, it can be deployed with a guard at once: `known_issue_a_mutation_that_a_restore_has_undone_can_come_back_with_a_guard`.
+  To close that, the map would keep the name of every mutation for good, and dropped names would no longer give their room back.
+- No deploy waits for the note, as that would make deploys with guards fail in an outage. A guard that no ledger node has noted is forgotten.
+- A call that a gateway took from the restored map can still be saved if it writes nothing, or if it reaches its leader only after the deploy that ends the hold. An attempt does not say which code made it.
