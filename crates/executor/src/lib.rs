@@ -22,6 +22,7 @@ mod commit;
 mod cut_off;
 mod decoded;
 mod executor;
+mod folded;
 mod host;
 mod job;
 mod memory;

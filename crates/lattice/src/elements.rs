@@ -3,7 +3,7 @@ use std::marker::PhantomData;
 use causal::Stamp;
 use serde::{Deserialize, Serialize};
 
-use crate::{Adds, Items, Json, PackedMap, Text};
+use crate::{Adds, Items, Json, PackedMap, Selector, Text};
 
 /// What a set or a map has under a name. It is kept as text, which is never empty.
 pub trait Element {
@@ -193,8 +193,52 @@ impl<T> Elements<T> {
         let Some(stretches) = other.known else { return *self = other };
         self.held.append(other.held);
         self.size = self.size.or(other.size);
-        known.extend(stretches);
-        join(known);
+        let [Stretch { start, end }] = &stretches[..] else {
+            known.extend(stretches);
+            return join(known);
+        };
+        // A loop of misses adds them one by one, so only the neighbours are looked at.
+        let first = known.partition_point(|own| own.start <= *start).saturating_sub(1);
+        let is_near = |own: &Stretch| end.as_ref().is_none_or(|end| own.start <= *end);
+        let near = first..first + known[first..].partition_point(is_near);
+        let mut joined = Vec::from_iter(known[near.clone()].iter().cloned().chain(stretches));
+        join(&mut joined);
+        known.splice(near, joined);
+    }
+
+    /// A copy of the elements and pages that `parts` ask for, which it must know. It has no size, and leaves out the
+    /// names that `other` knows, so it is fit only to be absorbed by that.
+    pub fn news_for(&self, other: &Self, parts: &[Selector]) -> Self {
+        let (mut pairs, mut known) = (Vec::new(), Vec::new());
+        for part in parts {
+            match part {
+                Selector::Element(name) => {
+                    pairs.extend(self.get(name).map(|text| (name.as_str(), text)));
+                    known.push(Stretch::only(name));
+                }
+                Selector::Page { after, limit: limit @ 1.. } => {
+                    let first = pairs.len();
+                    pairs.extend(self.page(after.as_deref(), *limit));
+                    let end = pairs.get(first + *limit as usize - 1).map(|(last, _)| successor(last));
+                    known.push(Stretch { end, ..Stretch::after(after.as_deref()) });
+                }
+                _ => {}
+            }
+        }
+        Elements::within(
+            pairs.into_iter().filter(|(name, _)| !other.knows(name)).collect(),
+            Some(known),
+            None,
+        )
+    }
+
+    /// How many elements it holds.
+    pub fn count_held(&self) -> usize {
+        self.held.len()
+    }
+
+    pub fn set_size(&mut self, size: u64) {
+        self.size = Some(size);
     }
 
     pub(crate) fn weight(&self) -> usize {

@@ -527,3 +527,51 @@ fn pages_under_own_writes_are_those_of_a_plain_sorted_map() {
         assert!(format!("{:?}", it.outcome).contains("all agree"), "seed {seed}: {:?}", it.outcome);
     }
 }
+
+#[test]
+fn reads_side_by_side_and_in_callees_that_may_throw_are_those_of_a_plain_sorted_map() {
+    let app = "import { map, mutation } from 'hence';
+        const fields = map('fields');
+        const play = async (ctx, { seed, entries, depth }) => {
+          const below = (n) => (seed = (seed * 48271 + 1) % 2147483647) % n, waiting = [], wrong = [];
+          let model = new Map(entries);
+          const expect = (read, right) => waiting.push(read.then((it) => `${it}` == `${right}` || wrong.push(`${it}`)));
+          for (let step = 1; step <= (depth ? 20 : 150); step++) {
+            const at = 100 + below(200), name = `${at}` + ['', '', '\\0'][below(3)], choice = below(12);
+            if (choice < 2) model.set(name, step), fields.put(ctx, 'a', name, step);
+            else if (choice == 2) for (let n = at + below(10); n >= at; n--) model.delete(`${n}`), fields.delete(ctx, 'a', `${n}`);
+            else if (choice < 7) expect(fields.get(ctx, 'a', name), model.get(name));
+            else if (choice == 7 && depth < 2) {
+              const it = await ctx.call(callee, { seed: below(1e9), entries: [...model], depth: depth + 1 }).catch(() => {});
+              if (it) model = new Map(it.entries), wrong.push(...it.wrong);
+            } else {
+              const after = choice == 8 ? undefined : name, limit = 1 + below(10);
+              const sorted = [...model].filter(([it]) => it > (after ?? '')).sort(([a], [b]) => a < b ? -1 : 1);
+              expect(fields.entries(ctx, 'a', { after, limit }), sorted.slice(0, limit));
+            }
+            if (below(3)) await waiting.at(-1);
+          }
+          await Promise.all(waiting);
+          if (depth && !wrong.length && below(2)) throw 'undone';
+          return { entries: [...model], wrong };
+        };
+        export const callee = mutation(play);
+        export const compare = mutation(async (ctx) => {
+          const entries = Array.from({ length: 100 }, (_, n) => [`${100 + 2 * n}`, 0]);
+          throw `wrong: ${(await play(ctx, { seed: SEED, entries, depth: 0 })).wrong.length};`;
+        });";
+    let stored = Elements::all((100..300).step_by(2).map(|name| (name.to_string().into(), "0".into())));
+    for seed in 0..40 {
+        let (io, longest) = (&mut Outbox::default(), if seed % 4 == 0 { 10 } else { u32::MAX });
+        let limits = Limits { cpu: Duration::from_secs(60), ..Limits::default() };
+        let mut executor = start(&app.replace("SEED", &seed.to_string()), limits, io);
+        call(&mut executor, 0, "compare", io);
+        connect_cache(&mut executor, io);
+        while serve_map(&mut executor, &stored, longest, io)
+            || executor.poll(io) == io.now
+            || !io.misses.is_empty()
+        {}
+        let Some((_, Invoke::Return { returned: Ok(it), .. })) = io.sent.pop() else { panic!("no answer") };
+        assert!(format!("{:?}", it.outcome).contains("wrong: 0;"), "seed {seed}: {:?}", it.outcome);
+    }
+}

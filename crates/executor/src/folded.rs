@@ -1,0 +1,252 @@
+//! A key's value with the [overlay](crate::overlay) folded in, which a call keeps from one read to the next.
+//!
+//! Only a part of a set or a map may be known. Then the ops on the known names have been applied, and the others have
+//! not. A read that needs more takes just that from the snapshot, applies the ops on the names that are new, and adds
+//! it. So a miss does not cost time for all the writes before it (rule 350).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::sync::Arc;
+
+use lattice::{Op, Selector, Stretch, Text, Value};
+use smallvec::{SmallVec, smallvec};
+
+use crate::overlay::{Ops, Place};
+
+/// One that has had this much added begins again, so that a call does not keep all that it pages through.
+const MAX_ADDED_BYTES: usize = 32 << 20;
+
+/// The parts of a key's value at the snapshot that a read waits for.
+pub type Needed = SmallVec<[Selector; 1]>;
+
+/// Gives what is cached of the key: all of it, or at least that of some parts.
+pub trait Cached: FnMut(Option<&[Selector]>) -> Option<Value> {}
+
+impl<T: FnMut(Option<&[Selector]>) -> Option<Value>> Cached for T {}
+
+pub struct Folded {
+    pub value: Value,
+    /// How far the call's writes have been folded.
+    pub mark: u32,
+    /// How many more elements it holds for the ops that have been applied, if that has been counted.
+    growth: Option<i64>,
+    /// Made when it is first needed, which for most keys is never.
+    names: Option<Box<Names>>,
+    /// How many reads have added to it, and after how many it next tries to begin again from all that is at hand. That
+    /// is far cheaper than to add each part of it, but folds every op, so it is tried ever less often.
+    additions: u32,
+    next_fresh_start: u32,
+    added_bytes: usize,
+}
+
+/// The ops up to the mark, by member or field.
+#[derive(Default)]
+struct Names {
+    ops: BTreeMap<Text, SmallVec<[Place; 1]>>,
+    /// Those that some op may have removed.
+    removed: BTreeSet<Text>,
+    /// Those that are not known, and perhaps some that have since become so.
+    unknown: Vec<Text>,
+}
+
+impl Names {
+    fn note(&mut self, places: impl Iterator<Item = Place>, ops: &Ops, value: &Value) {
+        for place in places {
+            let (op, _) = ops.get(place);
+            let Some(name) = op.element() else { continue };
+            let places = self.ops.entry(name.clone()).or_default();
+            if places.is_empty() && !knows(value, name) {
+                self.unknown.push(name.clone());
+            }
+            places.push(place);
+            if !matches!(op, Op::Insert(_) | Op::AssignField(_, Some(_))) {
+                self.removed.insert(name.clone());
+            }
+        }
+    }
+}
+
+impl Folded {
+    /// Folds all the ops up to `mark` over what is cached or fetched, if either is enough for `selector`.
+    pub fn new(
+        mark: u32,
+        selector: &Selector,
+        ops: &Ops,
+        is_read_again: bool,
+        cached: &mut impl Cached,
+        fetched: Option<&Value>,
+    ) -> Result<Folded, Needed> {
+        let needed = selector.before(ops.all(mark).map(|place| ops.get(place).0));
+        let is_enough = |base: &Value| needed.iter().all(|part| base.answers(part));
+        // A loop over one collection takes all that is cached of it, so as to fold each write once.
+        let cached = cached((!is_read_again).then_some(&needed)).filter(is_enough);
+        let mut value = cached.or_else(|| fetched.filter(|base| is_enough(base)).cloned()).ok_or(needed)?;
+        if let (Value::Feed(feed), Selector::Newest(limit)) = (&mut value, selector) {
+            feed.widen(*limit);
+        }
+        let growth = Some(apply(&mut value, ops.all(mark), ops));
+        Ok(Folded { growth, ..Folded::of(value, mark) })
+    }
+
+    /// Takes a value that has been folded already.
+    pub fn of(value: Value, mark: u32) -> Folded {
+        Folded { value, mark, growth: None, names: None, additions: 0, next_fresh_start: 0, added_bytes: 0 }
+    }
+
+    /// Folds in the writes up to `mark`. False if it has later ones that may alter what `selector` finds.
+    pub fn move_to(&mut self, mark: u32, selector: &Selector, ops: &Ops) -> bool {
+        if mark < self.mark {
+            let Selector::Element(name) = selector else { return false };
+            let last = self.names(ops).0.ops.get(name).and_then(|places| places.last());
+            return last.is_none_or(|place| place.is_before(mark));
+        }
+        let marks = std::mem::replace(&mut self.mark, mark)..mark;
+        if let Some(names) = &mut self.names {
+            names.note(ops.own(marks.clone()), ops, &self.value);
+        }
+        let growth = apply(&mut self.value, ops.own(marks), ops);
+        self.growth = self.growth.map(|earlier| earlier + growth);
+        true
+    }
+
+    /// Adds what it lacks to answer `selector`, or says what must be fetched first. `None` if it must begin again.
+    pub fn complete(
+        &mut self,
+        selector: &Selector,
+        ops: &Ops,
+        cached: &mut impl Cached,
+        fetched: Option<&Value>,
+    ) -> Option<Result<(), Needed>> {
+        if self.value.answers(selector) {
+            return Some(Ok(()));
+        }
+        let is_collection = matches!(self.value, Value::Set(_) | Value::Map(_));
+        if !is_collection || self.growth.is_none() || self.added_bytes > MAX_ADDED_BYTES {
+            return None;
+        }
+        if self.additions >= self.next_fresh_start {
+            self.next_fresh_start = self.additions.saturating_mul(4).max(1);
+            if let Ok(fresh) = Folded::new(self.mark, selector, ops, true, cached, fetched) {
+                *self =
+                    Folded { additions: self.additions, next_fresh_start: self.next_fresh_start, ..fresh };
+                return Some(Ok(()));
+            }
+        }
+        while !self.value.answers(selector) {
+            let mut needed = self.lacking(selector, ops);
+            let (cached, mut size) = (cached(Some(&needed)), None);
+            for base in cached.iter().chain(fetched) {
+                let found: Needed;
+                (found, needed) = needed.into_iter().partition(|part| base.answers(part));
+                self.add(base, &found, ops);
+                size = size.or(known_size(base));
+            }
+            if !needed.is_empty() {
+                return Some(Err(needed));
+            }
+            if *selector == Selector::Size {
+                // Every name that has an op is now known.
+                let size = size?.checked_add_signed(self.growth?)?;
+                match &mut self.value {
+                    Value::Set(set) => Arc::make_mut(set).set_size(size),
+                    Value::Map(map) => Arc::make_mut(map).set_size(size),
+                    _ => return None,
+                }
+            }
+        }
+        self.additions += 1;
+        Some(Ok(()))
+    }
+
+    fn names(&mut self, ops: &Ops) -> (&mut Names, &Value) {
+        let names = self.names.get_or_insert_with(|| {
+            let mut names = Box::<Names>::default();
+            names.note(ops.all(self.mark), ops, &self.value);
+            names
+        });
+        (names, &self.value)
+    }
+
+    /// What to take from the snapshot next.
+    fn lacking(&mut self, selector: &Selector, ops: &Ops) -> Needed {
+        let (names, value) = self.names(ops);
+        match (selector, value.rest_of(selector)) {
+            (Selector::Size, _) => {
+                names.unknown.retain(|name| !knows(value, name));
+                names.unknown.iter().cloned().map(Selector::Element).chain([Selector::Size]).collect()
+            }
+            (Selector::Page { after: start, .. }, Selector::Page { after, limit }) => {
+                let is_found = |&(name, _): &(&str, &str)| Some(name) <= after.as_deref();
+                let found = match value {
+                    Value::Set(set) => set.page(start.as_deref(), limit).take_while(is_found).count(),
+                    Value::Map(map) => map.page(start.as_deref(), limit).take_while(is_found).count(),
+                    _ => 0,
+                };
+                let removed = names.removed.range(Stretch::after(after.as_deref()).start..).count();
+                smallvec![Selector::Page {
+                    after,
+                    limit: (limit - found as u32).saturating_add(removed as u32)
+                }]
+            }
+            (_, rest) => smallvec![rest],
+        }
+    }
+
+    /// Adds some parts of the value at the snapshot, which `base` answers.
+    fn add(&mut self, base: &Value, parts: &[Selector], ops: &Ops) {
+        let (names, value) = self.names(ops);
+        let (stretches, mut news) = match (base, value) {
+            (Value::Set(base), Value::Set(own)) => {
+                let news = base.news_for(own, parts);
+                (news.known().unwrap_or_default().to_vec(), Value::Set(news.into()))
+            }
+            (Value::Map(base), Value::Map(own)) => {
+                let news = base.news_for(own, parts);
+                (news.known().unwrap_or_default().to_vec(), Value::Map(news.into()))
+            }
+            _ => unreachable!("a key has one kind"),
+        };
+        if stretches.is_empty() {
+            return;
+        }
+        let within = stretches.into_iter().flat_map(|Stretch { start, end }| {
+            names.ops.range((Bound::Included(start), end.map_or(Bound::Unbounded, Bound::Excluded)))
+        });
+        let places = within.filter(|(name, _)| !knows(value, name)).flat_map(|(_, places)| places);
+        let growth = apply(&mut news, places.copied(), ops);
+        self.growth = self.growth.map(|earlier| earlier + growth);
+        self.added_bytes += news.weight();
+        self.value.absorb(news);
+    }
+}
+
+/// Applies ops, and returns how many more elements the value holds for that.
+fn apply(value: &mut Value, places: impl Iterator<Item = Place>, ops: &Ops) -> i64 {
+    let count = |value: &Value| match value {
+        Value::Set(set) => set.count_held() as i64,
+        Value::Map(map) => map.count_held() as i64,
+        _ => 0,
+    };
+    let before = count(value);
+    value.apply_all(places.map(|place| ops.get(place)));
+    count(value) - before
+}
+
+fn knows(value: &Value, name: &str) -> bool {
+    match value {
+        Value::Set(set) => set.knows(name),
+        Value::Map(map) => map.knows(name),
+        _ => true,
+    }
+}
+
+fn known_size(value: &Value) -> Option<u64> {
+    match value {
+        Value::Set(set) => set.size(),
+        Value::Map(map) => map.size(),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests;
