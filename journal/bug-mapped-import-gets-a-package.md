@@ -10,4 +10,7 @@ A mapping to types alone, to `node_modules`, or to the source of the very packag
 
 **The test** is `a_name_that_tsconfig_maps_to_a_file_is_not_taken_for_a_package`.
 
-**The cost.** Such an app must use a relative path. A `require` or `import()` of that name fails when it runs, as one of a missing file does.
+**The cost.** Such an app must use a relative path.
+
+**An independent check** broke the first form of this. It took a `config.json` for the source of `"config"`, and made a `require` of such a name throw an error that could be caught, so an installed package
+passed for absent. Now only TypeScript's imports are checked, and an `import()` too fails the deploy. The test is `only_what_tsc_would_map_is_refused_for_a_mapping`.

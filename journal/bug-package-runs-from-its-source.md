@@ -10,3 +10,5 @@ compiler had dropped was defined again, and `new Cents(250)` was saved as `{}` w
 **The test** is `a_package_runs_what_it_was_built_to_and_an_app_its_source`.
 
 **The cost.** A second lookup of each package's file, during a deploy.
+
+**An independent check** found that the first form of this also put a package's `x.json` before its `x.ts`. JSON is last again, and the test has that case.

@@ -22,3 +22,6 @@ Two things worked only because of the early run, and are kept:
 - A `require` that would have to wait for a top-level `await` throws, as in Node. It used to succeed.
 - A module that only a function requires runs in that call, and on its bill. If it declares a family or a memo and is not inert, the
   call fails with an error that says to declare it at the top level, as it does for CommonJS or an `import()`.
+
+**An independent check** showed that such an app was still deployed, in place of one that worked. The deploy now fails if the family's name can be read in the
+module's text (`a_deploy_fails_if_a_required_module_would_declare_its_family_too_late`).

@@ -5,11 +5,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use oxc::ast::ast::{
-    Declaration, ExportDefaultDeclarationKind, Expression, ObjectPropertyKind, Program, PropertyKind,
-    Statement, VariableDeclaration,
+    Argument, Declaration, ExportDefaultDeclarationKind, Expression, ObjectPropertyKind, Program,
+    PropertyKind, Statement, VariableDeclaration,
 };
+use wire::map::Manifest;
 
-use crate::compile::Compiled;
+use crate::Error;
+use crate::compile::{Compiled, Format};
 use crate::resolve::HENCE;
 
 /// Those among `name` and all that it imports which use `hence`, and are inert with all that they import.
@@ -19,6 +21,46 @@ pub fn declarers<'a>(name: &'a str, files: &'a BTreeMap<String, Compiled>) -> Ve
             && graph(name, files).iter().all(|it| files[*it].links.is_inert)
     };
     graph(name, files).into_iter().filter(declares).collect()
+}
+
+/// Refuses an app that could never use a module which it requires, as the top level has not run its declarations.
+pub fn check_declared(files: &BTreeMap<String, Compiled>, manifest: &Manifest) -> Result<(), Error> {
+    let required: BTreeSet<_> = files.values().flat_map(|file| file.links.requires.values()).collect();
+    let modules =
+        required.into_iter().filter(|it| files.get(*it).is_some_and(|it| it.format == Format::Module));
+    for name in modules.flat_map(|name| graph(name, files)) {
+        if let Some(family) =
+            files[name].links.families.iter().find(|it| !manifest.families.contains_key(it.as_str()))
+        {
+            return Err(Error(format!(
+                "{name} declares {family:?}, but the app's top level does not run that file: import it there"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// The literal names that a module's top level gives to what `hence` exports, as it makes variables.
+pub fn families(program: &Program) -> Vec<String> {
+    let hence = imported_from_hence(program);
+    let variables = program.body.iter().filter_map(|statement| match declaration(statement)? {
+        Declaration::VariableDeclaration(it) => Some(&it.declarations),
+        _ => None,
+    });
+    let family = |value: &Expression| {
+        let Expression::CallExpression(call) = value else { return None };
+        let Argument::StringLiteral(name) = call.arguments.first()? else { return None };
+        hence.contains(call.callee.get_identifier_reference()?.name.as_str()).then(|| name.value.to_string())
+    };
+    variables.flatten().filter_map(|it| family(it.init.as_ref()?)).collect()
+}
+
+fn imported_from_hence<'a>(program: &'a Program) -> BTreeSet<&'a str> {
+    let imports = program.body.iter().filter_map(|statement| match statement {
+        Statement::ImportDeclaration(it) if it.source.value == HENCE => it.specifiers.as_ref(),
+        _ => None,
+    });
+    imports.flatten().map(|it| it.local().name.as_str()).collect()
 }
 
 fn graph<'a>(name: &'a str, files: &'a BTreeMap<String, Compiled>) -> BTreeSet<&'a str> {
@@ -35,22 +77,16 @@ fn graph<'a>(name: &'a str, files: &'a BTreeMap<String, Compiled>) -> BTreeSet<&
 
 /// Whether a module's top level only makes functions, plain data and what `hence` makes, from nothing of another's.
 pub fn is_inert(program: &Program) -> bool {
-    let mut names = Names { hence: BTreeSet::new(), own: BTreeSet::from(["undefined", "Infinity"]) };
+    let mut names =
+        Names { hence: imported_from_hence(program), own: BTreeSet::from(["undefined", "Infinity"]) };
     for statement in &program.body {
-        match statement {
-            Statement::ImportDeclaration(it) if it.source.value == HENCE => {
-                names.hence.extend(it.specifiers.iter().flatten().map(|it| it.local().name.as_str()));
+        match declaration(statement) {
+            Some(Declaration::FunctionDeclaration(it)) => names.own.extend(it.name().map(|it| it.as_str())),
+            Some(Declaration::VariableDeclaration(it)) => {
+                let declared = it.declarations.iter().filter_map(|it| it.id.get_identifier_name());
+                names.own.extend(declared.map(|it| it.as_str()));
             }
-            _ => match declaration(statement) {
-                Some(Declaration::FunctionDeclaration(it)) => {
-                    names.own.extend(it.name().map(|it| it.as_str()))
-                }
-                Some(Declaration::VariableDeclaration(it)) => {
-                    let declared = it.declarations.iter().filter_map(|it| it.id.get_identifier_name());
-                    names.own.extend(declared.map(|it| it.as_str()));
-                }
-                _ => {}
-            },
+            _ => {}
         }
     }
     program.body.iter().all(|statement| match (statement, declaration(statement)) {

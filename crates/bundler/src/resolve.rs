@@ -33,7 +33,7 @@ impl Finder {
         let mut built_first = options.clone();
         let aliases = built_first.extension_alias.iter_mut().map(|(_, extensions)| extensions);
         for extensions in aliases.chain([&mut built_first.extensions]) {
-            extensions.sort_by_key(|extension| extension.ends_with("ts"));
+            extensions.sort_by_key(|extension| (extension == ".json", extension.ends_with("ts")));
         }
         let source_first = oxc_resolver::Resolver::new(options);
         Finder { built_first: source_first.clone_with_options(built_first), source_first }
@@ -122,13 +122,31 @@ impl Resolver {
         self.resolve(&self.for_require, importer, specifier)
     }
 
-    /// The source file that a `tsconfig.json` has the name of a package stand for, by its `paths` or its `baseUrl`.
-    fn mapped(&self, by: &Finder, importer: &str, specifier: &str) -> Option<String> {
-        if specifier.starts_with(['.', '/']) || is_installed(Path::new(importer)) {
+    /// Fails if `tsc` would take an import of a package's name for some source file, by a `paths` or a `baseUrl`.
+    pub fn check_unmapped(&self, importer: &str, specifier: &str) -> Result<(), String> {
+        let Some(meant) = self.mapped(importer, specifier) else { return Ok(()) };
+        // A workspace may map a package's name to that package's own source.
+        if self.import(importer, specifier).is_ok_and(|found| self.is_built_from(&found, &meant)) {
+            return Ok(());
+        }
+        Err(format!(
+            "tsconfig.json has {specifier:?} stand for {meant}, which a deploy does not follow: use a relative path"
+        ))
+    }
+
+    fn mapped(&self, importer: &str, specifier: &str) -> Option<String> {
+        let is_own_typescript = importer.ends_with("ts") && !is_installed(Path::new(importer));
+        if !is_own_typescript || specifier == HENCE || specifier.starts_with(['.', '/']) {
             return None;
         }
         let paths = self.tsconfig(importer)?.resolve_path_alias_or_base_url(specifier);
-        let file = self.name(&paths.iter().find_map(|path| by.find(&self.folder, path.to_str()?).ok())?);
+        let find = |path: &PathBuf| {
+            let file = self.for_import.find(&self.folder, path.to_str()?).ok()?;
+            // `tsc` never adds this extension itself.
+            let is_json = |path: &Path| path.extension().is_some_and(|it| it == "json");
+            (is_json(path) || !is_json(&file)).then_some(file)
+        };
+        let file = self.name(&paths.iter().find_map(find)?);
         let has_only_types = file.contains(".d.") && file.ends_with("ts");
         (!has_only_types && !is_installed(Path::new(&file))).then_some(file)
     }
@@ -139,17 +157,8 @@ impl Resolver {
         }
         let from = self.path(importer);
         let from = from.canonicalize().unwrap_or(from);
-        let found = by.find(from.parent().unwrap_or(&self.folder), specifier).map(|file| self.name(&file));
-        // A workspace may map a package's name to that package's own source.
-        if let Some(meant) = self.mapped(by, importer, specifier)
-            && !found.as_ref().is_ok_and(|found| self.is_built_from(found, &meant))
-        {
-            return Err(format!(
-                "tsconfig.json has {specifier:?} stand for {meant}, which a deploy does not follow: use a relative path"
-            ));
-        }
-        match found {
-            Ok(found) => Ok(found),
+        match by.find(from.parent().unwrap_or(&self.folder), specifier) {
+            Ok(found) => Ok(self.name(&found)),
             Err(ResolveError::Ignored(_)) => Ok(NOTHING.into()),
             Err(_) if specifier.starts_with("node:") || NODE_MODULES.contains(&specifier) => Err(format!(
                 "{specifier:?} is part of Node, and functions have no files, sockets or environment"

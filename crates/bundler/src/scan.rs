@@ -30,6 +30,8 @@ pub struct Links {
     pub computes_imports: bool,
     /// Whether it is an ES module whose own top level [neither has nor sees effects](inert::is_inert).
     pub is_inert: bool,
+    /// The [families](inert::families) that its top level can be seen to declare.
+    pub families: Vec<String>,
     /// Those of `exports`, `require` and `module` that its top level declares with `var`.
     pub redeclared: Vec<&'static str>,
     /// The CommonJS files among its imports that it sees as Node would.
@@ -87,6 +89,7 @@ pub fn scan<'a>(
     };
     scanner.links.redeclared = ["exports", "require", "module"].into_iter().filter(is_var).collect();
     scanner.links.is_inert = format == Format::Module && inert::is_inert(program);
+    scanner.links.families = inert::families(program);
     scanner.error.map_or(Ok(scanner.links), Err)
 }
 
@@ -115,6 +118,7 @@ impl<'a> Scanner<'a, '_> {
     }
 
     fn rewrite(&mut self, specifier: &mut StringLiteral<'a>) -> Result<String, Error> {
+        self.check_unmapped(&specifier.value, specifier.span.start);
         let resolved = self.resolver.import(self.source.name, &specifier.value);
         let module = resolved.map_err(|problem| self.source.error(specifier.span.start, &problem))?;
         (specifier.value, specifier.raw) = (self.allocator.alloc_str(&self.face(&module)).into(), None);
@@ -127,6 +131,12 @@ impl<'a> Scanner<'a, '_> {
             self.error.get_or_insert(error);
             String::new()
         })
+    }
+
+    fn check_unmapped(&mut self, specifier: &str, offset: u32) {
+        if let Err(problem) = self.resolver.check_unmapped(self.source.name, specifier) {
+            self.error.get_or_insert(self.source.error(offset, &problem));
+        }
     }
 
     fn note_use(&mut self, module: &str, name: &str, at: &impl GetSpan) {
@@ -200,6 +210,7 @@ impl<'a> Scanner<'a, '_> {
                 snippet(self.allocator, &text, import.span, [import.source.take_in(&self.allocator)]);
             return;
         };
+        self.check_unmapped(specifier, import.span.start);
         if let Ok(module) = self.resolver.import(self.source.name, specifier) {
             let text = if module.ends_with(".json") {
                 self.links.json_namespaces.insert(module.clone());
