@@ -32,7 +32,7 @@ impl Work {
         if let Some(Value::Set(members)) = known {
             through = members.element(member).map_or(through, |adds| adds.seen_through(seen, snapshot));
         } else if call.reruns.discount_run() {
-            run.wants.add(Want { key: Key { family: write.family, id: id.clone() }, selector });
+            run.wants.add(call_id, Want { key: Key { family: write.family, id: id.clone() }, selector });
             if run.missing.last() != Some(&call_id) {
                 run.missing.push(call_id);
                 self.missed.push(call.job);

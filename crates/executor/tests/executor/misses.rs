@@ -575,3 +575,59 @@ fn reads_side_by_side_and_in_callees_that_may_throw_are_those_of_a_plain_sorted_
         assert!(format!("{:?}", it.outcome).contains("wrong: 0;"), "seed {seed}: {:?}", it.outcome);
     }
 }
+
+/// What a function returns, with how many writes, and after how many reads that were too large. Ids that begin with `!` are.
+fn with_large_registers(function: &str) -> (String, usize, usize) {
+    let app = "import { mutation, register } from 'hence';
+        const pages = register('pages');
+        export const read = mutation(async (ctx, id) => { pages.put(ctx, `by ${id}`, 1); await pages.get(ctx, id); await pages.get(ctx, `after ${id}`) });
+        const all = (ctx, ids) => Promise.all(ids.map((id) => ctx.call(read, id).then(() => '', () => `${id};`)));
+        const ids = (name) => Array.from({ length: 200 }, (_, n) => name(n));
+        export const some = mutation(async (ctx) => {
+          const [failed] = await Promise.all([all(ctx, ids((n) => n % 99 == 7 ? `!${n}` : `${n}`)), pages.get(ctx, 'own')]);
+          return failed.join('');
+        });
+        export const same = mutation(async (ctx) => (await all(ctx, ids(() => '!'))).filter(Boolean).length);
+        export const own = mutation((ctx) => Promise.all([all(ctx, ['a', 'b']), pages.get(ctx, '!').catch(() => {})]));
+        export const leave = mutation((ctx) => { pages.get(ctx, '!'); throw 0 });
+        export const left = mutation(async (ctx) => (await ctx.call(leave, {}).catch(() => {}), await pages.get(ctx, 'own'), 'fine'));";
+    let (io, mut refused) = (&mut Outbox::default(), 0);
+    let mut executor = start(app, Limits { cpu: Duration::from_secs(60), ..Limits::default() }, io);
+    call(&mut executor, 0, function, io);
+    connect_cache(&mut executor, io);
+    loop {
+        while executor.poll(io) == io.now {}
+        let Some((server, id, wants)) = next_read(io) else { break };
+        let is_too_large = wants.iter().any(|want| want.key.id.starts_with('!'));
+        refused += usize::from(is_too_large);
+        let values = if is_too_large {
+            Err(Unable::TooLarge)
+        } else {
+            Ok(vec![Some(Value::Register(None)); wants.len()])
+        };
+        executor.receive(server, Miss::Filled { id, values, timing: Default::default() }.into(), io);
+    }
+    let [(_, Invoke::Return { returned: Ok(it), .. })] = &io.sent[..] else { panic!("{:?}", io.sent) };
+    let text = match &it.outcome {
+        Outcome::Returned(json) => json.to_string(),
+        Outcome::Threw(why) => why.to_string(),
+    };
+    (text, it.writes.len(), refused)
+}
+
+#[test]
+fn rule_351_a_read_that_is_too_large_fails_only_the_callees_that_made_it() {
+    let (failed, writes, refused) = with_large_registers("some");
+    assert_eq!((failed.as_str(), writes), (r#""!7;!106;""#, 198));
+    assert!(refused < 20, "{refused} reads were in vain");
+    let (failed, writes, refused) = with_large_registers("same");
+    assert_eq!((failed.as_str(), writes), ("200", 0));
+    assert!(refused < 20, "{refused} reads were in vain");
+    assert_eq!(with_large_registers("left").0, r#""fine""#);
+}
+
+#[test]
+fn a_call_cannot_catch_its_own_read_that_is_too_large() {
+    let (why, writes, _) = with_large_registers("own");
+    assert!(why.contains("too large") && writes == 0, "{why}");
+}
