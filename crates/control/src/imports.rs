@@ -55,6 +55,7 @@ pub fn apply(edit: &ImportEdit, map: &mut Map) -> Result<(), String> {
                 families: known.manifest.families.clone(),
                 ends: vec![None; *parts as usize],
                 phase: Phase::Staging,
+                earlier: map.import.as_ref().map(Import::history).unwrap_or_default(),
             });
             Ok(())
         }
@@ -64,6 +65,8 @@ pub fn apply(edit: &ImportEdit, map: &mut Map) -> Result<(), String> {
                 _ => Err("another command has ended this part with other lines".into()),
             }
         }
+        // A late repeat. The map tells its command how the import ended.
+        (ImportEdit::End { part, .. }, Some(import)) if import.state_of(id, *part).is_some() => Ok(()),
         (ImportEdit::Abort { .. }, Some(import)) if import.id == id => match import.phase {
             Phase::Staging | Phase::Aborted => {
                 import.phase = Phase::Aborted;

@@ -18,6 +18,8 @@ use crate::map::Declaration;
 
 /// The most commands that can share one import.
 pub const MAX_PARTS: u32 = 1024;
+/// How many imports before the latest the map remembers.
+const MAX_EARLIER: usize = 32;
 
 /// The cluster's latest import. There is one at a time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,9 +34,37 @@ pub struct Import {
     /// Where each part ends, once its command has read all of it.
     pub ends: Vec<Option<Position>>,
     pub phase: Phase,
+    /// The imports before it, the oldest first. Their commands may have yet to learn how they ended (rule 360).
+    #[serde(default)]
+    pub earlier: Vec<EarlierImport>,
+}
+
+/// What the map keeps of an import once the next has begun.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EarlierImport {
+    pub id: Time,
+    /// `Done` or `Aborted`.
+    pub phase: Phase,
+    /// Where its input ended, if it had one part. One with more has a name, which stands for its input.
+    pub end: Option<Position>,
 }
 
 impl Import {
+    /// The `earlier` of the import that follows this one.
+    pub fn history(&self) -> Vec<EarlierImport> {
+        let end = if let [end] = self.ends[..] { end } else { None };
+        let kept = &self.earlier[self.earlier.len().saturating_sub(MAX_EARLIER - 1)..];
+        [kept, &[EarlierImport { id: self.id, phase: self.phase, end }]].concat()
+    }
+
+    /// How far the import `id` has come and where its `part` ends, if it is this one or one that is remembered.
+    pub fn state_of(&self, id: Time, part: u32) -> Option<(Phase, Option<Position>)> {
+        if id == self.id {
+            return Some((self.phase, self.ends.get(part as usize).copied().flatten()));
+        }
+        self.earlier.iter().find(|earlier| earlier.id == id).map(|earlier| (earlier.phase, earlier.end))
+    }
+
     /// Whether nothing more is to be done for it, so that another may begin.
     pub fn is_over(&self) -> bool {
         matches!(self.phase, Phase::Done(_) | Phase::Aborted)

@@ -357,7 +357,7 @@ fn rule_60_a_replica_that_is_leaving_stays_until_the_others_are_past_an_imports_
     model.map.ranges[0].leaving.push(4);
     let (app, name, families, ends) = Default::default();
     let phase = Phase::Committed(model.now + 3 * ROUND);
-    model.map.import = Some(Import { id: model.now, app, name, families, ends, phase });
+    model.map.import = Some(Import { id: model.now, app, name, families, ends, phase, earlier: Vec::new() });
     let stays = [(); 4].map(|()| {
         model.round();
         model.map.ranges[0].involves(4)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use causal::Time;
 use lattice::Kind;
-use wire::import::{Import, ImportEdit, Phase};
+use wire::import::{Import, ImportEdit, Phase, Position};
 use wire::map::{Declaration, Manifest};
 use wire::message::admin::{Declined, Edit};
 use wire::message::append::Append;
@@ -38,6 +38,22 @@ fn no_two_imports_have_ids_in_one_millisecond() {
     latest_after(ImportEdit::Abort { id: Time(5_100) });
     assert_eq!(latest_after(begin(5_900)), Time(5_100));
     assert_eq!(latest_after(begin(6_000)), Time(6_000));
+}
+
+#[test]
+fn rule_360_the_next_import_keeps_how_the_last_one_ended() {
+    let mut cluster = Cluster::start();
+    cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
+    let begin = |id| Edit::Import(ImportEdit::Begin { id, app: "app".into(), name: "".into(), parts: 1 });
+    let (id, end) = (Time(5_000), Position { batches: 1, hash: 1 });
+    cluster.edit(0, begin(id)).unwrap();
+    rewrite(&mut cluster, |import| (import.phase, import.ends) = (Phase::Done(id), vec![Some(end)]));
+    cluster.world.run_for(ms(3000));
+    cluster.edit(0, begin(Time(6_000))).unwrap();
+    cluster.edit(0, Edit::Import(ImportEdit::End { id, part: 0, end })).unwrap();
+    let latest = cluster.registry.map().import.unwrap();
+    assert_eq!(latest.state_of(id, 0), Some((Phase::Done(id), Some(end))));
+    assert_eq!(latest.state_of(Time(6_000), 0), Some((Phase::Staging, None)));
 }
 
 #[test]

@@ -17,7 +17,7 @@ use crate::engine::pack::{MAX_NUMBER, put_chunk, put_number};
 pub const MAX_LINE_BYTES: usize = MAX_WRITE_BYTES + (1 << 20);
 
 /// The families that an import may name.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Schema(BTreeMap<Text, Declared>);
 
 #[derive(Clone, Copy)]

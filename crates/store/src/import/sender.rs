@@ -346,6 +346,7 @@ mod tests {
             families: [("f".into(), Declaration { kind: Kind::Register, keep: u64::MAX })].into(),
             ends: vec![None],
             phase: Phase::Staging,
+            earlier: Vec::new(),
         };
         let mut sender = Sender::new(import.id, 0);
         let target = Target {

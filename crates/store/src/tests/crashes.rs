@@ -132,6 +132,7 @@ fn what_an_import_has_staged_and_prepared_outlasts_a_crash_at_any_operation() {
         families: [("family".into(), declaration)].into(),
         ends: vec![Some(position(BATCHES))],
         phase: Phase::Staging,
+        earlier: Vec::new(),
     };
     let (disk, all) = (MemoryDisk::default(), Spans::from(Span::ALL));
     let piece = |batch: u32| {

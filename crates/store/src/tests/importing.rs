@@ -15,7 +15,9 @@ use wire::{Address, Machine, Message, Moment, Peer, Settings};
 use super::cluster::Cluster;
 use super::damage::{prepare_deletion, restart, seconds};
 use super::serving::Outbox;
-use crate::import::{Batch, ImportError, ImportRequest, Importer, Input, Next, RecordSearch, Schema};
+use crate::import::{
+    Batch, ImportError, ImportRequest, Imported, Importer, Input, Next, RecordSearch, Schema,
+};
 
 /// An input of no lines, whose end comes when the test says.
 struct Slow(Rc<Cell<bool>>);
@@ -51,7 +53,7 @@ impl Input for Lines {
 
 fn import(id: Time, end: Option<Position>, phase: Phase) -> Import {
     let families = [("map".into(), Declaration { kind: Kind::Map, keep: u64::MAX })].into();
-    Import { id, app: "test".into(), name: "".into(), families, ends: vec![end], phase }
+    Import { id, app: "test".into(), name: "".into(), families, ends: vec![end], phase, earlier: Vec::new() }
 }
 
 fn map_with(controller: Address) -> Map {
@@ -122,6 +124,39 @@ fn a_command_that_joined_an_import_of_other_lines_fails_even_once_that_has_left_
     importer.receive(Peer::At(controller), answer.into(), &mut io);
     importer.poll(&mut io);
     assert!(matches!(importer.outcome(), Some(Err(ImportError::OtherInput))), "{:?}", importer.outcome());
+}
+
+/// The outcome of a command with no lines that sees its import being staged, and then only a later import.
+fn outcome_after(last: Import, successors: u64, is_slow: bool) -> Option<Result<Imported, ImportError>> {
+    let map = map_with(Address::from(([127, 0, 0, 1], 1)));
+    let request = ImportRequest { app: "test".into(), name: "".into(), part: 0, parts: 1, window_bytes: 1 };
+    let has_ended = Rc::new(Cell::new(!is_slow));
+    let mut importer = Importer::new(Arc::new(map.clone()), request, Slow(has_ended.clone()));
+    let staging = import(last.id, None, Phase::Staging);
+    hear(&mut importer, Map { version: 2, import: Some(staging), ..map.clone() });
+    let latest = (0..successors).fold(last, |last, _| Import {
+        earlier: last.history(),
+        ..import(Time(last.id.0 + 1000), None, Phase::Aborted)
+    });
+    hear(&mut importer, Map { version: 3, import: Some(latest), ..map });
+    has_ended.set(true);
+    for _ in 0..2 {
+        importer.poll(&mut Outbox::default());
+    }
+    importer.outcome()
+}
+
+#[test]
+fn rule_360_a_command_learns_how_its_import_ended_though_others_have_begun() {
+    let id = Time(1000);
+    let done = |batches| import(id, Some(Position { batches, hash: 0 }), Phase::Done(id));
+    for (successors, is_slow) in [(1, false), (1, true), (32, false)] {
+        assert_eq!(outcome_after(done(0), successors, is_slow), Some(Ok(Imported::Now)));
+        assert_eq!(outcome_after(done(1), successors, is_slow), Some(Err(ImportError::OtherInput)));
+        let aborted = import(id, None, Phase::Aborted);
+        assert_eq!(outcome_after(aborted, successors, is_slow), Some(Err(ImportError::Aborted)));
+    }
+    assert_eq!(outcome_after(done(0), 33, false), Some(Err(ImportError::Superseded)));
 }
 
 #[test]

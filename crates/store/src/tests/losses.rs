@@ -885,8 +885,15 @@ fn append_import(cluster: &mut Cluster, id: Time) -> Time {
 
 /// Restarts everything with a map whose import is in this phase, and a ledger that has forgotten every receipt.
 fn restore_import(cluster: &mut Cluster, id: Time, phase: Phase) {
-    let import =
-        Import { id, app: "test".into(), name: "".into(), families: [].into(), ends: Vec::new(), phase };
+    let import = Import {
+        id,
+        app: "test".into(),
+        name: "".into(),
+        families: [].into(),
+        ends: Vec::new(),
+        phase,
+        earlier: Vec::new(),
+    };
     cluster.with_ledger(|ledger| ledger.forgotten = Some(ledger.closed));
     let map = cluster.map();
     cluster.restore_registry(Map { import: Some(import), version: map.version + 1, ..map }, 3);
