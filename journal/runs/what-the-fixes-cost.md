@@ -114,7 +114,7 @@ Class fields now follow the nearest `tsconfig.json`, from an app's next deploy. 
 | A ledger's folder | New kinds of op (`Salvage`, `DiscardAfterImport`) and key; files for its epoch and its receipts' ages; sums in tables of receipts | Read as it is, and marked anew. There is no way back |
 | A store's folder | Three appendices to the manifest; a mark on collapsed stamps; a list of ids beside each recent table | Read as it is |
 | A node's folder | Small files for its tenure, the epochs and the time that it has heard of, and feeds' `keep` with mutations' guards | Made when missing |
-| The map | Tenures, machines, earlier imports, recent edits, branches, each ledger's newest member, losses and settlements, announced `keep`s, names' last guards; gzip above 1.25 MiB | Read with defaults |
+| The map | Tenures, machines, earlier imports, recent edits, branches, each ledger's newest member, losses and settlements, announced `keep`s, names' last guards; gzip above 1.25 MiB. The registry's documents are headed `hence-registry-4` | Read with defaults. Once one is written, earlier builds refuse it |
 | A local cluster's folder | Private, with credentials and more locks | Given them at the next `hence up` |
 | The file of an app's key | A leading dot in the app's name is escaped | `hence key` makes such an app [a new key](../bug-app-key-opens-the-console.md), and the old one still works |
 | Bundles | The natives for object literals are named by their keys. A required ES module is run by a native, [at its `require`](../bug-required-module-runs-early.md) | Older ones load as before |

@@ -55,7 +55,7 @@ pub const TARGETS: [Target; 8] = [
     Target {
         name: "registry",
         run: registry,
-        examples: &[br#"{"modules":[{"name":"a","code":"b","mappings":[]}]}"#, b"hence-registry-2 0\n{}"],
+        examples: &[br#"{"modules":[{"name":"a","code":"b","mappings":[]}]}"#, b"hence-registry-4 0\n{}"],
     },
     Target {
         name: "json",

@@ -9,8 +9,13 @@ use flate2::write::GzEncoder;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const FORMAT: &str = "hence-registry-2";
-const COMPRESSED_FORMAT: &str = "hence-registry-2-gzip";
+/// Rule 361: raise this when the map gains a field. A build that does not know the field would drop it at its next swap.
+/// The checksum does not cover it, and 3 is one bit from 2, so that number was passed over.
+const FORMAT: &str = "hence-registry-4";
+/// Its documents only lack some fields, so they are read as they are.
+const EARLIER_FORMAT: &str = "hence-registry-2";
+/// Follows the format if the JSON is compressed.
+const GZIP: &str = "-gzip";
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     with_heading(FORMAT, &json(value))
@@ -19,7 +24,7 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 pub fn encode_compressed(value: &impl Serialize) -> Vec<u8> {
     let mut gzip = GzEncoder::new(Vec::new(), Compression::fast());
     let body = gzip.write_all(&json(value)).and_then(|()| gzip.finish()).expect("a vector takes any write");
-    with_heading(COMPRESSED_FORMAT, &body)
+    with_heading(&format!("{FORMAT}{GZIP}"), &body)
 }
 
 fn json(value: &impl Serialize) -> Vec<u8> {
@@ -36,13 +41,13 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     let end = bytes.iter().position(|&byte| byte == b'\n').ok_or_else(damaged)?;
     let (heading, body) = (str::from_utf8(&bytes[..end]).ok(), &bytes[end + 1..]);
     let (format, checksum) = heading.and_then(|heading| heading.split_once(' ')).ok_or_else(damaged)?;
-    if ![FORMAT, COMPRESSED_FORMAT].contains(&format) {
+    if ![FORMAT, EARLIER_FORMAT].contains(&format.strip_suffix(GZIP).unwrap_or(format)) {
         return Err(invalid("the registry was written by another version of hence: run that one"));
     }
     if checksum != blake3::hash(body).to_hex().as_str() {
         return Err(damaged());
     }
-    if format == FORMAT {
+    if !format.ends_with(GZIP) {
         return Ok(serde_json::from_slice(body)?);
     }
     let mut json = Vec::new();
@@ -53,6 +58,16 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rule_361_the_earlier_format_is_read_and_never_written() {
+        let earlier = ["hence-registry-2 ", "hence-registry-2-gzip "];
+        for (bytes, earlier) in [encode(&[10, 20]), encode_compressed(&[10, 20])].iter().zip(earlier) {
+            assert!(!bytes.starts_with(earlier.as_bytes()), "an earlier build would rewrite it");
+            let rest = bytes.splitn(2, |&byte| byte == b' ').last().unwrap();
+            assert_eq!(decode::<Vec<u8>>(&[earlier.as_bytes(), rest].concat()).unwrap(), [10, 20]);
+        }
+    }
 
     #[test]
     fn any_changed_or_missing_byte_is_noticed() {
