@@ -261,6 +261,10 @@ impl Input for Files {
         true
     }
 
+    fn is_repeatable(&self) -> bool {
+        self.is_repeatable
+    }
+
     fn next(&mut self) -> Next {
         match self.parsed[self.taken % self.threads].try_recv() {
             Ok(batch) => {

@@ -39,6 +39,10 @@ impl Input for Batches {
         self.pass.replace(Pass { schema, skipped, next: 0 }).is_none() || !self.is_stream
     }
 
+    fn is_repeatable(&self) -> bool {
+        !self.is_stream
+    }
+
     fn next(&mut self) -> Next {
         let pass = self.pass.as_mut().expect("it has been rewound");
         let Some(text) = self.texts.get(pass.next as usize) else { return Next::End };

@@ -3,6 +3,9 @@
 //! A batch stays in the window until those stores have synced it, so a store that restarts loses nothing
 //! that cannot be sent again. A store that needs batches from before the window, because it has been given
 //! a new range or has lost its disk, waits for the next **pass** over the input.
+//!
+//! Only a position shows whether an input is the one that a store has, and a store that lags would take another's
+//! batches before they reached the position of the rest. So nothing is sent until the furthest is met (rule 362).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -71,13 +74,15 @@ pub struct Sender {
     window_bytes: usize,
     /// How far this pass has read.
     position: Position,
+    /// A position that the input must be seen to reach before anything is sent.
+    unmet: Option<Position>,
 }
 
 impl Sender {
     /// A sender that has no stores to send to, until it has a map.
     pub fn new(import: Time, part: u32) -> Sender {
         let (targets, window) = Default::default();
-        Sender { import, part, targets, window, window_bytes: 0, position: Position::default() }
+        Sender { import, part, targets, window, window_bytes: 0, position: Position::default(), unmet: None }
     }
 
     /// Sends to the stores that will be the replicas once the moves under way have finished.
@@ -108,6 +113,20 @@ impl Sender {
         self.targets.values().map(lowest).min()?
     }
 
+    /// If some stores have more than others, sends nothing until the input has reached the furthest position.
+    /// Returns whether they do.
+    pub fn hold_if_uneven(&mut self) -> bool {
+        let known = self.targets.values().flat_map(|target| target.synced.iter().chain([&target.sent]));
+        let furthest = known.flat_map(Progress::positions).max();
+        self.unmet = furthest.filter(|furthest| Some(furthest.batches) > self.first_lacking());
+        self.unmet.is_some()
+    }
+
+    /// Sends what it has held back, as there is no room to read on.
+    pub fn stop_holding(&mut self) {
+        self.unmet = None;
+    }
+
     /// Goes back to the first batch.
     pub fn begin_pass(&mut self) {
         self.window.clear();
@@ -132,9 +151,11 @@ impl Sender {
         let from = self.position;
         let hash = xxh3_64_with_seed(&batch.hash.to_le_bytes(), from.hash);
         let to = Position { batches: from.batches + 1, hash };
-        if self.any_synced(|other| other.batches == to.batches && other != to) {
+        let differs = |other: Position| other.batches == to.batches && other != to;
+        if self.any_synced(differs) || self.unmet.is_some_and(differs) {
             return Err(OtherInput);
         }
+        self.unmet.take_if(|unmet| *unmet == to);
         self.position = to;
         if batch.is_parsed() {
             self.window_bytes += batch.weight();
@@ -143,6 +164,11 @@ impl Sender {
             self.reconsider();
         }
         Ok(())
+    }
+
+    /// Takes the end of the input, and returns where that is.
+    pub fn end(&self) -> Result<Position, OtherInput> {
+        if self.unmet.is_some() { Err(OtherInput) } else { Ok(self.position) }
     }
 
     /// Whether every store has synced all the batches before `end`, which are all that there are.
@@ -205,6 +231,7 @@ impl Sender {
     /// Sends nothing more, since the stores have all that they need.
     pub fn stop(&mut self) {
         self.targets.clear();
+        self.unmet = None;
         self.window.clear();
         self.window_bytes = 0;
     }
@@ -229,7 +256,8 @@ impl Sender {
                 target.next_ask = io.now() + ASK_EVERY;
             }
             target.next = target.next.max(first);
-            while target.has_room()
+            while self.unmet.is_none()
+                && target.has_room()
                 && io.backlog(peer) < MAX_BACKLOG
                 && let Some(Held { from, to, batch }) = self.window.get((target.next - first) as usize)
             {

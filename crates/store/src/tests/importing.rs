@@ -10,7 +10,9 @@ use lattice::{Kind, Write};
 use wire::import::{Import, Phase, Position};
 use wire::map::{App, CodeId, Declaration, Map, Node, Role, Scale};
 use wire::message::admin::{Admin, Command, Reply, Status};
+use wire::message::import::Stage;
 use wire::{Address, Machine, Message, Moment, Peer, Settings};
+use world::Fate;
 
 use super::cluster::Cluster;
 use super::damage::{prepare_deletion, restart, seconds};
@@ -24,6 +26,10 @@ struct Slow(Rc<Cell<bool>>);
 
 impl Input for Slow {
     fn rewind(&mut self, _: Schema, _: u32) -> bool {
+        true
+    }
+
+    fn is_repeatable(&self) -> bool {
         true
     }
 
@@ -41,6 +47,10 @@ impl Input for Lines {
         true
     }
 
+    fn is_repeatable(&self) -> bool {
+        true
+    }
+
     fn next(&mut self) -> Next {
         let Some((schema, read)) = self.1.as_mut().filter(|(_, read)| *read < self.0) else {
             return Next::End;
@@ -48,6 +58,49 @@ impl Input for Lines {
         *read += 1;
         let line = format!(r#"{{"family": "map", "id": "{read}", "value": {{"x": 1}}}}"#);
         Batch::parse(line.as_bytes(), schema).map_or_else(|bad| Next::Failed(bad.why), Next::Batch)
+    }
+}
+
+/// An input with a batch of one line for each letter.
+struct Letters {
+    letters: &'static str,
+    is_stream: bool,
+    /// It waits here for ever.
+    stops_at: Option<usize>,
+    pass: Option<(Schema, usize)>,
+    read: usize,
+}
+
+impl Letters {
+    fn new(letters: &'static str, is_stream: bool) -> Letters {
+        Letters { letters, is_stream, stops_at: None, pass: None, read: 0 }
+    }
+}
+
+impl Input for Letters {
+    fn rewind(&mut self, schema: Schema, skipped: u32) -> bool {
+        self.read = 0;
+        self.pass.replace((schema, skipped as usize)).is_none() || !self.is_stream
+    }
+
+    fn is_repeatable(&self) -> bool {
+        !self.is_stream
+    }
+
+    fn next(&mut self) -> Next {
+        if self.stops_at == Some(self.read) {
+            return Next::Pending;
+        }
+        let Some(letter) = self.letters.chars().nth(self.read) else { return Next::End };
+        let line = format!(r#"{{"family": "map", "id": "{letter}", "value": {{"x": 1}}}}"#);
+        let (schema, skipped) = self.pass.as_ref().unwrap();
+        self.read += 1;
+        let is_skipped = self.read <= *skipped;
+        Next::Batch(if is_skipped {
+            Batch::skip(line.as_bytes())
+        } else {
+            Batch::parse(line.as_bytes(), schema).unwrap()
+        })
     }
 }
 
@@ -166,8 +219,8 @@ fn a_map_with_a_field_twice_is_refused() {
     assert!(Batch::parse(line, &schema).is_err_and(|bad| bad.why.contains("twice")));
 }
 
-#[test]
-fn a_longer_input_for_a_part_that_has_ended_does_not_spoil_the_import() {
+/// A cluster that stages an import of two parts.
+fn with_an_import_begun() -> Cluster {
     let mut cluster = Cluster::new(1, 3, 3);
     let (map, id) = (cluster.map(), cluster.ledger().closed);
     let import =
@@ -183,6 +236,60 @@ fn a_longer_input_for_a_part_that_has_ended_does_not_spoil_the_import() {
     };
     let apps = [("test".into(), app)].into();
     cluster.restore_registry(Map { version: map.version + 1, import, apps, ..map }, 0);
+    cluster
+}
+
+/// Interrupts an import when one store has none of it, tries `other` input, and resumes with the right one.
+fn resume_after(other: &'static str, is_stream: bool, window_bytes: usize) {
+    let mut cluster = with_an_import_begun();
+    let send = |cluster: &mut Cluster, input: Letters, window_bytes| {
+        let request =
+            ImportRequest { app: "test".into(), name: "name".into(), part: 0, parts: 2, window_bytes };
+        let (host, map) = (cluster.world.add_host("command"), cluster.map().into());
+        cluster.world.start(host, host.address(1), Importer::new(map, request, input));
+        cluster.world.run_for(seconds(4));
+        let outcome = cluster.world.inspect::<Importer<Letters>>(host.address(1)).unwrap().outcome();
+        cluster.world.kill(host);
+        outcome
+    };
+    let mut laggard = None;
+    cluster.world.set_filter(move |envelope| match envelope.message {
+        Message::Stage(Stage::Piece(_)) if *laggard.get_or_insert(envelope.to) == envelope.to => Fate::Break,
+        _ => Fate::Deliver,
+    });
+    let interrupted = Letters { stops_at: Some(4), ..Letters::new("abcdef", true) };
+    assert_eq!(send(&mut cluster, interrupted, 1 << 20), None);
+    cluster.world.clear_filter();
+
+    let refusal = send(&mut cluster, Letters::new(other, is_stream), window_bytes);
+    assert_eq!(refusal, Some(Err(ImportError::OtherInput)));
+    let outcome = send(&mut cluster, Letters::new("abcdef", is_stream), window_bytes);
+    assert_eq!(outcome, None, "the right input is refused");
+    assert_eq!(cluster.map().import.unwrap().ends[0].map(|end| end.batches), Some(6));
+}
+
+#[test]
+fn rule_362_other_input_is_refused_before_a_store_that_lags_has_any_of_it() {
+    for other in ["uvwxyz", "abxdef", "xy"] {
+        resume_after(other, false, 1);
+        resume_after(other, true, 1 << 20);
+    }
+}
+
+#[test]
+fn a_stream_resumes_though_a_store_lags_by_more_than_the_window() {
+    resume_after("abcx", true, 1);
+}
+
+#[test]
+#[should_panic(expected = "the right input is refused")]
+fn known_issue_another_stream_spoils_an_import_that_a_store_lags_far_behind() {
+    resume_after("uvwxyz", true, 1);
+}
+
+#[test]
+fn a_longer_input_for_a_part_that_has_ended_does_not_spoil_the_import() {
+    let mut cluster = with_an_import_begun();
     let mut send = |part, batches| {
         let request =
             ImportRequest { app: "test".into(), name: "name".into(), part, parts: 2, window_bytes: 1 };
