@@ -301,7 +301,10 @@ impl Version {
         let discard_through = salvage.discard_through.map(|it| imports.fold(it.min(salvage.base), Time::max));
         lenders.retain(|lender| Some(lender.base) >= discard_through);
         let (standing, mut chosen) = (Standing::Chosen { time, discard_through }, Vec::new());
-        for kept in self.set_aside.iter_mut().filter(|kept| kept.base == Some(salvage.base)) {
+        let is_chosen = |kept: &&mut SetAside| {
+            kept.base == Some(salvage.base) && !kept.spans.intersection(spans).is_empty()
+        };
+        for kept in self.set_aside.iter_mut().filter(is_chosen) {
             let mut part = SetAside { standing, lenders: lenders.clone(), ..kept.clone() };
             part.remove(&spans.complement());
             kept.remove(spans);
@@ -467,5 +470,29 @@ impl Rows {
     /// What each run has in `spans`, newest first.
     pub fn within(&self, spans: &Spans) -> Vec<Vec<Slice>> {
         self.runs.iter().map(|run| run.within(spans)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_salvage_of_many_ids_copies_only_what_is_set_aside_for_each() {
+        let ids = Vec::from_iter((0..16).map(|id| Span { first: Place(2 * id), last: Place(2 * id) }));
+        let (base, mut version) = (Time(1), Version::default());
+        version
+            .set_aside
+            .extend(ids.iter().map(|&id| SetAside::new(Spans::from_iter([id]), Some(base), &[])));
+        for &id in &ids {
+            let salvage = Salvage { store: 1, base, discard_through: None, spans: [id].into() };
+            version.choose(&salvage, &Spans::from_iter([id]), BTreeSet::new(), Time(2));
+        }
+        assert!(version.set_aside.len() <= 2 * ids.len(), "{} copies", version.set_aside.len());
+        version.tidy();
+        assert_eq!(
+            version.set_aside.iter().filter(|kept| kept.standing.chosen().is_some()).count(),
+            ids.len()
+        );
     }
 }
