@@ -66,6 +66,11 @@ pub fn warnings(status: &Status) -> Vec<String> {
         warnings.extend(role.report.warnings.iter().map(|what| format!("{name}: {what}")));
     }
     warnings.extend(unfinished_import(&status.map));
+    warnings.extend(forgotten_import(status).map(|_| {
+        "stores keep lines of an import that the registry has forgotten, as after a restore: `hence import APP \
+         --abort`, with any app, deletes them"
+            .into()
+    }));
     for (name, app) in &status.map.apps {
         warnings.extend(app.outdated_feeds().map(|(feed, _)| {
             format!(
@@ -116,6 +121,12 @@ pub fn lost_keys(status: &Status, lost: &Lost) -> Option<String> {
         );
     }
     (!lost.is_empty()).then_some(text)
+}
+
+/// The id of an import that a store has staged, and that began after the map's last one was over.
+pub fn forgotten_import(status: &Status) -> Option<Time> {
+    let staged = status.roles.iter().filter_map(|role| Some(role.report.prepared.as_ref()?.import)).max()?;
+    status.map.import.as_ref().is_none_or(|last| last.is_over() && last.id < staged).then_some(staged)
 }
 
 fn unfinished_import(map: &wire::map::Map) -> Option<String> {

@@ -19,7 +19,7 @@ use store::import::{
 use wire::import::{ImportEdit, Phase};
 use wire::message::admin::Edit;
 
-use crate::cluster::{Cluster, app_named};
+use crate::cluster::{Cluster, app_named, forgotten_import};
 use crate::terminal::{print, spinner};
 
 /// A batch ends with the line that brings it to this size. Changing it makes a resumed input look like another.
@@ -70,8 +70,12 @@ fn part(text: &str) -> Result<(u32, u32), &'static str> {
 
 impl Import {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
-        let (map, app) = (cluster.status()?.map, self.app);
+        let status = cluster.status()?;
+        let (map, app) = (status.map.clone(), self.app);
         app_named(&map, &app)?;
+        if let Some(forgotten) = forgotten_import(&status).filter(|_| self.abort) {
+            return displace(cluster, &app, forgotten, status.frontier);
+        }
         if self.abort {
             let import = map.import.as_ref().filter(|import| import.app == app && !import.is_over());
             let import = import.with_context(|| format!("no import into {app} is under way"))?;
@@ -158,6 +162,21 @@ fn abort(cluster: &Cluster, id: Time, is_not_restored: bool) -> Result<()> {
         );
         std::thread::sleep(Duration::from_millis(50));
     }
+}
+
+/// Begins the import `id` and aborts it. Stores then delete what they staged for the one that the map has forgotten,
+/// once they are past any record that it may have.
+fn displace(cluster: &Cluster, app: &str, forgotten: Time, id: Time) -> Result<()> {
+    ensure!(
+        forgotten.as_millis() < id.as_millis(),
+        "the ledgers have not moved since the registry was restored: see `hence status`"
+    );
+    // The name keeps other commands from joining it.
+    let begin = ImportEdit::Begin { id, app: app.into(), name: format!("abort-{}", id.0).into(), parts: 1 };
+    cluster.edit(Edit::Import(begin))?;
+    cluster.edit(Edit::Import(ImportEdit::Abort { id }))?;
+    print("Gave up an import that the registry had forgotten. If it had been committed, it stays so");
+    Ok(())
 }
 
 /// The size of all the files, or `None` if one is a stream and so can be read only once.

@@ -244,6 +244,44 @@ fn a_registry_that_is_restored_to_the_middle_of_an_import_learns_that_it_is_over
     }
 }
 
+/// Does `what`, and then restores the registry to how it was before.
+fn forget(cluster: &Cluster, what: impl FnOnce()) {
+    let (registry, snapshot) = (cluster.dir().join("registry"), cluster.scratch.path().join("snapshot"));
+    cluster.run("down");
+    copy(&registry, &snapshot);
+    cluster.up("");
+    what();
+    cluster.run("down");
+    std::fs::remove_dir_all(&registry).unwrap();
+    std::fs::rename(&snapshot, &registry).unwrap();
+    for node in cluster.status().nodes {
+        cluster.run(&format!("node start {}", node.id));
+    }
+    recover(cluster);
+}
+
+#[test]
+fn an_unfinished_import_that_a_restored_registry_has_forgotten_is_named_and_can_be_aborted() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 3 --serving 1");
+    forget(&cluster, || end(begin(&cluster, &numbered(1))));
+    eventually("status warns", || cluster.run("status").contains("has forgotten").then_some(()));
+    assert_eq!(common_value(&mut client), 0);
+    cluster.run("import contract --abort");
+    eventually("nothing is staged", || (staged_bytes(&cluster) == [0.0; 3]).then_some(()));
+    eventually("no import is named", || (!cluster.run("status").contains("an import")).then_some(()));
+    assert_eq!(common_value(&mut client), 0);
+}
+
+#[test]
+#[should_panic(expected = "it is imported again")]
+fn known_issue_a_restored_registry_forgets_an_imports_name() {
+    let (cluster, _) = Cluster::serving_with("--storage 3 --serving 1");
+    write_file(&cluster, "lines", &line("counter", "a", 1.into()));
+    let import = || cluster.run("import contract lines --name once");
+    forget(&cluster, || drop(import()));
+    assert!(import().contains("done already"), "it is imported again");
+}
+
 #[test]
 fn an_import_takes_exactly_the_names_that_functions_can_use() {
     let (cluster, mut client) = Cluster::serving();
