@@ -33,10 +33,11 @@ pub fn restore(folder: &Path) -> Result<()> {
 }
 
 /// Mounts a file system in memory over the folder, with the same contents and little room for more.
+/// The real disk keeps its files, for [`move_back`].
 pub fn move_to_small_disk(folder: &Path) -> Result<()> {
     let script = r#"mv "$0" "$1"; mkdir "$0"
                     mount -t tmpfs -o "size=$(($(du -sm "$1" | cut -f1) + 200))m" none "$0"
-                    cp -a --sparse=always "$1/." "$0"; rm -r "$1""#;
+                    cp -a --sparse=always "$1/." "$0""#;
     output_of(Command::new("sh").args(["-ec", script]).arg(folder).arg(backup_of(folder))).map(drop)
 }
 
@@ -51,10 +52,33 @@ pub fn make_room(folder: &Path) -> Result<()> {
     Ok(fs::remove_file(folder.join(BALLAST))?)
 }
 
+/// Undoes [`move_to_small_disk`]. Only what the node has changed is written: it syncs all its files when it
+/// starts, and would otherwise be timed as it waits for a whole copy that is none of its doing.
 pub fn move_back(folder: &Path) -> Result<()> {
-    back_up(folder)?;
+    mirror(folder, &backup_of(folder))?;
     output_of(Command::new("umount").arg(folder))?;
     restore(folder)
+}
+
+/// Brings an earlier copy of a folder up to date. A file with the same length and time of writing is left alone.
+fn mirror(folder: &Path, copy: &Path) -> Result<()> {
+    for entry in fs::read_dir(copy)? {
+        let entry = entry?;
+        let (path, old) = (folder.join(entry.file_name()), entry.metadata()?);
+        match fs::symlink_metadata(&path) {
+            Ok(new) if new.is_dir() && old.is_dir() => mirror(&path, &entry.path())?,
+            Ok(new) if new.is_file() && (new.len(), new.modified()?) == (old.len(), old.modified()?) => {}
+            _ if old.is_dir() => fs::remove_dir_all(entry.path())?,
+            _ => fs::remove_file(entry.path())?,
+        }
+    }
+    let mut missing = fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()?;
+    missing.retain(|entry| !copy.join(entry.file_name()).exists());
+    if !missing.is_empty() {
+        let paths = missing.iter().map(fs::DirEntry::path);
+        output_of(Command::new("cp").args(["-a", "--sparse=always"]).args(paths).arg(copy))?;
+    }
+    Ok(())
 }
 
 /// Does the same to several folders side by side, so that their nodes are not down for longer than they need be.
@@ -145,4 +169,25 @@ fn damage(folder: &Path, rng: &mut Rng, at: fn(&File, u64, u8) -> io::Result<()>
 
 fn backup_of(folder: &Path) -> PathBuf {
     folder.with_extension("old")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    #[test]
+    fn a_mirror_has_every_change_and_rewrites_nothing_else() {
+        let root = tempfile::tempdir().unwrap();
+        let run = |script| output_of(Command::new("sh").args(["-ec", script]).current_dir(&root)).unwrap();
+        run("mkdir -p node/ledger node/gone; cd node; echo a > gone/file; cd ledger
+             for file in same overwritten longer removed renamed; do echo a > $file; done
+             touch -d '1 minute ago' *; cd ../..; cp -a node copy; ln copy/ledger/same kept");
+        run("cd node; rm -r gone; mkdir new; echo a > new/file; cd ledger
+             echo b > overwritten; echo b >> longer; rm removed; mv renamed other");
+        mirror(&root.path().join("node"), &root.path().join("copy")).unwrap();
+        run("diff -r node copy");
+        assert_eq!(fs::metadata(root.path().join("kept")).unwrap().nlink(), 2);
+    }
 }
