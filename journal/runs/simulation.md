@@ -20,6 +20,8 @@ Each run of unused seeds also had a tenth as many with `--focus caches`, of whic
 | 8813138, with no seeds for caches | 6,000 | 9000000 | None |
 | f39f1b1, with no seeds for caches | 12,000 | 9400000 | None |
 | b15e27d, and again f39f1b1 | 2,000 | 0 | None |
+| cf182cc, with 200 seeds for caches | 2,000 | 0 | None |
+| cf182cc, with no seeds for caches | 8,000 | 10600000 | 1: in 10602527 [the model held a retry to another send's token](../bug-model-joins-a-retrys-tokens.md) |
 
 The new series `--focus losses` ran about 8,000 seeds, as it was being written. It found [a recovery that stamped into the past](../bug-recovery-stamps-into-the-past.md),
 [a replica that gave itself up](../bug-copied-rows-claim-later-records.md), [caches and memos that outlasted a loss](../bug-cache-outlasts-a-hole.md) and [three stalls](../bug-stalls-around-losses.md).
@@ -58,6 +60,8 @@ Four builds from 24823f8 on ran 5,300 seeds from 9200000, all but the first 600 
 |---|---|
 | 9201596 | A range's last replica had yet to make its first fold when its ledger was lost. The stores rightly waited for `hence storage recover`, which the simulation did not run there. Now it does |
 | 9203010 | [A sound tombstone was given up](../bug-recover-undoes-a-lost-delete.md) |
+
+At cf182cc, 2,000 of its seeds from 10500000 all passed.
 
 The series is young, so only its first six seeds are in `scripts/test`.
 

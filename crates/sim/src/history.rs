@@ -5,6 +5,8 @@
 //! again from its view, and every view is held against what its client had been shown.
 
 mod losses;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,12 +15,12 @@ use causal::{LedgerId, Stamp, Time, View};
 use lattice::{Op, Record, Span, Text, Write};
 use serde::Deserialize;
 use serde_json::Value;
-use wire::Message;
 use wire::map::NodeId;
 use wire::message::append::Append;
 use wire::message::invoke::{Invoke, Outcome};
 use wire::message::publish::Publish;
 use wire::message::replicate::{Replicate, Step};
+use wire::{Address, Message};
 
 use crate::workload::program::{Family, Program};
 pub use losses::{Losses, Portion};
@@ -47,8 +49,13 @@ pub struct History {
     pub complaints: Vec<String>,
     /// Every record that a leader has sent to a member, saved or not.
     stamped: BTreeMap<Stamp, RunId>,
+    /// By executor.
+    unanswered: BTreeMap<Address, InHand>,
     marks: lattice::Family,
 }
+
+/// What an executor was asked and has not answered, by gateway and id: the request, and its client's token.
+type InHand = BTreeMap<(Address, u64), (usize, View)>;
 
 pub struct Request {
     pub program: Program,
@@ -121,7 +128,7 @@ pub enum Holder {
     Store(NodeId),
     /// That of the node with this index.
     Cache(usize),
-    Relay(wire::Address),
+    Relay(Address),
 }
 
 impl std::fmt::Display for Holder {
@@ -173,6 +180,7 @@ impl History {
             losses: Losses::default(),
             complaints: Vec::new(),
             stamped: BTreeMap::new(),
+            unanswered: BTreeMap::new(),
             marks: Family::Marks.stored(),
         }
     }
@@ -191,11 +199,13 @@ impl History {
         self.records.values().map(|run| run.request.to_string().into()).collect()
     }
 
-    pub fn overhear(&mut self, message: &Message) {
+    pub fn overhear(&mut self, from: Address, to: Address, message: &Message) {
         match message {
             Message::Append(Append::Submit { attempt, .. } | Append::Detour { attempt, .. }) => {
                 if let Some(id) = RunId::of(&attempt.outcome) {
-                    let seen = self.note_seen(id, &attempt.writes);
+                    let seen = self.note_seen(id, from, &attempt.writes);
+                    // Only the first submission is sure to come while its executor has the request.
+                    let seen = self.runs.remove(&id).map_or(seen, |first| first.seen);
                     self.runs.insert(
                         id,
                         Run { view: attempt.view.clone(), seen, outcome: attempt.outcome.clone() },
@@ -210,8 +220,15 @@ impl History {
             Message::Append(Append::Fetched(_, Some(record))) => self.note_record(record),
             Message::Invoke(Invoke::Request(request)) => {
                 let number = request.arguments.split([':', ',']).nth(1).and_then(|first| first.parse().ok());
-                self.placements
-                    .push((number.expect("a program begins with its request"), request.token.clone()));
+                let number = number.expect("a program begins with its request");
+                self.placements.push((number, request.token.clone()));
+                self.unanswered
+                    .entry(to)
+                    .or_default()
+                    .insert((from, request.id), (number, request.seen.clone()));
+            }
+            &Message::Invoke(Invoke::Reply { id, .. }) => {
+                self.unanswered.entry(from).or_default().remove(&(to, id));
             }
             &Message::Publish(
                 Publish::Follow { ledger, stream, ref spans, .. }
@@ -234,13 +251,16 @@ impl History {
 
     /// Each write with `onlySeen` must go by the tokens of some send of its request (rule 19). A remove may have
     /// traded their references for a snapshot. The model then lets it cover only what the token holds.
-    fn note_seen(&mut self, run: RunId, writes: &[Write]) -> Seen {
+    ///
+    /// A request's sends may have different tokens, and one may look like a trade of another. So a run is held to those
+    /// that its executor had in hand, and of those to the one that it names, if it does.
+    fn note_seen(&mut self, run: RunId, executor: Address, writes: &[Write]) -> Seen {
         let confined = || writes.iter().filter_map(|write| Some((write, write.op.seen()?)));
         let mut seen = Seen::default();
         if confined().next().is_none() {
             return seen;
         }
-        let mut was_sent = false;
+        let mut tokens = Vec::new();
         let sends = &self.sends[self.requests[run.request].first_send..];
         for send in sends.iter().filter(|send| send.request == run.request) {
             let mut token = View::default();
@@ -252,14 +272,22 @@ impl History {
             if confined()
                 .all(|(write, view)| *view == token || write.op.element().is_some() && is_trade(view))
             {
-                was_sent = true;
-                seen.token.unite(&token);
+                tokens.push(token);
             }
         }
-        if !was_sent {
+        if tokens.is_empty() {
             let views = Vec::from_iter(confined().map(|(_, view)| view));
             self.complaints.push(format!("{run:?} covers {views:?}, which is not its client's token"));
         }
+        let in_hand = || self.unanswered.get(&executor).into_iter().flat_map(BTreeMap::values);
+        let is_in_hand = |token: &View| in_hand().any(|(request, it)| *request == run.request && it == token);
+        if tokens.iter().any(is_in_hand) {
+            tokens.retain(is_in_hand);
+            if let Some(named) = tokens.iter().find(|&token| confined().all(|(_, view)| view == token)) {
+                tokens = vec![named.clone()];
+            }
+        }
+        tokens.iter().for_each(|token| seen.token.unite(token));
         for (write, view) in confined() {
             if let Op::RemoveSeen(member, _) = &write.op {
                 seen.removes.insert((write.ids[0].clone(), member.clone()), view.clone());
