@@ -39,6 +39,12 @@ pub fn deploy(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> 
     Ok(())
 }
 
+/// Rule 390: the guards of a new app. They count as no change, since a restore may have undone an app of that name.
+pub fn first_guards(manifest: &Manifest) -> BTreeMap<Text, LastGuard> {
+    let guarded = manifest.functions.iter().filter(|(_, it)| it.mutation && it.guard.is_some());
+    guarded.map(|(name, it)| (name.clone(), LastGuard { changes: 0, guard: it.guard.clone() })).collect()
+}
+
 /// Goes back one deploy, if the app still runs `from`.
 pub fn roll_back(app: &mut App, from: CodeId, allow_loss: &[Text], version: u64) -> Result<(), String> {
     if app.code == from {
@@ -82,7 +88,13 @@ fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Resu
     }
 
     for (name, function) in &new.manifest.functions {
-        let Some(before) = retired.mutations.remove(name) else { continue };
+        let Some(before) = retired.mutations.remove(name) else {
+            // Rule 390: a map in which the name was free has forgotten something, even if the guard is the same.
+            if let Some(last) = retired.guards.get_mut(name).filter(|_| function.mutation) {
+                *last = LastGuard { changes: last.changes + 1, guard: function.guard.clone() };
+            }
+            continue;
+        };
         let change = if !function.mutation {
             format!("make the mutation {name} a query, so a retry would not get its first outcome")
         } else if function.guard != before.guard {

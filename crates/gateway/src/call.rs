@@ -146,7 +146,7 @@ impl Directory {
                 Some(key) => IdempotencyKey::Client { key: key.into(), sent: Time::ZERO },
                 None => IdempotencyKey::Gateway { nonce: nonce(), floor: Time::ZERO },
             }),
-            retired: retired.cloned(),
+            retired: retired.filter(|_| is_mutation).cloned(),
             date,
             roster: 0,
             time_left: self.map.settings.request_limit.min(call.timeout.unwrap_or(Duration::MAX)),

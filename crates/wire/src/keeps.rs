@@ -110,13 +110,17 @@ impl Keeps {
     /// Puts back what the map has forgotten. An app whose code keeps less, or has an earlier guard, is then [held](App::is_held).
     pub fn mend(&self, map: &mut Map) {
         for (app, name, last) in self.guards() {
-            let Some(app) = map.apps.get_mut(app).filter(|app| Some(last) > app.retired.guards.get(name))
+            // Rule 390: of two first deploys, the map's is the one that was made after a restore.
+            let yields = |known: &LastGuard| known < last || (known.changes == 0 && known != last);
+            let Some(app) =
+                map.apps.get_mut(app).filter(|app| app.retired.guards.get(name).is_none_or(yields))
             else {
                 continue;
             };
             app.retired.guards.insert(name.clone(), last.clone());
             // It is as if the later mutation had been dropped just now.
-            if app.manifest.functions.get(name).is_none_or(|live| live.mutation && live.guard != last.guard) {
+            if app.manifest.functions.get(name).is_none_or(|live| !live.mutation || live.guard != last.guard)
+            {
                 let retired = RetiredMutation { guard: last.guard.clone(), version: map.version };
                 app.retired.mutations.insert(name.clone(), retired);
             } else {

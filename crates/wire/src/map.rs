@@ -511,7 +511,7 @@ pub struct Retired {
 /// The greater is the later.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LastGuard {
-    /// How often the name has gained, lost or changed its guard.
+    /// How often the name has gained, lost or changed its guard, or come back, since the app's first deploy.
     pub changes: u64,
     pub guard: Option<Text>,
 }

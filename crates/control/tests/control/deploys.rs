@@ -219,23 +219,35 @@ fn a_dropped_mutations_name_is_free_after_its_receipts_whatever_the_wall_clocks_
     assert!(is_refused(roll_back(&mut cluster)), "the guarded one may now be retried");
 }
 
-/// Deploys `before` and `after`, with the name `f` set free between them. Then the app goes back to `before`, as by a restore.
-fn restored_over_a_change(before: Manifest, after: Manifest) -> Cluster {
+/// Its ledger node remembers guards, and a dropped name is free within 55 s.
+fn cluster_with_a_witness() -> Cluster {
     let mut cluster = Cluster::start();
     let (host, uplink) = (cluster.world.add_host("member"), Uplink::new(cluster.identity(7), Role::Ledger));
     let member = Listener { uplink, rosters: Vec::new() };
     cluster.world.start(host, host.address(1), Witness::new(member, Keeps::default(), Box::new(|_| true)));
     let settings = Settings { receipt_life: Duration::from_secs(10), ..Settings::default() };
     cluster.edit(0, Edit::Settings { from: Box::default(), to: settings.into() }).unwrap();
-    let apps = cluster.edit(0, deploy("before", before)).unwrap().apps.clone();
-    cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
-    cluster.world.run_for(ms(55_000));
+    cluster
+}
+
+/// Deploys `after`. Then the apps go back to those of `snapshot`, as by a restore.
+fn deploy_and_restore(cluster: &mut Cluster, after: Manifest, snapshot: Map) {
     cluster.edit(0, deploy("after", after)).unwrap();
     cluster.world.run_for(ms(1000));
     let map = cluster.registry.map();
     assert!(!map.apps["app"].is_held());
-    assert!(cluster.registry.swap(&Map { apps, version: map.version + 1, ..map }).unwrap());
+    assert!(cluster.registry.swap(&Map { apps: snapshot.apps, version: map.version + 1, ..map }).unwrap());
     cluster.world.run_for(ms(3000));
+}
+
+/// Deploys `before` and `after`, with the name `f` set free between them. Then the app goes back to `before`.
+fn restored_over_a_change(before: Manifest, after: Manifest) -> Cluster {
+    let mut cluster = cluster_with_a_witness();
+    cluster.edit(0, deploy("before", before)).unwrap();
+    let snapshot = cluster.registry.map();
+    cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
+    cluster.world.run_for(ms(55_000));
+    deploy_and_restore(&mut cluster, after, snapshot);
     cluster
 }
 
@@ -260,6 +272,60 @@ fn rule_313_code_with_an_earlier_guard_is_held_after_a_restore() {
     }
     let mut cluster = restored_over_a_change(Manifest::default(), mutation(Some("a")));
     assert!(!is_held(&cluster) && is_refused(cluster.edit(0, deploy("plain", mutation(None)))));
+}
+
+#[test]
+fn rule_390_the_guards_of_a_first_deploy_outlast_a_restore() {
+    for (is_first, guard) in [true, false]
+        .into_iter()
+        .flat_map(|it| [None, Some("a"), Some("b"), Some("c")].map(|guard| (it, guard)))
+    {
+        let mut cluster = cluster_with_a_witness();
+        let snapshot = cluster.registry.map();
+        if !is_first {
+            cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
+        }
+        deploy_and_restore(&mut cluster, mutation(Some("b")), snapshot);
+        for index in 0..cluster.controllers.len() {
+            cluster.world.kill(cluster.controllers[index]);
+            cluster.start_controller(index);
+        }
+        cluster.world.run_for(ms(5000));
+        cluster.edit(0, deploy("other", mutation(guard))).unwrap();
+        for _ in 0..2 {
+            assert_eq!(
+                cluster.registry.map().apps["app"].is_held(),
+                guard != Some("b"),
+                "{is_first} {guard:?}"
+            );
+            cluster.world.run_for(ms(3000));
+        }
+        cluster.edit(0, deploy("after", mutation(Some("b")))).unwrap();
+        cluster.world.run_for(ms(3000));
+        assert!(!cluster.registry.map().apps["app"].is_held());
+    }
+}
+
+#[test]
+fn rule_390_a_guard_outlasts_a_restore_to_when_its_name_was_a_querys() {
+    let mut query = mutation(None);
+    query.functions.values_mut().for_each(|function| function.mutation = false);
+    let mut cluster = restored_over_a_change(query, mutation(Some("a")));
+    assert!(!cluster.registry.map().apps["app"].is_held());
+    assert!(is_refused(cluster.edit(0, deploy("plain", mutation(None)))), "a retry would miss its receipt");
+    cluster.edit(0, deploy("after", mutation(Some("a")))).unwrap();
+}
+
+#[test]
+fn rule_390_a_guard_that_has_come_back_outlasts_a_restore_to_when_its_name_was_free() {
+    let mut cluster = cluster_with_a_witness();
+    cluster.edit(0, deploy("before", mutation(Some("a")))).unwrap();
+    cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
+    cluster.world.run_for(ms(55_000));
+    let snapshot = cluster.registry.map();
+    deploy_and_restore(&mut cluster, mutation(Some("a")), snapshot);
+    assert!(is_refused(cluster.edit(0, deploy("plain", mutation(None)))), "a retry would miss its receipt");
+    cluster.edit(0, deploy("after", mutation(Some("a")))).unwrap();
 }
 
 /// Only the names that have had a guard are remembered.
