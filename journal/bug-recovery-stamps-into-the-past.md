@@ -17,9 +17,10 @@ Where none was, its rows were kept, and it never took in the writes that were st
 **Second fix** (rules 300 and 302). Each controller notes the highest closed time in its folder, once a second, and reports it to the others. A recovery begins two seconds above that.
 Stores may have gone on after every controller had stopped, so the command also refuses while most of a range's replicas are down and none has told its time. `--without-down-stores` overrides that.
 It does not refuse if a store has rows and no part in the map, as a restored map may name only replicas that are long gone.
+An independent tester found that a store which was replaced earlier, and is back with its old rows, lifts the refusal in the same way. Its time is old, but the command has no true time to compare that with.
 A first form refused for one replica that was down. That stopped ordinary recoveries of new clusters, whose stores had yet to fold and so had no time to tell.
 
-**What stays.** The stores must have got further than any controller's note, and the refusal must not apply: the flag was given and the stores return all the same, or the map is a restored one,
+**What stays.** The stores must have got further than any controller's note, and the refusal must not apply: the flag was given and the stores return all the same, or the map is a restored one, or such a store is up,
 or the range's two other replicas were wiped, or the replica that was heard fails before the loss is settled. The test is `known_issue_a_write_is_skipped_if_every_replica_outlasted_the_controllers_and_is_ahead_of_a_recovery`.
 No running node can tell that from a run in which those stores are not ahead, so no choice of a time is safe.
 
