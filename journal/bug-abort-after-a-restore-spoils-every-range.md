@@ -23,3 +23,12 @@ The abort that follows a bad first line, which had no check, now takes the same 
 **Tests.** Three of `rule_280_…` in `store/src/tests/importing.rs`. On real processes, `an_import_that_has_filled_the_disks_can_be_aborted` and `while_the_ledgers_are_down_it_takes_the_operators_word_to_abort_an_import`.
 
 **Cost.** An abort waits for a heartbeat or two. While a ledger is stopped, or a range has no whole replica, it fails after 10 s, unless the operator says `--not-restored`. Rule 272 stays in case that is false.
+
+**One of three storage nodes down** stops the ledgers, so an ordinary abort then needs the flag too, as an independent tester noted. Nothing that the two other stores know can spare it that. Take two histories:
+
+1. The import is staging on stores A, B and C, and C fails.
+2. A snapshot is taken at the same moment. A and B fail, and are replaced by D and E. The import is committed on C, D and E. The snapshot is restored, and of the stores only A and B are started.
+
+In both, A and B are most of every range's replicas, have whole rows and have prepared nothing. Neither has seen the map go back, as they never had a later one. The abort is right in the first and wrong in the second.
+`rule_280_stores_that_had_no_part_in_a_commit_cannot_have_the_import_aborted` has such stores. The word of controllers that have run since the import began might tell the two apart, but they report no such thing, and it was not built.
+We keep the refusal: it costs a flag at a time when no write is served anyway, and the old bug showed an import that was said to be aborted.
