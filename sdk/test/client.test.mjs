@@ -215,3 +215,17 @@ test("a proxy's own answer says nothing of the writes", async (t) => {
     await assert.rejects(client([proxy], { giveUpAfterMs: 100 }).call("f"), { name: "HenceError", applied: "unknown" });
   }
 });
+
+test("a 200 without a session token is no gateway's, and the call goes on with its key", async (t) => {
+  const portal = (response) => response.writeHead(200).end('{"login":"required"}');
+  const one = await gateway(t, (response, count) => (count < 2 ? portal(response) : ok(response, "t")));
+  assert.equal(await client([one]).call("f"), 7);
+  assert.equal(keys(one).size, 1);
+  await assert.rejects(client([await gateway(t, portal)], { giveUpAfterMs: 100 }).call("f"), { code: "unreachable", applied: "unknown" });
+});
+
+test("patience that has doubled many times still fits a timer", async (t) => {
+  const one = await gateway(t, (response, count) => (count < 4 ? problem(response, 504, "timed_out") : ok(response, "t")));
+  assert.equal(await client([one], { giveUpAfterMs: Infinity, patienceMs: 2 ** 30 }).call("f"), 7);
+  assert.ok(one.seen.every((headers) => headers["hence-timeout"] < 2 ** 31));
+});
