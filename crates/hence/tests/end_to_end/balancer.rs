@@ -213,3 +213,18 @@ fn a_retry_keeps_its_dated_key_and_cannot_say_that_nothing_was_applied() {
         (client.post("pay", Some("once"), b"").unwrap().status == 401).then_some(())
     });
 }
+
+#[test]
+fn a_browser_can_read_the_balancers_own_refusal() {
+    let nobody = Ports::claim();
+    let balancer = Balancer::before(&format!("127.0.0.1:{}", nobody.first));
+    let mut socket = TcpStream::connect(&balancer.address).unwrap();
+    let request = "POST /v1/apps/app/call/f HTTP/1.1\r\nHost: x\r\nOrigin: http://y\r\nContent-Length: 0";
+    write!(socket, "{request}\r\n\r\n").unwrap();
+    let lines = BufReader::new(socket).lines().map_while(Result::ok);
+    let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+    assert!(head[0].contains(" 503 "), "{head:?}");
+    for header in ["access-control-allow-origin: *", "access-control-expose-headers: Retry-After"] {
+        assert!(head.iter().any(|line| line.eq_ignore_ascii_case(header)), "{head:?}");
+    }
+}
