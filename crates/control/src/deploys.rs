@@ -157,9 +157,18 @@ fn note_guards(app: &mut App) {
 fn loss(name: &str, before: &Declaration, after: &Declaration) -> Option<String> {
     if before.kind != after.kind {
         let [from, to] = [before.kind, after.kind].map(|kind| format!("{kind:?}").to_lowercase());
-        return Some(format!(
+        let mut loss = format!(
             "change {name} from a {from} to a {to}, which hides all its data until it is a {from} again"
-        ));
+        );
+        // Only the last declaration is remembered, and an earlier one may have kept more.
+        if after.kind == Kind::Feed && after.keep != u64::MAX {
+            loss += &format!(
+                ", and, if it has been a feed before, destroys all but the newest {} of those entries \
+                 in each id that is appended to",
+                after.keep
+            );
+        }
+        return Some(loss);
     }
     let from = if before.keep == u64::MAX { "everything".into() } else { before.keep.to_string() };
     (after.keep < before.keep).then(|| {

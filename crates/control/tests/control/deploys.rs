@@ -116,6 +116,21 @@ fn rule_311_code_that_keeps_more_is_not_live_until_the_ledgers_have_noted_that()
 }
 
 #[test]
+fn a_change_of_kind_back_to_a_feed_says_what_its_keep_destroys() {
+    let mut cluster = Cluster::start();
+    start_ledger_node(&mut cluster);
+    cluster.edit(0, deploy("many", family(Kind::Feed, 1000))).unwrap();
+    let (bundle, manifest) = (Bundle::of("set").into(), family(Kind::Set, u64::MAX));
+    let allow_loss = vec!["x".into()];
+    cluster.edit(0, Edit::Deploy { app: "app".into(), bundle, manifest, allow_loss }).unwrap();
+    for (keep, destroys) in [(5, true), (u64::MAX, false)] {
+        let outcome = cluster.edit(0, deploy("back", family(Kind::Feed, keep)));
+        let Err(Declined::Invalid(why)) = outcome else { panic!("it was not refused") };
+        assert_eq!(why.contains("destroys"), destroys, "{why}");
+    }
+}
+
+#[test]
 fn an_operator_can_take_back_a_keep_that_was_only_announced() {
     let mut cluster = Cluster::start();
     let member = start_ledger_node(&mut cluster);
