@@ -183,3 +183,17 @@ fn a_large_element_is_not_copied_for_each_op_of_a_change() {
         assert!(elements(&cache.share(&want, Time(2000)).unwrap().value) == elements(&value));
     }
 }
+
+/// A store counts 8 bytes more for each entry, and gives 32 MiB at most.
+#[test]
+fn rule_400_a_feed_that_a_store_would_find_too_large_is_not_kept() {
+    let _turn = TURN.lock();
+    let key = Key { family: Family::new("app", "threads", Kind::Feed), id: "long".into() };
+    for (entries, bytes, kept) in [(33_400, 1000, 0), (250_000, 127, 0), (26_000, 1000, 1)] {
+        let newest = vec![lattice::Json::from("1".repeat(bytes).as_str()); entries];
+        let feed = lattice::Feed::new(entries as u64, entries as u32, &newest);
+        let mut cache = cache(2 << 30);
+        fill(&mut cache, &key, Value::Feed(Box::new(feed)));
+        assert_eq!(cache.keys(), kept, "{entries} entries");
+    }
+}
