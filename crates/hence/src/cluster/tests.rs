@@ -127,3 +127,12 @@ fn a_revocation_is_not_given_up_before_a_long_lease_has_been_outwaited() {
     let revocation = Edit::RevokeKey { app: "app".into(), label: "key".into() };
     assert!(time_for(&revocation, &settings) > settings.lease * 5 / 4);
 }
+
+#[test]
+fn a_tick_that_no_request_could_outwait_is_refused() {
+    let is_taken = |tick| {
+        let settings = Settings { tick, suspect_after: 3 * tick, ..Settings::default() };
+        super::tuning::Tuning::default().applied_to(settings).is_ok()
+    };
+    assert_eq!([3, 600].map(|seconds| is_taken(Duration::from_secs(seconds))), [true, false]);
+}

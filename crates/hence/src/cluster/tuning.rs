@@ -110,6 +110,7 @@ impl Tuning {
     pub fn applied_to(&self, mut settings: Settings) -> Result<Settings> {
         self.apply(&mut settings);
         ensure!(settings.history > settings.request_limit, "give a --history-s above --request-limit-s");
+        ensure!(settings.tick < settings.request_limit, "give a --tick-ms below --request-limit-s");
         ensure!(
             settings.suspect_after > 2 * settings.tick,
             "give a --suspect-after-ms of more than two ticks"
