@@ -35,7 +35,7 @@ const GROWING_ROUNDS: u32 = 4;
 const CALM: Duration = Duration::from_millis(500);
 /// Growth is steep if the queue has gained this many calls for each that it has sent. At twice the capacity it gains one.
 const STEEP: f64 = 0.7;
-/// While it sheds, no call waits longer than this.
+/// While it sheds, no call waits longer than this, unless it has [seniority](Retry::max_wait).
 const SHORT_WAIT: Duration = Duration::from_millis(30);
 /// A queue goes on shedding for this long after a refusal, so that a lull does not begin it all again.
 const SHEDDING_LASTS: Duration = Duration::from_secs(3);
@@ -52,6 +52,13 @@ struct Retry {
     ticket: Ticket,
     arrived: Moment,
     first_attempt: Moment,
+}
+
+impl Retry {
+    /// Rule 380. A client that has waited long gains nothing by a quick refusal, and would lose its turn to later calls.
+    fn max_wait(&self) -> Duration {
+        SHORT_WAIT.max(self.arrived.since(self.first_attempt) / 10)
+    }
 }
 
 #[derive(Default)]
@@ -161,7 +168,7 @@ impl Queue {
             return self.calls.pop_front().map(|call| call.ticket);
         }
         let is_excess = |(place, retry): &(usize, &Retry)| {
-            *place >= window as usize || now.since(retry.arrived) > SHORT_WAIT
+            *place >= window as usize || now.since(retry.arrived) > retry.max_wait()
         };
         let (place, _) = self.retries.iter().enumerate().skip(1).rfind(is_excess)?;
         self.sheds(true, now).then(|| self.retries.remove(place))?.map(|retry| retry.ticket)
@@ -311,6 +318,20 @@ mod tests {
         [700, 500, 800, 600].into_iter().for_each(|first| queue.push_retry(first, at(1000), at(first)));
         let mut excess = |now| Vec::from_iter(std::iter::from_fn(|| queue.pop_excess(2.0, at(now))));
         assert_eq!([excess(1000), excess(2000)], [vec![800, 700], vec![600]]);
+    }
+
+    /// Clients that began together and back off alike return together, here while the window is full for 100 ms.
+    #[test]
+    fn rule_380_retries_that_have_waited_long_are_not_refused_to_make_way_for_later_calls() {
+        let mut queue = grown(200);
+        // The overload goes on for ten seconds.
+        (1..=10).for_each(|second| assert!(!queue.admits(10.0, at(1000 * second))));
+        queue.retain(|_| false);
+        (1..=3).for_each(|ticket| queue.push_retry(ticket, at(10_000), at(1000 + ticket)));
+        queue.push_retry(4, at(10_000), at(9900));
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.pop_excess(10.0, at(10_100)))), [4]);
+        queue.push_retry(5, at(10_100), at(9900));
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.pop(at(10_100)))), [1, 2, 3, 5]);
     }
 
     #[test]
