@@ -15,3 +15,6 @@ A command whose import the map has forgotten, after a restore or 33 more imports
 
 **What was not taken.** Remembering that the import was seen to commit: a small one goes from staging to done between two questions, and a command may be paused.
 Stores know only the last import that they took in, so asking them fails once the next is done.
+
+**An independent check** found one more way to that false word, with a command that was paused through its commit, a later import and a restore. The controllers then end
+the first as aborted, as no store remembers it (rule 271). Nothing can tell the two apart, so the message now says that after a restore it may have taken effect.

@@ -165,7 +165,8 @@ fn abort(cluster: &Cluster, id: Time, is_not_restored: bool) -> Result<()> {
 }
 
 /// Begins the import `id` and aborts it. Stores then delete what they staged for the one that the map has forgotten,
-/// once they are past any record that it may have.
+/// once they are past any record that it may have. `id` must be a frontier, which a restarted controller has only once
+/// every ledger has moved, so that it is above such a record.
 fn displace(cluster: &Cluster, app: &str, forgotten: Time, id: Time) -> Result<()> {
     ensure!(
         forgotten.as_millis() < id.as_millis(),

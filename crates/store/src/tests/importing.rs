@@ -210,6 +210,7 @@ fn rule_360_a_command_learns_how_its_import_ended_though_others_have_begun() {
         assert_eq!(outcome_after(aborted, successors, is_slow), Some(Err(ImportError::Aborted)));
     }
     assert_eq!(outcome_after(done(0), 33, false), Some(Err(ImportError::Superseded)));
+    assert!(ImportError::Aborted.to_string().contains("unless the registry has been restored"));
 }
 
 #[test]
