@@ -12,7 +12,7 @@ use crate::Executor;
 use crate::job::{Call, CallId, JobId, Wake};
 
 /// A function may name other keys in each run, or more without end. After this many reruns its run counts.
-const MAX_RERUNS: u8 = 8;
+const MAX_RERUNS: u32 = 8;
 /// An endless one must hold up no others, and get its outcome within a request's time. So a breach stands once a call's
 /// runs have used its limit of CPU time this many times over, or have taken this long.
 const MAX_CPU: f64 = 4.0;
@@ -34,7 +34,9 @@ pub struct Reruns {
     pub next: Rerun,
     /// Whether this run has missed a key, or has left a memo's result for the next.
     pub has_missed: bool,
-    count: u8,
+    count: u32,
+    /// How many more it may have, for those whose wants a read that was too large has held up.
+    extra: u32,
     /// Of the runs that broke a limit, as a share of the limit.
     cpu: f64,
     began: Option<Moment>,
@@ -44,11 +46,16 @@ pub struct Reruns {
 impl Reruns {
     /// Has this run not count. False if too many have not.
     pub fn discount_run(&mut self) -> bool {
-        let may_run_again = self.count < MAX_RERUNS;
+        let may_run_again = self.count < MAX_RERUNS.saturating_add(self.extra);
         if may_run_again {
             self.next = Rerun::Due;
         }
         may_run_again
+    }
+
+    /// What this run asked for may not have come, through no fault of its own. So it uses up no rerun (rule 353).
+    pub fn make_up_for_lost_wants(&mut self) {
+        self.extra = self.extra.saturating_add(u32::from(self.next != Rerun::None));
     }
 
     pub fn note_time(&mut self, now: Moment) {

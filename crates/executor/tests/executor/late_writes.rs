@@ -10,15 +10,26 @@ use runtime::Limits;
 use wire::message::append::{Append, Attempt, Verdict};
 use wire::message::invoke::{Call, IdempotencyKey, Invoke, Request, Scope};
 use wire::message::miss::Miss;
+use wire::message::read::Unable;
 use wire::message::watch::Directory;
 use wire::{Machine, Peer, Settings};
 
 use crate::rig::{CALLER, CODE, Outbox, address, query, start};
 
-const APP: &str = "import { mutation, set } from 'hence';
+const APP: &str = "import { mutation, register, set } from 'hence';
     const hidden = set('hidden');
     export const unhide = mutation((ctx) => hidden.remove(ctx, 'post', 'eve', { onlySeen: true }));
-    export const unhideAny = mutation((ctx) => hidden.remove(ctx, ctx.uuid(), 'eve', { onlySeen: true }));";
+    export const unhideAny = mutation((ctx) => hidden.remove(ctx, ctx.uuid(), 'eve', { onlySeen: true }));
+    const pages = register('pages');
+    const many = (length, make) => Promise.all(Array.from({ length }, (_, n) => make(n)));
+    export const read = mutation((ctx, id) => pages.get(ctx, id));
+    export const check = mutation(async (ctx) => { await pages.get(ctx, 'small'); throw 0 });
+    export const both = mutation((ctx) => Promise.all([ctx.call(check, {}), ctx.call(read, 'large')]));
+    export const unhideAll = mutation((ctx) => many(20, (n) => ctx.call(unhideOne, `${n}`)));
+    export const unhideOne = mutation((ctx, id) => hidden.remove(ctx, id, 'eve', { onlySeen: true }));
+    export const afterLarge = mutation(async (ctx) => { await ctx.call(both, {}).catch(() => {}); await ctx.call(unhideAll, {}) });
+    export const besideLarge = mutation((ctx) =>
+        Promise.all([many(12, (n) => ctx.call(read, `large${n}`).catch(() => {})), ctx.call(unhideAll, {})]));";
 
 /// That of a session which wrote 100 ms after its snapshot, and so did not see what others wrote meanwhile.
 fn token() -> View {
@@ -31,8 +42,12 @@ fn covered(age: Duration, settings: Settings, adds: &Adds) -> View {
     covered_by("unhide", token(), age, settings, adds)
 }
 
-/// `adds` are the member's inserts, which are not cached.
 fn covered_by(function: &str, seen: View, age: Duration, settings: Settings, adds: &Adds) -> View {
+    removes(function, seen, age, settings, adds).0.remove(0)
+}
+
+/// What each remove covers, and after how many reads. `adds` are the member's inserts, which are not cached.
+fn removes(function: &str, seen: View, age: Duration, settings: Settings, adds: &Adds) -> (Vec<View>, usize) {
     let io = &mut Outbox::default();
     let mut executor = start(APP, Limits::default(), io);
     let view = View::at(token().snapshot() + age);
@@ -54,16 +69,22 @@ fn covered_by(function: &str, seen: View, age: Duration, settings: Settings, add
     // By then it has stopped waiting for its cache to reach the snapshot.
     io.now = io.now + Duration::from_millis(25);
     executor.poll(io);
-    for _ in 0..100 {
-        if let Some((server, Miss::Read { id, .. })) = io.misses.pop() {
-            let value = Value::Set(Arc::new(Elements::one("eve", Some(adds.clone()))));
-            let filled = Miss::Filled { id, values: Ok(vec![Some(value)]), timing: Default::default() };
+    let mut reads = 0;
+    for _ in 0..1000 {
+        while executor.poll(io) == io.now {}
+        if let Some((server, Miss::Read { id, query, .. })) = io.misses.pop() {
+            let values = query.wants.iter().map(|want| match want.key.id.as_str() {
+                id if id.starts_with("large") => Err(Unable::TooLarge),
+                "small" => Ok(Some(Value::Register(None))),
+                _ => Ok(Some(Value::Set(Arc::new(Elements::one("eve", Some(adds.clone())))))),
+            });
+            let filled = Miss::Filled { id, values: values.collect(), timing: Default::default() };
             executor.receive(server, filled.into(), io);
+            reads += 1;
         }
-        executor.poll(io);
     }
     let [(_, Invoke::Return { returned: Ok(returned), .. })] = &io.sent[..] else { panic!("{:?}", io.sent) };
-    returned.writes[0].op.seen().unwrap().clone()
+    (returned.writes.iter().map(|write| write.op.seen().unwrap().clone()).collect(), reads)
 }
 
 fn adds(millis: &[u64]) -> Adds {
@@ -89,6 +110,21 @@ fn an_old_token_still_removes_its_sessions_own_add() {
         let covered = covered(Duration::from_secs(3600), Settings::default(), &adds);
         assert_eq!(covered, View::at(Time::from_millis(1100)));
     }
+}
+
+#[test]
+fn rule_352_calls_ask_together_again_once_the_one_that_read_too_much_is_dropped() {
+    let (covered, reads) =
+        removes("afterLarge", token(), Duration::from_secs(3600), Settings::default(), &adds(&[1100]));
+    assert_eq!(covered, vec![View::at(Time::from_millis(1100)); 20]);
+    assert!(reads < 10, "{reads} reads");
+}
+
+#[test]
+fn rule_353_reads_that_are_too_large_use_up_no_reruns_of_the_removes_beside_them() {
+    let (covered, _) =
+        removes("besideLarge", token(), Duration::from_secs(3600), Settings::default(), &adds(&[1100]));
+    assert_eq!(covered, vec![View::at(Time::from_millis(1100)); 20]);
 }
 
 /// `token()` as a build from before rule 161 signed it.
