@@ -16,6 +16,9 @@ use crate::overlay::{Ops, Place};
 /// One that has had this much added begins again, so that a call does not keep all that it pages through.
 const MAX_ADDED_BYTES: usize = 32 << 20;
 
+/// So many reads fold every op again, before an index is made. Each of many callees would hold its own (rule 354).
+const READS_WITHOUT_INDEX: u32 = 8;
+
 /// The parts of a key's value at the snapshot that a read waits for.
 pub type Needed = SmallVec<[Selector; 1]>;
 
@@ -47,6 +50,8 @@ struct Names {
     removed: BTreeSet<Text>,
     /// Those that are not known, and perhaps some that have since become so.
     unknown: Vec<Text>,
+    /// How many ops there are.
+    places: usize,
 }
 
 impl Names {
@@ -59,6 +64,7 @@ impl Names {
                 self.unknown.push(name.clone());
             }
             places.push(place);
+            self.places += 1;
             if !matches!(op, Op::Insert(_) | Op::AssignField(_, Some(_))) {
                 self.removed.insert(name.clone());
             }
@@ -132,6 +138,11 @@ impl Folded {
                 return Some(Ok(()));
             }
         }
+        if self.names.is_none() && self.additions < READS_WITHOUT_INDEX {
+            let (additions, next_fresh_start) = (self.additions + 1, self.next_fresh_start);
+            let fresh = Folded::new(self.mark, selector, ops, false, cached, fetched);
+            return Some(fresh.map(|fresh| *self = Folded { additions, next_fresh_start, ..fresh }));
+        }
         while !self.value.answers(selector) {
             let mut needed = self.lacking(selector, ops);
             let (cached, mut size) = (cached(Some(&needed)), None);
@@ -156,6 +167,15 @@ impl Folded {
         }
         self.additions += 1;
         Some(Ok(()))
+    }
+
+    /// Roughly the memory that its index takes. The nodes of a tree are about half full.
+    pub fn index_bytes(&self) -> usize {
+        self.names.as_ref().map_or(0, |names| {
+            2 * names.ops.len() * size_of::<(Text, SmallVec<[Place; 1]>)>()
+                + (2 * names.removed.len() + names.unknown.len()) * size_of::<Text>()
+                + names.places * size_of::<Place>()
+        })
     }
 
     fn names(&mut self, ops: &Ops) -> (&mut Names, &Value) {

@@ -37,7 +37,7 @@ struct Weight {
     /// The part of that in calls which have missed. Had they hit, each might have ended before the next began.
     missed: usize,
     /// Its share of engines that take no new calls. That is the doing of other calls, and so breaks no limit.
-    /// Nor do its names and copies of what the cache lacked.
+    /// Nor do its names and copies of what the cache lacked, and its indexes of the writes on that.
     incidental: usize,
 }
 
@@ -89,6 +89,7 @@ impl Executor {
                 own += runtime.memory(id);
                 weight.incidental += runtime.engine_share(id);
             }
+            weight.incidental += call.writes.index_bytes();
             weight.own += own;
             weight.missed += if call.reruns.has_missed { own } else { 0 };
         }

@@ -306,3 +306,13 @@ fn rule_350_loops_side_by_side_do_not_fold_their_sessions_writes_again_at_each_m
     }
     assert_linear(&rig, 1000);
 }
+
+#[test]
+fn rule_354_a_call_indexes_its_sessions_writes_only_after_many_misses_and_is_weighed_with_that() {
+    let mut rig = set_of(0, vec![(0..1000).map(|number| Op::Insert(member(number))).collect()]);
+    for number in 0..20 {
+        assert_eq!(rig.read(0, Selector::Element(member(number))), "Boolean(true)");
+        assert!(number > 5 || rig.own.index_bytes() == 0, "an index for {number} reads");
+    }
+    assert!(rig.own.index_bytes() > 100_000, "{}", rig.own.index_bytes());
+}

@@ -1,0 +1,15 @@
+# Each waiting callee held an index of its session's writes
+
+**How it showed.** An independent tester attacked rule 350. A session added 60,000 members to a set, and at once ran a query whose 400 callees each missed on it three times.
+The executor grew from 35 MB to 1.1 GB, and to 2.4 GB with more of both.
+
+**Cause.** A call made its index of the ops on a key at its second miss there, and kept it while it waited. No bound counted it.
+
+**Fix.** Rule 354. A call's first eight such reads fold every op again, as before rule 350. The index is weighed with the job's copies: past the executor's bound the job is refused, which is no outcome.
+
+**Test.** `rule_354_…` in `crates/executor/src/folded/tests.rs`.
+
+**Cost.** Up to eight more folds for each key that a call misses on under writes. A request with hundreds of callees that each miss more often than that, under so large a write, may be
+refused until the write is in its snapshot or the set is cached.
+
+**What stays.** That query now takes 36 MB, and 11 s, as before rule 350. With 100,000 members and 900 callees it gets a 504 and the executor grows to 800 MB, also as before. That was not traced.
