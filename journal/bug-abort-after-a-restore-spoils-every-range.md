@@ -2,6 +2,7 @@
 
 **How it showed.** A snapshot of etcd was saved while an import was being sent. The import's record was saved, and everything stopped before the stores had taken it in.
 After the restore, and before the ledgers were back, `hence status` said to resume or abort. After the abort, no id had a good copy, and nothing could be read.
+Who first found it was not recorded.
 
 **Cause.** Stores deleted what they had prepared at once. Then the record came, and each store went to copy its ranges from the others (rule 61).
 
@@ -32,3 +33,5 @@ The abort that follows a bad first line, which had no check, now takes the same 
 In both, A and B are most of every range's replicas, have whole rows and have prepared nothing. Neither has seen the map go back, as they never had a later one. The abort is right in the first and wrong in the second.
 `rule_280_stores_that_had_no_part_in_a_commit_cannot_have_the_import_aborted` has such stores. The word of controllers that have run since the import began might tell the two apart, but they report no such thing, and it was not built.
 We keep the refusal: it costs a flag at a time when no write is served anyway, and the old bug showed an import that was said to be aborted.
+
+An independent tester attacked rule 280 on real processes.

@@ -9,3 +9,5 @@
 **The test** is `archived_threads_push_no_newer_post_off_a_timeline`.
 
 **The cost.** Two more reads in `archive`.
+
+An independent tester attacked the fix on real processes.

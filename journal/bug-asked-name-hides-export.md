@@ -10,3 +10,5 @@ a name that two `export *` both give.
 any `export *`. It costs nothing. The asked name is still among the keys of the CommonJS file's own namespace, as `undefined`.
 
 **Test.** `rule_342_…`, in `bundler/tests/bundling.rs`.
+
+An independent tester attacked the fix on real processes.

@@ -2,6 +2,7 @@
 
 **How it showed.** With no fault, 10 or 20 clients each read 55 MB at a time, and up to a quarter of those reads got 503. On a more crowded host half did. One such read alone was answered.
 Small calls beside them were served, and the server was not seen to report itself slow.
+The loads that tested [another fix](bug-large-writes-and-reads-cut-links.md) found it.
 
 **Cause.** Reads of the same keys share a fetch, so they end together. The server cached and sent them all in one turn, of up to 640 ms. Executors give up on a server that is silent for 180 ms.
 

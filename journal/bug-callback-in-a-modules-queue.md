@@ -1,6 +1,7 @@
 # A request that queued a callback in a module got a 200 without its write
 
 **How it showed.** Three mutations each put `() => work(ctx)` in a module's list, which the first went through. Two got a 200 and wrote nothing, and the first a 422. Each works alone.
+An independent check of [an earlier fix](bug-requests-meet-in-a-module.md) found it.
 
 **The cause.** [Rule 252](bug-requests-meet-in-a-module.md) sees calls meet only through promises, and here there is none.
 

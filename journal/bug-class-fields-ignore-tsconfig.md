@@ -2,6 +2,7 @@
 
 **How it showed.** With a `target` before ES2022, or `useDefineForClassFields: false`, `tsc` assigns fields in the constructor and drops those with no value.
 Once deployed, `id!: number` wiped what the base class had set, and `copy = this.text` was `undefined`, with a 200.
+Who first found it was not recorded.
 
 **The cause.** The bundler always defined fields as JavaScript does.
 

@@ -10,3 +10,5 @@ To look at just 256 keys was tried and dropped: a few tombstones would then put 
 **Tests.** `the_keys_of_a_crowded_place_are_not_each_read_to_be_counted`, and the same for `the_tombstones_…`.
 
 **Cost.** Among stores that can read as many of those, the newest rows are chosen. The others lend the keys that those lack (rule 215).
+
+An independent tester read the second limit and checked its test, but did not attack it on real processes.

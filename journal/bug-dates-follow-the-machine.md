@@ -9,3 +9,5 @@
 **The test** is `dates_are_in_utc_whatever_the_machines_zone`.
 
 **The cost.** An app that relied on a cluster's zone must add its offset itself.
+
+An independent tester attacked the fix on real processes.

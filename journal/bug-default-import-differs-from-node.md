@@ -11,3 +11,5 @@ TypeScript and other `.js` files keep what `esModuleInterop` gives, and the refe
 **Test.** `rule_341_…`, in `bundler/tests/bundling.rs`.
 
 **The cost.** Such an importer is compiled twice. From an app's next deploy, one that relied on the unwrapping behaves as it does in Node.
+
+An independent tester attacked the fix on real processes.

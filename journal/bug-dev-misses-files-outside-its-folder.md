@@ -1,6 +1,7 @@
 # `hence dev` missed saves of files outside the app's folder
 
 **How it showed.** A save of `../common.ts`, or of a file in a linked folder, deployed nothing, and the old code went on running.
+Who first found it was not recorded.
 
 **Cause.** It watched the folder alone.
 

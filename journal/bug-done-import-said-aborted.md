@@ -18,3 +18,5 @@ Stores know only the last import that they took in, so asking them fails once th
 
 **An independent check** found one more way to that false word, with a command that was paused through its commit, a later import and a restore. The controllers then end
 the first as aborted, as no store remembers it (rule 271). Nothing can tell the two apart, so the message now says that after a restore it may have taken effect.
+
+An independent tester attacked rule 360 on real processes.

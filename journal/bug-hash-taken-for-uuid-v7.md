@@ -12,3 +12,5 @@ otherwise lose their 410 and be applied again.
 applied. The reference says to leave out the dashes.
 
 **Test.** `a_hash_that_is_no_uuid_v7_is_not_from_the_future`, in `executor/src/claim.rs`.
+
+An independent tester attacked the fix on real processes.

@@ -1,6 +1,7 @@
 # HTTP/2 headers took 64 times their size, uncounted
 
 **How it showed.** 22 MB of requests with no key, each naming one compressed header 980 times, took 1.5 GB and held calls up for over a second.
+An independent review of b050f8b found it.
 
 **The cause.** Streams were taken only once a whole read had been parsed. Until then their decoded headers lay in the `h2` crate, on all connections side by side.
 
@@ -14,6 +15,8 @@ lease. So such connections now take turns at 1 ms of each of their worker's turn
 
 **An independent check** tried eight floods over HTTPS, on a gateway with three HTTP threads. Its node grew by 390 MB at most, logged nothing, and answered every call of a user.
 
-**A second** found that this closed users' connections with no flood at all. Of 300 new ones that each sent a call of 100 KB with a good key, 171 got no answer: each counted as 4 MiB while its first read waited for a turn.
+**A second independent check** found that this closed users' connections with no flood at all. Of 300 new ones that each sent a call of 100 KB with a good key, 171 got no answer: each counted as 4 MiB while its first read waited for a turn.
 Bytes now count 64 times only once the crate has taken them, and by then a user's key has been seen (`connections_are_not_closed_for_what_has_yet_to_be_decoded`).
 Three such bursts on a local cluster lost 216, 135 and 153 calls before that change, and none after.
+
+An independent tester attacked that last fix on real processes.

@@ -13,3 +13,5 @@ A read or a scrub that finds an extent damaged keeps each of its sound batches, 
 **Cost.** The sound batches of a damaged extent are read once more, one at a time. No format or message changed.
 
 **What stays.** If an epoch began in the gap, the batch before it goes unless it was known to be saved. The lost frames alone said whether it was cut off, so that breaks no promise.
+
+An independent tester attacked the fix on real processes.

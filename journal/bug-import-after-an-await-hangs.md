@@ -10,3 +10,5 @@ Every call got a 422, "waits on nothing, for ever". So did 25 of 1,500 random gr
 **The test** is `a_module_may_be_imported_after_one_of_its_imports_has_awaited`.
 
 **The cost.** None.
+
+An independent tester attacked the fix on real processes.

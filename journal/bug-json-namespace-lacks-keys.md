@@ -12,3 +12,5 @@ It also took a JSON file with the keys `__esModule` and `default` for compiled c
 **The tests** are `the_namespace_of_a_json_file_has_every_key` and `the_namespace_of_a_json_file_may_have_very_many_keys`.
 
 **The cost.** A copy of the file's top level in each engine. An `export *` of a file with tens of thousands of keys fails the deploy. Files that are imported by name or as a default are as before.
+
+An independent tester attacked the fix on real processes.

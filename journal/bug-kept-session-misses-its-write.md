@@ -9,3 +9,5 @@
 **The test** is the client's `a write with a kept token is seen by the client's next call…`, which runs the reference's own line.
 
 **The cost.** None.
+
+An independent tester read the fix and checked its test, but did not attack it on real processes.

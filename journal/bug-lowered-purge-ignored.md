@@ -9,3 +9,5 @@
 **The test** is `a_log_is_purged_by_the_setting_of_now`.
 
 **The cost.** None.
+
+An independent tester attacked the fix on real processes.

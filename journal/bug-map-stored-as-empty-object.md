@@ -1,6 +1,7 @@
 # A `Map`, a `Set` or a promise was stored as `{}`
 
 **How it showed.** A `Map`, a `Set` or a read that was not awaited, anywhere in a value, was stored as `{}`, with a 200.
+An independent review of b050f8b found it.
 
 **The cause.** Values are encoded as by `JSON.stringify`, which lists an object's own properties, and these have none.
 
@@ -15,3 +16,5 @@ returned, so their results and a memo's argument are now refused too. A result f
 
 **A later check** found that this failed ordinary apps, and only when something else had gone wrong: a callee or a memo that returned what `Promise.allSettled` or zod's `safeParse` gave made
 the request a 422. An error in such a result is now written as its `message` and its own fields, so it is neither refused nor emptied (`a_result_may_hold_an_error`). Writes and arguments still refuse one.
+
+An independent tester attacked that last fix on real processes.

@@ -14,3 +14,5 @@ A mapping to types alone, to `node_modules`, or to the source of the very packag
 
 **An independent check** broke the first form of this. It took a `config.json` for the source of `"config"`, and made a `require` of such a name throw an error that could be caught, so an installed package
 passed for absent. Now only TypeScript's imports are checked, and an `import()` too fails the deploy. The test is `only_what_tsc_would_map_is_refused_for_a_mapping`.
+
+An independent tester attacked both forms of the fix on real processes.

@@ -2,7 +2,7 @@
 
 The fault was the model's. No node was changed.
 
-**How it showed.** A run of unused seeds found it: at cf182cc, 10602527 failed `values`. A run removed a member with `onlySeen`, and then read it as still there.
+**How it showed.** The simulation found it, in a run of unused seeds: at cf182cc, 10602527 failed `values`. A run removed a member with `onlySeen`, and then read it as still there.
 
 **The cause.** Request 509 was sent twice with one key. The first send's token had seen the member's add, by a reference. That run removed it, and was saved. The second send replayed the key, and its
 token had the same snapshot and no reference. Its run left the add, lost to the receipt, and its client got the first outcome.

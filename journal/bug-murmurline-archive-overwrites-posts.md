@@ -1,6 +1,7 @@
 # Murmurline's archive replaced other users' posts
 
 **How it showed.** One user's `archive` replaced another's post, author and all.
+An independent review of b050f8b found it.
 
 **The cause.** It looked only at the id of a batch's first thread.
 

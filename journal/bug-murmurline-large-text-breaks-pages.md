@@ -2,6 +2,7 @@
 
 **How it showed.** A stranger replied twice with 2.2 MB. The thread, and the timelines of the stranger's followers, were then over the
 4 MiB of a result: a 422 for everyone. By the code, 8,200 followers with names of 1,024 bytes could likewise stop a user from posting.
+An independent review of b050f8b found it.
 
 **The cause.** Nothing bounded what one user could put in the pages of others.
 

@@ -14,3 +14,5 @@ A swap names the version that it replaces, so an old process that holds an earli
 **What it cost.** No earlier build can use a registry that this one has written to. The ledgers' folders allowed no way back already.
 
 **Why not 3.** The heading is outside the checksum, and one flipped bit would turn 3 into 2 unnoticed.
+
+An independent tester attacked the fix on real processes.

@@ -16,3 +16,5 @@ A pipe's batches wait in the window.
 **Still open** for a pipe, if a store lags by the whole window or more: `known_issue_another_stream_spoils_an_import…`. The command must then send what it cannot check, or a pipe
 could never refill a store that has lost its disk. Two ways out were considered and not tried. Stores could keep every batch's hash, which changes their folders' format.
 Or a store that disagrees could drop its share, but the parts of an import share their runs, so it would drop the other parts too.
+
+An independent tester attacked the fix on real processes.

@@ -12,3 +12,5 @@ compiler had dropped was defined again, and `new Cents(250)` was saved as `{}` w
 **The cost.** A second lookup of each package's file, during a deploy.
 
 **An independent check** found that the first form of this also put a package's `x.json` before its `x.ts`. JSON is last again, and the test has that case.
+
+An independent tester attacked both forms of the fix on real processes.

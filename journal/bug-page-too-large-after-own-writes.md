@@ -1,6 +1,6 @@
 # A page could get a 422 only just after its session had written
 
-**How it showed.** By reading. A session deletes 400 fields of 100 KB, and at once reads a page of 20. That is "too large", though a moment later it is answered.
+**How it showed.** A review of the code found it. A session deletes 400 fields of 100 KB, and at once reads a page of 20. That is "too large", though a moment later it is answered.
 
 **Cause.** Writes above the snapshot are laid over a page that is longer by as many elements as they touch, and the stores' limit was held against that one.
 
@@ -28,3 +28,5 @@ The test is `a_short_page_past_many_deleted_fields_takes_few_trips`. The cost is
 
 **A fourth form,** from an independent tester: the newest entries of a feed, or a `versions` key, that the session had just made small. The fix covered only pages, and
 now covers every read. The test is `a_value_is_not_too_large_for_what_its_session_has_replaced`.
+
+An independent tester attacked that last fix on real processes.

@@ -1,6 +1,7 @@
 # Read errors that passed ended every storage node
 
 **How it showed.** Three seconds of read errors during a scrub, with no byte changed, ended all six storage nodes.
+An independent review of b050f8b found it.
 
 **Cause.** That of [bad sectors](bug-ledger-bad-sectors.md).
 

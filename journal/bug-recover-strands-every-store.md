@@ -2,6 +2,7 @@
 
 **How it showed.** Two disks were lost, and one record on the third had a flipped bit. After `hence ledger recover` no key could be read,
 and a retry whose receipt was sound was applied again.
+An independent review of b050f8b found it.
 
 **Cause.** To give up a hole, the leader called everything up to its top trimmed and forgotten. Backfill also stopped at the newest hole,
 so a leader on an empty disk never copied the older history that another member had.

@@ -36,3 +36,5 @@ That is taken in like any other lent key, so it never replaces a newer sound one
 **Tests.** `rule_301_a_salvage_keeps_a_lost_delete_that_only_a_lender_has_merged`, `rule_301_a_lender_deletes_a_key_that_the_salvaged_rows_cannot_read` and `rule_301_a_lender_empties_only_the_keys_that_it_knows_to_be_empty`.
 
 **Cost.** `Survey::Begin` has a new field, `keys`. One loan covers about 16,000 keys, and the other ids wait for the next round, a second later. Speed was not measured.
+
+An independent tester attacked rule 301 on real processes.

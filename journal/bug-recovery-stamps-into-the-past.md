@@ -45,3 +45,5 @@ A recovery that used to go on without any replica of some range now waits 10 s a
 
 **An independent check** set a local cluster's clocks back by 100 s, wiped all of a ledger's members and recovered it. The next write was taken in, the replicas agreed, and no cache or memo showed a lost write.
 The same held with no change to the clocks. With a block damaged on every store as well, both commands brought every key back to be read.
+
+An independent tester attacked rules 300 and 302 on real processes.

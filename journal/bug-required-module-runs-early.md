@@ -27,3 +27,5 @@ Two things worked only because of the early run, and are kept:
 module's text (`a_deploy_fails_if_a_required_module_would_declare_its_family_too_late`).
 It also found that every call failed if a function was the first to load any of the app's ES modules, as the natives for object literals can be made only at the top level.
 The entry now imports those (`a_function_may_be_the_first_to_load_a_module_with_an_object_literal`).
+
+An independent tester attacked both forms of the fix on real processes.

@@ -14,3 +14,5 @@ Their logs said to give `--take-over`, which does nothing for a new name. `hence
 **Still open.** It takes an operator: `known_issue_controllers_that_replaced_most_of_a_snapshots_do_not_join_again_by_themselves`.
 The controllers that are left see the same as in a partition, where the others may be granting leases. To let new ones in would then make a second majority, and barriers could be missed.
 A new machine's folder could keep the later council as proof that the old ones had left. That was not tried.
+
+An independent tester attacked the way out on real processes.

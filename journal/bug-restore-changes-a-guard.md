@@ -29,3 +29,5 @@ and takes no map from before that. The file has a new form, and the old one is s
 - An app that an earlier build deployed has its guards noted only at its next deploy of other code.
 - No deploy waits for the note, as that would make deploys with guards fail in an outage. A guard that no ledger node has noted is forgotten.
 - A call that a gateway took from the restored map can still be saved if it writes nothing, or if it reaches its leader only after the deploy that ends the hold. An attempt does not say which code made it.
+
+An independent tester attacked rule 313 on real processes.

@@ -14,3 +14,5 @@ empty import and aborts it. Stores drop the lines as after any later import: onc
 
 **Still open:** the name (`known_issue_a_restored_registry_forgets_an_imports_name`). Only the map has it. A fix would put it in the import's record and in the stores' manifests, which
 changes both formats; it has not been tried. Refusing every named import while stores know of one that the map does not would also refuse new ones, and was not taken.
+
+An independent tester attacked the fix on real processes.

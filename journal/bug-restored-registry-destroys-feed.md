@@ -2,6 +2,7 @@
 
 **How it showed.** A feed's `keep` was raised from 5 to 1,000 after a snapshot of etcd. The restore brought back the old code, and its first
 append left 5 entries of 51. Nothing warned.
+An independent review of b050f8b found it.
 
 **Cause.** Only the map knew what deploys had declared.
 
@@ -44,3 +45,5 @@ The first replaces a known issue's test, which sent a ledger the appends of code
 
 **Cost.** One more swap, and the field `Retired::announced`, which older maps lack harmlessly. Such code cannot go live while some ledger's members are all down or full.
 An announcement outlasts a deploy that fails: the old code's appends then keep the higher number, at one more trip each (rule 260), and a deploy or rollback of the lower one needs `--allow-loss`, as it did when the failed deploy was live.
+
+An independent tester attacked rule 311 on real processes.

@@ -11,3 +11,5 @@ copies were dropped only at the end of the commit. So their number doubled with 
 **The test** is `a_salvage_of_many_ids_copies_only_what_is_set_aside_for_each`.
 
 **The cost.** None.
+
+An independent tester attacked the fix on real processes.

@@ -2,6 +2,7 @@
 
 **How it showed.** A zone's links were held to 300 kbit/s for 19 s, so that round trips took 1 to 2 s and many packets were dropped. After the healing, its gateway had no leases, or its barriers waited, for up to 14 s.
 In 14 more such faults, service took over 4 s to return in 8, and over 10 s in 3.
+[An independent check of the promises](runs/promises-second-check.md) found it.
 
 **Cause,** by the kernel's list of sockets. Those round trips had left retransmission timers of 6 to 13 s. The driver's limit of 3 s on unacknowledged data counts only from the first retransmission, so it came on top.
 In the longest waits no socket with unacknowledged data was left. The inference is that the other end had given up in the middle of a TLS handshake, unheard. A dialler sends nothing until that is answered, so it

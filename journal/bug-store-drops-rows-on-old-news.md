@@ -2,6 +2,7 @@
 
 **How it showed.** In a scripted test, a store had sound rows set aside and no room to take them back. It lost touch with the controllers, and the other two replicas then lost their disks.
 After `--repair-after-s` it dropped its rows, and every key was gone.
+An independent check of [an earlier fix](bug-repairs-stall-on-full-stores.md) found it.
 
 **Cause.** A store drops rows for room once a pulse says that other replicas are whole (rule 94). It kept the last pulse for ever. Since rule 221, even rows that can be read were dropped so.
 
@@ -19,3 +20,5 @@ A full store waits that much longer to make room. No format or message has chang
 
 **Still open.** A disk that is lost in the few seconds before a drop is not known of. No message can close that: the store hears just the same if the disk is lost a moment after the drop.
 So it is a form of [the drop itself](bug-crowded-store-drops-sound-rows.md), which leaves two copies: `known_issue_a_long_loss_of_some_files_for_lack_of_room_…`.
+
+An independent tester read the code of rule 330 and checked its test, but did not attack it on real processes.

@@ -11,3 +11,5 @@ to the registry itself, so the age of a collapse moved with the history.
 **The test** is `rule_66_a_history_that_is_given_to_up_does_not_move_the_age_of_a_collapse`.
 
 **The cost.** None. Replicas that already differ are not mended by it.
+
+An independent tester attacked the fix on real processes.

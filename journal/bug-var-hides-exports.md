@@ -10,3 +10,5 @@ they are its own parameters, which a `var` does not hide.
 `const module` goes on working. It costs nothing.
 
 **Test.** `a_var_does_not_hide_what_commonjs_is_given`, in `bundler/tests/bundling.rs`.
+
+An independent tester attacked the fix on real processes.
