@@ -33,6 +33,15 @@ reach; their shares were not measured apart. Nor were the top rate, cold data, o
 | One that breaks a limit after it has missed the cache | It is run again, so an endless loop of cold reads takes up to 15 s to get its 422 | [Reruns](../bug-reruns-prolong-runaways.md) |
 | A memo that compiles code in every run | It is never kept | [Memos](../bug-memo-leaks-module-variable.md) |
 | A read of over 256 keys from one store | Up to two thirds of it cross zones | [Long reads](../bug-retries-starve-a-large-read.md) |
+| A read of a value of 27 to 32 MiB | It always goes to a store, which gives about one such answer a second | [Large values](../bug-readable-only-when-cached.md) |
+| Callees that wait together, if one's read is too large | Up to log n more reads among n of them, for each that fails | [Callees](../bug-too-large-read-of-a-callee.md) |
+| One that misses on a set or map that it has written | It holds an index of its writes to that key | [Cold loops](../bug-cold-loop-of-reads-and-writes.md) |
+| The first to `require` an ES module that the top level does not | The module runs in that call, and on its bill | [Modules](../bug-required-module-runs-early.md) |
+| Appends to a feed after a failed deploy that raised its `keep` | One more trip each | [Feeds](../bug-restored-registry-destroys-feed.md) |
+| Murmurline's `archive` | Two more reads | [Archives](../bug-archive-pins-timelines.md) |
+
+These were not measured: each controller [syncs a small file](../bug-recovery-stamps-into-the-past.md) once a second, a ledger [reads a damaged extent again](../bug-hole-takes-in-sound-batches.md),
+and HAProxy has [two more rules](../bug-balancers-refusals-lack-cors.md) for each response.
 
 ## Availability
 
@@ -48,15 +57,18 @@ reach; their shares were not measured apart. Nor were the top rate, cold data, o
 | A former member that keeps failing, before it is taken back | 2 s, doubled after each failure | [Members](../bug-flapping-member-is-taken-back-for-ever.md) |
 | A deploy of an app with feeds, and a rollback that may raise a `keep` | Every ledger's leader, or a backup to stop it. It may fail while all of a ledger's members are down | [Old code](../bug-old-code-cuts-a-feed.md), [dead leaders](../bug-deploy-waits-for-a-dead-leader.md) |
 | The commit of an import that began over a receipt's life ago | A store that has voted, has a whole range and follows the ledgers | [Repeats](../bug-discard-takes-a-repeat-for-an-import.md) |
-| Code that raises a `keep`, before it is live | The same. A reprieve waits for its leader to have heard of it | [Feeds](../bug-restored-registry-destroys-feed.md), [dead leaders](../bug-deploy-waits-for-a-dead-leader.md) |
+| The abort of an import | A heartbeat or two. It fails after 10 s | [Aborts](../bug-abort-after-a-restore-spoils-every-range.md) |
+| A resumed import, if stores are at different positions | Its files to be read once more, or a pipe to reach the furthest | [Resuming](../bug-other-input-spoils-a-resume.md) |
+| The next 429 of a client that has been refused for over 300 ms | Up to a tenth of that time | [Retries](../bug-senior-retries-refused.md) |
+| Code that raises a `keep`, before it is live | A disk of every ledger to have noted it. A reprieve waits for its leader to have heard of it | [Feeds](../bug-restored-registry-destroys-feed.md), [dead leaders](../bug-deploy-waits-for-a-dead-leader.md) |
 | A revocation, while a gateway is down | A lease and a quarter | [Revocations](../bug-revocation-leaves-a-lease.md) |
 | A fan-out above one ledger's share of the free space | That ledger to claim more | [Fan-outs](../bug-fan-out-disk.md) |
 | A call with a new key to a removed mutation | One commit, before its 404 | [Receipts](../bug-replaced-leader-denies-a-receipt.md) |
-| The repair of a store that has no room for the copy | `--repair-after-s` and a controller's word, before it drops its damaged rows | [Crowded stores](../bug-crowded-store-drops-sound-rows.md), [old news](../bug-store-drops-rows-on-old-news.md) |
+| The repair of a store that has no room for the copy | `--repair-after-s` and a controller's word, before it drops its damaged rows. A controller gives none for 2 s after a pause | [Crowded stores](../bug-crowded-store-drops-sound-rows.md), [old news](../bug-store-drops-rows-on-old-news.md) |
 | `hence verify` | The disks, and not the kernel's cache; and members of etcd that are being replaced, about 12 s after two disks are lost | [Verify](../bug-verify-reads-the-cache.md), [etcd](../bug-verify-silent-on-etcd.md) |
 | `hence state` | The folder's last call to show, about a tick. It fails after 10 s | [State](../bug-state-misses-the-last-call.md) |
 | `hence ledger recover` | Most controllers to pass the new epoch. Caches then start empty, even if nothing was lost | [Holes](../bug-cache-outlasts-a-hole.md), [forks](../bug-caches-outlast-a-fork.md) |
-| `hence storage recover` | Every store that has sound keys of a damaged id | [Salvage](../bug-salvage-picks-the-worse-store.md) |
+| `hence storage recover` | Every store that has sound keys of a damaged id, and a second more for about each 16,000 keys that need a loan | [Salvage](../bug-salvage-picks-the-worse-store.md), [loans](../bug-recover-undoes-a-lost-delete.md) |
 | `hence storage recover` | Every store that is up and can read no file | [Read errors](../bug-salvage-during-a-read-error.md) |
 | Reads of an id whose damaged replica has the most of a loss | Its salvage | [Salvage](../bug-salvage-picks-the-worse-store.md) |
 | Ledgers' trimming, after records were lost | The stores to copy the best rows | [Losses](../bug-range-lost-with-one-store.md) |
@@ -76,7 +88,11 @@ reach; their shares were not measured apart. Nor were the top rate, cold data, o
 | An app's mutations, with `503 held` | A restore has brought back a lower `keep`, until the next deploy | [Feeds](../bug-restored-registry-destroys-feed.md) |
 | The same | A restore has brought back an earlier guard, until the next deploy or for two lives of a receipt | [Guards](../bug-restore-changes-a-guard.md) |
 | A deploy or rollback that changes a family | An import into the app is unfinished | [Imports](../bug-resumed-import-keeps-old-families.md) |
-| To abort an import | A store has taken it in; or, without `--not-restored`, a ledger is stopped or a range has no whole replica | [Aborts](../bug-abort-after-a-restore-spoils-every-range.md) |
+| A deploy or rollback with a lower `keep`, without `--allow-loss` | A higher one was announced, though its deploy failed | [Feeds](../bug-restored-registry-destroys-feed.md) |
+| A deploy that has a name as a query, or under another guard | A restore has undone a guarded mutation of that name, for two lives of a receipt | [Guards](../bug-restore-changes-a-guard.md) |
+| `hence ledger recover`, after 10 s and without `--without-down-stores` | Most of a range's replicas are down, and none has told its time | [Recoveries](../bug-recovery-stamps-into-the-past.md) |
+| Settings | The tick is not below the request limit. A cluster that has such a tick must lower it with its next change | [Ticks](../bug-tick-longer-than-a-request.md) |
+| To abort an import | A store has taken it in; or, without `--not-restored`, a range has no whole replica, or a ledger is stopped, as when one of three storage nodes is down | [Aborts](../bug-abort-after-a-restore-spoils-every-range.md) |
 | A UUIDv7 key with no receipt, with 410 | It is dated before a recovery that lost records or ended a fork. So are the keys of clients with fast clocks, for up to half a receipt's life | [Retries](../bug-recover-applies-retry-twice.md), [forks](../bug-retry-after-a-fork.md) |
 | A mutation with no dated key, with 503 or 504 | It came before such a recovery, or a second ledger still waits for one | [Recoveries](../bug-call-outlasts-a-recovery.md) |
 | A call, with 503 in place of 400, 409, 410 or 507 | It had been hedged | [Statuses](../bug-refused-key-applied-later.md) |
@@ -103,22 +119,43 @@ Storing a `Map`, a `Set` or a promise; an amount that a counter cannot hold; usi
 which a function assigns; an empty idempotency key; an option that `hence up` cannot apply; a node's name of over 255 bytes; over 256 ledgers in a new cluster; over 100,000 calls in one request;
 a function that is exported inside a `Map` or a `Set`; a `require` of a computed name that may mean a file; a `call` that has been taken off another call's `ctx`; and a few rare forms of enum, namespace and `super()`.
 A `require` fails if it [would have to wait](../bug-required-module-runs-early.md) for a top-level `await`, or if it is in a function and its module both declares a family and computes.
-A `.mjs` file's default import of CommonJS is now [what Node gives](../bug-default-import-differs-from-node.md).
-Class fields now follow the nearest `tsconfig.json`, from an app's next deploy. The client says `applied: "unknown"` of a proxy's own 4xx, where it said `"no"`.
+A deploy fails for an import that [`tsconfig.json` maps to source](../bug-mapped-import-gets-a-package.md), and for an `export *` of [a JSON file](../bug-json-namespace-lacks-keys.md) with tens of thousands of keys.
+Code that an older build deployed, and that this one refuses, [serves no call](../bug-upgrade-stops-an-app.md).
+
+## What behaves differently
+
+| What | Now |
+|---|---|
+| A function's dates | They are [in UTC](../bug-dates-follow-the-machine.md), whatever the machine's zone |
+| An error in a callee's or a memo's result | It becomes [an object](../bug-map-stored-as-empty-object.md) with its `message` and its own fields |
+| A counter | It takes [the difference of two large balances](../bug-counter-drops-small-amounts.md) |
+| A callee's read that is too large | It [fails that callee alone](../bug-too-large-read-of-a-callee.md), wherever that runs |
+| A key that is written as a GUID, with version 7 but no UUID's variant | It is [undated](../bug-hash-taken-for-uuid-v7.md) if its date would be in 2100 or later |
+| The client, given a proxy's own 4xx | It says `applied: "unknown"`, where it said `"no"` |
+| The client, given a 200 with no `Hence-Session` | It [retries](../bug-sdk-takes-a-portals-200.md). Behind a proxy that hides that header, every call fails as `"unknown"` |
+| `hence import --abort`, after a restore | It also frees [an import that the map has forgotten](../bug-restore-forgets-an-import.md) |
+| Murmurline's `archive` | A thread joins a feed [only if its id is later](../bug-archive-pins-timelines.md) than that feed's newest |
+
+From an app's next deploy:
+
+- Class fields follow the nearest `tsconfig.json`.
+- A required ES module runs [at its `require`](../bug-required-module-runs-early.md), and an installed package [from its JavaScript](../bug-package-runs-from-its-source.md), if it has any.
+- The default import of CommonJS is [what Node gives](../bug-default-import-differs-from-node.md) in a `.mjs` file or a package of `"type": "module"`.
+- The namespace of a JSON file has every key. Neither [a `var exports`](../bug-var-hides-exports.md) nor [a name that is only asked for](../bug-asked-name-hides-export.md) hides an export.
 
 ## Formats and messages
 
 | What | Change | From b050f8b |
 |---|---|---|
-| Messages between nodes | The greeting names the cluster, and many messages have new fields. Sets and maps are packed. Among the new ones are `Step::Closed`, twice a tick from each leader, `Read::Cancel`, `Verdict::KeepMore`, `Verdict::Held` and `Verdict::GuardKept` | Builds refuse each other: stop everything, then start the new one |
+| Messages between nodes | The greeting names the cluster, and many messages have new fields. Sets and maps are packed. Among the new ones are `Step::Closed`, twice a tick from each leader, `Read::Cancel`, `Verdict::KeepMore`, `Verdict::Held` and `Verdict::GuardKept`. `Step::Resume` has the leader's `keep`s, and `Survey::Begin` the keys of a loan | Builds refuse each other: stop everything, then start the new one |
 | A ledger's folder | New kinds of op (`Salvage`, `DiscardAfterImport`) and key; files for its epoch and its receipts' ages; sums in tables of receipts | Read as it is, and marked anew. There is no way back |
 | A store's folder | Three appendices to the manifest; a mark on collapsed stamps; a list of ids beside each recent table | Read as it is |
-| A node's folder | Small files for its tenure, the epochs and the time that it has heard of, and feeds' `keep` with mutations' guards | Made when missing |
-| The map | Tenures, machines, earlier imports, recent edits, branches, each ledger's newest member, losses and settlements, announced `keep`s, names' last guards; gzip above 1.25 MiB. The registry's documents are headed `hence-registry-4` | Read with defaults. Once one is written, earlier builds refuse it |
+| A node's folder | Small files for its tenure, the epochs and the time that it has heard of, and feeds' `keep` with mutations' guards. A controller's has `closed`, the highest closed time | Made when missing. The earlier form of `feeds` is still read |
+| The map | Tenures, machines, how the last 32 imports ended, recent edits, branches, each ledger's newest member, losses and settlements, announced `keep`s, names' last guards; gzip above 1.25 MiB. The registry's documents are headed `hence-registry-4` | Read with defaults. Once one is written, earlier builds refuse it |
 | A local cluster's folder | Private, with credentials and more locks | Given them at the next `hence up` |
 | The file of an app's key | A leading dot in the app's name is escaped | `hence key` makes such an app [a new key](../bug-app-key-opens-the-console.md), and the old one still works |
 | Bundles | The natives for object literals are named by their keys. A required ES module is run by a native, [at its `require`](../bug-required-module-runs-early.md) | Older ones load as before |
 | Tokens | Two more versions, which older builds refuse | Still work, but an `onlySeen` remove with one [may leave its session's last adds](../bug-old-token-undoes-unseen-hide.md) |
-| HTTP | `POST /v1/apps/{app}/session` joins tokens; `503 held`; a refused date comes with `now` | |
+| HTTP | `POST /v1/apps/{app}/session` joins tokens; `503 held`; a refused date comes with `now`; HAProxy's own refusals have CORS headers | |
 
 Folders of 53b0e3c and 8813138 are read too. [Whole clusters](../bug-ledger-folders-refused.md) of b050f8b and 8813138 kept their data under 23e5c9cd.
