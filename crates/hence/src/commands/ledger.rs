@@ -37,6 +37,9 @@ pub enum Ledger {
         /// After a restore of etcd, go on even if none of a ledger's latest members has come back
         #[arg(long)]
         without_latest_members: bool,
+        // Off by default, as those stores may be ahead of the recovery, and would skip its first writes if they came
+        // back. It gets the ledger going again, so give it once they are gone for good. No gain was measured. See
+        // journal/bug-recovery-stamps-into-the-past.md.
         /// Go on although most replicas of some range are down, and none has been heard with its rows
         #[arg(long)]
         without_down_stores: bool,
