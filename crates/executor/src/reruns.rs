@@ -73,9 +73,9 @@ impl Reruns {
     }
 }
 
-/// Whether none of these calls has a run under way, which could say again what it lacks.
-pub fn all_await_reruns(ids: &[CallId], calls: &Table<CallId, Call>) -> bool {
-    ids.iter().all(|id| calls.get(id).is_some_and(|call| call.reruns.next == Rerun::Awaiting))
+/// Whether one of these calls could say again what it lacks only by using up a rerun (rule 353).
+pub fn any_will_rerun(ids: &[CallId], calls: &Table<CallId, Call>) -> bool {
+    ids.iter().any(|id| calls.get(id).is_some_and(|call| call.reruns.next != Rerun::None))
 }
 
 impl Executor {

@@ -28,6 +28,12 @@ const APP: &str = "import { mutation, register, set } from 'hence';
     export const unhideAll = mutation((ctx) => many(20, (n) => ctx.call(unhideOne, `${n}`)));
     export const unhideOne = mutation((ctx, id) => hidden.remove(ctx, id, 'eve', { onlySeen: true }));
     export const afterLarge = mutation(async (ctx) => { await ctx.call(both, {}).catch(() => {}); await ctx.call(unhideAll, {}) });
+    export const readAndUnhide = mutation((ctx, { id, isEndless }) => {
+        hidden.remove(ctx, isEndless ? ctx.uuid() : id, 'eve', { onlySeen: true });
+        return pages.get(ctx, `small${id}`);
+    });
+    export const besideReads = mutation((ctx) => many(900, (n) => ctx.call(readAndUnhide, { id: `${n}` })));
+    export const anyBesideReads = mutation((ctx) => many(100, (n) => ctx.call(readAndUnhide, { id: n, isEndless: true })));
     export const besideLarge = mutation((ctx) =>
         Promise.all([many(12, (n) => ctx.call(read, `large${n}`).catch(() => {})), ctx.call(unhideAll, {})]));";
 
@@ -75,7 +81,7 @@ fn removes(function: &str, seen: View, age: Duration, settings: Settings, adds: 
         if let Some((server, Miss::Read { id, query, .. })) = io.misses.pop() {
             let values = query.wants.iter().map(|want| match want.key.id.as_str() {
                 id if id.starts_with("large") => Err(Unable::TooLarge),
-                "small" => Ok(Some(Value::Register(None))),
+                id if id.starts_with("small") => Ok(Some(Value::Register(None))),
                 _ => Ok(Some(Value::Set(Arc::new(Elements::one("eve", Some(adds.clone())))))),
             });
             let filled = Miss::Filled { id, values: values.collect(), timing: Default::default() };
@@ -125,6 +131,21 @@ fn rule_353_reads_that_are_too_large_use_up_no_reruns_of_the_removes_beside_them
     let (covered, _) =
         removes("besideLarge", token(), Duration::from_secs(3600), Settings::default(), &adds(&[1100]));
     assert_eq!(covered, vec![View::at(Time::from_millis(1100)); 20]);
+}
+
+#[test]
+fn rule_353_plain_reads_use_up_no_reruns_of_the_removes_beside_them() {
+    let (covered, _) =
+        removes("besideReads", token(), Duration::from_secs(3600), Settings::default(), &adds(&[1100]));
+    let left = covered.iter().filter(|&covered| *covered != View::at(Time::from_millis(1100))).count();
+    assert_eq!((covered.len(), left), (900, 0));
+}
+
+#[test]
+fn callees_that_read_and_remove_from_another_set_in_each_run_still_end() {
+    let (covered, _) =
+        removes("anyBesideReads", token(), Duration::from_secs(3600), Settings::default(), &adds(&[1050]));
+    assert_eq!(covered, vec![View::at(token().snapshot()); 100]);
 }
 
 /// `token()` as a build from before rule 161 signed it.
