@@ -8,4 +8,6 @@
 
 **The test** is `rule_400_a_feed_that_a_store_would_find_too_large_is_not_kept`.
 
-**The cost.** Each read of a value between 27 and 32 MiB goes to a store, which gives about one such answer a second. Caches of under 108 MiB never kept them.
+**The cost.** Each read of a value between 27 and 32 MiB goes to a store. An independent tester's six readers of one 30 MB feed got 42 answers in 10 s, against 685 before. Caches of under 108 MiB never kept them.
+
+That tester attacked the fix, and it held.

@@ -26,6 +26,8 @@ and takes no map from before that. The file has a new form, and the old one is s
   To close that, the map would keep the name of every mutation for good, and dropped names would no longer give their room back.
 - While the restored code has the name as a query, a retry gets that query's answer: `known_issue_a_mutation_that_a_restore_has_undone_is_answered_by_the_query_of_its_name`.
   To send every call with a key to the receipts instead would fail the queries of clients that put a key on all calls.
+- A first deploy that is made before any ledger node is back replaces the remembered guard, if its own guard's name sorts later, as an independent tester found: `known_issue_a_mutation_that_a_restore_has_undone_loses_its_guard_to_an_early_first_deploy`.
+  Both have a count of zero, so `Keeps::join` goes by the names. If each node kept its own on a tie, joins would depend on their order, and two nodes that differ could each have the map mended to theirs without end. That was not tried.
 - An app that an earlier build deployed has its guards noted only at its next deploy of other code.
 - No deploy waits for the note, as that would make deploys with guards fail in an outage. A guard that no ledger node has noted is forgotten.
 - A call that a gateway took from the restored map can still be saved if it writes nothing, or if it reaches its leader only after the deploy that ends the hold. An attempt does not say which code made it.

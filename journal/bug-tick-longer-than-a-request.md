@@ -4,7 +4,7 @@
 
 **The cause** of the jump is that a leader reserves a whole tick, and its successor begins above that. Why the ledger then stood still was not found: five more tries, with each of the storage nodes restarted or none, all recovered at once.
 
-**The fix** takes the setting away: commands refuse a tick that is not below the request limit, under which barriers time out anyway. The very long `--suspect-after-ms` may have had a part, and is still accepted.
+**The fix** is partial: commands refuse a tick that is not below the request limit, under which barriers time out anyway. An independent tester found that the refusal holds, but that `--request-limit-s 700` still admits a tick of 600 s. The very long `--suspect-after-ms` may have had a part, and is still accepted.
 
 **The test** is `a_tick_that_no_request_could_outwait_is_refused`.
 

@@ -33,8 +33,9 @@ reach; their shares were not measured apart. Nor were the top rate, cold data, o
 | One that breaks a limit after it has missed the cache | It is run again, so an endless loop of cold reads takes up to 15 s to get its 422 | [Reruns](../bug-reruns-prolong-runaways.md) |
 | A memo that compiles code in every run | It is never kept | [Memos](../bug-memo-leaks-module-variable.md) |
 | A read of over 256 keys from one store | Up to two thirds of it cross zones | [Long reads](../bug-retries-starve-a-large-read.md) |
-| A read of a value of 27 to 32 MiB | It always goes to a store, which gives about one such answer a second | [Large values](../bug-readable-only-when-cached.md) |
+| A read of a value of 27 to 32 MiB | It always goes to a store, and six readers of one 30 MB feed got 42 answers in 10 s, against 685 | [Large values](../bug-readable-only-when-cached.md) |
 | Callees that wait together, if one's read is too large | Up to log n more reads among n of them, for each that fails | [Callees](../bug-too-large-read-of-a-callee.md) |
+| Cold reads beside a call that is to run again | They wait for all that it lacks too | [Removes](../bug-removes-beside-a-read-are-skipped.md) |
 | One that misses on a set or map that it has written | It holds an index of its writes to that key | [Cold loops](../bug-cold-loop-of-reads-and-writes.md) |
 | The first to `require` an ES module that the top level does not | The module runs in that call, and on its bill | [Modules](../bug-required-module-runs-early.md) |
 | Appends to a feed after a failed deploy that raised its `keep` | One more trip each | [Feeds](../bug-restored-registry-destroys-feed.md) |

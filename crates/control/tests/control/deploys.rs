@@ -355,6 +355,24 @@ fn known_issue_a_mutation_that_a_restore_has_undone_can_come_back_with_a_guard()
 }
 
 #[test]
+#[should_panic(expected = "a retry would miss its receipt")]
+fn known_issue_a_mutation_that_a_restore_has_undone_loses_its_guard_to_an_early_first_deploy() {
+    let first_deploy = |guard| {
+        let mut cluster = Cluster::start();
+        cluster.edit(0, deploy(guard, mutation(Some(guard)))).unwrap();
+        cluster
+    };
+    let remembered = Keeps::of(&first_deploy("g").registry.map());
+    // The ledger node comes back only after the restored cluster has had its own first deploy.
+    let mut cluster = first_deploy("z");
+    let (host, uplink) = (cluster.world.add_host("member"), Uplink::new(cluster.identity(7), Role::Ledger));
+    let member = Listener { uplink, rosters: Vec::new() };
+    cluster.world.start(host, host.address(1), Witness::new(member, remembered, Box::new(|_| true)));
+    cluster.world.run_for(ms(5000));
+    assert!(cluster.registry.map().apps["app"].is_held(), "a retry would miss its receipt");
+}
+
+#[test]
 fn only_the_code_that_a_rollback_may_need_is_kept_by_count_and_by_bytes() {
     let mut cluster = Cluster::start();
     cluster.registry.put_code(CodeId(1), &Bundle::of("left by a controller that died")).unwrap();
