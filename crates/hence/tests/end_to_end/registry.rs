@@ -569,3 +569,22 @@ fn an_operator_founds_a_new_cluster_whose_controller_has_lost_its_disk() {
     assert_eq!(client.read(json!([["counter.get", "orders"]])), json!([1]));
     eventually("it verifies", || cluster.command("verify").output().unwrap().status.success().then_some(()));
 }
+
+#[test]
+fn up_does_not_wait_for_a_node_that_only_a_restored_registry_lists() {
+    let cluster = Cluster::unstarted();
+    let (registry, snapshot) = (cluster.dir().join("registry"), cluster.scratch.path().join("snapshot"));
+    cluster.up("--storage 3 --serving 1 --gateways 2");
+    cluster.run("down");
+    copy(&registry, &snapshot);
+    cluster.up("");
+    cluster.run("node remove gateway-2");
+    cluster.run("down");
+    std::fs::remove_dir_all(&registry).unwrap();
+    std::fs::rename(&snapshot, &registry).unwrap();
+    let mut up = cluster.command("up --detach").stdout(Stdio::null()).spawn().unwrap();
+    recover(&cluster);
+    assert!(up.wait().unwrap().success(), "it serves, but `hence up` went on waiting");
+    assert!(cluster.status().nodes.iter().any(|node| node.id == "gateway-2" && !node.up));
+    cluster.run_until_it_succeeds("node remove gateway-2");
+}
