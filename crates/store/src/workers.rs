@@ -99,7 +99,7 @@ type Job = Box<dyn FnOnce() -> Result<Done> + Send>;
 
 enum Pool {
     Threads { lanes: Vec<Arc<Queue>>, done: Receiver<Result<Done>>, cores: usize },
-    Simulated(Vec<(Option<Moment>, Job)>),
+    Simulated(Vec<(Option<Moment>, Job, Lane)>),
 }
 
 /// A lane's jobs. A channel behind a lock would wake two threads for each.
@@ -129,6 +129,18 @@ impl Drop for Pool {
                 lane.has_changed.notify_all();
             }
         }
+    }
+}
+
+#[cfg(test)]
+thread_local!(pub static FOLD_TIME: std::cell::Cell<Duration> = const { std::cell::Cell::new(Duration::ZERO) });
+
+/// What a test has added to the time that a simulated job takes.
+fn added_time(lane: Lane) -> Duration {
+    match lane {
+        #[cfg(test)]
+        Lane::Write => FOLD_TIME.get(),
+        _ => Duration::ZERO,
     }
 }
 
@@ -203,7 +215,7 @@ impl Workers {
     fn add(&mut self, lane: Lane, job: Job) {
         match &mut self.pool {
             Pool::Threads { lanes, .. } => lanes[lane as usize].add(job),
-            Pool::Simulated(jobs) => jobs.push((None, job)),
+            Pool::Simulated(jobs) => jobs.push((None, job, lane)),
         }
     }
 
@@ -229,7 +241,7 @@ impl Workers {
         match &mut self.pool {
             Pool::Threads { done, .. } => done.try_recv().ok(),
             Pool::Simulated(jobs) => {
-                let due = jobs.iter().position(|(due, _)| due.is_some_and(|due| due <= now))?;
+                let due = jobs.iter().position(|(due, ..)| due.is_some_and(|due| due <= now))?;
                 Some(jobs.remove(due).1())
             }
         }
@@ -238,11 +250,12 @@ impl Workers {
     /// When to call `finished`, if no thread is going to wake the store.
     pub fn poll(&mut self, io: &mut dyn Io) -> Moment {
         let Pool::Simulated(jobs) = &mut self.pool else { return Moment::NEVER };
-        let mut delay = || {
+        let mut delay = |lane| {
             let longest = if io.random().is_multiple_of(16) { 60_000 } else { 2_000 };
-            io.now() + Duration::from_micros(1 + io.random() % longest)
+            io.now() + Duration::from_micros(1 + io.random() % longest) + added_time(lane)
         };
-        jobs.iter_mut().map(|(due, _)| *due.get_or_insert_with(&mut delay)).min().unwrap_or(Moment::NEVER)
+        let dues = jobs.iter_mut().map(|(due, _, lane)| *due.get_or_insert_with(|| delay(*lane)));
+        dues.min().unwrap_or(Moment::NEVER)
     }
 
     /// The time that a reader has spent on its jobs, on average. A simulated store has no such thing.

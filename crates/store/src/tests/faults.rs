@@ -61,6 +61,29 @@ fn verify_finds_a_replica_that_differs_or_is_down() {
     assert!(matches!(&cluster.problems()[..], [problem] if problem.contains("differ")));
 }
 
+/// What `hence verify` says under writes, while each fold takes 20 s.
+fn problems_with_slow_folds(memory_bytes: u64) -> Vec<String> {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.set(wire::Settings { store_memory_bytes: Some(memory_bytes), ..cluster.map().settings });
+    cluster.run(seconds(1));
+    crate::workers::FOLD_TIME.set(seconds(20));
+    cluster.run(seconds(4));
+    let problems = cluster.problems();
+    crate::workers::FOLD_TIME.take();
+    problems
+}
+
+#[test]
+fn verify_passes_while_what_is_not_yet_folded_fits_in_memory() {
+    assert_eq!(problems_with_slow_folds(1 << 30), NONE);
+}
+
+#[test]
+#[should_panic(expected = "is behind the others")]
+fn known_issue_a_store_with_little_memory_falls_behind_while_its_folds_are_slow() {
+    assert_eq!(problems_with_slow_folds(200 << 10), NONE);
+}
+
 /// A cluster whose stores have so little memory that a survey takes many pages.
 fn with_small_pages(stores: usize) -> Cluster {
     let mut clusters = (11..).map(|seed| Cluster::new(seed, stores, stores));
