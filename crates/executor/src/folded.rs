@@ -17,7 +17,8 @@ use crate::overlay::{Ops, Place};
 const MAX_ADDED_BYTES: usize = 32 << 20;
 
 /// So many reads fold every op again, before an index is made. Each of many callees would hold its own (rule 354).
-const READS_WITHOUT_INDEX: u32 = 8;
+/// A miss counts twice: as it asks, and when it is answered.
+const READS_WITHOUT_INDEX: u32 = 16;
 
 /// The parts of a key's value at the snapshot that a read waits for.
 pub type Needed = SmallVec<[Selector; 1]>;
@@ -139,7 +140,9 @@ impl Folded {
             }
         }
         if self.names.is_none() && self.additions < READS_WITHOUT_INDEX {
-            let (additions, next_fresh_start) = (self.additions + 1, self.next_fresh_start);
+            // One that must fetch first has folded them too, and thousands may wait side by side.
+            self.additions += 1;
+            let (additions, next_fresh_start) = (self.additions, self.next_fresh_start);
             let fresh = Folded::new(self.mark, selector, ops, false, cached, fetched);
             return Some(fresh.map(|fresh| *self = Folded { additions, next_fresh_start, ..fresh }));
         }

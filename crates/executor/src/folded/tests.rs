@@ -316,3 +316,14 @@ fn rule_354_a_call_indexes_its_sessions_writes_only_after_many_misses_and_is_wei
     }
     assert!(rig.own.index_bytes() > 100_000, "{}", rig.own.index_bytes());
 }
+
+#[test]
+fn rule_350_pages_that_wait_side_by_side_do_not_each_fold_their_sessions_writes() {
+    let mut rig = set_of(1000, vec![(1000..2000).map(|number| Op::Insert(member(number))).collect()]);
+    rig.read(0, Selector::Element(member(0)));
+    for number in 1..100 {
+        let page = Selector::Page { after: Some(member(10 * number)), limit: 1 };
+        assert!(rig.try_read(0, &page, None).is_err());
+    }
+    assert!(rig.own.index_bytes() > 0, "each has gone through all the ops");
+}
