@@ -37,7 +37,8 @@ struct Weight {
     /// The part of that in calls which have missed. Had they hit, each might have ended before the next began.
     missed: usize,
     /// Its share of engines that take no new calls. That is the doing of other calls, and so breaks no limit.
-    /// Nor do its names and copies of what the cache lacked, and its indexes of the writes on that.
+    /// Nor do its names and copies of what the cache lacked, and its indexes of the writes on that. Nor do
+    /// the writes of callees that have ended together.
     incidental: usize,
 }
 
@@ -90,6 +91,8 @@ impl Executor {
                 weight.incidental += runtime.engine_share(id);
             }
             weight.incidental += call.writes.index_bytes();
+            weight.incidental +=
+                call.unsettled.iter().map(|(_, writes)| wire::codec::size(writes)).sum::<usize>();
             weight.own += own;
             weight.missed += if call.reruns.has_missed { own } else { 0 };
         }

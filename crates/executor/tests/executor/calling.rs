@@ -79,6 +79,17 @@ const APP: &str = "import { mutation, query, register } from 'hence';
       balances.put(ctx, 'a', 0);
       return Promise.all([1, 2].map((to) => ctx.call(swap, { to }, anywhere(ctx))));
     });
+    // Whether it reads the write of a callee that it has not seen return.
+    export const peek = mutation(async (ctx) => {
+      const running = new Set('abcdefghijkl');
+      const peeks = [...running].map(async (id) => {
+        await ctx.call(deposit, { id }, { affinity: id });
+        running.delete(id);
+        return Promise.all([...running].map((other) => balances.get(ctx, other)));
+      });
+      return (await Promise.all(peeks)).flat().includes(1);
+    });
+    export const deposit = mutation((ctx, { id }) => balances.put(ctx, id, 1));
 
     export const one = query(() => 1);
     export const gather = query(async (ctx, { count, isSlow }) => {
@@ -160,6 +171,13 @@ fn run(function: &str, arguments: &str, executors: u16, seed: u64) -> Outcome {
 
 fn returned(json: &str) -> Outcome {
     Outcome::Returned(json.into())
+}
+
+#[test]
+fn rule_355_a_caller_sees_a_callees_writes_only_once_it_has_seen_it_return() {
+    for seed in 0..10 {
+        assert_eq!(run("peek", "{}", 3, seed), returned("false"), "seed {seed}");
+    }
 }
 
 #[test]
