@@ -16,3 +16,5 @@ On a local cluster 32,000 such reads agreed with a model. The three loops above 
 
 **Cost.** A call that misses under writes holds an index of its ops on that key. All the ops are still folded again for a page or a size that has waited through later writes,
 for an element that was itself written meanwhile, and for each page of a request that has had a read that was too large. Those fall under the known issue of calls that still miss.
+
+An independent tester attacked the fix on real processes, and found that [the index took too much memory](bug-callees-index-their-sessions-writes.md).

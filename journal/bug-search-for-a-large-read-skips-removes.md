@@ -12,3 +12,5 @@ To let removes pass the limit on calls would not be enough, as their wants are l
 **Tests.** `rule_352_…` and `rule_353_…` in `crates/executor/tests/executor/late_writes.rs`.
 
 **Cost.** A callee that removes from other sets in each run, with an old token, can keep a search from getting to the calls behind it. Its request then gets a 504.
+
+An independent tester attacked the fix on real processes, and found [another form](bug-removes-beside-a-read-are-skipped.md).

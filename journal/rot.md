@@ -12,7 +12,7 @@ leaves a void entry in a member's log, damages each frame of each file in turn (
 restarts twice, and compares the member with the other two. It fails when the gap's cut is taken out.
 
 Seals are not written down, so they cannot rot. A lost reservation is an old disk's. A store's manifest is a row
-under the engine's checksums, and `damage_to_any_file_is_noticed_or_harmless` already covered it.
+under the engine's checksums, and `damage_to_any_file_is_noticed_or_harmless_…` already covered it.
 
 ## What was found beside it
 

@@ -36,7 +36,7 @@ reach; their shares were not measured apart. Nor were the top rate, cold data, o
 | A read of a value of 27 to 32 MiB | It always goes to a store, and six readers of one 30 MB feed got 42 answers in 10 s, against 685 | [Large values](../bug-readable-only-when-cached.md) |
 | Callees that wait together, if one's read is too large | Up to log n more reads among n of them, for each that fails | [Callees](../bug-too-large-read-of-a-callee.md) |
 | Cold reads beside a call that is to run again | They wait for all that it lacks too | [Removes](../bug-removes-beside-a-read-are-skipped.md) |
-| One that misses on a set or map that it has written | It holds an index of its writes to that key | [Cold loops](../bug-cold-loop-of-reads-and-writes.md) |
+| One that misses on a set or map that it has written | After several misses it holds an index of its writes to that key | [Cold loops](../bug-cold-loop-of-reads-and-writes.md), [indexes](../bug-callees-index-their-sessions-writes.md) |
 | The first to `require` an ES module that the top level does not | The module runs in that call, and on its bill | [Modules](../bug-required-module-runs-early.md) |
 | Appends to a feed after a failed deploy that raised its `keep` | One more trip each | [Feeds](../bug-restored-registry-destroys-feed.md) |
 | Murmurline's `archive` | Two more reads | [Archives](../bug-archive-pins-timelines.md) |
@@ -93,6 +93,8 @@ and HAProxy has [two more rules](../bug-balancers-refusals-lack-cors.md) for eac
 | A deploy that has a name as a query, or under another guard | A restore has undone a guarded mutation of that name, for two lives of a receipt | [Guards](../bug-restore-changes-a-guard.md) |
 | `hence ledger recover`, after 10 s and without `--without-down-stores` | Most of a range's replicas are down, and none has told its time | [Recoveries](../bug-recovery-stamps-into-the-past.md) |
 | Settings | The tick is not below the request limit. A cluster that has such a tick must lower it with its next change | [Ticks](../bug-tick-longer-than-a-request.md) |
+| A request whose hundreds of callees each miss often on one key | Its session has just made a very large write to that key, and their indexes pass the executor's bound on memory | [Indexes](../bug-callees-index-their-sessions-writes.md) |
+| A request, with 504 | It catches very many too-large reads; or, beside one, a callee removes from other sets in each run with an old token | [Callees](../bug-too-large-read-of-a-callee.md), [removes](../bug-search-for-a-large-read-skips-removes.md) |
 | To abort an import | A store has taken it in; or, without `--not-restored`, a range has no whole replica, or a ledger is stopped, as when one of three storage nodes is down | [Aborts](../bug-abort-after-a-restore-spoils-every-range.md) |
 | A UUIDv7 key with no receipt, with 410 | It is dated before a recovery that lost records or ended a fork. So are the keys of clients with fast clocks, for up to half a receipt's life | [Retries](../bug-recover-applies-retry-twice.md), [forks](../bug-retry-after-a-fork.md) |
 | A mutation with no dated key, with 503 or 504 | It came before such a recovery, or a second ledger still waits for one | [Recoveries](../bug-call-outlasts-a-recovery.md) |
@@ -135,6 +137,7 @@ Code that an older build deployed, and that this one refuses, [serves no call](.
 | The client, given a proxy's own 4xx | It says `applied: "unknown"`, where it said `"no"` |
 | The client, given a 200 with no `Hence-Session` | It [retries](../bug-sdk-takes-a-portals-200.md). Behind a proxy that hides that header, every call fails as `"unknown"` |
 | `hence import --abort`, after a restore | It also frees [an import that the map has forgotten](../bug-restore-forgets-an-import.md) |
+| `hence up`, after a restore | It [does not wait](../bug-up-waits-for-removed-nodes.md) for nodes that only the restored registry lists |
 | Murmurline's `archive` | A thread joins a feed [only if its id is later](../bug-archive-pins-timelines.md) than that feed's newest |
 
 From an app's next deploy:
