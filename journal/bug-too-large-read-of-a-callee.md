@@ -10,4 +10,4 @@
 
 **Cost.** Among n calls that wait together, up to log n more reads are made in vain for each that fails. A request that catches the errors of very many, on different keys, may run out of time and get a 504.
 
-An independent tester attacked the fix on real processes, and found that [it could skip removes](bug-search-for-a-large-read-skips-removes.md), and that [writes can show early](bug-callees-writes-show-early.md).
+An independent tester attacked the fix on real processes, and found that [it could skip removes](bug-search-for-a-large-read-skips-removes.md), and that [writes could show early](bug-caller-sees-writes-early.md).

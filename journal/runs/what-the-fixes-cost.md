@@ -133,6 +133,7 @@ Code that an older build deployed, and that this one refuses, [serves no call](.
 | An error in a callee's or a memo's result | It becomes [an object](../bug-map-stored-as-empty-object.md) with its `message` and its own fields |
 | A counter | It takes [the difference of two large balances](../bug-counter-drops-small-amounts.md) |
 | A callee's read that is too large | It [fails that callee alone](../bug-too-large-read-of-a-callee.md), wherever that runs |
+| A callee's writes | They become its caller's [as its promise settles](../bug-caller-sees-writes-early.md). Until then they count towards the executor's bound on memory, which can cause a refusal |
 | A key that is written as a GUID, with version 7 but no UUID's variant | It is [undated](../bug-hash-taken-for-uuid-v7.md) if its date would be in 2100 or later |
 | The client, given a proxy's own 4xx | It says `applied: "unknown"`, where it said `"no"` |
 | The client, given a 200 with no `Hence-Session` | It [retries](../bug-sdk-takes-a-portals-200.md). Behind a proxy that hides that header, every call fails as `"unknown"` |
