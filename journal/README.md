@@ -121,6 +121,7 @@ Begin with the first two.
 | [tags-are-not-names](tags-are-not-names.md) | A wrong answer that no test could have drawn |
 
 Each bug that was found after b050f8b has a file `bug-NAME.md`: how it showed, its cause, the fix, its test and what that cost.
+It says who found it, except for about forty of the earlier ones, where only the run or the search that showed it was recorded.
 [What the fixes cost](runs/what-the-fixes-cost.md) adds those up. Those of two earlier reviews were fixed before b050f8b, and are told with their designs:
 
 | The bug | Where |

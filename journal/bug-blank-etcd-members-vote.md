@@ -24,3 +24,5 @@ forty runs. The list from which a member would be removed is now checked for its
 
 **An independent check** killed members during foundings and replacements, and booted two empty ones in random orders, on real etcd. No value was lost,
 but a founding [could be stuck for good](bug-cut-short-founding-is-stuck.md).
+
+**Found by** the independent reviews of b050f8b.

@@ -29,3 +29,5 @@ They are now also globals that cannot be enumerated (`a_function_with_an_object_
 
 **An independent check** found that those globals were numbered afresh by each deploy, so a text that one deploy had stored made objects with other keys under the next, with a 200.
 Their names now spell their keys, so such a text works or throws (`a_functions_text_means_the_same_in_another_bundle`). Bundles are a little longer, and older ones load as before.
+
+**Found by** the independent reviews of b050f8b.

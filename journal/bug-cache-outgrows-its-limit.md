@@ -11,3 +11,5 @@ and does not keep a row for which it has no run of segments.
 **Tests.** `the_kernel_gives_it_little_more_than_its_limit…` in `crates/cache/tests/costs.rs`, and `a_cache_that_is_short_of_addresses_evicts` in `cache.rs`.
 
 **Cost.** A system call and some page faults for a segment of large rows. Not measured.
+
+**Found by** the independent reviews of b050f8b.

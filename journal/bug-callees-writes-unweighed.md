@@ -9,3 +9,5 @@
 **Test.** `what_waiting_callees_have_written_counts_towards_the_bound_on_memory`, in `executor/tests/executor/refusals.rs`. It also checks that shared values count once.
 
 **The cost.** None is known.
+
+**Found by** the independent reviews of b050f8b.

@@ -15,3 +15,5 @@ TLS alone would have kept two clusters apart, but not a folder and its copy.
 `another_cluster_is_not_heard_even_with_the_same_certificate`.
 
 **Cost.** The greeting changed. A local cluster whose folder is moved while it runs answers no command but `hence down`.
+
+**Found by** the independent reviews of b050f8b.

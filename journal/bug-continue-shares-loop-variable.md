@@ -10,3 +10,5 @@
 **Test.** `a_turn_of_a_loop_that_continues_has_its_own_variables`, in `runtime/tests/language.rs`.
 
 **Cost.** Not measured. No format or message changed.
+
+**Found by** the independent reviews of b050f8b.

@@ -10,3 +10,5 @@ own, so that `hence storage recover` does not take them for lost.
 **Test.** `a_damaged_store_that_returns_after_it_was_replaced_does_not_cut_the_ranges`.
 
 **Cost.** After a restore of the registry, such pieces are copied and not enlisted where they are. The heartbeat has a new list.
+
+**Found by** the independent reviews of b050f8b.

@@ -14,3 +14,5 @@ commands take turns by a file, and no longer lock the folder. A local cluster al
 **Cost.** A local cluster now encrypts what crosses between its nodes, as one on many machines always did. In two pairs of runs of Murmurline
 at 1,500 requests/s, on a busy machine, the cluster took 1% and 15% more CPU with TLS than without.
 A tool that speaks to nodes needs the credentials, as `scenario` now does, and a backup must run as the node's user.
+
+**Found by** the independent reviews of b050f8b.

@@ -9,3 +9,5 @@
 **Test.** `a_list_weighs_what_all_its_entries_do`, in `runtime/src/decoded.rs`.
 
 **The cost.** One more pass over a list's JSON when it is first decoded. Not measured.
+
+**Found by** the independent reviews of b050f8b.

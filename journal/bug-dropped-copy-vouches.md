@@ -10,3 +10,5 @@ lost their disks, the ledger went on from nothing.
 **Test.** `a_newcomer_that_has_dropped_its_copy_does_not_vouch_for_an_empty_log`.
 
 **Cost.** One sync of the label when a copy is dropped.
+
+**Found by** the independent reviews of b050f8b.

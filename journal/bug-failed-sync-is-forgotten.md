@@ -14,3 +14,5 @@ Stores and the embedded registry do not have the fault. They write each file onc
 **Cost.** A ledger node that restarts without a reboot now reads its files from the disk. Not measured.
 
 An independent check read the stores and the embedded registry again. Both sync their folder before they act on a name that the last process may not have synced.
+
+**Found by** the independent reviews of b050f8b.

@@ -19,3 +19,5 @@
 machines (`logs_that_lack_a_machines_lines_do_not_succeed`), until they are back or removed.
 
 **Cost.** Under `set -o pipefail`, `hence logs | head` can now fail.
+
+**Found by** the independent reviews of b050f8b.

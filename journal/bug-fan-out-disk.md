@@ -25,3 +25,5 @@ wait, so of 20 that fitted, 7 were saved in 3 s; an executor gives up after 4 s,
 Now every member counts and claims, each waiting fan-out adds to the claim at once, and its wait begins when a pulse shows that. Claims only delay: a 507 rests on the stores' own report.
 A call that has waited, and then no longer fits, still gets 503, as its executor has sent it more than once (rule 87). Its retry gets the 507.
 The tests are `a_new_leader_counts_…`, `fan_outs_above_the_share_wait_together_…` and `a_fan_out_that_only_others_claims_keep_out_…`. The wait is about 0.3 s longer.
+
+**Found by** the independent reviews of b050f8b.

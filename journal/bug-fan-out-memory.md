@@ -9,3 +9,5 @@
 **Test.** `an_export_does_not_hold_the_rows_of_a_fan_out_in_memory`.
 
 **Cost.** Such an export writes and syncs those rows. On a full disk it is refused until they have been folded.
+
+**Found by** the independent reviews of b050f8b.

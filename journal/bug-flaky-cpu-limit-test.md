@@ -14,3 +14,5 @@ takes at most a millisecond of CPU time and not at least one, so "fewer than 500
 context has no `performance`. A function cannot sleep or yield within a step, and between steps the request's deadline bounds it.
 
 **Cost.** None.
+
+**Found by** the independent reviews of b050f8b.

@@ -9,3 +9,5 @@
 **Test.** `an_only_executor_leaves_a_frozen_cache_server` in `crates/sim/src/overload/mod.rs`.
 
 **Cost.** Such a machine gets no executors until 30 s after its server is heard again.
+
+**Found by** the independent reviews of b050f8b.

@@ -9,3 +9,5 @@
 **Test.** `a_cluster_that_has_no_room_still_saves_a_controllers_probe`.
 
 **Cost.** About a hundred bytes of the ballast, and a receipt, for each start of a controller.
+
+**Found by** the independent reviews of b050f8b.

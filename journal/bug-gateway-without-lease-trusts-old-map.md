@@ -9,3 +9,5 @@
 **Tests.** `a_gateway_without_a_lease_refuses_nothing_for_good_on_the_word_of_its_map`.
 
 **What it cost.** A wrong key gets 503 from a gateway without a lease. For the second in which its lease outlasts a cut, a gateway still goes by its old map.
+
+**Found by** the independent reviews of b050f8b.

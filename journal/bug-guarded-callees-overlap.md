@@ -32,3 +32,5 @@ writes what it read has put that callee in between by its own words, as any prog
 
 **A second check** sent 5,385 random trees of guarded, unguarded and failing callees to three executors, amid misses, memos, merges, unawaited reads, the slow lane and evictions.
 None waited over 0.2 s, and each count of increments was what had been saved.
+
+**Found by** the independent reviews of b050f8b.

@@ -10,3 +10,5 @@
 **Tests.** `an_empty_idempotency_key_is_refused` (gateway), "an empty key is never sent" (client), and `end_to_end/balancer.rs`, with a real HAProxy.
 
 **What it cost.** A query with an empty key gets 400 too. A balancer whose clock is over half an hour out has its keys refused.
+
+**Found by** the independent reviews of b050f8b.

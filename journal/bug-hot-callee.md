@@ -11,3 +11,5 @@ next executor, and after three runs it itself. So nothing that a request has don
 **Tests.** `calls_that_would_wait_long_for_the_thread_go_back_to_their_callers` and `a_call_goes_to_the_next_executor_if_its_first_has_a_long_backlog`, in the executor's tests.
 
 **The cost.** A hot affinity spills to executors that are colder for it. When every executor is that far behind, a call costs up to three more round trips. Not measured.
+
+**Found by** the independent reviews of b050f8b.

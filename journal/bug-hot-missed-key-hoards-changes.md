@@ -10,3 +10,5 @@ change still answers its read, but is not cached.
 **Tests.** `crates/cache/tests/expected.rs`.
 
 **Cost.** A key that gets more than that during one fetch is missed again. Not measured.
+
+**Found by** the independent reviews of b050f8b.

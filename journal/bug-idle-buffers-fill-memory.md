@@ -14,3 +14,5 @@ and for descriptors, and what TLS and HTTP/2 may hold for them counts too. Nothi
 **What it cost.** One more hash of the key for a connection's first call, and for a request that comes in pieces. A wrong key may get 503 at the moment that the map changes. Speed was not measured.
 
 **An independent check** tried eight floods over HTTPS, on a gateway with three HTTP threads. Its node grew by 390 MB at most, logged nothing, and answered every call of a user.
+
+**Found by** the independent reviews of b050f8b.

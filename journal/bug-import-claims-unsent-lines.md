@@ -10,3 +10,5 @@ It exited with 0, and none of its lines was imported.
 **Test.** `a_command_that_joined_an_import_of_other_lines_fails_even_once_that_has_left_the_map`.
 
 **Cost.** None.
+
+**Found by** the independent reviews of b050f8b.

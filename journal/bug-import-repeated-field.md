@@ -9,3 +9,5 @@
 **Test.** `a_map_with_a_field_twice_is_refused`.
 
 **Cost.** Not measured.
+
+**Found by** the independent reviews of b050f8b.

@@ -29,3 +29,5 @@ level made. None of this was measured. No format or message changed.
 **An independent check** ran 921 mutations on two executors, each with four guarded callees at two depths, some remote, beside
 calls that ran out of stack (caught or not) or over their slice, and 534 that timed out. Every result and counter was exact. It found only that
 the runtime kept a count for an evicted call that went on in the slow lane, which is now dropped.
+
+**Found by** the independent reviews of b050f8b.

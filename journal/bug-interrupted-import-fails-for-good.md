@@ -8,3 +8,5 @@ Every later one on that executor got 422 `InternalError: interrupted`, which was
 **The fix and its cost** are those of [the call that spoiled the next](bug-interrupted-call-corrupts-next.md): the engine is retired.
 
 **Test.** `an_import_that_was_cut_off_is_tried_again`, in `runtime/tests/cut_off.rs`.
+
+**Found by** the independent reviews of b050f8b.

@@ -12,3 +12,5 @@ that are each other's values in a `WeakMap`, of which all past the sixteenth are
 **Test.** The three `a_long_chain_of_...`, in `runtime/tests/language.rs`.
 
 **Cost.** Not measured. No format or message changed.
+
+**Found by** the independent reviews of b050f8b.

@@ -9,3 +9,5 @@
 **Tests.** `large_calls_wait_in_their_queue_and_leave_the_link_to_small_ones`.
 
 **What it cost.** A look-up for each executor that is weighed; not measured. Results on their way back are not held in this way.
+
+**Found by** the independent reviews of b050f8b.

@@ -10,3 +10,5 @@ off acknowledged writes, and the ledger waited for them for good.
 **Test.** `rule_73_the_last_copy_is_not_cut_however_long_it_was_away`.
 
 **Cost.** The map grows by an end, about 55 bytes, with each epoch until the members are whole. `Heartbeat` has a new field.
+
+**Found by** the independent reviews of b050f8b.

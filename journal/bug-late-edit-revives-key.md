@@ -24,3 +24,5 @@ Such an edit still undoes no later one, and its command has not reported success
 
 No fix is possible. Take a registry that freezes just after it has made the write, and one that freezes just before. Neither answers, and on waking both have the new map. The first
 must count, as a read may have been served in between. A time in the map would not tell them apart, since it is chosen before the write; a second write to confirm the first can be frozen in turn.
+
+**Found by** the independent reviews of b050f8b.

@@ -11,3 +11,5 @@ is now renamed, so that the new one lies elsewhere, and a watermark that cannot 
 **Test.** `bad_sectors_are_mended_by_a_scrub_and_stop_no_node_from_starting`.
 
 **Cost.** None while reads succeed.
+
+**Found by** the independent reviews of b050f8b.

@@ -9,3 +9,5 @@
 **Test.** `a_ledger_is_not_stuck_while_it_loads`.
 
 **Cost.** A ledger whose disk hangs during the load is not called stuck, as a store's was not. `/health/ready` says that it is starting.
+
+**Found by** the independent reviews of b050f8b.

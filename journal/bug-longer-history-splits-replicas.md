@@ -14,3 +14,5 @@ shrinks to nothing as the request limit nears that age.
 and `a_longer_history_does_not_make_old_references_usable` (executor).
 
 **The cost.** The settings have a new field, which an older map lacks and does not need. A longer history no longer keeps an old token exact for longer.
+
+**Found by** the independent reviews of b050f8b.

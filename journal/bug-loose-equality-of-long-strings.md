@@ -10,3 +10,5 @@ to, too.
 **Test.** `long_strings_are_loosely_equal_however_they_were_made`, in `runtime/tests/language.rs`.
 
 **Cost.** Not measured. No format or message changed.
+
+**Found by** the independent reviews of b050f8b.

@@ -29,3 +29,5 @@ A real cluster whose map had 1.7 MB of JSON went on through two lost leaders, a 
 at most (rule 142). A loss that needs more is settled as keeping none, so every store sets its rows aside, and `hence ledger recover` picks the newest for each span by a
 [salvage](bug-range-lost-with-one-store.md), which goes through a ledger. That costs a second writing of the chosen rows, and keys from before the recovery get 410.
 The tests are `rule_142_…` and `the_largest_map_has_room_to_settle_the_loss_of_every_ledger`. No real cluster was run so. A denser encoding was considered, but any grows with ranges times ledgers.
+
+**Found by** the independent reviews of b050f8b.

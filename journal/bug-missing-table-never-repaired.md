@@ -14,3 +14,5 @@ that it set aside before that time. It still notes the spans as damaged. It has 
 
 **Cost.** Such a store can no longer fall back on its own rows if both other replicas are then lost. It may count as full until the
 others have folded once. The pulse has a new field.
+
+**Found by** the independent reviews of b050f8b.

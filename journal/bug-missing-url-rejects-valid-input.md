@@ -26,3 +26,5 @@ global's number, in bits that no operation looks at, and the error of using that
 **Cost.** A call that caught such an error and had a sound fallback now fails too. Lists that are sorted with `localeCompare` come in
 another order. ICU4X and its tables are a new dependency, and a
 comparison is charged 32 to 256 bytes of memory a character. Not measured.
+
+**Found by** the independent reviews of b050f8b.

@@ -9,3 +9,5 @@
 **Test.** `big_integers_compare_with_numbers_of_any_size_and_sign`, in `runtime/tests/language.rs`.
 
 **Cost.** Not measured. No format or message changed.
+
+**Found by** the independent reviews of b050f8b.

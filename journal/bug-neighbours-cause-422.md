@@ -20,3 +20,5 @@ We first ran again every call that broke a limit and had not been alone. That do
 **An independent check** ran the first example on a busy machine, where it took 0.85 to 0.95 s of its 1 s of CPU even alone, as it had before the fix. Beside other calls 2 or 3 runs of 5 went over.
 Most of that time was in `repeat`, which the engine did a character at a time, and now does at once. That gives this example room, and no more: CPU time varies with the state of the processor's
 caches, so a call that is close to its limit may still fall on either side.
+
+**Found by** the independent reviews of b050f8b.

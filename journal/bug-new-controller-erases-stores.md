@@ -20,3 +20,5 @@ Halting a node that is sent another map would have left pulses, which say how fa
 
 **Cost.** The greeting is 16 bytes longer, and of version 3. The folder has a new file, `founding.json`; an older one counts as having met its
 cluster if it has `controllers.json`.
+
+**Found by** the independent reviews of b050f8b.

@@ -9,3 +9,5 @@
 **Test.** `there_is_a_date_though_most_machines_have_been_off_since_before_the_controllers_started`.
 
 **What it cost.** Nothing. In such a cluster a gateway that starts together with the controllers is ready after 10 s.
+
+**Found by** the independent reviews of b050f8b.

@@ -9,3 +9,5 @@
 **Test.** `an_old_folder_stays_until_the_store_itself_is_synced_whatever_its_last_process_reported`.
 
 **Cost.** None.
+
+**Found by** the independent reviews of b050f8b.

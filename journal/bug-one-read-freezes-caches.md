@@ -9,3 +9,5 @@
 **Tests.** `a_long_read_is_fetched_in_pieces` and `many_parts_of_one_set_cost_about_as_much_as_of_many` in `crates/sim/tests/read_path/costs.rs`.
 
 **Cost.** A round trip to the stores for each piece. Thousands of parts of one collection take several reads to be cached. Not measured.
+
+**Found by** the independent reviews of b050f8b.

@@ -10,3 +10,5 @@ just been hidden left the screen and came back.
 **Test.** "the page asks for one timeline at a time", in `console/test/pages.test.mjs`.
 
 **The cost.** The refresh after a click waits for one that is under way.
+
+**Found by** the independent reviews of b050f8b.

@@ -9,3 +9,5 @@
 **Tests.** `the_command_keeps_the_tokens_of_calls_that_ended_meanwhile_and_its_keys_have_dates`.
 
 **What it cost.** The folder has a file `session.lock`.
+
+**Found by** the independent reviews of b050f8b.

@@ -18,3 +18,5 @@ A callback that a program keeps in a list of its own, and never calls, is only d
 
 **An independent check** found that a call which settled a promise in a module's variable took other calls' waits off its own count, and so hid its parked work.
 Each wait now names its call (`settling_a_promise_that_others_wait_for_hides_no_parked_work`). That takes 8 more bytes.
+
+**Found by** the independent reviews of b050f8b.

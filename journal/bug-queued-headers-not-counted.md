@@ -9,3 +9,5 @@
 **Tests.** `a_queued_calls_headers_count_against_its_apps_memory`.
 
 **What it cost.** Nothing.
+
+**Found by** the independent reviews of b050f8b.

@@ -13,3 +13,5 @@ the keys stayed unreadable.
 **Test.** `read_errors_on_every_store_need_no_room_for_a_second_copy`, on disks that are 70% full.
 
 **Cost.** None measured. The sound values of a file that had a bad one stay there until garbage is collected.
+
+**Found by** the independent reviews of b050f8b.

@@ -34,3 +34,5 @@ receipt's life before its date, and whatever is before it by today's clocks.
 
 **Cost.** If any lost record is kept, keys that were made during the outage get 410 too. So they do if all the stores of some span
 are down at the settlement. Those may or may not have folded the key's first try, and no node that is up can tell, so it is refused until they are back.
+
+**Found by** the independent reviews of b050f8b.

@@ -19,3 +19,5 @@ leader of every ledger. If a ledger trims between its answer and the record, the
 
 **An independent check** read a damaged folder of the earlier build, and gave up its id: the later write was kept. An older write whose
 row is sound now [needs the flag](bug-recover-erases-sound-rows.md), and is then salvaged.
+
+**Found by** the independent reviews of b050f8b.

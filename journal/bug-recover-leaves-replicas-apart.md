@@ -34,3 +34,5 @@ take `a` back. To prevent it, no store could fold until every range's stores had
 would stop all the others.
 An independent check agreed. Keeping each fold apart would let stores go back to a time that all have reached, but that gives up acknowledged
 writes which still have a copy, and most of those are whole requests.
+
+**Found by** the independent reviews of b050f8b.

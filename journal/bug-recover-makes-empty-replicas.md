@@ -13,3 +13,5 @@ It counts as a replica only if every store is up and none has ever had a record.
 `a_log_that_begins_afresh_does_not_pass_for_the_whole_history_or_take_an_old_key_as_new`.
 
 **Cost.** As there.
+
+**Found by** the independent reviews of b050f8b.

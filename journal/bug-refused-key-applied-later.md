@@ -17,3 +17,5 @@ gives the cluster's date, by which the client dates later keys.
 **An independent check** found that the client and `hence call` had lost their way out when the cluster refuses the date that its own clocks show, as it does after they have
 been set back: every mutation would have failed until that date had passed. They now go on with keys that have no date. The tests are "later keys have no date if the cluster
 refuses its own" (client) and `a_refused_key_gives_way_to_one_with_the_clusters_date_unless_it_had_that`.
+
+**Found by** the independent reviews of b050f8b.

@@ -9,3 +9,5 @@
 **Test.** `crates/sim/tests/read_path/ranges.rs`.
 
 **Cost.** The first such read still fails, after 3 s. While a range has no store, the machines that read it are sent each new map. A cache server's heartbeat may now carry `Detail::AwaitsMap`.
+
+**Found by** the independent reviews of b050f8b.

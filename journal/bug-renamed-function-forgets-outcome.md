@@ -11,3 +11,5 @@ refuse that key after the function had come back.
 **Tests.** `a_retry_gets_its_outcome_after_its_function_has_gone` (end to end).
 
 **What it cost.** For two lives of a receipt such a 404 needs an executor and a ledger. `Request` and `Attempt` each have a new field, and `Verdict` and `Refusal` a new variant. None is on disk.
+
+**Found by** the independent reviews of b050f8b.

@@ -22,3 +22,5 @@ fields, versions, feeds, one id many times in a fan-out, `onlySeen`). None held 
 And since elements are [kept packed](bug-large-map-rewritten-each-tick.md), each op on a member unpacked and packed all its inserts, which undid the binary search. An element is now copied once, and
 `Value::apply_all` unpacks a member once for all its ops. `a_large_element_is_not_copied_for_each_op_of_a_change` fails without either. A change's ops on a set are now sorted first; not measured.
 A later check compared such changes with a plain model, and found no difference. That test, `a_change_keeps_the_order_of_each_members_inserts_and_removes`, fails if the sort is not stable.
+
+**Found by** the independent reviews of b050f8b.

@@ -10,3 +10,5 @@ record was repeated, and that store alone laid the import over the id again.
 **Test.** `a_repeated_import_is_not_laid_over_ids_that_were_given_up_since`.
 
 **Cost.** One write of the manifest, for which such a store's frontier waits.
+
+**Found by** the independent reviews of b050f8b.

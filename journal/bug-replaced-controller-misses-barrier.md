@@ -33,3 +33,5 @@ That asks for one member more in a council of four or six, and no more in one of
 `known_issue_a_clone_of_a_running_controller_at_its_address_counts_in_a_second_majority`. To the near side it is exactly a controller that has restarted while others are lost, and there it must go on.
 Making leases depend on etcd would stop requests whenever that is down. Two clones at new addresses can also vouch for each other. Counting only controllers that have not moved would end that,
 but then a cluster in which every address changes would need an operator whenever one machine is missing.
+
+**Found by** the independent reviews of b050f8b.

@@ -37,3 +37,5 @@ addresses that the map lacks (`a_folder_that_was_replaced_by_one_at_another_path
 (`known_issue_a_folder_that_was_replaced_while_etcd_was_down_takes_its_name_back_if_etcd_is_not_told`). That is as if one disk had rolled back, and the newer folder is refused but unharmed.
 Until that write, the registry is the same as if the old folder had never been replaced. Waiting for etcd closes it, but nodes are to start without it.
 It also wins if the map has not changed at all since it last took the name, as no tenure is then free below the next claimant's.
+
+**Found by** the independent reviews of b050f8b.

@@ -11,3 +11,5 @@ none from before the range came back. A peer's copy is never committed below the
 **Test.** `rows_that_are_read_again_just_after_their_range_is_given_back_miss_no_record`.
 
 **Cost.** None.
+
+**Found by** the independent reviews of b050f8b.

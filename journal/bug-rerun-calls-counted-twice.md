@@ -24,3 +24,5 @@ That was not enough. With some 30,000 calls waiting, one collection of cycles ou
 and the tree grew again from nothing until the request's time was up, even a tree that broke no limit. Counting dropped runs had hidden this. A step's first collection
 is now no part of its slice, though it is of its CPU time (`a_long_collection_among_others_objects_cuts_no_call_off`). On a busy machine and an unoptimised build, endless
 calls with affinities now get their 422 in 1 to 6 s, at about 200 MB.
+
+**Found by** the independent reviews of b050f8b.

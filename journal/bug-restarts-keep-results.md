@@ -12,3 +12,5 @@ others copy. Each is a lower bound by monotonic clocks, so no receipt goes early
 **Cost.** An unsynced write of 800 bytes on each member, every 10 s by default. `Ages` is a new step. The folder's format is as it was.
 
 An independent check read this for a way to make a receipt go early, by a copy, an old disk or an operator's recovery, and found none.
+
+**Found by** the independent reviews of b050f8b.

@@ -31,3 +31,5 @@ The tests are `rule_101_…` and `rule_103_…` in `restores.rs`. While every no
 (`a_restart_of_every_node_needs_no_operator_…`).
 
 At first a node knew that it was emptied only until it restarted. [Its disk now says so](bug-emptied-node-passes-for-a-witness.md).
+
+**Found by** the independent reviews of b050f8b.

@@ -6,3 +6,5 @@ old logs, and the retry of an acknowledged write was saved anew.
 **Cause, fix and cost** are those of [the empty log](bug-restored-registry-empties-ledger.md). The third now has the later epoch on its disk.
 
 **Test.** `two_members_that_died_and_one_that_moved_on_do_not_fork_the_log`, in which the nodes that hold the log are still down.
+
+**Found by** the independent reviews of b050f8b.

@@ -7,3 +7,5 @@ first one's log.
 before, so they count as silent in the roll call.
 
 **Test.** `rule_70_two_empty_disks_wait_for_the_nodes_that_know_better`.
+
+**Found by** the independent reviews of b050f8b.

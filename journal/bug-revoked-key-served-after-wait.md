@@ -10,3 +10,5 @@ gateway has that. A lease that has not lapsed is renewed regardless, or every de
 **Tests.** `a_call_that_has_waited_for_a_lease_is_judged_by_the_new_map_even_if_that_comes_last`.
 
 **What it cost.** `Grant` has a new field. A gateway that has missed a deploy serves again one renewal later than it did.
+
+**Found by** the independent reviews of b050f8b.

@@ -9,3 +9,5 @@
 **Tests.** "a refusal says that nothing was applied only of a key that was never sent before".
 
 **What it cost.** A caller that gives a fresh key of its own is told "unknown" where "no" would be true.
+
+**Found by** the independent reviews of b050f8b.

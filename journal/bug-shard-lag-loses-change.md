@@ -17,3 +17,5 @@ compares cached and pushed rows with the model. Without the fix 3 of its first 1
 **Cost.** A cache server hashes each change's key twice more; not measured. No message changed. `scripts/test` takes about half a minute longer on four cores.
 
 **An independent check** saw both tests fail with the fix taken out, and ran several thousand unused seeds of the new series with no failure. Six seeds of the usual series had the plans that they had before.
+
+**Found by** the independent reviews of b050f8b.

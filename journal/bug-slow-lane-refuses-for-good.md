@@ -11,3 +11,5 @@ and had no lane to send it to.
 **Test.** `a_slow_lane_goes_on_serving_a_function_whose_calls_waited_in_a_wrecked_engine`, in `executor/tests/executor/refusals.rs`.
 
 **The cost.** None beyond that rule's.
+
+**Found by** the independent reviews of b050f8b.

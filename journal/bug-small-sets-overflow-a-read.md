@@ -17,3 +17,5 @@ Two end-to-end tests had pinned the old limit. In `reads_that_can_never_fit_are_
 
 **An independent check** found that no test showed any longer that a cache server stops *fetching*, as `readOften` is now one want. `a_read_stops_fetching_once_it_has_an_answers_worth` does, and `hostile.rs` asks
 for 10 GB in 10,000 distinct pages and then looks at every node's peak memory.
+
+**Found by** the independent reviews of b050f8b.

@@ -9,3 +9,5 @@
 **Tests.** `seniority_lasts_only_while_the_client_keeps_trying`.
 
 **What it cost.** A function that sheds remembers its refusals in 12 MiB, up from 8.
+
+**Found by** the independent reviews of b050f8b.

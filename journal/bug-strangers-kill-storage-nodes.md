@@ -20,3 +20,5 @@ role's thread has to spare.
 
 **An independent check** flooded every port from the members' own address, with silence and half handshakes, under a limit of 1,024 files. Storage nodes that were
 killed meanwhile were whole again within a second.
+
+**Found by** the independent reviews of b050f8b.

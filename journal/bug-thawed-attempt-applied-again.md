@@ -47,3 +47,5 @@ To record the delay in the horizon would be exact, but changes a ledger's files.
   when a call reaches a gateway's machine. After a receipt's life such a key counts as new, so this breaks no promise. A UUIDv7 key is safe there too.
 
 **A third check** froze and killed members six times under 5,000 calls with undated keys, with a life of 10 s. None got 504, and each was applied once.
+
+**Found by** the independent reviews of b050f8b.

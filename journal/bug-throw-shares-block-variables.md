@@ -12,3 +12,5 @@ since an error was caught past the entry to its scope, so that entry is moved to
 **Test.** `a_block_that_a_throw_ends_has_its_own_variables`, in `runtime/tests/language.rs`.
 
 **Cost.** One instruction for each captured variable of a block. Not measured.
+
+**Found by** the independent reviews of b050f8b.

@@ -11,3 +11,5 @@ linear.
 **Test.** `a_shortened_array_with_holes_keeps_nothing_beyond_its_length`, in `runtime/tests/language.rs`.
 
 **Cost.** Not measured. No format or message changed.
+
+**Found by** the independent reviews of b050f8b.

@@ -37,3 +37,5 @@ A container with a network of its own is a machine, as a virtual machine is. Fro
 
 An independent check moved the address that stood for a machine to another machine. The nodes that it left kept the mark, so the two counted as one, and the loss of a third could have stopped writes.
 They now get a mark of their own (`an_address_that_floats_to_another_machine_does_not_make_one_of_the_two`). An address that every machine has, such as a bridge's, does no harm, as no node is at it.
+
+**Found by** the independent reviews of b050f8b.

@@ -28,3 +28,5 @@ Either now only makes the member [begin again](bug-cut-short-founding-is-stuck.m
 
 An independent check started only one of two members that had lost their disks. It said that it waited for most members, though most were up: the refused connection to the other had hidden
 etcd's own reason, and so the remedy. That reason is now kept (`a_member_that_is_down_does_not_hide_why_the_others_add_none`).
+
+**Found by** the independent reviews of b050f8b.

@@ -10,3 +10,5 @@ with 504. The client's retry goes to an executor that answers.
 **Tests.** `a_call_whose_two_executors_stay_frozen_is_soon_told_to_retry` (gateway) and `a_call_whose_two_executors_stay_frozen_is_soon_refused` (executor).
 
 **The cost.** A call whose two executors both stall for over 3 s is now retried by its client, where it might have been answered.
+
+**Found by** the independent reviews of b050f8b.

@@ -15,3 +15,5 @@ makes a role count as down. Every command that asks for the status prefers one t
 
 An independent check restarted everything, and an import that began then failed half a second after the controllers were back. It had asked them once, waited for etcd, and not asked again,
 as the registry listed the same ones. Now it does (`a_command_asks_the_controllers_again_after_it_has_waited_for_the_registry`). If all are frozen, a command takes 2 s longer to fail.
+
+**Found by** the independent reviews of b050f8b.

@@ -4,22 +4,23 @@ Reviews of b050f8b reproduced about a hundred bugs, and later checks found more.
 
 ## Speed
 
-b050f8b and 4e718ec took turns, three times each, on a machine of 32 cores that ran nothing else:
+b050f8b and 4a9e009 took turns, three times each, on a machine of 32 cores that ran nothing else:
 
 ```sh
 scripts/measure -- --users 25000 --posts 4 --rate 16000
 ```
 
-| | b050f8b | 4e718ec | Medians |
+| | b050f8b | 4a9e009 | Medians |
 |---|--:|--:|--:|
-| CPU for a request, µs | 165, 170, 162 | 177, 201, 196 | +19% |
-| Of that, in executors | 61, 64, 61 | 70, 79, 76 | +24% |
-| Reads' p99, ms | 3.06, 3.10, 3.18 | 3.33, 3.47, 3.50 | +12% |
-| Writes' p99, ms | 13.76, 14.14, 13.95 | 14.14, 14.53, 14.46 | +4% |
-| Barriers' p99, ms | 19.71, 19.97, 19.45 | 20.22, 20.22, 20.73 | +3% |
-| Memory, MB | 791, 728, 807 | 838, 837, 832 | +6% |
+| CPU for a request, µs | 151, 163, 170 | 171, 194, 182 | +12% |
+| Of that, in executors | 57, 61, 64 | 69, 77, 73 | +19% |
+| Reads' p99, ms | 3.06, 3.10, 3.13 | 3.49, 3.31, 3.42 | +10% |
+| Writes' p99, ms | 13.44, 13.70, 13.95 | 14.14, 14.40, 14.08 | +3% |
+| Barriers' p99, ms | 19.71, 19.45, 19.71 | 23.68, 19.71, 19.84 | +1% |
+| Memory, MB | 777, 720, 748 | 793, 877, 813 | +9% |
 
-The figures are rough: the three pairs differ by 7%, 18% and 21% in CPU. The same comparison gave +12% for 858d515 and +9% for 7cd04be, which had fewer of the fixes.
+The figures are rough: the three pairs differ by 13%, 19% and 7% in CPU. The same comparison gave +19% for 4e718ec, +12% for 858d515 and +9% for 7cd04be, which had fewer of the fixes.
+The few fixes after 4a9e009 were not measured.
 
 No run had a wrong answer or a refusal. A local cluster now uses TLS between its nodes, tables of ids use a keyed hash, and executors watch what memos can
 reach; their shares were not measured apart. Nor were the top rate, cold data, or separate machines.
