@@ -5,6 +5,7 @@
 //! again from its view, and every view is held against what its client had been shown.
 
 mod losses;
+mod newcomers;
 #[cfg(test)]
 mod tests;
 
@@ -18,12 +19,14 @@ use serde_json::Value;
 use wire::map::NodeId;
 use wire::message::append::Append;
 use wire::message::invoke::{Invoke, Outcome};
+use wire::message::oversee::Oversee;
 use wire::message::publish::Publish;
 use wire::message::replicate::{Replicate, Step};
 use wire::{Address, Message};
 
 use crate::workload::program::{Family, Program};
 pub use losses::{Losses, Portion};
+pub use newcomers::Described;
 
 /// An import comes after all other records of its time, so its stamp here names this ledger. The first one saves it.
 const IMPORTS: LedgerId = (Stamp::MAX_LEDGERS - 1) as LedgerId;
@@ -45,6 +48,7 @@ pub struct History {
     /// In order.
     pub imports: Vec<Imported>,
     pub losses: Losses,
+    pub described: Described,
     /// What was wrong on sight.
     pub complaints: Vec<String>,
     /// Every record that a leader has sent to a member, saved or not.
@@ -178,6 +182,7 @@ impl History {
             inspections: Vec::new(),
             imports: Vec::new(),
             losses: Losses::default(),
+            described: Described::default(),
             complaints: Vec::new(),
             stamped: BTreeMap::new(),
             unanswered: BTreeMap::new(),
@@ -218,6 +223,9 @@ impl History {
                 self.stamped.extend(Vec::from_iter(marked));
             }
             Message::Append(Append::Fetched(_, Some(record))) => self.note_record(record),
+            Message::Oversee(Oversee::Described { ledger, description }) => {
+                self.described.note(*ledger, from, description.whole);
+            }
             Message::Invoke(Invoke::Request(request)) => {
                 let number = request.arguments.split([':', ',']).nth(1).and_then(|first| first.parse().ok());
                 let number = number.expect("a program begins with its request");
