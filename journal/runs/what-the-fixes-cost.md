@@ -72,6 +72,7 @@ and HAProxy has [two more rules](../bug-balancers-refusals-lack-cors.md) for eac
 | `hence ledger recover` | Most controllers to pass the new epoch. Caches then start empty, even if nothing was lost | [Holes](../bug-cache-outlasts-a-hole.md), [forks](../bug-caches-outlast-a-fork.md) |
 | `hence storage recover` | Every store that has sound keys of a damaged id, and a second more for about each 16,000 keys that need a loan | [Salvage](../bug-salvage-picks-the-worse-store.md), [loans](../bug-recover-undoes-a-lost-delete.md) |
 | `hence storage recover` | Every store that is up and can read no file | [Read errors](../bug-salvage-during-a-read-error.md) |
+| A ledger's read that meets bad sectors | 32 tries of each, or about 100 ms of failures in all | [Read errors](../bug-ledger-read-errors-that-pass.md) |
 | Reads of an id whose damaged replica has the most of a loss | Its salvage | [Salvage](../bug-salvage-picks-the-worse-store.md) |
 | Ledgers' trimming, after records were lost | The stores to copy the best rows | [Losses](../bug-range-lost-with-one-store.md) |
 | A guarded mutation, after records were lost | A snapshot past the loss | [Guards](../bug-guard-forgets-a-lost-write.md) |

@@ -114,6 +114,10 @@ impl Disk for MeteredDisk {
         self.disk.read(name, offset, length)
     }
 
+    fn was_last_read_partial(&self) -> bool {
+        self.disk.was_last_read_partial()
+    }
+
     fn commit(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         while self.meter.is_frozen.load(Relaxed) {
             thread::park();

@@ -12,7 +12,8 @@ use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::{BLOCK_BYTES, PIECE_BYTES, read_salvaging};
+use crate::salvage::{Patience, salvage_patiently};
+use crate::{BLOCK_BYTES, PIECE_BYTES};
 
 /// The most reads that one thread has at the disk.
 const QUEUE_DEPTH: usize = 64;
@@ -69,6 +70,11 @@ pub fn read_directly(reads: &[Option<(&File, Range<u64>)>]) -> Vec<Option<Extent
 
 /// Reads what the disk holds in an extent, or as much of it as the file has. Lost blocks read as zeroes.
 pub fn read_from_device(path: &Path, extent: Range<u64>) -> io::Result<Vec<u8>> {
+    read_patiently(path, extent, &mut Patience::default())
+}
+
+/// Does as [`read_from_device`] does, but tries a block again for as long as `patience` lasts.
+pub fn read_patiently(path: &Path, extent: Range<u64>, patience: &mut Patience) -> io::Result<Vec<u8>> {
     let (file, direct) = (File::open(path)?, open_direct(path));
     let (end, mut bytes) = (extent.end.min(file.metadata()?.len()), Vec::new());
     for start in (extent.start..end).step_by(PIECE_BYTES) {
@@ -79,7 +85,7 @@ pub fn read_from_device(path: &Path, extent: Range<u64>) -> io::Result<Vec<u8>> 
             Some(read) if !read.as_ref().is_err_and(|error| error.kind() == ErrorKind::InvalidInput) => read,
             _ => file.read_at(buffer, at),
         };
-        read_salvaging(buffer, piece.offset, |buffer, at| read(buffer, at).map(drop))?;
+        salvage_patiently(buffer, piece.offset, patience, |buffer, at| read(buffer, at).map(drop))?;
         bytes.extend_from_slice(piece.as_ref());
     }
     Ok(bytes)

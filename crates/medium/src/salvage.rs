@@ -1,8 +1,49 @@
 //! Reading around the sectors that a disk has lost.
 
 use std::io;
+use std::time::{Duration, Instant};
 
 use crate::BLOCK_BYTES;
+
+/// A disk that fails every other read fails this many in a row once in billions.
+const TRIES: u32 = 32;
+
+/// How long a reader goes on trying blocks that fail. The default is to try each once.
+#[derive(Default)]
+pub struct Patience {
+    /// Only failures use it up. A disk that is slow to fail has been trying again by itself.
+    left: Duration,
+    /// Whether any block has been read as zeroes.
+    pub has_given_up: bool,
+}
+
+impl Patience {
+    /// Each block is tried many times, until the failures of all have taken `limit`.
+    pub fn new(limit: Duration) -> Patience {
+        Patience { left: limit, has_given_up: false }
+    }
+
+    #[allow(clippy::disallowed_methods, reason = "no simulation has a real disk")]
+    fn fill(
+        &mut self,
+        block: &mut [u8],
+        mut read: impl FnMut(&mut [u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        for _ in 0..TRIES {
+            let began = Instant::now();
+            match read(block) {
+                Err(error) if is_read_error(&error) => self.left = self.left.saturating_sub(began.elapsed()),
+                outcome => return outcome,
+            }
+            if self.left.is_zero() {
+                break;
+            }
+        }
+        block.fill(0);
+        self.has_given_up = true;
+        Ok(())
+    }
+}
 
 /// Whether a read failed because the disk or its file system cannot give those bytes, for now or for good.
 pub fn is_read_error(error: &io::Error) -> bool {
@@ -14,6 +55,16 @@ pub fn is_read_error(error: &io::Error) -> bool {
 pub fn read_salvaging(
     buffer: &mut [u8],
     offset: u64,
+    read: impl FnMut(&mut [u8], u64) -> io::Result<()>,
+) -> io::Result<()> {
+    salvage_patiently(buffer, offset, &mut Patience::default(), read)
+}
+
+/// Does as [`read_salvaging`] does, but tries a block again for as long as `patience` lasts.
+pub(crate) fn salvage_patiently(
+    buffer: &mut [u8],
+    offset: u64,
+    patience: &mut Patience,
     mut read: impl FnMut(&mut [u8], u64) -> io::Result<()>,
 ) -> io::Result<()> {
     match read(buffer, offset) {
@@ -26,10 +77,7 @@ pub fn read_salvaging(
     while let Some(block) = rest.split_off_mut(..rest.len().min(BLOCK_BYTES - at as usize % BLOCK_BYTES))
         && !block.is_empty()
     {
-        match read(block, at) {
-            Err(error) if is_read_error(&error) => block.fill(0),
-            outcome => outcome?,
-        }
+        patience.fill(block, |block| read(block, at))?;
         at += block.len() as u64;
     }
     Ok(())
@@ -56,5 +104,26 @@ mod tests {
         assert_eq!(read(libc::EIO, 1).unwrap(), []);
         assert_eq!(read(libc::EIO, 2).unwrap(), Vec::from_iter(BLOCK_BYTES..2 * BLOCK_BYTES));
         assert!(read(libc::ENOMEM, 1).is_err());
+    }
+
+    #[test]
+    fn rule_420_a_patient_reader_gives_up_only_a_block_that_keeps_failing() {
+        let read = |limit: Duration, failures_in_a_row: u32| {
+            let (mut buffer, mut patience, mut reads) = (vec![9; 3 * BLOCK_BYTES], Patience::new(limit), 0);
+            salvage_patiently(&mut buffer, 0, &mut patience, |bytes, _| {
+                reads += 1;
+                if reads % (failures_in_a_row + 1) != 0 {
+                    return Err(io::Error::from_raw_os_error(libc::EIO));
+                }
+                bytes.fill(1);
+                Ok(())
+            })
+            .unwrap();
+            assert_eq!(patience.has_given_up, buffer.contains(&0));
+            (patience.has_given_up, reads)
+        };
+        assert_eq!(read(Duration::MAX, 20), (false, 63));
+        assert_eq!(read(Duration::MAX, 1000), (true, 1 + 3 * TRIES));
+        assert_eq!(read(Duration::ZERO, 20), (true, 4));
     }
 }

@@ -180,6 +180,13 @@ pub fn advice(status: &Status) -> Option<String> {
         "{who} rather than risk acknowledged writes. Starting the nodes that are down loses nothing. If they \
          are gone for good, `hence ledger recover` goes on with what is left, for every such ledger"
     );
+    let keeps_files =
+        |report: &Report| report.gauges.iter().any(|(name, count)| name == "kept_files" && *count > 0.0);
+    if status.roles.iter().any(|role| role.up && role.role == Role::Ledger && keeps_files(&role.report)) {
+        advice += ". But do not recover yet: files are kept as damaged, and may only have failed to read. Once the \
+                   disks read again, restart the ledger's nodes. If it still waits, see \"A ledger's damaged files\" \
+                   in docs/operating.md";
+    }
     if complaints(status).iter().any(|complaint| complaint.contains("cannot be sure")) {
         advice += ". Members that have all restarted cannot show that their disks are not old copies";
         if status.map.settings.recover_after.is_zero() {

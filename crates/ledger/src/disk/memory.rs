@@ -32,6 +32,9 @@ struct State {
     unsynced: BTreeSet<String>,
     failing: Option<u64>,
     counts: Counts,
+    /// Files whose reads fail from some byte on.
+    unreadable: BTreeMap<String, usize>,
+    was_last_read_partial: bool,
 }
 
 /// What a disk has been asked to do, over all its life.
@@ -63,13 +66,24 @@ impl MemoryDisk {
                 state.files.0.entry(name).and_modify(|bytes| *bytes = torn(bytes, draw).to_vec());
             }
         }
-        *state = State { files: std::mem::take(&mut state.files), counts: state.counts, ..State::default() };
+        let (files, unreadable) = (std::mem::take(&mut state.files), std::mem::take(&mut state.unreadable));
+        *state = State { files, unreadable, counts: state.counts, ..State::default() };
     }
 
     /// From now until `crash`, a commit writes some or all of its bytes and then fails. This is
     /// also how to lose power in the middle of one.
     pub fn fail(&self, draw: u64) {
         self.state().failing = Some(draw);
+    }
+
+    /// Has reads of a file fail from byte `from` on, through crashes too. No byte changes, and a scrub is not affected.
+    pub fn fail_reads(&self, file: &str, from: usize) {
+        self.state().unreadable.insert(file.into(), from);
+    }
+
+    /// Ends every [`MemoryDisk::fail_reads`].
+    pub fn mend_reads(&self) {
+        self.state().unreadable.clear();
     }
 
     pub fn image(&self) -> Image {
@@ -204,7 +218,16 @@ impl Disk for MemoryDisk {
         state.counts.reads += 1;
         let file = state.files.0.get(name).ok_or_else(|| missing(name))?;
         let rest = file.get(offset as usize..).unwrap_or_default();
-        Ok(rest[..length.min(rest.len())].to_vec())
+        let mut bytes = rest[..length.min(rest.len())].to_vec();
+        let sound =
+            state.unreadable.get(name).map_or(usize::MAX, |from| from.saturating_sub(offset as usize));
+        state.was_last_read_partial = sound < bytes.len();
+        bytes.iter_mut().skip(sound).for_each(|byte| *byte = 0);
+        Ok(bytes)
+    }
+
+    fn was_last_read_partial(&self) -> bool {
+        self.state().was_last_read_partial
     }
 
     fn commit(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -394,6 +394,11 @@ impl Files {
         self.read(name, 0..u64::from(u32::MAX))
     }
 
+    /// See [`Disk::was_last_read_partial`].
+    pub fn was_last_read_partial(&self) -> bool {
+        self.disk.was_last_read_partial()
+    }
+
     pub fn put(&mut self, name: Name, bytes: Vec<u8>) {
         let bytes = Arc::new(bytes);
         let ticket = self.queue(Chore::Put { name: name.to_string(), bytes: bytes.clone() });

@@ -110,8 +110,11 @@ impl Log {
     fn load_segment(&mut self, name: Name, names: &[Name], cx: &mut Context) -> io::Result<bool> {
         let watermark = name.with_kind(Kind::Watermark);
         let mut synced = if names.contains(&watermark) { cx.files.read_watermark(watermark)? } else { 0 };
+        let is_length_unknown = names.contains(&watermark) && cx.files.was_last_read_partial();
         let exists = names.contains(&name);
         let bytes = if exists { cx.files.read_whole(name)? } else { Vec::new() };
+        // Rule 421. With its watermark unread, any part that cannot be read may have been synced.
+        let is_end_unknown = is_length_unknown && exists && cx.files.was_last_read_partial();
         let (mut end, mut damaged_at) = (0, None);
         for (range, body) in name.framing().frames_past_damage(&bytes) {
             synced = synced.max(range.end);
@@ -124,11 +127,12 @@ impl Log {
             self.segments.note(name, &batch, end);
             self.has_lost_its_end = false;
         }
-        if end < synced {
+        if end < synced || is_end_unknown {
             damaged_at.get_or_insert(end);
             self.has_lost_its_end = true;
         }
         match damaged_at {
+            Some(_) if is_end_unknown => cx.files.note_damage(name, "its watermark is unreadable too"),
             Some(at) if exists => {
                 cx.files.note_damage(name, format_args!("byte {at} of {synced} is unreadable"))
             }
@@ -138,7 +142,7 @@ impl Log {
             None => {}
         }
         // A crash may have come between a sync and its watermark. That batch counts from now on.
-        if end > 0 {
+        if end > 0 && !is_end_unknown {
             cx.files.write_watermark(name, synced)?;
         }
         Ok(end > 0)

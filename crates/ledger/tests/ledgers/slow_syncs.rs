@@ -28,6 +28,10 @@ impl Disk for TimedDisk {
     fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         self.0.read(name, offset, length)
     }
+    fn was_last_read_partial(&self) -> bool {
+        self.0.was_last_read_partial()
+    }
+
     fn commit(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         SYNC.with_borrow(|(meter, time)| meter.spend(*time));
         self.0.commit(name, offset, bytes)

@@ -1,6 +1,6 @@
 //! What a node cannot read is kept and reported, and never passes for a shorter log.
 
-use hence_ledger::{Damage, Disk, Tuning};
+use hence_ledger::{Chore, Damage, Disk, Tuning};
 use wire::map::NodeId;
 use wire::message::append::Verdict;
 
@@ -107,4 +107,108 @@ fn a_damaged_member_is_refilled_unaided_and_keeps_what_it_could_not_read() {
             assert!(harmed == sound || is_kept(&script, 0, &harmed.unwrap()), "{damage:?} in {name}");
         }
     }
+}
+
+fn restart_with_sound_disks(script: &mut Script) {
+    (0..3).for_each(|node| script.kill(node));
+    (0..3).for_each(|node| script.disk(node).mend_reads());
+    (0..3).for_each(|node| script.start(node));
+    script.wait(seconds(2));
+}
+
+fn expect_every_write(script: &mut Script) {
+    for key in 0..WRITES {
+        let verdict = script.request(key);
+        assert!(matches!(verdict, Verdict::Earlier { .. }), "a sound file is not read again: {verdict:?}");
+    }
+    script.wait(seconds(1));
+    assert_eq!(script.audit(), NO_PROBLEMS);
+    assert_eq!(script.replay().keys, Vec::from_iter(0..WRITES));
+}
+
+/// Starts the members while reads of the end of each log fail, and of its watermark. Returns what the logs hold.
+fn start_without_watermarks(script: &mut Script, readable_percent: usize) -> Vec<(NodeId, Vec<u8>)> {
+    let mut logs = Vec::new();
+    for node in 0..3 {
+        let watermark = files(script, node, ".synced").pop().unwrap();
+        let log = watermark.replace(".synced", ".log");
+        let bytes = contents(script, node, &log).unwrap();
+        script.disk(node).fail_reads(&watermark, 0);
+        script.disk(node).fail_reads(&log, bytes.len() * readable_percent / 100);
+        logs.push((node, bytes));
+    }
+    (0..3).for_each(|node| script.start(node));
+    logs
+}
+
+#[test]
+fn rule_421_a_log_whose_watermark_cannot_be_read_either_is_kept_and_never_passes_for_a_shorter_one() {
+    for readable_percent in [50, 0] {
+        let mut script = stopped_after_writes(Tuning::default());
+        let logs = start_without_watermarks(&mut script, readable_percent);
+        let verdict = script.request(WRITES - 1);
+        assert!(matches!(verdict, Verdict::NotNow), "{verdict:?}");
+        (0..3).for_each(|node| script.disk(node).mend_reads());
+        assert!(logs.iter().all(|(node, bytes)| is_kept(&script, *node, bytes)));
+    }
+}
+
+/// Does as the operator's guide says.
+fn follow_the_guide(script: &mut Script) {
+    let asks = |script: &Script| script.waiting_for().iter().any(|it| it.contains("hence ledger recover 0"));
+    restart_with_sound_disks(script);
+    if asks(script) {
+        for node in 0..3 {
+            script.kill(node);
+            let mut disk = script.disk(node).clone();
+            disk.crash(1);
+            let kept =
+                [".log.damaged", ".copy.damaged", ".receipts.damaged"].map(|end| files(script, node, end));
+            for name in kept.into_iter().flatten() {
+                disk.queue(Chore::Rename { to: name.replace(".damaged", ""), name });
+                let done = disk.chores_finished();
+                while disk.chores_done().unwrap() == done {}
+            }
+        }
+        restart_with_sound_disks(script);
+    }
+    if asks(script) {
+        script.recover();
+    }
+}
+
+/// Starts the members while they can read none of their files of one kind, which are then set aside.
+fn started_without(extension: &str) -> Script {
+    let mut script = stopped_after_writes(small());
+    for node in 0..3 {
+        files(&script, node, extension).iter().for_each(|name| script.disk(node).fail_reads(name, 0));
+        script.start(node);
+    }
+    script.wait(seconds(2));
+    assert!((0..3).all(|node| !files(&script, node, ".damaged").is_empty()));
+    script
+}
+
+#[test]
+fn the_guide_loses_nothing_that_only_failed_to_read() {
+    let mut scripts = Vec::from([".log", ".receipts"].map(started_without));
+    for readable_percent in [50, 0] {
+        let mut script = stopped_after_writes(Tuning::default());
+        start_without_watermarks(&mut script, readable_percent);
+        script.wait(seconds(2));
+        scripts.push(script);
+    }
+    for mut script in scripts {
+        follow_the_guide(&mut script);
+        expect_every_write(&mut script);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a sound file is not read again")]
+fn known_issue_a_file_that_every_member_failed_to_read_is_not_read_again() {
+    let mut script = started_without(".log");
+    restart_with_sound_disks(&mut script);
+    script.wait(seconds(10));
+    expect_every_write(&mut script);
 }
