@@ -11,3 +11,6 @@ Guards' turns are as they were, since a callee counts as running until it is set
 **Test.** `rule_355_a_caller_sees_a_callees_writes_only_once_it_has_seen_it_return`.
 
 **Cost.** The limit of 8 MiB is checked at the merge, so more than that can be held until then. It counts towards the executor's bound on memory, and can cause a refusal but no 422.
+
+**An independent tester** broke the first form of this. Callees that ended together were settled last first, and now their writes followed: of ten appends with one affinity, a feed had the last first.
+They are now settled in the order in which they end (`rule_355_callees_writes_are_merged_in_the_order_in_which_they_end`). With that, 583 random trees of callees under kills lost and repeated no write.

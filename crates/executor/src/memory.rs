@@ -92,7 +92,7 @@ impl Executor {
             }
             weight.incidental += call.writes.index_bytes();
             weight.incidental +=
-                call.unsettled.iter().map(|(_, writes)| wire::codec::size(writes)).sum::<usize>();
+                call.unsettled.iter().map(|(_, _, writes)| wire::codec::size(writes)).sum::<usize>();
             weight.own += own;
             weight.missed += if call.reruns.has_missed { own } else { 0 };
         }

@@ -89,6 +89,15 @@ const APP: &str = "import { mutation, query, register } from 'hence';
       });
       return (await Promise.all(peeks)).flat().includes(1);
     });
+    export const inOrder = mutation(async (ctx) => {
+      const lasts = [];
+      for (const affinity of 'abcdef') {
+        await Promise.all([1, 2, 3].map((to) => ctx.call(assign, { to }, { affinity })));
+        lasts.push(await balances.get(ctx, 'a'));
+      }
+      return lasts.join('');
+    });
+    export const assign = mutation((ctx, { to }) => balances.put(ctx, 'a', to));
     export const deposit = mutation((ctx, { id }) => balances.put(ctx, id, 1));
 
     export const one = query(() => 1);
@@ -177,6 +186,13 @@ fn returned(json: &str) -> Outcome {
 fn rule_355_a_caller_sees_a_callees_writes_only_once_it_has_seen_it_return() {
     for seed in 0..10 {
         assert_eq!(run("peek", "{}", 3, seed), returned("false"), "seed {seed}");
+    }
+}
+
+#[test]
+fn rule_355_callees_writes_are_merged_in_the_order_in_which_they_end() {
+    for seed in 0..10 {
+        assert_eq!(run("inOrder", "{}", 3, seed), returned(r#""333333""#), "seed {seed}");
     }
 }
 
