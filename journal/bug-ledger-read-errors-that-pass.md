@@ -27,3 +27,6 @@ No format or message changed.
 
 The attempt was to take back every `.damaged` file at a start. Done by hand it mends the test, but a node cannot safely do it: a copy that the ledger has
 gone on without is set aside under the same names, and beside a newer log it would pass for saved. Telling the two apart needs a new kind of name, which is a change of format, and was not made.
+
+**An independent tester** broke the guide's first test of which files to take back, which went by when they were renamed. A member that was down during a recovery renames its
+files when it returns, which may be in the next trouble. Taking those back revived receipts that had been given up, and a retry got a 200 without its write. The guide now goes by what the node has logged.
