@@ -12,3 +12,7 @@ To give another rerun for every dropped want was considered instead. But a funct
 **Tests.** `rule_353_plain_reads_use_up_no_reruns_of_the_removes_beside_them`, which left 641 of 900, and `callees_that_read_and_remove_from_another_set_in_each_run_still_end`.
 
 **Cost.** Plain reads beside a call that is to run again wait for its wants too: a trip more, and another for every 16,384 wants.
+
+**An independent tester** found one more form: up to 2,800 of 8,000 members were left by a request that also read 150 MB through a cache of 8. A job drops its copies once they weigh 64 MiB, and so
+dropped the inserts before their removes ran again. Those are now kept apart (`rule_353_what_a_remove_has_asked_for_outlasts_heavier_copies`). That alone still left 161 in one run of two, for a reason that was not traced,
+so a run in such a job also uses up no rerun. The cost is that a function which reads that much, and removes from other sets in each run, gets a 504.

@@ -82,7 +82,10 @@ impl Executor {
         let mut weights = Table::default();
         for (&id, call) in &self.work.calls {
             let Some(job) = self.work.jobs.get(&call.job) else { continue };
-            let incidental = job.run.wants.weight() + job.run.asking_bytes + job.run.fetched_bytes;
+            let incidental = job.run.wants.weight()
+                + job.run.asking_bytes
+                + job.run.fetched_bytes
+                + job.run.inserts.weight();
             let first = Weight { own: size_of::<Job>(), missed: 0, incidental };
             let weight = weights.entry(call.job).or_insert(first);
             let mut own = size_of::<Call>() + call.arguments.len() + call.writes.bytes(call.caller.is_some());

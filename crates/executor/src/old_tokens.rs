@@ -6,10 +6,31 @@
 //! If it may not, it covers just the token's snapshot.
 
 use causal::{View, rules};
-use lattice::{Key, Op, Selector, Tag, Value, Write};
+use lattice::{Adds, Key, Op, Selector, Tag, Value, Write};
+use wire::SecretTable;
 use wire::message::read::Want;
 
 use crate::job::{CallId, Work};
+
+/// The members that a job's removes have asked for, and the inserts of each once they have come. They are kept apart from
+/// its other copies, which may be dropped for their weight before the remove runs again (rule 353).
+#[derive(Default)]
+pub struct Inserts(SecretTable<Want, Option<Option<Adds>>>);
+
+impl Inserts {
+    pub fn note(&mut self, want: &Want, value: &Value) {
+        if let (Selector::Element(member), Value::Set(members)) = (&want.selector, value)
+            && value.answers(&want.selector)
+            && let Some(adds) = self.0.get_mut(want)
+        {
+            *adds = Some(members.element(member));
+        }
+    }
+
+    pub fn weight(&self) -> usize {
+        self.0.capacity() * size_of::<(Want, Adds)>()
+    }
+}
 
 impl Work {
     /// If this is such a remove, trades its references for a snapshot that covers no more of the member's inserts.
@@ -28,11 +49,16 @@ impl Work {
             .into_iter()
             .flatten()
             .find(|it| it.answers(&selector));
+        let want = Want { key: Key { family: write.family, id: id.clone() }, selector };
+        let adds = match known {
+            Some(Value::Set(members)) => Some(members.element(member)),
+            _ => run.inserts.0.entry(want.clone()).or_default().clone(),
+        };
         let mut through = seen.snapshot();
-        if let Some(Value::Set(members)) = known {
-            through = members.element(member).map_or(through, |adds| adds.seen_through(seen, snapshot));
+        if let Some(adds) = adds {
+            through = adds.map_or(through, |adds| adds.seen_through(seen, snapshot));
         } else if call.reruns.discount_run() {
-            run.wants.add(call_id, Want { key: Key { family: write.family, id: id.clone() }, selector });
+            run.wants.add(call_id, want);
             if run.missing.last() != Some(&call_id) {
                 run.missing.push(call_id);
                 self.missed.push(call.job);

@@ -34,6 +34,10 @@ const APP: &str = "import { mutation, register, set } from 'hence';
     });
     export const besideReads = mutation((ctx) => many(900, (n) => ctx.call(readAndUnhide, { id: `${n}` })));
     export const anyBesideReads = mutation((ctx) => many(100, (n) => ctx.call(readAndUnhide, { id: n, isEndless: true })));
+    export const beforeHeavy = mutation(async (ctx) => {
+        hidden.remove(ctx, 'post', 'eve', { onlySeen: true });
+        for (let n = 0; n < 40; n++) await hidden.has(ctx, `heavy${n}`, 'eve');
+    });
     export const besideLarge = mutation((ctx) =>
         Promise.all([many(12, (n) => ctx.call(read, `large${n}`).catch(() => {})), ctx.call(unhideAll, {})]));";
 
@@ -75,13 +79,15 @@ fn removes(function: &str, seen: View, age: Duration, settings: Settings, adds: 
     // By then it has stopped waiting for its cache to reach the snapshot.
     io.now = io.now + Duration::from_millis(25);
     executor.poll(io);
-    let mut reads = 0;
+    let members = vec![("eve".into(), adds.clone()), ("x".repeat(2 << 20).into(), adds.clone())];
+    let (heavy, mut reads) = (Value::Set(Arc::new(Elements::stretch(None, members, true))), 0);
     for _ in 0..1000 {
         while executor.poll(io) == io.now {}
         if let Some((server, Miss::Read { id, query, .. })) = io.misses.pop() {
             let values = query.wants.iter().map(|want| match want.key.id.as_str() {
                 id if id.starts_with("large") => Err(Unable::TooLarge),
                 id if id.starts_with("small") => Ok(Some(Value::Register(None))),
+                id if id.starts_with("heavy") => Ok(Some(heavy.clone())),
                 _ => Ok(Some(Value::Set(Arc::new(Elements::one("eve", Some(adds.clone())))))),
             });
             let filled = Miss::Filled { id, values: values.collect(), timing: Default::default() };
@@ -233,4 +239,11 @@ fn a_retry_has_seen_only_its_own_view_and_its_first_attempts() {
     let [(_, Invoke::Reply { reply: Ok(answer), .. })] = &io.sent[..] else { panic!("{:?}", io.sent) };
     token.unite(&attempt.view);
     assert_eq!(answer.token, token);
+}
+
+#[test]
+fn rule_353_what_a_remove_has_asked_for_outlasts_heavier_copies() {
+    let covered =
+        covered_by("beforeHeavy", token(), Duration::from_secs(3600), Settings::default(), &adds(&[1100]));
+    assert_eq!(covered, View::at(Time::from_millis(1100)));
 }
