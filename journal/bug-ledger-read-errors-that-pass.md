@@ -12,7 +12,7 @@ changed. The ledger then waited for good, and `hence status` advised `hence ledg
 **Fixes.**
 
 - Rule 420: a block is tried 32 times, unless the failures of one read have taken 100 ms. Stores read as before.
-- Rule 421: the disk says when it has given up a block. A segment with such a block, and an unread watermark, has lost its end and is kept.
+- Rule 421: the disk says when it has given up a block. A segment with such a block after its last sound batch has lost its end and is kept.
 - While files are kept, `hence status` says not to recover yet, and [the guide](../docs/operating.md#a-ledgers-damaged-files) says how to have them read again.
 
 **Tests.** `rule_420_…`, `rule_421_…`, and `the_guide_loses_nothing_that_only_failed_to_read`. The guide's steps were also followed on real processes,
@@ -30,3 +30,6 @@ gone on without is set aside under the same names, and beside a newer log it wou
 
 **An independent tester** broke the guide's first test of which files to take back, which went by when they were renamed. A member that was down during a recovery renames its
 files when it returns, which may be in the next trouble. Taking those back revived receipts that had been given up, and a retry got a 200 without its write. The guide now goes by what the node has logged.
+
+That tester also lost 10 of 20 acknowledged writes, in silence, with watermarks that were stale or gone, as rule 421 at first asked for one that could not be read. It no longer trusts
+a watermark at all for this (`rule_421_nor_does_one_whose_watermark_is_gone`). The cost is that a bad sector in the unused end of the last segment, or in the next one, makes a member count as a new disk.

@@ -114,8 +114,8 @@ impl Disk for MeteredDisk {
         self.disk.read(name, offset, length)
     }
 
-    fn was_last_read_partial(&self) -> bool {
-        self.disk.was_last_read_partial()
+    fn unread_end(&self) -> u64 {
+        self.disk.unread_end()
     }
 
     fn commit(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -13,20 +13,21 @@ const TRIES: u32 = 32;
 pub struct Patience {
     /// Only failures use it up. A disk that is slow to fail has been trying again by itself.
     left: Duration,
-    /// Whether any block has been read as zeroes.
-    pub has_given_up: bool,
+    /// The end of the last block that has been read as zeroes, or else zero.
+    pub unread_end: u64,
 }
 
 impl Patience {
     /// Each block is tried many times, until the failures of all have taken `limit`.
     pub fn new(limit: Duration) -> Patience {
-        Patience { left: limit, has_given_up: false }
+        Patience { left: limit, unread_end: 0 }
     }
 
     #[allow(clippy::disallowed_methods, reason = "no simulation has a real disk")]
     fn fill(
         &mut self,
         block: &mut [u8],
+        at: u64,
         mut read: impl FnMut(&mut [u8]) -> io::Result<()>,
     ) -> io::Result<()> {
         for _ in 0..TRIES {
@@ -40,7 +41,7 @@ impl Patience {
             }
         }
         block.fill(0);
-        self.has_given_up = true;
+        self.unread_end = at + block.len() as u64;
         Ok(())
     }
 }
@@ -77,7 +78,7 @@ pub(crate) fn salvage_patiently(
     while let Some(block) = rest.split_off_mut(..rest.len().min(BLOCK_BYTES - at as usize % BLOCK_BYTES))
         && !block.is_empty()
     {
-        patience.fill(block, |block| read(block, at))?;
+        patience.fill(block, at, |block| read(block, at))?;
         at += block.len() as u64;
     }
     Ok(())
@@ -119,8 +120,11 @@ mod tests {
                 Ok(())
             })
             .unwrap();
-            assert_eq!(patience.has_given_up, buffer.contains(&0));
-            (patience.has_given_up, reads)
+            assert_eq!(
+                patience.unread_end as usize,
+                buffer.iter().rposition(|&it| it == 0).map_or(0, |at| at + 1)
+            );
+            (patience.unread_end > 0, reads)
         };
         assert_eq!(read(Duration::MAX, 20), (false, 63));
         assert_eq!(read(Duration::MAX, 1000), (true, 1 + 3 * TRIES));

@@ -34,7 +34,7 @@ struct State {
     counts: Counts,
     /// Files whose reads fail from some byte on.
     unreadable: BTreeMap<String, usize>,
-    was_last_read_partial: bool,
+    unread_end: u64,
 }
 
 /// What a disk has been asked to do, over all its life.
@@ -221,13 +221,13 @@ impl Disk for MemoryDisk {
         let mut bytes = rest[..length.min(rest.len())].to_vec();
         let sound =
             state.unreadable.get(name).map_or(usize::MAX, |from| from.saturating_sub(offset as usize));
-        state.was_last_read_partial = sound < bytes.len();
+        state.unread_end = if sound < bytes.len() { offset + bytes.len() as u64 } else { 0 };
         bytes.iter_mut().skip(sound).for_each(|byte| *byte = 0);
         Ok(bytes)
     }
 
-    fn was_last_read_partial(&self) -> bool {
-        self.state().was_last_read_partial
+    fn unread_end(&self) -> u64 {
+        self.state().unread_end
     }
 
     fn commit(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -394,9 +394,9 @@ impl Files {
         self.read(name, 0..u64::from(u32::MAX))
     }
 
-    /// See [`Disk::was_last_read_partial`].
-    pub fn was_last_read_partial(&self) -> bool {
-        self.disk.was_last_read_partial()
+    /// See [`Disk::unread_end`].
+    pub fn unread_end(&self) -> u64 {
+        self.disk.unread_end()
     }
 
     pub fn put(&mut self, name: Name, bytes: Vec<u8>) {

@@ -110,11 +110,9 @@ impl Log {
     fn load_segment(&mut self, name: Name, names: &[Name], cx: &mut Context) -> io::Result<bool> {
         let watermark = name.with_kind(Kind::Watermark);
         let mut synced = if names.contains(&watermark) { cx.files.read_watermark(watermark)? } else { 0 };
-        let is_length_unknown = names.contains(&watermark) && cx.files.was_last_read_partial();
         let exists = names.contains(&name);
         let bytes = if exists { cx.files.read_whole(name)? } else { Vec::new() };
-        // Rule 421. With its watermark unread, any part that cannot be read may have been synced.
-        let is_end_unknown = is_length_unknown && exists && cx.files.was_last_read_partial();
+        let unread_end = if exists { cx.files.unread_end() } else { 0 };
         let (mut end, mut damaged_at) = (0, None);
         for (range, body) in name.framing().frames_past_damage(&bytes) {
             synced = synced.max(range.end);
@@ -127,14 +125,16 @@ impl Log {
             self.segments.note(name, &batch, end);
             self.has_lost_its_end = false;
         }
+        // Rule 421. A watermark may be stale, unread or gone, so any part that cannot be read may have been synced.
+        let is_end_unknown = end < unread_end;
         if end < synced || is_end_unknown {
             damaged_at.get_or_insert(end);
             self.has_lost_its_end = true;
         }
         match damaged_at {
-            Some(_) if is_end_unknown => cx.files.note_damage(name, "its watermark is unreadable too"),
             Some(at) if exists => {
-                cx.files.note_damage(name, format_args!("byte {at} of {synced} is unreadable"))
+                let length = synced.max(unread_end);
+                cx.files.note_damage(name, format_args!("byte {at} of {length} is unreadable"))
             }
             Some(_) => {
                 cx.files.note_damage(watermark, format_args!("its segment of {synced} bytes is missing"))

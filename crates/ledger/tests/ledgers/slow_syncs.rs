@@ -28,8 +28,8 @@ impl Disk for TimedDisk {
     fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         self.0.read(name, offset, length)
     }
-    fn was_last_read_partial(&self) -> bool {
-        self.0.was_last_read_partial()
+    fn unread_end(&self) -> u64 {
+        self.0.unread_end()
     }
 
     fn commit(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -153,6 +153,27 @@ fn rule_421_a_log_whose_watermark_cannot_be_read_either_is_kept_and_never_passes
     }
 }
 
+/// As after a loss of power, since a watermark is never synced.
+#[test]
+fn rule_421_nor_does_one_whose_watermark_is_gone() {
+    for readable_percent in [50, 0] {
+        let mut script = stopped_after_writes(Tuning::default());
+        for node in 0..3 {
+            let (mut disk, name) =
+                (script.disk(node).clone(), files(&script, node, ".synced").pop().unwrap());
+            let log = name.replace(".synced", ".log");
+            disk.fail_reads(&log, contents(&script, node, &log).unwrap().len() * readable_percent / 100);
+            disk.crash(1);
+            disk.queue(Chore::Remove { name });
+            let done = disk.chores_finished();
+            while disk.chores_done().unwrap() == done {}
+            script.start(node);
+        }
+        let verdict = script.request(WRITES - 1);
+        assert!(matches!(verdict, Verdict::NotNow), "{verdict:?}");
+    }
+}
+
 /// Does as the operator's guide says.
 fn follow_the_guide(script: &mut Script) {
     let asks = |script: &Script| script.waiting_for().iter().any(|it| it.contains("hence ledger recover 0"));
