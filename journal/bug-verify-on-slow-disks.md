@@ -19,3 +19,6 @@ Slowing every sync to 300 ms does the same with no fault.
 A node with four ledgers and syncs of 1.5 s answers once in 6 s, which a command that waits 3 s cannot tell from a frozen one. Waiting longer would not bring it within 10 s, as an audit needs several turns.
 Letting a turn add up several ledgers, and scrubbing two at once, left the simulated audit at 12 s with syncs of 300 ms. Only commits on a thread of their own would change that, which was not tried.
 `known_issue_an_audit_is_late_if_every_sync_is_slow` shows it.
+
+**An independent check** has since [seen 10.5 s](runs/promises-seventh-check.md), once, after a restart of all storage with over 500 MB of ledgers a node, on a crowded host. Its first try began
+while the stores were down, and a ledger failed over during the second, for a reason that was not found. No fix was tried.

@@ -327,3 +327,14 @@ A third reader judged those that came with rules 217 to 219.
 | The test of sound keys with more of a loss salvages before it reads | Justified: `hence ledger recover` does so too, and the test asserts the two conditions on which it does. It keeps its assertion, and has more |
 | The simulation lists a disk's sound keys without writing them | The same keys, by the same two steps. It judges more of them than it did |
 | Two tests share one filter of messages | The same filter |
+
+## A retry's token, the check's own copy, and a ledger that moves
+
+Each was read, and tried with planted faults where it says so, by someone who had not written it.
+
+| Change | Verdict |
+|---|---|
+| [The model holds a run to its own send's token](../bug-model-joins-a-retrys-tokens.md) | The old model was wrong. With three planted faults both caught the same seeds: 18, 12 and 4 of 200 |
+| [The check copies back only what a node changed](../bug-check-times-its-own-copy.md) | It did time its own copy, though the 12.6 s were never repeated. All seven folders were the same byte for byte. The run that failed still counts as failed |
+| [The simulation lets `verify` try again for a member that joined meanwhile](../bug-simulation-verifies-during-a-move.md) | The old check was wrong. Three planted faults were caught on the same seeds, 68, 73 and 67 of 100. It is looser in one way: a newcomer that is only 5 s late was caught 39 times, and before 41 |
+| Known issues that became the tests of rules 280, 300, 301, 310 and 311 | As strict, by reading. That of an abort with a slow clock is gone, as its case now needs a false `--not-restored` |
