@@ -33,3 +33,7 @@ files when it returns, which may be in the next trouble. Taking those back reviv
 
 That tester also lost 10 of 20 acknowledged writes, in silence, with watermarks that were stale or gone, as rule 421 at first asked for one that could not be read. It no longer trusts
 a watermark at all for this (`rule_421_nor_does_one_whose_watermark_is_gone`). The cost is that a bad sector in the unused end of the last segment, or in the next one, makes a member count as a new disk.
+
+**Another** broke the guide's second wording, which left behind the sound receipts that a member sets aside, unlogged, beyond a lost end. A retry was then applied twice. The guide now takes those back too, which passed that tester's script.
+The same tester showed the cost of rule 421 where it matters: if every whole copy has a bad sector in a part that was never written, the ledger waits for `hence ledger recover`, which then loses nothing.
+That is open, as `known_issue_a_bad_sector_that_was_never_written_stops_a_ledger`. Doubting the end only if the frame that would begin there touches an unread block should mend it, and was not tried.

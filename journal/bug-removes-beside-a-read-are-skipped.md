@@ -15,4 +15,6 @@ To give another rerun for every dropped want was considered instead. But a funct
 
 **An independent tester** found one more form: up to 2,800 of 8,000 members were left by a request that also read 150 MB through a cache of 8. A job drops its copies once they weigh 64 MiB, and so
 dropped the inserts before their removes ran again. Those are now kept apart (`rule_353_what_a_remove_has_asked_for_outlasts_heavier_copies`). That alone still left 161 in one run of two, for a reason that was not traced,
-so a run in such a job also uses up no rerun. Five of six runs then left none, and one, on a crowded host, got a 504. The cost is that a function which reads that much, and removes from other sets in each run, gets a 504.
+so a run in such a job also uses up no rerun. Five of six runs then left none, and one, on a crowded host, got a 504. The cost is that a function which reads that much, and removes from other sets in each run, gets a 504, where it used to get a 200 that might leave the add.
+That is open, as `known_issue_a_remove_of_another_name_in_each_run…`. A second tester thinks that the 161 were answers cut short at 60 MiB, so that only those need give a rerun back; that was not tried.
+In 20,000 removes, that tester saw none cover more or less than its token had seen.

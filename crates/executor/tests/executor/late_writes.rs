@@ -38,6 +38,10 @@ const APP: &str = "import { mutation, register, set } from 'hence';
         hidden.remove(ctx, 'post', 'eve', { onlySeen: true });
         for (let n = 0; n < 40; n++) await hidden.has(ctx, `heavy${n}`, 'eve');
     });
+    export const anyAfterHeavy = mutation(async (ctx) => {
+        for (let n = 0; n < 40; n++) await hidden.has(ctx, `heavy${n}`, 'eve');
+        hidden.remove(ctx, ctx.uuid(), 'eve', { onlySeen: true });
+    });
     export const besideLarge = mutation((ctx) =>
         Promise.all([many(12, (n) => ctx.call(read, `large${n}`).catch(() => {})), ctx.call(unhideAll, {})]));";
 
@@ -95,7 +99,9 @@ fn removes(function: &str, seen: View, age: Duration, settings: Settings, adds: 
             reads += 1;
         }
     }
-    let [(_, Invoke::Return { returned: Ok(returned), .. })] = &io.sent[..] else { panic!("{:?}", io.sent) };
+    let [(_, Invoke::Return { returned: Ok(returned), .. })] = &io.sent[..] else {
+        panic!("it has sent {:?}", io.sent)
+    };
     (returned.writes.iter().map(|write| write.op.seen().unwrap().clone()).collect(), reads)
 }
 
@@ -246,4 +252,10 @@ fn rule_353_what_a_remove_has_asked_for_outlasts_heavier_copies() {
     let covered =
         covered_by("beforeHeavy", token(), Duration::from_secs(3600), Settings::default(), &adds(&[1100]));
     assert_eq!(covered, View::at(Time::from_millis(1100)));
+}
+
+#[test]
+#[should_panic = "it has sent []"]
+fn known_issue_a_remove_of_another_name_in_each_run_never_ends_after_heavy_reads() {
+    covered_by("anyAfterHeavy", token(), Duration::from_secs(3600), Settings::default(), &adds(&[1100]));
 }

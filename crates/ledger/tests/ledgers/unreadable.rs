@@ -233,3 +233,18 @@ fn known_issue_a_file_that_every_member_failed_to_read_is_not_read_again() {
     script.wait(seconds(10));
     expect_every_write(&mut script);
 }
+
+#[test]
+#[should_panic = "it waits for an operator"]
+fn known_issue_a_bad_sector_that_was_never_written_stops_a_ledger() {
+    let mut script = stopped_after_writes(Tuning::default());
+    for node in 0..3 {
+        let (mut disk, log) = (script.disk(node).clone(), files(&script, node, ".log").pop().unwrap());
+        let end = contents(&script, node, &log).unwrap().len();
+        // A real segment is filled with zeroes before it is used.
+        disk.commit(&log, end as u64, &[0; 1 << 16]).unwrap();
+        disk.fail_reads(&log, end + (1 << 15));
+        script.start(node);
+    }
+    assert!(!matches!(script.request(WRITES), Verdict::NotNow), "it waits for an operator");
+}
