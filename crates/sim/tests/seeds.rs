@@ -23,3 +23,10 @@ fn so_do_the_first_that_focus_on_caches_and_they_replay_too() {
 fn the_first_seeds_that_lose_data_give_up_no_more_than_they_must() {
     (0..6).for_each(|seed| _ = hence_sim::run_focused(hence_sim::Focus::Losses, seed, false).unwrap());
 }
+
+/// One store of three is slow. A change to any message changes what a seed does, so a pass alone does not show a fix.
+#[test]
+#[should_panic(expected = "an audit has no answer")]
+fn known_issue_a_slow_store_that_has_answered_first_keeps_its_reads() {
+    hence_sim::run(15_005_882, false).unwrap();
+}
