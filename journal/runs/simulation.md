@@ -23,6 +23,16 @@ Each run of unused seeds also had a tenth as many with `--focus caches`, of whic
 | cf182cc, with 200 seeds for caches | 2,000 | 0 | None |
 | cf182cc, with no seeds for caches | 8,000 | 10600000 | 1: in 10602527 [the model held a retry to another send's token](../bug-model-joins-a-retrys-tokens.md) |
 
+In the next runs, each whole ten thousand was 8,000 plain seeds, 1,500 for losses and 500 for caches. Each run was stopped when the code changed, or time ran out.
+At each commit, seeds 0 to 1999 and 200 for caches passed too.
+
+| Commit | Seeds | From | Failed |
+|---|--:|--:|---|
+| 742c68c | 13,600 | 11000000 | 1: in 11007828 [`verify` ran as a ledger moved](../bug-simulation-verifies-during-a-move.md), and the check was wrong |
+| 1bd769f | 6,100 | 13000000 | None |
+| f69ce4a | 18,000 | 14000000 | None |
+| c746db1 | 22,000 | 15000000 | 1: in 15005882 [a slow store kept its reads](../bug-slow-store-keeps-its-reads.md), which is open |
+
 The new series `--focus losses` ran about 8,000 seeds, as it was being written. It found [a recovery that stamped into the past](../bug-recovery-stamps-into-the-past.md),
 [a replica that gave itself up](../bug-copied-rows-claim-later-records.md), [caches and memos that outlasted a loss](../bug-cache-outlasts-a-hole.md) and [three stalls](../bug-stalls-around-losses.md).
 Its other failures were its own: it had not allowed for keys whose receipts were lost, for repeats of an import's record, or for a range that waits for a better replica.
