@@ -1,10 +1,10 @@
-//! Runs the target of `hence-hostile` that `TARGET` names. See `scripts/fuzz`.
+//! Runs the target of `hence-decoders` that `TARGET` names. See `scripts/fuzz`.
 
 #![no_main]
 
 use std::sync::LazyLock;
 
-use hostile::{TARGETS, Target};
+use hence_decoders::{TARGETS, Target};
 
 static TARGET: LazyLock<&Target> = LazyLock::new(|| {
     let name = std::env::var("TARGET").unwrap_or_default();

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wire::message::invoke::{Mapping, Module};
+use hence_wire::message::invoke::{Mapping, Module};
 
 use crate::compile::Compiled;
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::path::Path;
 
+use hence_wire::message::invoke::{Mapping, Module};
 use oxc::allocator::Allocator;
 use oxc::ast::ast::{Argument, Expression, TemplateElement};
 use oxc::ast_visit::VisitMut;
@@ -14,7 +15,6 @@ use oxc::semantic::SemanticBuilder;
 use oxc::span::{SourceType, Span};
 use oxc::transformer::{TransformOptions, Transformer};
 use serde::de::IgnoredAny;
-use wire::message::invoke::{Mapping, Module};
 
 use crate::literals::Literals;
 use crate::resolve::{NOTHING, Resolver};

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use runtime::Runtime;
+use hence_runtime::Runtime;
 
 use crate::Error;
 use crate::commonjs::{quote, required};

@@ -4,11 +4,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hence_wire::map::Manifest;
 use oxc::ast::ast::{
     Argument, Declaration, ExportDefaultDeclarationKind, Expression, ObjectPropertyKind, Program,
     PropertyKind, Statement, VariableDeclaration,
 };
-use wire::map::Manifest;
 
 use crate::Error;
 use crate::compile::{Compiled, Format};

@@ -7,12 +7,12 @@
 
 use std::collections::BTreeSet;
 
+use hence_wire::message::invoke::Module;
 use oxc::allocator::{Allocator, TakeIn};
 use oxc::ast::ast::{Expression, ObjectExpression, ObjectPropertyKind, Program, PropertyKey, PropertyKind};
 use oxc::ast_visit::{VisitMut, walk_mut};
 use oxc::parser::Parser;
 use oxc::span::{GetSpanMut, SPAN, SourceType};
-use wire::message::invoke::Module;
 
 use crate::commonjs::quote;
 

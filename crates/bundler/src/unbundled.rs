@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use wire::message::invoke::Module;
+use hence_wire::message::invoke::Module;
 
 use crate::commonjs::quote;
 use crate::resolve::Resolver;

@@ -3,11 +3,11 @@
 #[path = "../../runtime/tests/support/mod.rs"]
 mod support;
 
-use lattice::{Family, Kind, Op, Text, Write};
-use runtime::{Host, Limits};
+use hence_lattice::{Family, Kind, Op, Text, Write};
+use hence_runtime::{Host, Limits};
+use hence_wire::message::invoke::Outcome;
 use serde_json::{Value, json};
 use support::App;
-use wire::message::invoke::Outcome;
 
 /// One more than the app lets subscribe to an account.
 const CROWD: usize = 10_001;

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use cache::{Cache, RegionId, Regions};
-use causal::Time;
-use lattice::{Family, Kind, MAX_NAME_BYTES, Text};
-use wire::message::read::Want;
-use wire::{Moment, Peer, Table};
+use hence_cache::{Cache, RegionId, Regions};
+use hence_causal::Time;
+use hence_lattice::{Family, Kind, MAX_NAME_BYTES, Text};
+use hence_wire::message::read::Want;
+use hence_wire::{Moment, Peer, Table};
 
 /// An app that nobody calls keeps its rows for this long, and for longer the more it has to lose.
 /// Meanwhile the machine takes a relay's ticks and changes.

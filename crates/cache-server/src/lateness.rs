@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use wire::Moment;
+use hence_wire::Moment;
 
 /// A timer is on time within this, which is flow control's target for a whole miss.
 const TOLERANCE: Duration = Duration::from_millis(10);

@@ -1,6 +1,6 @@
 //! How much of its machine's memory the cache and the executors' memo tables take, unless the settings say.
 
-use wire::Settings;
+use hence_wire::Settings;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Memory {

@@ -1,8 +1,8 @@
 //! Which relays a cache server uses.
 
-use subscription::Relays;
-use wire::Address;
-use wire::map::{Map, NodeId, Role};
+use hence_subscription::Relays;
+use hence_wire::Address;
+use hence_wire::map::{Map, NodeId, Role};
 
 /// The relays to use for each shard.
 pub fn relays(map: &Map, server: NodeId) -> Vec<Relays> {
@@ -24,7 +24,7 @@ fn ranked(map: &Map, server: NodeId, turn: usize, relays: Vec<(NodeId, Address)>
     let is_near = |node| map.zone(node) == map.zone(server);
     let (mut near, mut far): (Vec<_>, Vec<_>) = relays.into_iter().partition(|&(node, _)| is_near(node));
     let first = turn.checked_rem(near.len()).map(|place| near.remove(place));
-    let scatter = |&(node, _): &(NodeId, Address)| lattice::Place::of(&format!("{server} {node}"));
+    let scatter = |&(node, _): &(NodeId, Address)| hence_lattice::Place::of(&format!("{server} {node}"));
     near.sort_by_cached_key(scatter);
     far.sort_by_cached_key(scatter);
 

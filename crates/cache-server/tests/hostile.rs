@@ -3,15 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cache::{Region, Regions};
-use causal::Time;
-use follow::Identity;
+use hence_cache::{Region, Regions};
 use hence_cache_server::CacheServer;
-use lattice::{Family, Key, Kind, Selector};
-use wire::message::miss::Miss;
-use wire::message::read::{Query, Unable, Want};
-use wire::{Address, Message, Peer};
-use world::World;
+use hence_causal::Time;
+use hence_follow::Identity;
+use hence_lattice::{Family, Key, Kind, Selector};
+use hence_simnet::World;
+use hence_wire::message::miss::Miss;
+use hence_wire::message::read::{Query, Unable, Want};
+use hence_wire::{Address, Message, Peer};
 
 struct Machine {
     world: World,

@@ -12,11 +12,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use causal::{Stamp, Time, View};
 use fastrand::Rng;
 use hence_cache::{Cache, Limits, Reader, Region};
-use lattice::{Change, Count, Family, Feed, Key, Kind, Op, Origin, Selector, Text, Value};
-use wire::message::read::Fill;
+use hence_causal::{Stamp, Time, View};
+use hence_lattice::{Change, Count, Family, Feed, Key, Kind, Op, Origin, Selector, Text, Value};
+use hence_wire::message::read::Fill;
 
 const CACHES: usize = 3;
 const WINDOW: usize = 25;
@@ -167,7 +167,7 @@ impl Traffic {
             _ => Selector::Whole,
         };
         let (began, snapshot, mut missed) = (Instant::now(), self.cache.frontier(), Vec::new());
-        let tags: Vec<_> = ids.iter().map(|id| lattice::Tag::of(family, id)).collect();
+        let tags: Vec<_> = ids.iter().map(|id| hence_lattice::Tag::of(family, id)).collect();
         self.reader.prefetch(&tags);
         for (&tag, id) in tags.iter().zip(ids) {
             match self.reader.find((tag, family, id), snapshot, &selector) {

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use lattice::{Elements, Items, Kind, PackedMap, Part, Selector, Stretch, Text, Value};
+use hence_lattice::{Elements, Items, Kind, PackedMap, Part, Selector, Stretch, Text, Value};
 
 use crate::payload::{Form, Located};
 use crate::region::Region;

@@ -7,9 +7,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use causal::{Time, rules};
-use lattice::{Change, Tag};
-use wire::SecretTable;
+use hence_causal::{Time, rules};
+use hence_lattice::{Change, Tag};
+use hence_wire::SecretTable;
 
 /// Each fill goes through all of its key's changes. There are one or two for a tick, and a fetch takes a few ticks.
 const MAX_CHANGES: usize = 256;

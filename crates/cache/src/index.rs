@@ -11,8 +11,8 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
-use causal::rules;
-use lattice::Tag;
+use hence_causal::rules;
+use hence_lattice::Tag;
 
 use crate::region::{Region, acquire};
 
@@ -165,8 +165,8 @@ pub fn candidates(region: &Region, hash: Hash) -> impl Iterator<Item = (usize, S
 #[inline]
 pub fn prefetch(region: &Region, hash: Hash) {
     let home = Shard::of(region, hash.shard).home(hash.fingerprint);
-    lattice::prefetch(&region.slots()[home]);
-    lattice::prefetch(&region.hints()[home]);
+    hence_lattice::prefetch(&region.slots()[home]);
+    hence_lattice::prefetch(&region.hints()[home]);
 }
 
 /// The slot at a place where one once was, unless that is empty now or its shard has moved.

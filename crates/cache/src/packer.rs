@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use causal::{Time, rules};
-use lattice::{Change, Key, Kind, Op, Selector, Text, Value};
+use hence_causal::{Time, rules};
+use hence_lattice::{Change, Key, Kind, Op, Selector, Text, Value};
 
 use crate::collection::{self, Collection};
 use crate::payload;

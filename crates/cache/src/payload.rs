@@ -10,7 +10,7 @@
 //! | feed | Its [`Window`], then its entries as [`Items`], newest first |
 //! | set, map | See [`crate::collection`] |
 
-use lattice::{Change, Count, Feed, Items, Kind, Op, Part, Selector, Value, Window};
+use hence_lattice::{Change, Count, Feed, Items, Kind, Op, Part, Selector, Value, Window};
 
 use crate::collection::{self, Collection};
 use crate::row::{Bytes, Row};

@@ -12,8 +12,8 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use causal::{Time, rules};
-use lattice::{Family, Items};
+use hence_causal::{Time, rules};
+use hence_lattice::{Family, Items};
 
 use crate::region::{Region, SEGMENT_WORDS};
 

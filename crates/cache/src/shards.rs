@@ -1,5 +1,5 @@
 use hashbrown::HashTable;
-use lattice::Tag;
+use hence_lattice::Tag;
 
 const SHARDS: usize = 256;
 
@@ -59,7 +59,7 @@ impl<T> Shards<T> {
     #[inline]
     pub fn prefetch(&self, tags: &[Tag]) {
         for hash in tags.iter().map(|&tag| scatter(self.seed, tag)) {
-            self.tables[shard(hash)].iter_hash(hash).take(1).for_each(lattice::prefetch);
+            self.tables[shard(hash)].iter_hash(hash).take(1).for_each(hence_lattice::prefetch);
         }
     }
 

@@ -5,10 +5,10 @@ use std::cell::Cell;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use causal::{Stamp, Time, View};
 use hence_cache::{Cache, Limits};
-use lattice::{Change, Family, Key, Kind, Op, Origin, Selector, Value};
-use wire::message::read::{Fill, Want};
+use hence_causal::{Stamp, Time, View};
+use hence_lattice::{Change, Family, Key, Kind, Op, Origin, Selector, Value};
+use hence_wire::message::read::{Fill, Want};
 
 const START: Time = Time(1);
 static TURN: Mutex<()> = Mutex::new(());
@@ -190,8 +190,8 @@ fn rule_400_a_feed_that_a_store_would_find_too_large_is_not_kept() {
     let _turn = TURN.lock();
     let key = Key { family: Family::new("app", "threads", Kind::Feed), id: "long".into() };
     for (entries, bytes, kept) in [(33_400, 1000, 0), (250_000, 127, 0), (26_000, 1000, 1)] {
-        let newest = vec![lattice::Json::from("1".repeat(bytes).as_str()); entries];
-        let feed = lattice::Feed::new(entries as u64, entries as u32, &newest);
+        let newest = vec![hence_lattice::Json::from("1".repeat(bytes).as_str()); entries];
+        let feed = hence_lattice::Feed::new(entries as u64, entries as u32, &newest);
         let mut cache = cache(2 << 30);
         fill(&mut cache, &key, Value::Feed(Box::new(feed)));
         assert_eq!(cache.keys(), kept, "{entries} entries");

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use causal::{Stamp, Time, View};
 use hence_cache::{Cache, Limits};
-use lattice::{Change, Count, Family, Key, Kind, Op, Origin, Selector, Value};
-use wire::message::read::{Fill, Want};
+use hence_causal::{Stamp, Time, View};
+use hence_lattice::{Change, Count, Family, Key, Kind, Op, Origin, Selector, Value};
+use hence_wire::message::read::{Fill, Want};
 
 /// Returns a cache that has had `op` at each time up to `last` while two fills were expected, and how many
 /// of those changes it still holds.

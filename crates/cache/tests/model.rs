@@ -3,13 +3,13 @@
 
 use std::sync::Arc;
 
-use causal::{Stamp, Time, View};
 use fastrand::Rng;
 use hence_cache::{Cache, Limits, Reader, Region};
-use lattice::{
+use hence_causal::{Stamp, Time, View};
+use hence_lattice::{
     Change, Count, Element, Elements, Family, Feed, Key, Kind, Op, Origin, Part, Selector, Text, Value,
 };
-use wire::message::read::{Fill, Want};
+use hence_wire::message::read::{Fill, Want};
 
 struct Model {
     rng: Rng,

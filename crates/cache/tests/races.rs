@@ -4,11 +4,11 @@
 
 use std::sync::Arc;
 
-use causal::{Stamp, Time, View};
 use hence_cache::{Cache, Limits, Reader, Region};
-use lattice::{Change, Count, Family, Key, Kind, Op, Origin, Value};
+use hence_causal::{Stamp, Time, View};
+use hence_lattice::{Change, Count, Family, Key, Kind, Op, Origin, Value};
+use hence_wire::message::read::Fill;
 use proptest::prelude::*;
-use wire::message::read::Fill;
 
 const KEYS: std::ops::RangeInclusive<u64> = 1..=9;
 

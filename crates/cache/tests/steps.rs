@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use causal::Time;
 use fastrand::Rng;
 use hence_cache::{Cache, Cursor, Limits, Region};
-use lattice::{Count, Family, Key, Kind, Selector, Value};
-use wire::message::read::{Fill, Want};
+use hence_causal::Time;
+use hence_lattice::{Count, Family, Key, Kind, Selector, Value};
+use hence_wire::message::read::{Fill, Want};
 
 const NOW: Time = Time(1);
 

@@ -13,11 +13,11 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Stamp, Time, View};
-use hence_cache::{Bookmark, Cache, Limits, Reader, Region};
-use lattice::{Change, Family, Json, Key, Kind, Op, Origin, Part, Selector, Value};
+use hence_cache::{Cache, Limits, Reader, Region, RowHandle};
+use hence_causal::{Stamp, Time, View};
+use hence_lattice::{Change, Family, Json, Key, Kind, Op, Origin, Part, Selector, Value};
+use hence_wire::message::read::Fill;
 use rustix::process::{Pid, Signal, kill_process};
-use wire::message::read::Fill;
 
 const KEYS: u64 = 48;
 const ROUNDS: usize = 150;
@@ -52,16 +52,16 @@ fn reader() {
     let (mut reader, keys) =
         (Reader::new(Arc::new(Region::receive(std::io::stdin().as_fd()).unwrap())), keys());
     let (parent, mut hits) = (rustix::process::getppid(), 0);
-    let mut bookmarks = vec![(Bookmark::default(), 0); keys.len()];
+    let mut row_handles = vec![(RowHandle::default(), 0); keys.len()];
     while rustix::process::getppid() == parent {
         for (k, key) in (0..).zip(&keys).cycle().take(10_000) {
             let snapshot = (reader.frontier().0 + 1).saturating_sub(fastrand::u64(..4));
             let name = (key.tag(), key.family, key.id.as_str());
-            let (bookmark, then) = &mut bookmarks[k as usize];
-            if snapshot >= *then && reader.is_current(*bookmark, Time(snapshot)) {
+            let (row_handle, then) = &mut row_handles[k as usize];
+            if snapshot >= *then && reader.is_current(*row_handle, Time(snapshot)) {
                 assert_eq!(changed_at(k, snapshot), changed_at(k, *then), "key {k} changed under a bookmark");
             } else if let Some(found) = reader.find_unchanged(name, Time(snapshot), Time(snapshot)) {
-                (*bookmark, *then) = (found, snapshot);
+                (*row_handle, *then) = (found, snapshot);
             }
             let Some(hit) = reader.find(name, Time(snapshot), &Selector::Whole) else { continue };
             let Part::Json(text) = reader.part(hit, &Selector::Whole) else { panic!("key {k} is absent") };

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use causal::Time;
-use wire::message::control::{DateBounds, Report};
+use hence_causal::Time;
+use hence_wire::message::control::{DateBounds, Report};
 
 /// Wall clocks this close to each other agree.
 const AGREEMENT: Duration = Duration::from_secs(60);

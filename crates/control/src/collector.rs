@@ -1,6 +1,6 @@
 //! When a controller has the registry delete old code and its own history.
 //!
-//! Nothing here bears on safety, which [`registry::Backend::collect`] provides. Code that a swap has
+//! Nothing here bears on safety, which [`hence_registry::Backend::collect`] provides. Code that a swap has
 //! dropped from the map goes at once, so that deletion keeps up with any rate of deploys. Other code
 //! that the map does not name may be on its way in, and is given time: deleting it would only make
 //! its deploy store it again.
@@ -9,11 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-use registry::{Registry, Request};
-use wire::Moment;
-use wire::map::{CodeId, Map};
+use hence_registry::{Registry, Request};
+use hence_wire::Moment;
+use hence_wire::map::{CodeId, Map};
 
-use crate::desk;
+use crate::edit_queue;
 
 /// How often the leading controller collects, and how long any waits if that did not make room.
 const INTERVAL: Duration = Duration::from_secs(10);
@@ -71,7 +71,7 @@ impl Collector {
         self.busy = false;
         self.periodic_due = now + INTERVAL;
         if let Ok(unnamed) = &result {
-            let due = |&id| (id, self.unnamed.get(&id).copied().unwrap_or(now + desk::PATIENCE));
+            let due = |&id| (id, self.unnamed.get(&id).copied().unwrap_or(now + edit_queue::PATIENCE));
             self.unnamed = unnamed.iter().map(due).collect();
         }
         self.still_full = result.err().filter(|error| error.kind() == io::ErrorKind::StorageFull);

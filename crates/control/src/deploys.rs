@@ -14,9 +14,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::replace;
 
-use lattice::{Kind, Text};
-use wire::Moment;
-use wire::map::{App, CodeId, Declaration, Deploy, LastGuard, Manifest, Map, Retired, RetiredMutation};
+use hence_lattice::{Kind, Text};
+use hence_wire::Moment;
+use hence_wire::map::{App, CodeId, Declaration, Deploy, LastGuard, Manifest, Map, Retired, RetiredMutation};
 
 const MAX_EARLIER_DEPLOYS: usize = 5;
 /// How much of an app's earlier code is kept. The last deploy is kept whatever its size.

@@ -11,16 +11,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Time, View, rules};
-use lattice::{Json, Place, Span, Text, Write};
-use wire::import::{Import, ImportEdit, MAX_PARTS, Phase};
-use wire::map::{App, Map, NodeId, Range, Role};
-use wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
-use wire::message::control::{Detail, Report};
-use wire::message::invoke::Outcome;
-use wire::{Io, Moment, Peer, Table};
+use hence_causal::{Time, View, rules};
+use hence_lattice::{Json, Place, Span, Text, Write};
+use hence_wire::import::{Import, ImportEdit, MAX_PARTS, Phase};
+use hence_wire::map::{App, Map, NodeId, Range, Role};
+use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
+use hence_wire::message::control::{Detail, Report};
+use hence_wire::message::invoke::Outcome;
+use hence_wire::{Io, Moment, Peer, Table};
 
-use crate::census::Census;
+use crate::liveness::Liveness;
 
 const MAX_NAME_BYTES: usize = 200;
 const SUBMIT_AGAIN: Duration = Duration::from_millis(200);
@@ -150,7 +150,7 @@ pub struct Committer {
 
 impl Committer {
     /// Sends the record of an import that is committing, unless that has just been done or it is saved.
-    pub fn submit(&mut self, map: &Map, census: &Census, io: &mut dyn Io) {
+    pub fn submit(&mut self, map: &Map, liveness: &Liveness, io: &mut dyn Io) {
         let is_due = |it: &&Import| {
             it.phase == Phase::Committing && self.saved.is_none_or(|(saved, _)| saved != it.id)
         };
@@ -158,7 +158,7 @@ impl Committer {
         let Some(leader) = map.leader(0).filter(|_| io.now() >= self.due) else { return };
         let key = u128::from(Place::of("import").0) << 64 | u128::from(import.id.0);
         // Rule 310. A voter shows that there is no record until some time, and the ledger's receipts show the rest.
-        let voters = census.present(Role::Store, io.now()).map(|store| &store.heartbeat.report);
+        let voters = liveness.present(Role::Store, io.now()).map(|store| &store.heartbeat.report);
         let voters = voters.filter(|it| it.prepared.as_ref().is_some_and(|vote| vote.import == import.id));
         let after = voters.filter_map(|it| it.unrecorded_until(import.id)).fold(import.id, Time::max);
         let attempt = Arc::new(Attempt {
@@ -188,9 +188,9 @@ impl Committer {
     }
 
     /// The map with its import in the next phase, if that has been reached.
-    pub fn draft(&self, map: &Map, census: &Census, now: Moment) -> Option<Map> {
+    pub fn draft(&self, map: &Map, liveness: &Liveness, now: Moment) -> Option<Map> {
         let import = map.import.as_ref().filter(|import| !import.is_over())?;
-        let stores = census.present(Role::Store, now).map(|store| &store.heartbeat);
+        let stores = liveness.present(Role::Store, now).map(|store| &store.heartbeat);
         let reports: Table<NodeId, &Report> = stores.map(|store| (store.node, &store.report)).collect();
         let every_replica = |test: &dyn Fn(&Report, Span) -> bool| {
             let passes = |range: &Range| {

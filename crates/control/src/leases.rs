@@ -29,13 +29,13 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{LedgerId, Time, View};
-use lattice::Json;
-use wire::map::Map;
-use wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
-use wire::message::control::Control;
-use wire::message::invoke::Outcome;
-use wire::{Io, Moment, Peer, Table};
+use hence_causal::{LedgerId, Time, View};
+use hence_lattice::Json;
+use hence_wire::map::Map;
+use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
+use hence_wire::message::control::Control;
+use hence_wire::message::invoke::Outcome;
+use hence_wire::{Io, Moment, Peer, Table};
 
 const PROBE_AGAIN: Duration = Duration::from_millis(50);
 /// The floor trails the frontier, so that it is a snapshot that executors have already reached.
@@ -98,7 +98,11 @@ impl Leases {
             map_version: map.version,
             last_edit: map.recent_edits.last_by(map.version),
             council_known: None,
-            lease: if causal::rules::holds(16) { map.settings.lease * 5 / 4 } else { map.settings.lease / 4 },
+            lease: if hence_causal::rules::holds(16) {
+                map.settings.lease * 5 / 4
+            } else {
+                map.settings.lease / 4
+            },
             started: io.now(),
             probe: Probe::Sending { id: io.random(), due: io.now() },
             fresh: VecDeque::new(),
@@ -155,7 +159,7 @@ impl Leases {
     }
 
     pub fn is_granting(&self) -> bool {
-        !causal::rules::holds(17) || matches!(self.probe, Probe::Saved(time) if time <= self.floor)
+        !hence_causal::rules::holds(17) || matches!(self.probe, Probe::Saved(time) if time <= self.floor)
     }
 
     pub fn advance(&mut self, frontier: Time, now: Moment) {
@@ -212,14 +216,14 @@ impl Leases {
     }
 
     fn granted_floor(&self) -> Time {
-        if causal::rules::holds(15) { self.floor } else { Time::ZERO }
+        if hence_causal::rules::holds(15) { self.floor } else { Time::ZERO }
     }
 
     /// Returns the time below which no holder of a lease from this controller will start a request.
     fn clear(&mut self, now: Moment) -> Time {
-        let forgotten_leases = causal::rules::holds(17) && now < self.started + self.lease;
+        let forgotten_leases = hence_causal::rules::holds(17) && now < self.started + self.lease;
         let lowest = self.holders.values().map(|holder| holder.floor).fold(self.floor, Time::min);
-        let lowest = if causal::rules::holds(15) { lowest.max(self.aged_floor) } else { lowest };
+        let lowest = if hence_causal::rules::holds(15) { lowest.max(self.aged_floor) } else { lowest };
         let cleared = if forgotten_leases { Time::ZERO } else { lowest };
         self.check_grant(self.granted_floor(), cleared, now);
         cleared
@@ -279,12 +283,15 @@ impl Leases {
     /// Stops the controller rather than send a grant that could let a request miss a barrier.
     fn check_grant(&mut self, floor: Time, cleared: Time, now: Moment) {
         self.cleared = self.cleared.max(cleared);
-        if causal::rules::holds(15) {
+        if hence_causal::rules::holds(15) {
             assert!(floor >= self.cleared, "rule 15: a grant's floor is below a time that was cleared");
         }
-        if causal::rules::holds(17) {
+        if hence_causal::rules::holds(17) {
             let has_passed_probe = matches!(self.probe, Probe::Saved(probe) if probe <= floor);
-            assert!(has_passed_probe || !causal::rules::holds(15), "rule 17: a grant is below the probe");
+            assert!(
+                has_passed_probe || !hence_causal::rules::holds(15),
+                "rule 17: a grant is below the probe"
+            );
             let has_waited = now.since(self.started) >= self.lease;
             assert!(has_waited || cleared == Time::ZERO, "rule 17: cleared while old leases may run");
         }
@@ -300,7 +307,7 @@ impl Leases {
     }
 
     pub fn poll(&mut self, map: &Map, io: &mut dyn Io) -> Moment {
-        let outlasts_gateways = self.lease > map.settings.lease || !causal::rules::holds(16);
+        let outlasts_gateways = self.lease > map.settings.lease || !hence_causal::rules::holds(16);
         assert!(outlasts_gateways, "rule 16: gateways' leases are longer than this controller waits");
         let now = io.now();
         let next_floor = self.raise_own_floor(map.settings.tick, now);

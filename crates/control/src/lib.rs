@@ -6,22 +6,22 @@
 //! rebuilt from what nodes keep saying about themselves. They write only a note of the ledgers' epochs.
 
 mod agent;
-mod census;
 mod clocks;
+mod code_cache;
 mod collector;
 mod controller;
+mod controller_state;
 mod deploys;
-mod desk;
+mod edit_queue;
 mod edits;
 mod fleet;
 mod imports;
-mod keeper;
 mod leases;
-mod library;
+mod liveness;
 mod losses;
+mod map_writer;
 mod milestones;
 mod news;
-mod office;
 mod placement;
 
 pub use agent::{Agent, AgentConfig, Equip, Launch, Launched, Launcher, Processes, Processors};

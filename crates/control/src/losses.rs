@@ -1,16 +1,16 @@
 //! Settles how much of a ledger's lost records each span keeps: as much as any store that is up has (rule 92).
 
-use causal::Time;
-use lattice::spans::Spans;
-use wire::Moment;
-use wire::loss::{Kept, Prefix, Remnant, Settlement};
-use wire::map::{MAX_KEPT_SPANS, Map, Role};
-use wire::message::replicate::Stretch;
+use hence_causal::Time;
+use hence_lattice::spans::Spans;
+use hence_wire::Moment;
+use hence_wire::loss::{Kept, Prefix, Remnant, Settlement};
+use hence_wire::map::{MAX_KEPT_SPANS, Map, Role};
+use hence_wire::message::replicate::Stretch;
 
-use crate::census::Census;
+use crate::liveness::Liveness;
 
 /// The map with one settlement made or added to, or without those that no store can need, if there is such a change.
-pub fn draft(map: &Map, census: &Census, (trim, frontier): (Time, Time), now: Moment) -> Option<Map> {
+pub fn draft(map: &Map, liveness: &Liveness, (trim, frontier): (Time, Time), now: Moment) -> Option<Map> {
     let is_needed = |settlement: &Settlement| {
         let losses = &map.ledgers[usize::from(settlement.ledger)].losses;
         let is_end = losses.iter().any(|loss| loss.part.is_none() && loss.stretch == settlement.loss);
@@ -23,7 +23,7 @@ pub fn draft(map: &Map, census: &Census, (trim, frontier): (Time, Time), now: Mo
         });
     }
     let stores = || map.with_role(Role::Store);
-    let reports = || census.present(Role::Store, now).map(|store| &store.heartbeat.report.remnants);
+    let reports = || liveness.present(Role::Store, now).map(|store| &store.heartbeat.report.remnants);
     // Rule 110: if two losses were settled by stores that differ, no store might have just what is kept of both.
     let settled = map.settlements.iter().flat_map(|it| &it.kept).map(|kept| kept.version).max();
     let current = || reports().flatten().filter(|remnant| Some(remnant.map_version) >= settled);
@@ -32,7 +32,7 @@ pub fn draft(map: &Map, census: &Census, (trim, frontier): (Time, Time), now: Mo
         let is_awaited =
             remnants.iter().any(|it| it.prefix.frontier < loss.through || !it.waiting.is_empty());
         if !is_awaited
-            || remnants.len() < stores().filter(|&(node, _)| census.is_up(node, Role::Store, now)).count()
+            || remnants.len() < stores().filter(|&(node, _)| liveness.is_up(node, Role::Store, now)).count()
         {
             return None;
         }

@@ -8,8 +8,8 @@
 
 use std::time::Duration;
 
-use causal::{LedgerId, Time, rules};
-use wire::map::{Map, Milestone};
+use hence_causal::{LedgerId, Time, rules};
+use hence_wire::map::{Map, Milestone};
 
 /// Has them written, and does not wait for that.
 pub type SaveMilestones = Box<dyn FnMut(&[Milestone])>;

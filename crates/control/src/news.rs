@@ -3,8 +3,8 @@
 //! Most versions only move a ledger or a range, and they come in bursts, when something has failed.
 //! That is the worst time to send a fleet's map to hundreds of roles that make no use of either.
 
-use wire::keeps::Keeps;
-use wire::map::Map;
+use hence_wire::keeps::Keeps;
+use hence_wire::map::Map;
 
 /// The latest versions that may have changed each thing.
 #[derive(Clone, Copy)]

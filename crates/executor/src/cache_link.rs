@@ -6,12 +6,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::Time;
-use lattice::Text;
-use wire::map::{CodeId, Manifest};
-use wire::message::miss::Miss;
-use wire::message::watch::Directory;
-use wire::{Address, Io, Moment, Peer, Settings};
+use hence_causal::Time;
+use hence_lattice::Text;
+use hence_wire::map::{CodeId, Manifest};
+use hence_wire::message::miss::Miss;
+use hence_wire::message::watch::Directory;
+use hence_wire::{Address, Io, Moment, Peer, Settings};
 
 /// An idle executor hangs up after this long, so that the server knows when the cache is not in use.
 const LINGER: Duration = Duration::from_secs(2);

@@ -6,8 +6,8 @@
 //! Calls with affinities could so multiply without end. A wider limit is on a call's *descendants*, which are all the
 //! calls beneath it. In an endless tree few calls return, so a job that is still running reports its own to its caller.
 
-use wire::Io;
-use wire::message::invoke::{Invoke, Outcome};
+use hence_wire::Io;
+use hence_wire::message::invoke::{Invoke, Outcome};
 
 use crate::Executor;
 use crate::job::{CallId, Stage, Work};

@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use wire::flow::Hop;
-use wire::message::invoke::Invoke;
-use wire::{Address, Io, Moment, Peer, Table, TableSet};
+use hence_wire::flow::Hop;
+use hence_wire::message::invoke::Invoke;
+use hence_wire::{Address, Io, Moment, Peer, Table, TableSet};
 
 /// Most calls return sooner than this, and cost no ping.
 const PING_AFTER: Duration = Duration::from_millis(30);

@@ -3,11 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use causal::{LedgerId, Time};
+use hence_causal::{LedgerId, Time};
+use hence_wire::message::append::{Attempt, Claim, Issued};
+use hence_wire::message::invoke::IdempotencyKey;
 use serde_json::Value;
 use serde_json::value::RawValue;
-use wire::message::append::{Attempt, Claim, Issued};
-use wire::message::invoke::IdempotencyKey;
 
 const YEAR_2100_MILLIS: u64 = 4_102_444_800_000;
 

@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Stamp, Time, View, rules};
-use lattice::{Family, Op, Origin, Record, Write};
-use wire::flow::{Resource, Wait};
-use wire::message::append::{Append, Attempt, Issued, Verdict};
-use wire::message::invoke::{Answer, Invoke, Outcome, Refusal};
-use wire::message::span::Activity;
-use wire::{Address, Io, Moment, Peer, Table, codec};
+use hence_causal::{Stamp, Time, View, rules};
+use hence_lattice::{Family, Op, Origin, Record, Write};
+use hence_wire::flow::{Resource, Wait};
+use hence_wire::message::append::{Append, Attempt, Issued, Verdict};
+use hence_wire::message::invoke::{Answer, Invoke, Outcome, Refusal};
+use hence_wire::message::span::Activity;
+use hence_wire::{Address, Io, Moment, Peer, Table, codec};
 
 use crate::job::{JobId, RootKind, Stage};
 use crate::{Executor, claim};

@@ -7,8 +7,8 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use wire::message::invoke::{Invoke, Refusal};
-use wire::{Io, Moment, Peer, Table};
+use hence_wire::message::invoke::{Invoke, Refusal};
+use hence_wire::{Io, Moment, Peer, Table};
 
 use crate::Executor;
 use crate::job::JobId;

@@ -3,10 +3,10 @@
 //! Those never change, so nothing here can be stale. What is no longer read ages out: there are two
 //! generations, and the older is dropped whenever the newer is full.
 
-use cache::RowId;
-use lattice::{Kind, Part};
-use runtime::DecodedSlot;
-use wire::Table;
+use hence_cache::RowId;
+use hence_lattice::{Kind, Part};
+use hence_runtime::DecodedSlot;
+use hence_wire::Table;
 
 const GENERATION_BYTES: usize = 32 << 20;
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use lattice::{Op, Selector, Stretch, Text, Value};
+use hence_lattice::{Op, Selector, Stretch, Text, Value};
 use smallvec::{SmallVec, smallvec};
 
 use crate::overlay::{Ops, Place};

@@ -8,10 +8,10 @@
 
 use std::time::Duration;
 
-use runtime::Limits;
-use wire::flow::Resource;
-use wire::message::invoke::Outcome;
-use wire::{Io, Moment, Table};
+use hence_runtime::Limits;
+use hence_wire::flow::Resource;
+use hence_wire::message::invoke::Outcome;
+use hence_wire::{Io, Moment, Table};
 
 use crate::Executor;
 use crate::job::{Call, Job, JobId};
@@ -95,7 +95,7 @@ impl Executor {
             }
             weight.incidental += call.writes.index_bytes();
             weight.incidental +=
-                call.unsettled.iter().map(|(_, _, writes)| wire::codec::size(writes)).sum::<usize>();
+                call.unsettled.iter().map(|(_, _, writes)| hence_wire::codec::size(writes)).sum::<usize>();
             weight.own += own;
             weight.missed += if call.reruns.has_missed { own } else { 0 };
         }

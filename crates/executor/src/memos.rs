@@ -1,13 +1,13 @@
 //! Shows the table of memoized results the state as one call sees it.
 
-use cache::Name;
+use hence_cache::Name;
 use hence_memo::{Function, Memo, Memos, Visible};
-use runtime::{MemoQuestion, Recalled};
+use hence_runtime::{MemoQuestion, Recalled};
 
 use crate::job::Work;
 
 impl Work {
-    /// Answers [`runtime::Host::recall`]. Each key that a result spares the call counts as a hit.
+    /// Answers [`hence_runtime::Host::recall`]. Each key that a result spares the call counts as a hit.
     pub(crate) fn recall_memos(&mut self, question: MemoQuestion, arguments: &[&str], found: &mut Recalled) {
         self.with_memos(question, |memos, function, state, hits| {
             memos.recall(function, arguments, state, |at, memo| {
@@ -17,7 +17,7 @@ impl Work {
         });
     }
 
-    /// Answers [`runtime::Host::remember`].
+    /// Answers [`hence_runtime::Host::remember`].
     pub(crate) fn remember_memo(&mut self, question: MemoQuestion, memo: Memo) {
         self.with_memos(question, |memos, function, state, _| memos.remember(function, memo, state));
         if let Some(call) = self.calls.get_mut(&question.call) {

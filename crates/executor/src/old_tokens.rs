@@ -5,10 +5,10 @@
 //! in which the token has seen them all. Writes cannot wait, so a call that lacks them runs again once they have come.
 //! If it may not, it covers just the token's snapshot.
 
-use causal::{View, rules};
-use lattice::{Adds, Key, Op, Selector, Tag, Value, Write};
-use wire::SecretTable;
-use wire::message::read::Want;
+use hence_causal::{View, rules};
+use hence_lattice::{Adds, Key, Op, Selector, Tag, Value, Write};
+use hence_wire::SecretTable;
+use hence_wire::message::read::Want;
 
 use crate::job::{CallId, Work};
 

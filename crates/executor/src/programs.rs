@@ -5,11 +5,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lattice::Text;
-use runtime::{Limits, Runtime};
-use wire::map::{CodeId, Manifest};
-use wire::message::invoke::{Bundle, Invoke};
-use wire::{Io, Moment, Peer};
+use hence_lattice::Text;
+use hence_runtime::{Limits, Runtime};
+use hence_wire::map::{CodeId, Manifest};
+use hence_wire::message::invoke::{Bundle, Invoke};
+use hence_wire::{Io, Moment, Peer};
 
 use crate::job::Work;
 

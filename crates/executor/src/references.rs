@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Stamp, Time};
-use lattice::Record;
-use wire::message::append::Append;
-use wire::message::watch::Directory;
-use wire::{Io, Moment, Peer};
+use hence_causal::{Stamp, Time};
+use hence_lattice::Record;
+use hence_wire::message::append::Append;
+use hence_wire::message::watch::Directory;
+use hence_wire::{Io, Moment, Peer};
 
 const MAX_BYTES: usize = 32 << 20;
 /// All three members have the record, so a slow one is not waited for.
@@ -33,7 +33,7 @@ pub struct References {
 impl References {
     pub fn keep(&mut self, record: Arc<Record>) {
         // Making room first lets even a view of sixteen of the largest records be gathered in the end.
-        while self.bytes > MAX_BYTES && self.records.len() > causal::MAX_REFERENCES {
+        while self.bytes > MAX_BYTES && self.records.len() > hence_causal::MAX_REFERENCES {
             self.drop_oldest();
         }
         self.bytes += record.weight();

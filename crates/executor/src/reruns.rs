@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use wire::{Moment, Table};
+use hence_wire::{Moment, Table};
 
 use crate::Executor;
 use crate::job::{Call, CallId, JobId, Wake};
@@ -62,7 +62,7 @@ impl Reruns {
         self.is_late = now.since(*self.began.get_or_insert(now)) > MAX_TIME;
     }
 
-    /// Answers [`runtime::Host::excuse_breach`].
+    /// Answers [`hence_runtime::Host::excuse_breach`].
     pub fn excuse_breach(&mut self, cpu: f64) -> bool {
         self.cpu += cpu;
         self.has_missed && self.cpu < MAX_CPU && !self.is_late && self.discount_run()

@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use lattice::Text;
-use wire::flow::FairQueue;
-use wire::message::invoke::Load;
+use hence_lattice::Text;
+use hence_wire::flow::FairQueue;
+use hence_wire::message::invoke::Load;
 
 use crate::job::Wake;
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use wire::message::span::{Activity, Span};
-use wire::{Address, Moment};
+use hence_wire::message::span::{Activity, Span};
+use hence_wire::{Address, Moment};
 
 const MAX_SPANS: usize = 1000;
 /// Marks a span that is still open.

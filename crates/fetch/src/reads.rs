@@ -12,12 +12,12 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::rules;
-use lattice::{Place, Tag};
-use wire::flow::{Hop, Timing, Wait};
-use wire::map::{Map, NodeId, Range, Role};
-use wire::message::read::{Fill, Query, Read, Unable, Want};
-use wire::{Address, Io, Moment, Peer, SecretTable, Table, codec};
+use hence_causal::rules;
+use hence_lattice::{Place, Tag};
+use hence_wire::flow::{Hop, Timing, Wait};
+use hence_wire::map::{Map, NodeId, Range, Role};
+use hence_wire::message::read::{Fill, Query, Read, Unable, Want};
+use hence_wire::{Address, Io, Moment, Peer, SecretTable, Table, codec};
 
 use crate::stores::Stores;
 

@@ -1,8 +1,8 @@
 use std::time::Duration;
 
-use wire::flow::{Hop, Resource, Timing, Transit, Wait};
-use wire::map::{Map, NodeId, Range};
-use wire::{Address, Moment, Table};
+use hence_wire::flow::{Hop, Resource, Timing, Transit, Wait};
+use hence_wire::map::{Map, NodeId, Range};
+use hence_wire::{Address, Moment, Table};
 
 /// A healthy store answers well within this.
 const MIN_TIMEOUT: Duration = Duration::from_millis(5);

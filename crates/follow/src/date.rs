@@ -10,9 +10,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use causal::Time;
-use wire::message::control::{DateBounds, Pulse};
-use wire::{Moment, Peer};
+use hence_causal::Time;
+use hence_wire::message::control::{DateBounds, Pulse};
+use hence_wire::{Moment, Peer};
 
 /// A date, and when it was heard.
 #[derive(Clone, Copy)]

@@ -9,12 +9,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{LedgerId, Time};
-use lattice::{Deltas, Record, Span};
-use wire::map::{Map, Role};
-use wire::message::publish::{Publish, WINDOW_BYTES};
-use wire::message::replicate::Stretch;
-use wire::{Address, Io, Moment, Peer};
+use hence_causal::{LedgerId, Time};
+use hence_lattice::{Deltas, Record, Span};
+use hence_wire::map::{Map, Role};
+use hence_wire::message::publish::{Publish, WINDOW_BYTES};
+use hence_wire::message::replicate::Stretch;
+use hence_wire::{Address, Io, Moment, Peer};
 
 const RETRY: Duration = Duration::from_millis(25);
 const SILENCE: Duration = Duration::from_secs(1);
@@ -74,7 +74,7 @@ impl Stream {
 
     /// Opens a detour through each backup in turn, for as long as nothing comes either way.
     fn seek_detour(&mut self, ledger: LedgerId, spans: &[Span], map: &Map, io: &mut dyn Io) {
-        if self.detour_due.is_none_or(|due| io.now() < due) || !causal::rules::holds(190) {
+        if self.detour_due.is_none_or(|due| io.now() < due) || !hence_causal::rules::holds(190) {
             return;
         }
         self.detour_due = Some(io.now() + SILENCE);
@@ -194,7 +194,7 @@ impl Follower {
                 if stream.closed.is_none_or(|at| after <= at) =>
             {
                 assert!(
-                    !causal::rules::holds(10)
+                    !hence_causal::rules::holds(10)
                         || records.iter().all(|record| record.stamp().time() <= through),
                     "rule 10: ledger {ledger} published a record above the time that it had closed"
                 );
@@ -250,7 +250,7 @@ impl Follower {
         }
         let records = self.waiting.take_through(frontier);
         assert!(
-            !causal::rules::holds(12)
+            !hence_causal::rules::holds(12)
                 || records.first().is_none_or(|first| first.stamp().time() > self.taken)
                     && records.is_sorted_by(|a, b| a.stamp() < b.stamp()),
             "rule 12: a record would be handed out twice, or out of order"

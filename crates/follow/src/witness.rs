@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use causal::Time;
-use wire::keeps::Keeps;
-use wire::message::control::{Amendment, Control};
-use wire::{Address, Io, Machine, Message, Moment, Peer};
+use hence_causal::Time;
+use hence_wire::keeps::Keeps;
+use hence_wire::message::control::{Amendment, Control};
+use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
 const SAVE_AGAIN: Duration = Duration::from_secs(2);
 

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Session, Signer, Time, View};
-use lattice::{Json, Text};
-use wire::map::{App, Map};
-use wire::message::invoke::{IdempotencyKey, Outcome, Request, Stats};
-use wire::{Moment, Table};
+use hence_causal::{Session, Signer, Time, View};
+use hence_lattice::{Json, Text};
+use hence_wire::map::{App, Map};
+use hence_wire::message::invoke::{IdempotencyKey, Outcome, Request, Stats};
+use hence_wire::{Moment, Table};
 
 use crate::Problem;
 

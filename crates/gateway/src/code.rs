@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use wire::map::{CodeId, Map};
-use wire::message::invoke::{Bundle, Invoke};
-use wire::{Address, Io, Moment, Peer};
+use hence_wire::map::{CodeId, Map};
+use hence_wire::message::invoke::{Bundle, Invoke};
+use hence_wire::{Address, Io, Moment, Peer};
 
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(400);
 /// The controller that lacked it is a moment behind the one that sent the map.

@@ -1,4 +1,4 @@
-//! The private decoders, for `hence-hostile`.
+//! The private decoders, for `hence-decoders`.
 
 use crate::http::request::{MAX_BODY, Parsed, Parser, unescape};
 

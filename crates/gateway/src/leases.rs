@@ -14,10 +14,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use causal::Time;
-use wire::map::{Map, RecentEdits, Role};
-use wire::message::control::Control;
-use wire::{Address, Io, Moment, Peer};
+use hence_causal::Time;
+use hence_wire::map::{Map, RecentEdits, Role};
+use hence_wire::message::control::Control;
+use hence_wire::{Address, Io, Moment, Peer};
 
 /// A lease outlasts several lost renewals, and a barrier whose own messages are lost waits for two.
 /// With many gateways this gives way to [`Map::shortest_renewal`].
@@ -83,11 +83,11 @@ impl Leases {
         let Some(granted) = self.controllers.get_mut(&from).filter(|_| council == self.council) else {
             return;
         };
-        if causal::rules::holds(15) {
+        if hence_causal::rules::holds(15) {
             self.floor = self.floor.max(floor);
         }
         // A grant may have been long on its way, and the controller's count began before it left.
-        let start = if causal::rules::holds(16) { asked } else { now };
+        let start = if hence_causal::rules::holds(16) { asked } else { now };
         // Rule 86: operators' commands do not wait for a gateway that is cut off, so it may have missed some.
         let has_its_map = map_version <= self.map_version && self.edits.last_by(map_version) == last_edit;
         if now < granted.until || has_its_map {
@@ -97,15 +97,15 @@ impl Leases {
         self.until = self.by_majority(|granted| granted.until);
         self.cleared = self.cleared.max(self.by_majority(|granted| granted.cleared));
 
-        let keeps_to_cleared = self.floor >= self.cleared || !causal::rules::holds(15);
+        let keeps_to_cleared = self.floor >= self.cleared || !hence_causal::rules::holds(15);
         assert!(keeps_to_cleared, "rule 15: this gateway's floor is below a time that was cleared");
-        let runs_from_asking = start <= self.last_asked || !causal::rules::holds(16);
+        let runs_from_asking = start <= self.last_asked || !hence_causal::rules::holds(16);
         assert!(runs_from_asking, "rule 16: a lease starts later than it was asked for");
     }
 
     /// Raises the floor as a controller asks, and tells it so.
     pub fn raise_floor(&mut self, controller: Peer, holder: u64, floor: Time, io: &mut dyn Io) {
-        if causal::rules::holds(15) {
+        if hence_causal::rules::holds(15) {
             self.floor = self.floor.max(floor);
         }
         io.send(controller, Control::FloorRaised { holder, floor: self.floor }.into());
@@ -117,7 +117,7 @@ impl Leases {
             return;
         };
         granted.cleared = granted.cleared.max(time);
-        if causal::rules::holds(15) {
+        if hence_causal::rules::holds(15) {
             self.floor = self.floor.max(time);
         }
         self.cleared = self.cleared.max(self.by_majority(|granted| granted.cleared));
@@ -132,7 +132,8 @@ impl Leases {
 
     /// The floor for a request that starts now, if one may.
     pub fn floor(&self, now: Moment) -> Option<Time> {
-        (now < self.until || !causal::rules::holds(causal::rules::CAUSALITY)).then_some(self.floor)
+        (now < self.until || !hence_causal::rules::holds(hence_causal::rules::CAUSALITY))
+            .then_some(self.floor)
     }
 
     /// No gateway will start a request below this.
@@ -142,7 +143,7 @@ impl Leases {
 
     /// Renews if that is due, and returns when it next is. `awaited` is the time of the earliest barrier that is held.
     pub fn poll(&mut self, holder: u64, awaited: Option<Time>, io: &mut dyn Io) -> Moment {
-        if !causal::rules::holds(causal::rules::CAUSALITY) {
+        if !hence_causal::rules::holds(hence_causal::rules::CAUSALITY) {
             return Moment::NEVER;
         }
         if let Some(time) = awaited.filter(|_| awaited != self.awaited) {

@@ -1,6 +1,6 @@
 //! Where calls come in. A gateway holds nothing that matters: when one dies, clients use another.
 //!
-//! [`Gateway`] is the protocol, a [`wire::Machine`] that takes [`Call`]s and gives responses. It
+//! [`Gateway`] is the protocol, a [`hence_wire::Machine`] that takes [`Call`]s and gives responses. It
 //! checks each call, starts it under a barrier lease, places it on an executor, and places it again
 //! if that one dies or freezes. [`Server`] puts HTTP in front of it, on the same thread or on several others.
 

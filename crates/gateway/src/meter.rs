@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use lattice::Text;
-use wire::Moment;
-use wire::flow::Resource;
-use wire::message::invoke::Outcome;
+use hence_lattice::Text;
+use hence_wire::Moment;
+use hence_wire::flow::Resource;
+use hence_wire::message::invoke::Outcome;
 
 use crate::{Problem, Response};
 

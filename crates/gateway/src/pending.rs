@@ -1,9 +1,9 @@
 //! One request that no executor has answered yet, and where its next attempt goes.
 
-use causal::Time;
-use lattice::Text;
-use wire::message::invoke::{IdempotencyKey, Invoke, Request};
-use wire::{Address, Io, Moment, Peer};
+use hence_causal::Time;
+use hence_lattice::Text;
+use hence_wire::message::invoke::{IdempotencyKey, Invoke, Request};
+use hence_wire::{Address, Io, Moment, Peer};
 
 use crate::Ticket;
 use crate::executors::{Executors, Search};

@@ -1,7 +1,7 @@
 use std::borrow::Cow;
 
-use causal::Time;
-use wire::flow::{Overloaded, Resource};
+use hence_causal::Time;
+use hence_wire::flow::{Overloaded, Resource};
 
 /// Every way in which a call can end without its function's outcome.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -19,7 +19,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use wire::Moment;
+use hence_wire::Moment;
 
 use crate::Ticket;
 use crate::lane::ROUND;

@@ -1,7 +1,7 @@
 //! Which of an app's executors this gateway turns to.
 //!
 //! If every gateway uses every executor, a fleet has gateways × executors connections, each too quiet
-//! to batch, and every request crosses the network twice more. With [`wire::Routing::Local`] a gateway
+//! to batch, and every request crosses the network twice more. With [`hence_wire::Routing::Local`] a gateway
 //! keeps to the executors of its own machine, and leaves it to clients to bring a user to the same
 //! gateway each time. For when those fail or are full it has a few *neighbours* on other machines,
 //! always the same, so that trouble everywhere does not bring the product back.
@@ -15,9 +15,9 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lattice::Place;
-use wire::message::invoke::Roster;
-use wire::{Address, Moment, TableSet};
+use hence_lattice::Place;
+use hence_wire::message::invoke::Roster;
+use hence_wire::{Address, Moment, TableSet};
 
 /// Enough that losing a failure domain is unlikely to take them all.
 const NEIGHBOURS: usize = 6;
@@ -165,7 +165,7 @@ mod tests {
 
     #[test]
     fn no_machine_is_everybodys_neighbour() {
-        let mut chosen = wire::Table::<_, usize>::default();
+        let mut chosen = hence_wire::Table::<_, usize>::default();
         for host in 0..150 {
             let mut reach = Reach::default();
             follow(&mut reach, host, |_| true);

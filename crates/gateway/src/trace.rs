@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use causal::Time;
-use lattice::Text;
+use hence_causal::Time;
+use hence_lattice::Text;
+use hence_wire::message::span::{Activity, Span};
 use serde_json::{Value, json};
-use wire::message::span::{Activity, Span};
 
 /// Where in a caller's trace a call belongs.
 #[derive(Clone, Copy, Debug, PartialEq)]

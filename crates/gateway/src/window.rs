@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use wire::Moment;
+use hence_wire::Moment;
 
 /// The wait that keeps a bottleneck busy. A longer one only adds delay.
 const TARGET: Duration = Duration::from_millis(10);

@@ -23,7 +23,7 @@ use clap::Parser;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
-    net::raise_file_limit();
+    hence_net::raise_file_limit();
     match commands::Hence::parse().run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -1,7 +1,7 @@
 //! Prints the encoded bytes of causal metadata as writers come and go, for Hence and for per-key
 //! vector clocks in the same encoding: `cargo run -p hence-lattice --example metadata`.
 
-use causal::{Signer, Stamp, Time, View};
+use hence_causal::{Signer, Stamp, Time, View};
 use hence_lattice::{Count, Json, Kind, Op, Origin, Value};
 
 const NOW: u64 = 1_800_000_000_000_000;

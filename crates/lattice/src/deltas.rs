@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use causal::{Stamp, Time};
+use hence_causal::{Stamp, Time};
 
 use crate::Record;
 

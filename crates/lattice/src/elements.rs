@@ -1,6 +1,6 @@
 use std::marker::PhantomData;
 
-use causal::Stamp;
+use hence_causal::Stamp;
 use serde::{Deserialize, Serialize};
 
 use crate::{Adds, Items, Json, PackedMap, Selector, Text};

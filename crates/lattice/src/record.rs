@@ -1,4 +1,4 @@
-use causal::{Stamp, Time, View};
+use hence_causal::{Stamp, Time, View};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 

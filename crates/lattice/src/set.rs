@@ -1,4 +1,4 @@
-use causal::{LedgerId, Stamp, Time, View};
+use hence_causal::{LedgerId, Stamp, Time, View};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 

@@ -1,4 +1,4 @@
-use causal::Stamp;
+use hence_causal::Stamp;
 use serde::{Deserialize, Serialize};
 
 use crate::{Json, Op, Origin};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use causal::{Stamp, Time, View};
+use hence_causal::{Stamp, Time, View};
 use hence_lattice::*;
 use proptest::prelude::*;
 use proptest::sample::Index;

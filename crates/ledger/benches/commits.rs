@@ -8,16 +8,16 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use causal::View;
 use clap::{Parser, ValueEnum};
-use follow::Identity;
+use hence_causal::View;
+use hence_follow::Identity;
+use hence_lattice::{Family, Kind, Op, Write};
 use hence_ledger::{Chore, Disk, FolderDisk, LedgerNode, Tuning};
-use lattice::{Family, Kind, Op, Write};
-use wire::map::{Epoch, Map, Node, NodeId, Role};
-use wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
-use wire::message::control::{Amendment, Control, Detail, Pulse};
-use wire::message::invoke::Outcome;
-use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
+use hence_wire::map::{Epoch, Map, Node, NodeId, Role};
+use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
+use hence_wire::message::control::{Amendment, Control, Detail, Pulse};
+use hence_wire::message::invoke::Outcome;
+use hence_wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -260,8 +260,12 @@ fn random_key(draw: u64) -> u128 {
     u128::from(draw) << 64 | u128::from(draw)
 }
 
-fn spawn(name: &str, listener: net::Listener, mut machine: impl Machine + Send + 'static) -> io::Result<()> {
-    let mut driver = net::Driver::new(Some(listener), None)?;
+fn spawn(
+    name: &str,
+    listener: hence_net::Listener,
+    mut machine: impl Machine + Send + 'static,
+) -> io::Result<()> {
+    let mut driver = hence_net::Driver::new(Some(listener), None)?;
     thread::Builder::new().name(name.into()).spawn(move || driver.run(&mut machine)).map(drop)
 }
 
@@ -350,8 +354,8 @@ impl Bench {
 fn main() -> io::Result<()> {
     let options = Options::parse();
     let folder = tempfile::tempdir()?;
-    let listen = || net::Listener::bind(([127, 0, 0, 1], 0).into());
-    let describe = |id: u32, role, listener: &net::Listener| {
+    let listen = || hence_net::Listener::bind(([127, 0, 0, 1], 0).into());
+    let describe = |id: u32, role, listener: &hence_net::Listener| {
         let (name, zone, roles) =
             (format!("node{id}"), format!("zone{}", id % 3), [(role, listener.address())].into());
         (id, Node { name, zone, roles, ..Node::default() })

@@ -28,10 +28,10 @@
 
 use std::time::Duration;
 
-use causal::rules;
-use wire::Moment;
-use wire::map::{Epoch, Member};
-use wire::message::replicate::Standing;
+use hence_causal::rules;
+use hence_wire::Moment;
+use hence_wire::map::{Epoch, Member};
+use hence_wire::message::replicate::Standing;
 
 /// Whether a member's answer comes from a disk that may count as one of the two.
 pub fn has_its_disk(epoch: &Epoch, was: &Member, is: &Standing) -> bool {

@@ -13,12 +13,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{LedgerId, Time, rules};
+use hence_causal::{LedgerId, Time, rules};
+use hence_wire::map::{Epoch, Map, NodeId, Role};
+use hence_wire::message::oversee::{Description, Oversee};
+use hence_wire::message::replicate::{Horizon, Part, Piece, Stretch};
+use hence_wire::{Io, Machine, Message, Moment, Peer};
 use serde::Serialize;
-use wire::map::{Epoch, Map, NodeId, Role};
-use wire::message::oversee::{Description, Oversee};
-use wire::message::replicate::{Horizon, Part, Piece, Stretch};
-use wire::{Io, Machine, Message, Moment, Peer};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::context::Context;

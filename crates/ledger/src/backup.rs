@@ -3,10 +3,10 @@
 use std::io;
 use std::time::Duration;
 
-use causal::{Time, rules};
-use wire::map::NodeId;
-use wire::message::replicate::{Batch, Step};
-use wire::{Moment, Peer};
+use hence_causal::{Time, rules};
+use hence_wire::map::NodeId;
+use hence_wire::message::replicate::{Batch, Step};
+use hence_wire::{Moment, Peer};
 
 use crate::context::Context;
 use crate::replica::Replica;

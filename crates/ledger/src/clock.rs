@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use causal::Time;
-use wire::Moment;
+use hence_causal::Time;
+use hence_wire::Moment;
 
 /// How wrong the median of right clocks can be. Just after an outage, it may have been taken from
 /// heartbeats that were this long on the way. A larger change in it is a jump.

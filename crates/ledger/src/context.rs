@@ -1,8 +1,8 @@
-use causal::{LedgerId, Time};
-use follow::Uplink;
-use wire::map::{Epoch, Map, Member, NodeId, Role};
-use wire::message::replicate::{Replicate, Step};
-use wire::{Io, Moment, Peer};
+use hence_causal::{LedgerId, Time};
+use hence_follow::Uplink;
+use hence_wire::map::{Epoch, Map, Member, NodeId, Role};
+use hence_wire::message::replicate::{Replicate, Step};
+use hence_wire::{Io, Moment, Peer};
 
 use crate::Tuning;
 use crate::clock::Clock;

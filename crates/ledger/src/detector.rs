@@ -19,8 +19,8 @@
 
 use std::time::Duration;
 
-use wire::Moment;
-use wire::map::{End, Epoch, NodeId};
+use hence_wire::Moment;
+use hence_wire::map::{End, Epoch, NodeId};
 
 use crate::context::Context;
 

@@ -10,11 +10,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::LedgerId;
-use wire::message::append::{Append, Attempt, Verdict};
-use wire::{Io, Peer};
+use hence_causal::LedgerId;
+use hence_wire::message::append::{Append, Attempt, Verdict};
+use hence_wire::{Io, Peer};
 
-use crate::leader::Asker;
+use crate::leader::Requester;
 
 /// Beyond this many, the oldest is forgotten. Its executor will try again.
 const MAX_PENDING: usize = 4096;
@@ -24,27 +24,27 @@ const MAX_BACKLOG: usize = 1 << 20;
 #[derive(Default)]
 pub struct Detours {
     /// In order of their ids.
-    pending: VecDeque<(u64, Peer, LedgerId, Asker)>,
+    pending: VecDeque<(u64, Peer, LedgerId, Requester)>,
     last_id: u64,
 }
 
 impl Detours {
     pub fn pass_on(
         &mut self,
-        asker: Asker,
+        requester: Requester,
         ledger: LedgerId,
         attempt: Arc<Attempt>,
         leader: Peer,
         io: &mut dyn Io,
     ) {
         if io.backlog(leader) > MAX_BACKLOG {
-            return asker.tell(Verdict::NotNow, io);
+            return requester.tell(Verdict::NotNow, io);
         }
         if self.pending.len() == MAX_PENDING {
             self.pending.pop_front();
         }
         self.last_id += 1;
-        self.pending.push_back((self.last_id, leader, ledger, asker));
+        self.pending.push_back((self.last_id, leader, ledger, requester));
         io.send(leader, Append::Submit { id: self.last_id, ledger, attempt }.into());
     }
 
@@ -57,14 +57,14 @@ impl Detours {
         io: &mut dyn Io,
     ) -> Option<LedgerId> {
         let place = self.pending.binary_search_by_key(&id, |(id, ..)| *id);
-        let (.., ledger, asker) = self.pending.remove(place.ok()?)?;
-        asker.tell_after(commit_time, verdict, io);
+        let (.., ledger, requester) = self.pending.remove(place.ok()?)?;
+        requester.tell_after(commit_time, verdict, io);
         Some(ledger)
     }
 
     pub fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
-        for (.., asker) in self.pending.iter().filter(|(_, leader, ..)| *leader == peer) {
-            asker.tell(Verdict::NotNow, io);
+        for (.., requester) in self.pending.iter().filter(|(_, leader, ..)| *leader == peer) {
+            requester.tell(Verdict::NotNow, io);
         }
         self.pending.retain(|(_, leader, ..)| *leader != peer);
     }

@@ -21,12 +21,12 @@
 
 use std::time::Duration;
 
-use causal::{Time, rules};
-use wire::loss::Loss;
-use wire::message::append::{Issued, Verdict};
-use wire::message::invoke::UNNOTICED_WAIT;
-use wire::message::replicate::{Horizon, Part, Stretch};
-use wire::{Dates, Moment, Table};
+use hence_causal::{Time, rules};
+use hence_wire::loss::Loss;
+use hence_wire::message::append::{Issued, Verdict};
+use hence_wire::message::invoke::UNNOTICED_WAIT;
+use hence_wire::message::replicate::{Horizon, Part, Stretch};
+use hence_wire::{Dates, Moment, Table};
 
 use crate::clock::MAX_DATE_ERROR;
 use crate::context::Context;

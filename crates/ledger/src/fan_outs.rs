@@ -10,10 +10,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use causal::{LedgerId, rules};
-use lattice::Write;
-use wire::message::append::{Attempt, Verdict};
-use wire::{Moment, SecretTable};
+use hence_causal::{LedgerId, rules};
+use hence_lattice::Write;
+use hence_wire::message::append::{Attempt, Verdict};
+use hence_wire::{Moment, SecretTable};
 
 use crate::context::Context;
 

@@ -8,10 +8,10 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use causal::{Stamp, Time};
-use wire::message::append::Append;
-use wire::message::replicate::Stretch;
-use wire::{Moment, Peer};
+use hence_causal::{Stamp, Time};
+use hence_wire::message::append::Append;
+use hence_wire::message::replicate::Stretch;
+use hence_wire::{Moment, Peer};
 
 use crate::context::Context;
 use crate::replica::Log;
@@ -35,7 +35,7 @@ impl Fetches {
     }
 
     pub fn lost(&mut self, peer: Peer) {
-        self.waiting.retain(|(_, asker)| *asker != peer);
+        self.waiting.retain(|(_, requester)| *requester != peer);
     }
 
     pub fn poll(&mut self, log: &mut Log, cx: &mut Context) -> io::Result<Moment> {
@@ -51,10 +51,10 @@ fn answer(requests: &[(Time, Peer)], log: &mut Log, cx: &mut Context) -> io::Res
     let (entries, reached) =
         log.read(Stretch { after: Time(first.0.saturating_sub(1)), through }, 1, cx.files)?;
     let count = requests.partition_point(|&(time, _)| time <= reached.max(first));
-    for &(time, asker) in &requests[..count] {
+    for &(time, requester) in &requests[..count] {
         let place = entries.binary_search_by_key(&time, |entry| entry.time());
         let record = place.ok().map(|place| entries[place].record.clone());
-        cx.io.send(asker, Append::Fetched(Stamp::new(time, cx.ledger), record).into());
+        cx.io.send(requester, Append::Fetched(Stamp::new(time, cx.ledger), record).into());
     }
     Ok(count)
 }

@@ -3,22 +3,22 @@
 use std::io;
 use std::time::Duration;
 
-use causal::{LedgerId, Time};
-use follow::{Identity, Uplink};
-use wire::map::{Member, Role};
-use wire::message::append::{Append, Verdict};
-use wire::message::control::{Control, Detail, Report};
-use wire::message::oversee::Oversee;
-use wire::message::publish::Publish;
-use wire::message::replicate::{Replicate, Step};
-use wire::{Io, Machine, Message, Moment, Peer};
+use hence_causal::{LedgerId, Time};
+use hence_follow::{Identity, Uplink};
+use hence_wire::map::{Member, Role};
+use hence_wire::message::append::{Append, Verdict};
+use hence_wire::message::control::{Control, Detail, Report};
+use hence_wire::message::oversee::Oversee;
+use hence_wire::message::publish::Publish;
+use hence_wire::message::replicate::{Replicate, Step};
+use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::audit::Digest;
 use crate::backup::Backup;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::detours::Detours;
-use crate::leader::Asker;
+use crate::leader::Requester;
 use crate::participant::{Participant, WantedCopy};
 use crate::registry_probe::RegistryProbe;
 use crate::replica::{Files, Replica};
@@ -165,12 +165,12 @@ impl LedgerNode {
     fn append(&mut self, from: Peer, message: Append, io: &mut dyn Io) {
         match message {
             Append::Submit { id, ledger, attempt } => {
-                let asker = Asker { peer: from, id };
+                let requester = Requester { peer: from, id };
                 let taken = self.with_participant(ledger, io, |participant, cx| {
-                    Ok(participant.leader().map(|it| it.submit(asker, attempt, cx)))
+                    Ok(participant.leader().map(|it| it.submit(requester, attempt, cx)))
                 });
                 if taken.flatten().is_none() {
-                    asker.tell(Verdict::NotNow, io);
+                    requester.tell(Verdict::NotNow, io);
                 }
             }
             Append::Detour { id, ledger, attempt } => {
@@ -179,7 +179,7 @@ impl LedgerNode {
                     .flatten()
                 {
                     Some(leader) => {
-                        self.detours.pass_on(Asker { peer: from, id }, ledger, attempt, leader, io)
+                        self.detours.pass_on(Requester { peer: from, id }, ledger, attempt, leader, io)
                     }
                     None => self.append(from, Append::Submit { id, ledger, attempt }, io),
                 }
@@ -261,7 +261,7 @@ impl LedgerNode {
             }
             Oversee::Digest { ledger, horizon, through } if self.digests.len() < MAX_DIGESTS => {
                 // The auditor has given up on the last.
-                self.digests.retain(|&(asker, own, _)| (asker, own) != (from, ledger));
+                self.digests.retain(|&(requester, own, _)| (requester, own) != (from, ledger));
                 self.digests.push((from, ledger, Digest::new(horizon, through)));
             }
             Oversee::Digest { .. } | Oversee::Described { .. } | Oversee::Digested { .. } => {}
@@ -275,15 +275,15 @@ impl LedgerNode {
         let mut pieces = 0..=files.syncs.quickest().div_duration_f32(SYNC_TIME_PER_PIECE) as usize;
         let mut scrubs = 0..SCRUBS_AT_ONCE;
         let mut digests = std::mem::take(&mut self.digests);
-        digests.retain_mut(|(asker, ledger, digest)| {
+        digests.retain_mut(|(requester, ledger, digest)| {
             while digest.is_summing() && pieces.next().is_some() {
-                if !self.advance_digest(*asker, *ledger, digest, io) {
+                if !self.advance_digest(*requester, *ledger, digest, io) {
                     return false;
                 }
             }
             // One step takes in what a scrub has read, and the next asks for more.
             let steps = if !digest.is_summing() && scrubs.next().is_some() { 2 } else { 0 };
-            (0..steps).all(|_| self.advance_digest(*asker, *ledger, digest, io))
+            (0..steps).all(|_| self.advance_digest(*requester, *ledger, digest, io))
         });
         self.digests = digests;
     }
@@ -291,14 +291,14 @@ impl LedgerNode {
     /// Returns whether there is more to do.
     fn advance_digest(
         &mut self,
-        asker: Peer,
+        requester: Peer,
         ledger: LedgerId,
         digest: &mut Digest,
         io: &mut dyn Io,
     ) -> bool {
         let step =
             self.with_participant(ledger, io, |participant, cx| digest.advance(&mut participant.replica, cx));
-        step.is_some_and(|answer| answer.map(|answer| io.send(asker, answer.into())).is_none())
+        step.is_some_and(|answer| answer.map(|answer| io.send(requester, answer.into())).is_none())
     }
 
     fn advance_scrubber(&mut self, io: &mut dyn Io) -> Moment {
@@ -320,7 +320,7 @@ impl LedgerNode {
         let (mut report, mut ledgers) = (Report::default(), Vec::new());
         if let (State::Running { files, .. }, Some(map)) = (&mut self.state, self.uplink.map()) {
             files.measure_room(map.settings.disk_reserve_bytes);
-            report.gauges.push(("disk_short".into(), f64::from(files.room != wire::Room::Ample)));
+            report.gauges.push(("disk_short".into(), f64::from(files.room != hence_wire::Room::Ample)));
         }
         self.each_participant(io, |participant, cx| {
             ledgers.extend(participant.report(&mut report, cx));
@@ -392,7 +392,7 @@ impl Machine for LedgerNode {
     }
 
     fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
-        self.digests.retain(|(asker, ..)| *asker != peer);
+        self.digests.retain(|(requester, ..)| *requester != peer);
         self.detours.lost(peer, io);
         self.each_participant(io, |participant, cx| {
             participant.lost(peer, cx);

@@ -4,10 +4,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use causal::LedgerId;
-use wire::Room;
-use wire::map::{MIN_ZONES, Map, NodeId, Role};
-use wire::message::replicate::Health;
+use hence_causal::LedgerId;
+use hence_wire::Room;
+use hence_wire::map::{MIN_ZONES, Map, NodeId, Role};
+use hence_wire::message::replicate::Health;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Three members, the leader first.
@@ -175,7 +175,7 @@ pub fn improve(
 
 #[cfg(test)]
 mod tests {
-    use wire::map::{Epoch, Node};
+    use hence_wire::map::{Epoch, Node};
 
     use super::*;
 
@@ -189,7 +189,7 @@ mod tests {
         Map {
             version: 1,
             secret: [0; 32],
-            settings: wire::Settings::default(),
+            settings: hence_wire::Settings::default(),
             nodes: (0..).zip(places).map(node).collect(),
             ledgers: vec![Epoch::default()],
             ranges: Vec::new(),

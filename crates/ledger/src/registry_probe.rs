@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use follow::Uplink;
-use wire::message::control::Control;
-use wire::{Io, Moment};
+use hence_follow::Uplink;
+use hence_wire::message::control::Control;
+use hence_wire::{Io, Moment};
 
 /// How soon to look again if there is no answer.
 pub const AGAIN: Duration = Duration::from_millis(50);

@@ -22,16 +22,16 @@
 //! - Anyone else, such as a member that has restarted, proposes on the strength of another's seal. So
 //!   a seal that such a process has asked for is never taken back.
 //!
-//! [`End`]: wire::map::End
+//! [`End`]: hence_wire::map::End
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use causal::Time;
-use wire::Moment;
-use wire::keeps::Keeps;
-use wire::map::{Epoch, Member, NodeId};
-use wire::message::replicate::{Step, Terms};
+use hence_causal::Time;
+use hence_wire::Moment;
+use hence_wire::keeps::Keeps;
+use hence_wire::map::{Epoch, Member, NodeId};
+use hence_wire::message::replicate::{Step, Terms};
 
 use crate::context::Context;
 
@@ -43,7 +43,7 @@ const GIVE_UP: Duration = Duration::from_secs(3);
 
 /// What binds a member for the rest of an epoch, sealed or not.
 #[derive(Default)]
-pub struct Pledges {
+pub struct Promises {
     /// They cover all that it has proposed, and all that it has agreed to.
     pub terms: Terms,
     /// Another process relies on its seal.
@@ -54,7 +54,7 @@ pub struct Pledges {
     pub was_whole: bool,
 }
 
-impl Pledges {
+impl Promises {
     pub fn proposed(&mut self, epoch: &Epoch, members: &[Member], start: Time) {
         let joint_members =
             members.iter().copied().filter(|member| !epoch.members.contains(member)).collect();
@@ -70,23 +70,23 @@ impl Pledges {
 }
 
 /// A sealed leader's attempt to get both backups to agree to the same terms.
-pub struct Plea {
+pub struct UnsealRequest {
     agreed: BTreeSet<NodeId>,
     next_ask: Moment,
     gives_up: Moment,
 }
 
-impl Plea {
-    /// Each plea has higher terms than the last, which tells the seals before it from those after.
-    pub fn new(terms: &mut Terms, reserved: Time, now: Moment) -> Plea {
+impl UnsealRequest {
+    /// Each unseal request has higher terms than the last, which tells the seals before it from those after.
+    pub fn new(terms: &mut Terms, reserved: Time, now: Moment) -> UnsealRequest {
         terms.above = Time(terms.above.max(reserved).0 + 1);
-        Plea { agreed: BTreeSet::new(), next_ask: now, gives_up: now + GIVE_UP }
+        UnsealRequest { agreed: BTreeSet::new(), next_ask: now, gives_up: now + GIVE_UP }
     }
 
     pub fn answered(&mut self, backup: NodeId, theirs: &Terms, terms: &mut Terms, now: Moment) {
         if !terms.cover(theirs) {
             terms.join(theirs);
-            *self = Plea { gives_up: self.gives_up, ..Plea::new(terms, Time::ZERO, now) };
+            *self = UnsealRequest { gives_up: self.gives_up, ..UnsealRequest::new(terms, Time::ZERO, now) };
         } else if theirs.cover(terms) {
             self.agreed.insert(backup);
         }

@@ -16,10 +16,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use causal::{Time, rules};
-use wire::Moment;
-use wire::map::{Branch, Epoch, Member, NodeId, Role};
-use wire::message::replicate::{Standing, Step};
+use hence_causal::{Time, rules};
+use hence_wire::Moment;
+use hence_wire::map::{Branch, Epoch, Member, NodeId, Role};
+use hence_wire::message::replicate::{Standing, Step};
 
 use crate::context::Context;
 

@@ -6,8 +6,8 @@
 use std::io;
 use std::time::Duration;
 
-use causal::LedgerId;
-use wire::Moment;
+use hence_causal::LedgerId;
+use hence_wire::Moment;
 
 use crate::context::Context;
 use crate::replica::{Progress, Replica, Scrub};

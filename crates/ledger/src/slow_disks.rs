@@ -7,9 +7,9 @@
 
 use std::time::Duration;
 
-use wire::Moment;
-use wire::map::NodeId;
-use wire::message::replicate::Stalls;
+use hence_wire::Moment;
+use hence_wire::map::NodeId;
+use hence_wire::message::replicate::Stalls;
 
 const WINDOW: usize = 1000;
 /// How many syncs of a window are "often" and "seldom". The gap keeps chance from telling equals apart.
@@ -65,7 +65,7 @@ pub fn lagging_disks(disks: impl Iterator<Item = (NodeId, Stalls)> + Clone) -> V
 
 #[cfg(test)]
 mod tests {
-    use world::Random;
+    use hence_simnet::Random;
 
     use super::*;
 

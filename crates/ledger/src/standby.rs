@@ -6,8 +6,8 @@
 
 use std::io;
 
-use causal::Time;
-use wire::Moment;
+use hence_causal::Time;
+use hence_wire::Moment;
 
 use crate::context::Context;
 use crate::leader::Publisher;

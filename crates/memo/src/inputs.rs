@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use lattice::Family;
+use hence_lattice::Family;
 
 const FAMILY_BYTES: usize = 10;
 const HEAD_BYTES: usize = FAMILY_BYTES + 2;

@@ -2,12 +2,12 @@
 
 use std::cell::Cell;
 
-use cache::{Bookmark, Name, Reader, Shards};
-use causal::{Time, rules};
-use lattice::{Family, Place, Tag};
+use hence_cache::{Name, Reader, RowHandle, Shards};
+use hence_causal::{Time, rules};
+use hence_lattice::{Family, Place, Tag};
+use hence_wire::Table;
+use hence_wire::map::CodeId;
 use smallvec::SmallVec;
-use wire::Table;
-use wire::map::CodeId;
 
 use crate::Memo;
 
@@ -53,7 +53,7 @@ struct Entry {
     /// The argument, the read set and the result, so that one trip to memory brings them all.
     text: Box<str>,
     /// For each key, a row that was found to have the value that was read.
-    bookmarks: Box<[Cell<Bookmark>]>,
+    row_handles: Box<[Cell<RowHandle>]>,
     argument_end: u32,
     keys_end: u32,
     function: u32,
@@ -73,7 +73,7 @@ impl Entry {
             argument_end: memo.argument.len().try_into().ok()?,
             keys_end: (memo.argument.len() + memo.packed_keys.len()).try_into().ok()?,
             function,
-            bookmarks: vec![Cell::default(); key_count.into()].into(),
+            row_handles: vec![Cell::default(); key_count.into()].into(),
             height: memo.height,
             was_used: Cell::new(false),
             since: Cell::new(snapshot),
@@ -86,7 +86,7 @@ impl Entry {
     fn memo(&self) -> Memo<'_> {
         let (inputs, json) = self.text.split_at(self.keys_end as usize);
         let (argument, packed_keys) = inputs.split_at(self.argument_end as usize);
-        Memo { argument, packed_keys, key_count: self.bookmarks.len() as u32, height: self.height, json }
+        Memo { argument, packed_keys, key_count: self.row_handles.len() as u32, height: self.height, json }
     }
 
     #[inline]
@@ -103,9 +103,9 @@ impl Entry {
 
     /// Whether the result is known to hold in `snapshot`, or now is because no row that it read has been replaced.
     #[inline]
-    fn check_bookmarks(&self, cache: &Reader, snapshot: Time) -> bool {
-        let is_current = |bookmark: &Cell<Bookmark>| cache.is_current(bookmark.get(), snapshot);
-        if self.through.get() < snapshot && self.bookmarks.iter().all(is_current) {
+    fn check_row_handles(&self, cache: &Reader, snapshot: Time) -> bool {
+        let is_current = |row_handle: &Cell<RowHandle>| cache.is_current(row_handle.get(), snapshot);
+        if self.through.get() < snapshot && self.row_handles.iter().all(is_current) {
             self.through.set(snapshot);
         }
         self.nearest(snapshot) == snapshot
@@ -114,9 +114,9 @@ impl Entry {
     /// Looks up each key. If none has changed, the result is now known to hold in `snapshot`.
     fn check_keys(&self, cache: &Reader, snapshot: Time) {
         let known = self.nearest(snapshot);
-        for (name, bookmark) in names(self.memo()).zip(&self.bookmarks) {
+        for (name, row_handle) in names(self.memo()).zip(&self.row_handles) {
             let Some(found) = cache.find_unchanged(name, known, snapshot) else { return };
-            bookmark.set(found);
+            row_handle.set(found);
         }
         self.since.update(|since| since.min(snapshot));
         self.through.update(|through| through.max(snapshot));
@@ -124,14 +124,14 @@ impl Entry {
 
     #[inline]
     fn prefetch(&self) {
-        lattice::prefetch::<str>(&self.text);
-        lattice::prefetch::<[_]>(&self.bookmarks);
+        hence_lattice::prefetch::<str>(&self.text);
+        hence_lattice::prefetch::<[_]>(&self.row_handles);
     }
 
     fn weight(&self) -> usize {
         // Tables are between a half and seven eighths full, and the allocator rounds sizes up.
         (size_of::<Tag>() + size_of::<Entry>()) * 3 / 2
-            + (self.text.len() + size_of_val(&*self.bookmarks)) * 9 / 8
+            + (self.text.len() + size_of_val(&*self.row_handles)) * 9 / 8
     }
 }
 
@@ -184,15 +184,15 @@ impl Memos {
             entry.take_if(|entry| !entry.is(function, argument));
             if let Some(entry) = entry.filter(|entry| entry.through.get() < snapshot) {
                 entry
-                    .bookmarks
+                    .row_handles
                     .iter()
                     .take(MAX_PREFETCHED)
-                    .for_each(|mark| cache.prefetch_bookmark(mark.get()));
+                    .for_each(|mark| cache.prefetch_row_handle(mark.get()));
             }
         }
 
         // Rule 35: in any other snapshot, a result holds only if all that it read is the same there.
-        let in_doubt = entries.iter().flatten().filter(|entry| !entry.check_bookmarks(cache, snapshot));
+        let in_doubt = entries.iter().flatten().filter(|entry| !entry.check_row_handles(cache, snapshot));
         let in_doubt: Batch<&Entry> = in_doubt.copied().collect();
         if !in_doubt.is_empty() {
             let keys = in_doubt.iter().flat_map(|entry| names(entry.memo()).take(MAX_PREFETCHED));

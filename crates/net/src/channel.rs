@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
-use wire::{Address, Message};
+use hence_wire::{Address, Message};
 
 use crate::Waker;
 
@@ -72,7 +72,7 @@ impl Channel {
 
     /// Queues a message for the next flush, and returns its size.
     pub fn send(&mut self, message: Message) -> usize {
-        let size = wire::codec::size(&message);
+        let size = hence_wire::codec::size(&message);
         self.outgoing.push_back((message, size));
         self.backlog += size;
         size

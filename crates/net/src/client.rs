@@ -2,7 +2,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
-use wire::{Address, Io, Machine, Message, Moment, Peer};
+use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
 use crate::{Driver, Membership, Tenant, now};
 

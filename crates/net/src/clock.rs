@@ -1,7 +1,7 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use causal::Time;
-use wire::Moment;
+use hence_causal::Time;
+use hence_wire::Moment;
 
 /// Leases are timed on this clock, so it must go on while the process is stopped or the host sleeps.
 pub fn now() -> Moment {

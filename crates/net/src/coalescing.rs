@@ -16,7 +16,7 @@
 
 use std::time::Duration;
 
-use wire::Moment;
+use hence_wire::Moment;
 
 /// The window is kept while a look finds at least this many requests, on average.
 const MIN_BATCH: f32 = 1.1;

@@ -1,4 +1,4 @@
-//! Runs [`wire::Machine`]s on real connections. A [`Driver`] is one thread, and each machine on it has an
+//! Runs [`hence_wire::Machine`]s on real connections. A [`Driver`] is one thread, and each machine on it has an
 //! [`Endpoint`] with at most one port.
 //!
 //! A machine knows only addresses, and the endpoint picks the cheapest way to each:

@@ -2,8 +2,8 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
+use hence_wire::{Address, Moment};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
-use wire::{Address, Moment};
 
 use crate::poller::READ;
 use crate::strangers::RareWarning;

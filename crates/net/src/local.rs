@@ -5,8 +5,8 @@
 
 use std::io::{self, ErrorKind};
 
+use hence_wire::Address;
 use socket2::{Domain, SockAddr, Socket, Type};
-use wire::Address;
 
 use crate::{Membership, Poller, Stream};
 

@@ -5,8 +5,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
-use wire::Address;
-use wire::codec::ClusterId;
+use hence_wire::Address;
+use hence_wire::codec::ClusterId;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Tls;

@@ -14,9 +14,9 @@ use std::fs::File;
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use hence_wire::Moment;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
-use wire::Moment;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// A thread claims a core once it uses this share of one, and keeps it down to half as much.

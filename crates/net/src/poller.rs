@@ -6,7 +6,7 @@ use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::ptr::{null, null_mut};
 use std::sync::Arc;
 
-use wire::Moment;
+use hence_wire::Moment;
 
 use crate::now;
 

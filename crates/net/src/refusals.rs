@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use wire::Moment;
-use wire::codec::BadGreeting;
+use hence_wire::Moment;
+use hence_wire::codec::BadGreeting;
 
 /// A peer that is still there dials again well within this time.
 const REMEMBERED: Duration = Duration::from_secs(10);

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
-use wire::Moment;
+use hence_wire::Moment;
 
 /// Each port's share of the files that the process may open. A node has up to seven ports.
 const SHARE_OF_FILES: u64 = 32;

@@ -1,4 +1,4 @@
-//! The promises of `wire::Peer` and `wire::Io`, on real sockets.
+//! The promises of `hence_wire::Peer` and `hence_wire::Io`, on real sockets.
 
 use std::io::{ErrorKind, Read, Write};
 use std::num::NonZeroU64;
@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use hence_net::tls::Authority;
 use hence_net::{Client, Driver, Ended, Listener, Membership, Tenant, Tls, Waker};
-use wire::codec::{BadGreeting, ClusterId};
-use wire::map::CodeId;
-use wire::message::invoke::{Bundle, Invoke};
-use wire::{Address, Io, Machine, Message, Moment, Peer};
+use hence_wire::codec::{BadGreeting, ClusterId};
+use hence_wire::map::CodeId;
+use hence_wire::message::invoke::{Bundle, Invoke};
+use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -89,7 +89,7 @@ fn a_stranger_is_neither_heard_nor_believed() {
 fn nonsense_costs_only_its_own_connection() {
     let (address, ..) = echo(None);
     let mut client = Client::new(address, None).unwrap();
-    let greeted = |rest: &[u8]| [&wire::codec::greeting(ClusterId::default()), rest].concat();
+    let greeted = |rest: &[u8]| [&hence_wire::codec::greeting(ClusterId::default()), rest].concat();
     for nonsense in [b"GET / HTTP/1.1\r\n".to_vec(), greeted(&[255; 4]), greeted(&[1, 0, 0, 0, 120])] {
         let mut socket = std::net::TcpStream::connect(address).unwrap();
         socket.write_all(&nonsense).unwrap();
@@ -101,14 +101,14 @@ fn nonsense_costs_only_its_own_connection() {
 #[test]
 fn another_build_is_told_whom_it_has_dialled_and_is_not_heard() {
     let (address, ..) = echo(None);
-    let mut other_messages = wire::codec::greeting(ClusterId::default());
+    let mut other_messages = hence_wire::codec::greeting(ClusterId::default());
     *other_messages.last_mut().unwrap() ^= 1;
     for mut sent in [other_messages, b"hence\x01".to_vec()] {
-        wire::codec::encode(&Invoke::Pong.into(), &mut sent);
+        hence_wire::codec::encode(&Invoke::Pong.into(), &mut sent);
         let (mut socket, mut answer) = (std::net::TcpStream::connect(address).unwrap(), Vec::new());
         socket.write_all(&sent).unwrap();
         let _ = socket.read_to_end(&mut answer);
-        assert_eq!(answer, wire::codec::greeting(ClusterId::default()));
+        assert_eq!(answer, hence_wire::codec::greeting(ClusterId::default()));
     }
     // It would have halted on a pong.
     round_trips(&mut Client::new(address, None).unwrap(), &[1]);

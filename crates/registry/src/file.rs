@@ -10,10 +10,10 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use hence_wire::map::{CodeId, Map};
+use hence_wire::message::invoke::Bundle;
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
-use wire::map::{CodeId, Map};
-use wire::message::invoke::Bundle;
 
 use crate::{Backend, IsLate, document, require_in_time};
 
@@ -31,7 +31,7 @@ pub struct Folder(PathBuf);
 
 impl Folder {
     pub fn open(path: &Path) -> io::Result<Folder> {
-        medium::Format::new(FOLDER_FORMAT).claim(path)?;
+        hence_disk::Format::new(FOLDER_FORMAT).claim(path)?;
         let path = path.canonicalize()?;
         File::open(path.parent().unwrap_or(&path))?.sync_all()?;
         Ok(Folder(path))

@@ -20,9 +20,9 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use wire::Moment;
-use wire::map::{CodeId, Map};
-use wire::message::invoke::Bundle;
+use hence_wire::Moment;
+use hence_wire::map::{CodeId, Map};
+use hence_wire::message::invoke::Bundle;
 
 pub use etcd::members::{Member, Members};
 pub use etcd::{EtcdConfig, Tls, wal};

@@ -5,9 +5,9 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use wire::Moment;
-use wire::map::{CodeId, Map};
-use wire::message::invoke::Bundle;
+use hence_wire::Moment;
+use hence_wire::map::{CodeId, Map};
+use hence_wire::message::invoke::Bundle;
 
 use crate::{Backend, IsLate, Registry, Request, Response, require_in_time};
 

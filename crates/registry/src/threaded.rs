@@ -1,6 +1,6 @@
 use std::sync::{Arc, mpsc};
 
-use wire::Moment;
+use hence_wire::Moment;
 
 use crate::{Backend, Registry, Request, Response};
 

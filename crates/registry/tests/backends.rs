@@ -8,16 +8,16 @@ use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
-use causal::Time;
+use hence_causal::Time;
+use hence_lattice::{Place, Span};
 use hence_registry::{Backend, EtcdConfig, Location, Members, Tls, document, open};
-use lattice::{Place, Span};
-use wire::loss::{Kept, Prefix, Settlement};
-use wire::map::{
+use hence_wire::loss::{Kept, Prefix, Settlement};
+use hence_wire::map::{
     App, Branch, CodeId, End, Epoch, MAX_KEPT_SPANS, MAX_LEDGERS, MAX_NODES_AND_APPS_BYTES, MAX_RANGES, Map,
     Member, Move, Node, Range, Role, Scale,
 };
-use wire::message::invoke::Bundle;
-use wire::message::replicate::Stretch;
+use hence_wire::message::invoke::Bundle;
+use hence_wire::message::replicate::Stretch;
 
 fn first_map() -> Map {
     let (settings, nodes, ledgers, ranges, apps) = Default::default();
@@ -237,7 +237,8 @@ fn etcd_refuses_an_edit_whose_writer_froze_before_sending_it() {
 fn etcd_over_mutual_tls_keeps_the_contract_and_refuses_strangers() {
     let folder = tempfile::tempdir().unwrap();
     let credentials = |name: &str| {
-        let issued = net::tls::Authority::generate().unwrap().issue(name, &["127.0.0.1".into()]).unwrap();
+        let issued =
+            hence_net::tls::Authority::generate().unwrap().issue(name, &["127.0.0.1".into()]).unwrap();
         let write = |part: &str, pem: &str| {
             let path = folder.path().join(format!("{name}.{part}"));
             std::fs::write(&path, pem).map(|()| path).unwrap()

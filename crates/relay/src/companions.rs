@@ -5,10 +5,10 @@
 //! came with at least half of the register's misses that came with anything. Misses of the register
 //! alone are left out, because pushing removes the other kind, and would thereby erase its own reason.
 
-use lattice::{Family, Key, Kind, Selector, Tag};
+use hence_lattice::{Family, Key, Kind, Selector, Tag};
+use hence_wire::Table;
+use hence_wire::message::read::Want;
 use smallvec::SmallVec;
-use wire::Table;
-use wire::message::read::Want;
 
 /// How many ids are remembered after a miss, so that reads which follow one another count too.
 const SIGHTINGS: usize = 1024;

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use cache::{Cache, Changes, Limits};
-use causal::{Time, rules};
-use lattice::{Change, Json, Key, Kind, Op, Record, Value};
-use wire::Settings;
-use wire::message::read::{Fill, Want};
+use hence_cache::{Cache, Changes, Limits};
+use hence_causal::{Time, rules};
+use hence_lattice::{Change, Json, Key, Kind, Op, Record, Value};
+use hence_wire::Settings;
+use hence_wire::message::read::{Fill, Want};
 
 use crate::watchers::{Audience, OWN, Watchers};
 

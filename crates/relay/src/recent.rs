@@ -2,9 +2,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Stamp, Time};
-use follow::Advance;
-use lattice::{Record, Tag};
+use hence_causal::{Stamp, Time};
+use hence_follow::Advance;
+use hence_lattice::{Record, Tag};
 
 const KEEP: Duration = Duration::from_secs(2);
 /// The most that the records may weigh.
@@ -49,7 +49,7 @@ impl Recent {
 
     /// Keeps the next records. `writes` has each tag that each of them writes.
     pub fn push(&mut self, advance: Advance, mut writes: Vec<(Tag, Stamp)>) {
-        if causal::rules::holds(11) && causal::rules::holds(12) {
+        if hence_causal::rules::holds(11) && hence_causal::rules::holds(12) {
             assert_eq!(advance.after, self.frontier, "rules 11 and 12: records were skipped or repeated");
         }
         writes.sort_unstable_by_key(|&(tag, _)| tag.0);

@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
-use causal::{Time, rules};
-use follow::Follower;
-use lattice::{Place, Span};
-use wire::Moment;
+use hence_causal::{Time, rules};
+use hence_follow::Follower;
+use hence_lattice::{Place, Span};
+use hence_wire::Moment;
 
 use crate::recent::Recent;
 

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::Time;
-use lattice::Record;
+use hence_causal::Time;
+use hence_lattice::Record;
 
 /// A queue of records in order, which are taken a tick at a time. So a long gap makes no larger messages than a cache
 /// gets anyway, and its frontier moves with each.

@@ -6,12 +6,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cache::{Interest, Shards};
-use causal::{Stamp, Time, rules};
-use lattice::{Change, Family, Place, Record, Span, Tag, Write};
+use hence_cache::{Interest, Shards};
+use hence_causal::{Stamp, Time, rules};
+use hence_lattice::{Change, Family, Place, Record, Span, Tag, Write};
+use hence_wire::message::watch::{Row, Watch};
+use hence_wire::{Io, Peer, Table};
 use smallvec::SmallVec;
-use wire::message::watch::{Row, Watch};
-use wire::{Io, Peer, Table};
 
 use crate::source::merged;
 use crate::unsent::Unsent;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use causal::View;
-use lattice::{Family, Json, Kind, Part, Selector, Write};
-use wire::message::invoke::Outcome;
+use hence_causal::View;
+use hence_lattice::{Family, Json, Kind, Part, Selector, Write};
+use hence_wire::message::invoke::Outcome;
 
 use crate::DecodedSlot;
 

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use wire::message::invoke::Module;
+use hence_wire::message::invoke::Module;
 
 use crate::engine::Engine;
 use crate::json::Unencodable;

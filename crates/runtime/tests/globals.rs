@@ -4,9 +4,9 @@ mod support;
 
 use std::time::Duration;
 
-use runtime::{Limits, Runtime};
+use hence_runtime::{Limits, Runtime};
+use hence_wire::message::invoke::{Bundle, Module};
 use support::{App, bundle, evaluate, with_main};
-use wire::message::invoke::{Bundle, Module};
 
 const IS_URL: &str = "const isUrl = (text) => { try { new URL(text); return true } catch { return false } };";
 

@@ -5,11 +5,11 @@ mod support;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use hence_runtime::{Limits, Step};
+use hence_wire::message::invoke::Outcome;
 use proptest::prelude::*;
-use runtime::{Limits, Step};
 use serde_json::{Value, json};
 use support::App;
-use wire::message::invoke::Outcome;
 
 const APP: &str = "
     const long = feed('long');

@@ -115,7 +115,7 @@ fn long_chains_do_not_overflow_the_stack() {
              for (let i = 0; i < 1e5; i++) chain = link(chain);
              try {{ {use_it} }} catch {{}} chain = null; return 1"
         );
-        let limits = runtime::Limits { cpu: std::time::Duration::from_secs(60), ..Default::default() };
+        let limits = hence_runtime::Limits { cpu: std::time::Duration::from_secs(60), ..Default::default() };
         let mut app = App::load(&support::bundle(&with_main(&format!("{CHURN} {body}"))), limits);
         assert_eq!(app.call("main", "{}"), "1", "{link}, {use_it}");
     }

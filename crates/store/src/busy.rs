@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use wire::Moment;
-use wire::map::{Map, NodeId};
-use wire::message::control::Effort;
+use hence_wire::Moment;
+use hence_wire::map::{Map, NodeId};
+use hence_wire::message::control::Effort;
 
 /// Readings are smoothed over about this long, so that a burst moves no range.
 const SMOOTHING: Duration = Duration::from_secs(20);

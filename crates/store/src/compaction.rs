@@ -29,12 +29,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::Time;
-use lattice::spans::Spans;
-use lattice::{Place, Span};
-use medium::budget::Pacer;
-use wire::Space;
-use wire::map::NodeId;
+use hence_causal::Time;
+use hence_disk::budget::Pacer;
+use hence_lattice::spans::Spans;
+use hence_lattice::{Place, Span};
+use hence_wire::Space;
+use hence_wire::map::NodeId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::engine::{

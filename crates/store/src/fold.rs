@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use causal::{Stamp, Time, View, assert_rule};
-use lattice::spans::Spans;
-use lattice::{Adds, Json, Kind, Op, Origin, Place, Record, Text, Write};
-use medium::budget::{self, Pacer};
+use hence_causal::{Stamp, Time, View, assert_rule};
+use hence_disk::budget::{self, Pacer};
+use hence_lattice::spans::Spans;
+use hence_lattice::{Adds, Json, Kind, Op, Origin, Place, Record, Text, Write};
 
 use crate::engine::{Mode, Reader, Result, RowKey, Rows, Sink};
 use crate::layout::{self, Delta, collection, feed, scalar, versions};
@@ -84,7 +84,7 @@ pub fn fold(rows: Rows, backlogs: &[Backlog], horizon: Time, sink: &mut Sink) ->
             .iter()
             .skip(done + TOUCHES_AHEAD)
             .take(here.len())
-            .for_each(|touch| lattice::prefetch(touch.id));
+            .for_each(|touch| hence_lattice::prefetch(touch.id));
         done += here.len();
         folder.fold_place(here, sink).map_err(|fault| fault.at(here[0].place))?;
     }

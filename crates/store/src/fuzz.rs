@@ -1,10 +1,10 @@
-//! The private decoders, for `hence-hostile`.
+//! The private decoders, for `hence-decoders`.
 
 use std::sync::Arc;
 
-use causal::{Stamp, Time, View};
-use lattice::{Family, Key, Kind, Op, Origin, Place, Record, Selector, Span, Write};
-use wire::message::read::Want;
+use hence_causal::{Stamp, Time, View};
+use hence_lattice::{Family, Key, Kind, Op, Origin, Place, Record, Selector, Span, Write};
+use hence_wire::message::read::Want;
 
 use crate::engine::pack::{begin_frame, end_frame};
 use crate::engine::{Cell, Engine, MemoryDisk, Mode, Reader, Rows, Version};
@@ -26,7 +26,7 @@ pub fn rows(choice: u8, values: &[&[u8]]) {
     let (kind, op, selectors) = match choice % 7 {
         0 => (Kind::Register, Op::Assign(Some(json())), vec![Selector::Whole]),
         1 => (Kind::Versions, Op::Revise(json()), vec![Selector::Whole]),
-        2 => (Kind::Counter, Op::Add(lattice::Count(1)), vec![Selector::Whole]),
+        2 => (Kind::Counter, Op::Add(hence_lattice::Count(1)), vec![Selector::Whole]),
         3 => (Kind::Max, Op::Raise(1.0), vec![Selector::Whole]),
         4 => (Kind::Set, Op::Insert("a".into()), [elements, vec![Selector::Size]].concat()),
         5 => (Kind::Map, Op::AssignField("a".into(), Some(json())), elements),

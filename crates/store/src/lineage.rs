@@ -5,9 +5,9 @@
 //! ledger's members, who stop. Once an operator has given its branch up, it begins again in an empty folder.
 //! If some range has no other copy, it sets its rows aside instead, for the operator to choose from (rule 140).
 
-use causal::{LedgerId, Time, rules};
+use hence_causal::{LedgerId, Time, rules};
+use hence_wire::map::{Branch, Epoch, Map};
 use serde::{Deserialize, Serialize};
-use wire::map::{Branch, Epoch, Map};
 
 /// What the rows know of each ledger's epoch. What an earlier build did not write is empty.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -2,15 +2,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{LedgerId, Time};
-use follow::{Identity, Uplink};
-use wire::flow::Flow;
-use wire::map::{Epoch, Map, Role};
-use wire::message::control::{Detail, Effort, Report};
-use wire::message::read::{Read, Unable};
-use wire::message::replicate::{Replicate, Step};
-use wire::message::survey::Survey;
-use wire::{Io, Machine, Message, Moment, Peer};
+use hence_causal::{LedgerId, Time};
+use hence_follow::{Identity, Uplink};
+use hence_wire::flow::Flow;
+use hence_wire::map::{Epoch, Map, Role};
+use hence_wire::message::control::{Detail, Effort, Report};
+use hence_wire::message::read::{Read, Unable};
+use hence_wire::message::replicate::{Replicate, Step};
+use hence_wire::message::survey::Survey;
+use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::busy;
 use crate::compaction::{Compactor, Limits};
@@ -293,7 +293,7 @@ impl Store {
         let next = self.space.poll(engine, &mut self.workers, now);
         let settings = &self.uplink.map().expect("the engine was opened with one").settings;
         let space = self.space.update(self.replica.as_ref(), settings);
-        let is_full = space.is_some_and(wire::Space::is_full);
+        let is_full = space.is_some_and(hence_wire::Space::is_full);
         let Some(replica) = &mut self.replica else { return Ok(next.min(self.reopen)) };
         let next = next.min(replica.advance(io));
         let next = next.min(self.server.poll(replica, &mut self.workers, &self.uplink, io)?);
@@ -304,7 +304,7 @@ impl Store {
         }
         let next = next.min(self.scrub.poll(engine, &mut self.workers, now));
         let pressure = Pressure {
-            share: space.map_or(0.0, wire::Space::share),
+            share: space.map_or(0.0, hence_wire::Space::share),
             taken: self.space.taken(),
             is_crowded: self.compactor.is_behind(engine),
         };

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use wire::Moment;
+use hence_wire::Moment;
 
 /// The most that an answer may hold without the ration, and with it.
 pub const SMALL_BYTES: usize = 1 << 20;

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use wire::Moment;
+use hence_wire::Moment;
 
 use crate::engine::{Engine, Pass};
 use crate::workers::{Done, Lane, Workers};

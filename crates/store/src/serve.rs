@@ -9,12 +9,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::Time;
-use follow::Uplink;
-use lattice::{Place, Span};
-use wire::flow::{FairQueue, Flow, Resource, Timing, Wait};
-use wire::message::read::{Fill, Query, Read, Unable, Want};
-use wire::{Address, Io, Moment, Peer};
+use hence_causal::Time;
+use hence_follow::Uplink;
+use hence_lattice::{Place, Span};
+use hence_wire::flow::{FairQueue, Flow, Resource, Timing, Wait};
+use hence_wire::message::read::{Fill, Query, Read, Unable, Want};
+use hence_wire::{Address, Io, Moment, Peer};
 
 use crate::engine::{Engine, FETCH_ROUNDS, Fault, Mode, Reader, Result};
 use crate::history::{Generation, Unread};
@@ -188,7 +188,7 @@ impl Server {
                 frontier < snapshot && snapshot < frontier + HOPELESS && wants.iter().any(here)
             });
             let held_until = get.deadline.min(get.arrived + HOLD);
-            if causal::rules::holds(10) && coming && now < held_until {
+            if hence_causal::rules::holds(10) && coming && now < held_until {
                 next = next.min(held_until);
                 self.held.push_back(get);
                 continue;

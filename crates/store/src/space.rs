@@ -7,8 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use wire::message::control::Report;
-use wire::{Moment, Settings, Space};
+use hence_wire::message::control::Report;
+use hence_wire::{Moment, Settings, Space};
 
 use crate::engine::{Engine, Result};
 use crate::replica::Replica;

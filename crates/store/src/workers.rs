@@ -9,8 +9,8 @@ use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
 
-use medium::budget;
-use wire::{Io, Moment};
+use hence_disk::budget;
+use hence_wire::{Io, Moment};
 
 use crate::compaction::Compacted;
 use crate::engine::{Pass, Result};

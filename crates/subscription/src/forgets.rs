@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use lattice::Tag;
+use hence_lattice::Tag;
 
 /// A relay that is more messages behind than this has all its pushes refused.
 const MAX_REMEMBERED: usize = 32;

@@ -5,14 +5,14 @@
 
 use std::sync::Arc;
 
-use cache::Cache;
-use causal::{Time, rules};
-use lattice::{Change, Tag};
-use wire::map::Map;
-use wire::message::read::{Fill, Query, Unable};
-use wire::message::watch::{Directory, Ranges, Watch};
-use wire::shards::Shard;
-use wire::{Io, Moment, Peer, Settings};
+use hence_cache::Cache;
+use hence_causal::{Time, rules};
+use hence_lattice::{Change, Tag};
+use hence_wire::map::Map;
+use hence_wire::message::read::{Fill, Query, Unable};
+use hence_wire::message::watch::{Directory, Ranges, Watch};
+use hence_wire::shards::Shard;
+use hence_wire::{Io, Moment, Peer, Settings};
 
 use crate::subscription::{Fed, Relays, Subscription};
 

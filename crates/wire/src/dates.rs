@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use causal::Time;
+use hence_causal::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::message::replicate::Stretch;

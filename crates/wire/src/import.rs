@@ -10,8 +10,8 @@
 
 use std::collections::BTreeMap;
 
-use causal::Time;
-use lattice::Text;
+use hence_causal::Time;
+use hence_lattice::Text;
 use serde::{Deserialize, Serialize};
 
 use crate::map::Declaration;

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use lattice::{Family, Kind, Text};
+use hence_lattice::{Family, Kind, Text};
 use serde::{Deserialize, Serialize};
 
 use crate::map::{App, Declaration, LastGuard, Map, RetiredMutation};

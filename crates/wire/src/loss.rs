@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use causal::{LedgerId, Stamp, Time};
-use lattice::Span;
-use lattice::spans::Spans;
+use hence_causal::{LedgerId, Stamp, Time};
+use hence_lattice::Span;
+use hence_lattice::spans::Spans;
 use serde::{Deserialize, Serialize};
 
 use crate::message::replicate::{Part, Stretch};

@@ -1,7 +1,7 @@
 use std::ops::Add;
 use std::time::Duration;
 
-use causal::Time;
+use hence_causal::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::Message;

@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use causal::{LedgerId, Time};
-use lattice::{Kind, Place, Span, Text};
+use hence_causal::{LedgerId, Time};
+use hence_lattice::{Kind, Place, Span, Text};
 use serde::{Deserialize, Serialize};
 
 use crate::import::Import;

@@ -5,7 +5,7 @@
 //! then both do. Each cache works all this out from its own map. Nobody has to agree, because any
 //! relay will follow whichever keys its caches ask for.
 
-use lattice::{Place, Span, Tag};
+use hence_lattice::{Place, Span, Tag};
 
 use crate::map::{Map, NodeId, Role};
 
@@ -88,7 +88,7 @@ impl Map {
 
 #[cfg(test)]
 mod tests {
-    use lattice::Family;
+    use hence_lattice::Family;
 
     use super::*;
 

@@ -9,7 +9,7 @@
 //! | [`Space::COPY_LIMIT`] | It is given no more ranges |
 //! | [`Space::FULL`] | Its ranges move away. If they cannot, the cluster takes only deletes |
 
-use lattice::{Op, Write};
+use hence_lattice::{Op, Write};
 use serde::{Deserialize, Serialize};
 
 /// A store's use of its disk.

@@ -1,6 +1,6 @@
 //! Hash tables, for keys that the system makes and for keys that users choose.
 //!
-//! An id's [`Place`](lattice::Place) and a key's [`Tag`](lattice::Tag) must be the same on every machine, so
+//! An id's [`Place`](hence_lattice::Place) and a key's [`Tag`](hence_lattice::Tag) must be the same on every machine, so
 //! they have no secret, and anyone can make any number of ids that share one or any part of one. A table that
 //! went by those alone would take quadratic time.
 
@@ -8,7 +8,7 @@ use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
 
-use lattice::Family;
+use hence_lattice::Family;
 
 /// Hash tables whose order is the same in every run, as a replayed seed needs.
 pub use rustc_hash::{FxHashMap as Table, FxHashSet as TableSet};

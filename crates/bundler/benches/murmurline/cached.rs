@@ -1,8 +1,8 @@
 //! A host that reads as an executor does, from packed rows in a real cache, which it fills at once when it misses.
 
+use hence_lattice::{Json, Key, Part, Tag, Write};
 use hence_memo::Memo;
-use lattice::{Json, Key, Part, Tag, Write};
-use runtime::{CallId, DecodedSlot, Found, Host, MemoQuestion, Question, Recalled};
+use hence_runtime::{CallId, DecodedSlot, Found, Host, MemoQuestion, Question, Recalled};
 
 use crate::support::{Memoizer, Memory};
 
@@ -25,7 +25,7 @@ impl Host for Cached<'_> {
     }
 
     fn read_batch(&mut self, question: &Question, ids: &[&str], found: &mut Found) {
-        let (reader, mut tags) = (&mut self.kept.reader, [Tag(0); runtime::BATCH]);
+        let (reader, mut tags) = (&mut self.kept.reader, [Tag(0); hence_runtime::BATCH]);
         tags.iter_mut().zip(ids).for_each(|(tag, id)| *tag = Tag::of(question.family, id));
         reader.prefetch(&tags[..ids.len()]);
         for (at, (tag, id)) in tags.into_iter().zip(ids).enumerate() {

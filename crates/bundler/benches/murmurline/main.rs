@@ -9,11 +9,11 @@ mod cached;
 mod support;
 
 use cached::Cached;
-use lattice::{Family, Kind, Op, Write};
-use runtime::{Host, Limits, Runtime, Step};
+use hence_lattice::{Family, Kind, Op, Write};
+use hence_runtime::{Host, Limits, Runtime, Step};
+use hence_wire::message::invoke::Outcome;
 use serde_json::{Value, json};
 use support::{App, Memoizer, cpu_time};
-use wire::message::invoke::Outcome;
 
 const FOLLOWS: usize = 50;
 const CALLS: u32 = 1000;

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
-use lattice::Text;
-use wire::Address;
+use hence_lattice::Text;
+use hence_wire::Address;
 
 /// All that an agent needs of whatever runs executors: processes here, but it could be a container
 /// scheduler. No call blocks, and each `start` is followed in the end by one `Exited`.

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use lattice::Text;
-use wire::message::admin::{LogLine, Reply};
+use hence_lattice::Text;
+use hence_wire::message::admin::{LogLine, Reply};
 
 const BYTES_AN_APP: usize = 1 << 20;
 

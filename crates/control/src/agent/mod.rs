@@ -2,32 +2,32 @@
 //!
 //! It needs a controller only to change their number. With none, it goes on replacing the dead.
 
-mod crew;
 mod launcher;
 mod logs;
 mod processes;
 mod processors;
-mod setbacks;
 mod shares;
+mod start_failures;
+mod supervisor;
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use follow::{Identity, Uplink};
-use wire::map::{NodeId, Role};
-use wire::message::admin::{Admin, Command, Declined, LogLine};
-use wire::message::control::{Control, Report};
-use wire::message::fleet::{Assignment, Fleet, Roll};
-use wire::message::invoke::Invoke;
-use wire::{Address, Io, Machine, Message, Moment, Peer};
+use hence_follow::{Identity, Uplink};
+use hence_wire::map::{NodeId, Role};
+use hence_wire::message::admin::{Admin, Command, Declined, LogLine};
+use hence_wire::message::control::{Control, Report};
+use hence_wire::message::fleet::{Assignment, Fleet, Roll};
+use hence_wire::message::invoke::Invoke;
+use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
-use crate::desk;
-use crew::Crew;
+use crate::edit_queue;
 pub use launcher::{Launch, Launched, Launcher};
 use logs::Logs;
 pub use processes::{Equip, Processes};
 pub use processors::Processors;
+use supervisor::Supervisor;
 
 /// How often executors are looked at, if nothing happens to them.
 const TEND_EVERY: Duration = Duration::from_millis(250);
@@ -54,7 +54,7 @@ pub struct Agent {
     cores: u32,
     /// The address in the last map that listed this node.
     cache_server: Option<Address>,
-    crew: Crew,
+    supervisor: Supervisor,
     logs: Logs,
     assignment: Assignment,
     /// Whose assignment it is, and when that came.
@@ -75,7 +75,7 @@ impl Agent {
             host: config.host,
             cores: config.cores,
             cache_server: None,
-            crew: Crew::new(config.host, config.ports, launcher),
+            supervisor: Supervisor::new(config.host, config.ports, launcher),
             logs: Logs::default(),
             assignment: Assignment::new(),
             leader: None,
@@ -88,14 +88,14 @@ impl Agent {
     }
 
     fn roll(&self, now: Moment) -> Fleet {
-        let (agent, room) = (self.uplink.node(), self.crew.room() as u32);
+        let (agent, room) = (self.uplink.node(), self.supervisor.room() as u32);
         Fleet::Roll(Roll {
             agent,
             cores: self.cores,
             room,
-            is_failing: self.crew.is_failing(now),
-            failing_apps: self.crew.setbacks.failing_apps(),
-            apps: self.crew.berths(),
+            is_failing: self.supervisor.is_failing(now),
+            failing_apps: self.supervisor.start_failures.failing_apps(),
+            apps: self.supervisor.berths(),
         })
     }
 
@@ -108,12 +108,12 @@ impl Agent {
     }
 
     fn take_events(&mut self, io: &mut dyn Io) {
-        while let Some(event) = self.crew.launcher().next() {
+        while let Some(event) = self.supervisor.launcher().next() {
             match event {
-                Launched::Ready { id, pid } => self.crew.ready(id, pid, io),
-                Launched::Exited { id } => self.crew.exited(id, io),
+                Launched::Ready { id, pid } => self.supervisor.ready(id, pid, io),
+                Launched::Exited { id } => self.supervisor.exited(id, io),
                 Launched::Printed { id, line } => {
-                    if let Some((app, berth)) = self.crew.berth_of(id) {
+                    if let Some((app, berth)) = self.supervisor.berth_of(id) {
                         self.logs.add(app, LogLine { at: io.wall(), slot: berth.slot, text: line });
                     }
                     continue;
@@ -126,9 +126,10 @@ impl Agent {
     /// Done with each heartbeat, so that what it sends shares that packet.
     fn round(&mut self, io: &mut dyn Io) {
         let elapsed = io.now().since(std::mem::replace(&mut self.last_round, io.now()));
-        let busy = self.crew.cpu_used().into_iter().map(|(app, used)| (app, used.div_duration_f32(elapsed)));
+        let busy =
+            self.supervisor.cpu_used().into_iter().map(|(app, used)| (app, used.div_duration_f32(elapsed)));
         let (agent, busy, machine_busy) =
-            (self.uplink.node(), busy.collect(), self.crew.launcher().machine_busy());
+            (self.uplink.node(), busy.collect(), self.supervisor.launcher().machine_busy());
         let load = Fleet::Load { agent, busy, machine_busy };
         let gateways = self.uplink.map().into_iter().flat_map(|map| map.with_role(Role::Gateway));
         for (_, gateway) in gateways.filter(|(_, gateway)| gateway.ip() == self.host) {
@@ -145,8 +146,8 @@ impl Agent {
         // until another executor serves that.
         self.cache_server = map.address(self.uplink.node(), Role::Cache).or(self.cache_server);
         let Some(cache_server) = self.cache_server else { return Moment::NEVER };
-        self.crew.follow(&self.assignment, io.now());
-        self.crew.tend(cache_server, map.settings.request_limit + Duration::from_secs(5), io)
+        self.supervisor.follow(&self.assignment, io.now());
+        self.supervisor.tend(cache_server, map.settings.request_limit + Duration::from_secs(5), io)
     }
 }
 
@@ -170,13 +171,13 @@ impl Machine for Agent {
                 self.leader = Some((controller, from, now));
                 (self.assignment, self.tend_due) = (assignment, now);
             }
-            (Message::Invoke(Invoke::Pong), Peer::At(executor)) => self.crew.pong(executor),
+            (Message::Invoke(Invoke::Pong), Peer::At(executor)) => self.supervisor.pong(executor),
             (Message::Admin(Admin::Ask { id, command }), _) => {
                 let reply = match *command {
                     Command::Logs { app, after } => Ok(self.logs.read(&app, after)),
                     _ => Err(Declined::Invalid("this is an agent: ask a controller".into())),
                 };
-                desk::answer(from, id, reply, io);
+                edit_queue::answer(from, id, reply, io);
             }
             _ => {}
         }
@@ -196,24 +197,25 @@ impl Machine for Agent {
         if io.now() >= self.tend_due {
             self.tend_due = self.tend(io).min(io.now() + TEND_EVERY);
         }
-        let gathering = GATHER_AN_EXECUTOR * self.crew.count() as u32;
-        let mut roll_due = if self.crew.changed { self.last_roll + gathering } else { Moment::NEVER };
+        let gathering = GATHER_AN_EXECUTOR * self.supervisor.count() as u32;
+        let mut roll_due = if self.supervisor.changed { self.last_roll + gathering } else { Moment::NEVER };
         if io.now() >= roll_due || self.rounds * self.uplink.period() >= self.roll_period() {
-            (self.last_roll, self.rounds, self.crew.changed, roll_due) = (io.now(), 0, false, Moment::NEVER);
+            (self.last_roll, self.rounds, self.supervisor.changed, roll_due) =
+                (io.now(), 0, false, Moment::NEVER);
             self.tell_controllers(self.roll(io.now()), io);
         }
         let heartbeat = self.uplink.poll(io, || Report {
             waiting_for: Vec::from_iter(
-                self.crew
+                self.supervisor
                     .cannot_start()
                     .then(|| "an executor to start: this node's log says why none does".to_owned()),
             ),
-            warnings: Vec::from_iter(self.crew.setbacks.failing_apps().iter().map(|app| {
+            warnings: Vec::from_iter(self.supervisor.start_failures.failing_apps().iter().map(|app| {
                 format!("executors of {app} have lately died young or hung here: this node's log says how")
             })),
             gauges: vec![
-                ("executors".into(), self.crew.count() as f64),
-                ("executors_replaced".into(), self.crew.replacements as f64),
+                ("executors".into(), self.supervisor.count() as f64),
+                ("executors_replaced".into(), self.supervisor.replacements as f64),
             ],
             ..Report::default()
         });

@@ -15,10 +15,10 @@ use std::process::{Child, Command};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
 use std::time::Duration;
 
-use lattice::Text;
+use hence_lattice::Text;
+use hence_wire::Table;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
-use wire::Table;
 
 use super::{Launch, Launched, Launcher, Processors, shares};
 
@@ -194,9 +194,9 @@ impl Watcher {
     }
 
     fn share_out(&mut self, app: &str) {
-        let crew: Vec<_> = self.children.values_mut().filter(|watched| watched.app == app).collect();
-        let niceness = shares::niceness(crew.len(), self.cores);
-        for watched in crew.into_iter().filter(|watched| watched.niceness != niceness) {
+        let supervisor: Vec<_> = self.children.values_mut().filter(|watched| watched.app == app).collect();
+        let niceness = shares::niceness(supervisor.len(), self.cores);
+        for watched in supervisor.into_iter().filter(|watched| watched.niceness != niceness) {
             shares::set_niceness(watched.child.id(), niceness);
             watched.niceness = niceness;
         }

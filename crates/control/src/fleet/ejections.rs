@@ -7,10 +7,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use wire::Moment;
-use wire::map::NodeId;
+use hence_wire::Moment;
+use hence_wire::map::NodeId;
 
-use crate::census::SlowCaches;
+use crate::liveness::SlowCaches;
 
 /// A server with no executors has little to be late for, so it stays out this long after it seems well.
 const EJECTION: Duration = Duration::from_secs(30);

@@ -15,20 +15,20 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lattice::Text;
-use wire::map::{Map, NodeId, Role, Scale};
-use wire::message::admin::ExecutorStatus;
-use wire::message::control::Demand;
-use wire::message::fleet::{self, Assignment, Berth, Roll, Stage};
-use wire::message::invoke::{Invoke, Roster};
-use wire::{Io, Moment, Peer};
+use hence_lattice::Text;
+use hence_wire::map::{Map, NodeId, Role, Scale};
+use hence_wire::message::admin::ExecutorStatus;
+use hence_wire::message::control::Demand;
+use hence_wire::message::fleet::{self, Assignment, Berth, Roll, Stage};
+use hence_wire::message::invoke::{Invoke, Roster};
+use hence_wire::{Io, Moment, Peer};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use ejections::Ejections;
 use plan::{Offer, Plan};
 use scaler::{Calls, Scaler};
 
-use crate::census::{MISSED, SlowCaches};
+use crate::liveness::{MISSED, SlowCaches};
 
 const ROUND: Duration = Duration::from_millis(250);
 /// A round takes time in proportion to the fleet, and may end in a message to every gateway. So a

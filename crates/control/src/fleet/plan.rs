@@ -13,9 +13,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
-use wire::Moment;
-use wire::map::NodeId;
-use wire::message::fleet::{Berth, Roll, Stage};
+use hence_wire::Moment;
+use hence_wire::map::NodeId;
+use hence_wire::message::fleet::{Berth, Roll, Stage};
 
 use super::scaler::Scaler;
 

@@ -10,8 +10,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use wire::Moment;
-use wire::map::{NodeId, Scale};
+use hence_wire::Moment;
+use hence_wire::map::{NodeId, Scale};
 
 /// There is room for this many times the worst recent load. So executors that are full, whose CPU time no
 /// longer shows how much work is waiting, become this many times as many at the next reading.

@@ -10,8 +10,8 @@
 
 use std::ops::{Add, Sub};
 
-use wire::Space;
-use wire::message::control::Effort;
+use hence_wire::Space;
+use hence_wire::message::control::Effort;
 
 /// A spare that is not in use counts as having this utilization. So it is brought in just when every
 /// other choice would be worse, and needs no rule of its own.

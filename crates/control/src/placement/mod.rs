@@ -1,6 +1,6 @@
 //! Which stores hold which ranges. These are pure functions of the map and of what stores last said.
 //!
-//! Every change of replicas is a [`Move`](wire::map::Move), in three steps:
+//! Every change of replicas is a [`Move`](hence_wire::map::Move), in three steps:
 //!
 //! 1. A store is named as `joining`, and copies the range from a replica.
 //! 2. Once its copy is synced, it takes one replica's place. That one becomes `leaving`.
@@ -24,14 +24,14 @@ mod tests;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use causal::Time;
+use hence_causal::Time;
+use hence_wire::Space;
+use hence_wire::map::{COPIES, MIN_ZONES, Map, NodeId, Range};
+use hence_wire::message::control::{Effort, RangeReport};
 use planner::Planner;
 pub use room::{disk_warning, fullest, headroom, room};
 pub use sightings::FRESH;
 use sightings::Sightings;
-use wire::Space;
-use wire::map::{COPIES, MIN_ZONES, Map, NodeId, Range};
-use wire::message::control::{Effort, RangeReport};
 
 /// A store's last heartbeat.
 #[derive(Clone, Copy, Debug)]
@@ -139,7 +139,7 @@ fn lowest(map: &Map, stores: &Stores, reported: fn(&Sightings, NodeId, &Range) -
     let of_range = |range: &Range| {
         range.replicas.iter().find_map(|&node| seen.durable(node, range))?;
         let replicas = range.replicas.iter().map(|&node| reported(&seen, node, range));
-        let floor = if causal::rules::holds(9) { replicas.min() } else { replicas.max() }.flatten()?;
+        let floor = if hence_causal::rules::holds(9) { replicas.min() } else { replicas.max() }.flatten()?;
         let joiners = range.joining.iter().filter_map(|joining| seen.durable(joining.to, range));
         Some(joiners.fold(floor, Time::min))
     };

@@ -1,8 +1,8 @@
 //! Finishing and calling off moves.
 
-use causal::Time;
-use wire::Space;
-use wire::map::{MIN_ZONES, Map, NodeId, Range};
+use hence_causal::Time;
+use hence_wire::Space;
+use hence_wire::map::{MIN_ZONES, Map, NodeId, Range};
 
 use super::sightings::Sightings;
 use crate::imports;

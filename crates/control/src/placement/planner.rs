@@ -9,10 +9,10 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
-use wire::import::Phase;
-use wire::map::{MachineId, Move, NodeId, Range};
-use wire::message::control::Effort;
-use wire::{Space, Table};
+use hence_wire::import::Phase;
+use hence_wire::map::{MachineId, Move, NodeId, Range};
+use hence_wire::message::control::Effort;
+use hence_wire::{Space, Table};
 
 use super::cost::{Capacity, Demand, ROOMY, SPARE, speed};
 use super::moves::{planned, without};

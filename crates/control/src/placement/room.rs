@@ -1,7 +1,7 @@
 //! Whether the stores have room for more writes, and what to tell an operator about it.
 
-use wire::map::{Map, NodeId, Range};
-use wire::{Room, Space};
+use hence_wire::map::{Map, NodeId, Range};
+use hence_wire::{Room, Space};
 
 use super::Stores;
 use super::planner::Planner;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use lattice::{Place, Span};
-use wire::map::{MAX_RANGES, NodeId, Range};
+use hence_lattice::{Place, Span};
+use hence_wire::map::{MAX_RANGES, NodeId, Range};
 
 use super::cost::Demand;
 use super::sightings::Sightings;

@@ -1,9 +1,9 @@
 use std::time::Duration;
 
-use causal::Time;
-use wire::Space;
-use wire::map::{Map, NodeId, Range, Role};
-use wire::message::control::{Effort, RangeReport};
+use hence_causal::Time;
+use hence_wire::Space;
+use hence_wire::map::{Map, NodeId, Range, Role};
+use hence_wire::message::control::{Effort, RangeReport};
 
 use super::cost::Demand;
 use super::{COPIES, Sighting, Stores};

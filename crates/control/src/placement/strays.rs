@@ -16,8 +16,8 @@
 
 use std::collections::BTreeSet;
 
-use lattice::{Place, Span};
-use wire::map::{Move, NodeId, Range};
+use hence_lattice::{Place, Span};
+use hence_wire::map::{Move, NodeId, Range};
 
 use super::moves::{may_replace, planned, swapped};
 use super::sightings::Sightings;

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use lattice::{Place, Span};
-use wire::import::{Import, Phase};
-use wire::loss::Loss;
-use wire::map::{Epoch, Move, Node, Role};
-use wire::message::replicate::Stretch;
-use wire::{Address, Room, Settings};
+use hence_lattice::{Place, Span};
+use hence_wire::import::{Import, Phase};
+use hence_wire::loss::Loss;
+use hence_wire::map::{Epoch, Move, Node, Role};
+use hence_wire::message::replicate::Stretch;
+use hence_wire::{Address, Room, Settings};
 
 use super::*;
 
@@ -398,13 +398,13 @@ fn large_and_hot_ranges_split_but_not_for_ever() {
 fn ranges_stop_splitting_when_the_map_has_no_room_for_more() {
     let mut model = Model::new(6, 3);
     let whole = Range::new(Span::ALL, vec![1, 2, 3]);
-    let mut ranges = vec![whole; wire::map::MAX_RANGES - 1];
+    let mut ranges = vec![whole; hence_wire::map::MAX_RANGES - 1];
     model.with_stores(|map, stores| {
         let seen = Sightings::new(map, stores);
         assert!(shape::split(&mut ranges, &seen));
         assert!(!shape::split(&mut ranges, &seen));
     });
-    assert_eq!(ranges.len(), wire::map::MAX_RANGES);
+    assert_eq!(ranges.len(), hence_wire::map::MAX_RANGES);
 }
 
 #[test]

@@ -1,12 +1,12 @@
-use causal::Time;
-use follow::Uplink;
+use hence_causal::Time;
 use hence_control::{Controller, code_id};
-use registry::{Registry, Request, Response};
-use wire::map::{AppKey, Function, Manifest, Node, Role};
-use wire::message::admin::{Command, Declined, Edit, Reply, Ticket};
-use wire::message::control::{Amendment, Control};
-use wire::message::invoke::{Bundle, Invoke};
-use wire::{Message, Moment, Peer, Settings};
+use hence_follow::Uplink;
+use hence_registry::{Registry, Request, Response};
+use hence_wire::map::{AppKey, Function, Manifest, Node, Role};
+use hence_wire::message::admin::{Command, Declined, Edit, Reply, Ticket};
+use hence_wire::message::control::{Amendment, Control};
+use hence_wire::message::invoke::{Bundle, Invoke};
+use hence_wire::{Message, Moment, Peer, Settings};
 
 use crate::cluster::{Cluster, deploy, ms, node};
 use crate::stand_ins::Listener;
@@ -88,7 +88,7 @@ fn with_the_registry_down_a_restarted_controller_serves_code_and_refuses_edits()
 fn a_removed_nodes_id_is_never_used_again() {
     let mut cluster = Cluster::start();
     let relay = |name| Edit::Join(node(name, &[(Role::Relay, "10.9.9.9:1".parse().unwrap())]));
-    let newest = |map: &wire::map::Map| *map.nodes.keys().last().unwrap();
+    let newest = |map: &hence_wire::map::Map| *map.nodes.keys().last().unwrap();
     let first = newest(&cluster.edit(0, relay("first")).unwrap());
     assert_eq!(newest(&cluster.edit(1, relay("first")).unwrap()), first);
     assert!(cluster.edit(1, relay("second")).is_err(), "the address is taken");
@@ -118,7 +118,7 @@ fn a_controller_that_hears_no_other_gives_no_date() {
     cluster.world.kill(cluster.controllers[1]);
     cluster.world.kill(cluster.controllers[2]);
     cluster.world.run_for(ms(3000));
-    assert_eq!(cluster.gateway(0).uplink.pulse().wall, causal::Time::ZERO);
+    assert_eq!(cluster.gateway(0).uplink.pulse().wall, hence_causal::Time::ZERO);
 }
 
 #[test]
@@ -131,9 +131,9 @@ fn a_minority_of_fast_clocks_does_not_move_the_pulse() {
     cluster.start_controller(0);
     for _ in 0..100 {
         cluster.world.run_for(ms(20));
-        assert!(cluster.gateway(0).uplink.pulse().wall < world::GENESIS + ms(10_000));
+        assert!(cluster.gateway(0).uplink.pulse().wall < hence_simnet::GENESIS + ms(10_000));
     }
-    assert!(cluster.gateway(0).uplink.pulse().wall > world::GENESIS);
+    assert!(cluster.gateway(0).uplink.pulse().wall > hence_simnet::GENESIS);
 }
 
 #[test]
@@ -281,7 +281,7 @@ fn there_is_a_date_though_most_machines_have_been_off_since_before_the_controlle
     let mut cluster = restart_with_most_machines_off();
     cluster.world.run_for(ms(12_000));
     let pulse = cluster.gateway(0).uplink.pulse();
-    assert!(pulse.wall > world::GENESIS && pulse.date_bounds.is_some());
+    assert!(pulse.wall > hence_simnet::GENESIS && pulse.date_bounds.is_some());
 }
 
 #[test]
@@ -290,7 +290,7 @@ fn a_wrong_clock_among_few_machines_holds_the_date_back_for_ten_seconds_and_does
     cluster.world.set_wall_error(cluster.controllers[2], 7200);
     cluster.world.run_for(ms(11_000));
     let wall = cluster.gateway(0).uplink.pulse().wall;
-    assert!(wall > world::GENESIS && wall < world::GENESIS + ms(60_000), "{wall:?}");
+    assert!(wall > hence_simnet::GENESIS && wall < hence_simnet::GENESIS + ms(60_000), "{wall:?}");
 }
 
 /// No gateway serves until there is a date.
@@ -300,6 +300,6 @@ fn machines_that_are_off_hold_the_date_back_for_long_only_if_the_others_disagree
         let mut cluster = restart_with_most_machines_off();
         cluster.world.set_wall_error(cluster.controllers[2], error);
         cluster.world.run_for(ms(4000));
-        assert_eq!(cluster.gateway(0).uplink.pulse().wall > causal::Time::ZERO, error == 0);
+        assert_eq!(cluster.gateway(0).uplink.pulse().wall > hence_causal::Time::ZERO, error == 0);
     }
 }

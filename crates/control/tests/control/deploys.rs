@@ -4,16 +4,16 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use follow::{Uplink, Witness};
 use hence_control::code_id;
-use lattice::Kind;
-use registry::Backend;
-use wire::keeps::Keeps;
-use wire::map::{CodeId, Declaration, Function, Manifest, Map, Member, Role};
-use wire::message::admin::{Admin, Command, Declined, Edit};
-use wire::message::invoke::Bundle;
-use wire::{Message, Peer, Settings};
-use world::Host;
+use hence_follow::{Uplink, Witness};
+use hence_lattice::Kind;
+use hence_registry::Backend;
+use hence_simnet::Host;
+use hence_wire::keeps::Keeps;
+use hence_wire::map::{CodeId, Declaration, Function, Manifest, Map, Member, Role};
+use hence_wire::message::admin::{Admin, Command, Declined, Edit};
+use hence_wire::message::invoke::Bundle;
+use hence_wire::{Message, Peer, Settings};
 
 use crate::cluster::{Cluster, deploy, ms, node};
 use crate::stand_ins::Listener;
@@ -411,7 +411,7 @@ fn a_deploy_may_not_make_the_map_too_large_for_etcd() {
     let functions = (0..6000).map(|number| (format!("f{number}").into(), Function::default())).collect();
     let wide = Manifest { functions, ..Manifest::default() };
     assert!((0..6).any(|version| is_refused(cluster.edit(0, deploy(&version.to_string(), wide.clone())))));
-    assert!(registry::document::encode(&cluster.registry.map()).len() <= 1 << 20);
+    assert!(hence_registry::document::encode(&cluster.registry.map()).len() <= 1 << 20);
     cluster.edit(0, Edit::Prune { app: "app".into() }).unwrap();
     cluster.edit(0, deploy("after pruning", wide)).unwrap();
 }

@@ -1,10 +1,10 @@
 use std::time::Duration;
 
 use hence_control::Launcher;
-use wire::map::{Manifest, Role};
-use wire::message::admin::{Command, Edit, Reply};
-use wire::message::control::{Control, Demand};
-use wire::{Address, Peer};
+use hence_wire::map::{Manifest, Role};
+use hence_wire::message::admin::{Command, Edit, Reply};
+use hence_wire::message::control::{Control, Demand};
+use hence_wire::{Address, Peer};
 
 use crate::cluster::{AGENT, CORES, Cluster, deploy, ms, node};
 

@@ -4,14 +4,14 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use causal::Time;
-use lattice::Kind;
-use wire::import::{Import, ImportEdit, Phase, Position};
-use wire::map::{Declaration, Manifest};
-use wire::message::admin::{Declined, Edit};
-use wire::message::append::Append;
-use wire::{Message, Moment};
-use world::Fate;
+use hence_causal::Time;
+use hence_lattice::Kind;
+use hence_simnet::Fate;
+use hence_wire::import::{Import, ImportEdit, Phase, Position};
+use hence_wire::map::{Declaration, Manifest};
+use hence_wire::message::admin::{Declined, Edit};
+use hence_wire::message::append::Append;
+use hence_wire::{Message, Moment};
 
 use crate::cluster::{Cluster, deploy, ms};
 
@@ -20,7 +20,7 @@ fn rewrite(cluster: &mut Cluster, change: impl FnOnce(&mut Import)) {
     let mut map = cluster.registry.map();
     map.version += 1;
     change(map.import.as_mut().unwrap());
-    let swap = registry::Request::Swap { map: Arc::new(map), new_code: None, deadline: None };
+    let swap = hence_registry::Request::Swap { map: Arc::new(map), new_code: None, deadline: None };
     cluster.registry.client().submit(swap, Moment(0));
 }
 

@@ -1,14 +1,14 @@
 //! A name, an address and a process are not the same thing.
 
-use causal::Time;
-use follow::Identity;
+use hence_causal::Time;
 use hence_control::Controller;
-use lattice::Kind;
-use registry::{Backend, Memory};
-use wire::import::ImportEdit;
-use wire::map::{Declaration, Manifest, Map, Node, NodeId, Role};
-use wire::message::admin::{Command, Declined, Edit};
-use world::Host;
+use hence_follow::Identity;
+use hence_lattice::Kind;
+use hence_registry::{Backend, Memory};
+use hence_simnet::Host;
+use hence_wire::import::ImportEdit;
+use hence_wire::map::{Declaration, Manifest, Map, Node, NodeId, Role};
+use hence_wire::message::admin::{Command, Declined, Edit};
 
 use crate::cluster::{AGENT, CONTROLLER, Cluster, deploy, ms, node};
 use crate::commands::ticket;

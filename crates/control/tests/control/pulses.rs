@@ -4,14 +4,14 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use causal::Time;
-use follow::Uplink;
+use hence_causal::Time;
 use hence_control::Controller;
-use lattice::Span;
-use wire::map::{Range, Role};
-use wire::message::control::{Control, Detail, RangeReport, Report};
-use wire::{Io, Machine, Message, Moment, Peer};
-use world::{Fate, Host};
+use hence_follow::Uplink;
+use hence_lattice::Span;
+use hence_simnet::{Fate, Host};
+use hence_wire::map::{Range, Role};
+use hence_wire::message::control::{Control, Detail, RangeReport, Report};
+use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::cluster::{Cluster, ms, node};
 
@@ -49,7 +49,7 @@ fn add_stores(cluster: &mut Cluster) -> [Host; 3] {
         cluster.world.start(host, host.address(1), Store(Uplink::new(cluster.identity(id), Role::Store)));
     }
     (map.version, map.ranges) = (map.version + 1, vec![Range::new(Span::ALL, nodes.collect())]);
-    let swap = registry::Request::Swap { map: Arc::new(map), new_code: None, deadline: None };
+    let swap = hence_registry::Request::Swap { map: Arc::new(map), new_code: None, deadline: None };
     cluster.registry.client().submit(swap, Moment(0));
     hosts
 }

@@ -1,12 +1,12 @@
 //! The registry goes back to a snapshot while other processes run on.
 
-use causal::Time;
-use registry::{Backend, Memory};
-use wire::map::{AppKey, Map, Role};
-use wire::message::admin::{Command, Declined, Edit};
-use wire::message::control::Control;
-use wire::{Message, Moment};
-use world::Fate;
+use hence_causal::Time;
+use hence_registry::{Backend, Memory};
+use hence_simnet::Fate;
+use hence_wire::map::{AppKey, Map, Role};
+use hence_wire::message::admin::{Command, Declined, Edit};
+use hence_wire::message::control::Control;
+use hence_wire::{Message, Moment};
 
 use crate::cluster::{CONTROLLER, Cluster, deploy, ms, node};
 use crate::commands::ticket;

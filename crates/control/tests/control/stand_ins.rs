@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use causal::{Stamp, Time};
-use follow::Uplink;
+use hence_causal::{Stamp, Time};
 use hence_control::{Launch, Launched, Launcher};
-use wire::message::append::{Append, Verdict};
-use wire::message::control::Report;
-use wire::message::invoke::{Invoke, Roster};
-use wire::message::publish::Publish;
-use wire::{Io, Machine, Message, Moment, Peer};
+use hence_follow::Uplink;
+use hence_wire::message::append::{Append, Verdict};
+use hence_wire::message::control::Report;
+use hence_wire::message::invoke::{Invoke, Roster};
+use hence_wire::message::publish::Publish;
+use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 #[derive(Default)]
 pub struct Ledger {

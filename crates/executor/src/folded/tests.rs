@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use causal::{Stamp, Time, View};
-use lattice::{Elements, Family, Feed, Kind, Op, Origin, Record, Selector, Tag, Text, Value, Write};
+use hence_causal::{Stamp, Time, View};
+use hence_lattice::{Elements, Family, Feed, Kind, Op, Origin, Record, Selector, Tag, Text, Value, Write};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -28,7 +28,7 @@ struct Rig {
 
 /// What a store would send.
 fn excerpt(stored: &Value, part: &Selector) -> Value {
-    fn of<T: lattice::Element>(all: &Elements<T>, part: &Selector) -> Arc<Elements<T>> {
+    fn of<T: hence_lattice::Element>(all: &Elements<T>, part: &Selector) -> Arc<Elements<T>> {
         Arc::new(match part {
             Selector::Element(name) => Elements::one(name, all.element(name)),
             Selector::Page { after, limit } => {
@@ -187,7 +187,7 @@ impl Dice {
             Kind::Register => Op::Assign((choice > 0).then_some(json)),
             Kind::Versions if choice > 0 => Op::ReviseSeen(json, seen),
             Kind::Versions => Op::Revise(json),
-            Kind::Counter => Op::Add(lattice::Count::from_integer(number as i64)),
+            Kind::Counter => Op::Add(hence_lattice::Count::from_integer(number as i64)),
             Kind::Max => Op::Raise(number as f64),
             Kind::Set if choice == 0 => Op::RemoveSeen(name, seen),
             Kind::Set if choice < 3 => Op::Remove(name),

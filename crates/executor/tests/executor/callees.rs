@@ -4,14 +4,14 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::View;
+use hence_causal::View;
 use hence_executor::Executor;
-use lattice::{Family, Op, Write};
-use wire::flow::{Overloaded, Resource};
-use wire::message::invoke::{Call, Invoke, Outcome, Refusal, Returned, Roster, Scope, Stats};
-use wire::message::miss::Miss;
-use wire::message::read::Unable;
-use wire::{Machine, Peer};
+use hence_lattice::{Family, Op, Write};
+use hence_wire::flow::{Overloaded, Resource};
+use hence_wire::message::invoke::{Call, Invoke, Outcome, Refusal, Returned, Roster, Scope, Stats};
+use hence_wire::message::miss::Miss;
+use hence_wire::message::read::Unable;
+use hence_wire::{Machine, Peer};
 
 use crate::rig::{CALLER, CODE, FRONTIER, Outbox, address, call, connect_cache, start};
 
@@ -42,7 +42,7 @@ impl Middle {
     /// It has sent one call, to its first choice.
     fn new() -> Middle {
         let mut io = Outbox::default();
-        let executor = start(APP, runtime::Limits::default(), &mut io);
+        let executor = start(APP, hence_runtime::Limits::default(), &mut io);
         let mut choices = Vec::new();
         for choice in roster(1, 3..9).choices("a").map(Peer::At) {
             if !choices.contains(&choice) {
@@ -336,7 +336,7 @@ fn what_no_executor_can_read_is_not_tried_again_at_each_level_of_a_chain() {
         export const leaf = mutation((ctx) => things.get(ctx, 'a'));
         export const middle = mutation((ctx) => ctx.call(leaf, {}, { affinity: 'a' }));";
     let (io, mut refusal) = (&mut Outbox::default(), None);
-    let mut below = start(app, runtime::Limits::default(), io);
+    let mut below = start(app, hence_runtime::Limits::default(), io);
     call(&mut below, 1, "middle", io);
     connect_cache(&mut below, io);
     for _ in 0..10 {
@@ -395,7 +395,7 @@ fn a_callee_that_waits_in_vain_for_storage_says_so_and_gives_back_its_other_call
         export const leaf = mutation((ctx) => things.get(ctx, 'a'));";
     for is_ready in [false, true] {
         let io = &mut Outbox::default();
-        let mut executor = start(app, runtime::Limits::default(), io);
+        let mut executor = start(app, hence_runtime::Limits::default(), io);
         call(&mut executor, 1, "leaf", io);
         io.now = io.now + Duration::from_millis(600);
         call(&mut executor, 2, "leaf", io);

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use causal::View;
+use hence_causal::View;
 use hence_executor::Executor;
+use hence_runtime::Limits;
+use hence_wire::message::invoke::{Call, Invoke, Outcome, Scope};
+use hence_wire::message::miss::Miss;
+use hence_wire::{Machine, Message, Peer};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use runtime::Limits;
-use wire::message::invoke::{Call, Invoke, Outcome, Scope};
-use wire::message::miss::Miss;
-use wire::{Machine, Message, Peer};
 
 use crate::rig::{CALLER, CODE, FRONTIER, Outbox, address, start_among};
 
@@ -159,7 +159,7 @@ fn run(function: &str, arguments: &str, executors: u16, seed: u64) -> Outcome {
                     let values = Ok(query
                         .wants
                         .iter()
-                        .map(|_| Some(lattice::Value::empty(lattice::Kind::Register)))
+                        .map(|_| Some(hence_lattice::Value::empty(hence_lattice::Kind::Register)))
                         .collect());
                     inbox.push((server, Miss::Filled { id, values, timing: Default::default() }.into()));
                 }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use causal::View;
+use hence_causal::View;
 use hence_executor::Executor;
-use wire::message::invoke::{Call, Invoke, Scope};
-use wire::{Machine, Peer};
+use hence_wire::message::invoke::{Call, Invoke, Scope};
+use hence_wire::{Machine, Peer};
 
 use crate::rig::{CALLER, CODE, FRONTIER, Outbox, connect_cache, start};
 
@@ -15,7 +15,7 @@ const TICKET: u64 = 7;
 
 /// An executor in the middle of a chain, with the callee that it waits for and that call's id.
 fn in_the_middle(io: &mut Outbox) -> (Executor, Peer, u64) {
-    let mut executor = start(APP, runtime::Limits::default(), io);
+    let mut executor = start(APP, hence_runtime::Limits::default(), io);
     let call = Call {
         id: TICKET,
         app: "app".into(),

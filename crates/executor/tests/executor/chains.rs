@@ -4,13 +4,13 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use causal::Time;
+use hence_causal::Time;
 use hence_executor::Executor;
+use hence_wire::message::invoke::Invoke;
+use hence_wire::message::miss::Miss;
+use hence_wire::{Io, Machine, Message, Moment, Peer, Table};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use wire::message::invoke::Invoke;
-use wire::message::miss::Miss;
-use wire::{Io, Machine, Message, Moment, Peer, Table};
 
 use crate::rig::{CALLER, Outbox, address, request, start_among};
 
@@ -89,7 +89,7 @@ fn executors_that_wait_for_a_core_do_not_run_chains_again() {
             now.set(now.get() + CALL_TIME);
             runs.set(runs.get() + 1);
         });
-        (port, start_among(port, PORTS, APP, runtime::Limits::default(), log, setup))
+        (port, start_among(port, PORTS, APP, hence_runtime::Limits::default(), log, setup))
     };
     let mut executors: Vec<(u16, Executor)> = PORTS.map(start).collect();
     for id in 0..CHAINS {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use runtime::Limits;
-use wire::Machine;
-use wire::message::invoke::{Invoke, Outcome};
+use hence_runtime::Limits;
+use hence_wire::Machine;
+use hence_wire::message::invoke::{Invoke, Outcome};
 
 use crate::rig::{Outbox, connect_cache, request, start};
 

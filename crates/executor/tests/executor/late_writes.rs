@@ -3,16 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{MAX_REFERENCES, Signer, Stamp, Time, View};
+use hence_causal::{MAX_REFERENCES, Signer, Stamp, Time, View};
 use hence_executor::Executor;
-use lattice::{Adds, Elements, Origin, Record, Value};
-use runtime::Limits;
-use wire::message::append::{Append, Attempt, Verdict};
-use wire::message::invoke::{Call, IdempotencyKey, Invoke, Request, Scope};
-use wire::message::miss::Miss;
-use wire::message::read::Unable;
-use wire::message::watch::Directory;
-use wire::{Machine, Peer, Settings};
+use hence_lattice::{Adds, Elements, Origin, Record, Value};
+use hence_runtime::Limits;
+use hence_wire::message::append::{Append, Attempt, Verdict};
+use hence_wire::message::invoke::{Call, IdempotencyKey, Invoke, Request, Scope};
+use hence_wire::message::miss::Miss;
+use hence_wire::message::read::Unable;
+use hence_wire::message::watch::Directory;
+use hence_wire::{Machine, Peer, Settings};
 
 use crate::rig::{CALLER, CODE, Outbox, address, query, start};
 

@@ -3,16 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Stamp, Time};
+use hence_causal::{Stamp, Time};
 use hence_executor::Executor;
-use lattice::{Adds, Elements, Family, Feed, Json, Kind, Op, Origin, Record, Selector, Value, Write};
-use runtime::Limits;
-use wire::message::append::Append;
-use wire::message::invoke::{Invoke, Outcome, Refusal};
-use wire::message::miss::Miss;
-use wire::message::read::{Unable, Want};
-use wire::message::watch::Directory;
-use wire::{Machine, Peer, Settings, codec};
+use hence_lattice::{Adds, Elements, Family, Feed, Json, Kind, Op, Origin, Record, Selector, Value, Write};
+use hence_runtime::Limits;
+use hence_wire::message::append::Append;
+use hence_wire::message::invoke::{Invoke, Outcome, Refusal};
+use hence_wire::message::miss::Miss;
+use hence_wire::message::read::{Unable, Want};
+use hence_wire::message::watch::Directory;
+use hence_wire::{Machine, Peer, Settings, codec};
 
 use crate::rig::{CALLER, Outbox, address, call, connect_cache, query, request, start, start_among};
 

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Stamp, Time, View};
+use hence_causal::{Stamp, Time, View};
 use hence_executor::Executor;
-use lattice::{Origin, Record};
-use runtime::Limits;
-use wire::message::append::Append;
-use wire::message::invoke::Invoke;
-use wire::message::miss::Miss;
-use wire::message::watch::Directory;
-use wire::{Machine, Peer};
+use hence_lattice::{Origin, Record};
+use hence_runtime::Limits;
+use hence_wire::message::append::Append;
+use hence_wire::message::invoke::Invoke;
+use hence_wire::message::miss::Miss;
+use hence_wire::message::watch::Directory;
+use hence_wire::{Machine, Peer};
 
 use crate::rig::{Outbox, address, call_at, start_at};
 

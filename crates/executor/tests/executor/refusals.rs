@@ -4,16 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Stamp, Time};
+use hence_causal::{Stamp, Time};
 use hence_executor::Executor;
-use lattice::{Family, Kind, Op};
-use runtime::Limits;
-use wire::flow::Resource;
-use wire::message::append::{Append, Verdict};
-use wire::message::invoke::{IdempotencyKey, Invoke, Outcome, Refusal, Request};
-use wire::message::miss::Miss;
-use wire::message::watch::Directory;
-use wire::{Machine, Peer};
+use hence_lattice::{Family, Kind, Op};
+use hence_runtime::Limits;
+use hence_wire::flow::Resource;
+use hence_wire::message::append::{Append, Verdict};
+use hence_wire::message::invoke::{IdempotencyKey, Invoke, Outcome, Refusal, Request};
+use hence_wire::message::miss::Miss;
+use hence_wire::message::watch::Directory;
+use hence_wire::{Machine, Peer};
 
 use crate::rig::{CALLER, Outbox, address, call, connect_cache, query, request, start};
 

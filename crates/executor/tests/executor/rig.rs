@@ -5,15 +5,15 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Time, View};
+use hence_causal::{Time, View};
 use hence_executor::{Config, Executor, Log};
-use runtime::Limits;
-use wire::map::CodeId;
-use wire::message::append::Append;
-use wire::message::invoke::{Bundle, Call, Invoke, Request, Roster, Scope};
-use wire::message::miss::Miss;
-use wire::message::watch::Directory;
-use wire::{Address, Io, Machine, Message, Moment, Peer};
+use hence_runtime::Limits;
+use hence_wire::map::CodeId;
+use hence_wire::message::append::Append;
+use hence_wire::message::invoke::{Bundle, Call, Invoke, Request, Roster, Scope};
+use hence_wire::message::miss::Miss;
+use hence_wire::message::watch::Directory;
+use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
 pub const CALLER: Peer = Peer::Caller(1);
 pub const CODE: CodeId = CodeId(1);
@@ -95,7 +95,8 @@ pub fn start_at(
     io: &mut Outbox,
 ) -> Executor {
     let (cache_server, bundle) = (address(1), Bundle::of(app.to_owned()));
-    let (region, mut cache) = (Arc::new(cache::Region::create(0, 0).unwrap()), cache::Cache::default());
+    let (region, mut cache) =
+        (Arc::new(hence_cache::Region::create(0, 0).unwrap()), hence_cache::Cache::default());
     cache.add_region(0, region.clone());
     let mut executor = Executor::new(Config {
         app: "app".into(),

@@ -1,6 +1,6 @@
 //! From HTTP requests, of either version, to the gateway's calls.
 
-use wire::Moment;
+use hence_wire::Moment;
 
 use super::queues::{Inbox, Outbox};
 use super::request::{Request, unescape};

@@ -7,8 +7,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use net::Socket;
-use wire::Moment;
+use hence_net::Socket;
+use hence_wire::Moment;
 
 /// A turn begins one handshake, and another for each of these since the last turn.
 const TIME_FOR_ONE: Duration = Duration::from_millis(1);
@@ -42,7 +42,7 @@ impl HandshakeQueue {
             now.since(std::mem::replace(&mut self.last_turn, now)).as_micros() / TIME_FOR_ONE.as_micros();
         let newest_first = std::iter::from_fn(|| self.waiting.pop_back()).map(|(_, socket)| socket);
         newest_first
-            .filter(|socket| !net::has_hung_up(socket))
+            .filter(|socket| !hence_net::has_hung_up(socket))
             .take((1 + earned).min(MAX_A_TURN) as usize)
             .collect()
     }

@@ -22,10 +22,10 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
-use net::tls::Acceptor;
-use net::{Driver, Event, Host, Listener, Poller, Tenant, Waker};
-use wire::message::control::Control;
-use wire::{Io, Machine, Message, Moment, Peer};
+use hence_net::tls::Acceptor;
+use hence_net::{Driver, Event, Host, Listener, Poller, Tenant, Waker};
+use hence_wire::message::control::Control;
+use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::{Gateway, Ticket};
 use calls::{MAX_WORKERS, worker_of};
@@ -147,7 +147,7 @@ impl Server {
 fn spawn(number: usize, mut driver: Driver, mut worker: Worker) -> io::Result<()> {
     // A panic ends the whole node, which is right: nobody else would serve this worker's connections.
     let run = move || {
-        net::use_short_slices();
+        hence_net::use_short_slices();
         driver.run_all(&mut [Tenant::Host(&mut worker)]).expect("an HTTP worker has stopped");
     };
     std::thread::Builder::new().name(format!("http-{number}")).spawn(run).map(drop)
@@ -198,7 +198,8 @@ mod tests {
     fn a_few_http2_connections_are_spread_evenly_whatever_comes_between_them() {
         let listener = Listener::bind_public("127.0.0.1:0".parse().unwrap()).unwrap();
         let (address, driver) = (listener.address(), Driver::new(None, None).unwrap());
-        let gateway = Gateway::new(follow::Identity { node: 1, tenure: 0, pid: 0, controllers: Vec::new() });
+        let gateway =
+            Gateway::new(hence_follow::Identity { node: 1, tenure: 0, pid: 0, controllers: Vec::new() });
         let http = Http { listener, https: None, threads: 3, window: Duration::ZERO };
         let server = Server::new(gateway, http, driver.poller(), driver.waker()).unwrap();
         let counts = || Vec::from_iter(server.inboxes.iter().map(|it| it.http2_connections.load(Relaxed)));

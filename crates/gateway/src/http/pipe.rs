@@ -13,9 +13,9 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use net::{Scratch, Stream};
+use hence_net::{Scratch, Stream};
+use hence_wire::Moment;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use wire::Moment;
 
 /// No more frames are made while this much waits for the socket.
 const MAX_BACKLOG: usize = 256 << 10;
@@ -123,7 +123,7 @@ impl AsyncRead for Pipe {
             *unread_capacity = 0;
             return Poll::Pending;
         }
-        if net::now() >= *slice_ends {
+        if hence_net::now() >= *slice_ends {
             *is_preempted = true;
             return Poll::Pending;
         }

@@ -8,8 +8,8 @@ use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use net::{Socket, Stream, Waker};
-use wire::Moment;
+use hence_net::{Socket, Stream, Waker};
+use hence_wire::Moment;
 
 use super::calls::new_ticket;
 use crate::call::Keys;

@@ -2,8 +2,8 @@
 
 use std::borrow::Cow;
 
-use causal::Time;
-use wire::message::invoke::Outcome;
+use hence_causal::Time;
+use hence_wire::message::invoke::Outcome;
 
 use super::request::Manner;
 use crate::{Problem, Response, Served};

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use wire::Moment;
-use wire::message::invoke::UNNOTICED_WAIT;
+use hence_wire::Moment;
+use hence_wire::message::invoke::UNNOTICED_WAIT;
 
 /// What has piled up in a pause, in sockets at either end and in the listener's queue, takes some time to read.
 const CATCHING_UP: Duration = Duration::from_secs(3);

@@ -11,10 +11,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
-use net::tls::Acceptor;
-use net::{Event, FIRST_HOST_TOKEN, Host, Listener, Poller, Scratch, Socket, Stream};
+use hence_net::tls::Acceptor;
+use hence_net::{Event, FIRST_HOST_TOKEN, Host, Listener, Poller, Scratch, Socket, Stream};
+use hence_wire::{Io, Machine, Message, Moment, Peer};
 use slab::Slab;
-use wire::{Io, Machine, Message, Moment, Peer};
 
 use super::calls::{Calls, SLOT_BITS, slot_of};
 use super::connection::{Connection, Protocol};
@@ -33,7 +33,7 @@ const ACCEPTS_A_TURN: usize = 4096;
 const CROWD: usize = 128;
 /// How much of a turn all strangers together get for their frames and pipelined requests.
 const STRANGERS_TIME: Duration = Duration::from_millis(1);
-/// It is well under [`wire::message::invoke::UNNOTICED_WAIT`], so an idle worker does not seem to have paused.
+/// It is well under [`hence_wire::message::invoke::UNNOTICED_WAIT`], so an idle worker does not seem to have paused.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Worker {
@@ -72,7 +72,7 @@ impl Worker {
     ) -> io::Result<Worker> {
         listener.as_mut().map_or(Ok(()), |listener| listener.watch(poller, LISTENER))?;
         // A quarter are left for executors and the rest of the node.
-        let files = (net::raise_file_limit() as usize / inboxes.len()).min(1 << SLOT_BITS);
+        let files = (hence_net::raise_file_limit() as usize / inboxes.len()).min(1 << SLOT_BITS);
         Ok(Worker {
             number: outbox.worker(),
             inboxes,
@@ -105,7 +105,7 @@ impl Worker {
             std::iter::from_fn(|| self.listener.as_mut()?.accept()).take(most).collect();
         let waiting_since = self.pauses.run(now);
         let is_crowd = sockets.len() >= CROWD;
-        for socket in sockets.into_iter().filter(|socket| !(is_crowd && net::has_hung_up(socket))) {
+        for socket in sockets.into_iter().filter(|socket| !(is_crowd && hence_net::has_hung_up(socket))) {
             self.accepted += 1;
             match self.accepted % self.inboxes.len() {
                 worker if worker == self.number => self.take(socket, now),
@@ -376,8 +376,8 @@ mod tests {
         fn now(&self) -> Moment {
             Moment(self.0.replace(self.0.get() + 1000))
         }
-        fn wall(&self) -> causal::Time {
-            causal::Time::ZERO
+        fn wall(&self) -> hence_causal::Time {
+            hence_causal::Time::ZERO
         }
         fn random(&mut self) -> u64 {
             0
@@ -393,7 +393,7 @@ mod tests {
 
     /// A worker with so many new HTTP/2 connections, and their clients' ends.
     fn with_connections(count: usize) -> (Worker, Vec<UnixStream>) {
-        let driver = net::Driver::new(None, None).unwrap();
+        let driver = hence_net::Driver::new(None, None).unwrap();
         let ((inbox, deliveries), (outbox, _batches)) = (Inbox::new(driver.waker()), Outbox::new(0, None));
         let mut worker =
             Worker::new([inbox].into(), deliveries, outbox, None, None, driver.poller()).unwrap();

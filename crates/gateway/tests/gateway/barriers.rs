@@ -1,9 +1,9 @@
 use std::time::Duration;
 
 use hence_gateway::Call;
-use wire::Peer;
-use wire::map::RecentEdits;
-use wire::message::control::Control;
+use hence_wire::Peer;
+use hence_wire::map::RecentEdits;
+use hence_wire::message::control::Control;
 
 use crate::rig::{MILLISECOND, Rig, call};
 use crate::stand_ins::{BARRIER, Controller};

@@ -1,7 +1,7 @@
 use hence_gateway::Call;
-use wire::map::{CodeId, RetiredMutation};
-use wire::message::invoke::{Invoke, Request};
-use wire::{Message, Peer};
+use hence_wire::map::{CodeId, RetiredMutation};
+use hence_wire::message::invoke::{Invoke, Request};
+use hence_wire::{Message, Peer};
 
 use crate::rig::{MILLISECOND, Rig, call};
 

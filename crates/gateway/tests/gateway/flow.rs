@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hence_gateway::{Call, Gateway, Problem};
-use wire::flow::{Overloaded, Resource};
-use wire::message::invoke::Refusal;
+use hence_wire::flow::{Overloaded, Resource};
+use hence_wire::message::invoke::Refusal;
 
 use crate::rig::{MILLISECOND, Rig, call};
 use crate::stand_ins::{BUSY, CULPRIT, Executor, STUCK};

@@ -5,11 +5,11 @@ use std::net::{Shutdown, TcpStream};
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use follow::Identity;
+use hence_follow::Identity;
 use hence_gateway::{Gateway, Http, Server};
-use net::tls::Acceptor;
-use net::{Driver, Listener};
-use wire::{Address, Machine};
+use hence_net::tls::Acceptor;
+use hence_net::{Driver, Listener};
+use hence_wire::{Address, Machine};
 
 use crate::stand_ins::{BUSY, CULPRIT, Controller, Executor, map};
 
@@ -45,7 +45,7 @@ fn start_gateway_for(executor: Executor, https: Option<Acceptor>, threads: usize
         );
         let http = Http { listener, https, threads, window: Duration::ZERO };
         let mut server = Server::new(gateway, http, driver.poller(), driver.waker()).unwrap();
-        driver.run_all(&mut [net::Tenant::Host(&mut server)])
+        driver.run_all(&mut [hence_net::Tenant::Host(&mut server)])
     });
     address
 }

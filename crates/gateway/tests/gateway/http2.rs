@@ -9,12 +9,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use h2::client::{Builder, ResponseFuture, SendRequest};
 use h2::{Reason, SendStream};
+use hence_net::tls::Acceptor;
+use hence_wire::Address;
 use http::HeaderMap;
-use net::tls::Acceptor;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsConnector, rustls};
-use wire::Address;
 
 use crate::http::{GATEWAY, start_gateway};
 

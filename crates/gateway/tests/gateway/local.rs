@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use wire::map::{Node, Role};
-use wire::message::invoke::{Invoke, Refusal};
-use wire::{Message, Routing};
+use hence_wire::map::{Node, Role};
+use hence_wire::message::invoke::{Invoke, Refusal};
+use hence_wire::{Message, Routing};
 
 use crate::rig::{MILLISECOND, Rig};
 use crate::stand_ins::{BUSY, Executor};
@@ -88,7 +88,7 @@ fn neighbours_that_are_full_too_are_seldom_asked() {
     rig.world.set_filter(move |envelope| {
         let is_busy = matches!(envelope.message, Message::Invoke(Invoke::Reply { reply: Err(_), .. }));
         count.update(|count| count + usize::from(is_busy && others.contains(&envelope.from)));
-        world::Fate::Deliver
+        hence_simnet::Fate::Deliver
     });
     rig.offer(15, 3000);
     assert!(asked.get() < 450, "{} of 45,000", asked.get());

@@ -1,10 +1,10 @@
 use std::time::Duration;
 
-use follow::Identity;
+use hence_follow::Identity;
 use hence_gateway::{Call, Gateway, Problem};
-use wire::Address;
-use wire::message::invoke::Request;
-use world::World;
+use hence_simnet::World;
+use hence_wire::Address;
+use hence_wire::message::invoke::Request;
 
 use crate::stand_ins::{Controller, Executor, map};
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use hence_gateway::{Call, Gateway};
-use wire::message::invoke::{IdempotencyKey, Invoke, Refusal};
-use wire::{Message, Peer};
+use hence_wire::message::invoke::{IdempotencyKey, Invoke, Refusal};
+use hence_wire::{Message, Peer};
 
 use crate::rig::{MILLISECOND, Rig, call};
 use crate::stand_ins::{BUSY, Controller, Executor, MISDATED};
@@ -23,7 +23,7 @@ fn a_user_stays_on_one_executor() {
     rig.run(20);
     rig.slowest(0..20_000);
     let users = |index| {
-        rig.seen(index).iter().map(|request| &*request.arguments).collect::<wire::TableSet<_>>().len()
+        rig.seen(index).iter().map(|request| &*request.arguments).collect::<hence_wire::TableSet<_>>().len()
     };
     assert!((0..6).map(users).sum::<usize>() < 1100);
 }
@@ -357,7 +357,7 @@ fn a_flood_of_misdated_keys_holds_up_no_other_call_and_few_are_kept() {
 
 #[test]
 fn a_call_that_seems_late_is_dated_once_more_by_its_ledgers_time_and_is_no_younger_for_it() {
-    let (ledgers_time, lain) = (causal::Time::from_millis(9_000_000), 50 * MILLISECOND);
+    let (ledgers_time, lain) = (hence_causal::Time::from_millis(9_000_000), 50 * MILLISECOND);
     for refusals in [1, 2] {
         let mut rig = Rig::new(1, Duration::ZERO);
         let executor = rig.executors[0];
@@ -366,10 +366,11 @@ fn a_call_that_seems_late_is_dated_once_more_by_its_ledgers_time_and_is_no_young
         };
         refuse(&mut rig, Some(Refusal::Late(ledgers_time)));
         let now = rig.world.drive(rig.gateway, |_: &mut hence_gateway::Gateway, io| io.now()).unwrap();
-        let waiting_since = Some(wire::Moment(now.0 - lain.as_micros() as u64));
+        let waiting_since = Some(hence_wire::Moment(now.0 - lain.as_micros() as u64));
         let ticket = rig.send(Call { key: Some("k"), waiting_since, ..call("key", None) });
-        let has_refused =
-            |world: &mut world::World| world.inspect::<Executor>(executor).unwrap().refusals == refusals;
+        let has_refused = |world: &mut hence_simnet::World| {
+            world.inspect::<Executor>(executor).unwrap().refusals == refusals
+        };
         assert!(rig.world.run_until(100 * MILLISECOND, has_refused));
         refuse(&mut rig, None);
         rig.run(100);
@@ -407,20 +408,21 @@ fn no_status_says_that_nothing_was_applied_while_another_attempt_is_out() {
 #[test]
 fn what_a_client_has_seen_is_no_more_than_its_tokens_hold() {
     let mut rig = Rig::new(1, COST);
-    let stamps = Vec::from_iter((1..=20).map(|time| causal::Stamp::new(causal::Time(10 * time), 0)));
+    let stamps =
+        Vec::from_iter((1..=20).map(|time| hence_causal::Stamp::new(hence_causal::Time(10 * time), 0)));
     let mut session = String::new();
     for &stamp in &stamps {
-        let mut token = causal::View::default();
+        let mut token = hence_causal::View::default();
         token.include(stamp);
-        causal::Signer::new(&[7; 32]).sign(&token, &mut session);
+        hence_causal::Signer::new(&[7; 32]).sign(&token, &mut session);
         session.push(',');
     }
     rig.send(hence_gateway::Call { session: Some(&session), ..call("stall", None) });
     rig.run(5);
     let request = &rig.seen(0)[0];
-    assert_eq!((request.seen.snapshot(), request.seen.references()), (causal::Time::ZERO, &stamps[..]));
+    assert_eq!((request.seen.snapshot(), request.seen.references()), (hence_causal::Time::ZERO, &stamps[..]));
     assert!(
         request.token.holds_all_of(&request.seen)
-            && request.token.references().len() <= causal::MAX_REFERENCES
+            && request.token.references().len() <= hence_causal::MAX_REFERENCES
     );
 }

@@ -2,14 +2,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::Time;
-use wire::flow::{Overloaded, Resource, Wait};
-use wire::map::{App, AppKey, CodeId, Function, Manifest, Map, Node, Role, Scale};
-use wire::message::control::{Control, Demand, Pulse};
-use wire::message::invoke::{
+use hence_causal::Time;
+use hence_wire::flow::{Overloaded, Resource, Wait};
+use hence_wire::map::{App, AppKey, CodeId, Function, Manifest, Map, Node, Role, Scale};
+use hence_wire::message::control::{Control, Demand, Pulse};
+use hence_wire::message::invoke::{
     Answer, Bundle, IdempotencyKey, Invoke, Load, Outcome, Refusal, Request, Roster, Stats,
 };
-use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
+use hence_wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 
 pub const BARRIER: Time = Time(1000);
 /// A request with these arguments is never answered.

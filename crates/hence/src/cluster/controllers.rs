@@ -4,10 +4,10 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use wire::codec::BadGreeting;
-use wire::map::Map;
-use wire::message::admin::{Admin, Command, Declined, Edit, Reply, Status, Ticket};
-use wire::{Address, Message, Settings};
+use hence_wire::codec::BadGreeting;
+use hence_wire::map::Map;
+use hence_wire::message::admin::{Admin, Command, Declined, Edit, Reply, Status, Ticket};
+use hence_wire::{Address, Message, Settings};
 
 use super::{Cluster, LOST_MAP, controllers_in};
 
@@ -58,7 +58,7 @@ impl Cluster {
     }
 
     /// The controllers that answer, at least one, with the newest map first.
-    fn reach(&self) -> Result<Vec<(net::Client, Status)>> {
+    fn reach(&self) -> Result<Vec<(hence_net::Client, Status)>> {
         let mut answered = self.ask_all(&self.controllers())?;
         if answered.is_empty() && self.description.local.is_some() {
             bail!("no controller answers; start the cluster with `hence up`");
@@ -84,7 +84,7 @@ impl Cluster {
         Ok(answered)
     }
 
-    fn ask_all(&self, controllers: &[Address]) -> Result<Vec<(net::Client, Status)>> {
+    fn ask_all(&self, controllers: &[Address]) -> Result<Vec<(hence_net::Client, Status)>> {
         let (sender, answers) = mpsc::channel();
         let refusal = Arc::new(OnceLock::new());
         for &controller in controllers {
@@ -93,7 +93,7 @@ impl Cluster {
                 Ok(Reply::Status(status)) => _ = sender.send((client, status)),
                 Err(error)
                     if let Some(BadGreeting::OtherBuild(_)) =
-                        error.downcast_ref().and_then(net::bad_greeting) =>
+                        error.downcast_ref().and_then(hence_net::bad_greeting) =>
                 {
                     _ = refusal.set(format!("cannot talk to the controller at {controller}: {error}"));
                 }
@@ -116,7 +116,7 @@ pub(super) fn time_for(edit: &Edit, settings: &Settings) -> Duration {
 }
 
 /// One command to one node. A refusal is a [`Declined`].
-pub fn ask(client: &mut net::Client, command: Command, patience: Duration) -> Result<Reply> {
+pub fn ask(client: &mut hence_net::Client, command: Command, patience: Duration) -> Result<Reply> {
     let asked = crate::random_seed();
     client.send(Admin::Ask { id: asked, command: Box::new(command) });
     loop {

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use net::tls::Authority;
+use hence_net::tls::Authority;
 
 use super::write_file;
 
@@ -48,29 +48,29 @@ impl Credentials {
     }
 
     /// `None` for a local cluster that an earlier build made without any, until `hence up` has run.
-    pub fn tls(&self) -> Result<Option<net::Tls>> {
+    pub fn tls(&self) -> Result<Option<hence_net::Tls>> {
         if !self.exist() {
             return Ok(None);
         }
         let (authority, certificate, key) =
             (self.read(AUTHORITY)?, self.read(MEMBER)?, self.read(MEMBER_KEY)?);
-        Ok(Some(net::Tls::new(&net::tls::Credentials { authority, certificate, key })?))
+        Ok(Some(hence_net::Tls::new(&hence_net::tls::Credentials { authority, certificate, key })?))
     }
 
     /// A certificate for HTTPS that clients trust by way of [`Credentials::authority`].
-    pub fn https(&self, hosts: &[String]) -> Result<net::tls::Acceptor> {
+    pub fn https(&self, hosts: &[String]) -> Result<hence_net::tls::Acceptor> {
         let authority = Authority { certificate: self.read(AUTHORITY)?, key: self.read(AUTHORITY_KEY)? };
         let issued = authority.issue("Hence gateway", hosts)?;
-        Ok(net::tls::Acceptor::https(&issued.certificate, &issued.key)?)
+        Ok(hence_net::tls::Acceptor::https(&issued.certificate, &issued.key)?)
     }
 
     pub fn authority(&self) -> Option<PathBuf> {
         Some(self.folder.join(AUTHORITY)).filter(|path| path.exists())
     }
 
-    pub fn paths(&self) -> registry::Tls {
+    pub fn paths(&self) -> hence_registry::Tls {
         let [ca, certificate, key] = [AUTHORITY, MEMBER, MEMBER_KEY].map(|name| self.folder.join(name));
-        registry::Tls { ca, certificate, key }
+        hence_registry::Tls { ca, certificate, key }
     }
 
     fn read(&self, name: &str) -> Result<String> {

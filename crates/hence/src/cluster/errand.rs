@@ -1,5 +1,5 @@
 use anyhow::Result;
-use wire::{Io, Machine, Message, Moment, Peer};
+use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use super::Cluster;
 
@@ -12,10 +12,10 @@ impl Cluster {
     /// The same for a machine that has threads, which call the waker when it needs a turn.
     pub fn run_with<M: Machine, T>(
         &self,
-        make: impl FnOnce(net::Waker) -> M,
+        make: impl FnOnce(hence_net::Waker) -> M,
         outcome: impl FnMut(&mut M) -> Option<T>,
     ) -> Result<T> {
-        let mut driver = net::Driver::new(None, self.membership())?;
+        let mut driver = hence_net::Driver::new(None, self.membership())?;
         let machine = make(driver.waker());
         let mut errand = Errand { machine, outcome, done: None, waker: driver.waker() };
         driver.run(&mut errand)?;
@@ -27,7 +27,7 @@ struct Errand<M, F, T> {
     machine: M,
     outcome: F,
     done: Option<T>,
-    waker: net::Waker,
+    waker: hence_net::Waker,
 }
 
 impl<M: Machine, F: FnMut(&mut M) -> Option<T>, T> Machine for Errand<M, F, T> {

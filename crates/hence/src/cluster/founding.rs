@@ -8,8 +8,8 @@ use std::num::NonZeroU64;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use hence_wire::map::Map;
 use serde::{Deserialize, Serialize};
-use wire::map::Map;
 
 use super::{Cluster, read_json, write_json};
 

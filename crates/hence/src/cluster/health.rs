@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use causal::Time;
-use store::Lost;
-use wire::import::{Import, Phase};
-use wire::map::Role;
-use wire::message::admin::{RoleStatus, Status};
-use wire::message::control::Detail;
+use hence_causal::Time;
+use hence_store::Lost;
+use hence_wire::import::{Import, Phase};
+use hence_wire::map::Role;
+use hence_wire::message::admin::{RoleStatus, Status};
+use hence_wire::message::control::Detail;
 
 /// A frontier that has stood still for this long is held up by more than a failover.
 const STALLED: Duration = Duration::from_secs(2);
@@ -129,7 +129,7 @@ pub fn forgotten_import(status: &Status) -> Option<Time> {
     status.map.import.as_ref().is_none_or(|last| last.is_over() && last.id < staged).then_some(staged)
 }
 
-fn unfinished_import(map: &wire::map::Map) -> Option<String> {
+fn unfinished_import(map: &hence_wire::map::Map) -> Option<String> {
     let Import { app, ends, phase, .. } = map.import.as_ref().filter(|import| !import.is_over())?;
     let state = match (phase, ends.iter().filter(|end| end.is_none()).count()) {
         (Phase::Staging, 0) => "has been sent, and waits for every replica to prepare it".into(),
@@ -152,7 +152,8 @@ pub fn obstacle_to_serving(status: &Status, since: Time) -> Option<String> {
         // A damaged copy serves the rest of its range, and what is lost has a warning of its own.
         .filter(|copy| copy.durable.is_some() || copy.is_damaged)
         .collect();
-    let held = |range: &wire::map::Range| copies.iter().any(|copy| copy.span.contains(range.span.first));
+    let held =
+        |range: &hence_wire::map::Range| copies.iter().any(|copy| copy.span.contains(range.span.first));
 
     let obstacle = if status.frontier <= since {
         "the ledgers are not all closing time".into()

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::Time;
-use lattice::{Place, Span};
-use wire::map::{Node, Range, Role};
-use wire::message::admin::{Admin, Command, Declined, Edit, Reply, RoleStatus, Status};
-use wire::message::control::{Detail, Missing, RangeReport, Report};
-use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
+use hence_causal::Time;
+use hence_lattice::{Place, Span};
+use hence_wire::map::{Node, Range, Role};
+use hence_wire::message::admin::{Admin, Command, Declined, Edit, Reply, RoleStatus, Status};
+use hence_wire::message::control::{Detail, Missing, RangeReport, Report};
+use hence_wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 
 use super::controllers::time_for;
 use super::{Cluster, Description, obstacle_to_serving};
@@ -22,7 +22,7 @@ pub fn status_with_store(is_damaged: bool, missing: &[Span], rereads: u64) -> St
         roles: roles.map(|role| (role, Address::from(([127, 0, 0, 1], 1)))).into(),
         ..Node::default()
     };
-    let (mut map, span) = (control::found([0; 32], Settings::default(), 1, vec![node]), Span::ALL);
+    let (mut map, span) = (hence_control::found([0; 32], Settings::default(), 1, vec![node]), Span::ALL);
     map.ranges = vec![Range::new(span, vec![1])];
     let copy = RangeReport {
         span,
@@ -88,7 +88,7 @@ pub fn with_controller<T>(
     let folder = tempfile::tempdir()?;
     let cluster = Cluster::described(folder.path(), Description::new(None, 1, Default::default(), None))?;
     let (listener, mut status) =
-        (net::Listener::bind(([127, 0, 0, 1], 0).into())?, status_with_store(false, &[], 0));
+        (hence_net::Listener::bind(([127, 0, 0, 1], 0).into())?, status_with_store(false, &[], 0));
     Arc::make_mut(&mut status.map)
         .nodes
         .get_mut(&1)
@@ -97,7 +97,7 @@ pub fn with_controller<T>(
         .insert(Role::Controller, listener.address());
     cluster.registry()?.create(&status.map)?;
     cluster.remember(&status.map);
-    let mut driver = net::Driver::new(Some(listener), cluster.membership())?;
+    let mut driver = hence_net::Driver::new(Some(listener), cluster.membership())?;
     let waker = driver.waker();
     std::thread::spawn(move || driver.run(&mut Scripted(status, answer)));
     let outcome = command(&cluster);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use hence_wire::{Routing, Settings};
 use serde::{Deserialize, Serialize};
-use wire::{Routing, Settings};
 
 /// How a flag's number becomes a setting, and how a setting is written as one.
 struct Unit<T>(fn(u32) -> T, fn(T) -> String);
@@ -82,7 +82,7 @@ macro_rules! flags {
 }
 
 flags! {
-    // For those that are off by default, `wire::Settings` says what each gains and when to turn it on.
+    // For those that are off by default, `hence_wire::Settings` says what each gains and when to turn it on.
     cache_mb: cache_bytes in MEMORY, 0.., "Each serving machine's cache, which its executors share; auto is half of its memory";
     memo_mb: memo_bytes in MEMORY, 0.., "The results of memos that each executor keeps; auto shares out a sixteenth of the machine's memory";
     relay_cache_mb: relay_cache_bytes in MEGABYTES, 0.., "What a relay keeps of the new rows that it may push to caches. With 0 it pushes none";

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use lattice::Text;
-use wire::map::{CodeId, Manifest};
-use wire::message::admin::{Declined, Edit};
-use wire::message::invoke::Bundle;
+use hence_lattice::Text;
+use hence_wire::map::{CodeId, Manifest};
+use hence_wire::message::admin::{Declined, Edit};
+use hence_wire::message::invoke::Bundle;
 
 use crate::cluster::{Cluster, Tuning, app_named};
 use crate::terminal::{print, spinner, table};
@@ -42,7 +42,7 @@ impl Deploy {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         let (app, purpose) =
             (app_in(&self.folder)?, Purpose::Serving { allow_loss: self.consent.families() });
-        deploy(cluster, &app, bundler::bundle(&self.folder)?, purpose).map(print)
+        deploy(cluster, &app, hence_bundler::bundle(&self.folder)?, purpose).map(print)
     }
 }
 
@@ -176,7 +176,7 @@ impl Settings {
     }
 }
 
-pub fn tune(cluster: &Cluster, tuning: &Tuning) -> Result<wire::Settings> {
+pub fn tune(cluster: &Cluster, tuning: &Tuning) -> Result<hence_wire::Settings> {
     let mut from = cluster.status()?.map.settings.clone();
     while *tuning != Tuning::default() {
         let to = tuning.applied_to(from.clone())?;
@@ -186,7 +186,7 @@ pub fn tune(cluster: &Cluster, tuning: &Tuning) -> Result<wire::Settings> {
         };
         // Another command may have changed some setting meanwhile.
         let current = cluster.status()?.map.settings.clone();
-        if error.downcast_ref() != Some(&Declined::Invalid(control::SETTINGS_CHANGED.into())) {
+        if error.downcast_ref() != Some(&Declined::Invalid(hence_control::SETTINGS_CHANGED.into())) {
             return Err(error);
         }
         from = current;

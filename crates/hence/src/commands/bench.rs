@@ -8,12 +8,12 @@ use crate::cluster::Cluster;
 #[derive(clap::Args)]
 pub struct Bench {
     #[command(flatten)]
-    arguments: bench::Args,
+    arguments: hence_bench::Args,
 }
 
 impl Bench {
     pub fn run(mut self, dir: &Path) -> Result<()> {
-        net::reserve_descriptors(65_536);
+        hence_net::reserve_descriptors(65_536);
         if self.arguments.needs_cluster() && self.arguments.target.urls.is_empty() {
             let (cluster, target) = (Cluster::open(dir)?, &mut self.arguments.target);
             let status = cluster.status()?;
@@ -26,14 +26,14 @@ impl Bench {
         if self.arguments.may_import() {
             if serves(dir, &self.arguments.target.urls) {
                 let program = std::env::current_exe()?;
-                self.arguments.target.hence = Some(bench::Hence { program, dir: dir.into() });
+                self.arguments.target.hence = Some(hence_bench::Hence { program, dir: dir.into() });
             } else {
                 eprintln!(
                     "No cluster in --dir has those gateways, so any data is loaded through calls, slowly"
                 );
             }
         }
-        bench::run(self.arguments)
+        hence_bench::run(self.arguments)
     }
 }
 

@@ -6,12 +6,12 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use causal::Time;
+use hence_causal::Time;
+use hence_wire::map::{App, Manifest, Role};
+use hence_wire::message::admin::Status;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use ureq::http::HeaderValue;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
-use wire::map::{App, Manifest, Role};
-use wire::message::admin::Status;
 
 use crate::cluster::{Cluster, app_named, lock, write_file};
 use crate::terminal::{print, spinner};
@@ -74,7 +74,7 @@ impl Call {
         let mut may_change_key = !may_be_retry && gateway.is_none();
         // A key that has no date would count as new once its receipt has gone.
         let give_up_undated = GIVE_UP.min(status.map.settings.receipt_life / 2);
-        let (date, mut give_up) = (net::wall(), if may_be_retry { give_up_undated } else { GIVE_UP });
+        let (date, mut give_up) = (hence_net::wall(), if may_be_retry { give_up_undated } else { GIVE_UP });
         let mut idempotency_key = idempotency_key.unwrap_or_else(|| uuid_v7(date));
         let session = cluster.dir.join(SESSION);
         let call_path = format!("call/{}", utf8_percent_encode(&function, NON_ALPHANUMERIC));
@@ -83,11 +83,11 @@ impl Call {
             None => (http(authority.or_else(|| cluster.credentials().authority()))?, gateways(&status)?),
         };
 
-        let (spinner, began) = (spinner(format!("Calling {function}")), net::now());
+        let (spinner, began) = (spinner(format!("Calling {function}")), hence_net::now());
         let (mut attempts, mut problem) = (Attempts::new(gateways), String::new());
         let mut is_in_doubt = false;
         loop {
-            if (!is_in_doubt || net::now().since(began) <= give_up)
+            if (!is_in_doubt || hence_net::now().since(began) <= give_up)
                 && let Some(gateway) = attempts.free_gateway()
             {
                 let held = std::fs::read_to_string(&session).unwrap_or_default();

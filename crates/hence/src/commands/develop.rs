@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use wire::message::invoke::Bundle;
+use hence_wire::message::invoke::Bundle;
 
 use super::apps::{Purpose, app_in, deploy};
 use super::logs::Tail;
@@ -28,7 +28,7 @@ impl New {
         let files = [
             ("index.ts", include_str!("../../template/index.ts")),
             ("tsconfig.json", include_str!("../../template/tsconfig.json")),
-            ("hence.d.ts", bundler::DECLARATIONS),
+            ("hence.d.ts", hence_bundler::DECLARATIONS),
             (".gitignore", ".hence\nnode_modules\n"),
         ];
         std::fs::create_dir_all(&self.folder).with_context(|| format!("cannot make {shown}"))?;
@@ -75,7 +75,7 @@ impl Dev {
             let sources = Some(BTreeMap::from_iter(paths.filter_map(with_last_change)));
             if sources != deployed {
                 deployed = sources;
-                let outcome = bundler::bundle(&self.folder).map_err(Into::into).and_then(|code| {
+                let outcome = hence_bundler::bundle(&self.folder).map_err(Into::into).and_then(|code| {
                     imported = files_of(&code.0, &self.folder);
                     deploy(cluster, app, code, Purpose::Developing)
                 });

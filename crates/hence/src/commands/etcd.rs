@@ -23,9 +23,9 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use registry::{EtcdConfig, Location, Member, Members, wal};
-use wire::message::admin::{self, Admin, Reply};
-use wire::{Address, Io, Machine, Message, Moment, Peer};
+use hence_registry::{EtcdConfig, Location, Member, Members, wal};
+use hence_wire::message::admin::{self, Admin, Reply};
+use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
 use super::machines::{resolve, unbracketed};
 use crate::cluster::{self, Cluster, ask};
@@ -108,7 +108,7 @@ impl Etcd {
 
     /// Rule 153. Runs a new member until it answers a read at the endpoint in `config`, or is not going to.
     fn start_first(&self, mut command: Command, config: EtcdConfig) -> Result<FirstStart> {
-        let (member, began) = (registry::open(&Location::Etcd(config))?, Instant::now());
+        let (member, began) = (hence_registry::open(&Location::Etcd(config))?, Instant::now());
         // SAFETY: the closure makes one system call.
         unsafe { command.pre_exec(|| Ok(_ = libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL))) };
         let mut etcd = command.spawn().context(NO_ETCD)?;
@@ -155,7 +155,7 @@ impl Etcd {
         // Otherwise it warns, at every request, that it ignores the name in our certificate.
         command.args(["--logger=zap", "--log-level=error"]);
         if *scheme == "https" {
-            let registry::Tls { ca, certificate, key } = cluster.credentials().paths();
+            let hence_registry::Tls { ca, certificate, key } = cluster.credentials().paths();
             for side in ["", "peer-"] {
                 command
                     .arg(format!("--{side}client-cert-auth"))
@@ -327,8 +327,8 @@ impl Newcomer<'_> {
     /// Waits for as long as it takes, and returns the arguments that say which member etcd is.
     fn enter(&self) -> Result<Vec<String>> {
         // Holding the port also shows that the member which is to be replaced is not running.
-        let listener = crate::node::bind(self.own.peer_address()?, net::Listener::bind)?;
-        let mut driver = net::Driver::new(Some(listener), self.cluster.membership())?;
+        let listener = crate::node::bind(self.own.peer_address()?, hence_net::Listener::bind)?;
+        let mut driver = hence_net::Driver::new(Some(listener), self.cluster.membership())?;
         let mut answerer = EmptyDisk(self.founder_name.clone());
         let waker = driver.waker();
         std::thread::scope(|scope| {

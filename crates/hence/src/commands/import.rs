@@ -1,4 +1,4 @@
-//! `hence import`: reads and parses the input on threads, and leaves the rest to [`store::import::Importer`].
+//! `hence import`: reads and parses the input on threads, and leaves the rest to [`hence_store::import::Importer`].
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
@@ -10,14 +10,14 @@ use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use causal::Time;
-use indicatif::{HumanBytes, HumanCount, ProgressBar};
-use store::import::{
+use hence_causal::Time;
+use hence_store::import::{
     BadLine, Batch, ImportError, ImportRequest, Imported, Importer, Input, MAX_LINE_BYTES, Next,
     RecordSearch, Schema,
 };
-use wire::import::{ImportEdit, Phase};
-use wire::message::admin::Edit;
+use hence_wire::import::{ImportEdit, Phase};
+use hence_wire::message::admin::Edit;
+use indicatif::{HumanBytes, HumanCount, ProgressBar};
 
 use crate::cluster::{Cluster, app_named, forgotten_import};
 use crate::terminal::{print, spinner};
@@ -227,7 +227,7 @@ struct Files {
     may_read: bool,
     is_repeatable: bool,
     threads: usize,
-    waker: net::Waker,
+    waker: hence_net::Waker,
     read: Arc<Counts>,
     /// What each parser has made. Dropping these ends the threads.
     parsed: Vec<Receiver<Result<Batch, String>>>,

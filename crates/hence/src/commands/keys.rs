@@ -1,8 +1,8 @@
 //! Keys that may call an app. The cluster keeps only their hashes.
 
 use anyhow::Result;
-use wire::map::{AppKey, Map};
-use wire::message::admin::Edit;
+use hence_wire::map::{AppKey, Map};
+use hence_wire::message::admin::Edit;
 
 use crate::cluster::{Cluster, app_named, write_file};
 use crate::terminal::{print, table};
@@ -61,7 +61,7 @@ pub fn usual(cluster: &Cluster, map: &Map, app: &str) -> Result<String> {
 fn make(cluster: &Cluster, app: &str) -> Result<String> {
     let text = format!("hk_{}", crate::random_hex::<20>());
     let hash = blake3::hash(text.as_bytes()).into();
-    let key = AppKey { label: text[..LABEL_LENGTH].into(), hash, made: net::wall() };
+    let key = AppKey { label: text[..LABEL_LENGTH].into(), hash, made: hence_net::wall() };
     cluster.edit(Edit::AddKey { app: app.into(), key })?;
     Ok(text)
 }

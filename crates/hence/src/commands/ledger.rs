@@ -5,11 +5,11 @@ use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use causal::{LedgerId, Time};
-use wire::map::{Member, NodeId, Range, Role};
-use wire::message::admin::Status;
-use wire::message::control::{Detail, LedgerReport, Report};
-use wire::message::oversee::Oversee;
+use hence_causal::{LedgerId, Time};
+use hence_wire::map::{Member, NodeId, Range, Role};
+use hence_wire::message::admin::Status;
+use hence_wire::message::control::{Detail, LedgerReport, Report};
+use hence_wire::message::oversee::Oversee;
 
 use crate::cluster::{Cluster, complaints, mixed_builds};
 use crate::terminal::{print, wait};
@@ -249,7 +249,7 @@ fn epoch_of(status: &Status, ledger: LedgerId) -> u64 {
 mod tests {
     use std::sync::Arc;
 
-    use wire::message::admin::RoleStatus;
+    use hence_wire::message::admin::RoleStatus;
 
     use super::*;
     use crate::cluster::tests::status_with_store;

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use causal::Time;
-use wire::Address;
-use wire::map::Role;
-use wire::message::admin::{Command, LogLine, Reply};
+use hence_causal::Time;
+use hence_wire::Address;
+use hence_wire::map::Role;
+use hence_wire::message::admin::{Command, LogLine, Reply};
 
 use crate::cluster::{Cluster, app_named, ask};
 use crate::local::Local;

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use causal::Signer;
-use lattice::{Family, Key, Kind, Selector, Value};
+use hence_causal::Signer;
+use hence_lattice::{Family, Key, Kind, Selector, Value};
+use hence_wire::message::admin::Status;
+use hence_wire::message::read::Want;
 use serde_json::json;
-use wire::message::admin::Status;
-use wire::message::read::Want;
 
 use super::call::SESSION;
 use crate::cluster::{Cluster, app_named};
@@ -62,7 +62,7 @@ impl State {
 
         let Some(id) = id else {
             let ids = cluster
-                .run(store::List::new(&status, family, limit as usize), |machine| machine.outcome())?;
+                .run(hence_store::List::new(&status, family, limit as usize), |machine| machine.outcome())?;
             return Ok(json!(ids.map_err(failed)?).to_string());
         };
         let selector = match kind {
@@ -71,8 +71,9 @@ impl State {
             _ => Selector::Whole,
         };
         let want = Want { key: Key { family, id: id.into() }, selector };
-        let value =
-            cluster.run(store::Lookup::new(&status, want), |machine| machine.outcome())?.map_err(failed)?;
+        let value = cluster
+            .run(hence_store::Lookup::new(&status, want), |machine| machine.outcome())?
+            .map_err(failed)?;
         Ok(to_json(&value, limit))
     }
 }

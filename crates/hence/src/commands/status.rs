@@ -1,10 +1,10 @@
 //! Every process of a cluster, and what the cluster is waiting for.
 
 use anyhow::Result;
-use lattice::Text;
+use hence_lattice::Text;
+use hence_wire::map::Role;
+use hence_wire::message::admin;
 use serde::Serialize;
-use wire::map::Role;
-use wire::message::admin;
 
 use super::ledger;
 use crate::cluster::{Cluster, complaints, obstacle_to_serving, obstacle_to_writing, stuck_roles, warnings};
@@ -43,7 +43,7 @@ struct Process {
     stuck: bool,
     pid: Option<u32>,
     dir: Option<String>,
-    addresses: Vec<wire::Address>,
+    addresses: Vec<hence_wire::Address>,
     /// For an executor.
     app: Option<String>,
     /// An operator is emptying it.
@@ -136,7 +136,7 @@ impl From<&admin::Status> for Report {
             families: app.manifest.families.keys().cloned().collect(),
         });
         let obstacle =
-            obstacle_to_serving(status, causal::Time::ZERO).or_else(|| obstacle_to_writing(status));
+            obstacle_to_serving(status, hence_causal::Time::ZERO).or_else(|| obstacle_to_writing(status));
         Report {
             gateways: map.nodes.values().filter_map(|node| node.url.clone()).collect(),
             apps: apps.collect(),
@@ -157,8 +157,8 @@ impl From<&admin::Status> for Report {
     }
 }
 
-impl From<&wire::map::Node> for Process {
-    fn from(node: &wire::map::Node) -> Process {
+impl From<&hence_wire::map::Node> for Process {
+    fn from(node: &hence_wire::map::Node) -> Process {
         Process {
             id: node.name.clone(),
             roles: node.roles.keys().map(|&role| role_name(role)).collect(),

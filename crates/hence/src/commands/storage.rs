@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use wire::message::admin::Edit;
+use hence_wire::message::admin::Edit;
 
 use crate::cluster::{Cluster, node_named};
 use crate::local::{Kind, Local, take_turn};

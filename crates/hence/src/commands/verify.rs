@@ -1,10 +1,10 @@
 //! Whether every key and every ledger has three identical copies.
 
 use anyhow::{Result, ensure};
-use wire::map::Role;
-use wire::message::admin::Status;
-use wire::message::control::Detail;
-use wire::message::survey::Sample;
+use hence_wire::map::Role;
+use hence_wire::message::admin::Status;
+use hence_wire::message::control::Detail;
+use hence_wire::message::survey::Sample;
 
 use super::etcd::Shortfall;
 use crate::cluster::{Cluster, mixed_builds, warnings};
@@ -33,10 +33,10 @@ impl Verify {
             self.quick.map_or(Sample::ALL, |percent| Sample::new(percent / 100.0, crate::random_seed()));
         let audit = || {
             ledger_problems(&status, self.quick.is_some(), || {
-                cluster.run(ledger::Auditor::new(map.clone()), |it| it.outcome())
+                cluster.run(hence_ledger::Auditor::new(map.clone()), |it| it.outcome())
             })
         };
-        let compare = |stores: &mut store::Verify| {
+        let compare = |stores: &mut hence_store::Verify| {
             spinner.set_message(format!(
                 "Comparing the stores and the ledgers: {:.0}%",
                 100.0 * stores.progress()
@@ -46,7 +46,8 @@ impl Verify {
         // At the same time, so that the verdict is about one moment however long the stores take.
         let (findings, audit, shortfall) = std::thread::scope(|scope| {
             let (audit, etcd) = (scope.spawn(audit), scope.spawn(|| Shortfall::of(cluster)));
-            let findings = cluster.run_with(|_| store::Verify::sampling(status.clone(), sample), compare);
+            let findings =
+                cluster.run_with(|_| hence_store::Verify::sampling(status.clone(), sample), compare);
             (findings, audit.join().expect("a panic aborts"), etcd.join().expect("a panic aborts"))
         });
         let findings = findings?;
@@ -129,7 +130,7 @@ pub fn ledger_in_need(status: &Status) -> Option<String> {
 mod tests {
     use std::sync::Arc;
 
-    use wire::map::Member;
+    use hence_wire::map::Member;
 
     use super::*;
     use crate::cluster::tests::status_with_store;

@@ -66,7 +66,7 @@ impl<'a> Local<'a> {
         let dead: Vec<_> =
             nodes.iter().filter(|node| self.condition(node) == Condition::Dead).cloned().collect();
         for address in dead.iter().flat_map(|node| self.plan.addresses(node)) {
-            if let Err(error) = crate::node::bind(address, net::Listener::bind) {
+            if let Err(error) = crate::node::bind(address, hence_net::Listener::bind) {
                 bail!(
                     "{error:#}; free the port, or after `hence down` move the cluster with `hence up --port`"
                 );

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 
-use wire::map::{Map, Node, NodeId};
+use hence_wire::map::{Map, Node, NodeId};
 
 /// The addresses of this machine's interfaces. Those of the loopback interface are left out, as each stands for a machine.
 pub fn own_addresses() -> BTreeSet<IpAddr> {
@@ -59,7 +59,7 @@ pub fn mark(map: &mut Map, id: NodeId, addresses: &BTreeSet<IpAddr>) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use wire::map::Role;
+    use hence_wire::map::Role;
 
     use super::*;
 
@@ -75,7 +75,7 @@ mod tests {
             roles: [(Role::Store, (ip(last), 1).into())].into(),
             ..Node::default()
         };
-        control::found([0; 32], Default::default(), 1, (1..=count).map(store).collect())
+        hence_control::found([0; 32], Default::default(), 1, (1..=count).map(store).collect())
     }
 
     #[test]

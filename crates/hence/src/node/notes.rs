@@ -8,8 +8,8 @@ use std::path::Path;
 use std::sync::mpsc;
 
 use anyhow::{Context, Result};
-use causal::Time;
-use control::Controller;
+use hence_causal::Time;
+use hence_control::Controller;
 
 use crate::cluster::{read_json, write_json};
 

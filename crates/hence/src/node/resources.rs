@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use wire::Address;
-use wire::map::Role;
+use hence_wire::Address;
+use hence_wire::map::Role;
 
 /// Sockets and HTTP take about a third of a serving machine's time.
 const CORES_AN_HTTP_THREAD: u32 = 3;
@@ -32,9 +32,9 @@ impl Resources {
     }
 
     /// Returns the memory of a node's cache and memo tables. The rest is for executors' heaps and for sockets.
-    pub fn cache_memory(&self, roles: &BTreeMap<Role, Address>) -> cache_server::Memory {
+    pub fn cache_memory(&self, roles: &BTreeMap<Role, Address>) -> hence_cache_server::Memory {
         let bytes = self.share(roles);
-        cache_server::Memory { cache_bytes: bytes / 2, memo_bytes: bytes / 16, cores: self.cores }
+        hence_cache_server::Memory { cache_bytes: bytes / 2, memo_bytes: bytes / 16, cores: self.cores }
     }
 
     /// Returns the memory of a node's store. The rest is mostly for the kernel's cache of its files.

@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 use std::time::Duration;
 
-use gateway::Trace;
+use hence_gateway::Trace;
 
 /// If the collector falls further behind than this, traces are dropped. Calls never wait for it.
 const MAX_QUEUED: usize = 2048;

@@ -21,13 +21,13 @@ fn controllers(cluster: &Cluster) -> Vec<SocketAddr> {
     addresses
 }
 
-fn tls_of(cluster: &Cluster) -> net::Tls {
+fn tls_of(cluster: &Cluster) -> hence_net::Tls {
     let read = |name| std::fs::read_to_string(cluster.dir().join("credentials").join(name)).unwrap();
     let [authority, certificate, key] = ["authority.pem", "member.pem", "member.key"].map(read);
-    net::Tls::new(&net::tls::Credentials { authority, certificate, key }).unwrap()
+    hence_net::Tls::new(&hence_net::tls::Credentials { authority, certificate, key }).unwrap()
 }
 
-fn greet_as_another_build(mut socket: TcpStream, tls: &net::Tls, is_caller: bool) {
+fn greet_as_another_build(mut socket: TcpStream, tls: &hence_net::Tls, is_caller: bool) {
     let mut session = if is_caller { tls.dial() } else { tls.accept() };
     _ = session.writer().write_all(OTHER_GREETING);
     _ = session.complete_io(&mut socket);

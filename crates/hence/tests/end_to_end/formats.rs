@@ -93,8 +93,8 @@ fn an_unreadable_log_is_kept_reported_and_copied_again() {
 fn a_ledger_takes_a_folder_of_the_format_that_its_own_extends() {
     for earlier in ["3-9443fc1165872ba3", "3-966c5c00e9a0df73", "3-3444ae7c60abf342"] {
         let folder = tempfile::tempdir().unwrap();
-        medium::Format::new(earlier).claim(folder.path()).unwrap();
-        ledger::folder_format().claim(folder.path()).unwrap();
-        assert!(medium::Format::new(earlier).check(folder.path()).is_err());
+        hence_disk::Format::new(earlier).claim(folder.path()).unwrap();
+        hence_ledger::folder_format().claim(folder.path()).unwrap();
+        assert!(hence_disk::Format::new(earlier).check(folder.path()).is_err());
     }
 }

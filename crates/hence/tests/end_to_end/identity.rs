@@ -105,13 +105,14 @@ fn a_controller_says_that_the_registry_has_lost_the_map_and_takes_no_other() {
     let cluster = Cluster::unstarted();
     cluster.up("--storage 3 --serving 1");
     let path = cluster.dir().join("registry");
-    let mut map = registry::open(&registry::Location::File(path.clone())).unwrap().read().unwrap().unwrap();
+    let mut map =
+        hence_registry::open(&hence_registry::Location::File(path.clone())).unwrap().read().unwrap().unwrap();
     std::fs::remove_file(path.join("map")).unwrap();
     eventually("status says so", || cluster.run("status").contains("has lost").then_some(()));
 
     (map.secret, map.version) = ([7; 32], 1 << 20);
     map.nodes.values_mut().for_each(|node| node.name = format!("impostor-{}", node.name));
-    assert!(registry::open(&registry::Location::File(path)).unwrap().create(&map).unwrap());
+    assert!(hence_registry::open(&hence_registry::Location::File(path)).unwrap().create(&map).unwrap());
     // A change makes a controller read the registry first.
     assert!(cluster.refuses("settings --cache-mb 7").contains("has lost"));
     assert!(!cluster.run("status").contains("impostor"));

@@ -5,9 +5,9 @@ use std::path::Path;
 use std::process::{Child, Command};
 use std::time::Duration;
 
+use hence_wire::message::admin::{self, Admin};
 use serde_json::json;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
-use wire::message::admin::{self, Admin};
 
 use crate::full_disks::{BRISK, assert_readable, puts};
 use crate::harness::{Client, Cluster, eventually, has_namespace, hence, succeeds};
@@ -187,13 +187,14 @@ fn each_role_runs_alone_and_strangers_are_kept_out() {
     assert_eq!(fleet.client().write(json!([["counter.add", "a", 1], ["counter.get", "a"]])), json!([1]));
 
     // Neither with no certificate, nor with another cluster's, does any port say a word.
-    let strange = net::tls::Authority::generate().unwrap().issue("stranger", &[]).unwrap();
+    let strange = hence_net::tls::Authority::generate().unwrap().issue("stranger", &[]).unwrap();
     let status: serde_json::Value = serde_json::from_str(&fleet.cluster.run("status --json")).unwrap();
     for address in
         status["nodes"].as_array().unwrap().iter().flat_map(|node| node["addresses"].as_array().unwrap())
     {
-        for tls in [None, Some(net::Tls::new(&strange).unwrap())] {
-            let mut stranger = net::Client::new(address.as_str().unwrap().parse().unwrap(), tls).unwrap();
+        for tls in [None, Some(hence_net::Tls::new(&strange).unwrap())] {
+            let mut stranger =
+                hence_net::Client::new(address.as_str().unwrap().parse().unwrap(), tls).unwrap();
             stranger.send(Admin::Ask { id: 1, command: Box::new(admin::Command::Status) });
             let error = stranger.receive(Duration::from_secs(30)).unwrap_err();
             assert_ne!(error.kind(), std::io::ErrorKind::TimedOut, "{address} kept the connection");

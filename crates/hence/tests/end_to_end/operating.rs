@@ -181,7 +181,8 @@ fn murmurline_gives_the_bench_no_wrong_answer() {
 fn rule_66_a_history_that_is_given_to_up_does_not_move_the_age_of_a_collapse() {
     let cluster = Cluster::unstarted();
     cluster.up("--storage 3 --serving 1 --history-s 50");
-    let registry = registry::open(&registry::Location::File(cluster.dir().join("registry"))).unwrap();
+    let registry =
+        hence_registry::open(&hence_registry::Location::File(cluster.dir().join("registry"))).unwrap();
     for history in [600, 35] {
         cluster.run("down");
         cluster.run(&format!("up --detach --history-s {history}"));

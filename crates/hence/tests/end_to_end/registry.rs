@@ -160,9 +160,12 @@ fn a_founder_that_is_late_does_not_have_itself_removed() {
     let [ca, certificate, key] = ["authority.pem", "member.pem", "member.key"]
         .map(|name| fleet.cluster.dir().join("credentials").join(name));
     let (endpoints, tls) =
-        (vec![format!("{}:{}", host(0), fleet.etcd_port)], registry::Tls { ca, certificate, key });
-    let members =
-        registry::Members::new(&registry::EtcdConfig { endpoints, cluster: String::new(), tls: Some(tls) });
+        (vec![format!("{}:{}", host(0), fleet.etcd_port)], hence_registry::Tls { ca, certificate, key });
+    let members = hence_registry::Members::new(&hence_registry::EtcdConfig {
+        endpoints,
+        cluster: String::new(),
+        tls: Some(tls),
+    });
     eventually("etcd answers", || members.as_ref().unwrap().replace(&peer_url, name.unwrap()).ok());
     let ids = |members: &[Value]| Vec::from_iter(members.iter().map(|member| member["ID"].as_u64()));
     assert_eq!(ids(&fleet.etcd_members(0)), ids(&before));

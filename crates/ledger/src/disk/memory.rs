@@ -2,7 +2,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use medium::Volume;
+use hence_disk::Volume;
 
 use super::{Chore, Damage, Disk, FreeSpace};
 use crate::replica::Name;

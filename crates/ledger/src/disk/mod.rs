@@ -12,8 +12,8 @@ use std::sync::Arc;
 
 pub use damage::Damage;
 pub use folder::FolderDisk;
+use hence_wire::Room;
 pub use memory::{Counts, Image, MemoryDisk};
-use wire::Room;
 
 /// Running out of space is not one of a disk's errors. It keeps a ballast to write into, and when
 /// that is gone it waits for room, which to the other members is a node that has paused.

@@ -12,10 +12,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use causal::{Time, rules};
-use wire::map::{End, Epoch, Member, NodeId, Role};
-use wire::message::replicate::{Batch, Health, Standing, Step};
-use wire::{Moment, Room};
+use hence_causal::{Time, rules};
+use hence_wire::map::{End, Epoch, Member, NodeId, Role};
+use hence_wire::message::replicate::{Batch, Health, Standing, Step};
+use hence_wire::{Moment, Room};
 
 use crate::context::Context;
 use crate::detector::Detector;

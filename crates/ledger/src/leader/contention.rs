@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
-use wire::message::append::{Attempt, Verdict};
-use wire::{Moment, SecretTable};
+use hence_wire::message::append::{Attempt, Verdict};
+use hence_wire::{Moment, SecretTable};
 
-use super::judge::Ruling;
+use super::judge::Decision;
 
 /// Until a request has been losing for this long, the quickest wins, as that serves the most.
 const STARVING: Duration = Duration::from_millis(250);
@@ -40,18 +40,24 @@ pub struct Contention {
 }
 
 impl Contention {
-    /// Takes note of a ruling, and puts off an attempt whose guard is kept for another. A verdict may wait for a
+    /// Takes note of a decision, and puts off an attempt whose guard is kept for another. A verdict may wait for a
     /// `round` before it is sent, and the next attempt for another before it is judged.
-    pub fn review(&mut self, attempt: &Attempt, ruling: Ruling, round: Duration, now: Moment) -> Ruling {
-        let (Some(guard), key) = (attempt.guard, attempt.claim.key) else { return ruling };
-        match ruling {
-            Ruling::Now(Verdict::Behind(_)) | Ruling::OnceSaved(Verdict::Behind(_)) => {
+    pub fn review(
+        &mut self,
+        attempt: &Attempt,
+        decision: Decision,
+        round: Duration,
+        now: Moment,
+    ) -> Decision {
+        let (Some(guard), key) = (attempt.guard, attempt.claim.key) else { return decision };
+        match decision {
+            Decision::Now(Verdict::Behind(_)) | Decision::OnceSaved(Verdict::Behind(_)) => {
                 self.lost(guard, key, attempt.rerun_within.map(|time| now + time + 2 * round), now)
             }
-            Ruling::Accept if !self.admits(guard, key, now) => return Ruling::Now(Verdict::GuardKept),
+            Decision::Accept if !self.admits(guard, key, now) => return Decision::Now(Verdict::GuardKept),
             _ => {}
         }
-        ruling
+        decision
     }
 
     /// Notes that an attempt must run again, and by when it will have. A guard that waited for a request that is about to

@@ -7,11 +7,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lattice::{Family, Op, Write};
-use wire::Table;
-use wire::keeps::Keeps;
-use wire::map::Map;
-use wire::message::append::Verdict;
+use hence_lattice::{Family, Op, Write};
+use hence_wire::Table;
+use hence_wire::keeps::Keeps;
+use hence_wire::map::Map;
+use hence_wire::message::append::Verdict;
 
 #[derive(Default)]
 pub struct Feeds {

@@ -13,10 +13,10 @@
 
 use std::time::Duration;
 
-use causal::Time;
-use wire::Moment;
-use wire::map::{End, Epoch, Member};
-use wire::message::control::Amendment;
+use hence_causal::Time;
+use hence_wire::Moment;
+use hence_wire::map::{End, Epoch, Member};
+use hence_wire::message::control::Amendment;
 
 use crate::context::Context;
 use crate::recovery;

@@ -6,18 +6,18 @@
 use std::io;
 use std::sync::Arc;
 
-use causal::{Stamp, Time, View, assert_rule, rules};
-use lattice::{Op, Origin, Record};
-use wire::SecretTable;
-use wire::message::append::{Attempt, Claim, Issued, Verdict};
-use wire::message::invoke::Outcome;
-use wire::message::replicate::{Entry, Part, Receipt};
+use hence_causal::{Stamp, Time, View, assert_rule, rules};
+use hence_lattice::{Op, Origin, Record};
+use hence_wire::SecretTable;
+use hence_wire::message::append::{Attempt, Claim, Issued, Verdict};
+use hence_wire::message::invoke::Outcome;
+use hence_wire::message::replicate::{Entry, Part, Receipt};
 
 use crate::context::Context;
 use crate::expiry::{self, MisdatedKeys, Retention};
 use crate::replica::Replica;
 
-pub enum Ruling {
+pub enum Decision {
     Accept,
     /// It rests on what is saved already.
     Now(Verdict),
@@ -42,17 +42,17 @@ impl PendingBatch {
         retention: &Retention,
         replica: &mut Replica,
         cx: &mut Context,
-    ) -> io::Result<Ruling> {
-        let ruling = match self.weigh(attempt, misdated, retention, replica, cx)? {
-            _ if rules::holds(4) && !replica.has_all_receipts() => Ruling::Now(Verdict::NotNow),
-            Ruling::OnceSaved(verdict) if !rules::holds(3) => Ruling::Now(verdict),
-            ruling => ruling,
+    ) -> io::Result<Decision> {
+        let decision = match self.weigh(attempt, misdated, retention, replica, cx)? {
+            _ if rules::holds(4) && !replica.has_all_receipts() => Decision::Now(Verdict::NotNow),
+            Decision::OnceSaved(verdict) if !rules::holds(3) => Decision::Now(verdict),
+            decision => decision,
         };
-        if let Ruling::Now(Verdict::Earlier { .. } | Verdict::KeyReused) = ruling {
+        if let Decision::Now(Verdict::Earlier { .. } | Verdict::KeyReused) = decision {
             let is_in_batch = self.claims.contains_key(&attempt.claim.key);
             assert_rule!(3, !is_in_batch, "a retry is told of an attempt in a batch that is not saved");
         }
-        Ok(ruling)
+        Ok(decision)
     }
 
     fn weigh(
@@ -62,32 +62,36 @@ impl PendingBatch {
         retention: &Retention,
         replica: &mut Replica,
         cx: &mut Context,
-    ) -> io::Result<Ruling> {
+    ) -> io::Result<Decision> {
         let Attempt { claim, guard, view, .. } = attempt;
         if let Some(&index) = self.claims.get(&claim.key) {
-            return Ok(Ruling::OnceSaved(repeat(claim, self.entries[index].receipt())));
+            return Ok(Decision::OnceSaved(repeat(claim, self.entries[index].receipt())));
         }
         if let Some(receipt) = replica.receipts.of_claim(claim, cx.files)? {
             assert_rule!(3, receipt.time <= replica.marks().saved, "a receipt's attempt is not saved");
-            return Ok(Ruling::Now(repeat(claim, receipt)));
+            return Ok(Decision::Now(repeat(claim, receipt)));
         }
         let horizon = replica.marks().horizon;
         if let Some(verdict) = expiry::objection_to_lost(claim.issued, replica, cx) {
-            return Ok(Ruling::Now(verdict));
+            return Ok(Decision::Now(verdict));
         }
         if expiry::may_be_forgotten(claim.issued, &horizon, retention, cx) {
             let is_undated = matches!(claim.issued, Issued::Undated { .. });
-            return Ok(Ruling::Now(if is_undated { Verdict::Late(cx.time()) } else { Verdict::KeyExpired }));
+            return Ok(Decision::Now(if is_undated {
+                Verdict::Late(cx.time())
+            } else {
+                Verdict::KeyExpired
+            }));
         }
         if attempt.only_asks {
             // Rule 265: a leader that has been replaced lacks its successor's receipts.
-            return Ok(Ruling::OnceSaved(Verdict::NoReceipt));
+            return Ok(Decision::OnceSaved(Verdict::NoReceipt));
         }
         if let Issued::Dated(date) = claim.issued
             && expiry::is_misdated(date, cx)
             && let Some(verdict) = misdated.objection(claim.key, date, cx)
         {
-            return Ok(Ruling::Now(verdict));
+            return Ok(Decision::Now(verdict));
         }
 
         // Rule 8: stores keep one of a member's concurrent inserts once they are older than the collapse
@@ -99,7 +103,7 @@ impl PendingBatch {
             && !view.references().is_empty()
             && attempt.writes.iter().any(|write| matches!(write.op, Op::Remove(_)))
         {
-            return Ok(Ruling::Now(Verdict::Behind(View::at(oldest))));
+            return Ok(Decision::Now(Verdict::Behind(View::at(oldest))));
         }
 
         // So would one that is confined to an old token. The executor trades the references of a token
@@ -111,23 +115,23 @@ impl PendingBatch {
                 .iter()
                 .any(|write| matches!(&write.op, Op::RemoveSeen(_, seen) if is_stale(seen)))
         {
-            return Ok(Ruling::Now(Verdict::Behind(View::at(oldest + age / 2))));
+            return Ok(Decision::Now(Verdict::Behind(View::at(oldest + age / 2))));
         }
 
-        let Some(guard) = *guard else { return Ok(Ruling::Accept) };
+        let Some(guard) = *guard else { return Ok(Decision::Accept) };
         if let Some(&index) = self.guards.get(&guard) {
-            return Ok(Ruling::OnceSaved(Verdict::Behind(self.entries[index].record.origin.token())));
+            return Ok(Decision::OnceSaved(Verdict::Behind(self.entries[index].record.origin.token())));
         }
         // Rule 262: the stores may have a write whose receipt has been forgotten, or given up.
         let losses = replica.entered.losses.iter().filter(|loss| loss.lacks(Part::Receipts));
         let unknown = losses.map(|loss| loss.stretch.through).fold(horizon.forgotten, Time::max);
         Ok(match replica.receipts.of_guard(guard, view.snapshot(), cx.files)? {
             Some(last) if !view.contains(Stamp::new(last.time, cx.ledger)) => {
-                Ruling::Now(Verdict::Behind(last.token))
+                Decision::Now(Verdict::Behind(last.token))
             }
-            Some(last) if last.time > unknown => Ruling::Accept,
-            _ if view.snapshot() < unknown => Ruling::Now(Verdict::Behind(View::at(unknown))),
-            _ => Ruling::Accept,
+            Some(last) if last.time > unknown => Decision::Accept,
+            _ if view.snapshot() < unknown => Decision::Now(Verdict::Behind(View::at(unknown))),
+            _ => Decision::Accept,
         })
     }
 

@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use causal::Time;
-use lattice::{Place, Record, Span};
-use wire::message::publish::Shipment;
-use wire::message::replicate::Entry;
+use hence_causal::Time;
+use hence_lattice::{Place, Record, Span};
+use hence_wire::message::publish::Shipment;
+use hence_wire::message::replicate::Entry;
 
 pub struct Reading<'a> {
     entries: &'a [Arc<Entry>],

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use causal::Time;
-use wire::map::{Epoch, Member, NodeId};
-use wire::message::append::Verdict;
-use wire::message::replicate::{Batch, Step};
-use wire::{Moment, Peer};
+use hence_causal::Time;
+use hence_wire::map::{Epoch, Member, NodeId};
+use hence_wire::message::append::Verdict;
+use hence_wire::message::replicate::{Batch, Step};
+use hence_wire::{Moment, Peer};
 
-use super::Asker;
+use super::Requester;
 use crate::backup::{self, LOSSES};
 use crate::context::Context;
 
@@ -22,7 +22,7 @@ pub struct Round {
     pub timeout: Duration,
     /// When it was sent, or a member last finished syncing it.
     pub progressed: Moment,
-    pub verdicts: Vec<(Asker, Verdict)>,
+    pub verdicts: Vec<(Requester, Verdict)>,
     joint_members: Vec<Member>,
     /// The backups that have not synced it yet.
     awaited: BTreeMap<NodeId, Delivery>,

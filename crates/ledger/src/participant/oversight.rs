@@ -3,10 +3,10 @@
 use std::io;
 use std::time::Duration;
 
-use causal::Time;
-use wire::map::Epoch;
-use wire::message::control::{LedgerReport, Report};
-use wire::message::oversee::Description;
+use hence_causal::Time;
+use hence_wire::map::Epoch;
+use hence_wire::message::control::{LedgerReport, Report};
+use hence_wire::message::oversee::Description;
 
 use super::{Duty, Participant};
 use crate::context::Context;
@@ -31,7 +31,7 @@ impl Participant {
         }
         match &mut self.duty {
             Duty::Sealed(recovery) => {
-                self.pledges.sealed_for_good = true;
+                self.promises.sealed_for_good = true;
                 recovery.force(without_latest_members, cx.now());
             }
             Duty::Leading(_) if self.backfill.is_stuck() => {
@@ -115,7 +115,7 @@ impl Participant {
         if let Some(node) = self.leader()?.short_of_room().and_then(|node| cx.map.nodes.get(&node)) {
             return Some(format!("the disk of {} is full; make room on it, or add storage", node.name));
         }
-        if cx.uplink.pulse().room != wire::Room::Ample {
+        if cx.uplink.pulse().room != hence_wire::Room::Ample {
             return Some("the stores are full".into());
         }
         if !self.replica.has_all_receipts() {

@@ -10,9 +10,9 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use causal::Time;
-use wire::Moment;
-use wire::message::replicate::Age;
+use hence_causal::Time;
+use hence_wire::Moment;
+use hence_wire::message::replicate::Age;
 
 use crate::context::Context;
 

@@ -9,12 +9,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::LedgerId;
+use hence_causal::LedgerId;
+use hence_wire::flow::Hop;
+use hence_wire::map::Epoch;
+use hence_wire::message::replicate::{Age, Batch, Receipt};
+use hence_wire::{Io, Room};
 use serde::{Deserialize, Serialize};
-use wire::flow::Hop;
-use wire::map::Epoch;
-use wire::message::replicate::{Age, Batch, Receipt};
-use wire::{Io, Room};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::frames::{Framing, Kind, Name, decode};
@@ -36,16 +36,16 @@ const FILES_AHEAD: usize = 8;
 const AGES_BYTES: usize = 1 + 25 * super::ages::MAX_NOTES;
 
 /// Returns the format of a ledger node's folder: its layout, and the shape of all that is kept there.
-pub fn folder_format() -> medium::Format {
-    let shape = wire::shape::fingerprint::<(Label, Batch, Vec<Receipt>, Summary)>();
+pub fn folder_format() -> hence_disk::Format {
+    let shape = hence_wire::shape::fingerprint::<(Label, Batch, Vec<Receipt>, Summary)>();
     let version = format!("{LAYOUT}-{shape:016x}");
     match version.as_str() {
         // It only added last variants to `Op` and to `Issued`, and files that may be missing.
-        "3-fefc7d62855463c1" => medium::Format::new(version)
+        "3-fefc7d62855463c1" => hence_disk::Format::new(version)
             .extending("3-9443fc1165872ba3")
             .extending("3-966c5c00e9a0df73")
             .extending("3-3444ae7c60abf342"),
-        _ => medium::Format::new(version),
+        _ => hence_disk::Format::new(version),
     }
 }
 
@@ -62,7 +62,7 @@ fn ages_file(ledger: LedgerId) -> String {
 pub struct Entered {
     #[serde(flatten)]
     pub epoch: Epoch,
-    /// See [`Standing::is_blank`](wire::message::replicate::Standing::is_blank).
+    /// See [`Standing::is_blank`](hence_wire::message::replicate::Standing::is_blank).
     #[serde(default)]
     pub is_blank: bool,
 }

@@ -8,7 +8,7 @@
 use std::fmt;
 use std::ops::Range;
 
-use causal::LedgerId;
+use hence_causal::LedgerId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64_with_seed;

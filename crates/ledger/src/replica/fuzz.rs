@@ -1,7 +1,7 @@
-//! The private decoders, for `hence-hostile`.
+//! The private decoders, for `hence-decoders`.
 
-use wire::Moment;
-use wire::message::replicate::Receipt;
+use hence_wire::Moment;
+use hence_wire::message::replicate::Receipt;
 
 use super::frames::Name;
 use super::log::batches;

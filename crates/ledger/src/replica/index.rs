@@ -7,7 +7,7 @@
 //!
 //! [linear hash table]: https://en.wikipedia.org/wiki/Linear_hashing
 
-use causal::Time;
+use hence_causal::Time;
 
 /// With 36 million receipts, one new key in 1,900 has the fingerprint of another, and reads a block in vain.
 pub const FINGERPRINT_BITS: u32 = 36;
@@ -34,7 +34,7 @@ pub struct Index {
     /// How many entries the buckets hold, and how many of those are of tables that have gone.
     entries: usize,
     dead: usize,
-    tables: wire::Table<Number, Indexed>,
+    tables: hence_wire::Table<Number, Indexed>,
     last_number: u32,
     /// The bucket that was swept last.
     swept: usize,
@@ -163,7 +163,7 @@ impl Index {
 
 #[cfg(test)]
 mod tests {
-    use world::Random;
+    use hence_simnet::Random;
 
     use super::*;
 

@@ -21,8 +21,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Time, rules};
-use wire::message::replicate::{Batch, Entry, Marks, Stretch};
+use hence_causal::{Time, rules};
+use hence_wire::message::replicate::{Batch, Entry, Marks, Stretch};
 
 use super::files::Files;
 use super::frames::{self, Kind, Name};

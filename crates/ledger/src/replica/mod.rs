@@ -17,16 +17,16 @@ use std::io;
 use std::ops::Bound;
 use std::time::Duration;
 
-use causal::{Time, assert_rule, rules};
 use files::{Entered, Ticket};
 pub use files::{Files, NEWCOMERS_NOTE, folder_format};
 pub use frames::{FRAME_HEADER, Name};
+use hence_causal::{Time, assert_rule, rules};
+use hence_wire::Moment;
+use hence_wire::map::{End, Epoch};
+use hence_wire::message::replicate::{Batch, Health, Horizon, Marks, Part, Piece, Stretch};
 pub use log::{Log, is_in_order};
 use receipts::Receipts;
 pub use scrub::{Progress, Scrub};
-use wire::Moment;
-use wire::map::{End, Epoch};
-use wire::message::replicate::{Batch, Health, Horizon, Marks, Part, Piece, Stretch};
 
 use crate::context::Context;
 use crate::fan_outs::FanOuts;

@@ -10,11 +10,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::Time;
+use hence_causal::Time;
+use hence_wire::Moment;
+use hence_wire::message::append::Claim;
+use hence_wire::message::replicate::{Entry, Piece, Receipt, Stretch};
 use serde_bytes::ByteBuf;
-use wire::Moment;
-use wire::message::append::Claim;
-use wire::message::replicate::{Entry, Piece, Receipt, Stretch};
 
 use super::above;
 use super::ages::Ages;
@@ -42,8 +42,8 @@ struct Open {
     stretch: Stretch,
     receipts: Vec<Receipt>,
     /// From a claim's key, and from a guard, to its newest receipt.
-    claims: wire::SecretTable<u128, usize>,
-    guards: wire::SecretTable<u128, usize>,
+    claims: hence_wire::SecretTable<u128, usize>,
+    guards: hence_wire::SecretTable<u128, usize>,
     bytes: usize,
     /// How much of the log they keep from being trimmed.
     log_bytes: u64,

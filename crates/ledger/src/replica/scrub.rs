@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, OnceLock};
 
-use causal::Time;
+use hence_causal::Time;
 
 use super::Replica;
 use super::files::Ticket;

@@ -5,11 +5,11 @@
 
 use std::io;
 
+use hence_wire::message::append::Issued;
+use hence_wire::message::replicate::{Receipt, Stretch};
+use hence_wire::{Dates, Moment};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
-use wire::message::append::Issued;
-use wire::message::replicate::{Receipt, Stretch};
-use wire::{Dates, Moment};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use super::files::Files;

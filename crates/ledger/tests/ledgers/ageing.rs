@@ -1,8 +1,8 @@
 //! Hours of steady writes, over which nothing that a write costs or leaves behind may grow.
 
-use causal::View;
+use hence_causal::View;
 use hence_ledger::{Counts, MemoryDisk, Tuning};
-use wire::message::append::{Attempt, Claim, Issued, Verdict};
+use hence_wire::message::append::{Attempt, Claim, Issued, Verdict};
 
 use crate::cluster::{millis, seconds};
 use crate::script::Script;

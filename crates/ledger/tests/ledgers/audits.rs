@@ -3,13 +3,13 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use causal::Time;
+use hence_causal::Time;
 use hence_ledger::{Auditor, Disk, Tuning};
-use wire::map::{NodeId, Role};
-use wire::message::oversee::{Description, Oversee};
-use wire::message::replicate::{Replicate, Step};
-use wire::{Address, Message, Peer};
-use world::Fate;
+use hence_simnet::Fate;
+use hence_wire::map::{NodeId, Role};
+use hence_wire::message::oversee::{Description, Oversee};
+use hence_wire::message::replicate::{Replicate, Step};
+use hence_wire::{Address, Message, Peer};
 
 use crate::cluster::{millis, seconds};
 use crate::script::{Script, small};
@@ -67,12 +67,13 @@ fn a_former_members_late_sum_does_not_stand_in_for_its_successors() {
     script.world.start(host, host.address(1), Auditor::new(map.into()));
 
     // Each answers on the connection that it was last asked on.
-    let mut askers: [Option<Peer>; 4] = [None; 4];
+    let mut requesters: [Option<Peer>; 4] = [None; 4];
     let mut answer = |from: &[NodeId], answer: &Oversee| {
         script.wait(millis(10));
         for node in from.iter().map(|&node| node as usize) {
-            askers[node] = script.world.received(nodes[node]).pop().map(|(peer, _)| peer).or(askers[node]);
-            script.world.send(nodes[node], askers[node].expect("it was asked"), answer.clone());
+            requesters[node] =
+                script.world.received(nodes[node]).pop().map(|(peer, _)| peer).or(requesters[node]);
+            script.world.send(nodes[node], requesters[node].expect("it was asked"), answer.clone());
         }
         script.wait(millis(10));
         script.world.inspect::<Auditor>(host.address(1)).and_then(Auditor::outcome)

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use causal::{LedgerId, Stamp, Time, View};
-use follow::{Follower, Uplink};
-use lattice::{Family, Kind, Op, Record, Span, Write};
-use wire::map::{NodeId, Role};
-use wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
-use wire::message::invoke::Outcome;
-use wire::{Io, Machine, Message, Moment, Peer};
+use hence_causal::{LedgerId, Stamp, Time, View};
+use hence_follow::{Follower, Uplink};
+use hence_lattice::{Family, Kind, Op, Record, Span, Write};
+use hence_wire::map::{NodeId, Role};
+use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
+use hence_wire::message::invoke::Outcome;
+use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::cluster::{Cluster, millis};
 
@@ -95,7 +95,7 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn start(cluster: &mut Cluster, history: &Rc<RefCell<History>>) -> world::Host {
+    pub fn start(cluster: &mut Cluster, history: &Rc<RefCell<History>>) -> hence_simnet::Host {
         let index = history.borrow().streams.len();
         history.borrow_mut().streams.push(Default::default());
         let client = Client {

@@ -1,10 +1,10 @@
 //! Wall clocks that are all wrong. The stand-in controller's clock is their median.
 
-use causal::Time;
-use wire::Settings;
-use wire::map::NodeId;
-use wire::message::append::{Attempt, Claim, Issued, Verdict};
-use wire::message::control::Detail;
+use hence_causal::Time;
+use hence_wire::Settings;
+use hence_wire::map::NodeId;
+use hence_wire::message::append::{Attempt, Claim, Issued, Verdict};
+use hence_wire::message::control::Detail;
 
 use crate::cluster::{millis, seconds};
 use crate::script::{Script, small, stamp_of};

@@ -4,14 +4,14 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{LedgerId, Time};
-use follow::Identity;
+use hence_causal::{LedgerId, Time};
+use hence_follow::Identity;
 use hence_ledger::{Auditor, LedgerNode, MemoryDisk, Tuning};
-use wire::map::{Epoch, Map, Node, NodeId, Role};
-use wire::message::control::{Amendment, Control, DateBounds, Pulse, Report};
-use wire::message::replicate::{Replicate, Step};
-use wire::{Address, Io, Machine, Message, Moment, Peer, Room, Settings};
-use world::{Fate, Host, Random, World};
+use hence_simnet::{Fate, Host, Random, World};
+use hence_wire::map::{Epoch, Map, Node, NodeId, Role};
+use hence_wire::message::control::{Amendment, Control, DateBounds, Pulse, Report};
+use hence_wire::message::replicate::{Replicate, Step};
+use hence_wire::{Address, Io, Machine, Message, Moment, Peer, Room, Settings};
 
 use crate::slow_syncs::TimedDisk;
 
@@ -123,7 +123,7 @@ pub struct Cluster {
     /// By node id.
     pub hosts: Vec<Host>,
     pub disks: Vec<MemoryDisk>,
-    pleas: Rc<Cell<usize>>,
+    unseal_requests: Rc<Cell<usize>>,
 }
 
 impl Cluster {
@@ -164,7 +164,7 @@ impl Cluster {
             tuning,
             hosts: Vec::new(),
             disks: Vec::new(),
-            pleas: Rc::default(),
+            unseal_requests: Rc::default(),
         };
         (0..nodes).for_each(|_| cluster.add_node());
         cluster.world.run_for(millis(100));
@@ -194,11 +194,11 @@ impl Cluster {
 
     /// The registry answers all but proposals, which land in their order when the filter is cleared.
     pub fn hold_proposals(&mut self) {
-        let pleas = self.pleas.clone();
+        let unseal_requests = self.unseal_requests.clone();
         self.world.set_filter(move |envelope| match envelope.message {
             Message::Control(Control::Propose(_)) => Fate::Hold,
             Message::Replicate(Replicate { step: Step::Resume { .. }, .. }) => {
-                pleas.set(pleas.get() + 1);
+                unseal_requests.set(unseal_requests.get() + 1);
                 Fate::Deliver
             }
             _ => Fate::Deliver,
@@ -206,9 +206,9 @@ impl Cluster {
     }
 
     /// While proposals are held, waits a while for some leader to ask for a reprieve.
-    pub fn await_plea(&mut self) {
-        let (pleas, before) = (self.pleas.clone(), self.pleas.get());
-        let _ = self.world.run_until(seconds(2), |_| pleas.get() > before);
+    pub fn await_unseal_request(&mut self) {
+        let (unseal_requests, before) = (self.unseal_requests.clone(), self.unseal_requests.get());
+        let _ = self.world.run_until(seconds(2), |_| unseal_requests.get() > before);
     }
 
     pub fn identity(&self, node: NodeId) -> Identity {

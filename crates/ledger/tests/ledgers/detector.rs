@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use causal::Time;
+use hence_causal::Time;
 use hence_ledger::Tuning;
-use wire::map::NodeId;
-use wire::message::append::Append;
-use wire::message::replicate::{Health, Replicate, Step};
-use wire::{Message, Peer};
+use hence_wire::map::NodeId;
+use hence_wire::message::append::Append;
+use hence_wire::message::replicate::{Health, Replicate, Step};
+use hence_wire::{Message, Peer};
 
 use crate::cluster::{millis, seconds};
 use crate::script::Script;

@@ -3,15 +3,15 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use causal::{Time, View};
+use hence_causal::{Time, View};
+use hence_lattice::Span;
 use hence_ledger::Tuning;
-use lattice::Span;
-use wire::map::NodeId;
-use wire::message::append::{Append, Verdict};
-use wire::message::publish::Publish;
-use wire::message::replicate::Step;
-use wire::{Message, Peer};
-use world::Host;
+use hence_simnet::Host;
+use hence_wire::map::NodeId;
+use hence_wire::message::append::{Append, Verdict};
+use hence_wire::message::publish::Publish;
+use hence_wire::message::replicate::Step;
+use hence_wire::{Message, Peer};
 
 use crate::client::{Client, History, attempt};
 use crate::cluster::{Cluster, millis, seconds};
@@ -46,7 +46,8 @@ impl Island {
     fn expect_followers_to_keep_up(&mut self, count: u64) {
         for _ in 0..count {
             self.cluster.world.run_for(seconds(1));
-            let lag = (world::GENESIS + self.cluster.world.now()).since(self.history.borrow().frontier());
+            let lag =
+                (hence_simnet::GENESIS + self.cluster.world.now()).since(self.history.borrow().frontier());
             assert!(lag < seconds(1), "a follower is {lag:?} behind");
         }
     }

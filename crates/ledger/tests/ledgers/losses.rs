@@ -1,15 +1,15 @@
 //! What is left after an operator has given up some of a ledger's history.
 
-use causal::{Time, View};
+use hence_causal::{Time, View};
+use hence_lattice::Span;
 use hence_ledger::{Disk, Tuning};
-use lattice::Span;
-use wire::loss::{Kept, Prefix, Settlement};
-use wire::map::NodeId;
-use wire::message::append::{Issued, Verdict};
-use wire::message::control::Control;
-use wire::message::publish::Publish;
-use wire::{Message, Settings};
-use world::Fate;
+use hence_simnet::Fate;
+use hence_wire::loss::{Kept, Prefix, Settlement};
+use hence_wire::map::NodeId;
+use hence_wire::message::append::{Issued, Verdict};
+use hence_wire::message::control::Control;
+use hence_wire::message::publish::Publish;
+use hence_wire::{Message, Settings};
 
 use crate::clocks::{DAY, set_clocks};
 use crate::cluster::{millis, seconds};

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use causal::{Stamp, Time, View};
+use hence_causal::{Stamp, Time, View};
+use hence_lattice::{Origin, Record};
 use hence_ledger::Tuning;
-use lattice::{Origin, Record};
-use wire::message::append::Attempt;
-use wire::message::replicate::{Batch, Entry, Marks, Replicate, Step};
+use hence_wire::message::append::Attempt;
+use hence_wire::message::replicate::{Batch, Entry, Marks, Replicate, Step};
 
 use crate::cluster::millis;
 use crate::script::Script;

@@ -4,14 +4,14 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use causal::Stamp;
+use hence_causal::Stamp;
 use hence_ledger::Tuning;
-use wire::Message;
-use wire::map::{End, NodeId};
-use wire::message::append::Verdict;
-use wire::message::control::Control;
-use wire::message::replicate::{Batch, Replicate, Step};
-use world::Fate;
+use hence_simnet::Fate;
+use hence_wire::Message;
+use hence_wire::map::{End, NodeId};
+use hence_wire::message::append::Verdict;
+use hence_wire::message::control::Control;
+use hence_wire::message::replicate::{Batch, Replicate, Step};
 
 use crate::cluster::{millis, seconds};
 use crate::script::Script;
@@ -139,8 +139,10 @@ fn a_seal_that_a_restarted_member_relies_on_is_not_taken_back() {
     script.kill(third);
     script.start(third);
     script.wait(millis(200));
-    let terms =
-        wire::message::replicate::Terms { joint_members: Vec::new(), above: script.wall() + seconds(60) };
+    let terms = hence_wire::message::replicate::Terms {
+        joint_members: Vec::new(),
+        above: script.wall() + seconds(60),
+    };
     script.tell(
         second,
         Replicate {
@@ -177,7 +179,7 @@ fn an_heir_that_gave_up_on_the_last_leader_too_soon_goes_on() {
     assert_eq!(script.epoch().number, 2);
 }
 
-/// Leaves `short` with only so many of the batches that follow a plea, and lands one proposal then.
+/// Leaves `short` with only so many of the batches that follow an unseal request, and lands one proposal then.
 /// `None` if there are not that many.
 fn land_half_way(place: usize, (short, batches): (NodeId, u32), proposal: usize) -> Option<(Script, NodeId)> {
     let mut script = Script::new(4, Tuning::default());

@@ -1,11 +1,11 @@
 //! The registry has gone back in time, by an operator's hand or with its machines' disks (rules 70 to 72).
 
 use hence_ledger::{Disk, Tuning};
-use wire::map::{Epoch, Map, Node, NodeId, Role};
-use wire::message::append::Verdict;
-use wire::message::control::Report;
-use wire::message::oversee::Oversee;
-use wire::message::replicate::Step;
+use hence_wire::map::{Epoch, Map, Node, NodeId, Role};
+use hence_wire::message::append::Verdict;
+use hence_wire::message::control::Report;
+use hence_wire::message::oversee::Oversee;
+use hence_wire::message::replicate::Step;
 
 use crate::cluster::{millis, seconds};
 use crate::losses::dated;
@@ -273,7 +273,7 @@ fn restart_every_node_that_is_up(script: &mut Script) {
 
 /// Makes the fork that cannot be prevented: the two disks were copied at the moment that the third member died.
 /// Returns the nodes that know better, which are down, and the stamp of a write on the new branch.
-fn fork(later_epochs: usize, epochs_since: usize) -> (Script, Vec<NodeId>, causal::Stamp) {
+fn fork(later_epochs: usize, epochs_since: usize) -> (Script, Vec<NodeId>, hence_causal::Stamp) {
     let fail_over = |script: &mut Script| {
         let backup = script.members()[2];
         script.kill(backup);

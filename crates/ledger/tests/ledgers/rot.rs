@@ -1,9 +1,9 @@
 //! Damage to a disk may cost what it held, but never brings back what was void.
 
 use hence_ledger::{Disk, MemoryDisk, Tuning};
-use wire::map::NodeId;
-use wire::message::append::Verdict;
-use wire::message::invoke::Outcome;
+use hence_wire::map::NodeId;
+use hence_wire::message::append::Verdict;
+use hence_wire::message::invoke::Outcome;
 
 use crate::cluster::{millis, seconds};
 use crate::moves::begin_a_move;

@@ -1,11 +1,11 @@
-//! A race for each of the design's rules. Each fails if its rule is taken out (`causal::rules`).
+//! A race for each of the design's rules. Each fails if its rule is taken out (`hence_causal::rules`).
 
-use causal::View;
+use hence_causal::View;
+use hence_lattice::{Family, Kind, Op, Origin, Span};
 use hence_ledger::Tuning;
-use lattice::{Family, Kind, Op, Origin, Span};
-use wire::message::append::{Attempt, Verdict};
-use wire::message::publish::Publish;
-use wire::message::replicate::{Replicate, Step};
+use hence_wire::message::append::{Attempt, Verdict};
+use hence_wire::message::publish::Publish;
+use hence_wire::message::replicate::{Replicate, Step};
 
 use crate::cluster::{millis, seconds};
 use crate::script::{Script, small};

@@ -4,16 +4,16 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{LedgerId, Stamp, Time, View};
+use hence_causal::{LedgerId, Stamp, Time, View};
+use hence_lattice::Span;
 use hence_ledger::Tuning;
-use lattice::Span;
-use wire::map::{Epoch, NodeId};
-use wire::message::append::{Append, Attempt, Verdict};
-use wire::message::oversee::Oversee;
-use wire::message::publish::Publish;
-use wire::message::replicate::{Replicate, Step, Stretch};
-use wire::{Address, Message, Peer};
-use world::Fate;
+use hence_simnet::Fate;
+use hence_wire::map::{Epoch, NodeId};
+use hence_wire::message::append::{Append, Attempt, Verdict};
+use hence_wire::message::oversee::Oversee;
+use hence_wire::message::publish::Publish;
+use hence_wire::message::replicate::{Replicate, Step, Stretch};
+use hence_wire::{Address, Message, Peer};
 
 use crate::client::{attempt, key_of};
 use crate::cluster::{Cluster, millis, seconds};
@@ -64,7 +64,7 @@ impl Script {
     }
 
     pub fn wall(&self) -> Time {
-        world::GENESIS + self.world.now()
+        hence_simnet::GENESIS + self.world.now()
     }
 
     pub fn await_next_epoch(&mut self) {

@@ -6,13 +6,13 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use causal::Time;
+use hence_causal::Time;
 use hence_ledger::{Image, Tuning};
-use wire::map::NodeId;
-use wire::message::oversee::Oversee;
-use wire::message::replicate::{Replicate, Step};
-use wire::{Message, Peer};
-use world::{Fate, Host, Random};
+use hence_simnet::{Fate, Host, Random};
+use hence_wire::map::NodeId;
+use hence_wire::message::oversee::Oversee;
+use hence_wire::message::replicate::{Replicate, Step};
+use hence_wire::{Message, Peer};
 
 use crate::client::{Client, History};
 use crate::cluster::{Cluster, millis, seconds};
@@ -94,7 +94,7 @@ impl Run {
     }
 
     /// Until the next call, stops some of the connections between nodes at a random message. It is
-    /// likeliest just after a plea or a claim, so that an epoch is left half way to going on.
+    /// likeliest just after an unseal request or a claim, so that an epoch is left half way to going on.
     fn stall_at_random(&mut self) {
         let (mut random, mut delicate) = (self.random.fork(), 0_u32);
         let odds = random.pick(&[5, 100, 100_000, 100_000]);
@@ -220,7 +220,7 @@ fn run_with_reprieves(seed: u64) {
                 let pause = run.random.millis(0..1500);
                 run.wait(pause);
             } else {
-                run.cluster.await_plea();
+                run.cluster.await_unseal_request();
             }
         }
         let lands_at = run.random.below(6);

@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
-use causal::LedgerId;
-use causal::{Time, View};
+use hence_causal::LedgerId;
+use hence_causal::{Time, View};
+use hence_lattice::{Family, Kind, Op, Place, Span, Write};
 use hence_ledger::Tuning;
-use lattice::{Family, Kind, Op, Place, Span, Write};
-use wire::Message;
-use wire::map::{App, CodeId, Declaration, Function, Manifest, RetiredMutation, Scale};
-use wire::message::append::{Attempt, Claim, Issued, Verdict};
-use wire::message::control::Control;
-use wire::message::invoke::Outcome;
-use wire::message::publish::{Publish, WINDOW_BYTES};
-use world::Fate;
+use hence_simnet::Fate;
+use hence_wire::Message;
+use hence_wire::map::{App, CodeId, Declaration, Function, Manifest, RetiredMutation, Scale};
+use hence_wire::message::append::{Attempt, Claim, Issued, Verdict};
+use hence_wire::message::control::Control;
+use hence_wire::message::invoke::Outcome;
+use hence_wire::message::publish::{Publish, WINDOW_BYTES};
 
 use crate::cluster::{millis, seconds};
 use crate::script::{Script, small, stamp_of};
@@ -249,7 +249,7 @@ fn a_follower_that_takes_nothing_is_sent_one_window() {
 #[test]
 fn a_cluster_that_has_no_room_still_saves_a_controllers_probe() {
     let mut script = Script::new(3, Tuning::default());
-    script.registry.borrow_mut().room = wire::Room::Exhausted;
+    script.registry.borrow_mut().room = hence_wire::Room::Exhausted;
     script.wait(seconds(1));
     assert!(matches!(script.request(1), Verdict::StorageFull));
     let mut empty = Attempt { writes: Vec::new(), ..script.attempt(2) };
@@ -300,7 +300,7 @@ fn copies_do_not_begin_a_receipts_life_again() {
 /// An attempt that takes about 100,000 bytes in rows.
 fn fan_out(script: &mut Script, key: u64) -> Attempt {
     let mut attempt = script.attempt(key);
-    attempt.writes[0].op = lattice::Op::Append { entry: "1".repeat(1000).as_str().into(), keep: 9 };
+    attempt.writes[0].op = hence_lattice::Op::Append { entry: "1".repeat(1000).as_str().into(), keep: 9 };
     attempt.writes[0].ids.extend((0..100).map(|id| id.to_string().into()));
     attempt
 }

@@ -4,11 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::io;
 use std::time::Duration;
 
-use causal::View;
+use hence_causal::View;
 use hence_ledger::{Chore, Disk, FreeSpace, MemoryDisk, Tuning};
-use wire::Peer;
-use wire::message::append::Append;
-use world::Meter;
+use hence_simnet::Meter;
+use hence_wire::Peer;
+use hence_wire::message::append::Append;
 
 use crate::client::attempt;
 use crate::cluster::{Cluster, millis, seconds};

@@ -1,10 +1,10 @@
 //! How the closed time that controllers hear keeps step with the records that stores are sent.
 
-use causal::Time;
+use hence_causal::Time;
+use hence_lattice::{Op, Span};
 use hence_ledger::Tuning;
-use lattice::{Op, Span};
-use wire::message::publish::{Publish, WINDOW_BYTES};
-use wire::{Address, Message, Peer};
+use hence_wire::message::publish::{Publish, WINDOW_BYTES};
+use hence_wire::{Address, Message, Peer};
 
 use crate::cluster::{millis, seconds};
 use crate::script::{Script, stamp_of};

@@ -1,8 +1,8 @@
 //! What a node cannot read is kept and reported, and never passes for a shorter log.
 
 use hence_ledger::{Chore, Damage, Disk, Tuning};
-use wire::map::NodeId;
-use wire::message::append::Verdict;
+use hence_wire::map::NodeId;
+use hence_wire::message::append::Verdict;
 
 use crate::cluster::{millis, seconds};
 use crate::script::{Script, small};

@@ -17,10 +17,10 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
+use hence_wire::map::{CodeId, Map};
+use hence_wire::message::invoke::Bundle;
 use serde_json::{Value, json};
 use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig, parse_pem};
-use wire::map::{CodeId, Map};
-use wire::message::invoke::Bundle;
 
 use crate::{Backend, IsLate, document, require_in_time};
 

@@ -2,7 +2,7 @@
 //! put aside with what it has found so far, and the host is asked again when the call is resumed.
 //! The call is billed for that, so it is kept small: whether a call fits should not depend on the cache.
 
-use lattice::{Family, Kind, Part, Selector, Text};
+use hence_lattice::{Family, Kind, Part, Selector, Text};
 use smallvec::SmallVec;
 
 use crate::engine::Engine;
@@ -83,7 +83,8 @@ impl Engine {
         let mut answers = self.vm.array();
         let elements = ids.elements();
         let plain = elements.and_then(|ids| {
-            let plain = ids.iter().map(|id| id.as_ascii().filter(|id| id.len() <= lattice::MAX_NAME_BYTES));
+            let plain =
+                ids.iter().map(|id| id.as_ascii().filter(|id| id.len() <= hence_lattice::MAX_NAME_BYTES));
             let checked = plain.map(|id| id.map(|id| self.vm.check_time().map(|()| id)));
             checked.collect::<Option<Attempt<SmallVec<[&str; BATCH]>>>>()
         });

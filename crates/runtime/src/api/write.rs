@@ -2,8 +2,8 @@
 //!
 //! The host limits the sum of a request's writes. The same limit here keeps one from growing without bound first.
 
-use causal::View;
-use lattice::{Count, Family, Kind, MAX_WRITE_BYTES, Op, Text, Write};
+use hence_causal::View;
+use hence_lattice::{Count, Family, Kind, MAX_WRITE_BYTES, Op, Text, Write};
 use smallvec::SmallVec;
 
 use crate::CallId;

@@ -3,7 +3,7 @@
 //! Freezing an object afterwards would give it a private copy of its shape, as large as the object.
 //! Built from read-only properties, frozen objects share their shapes as others do.
 
-use lattice::MAX_JSON_DEPTH;
+use hence_lattice::MAX_JSON_DEPTH;
 use smallvec::SmallVec;
 
 use super::shapes::Shapes;
@@ -176,7 +176,7 @@ impl<'a> Parser<'a> {
             values.push(self.value(depth)?);
             more = self.more(b'}')?;
         }
-        let object = self.vm.cast(self.shapes.mould(place), values.drain(..), more || !self.frozen)?;
+        let object = self.vm.cast(self.shapes.template(place), values.drain(..), more || !self.frozen)?;
         if more { self.rest_of_object(object, depth) } else { Ok(object) }
     }
 

@@ -6,7 +6,7 @@
 //!
 //! [specification]: https://tc39.es/ecma262/#sec-serializejsonproperty
 
-use lattice::{Json, MAX_JSON_DEPTH};
+use hence_lattice::{Json, MAX_JSON_DEPTH};
 
 use super::{Codec, is_escaped, plain_prefix};
 use crate::quickjs::{Attempt, Characters, ErrorKind, Js, Key, Keys, Ref, Thrown, Type, Vm};

@@ -1,9 +1,9 @@
 //! The shapes of the objects that an app keeps reading.
 //!
 //! They form a tree, with a key on each edge. The decoder walks it by comparing text, and casts the object
-//! whole from the mould where it ends up, without looking up a single name. Other objects get a property at a time.
+//! whole from the template where it ends up, without looking up a single name. Other objects get a property at a time.
 
-use crate::quickjs::{Attempt, Mould, Vm};
+use crate::quickjs::{Attempt, Template, Vm};
 
 const MOST_SHAPES: usize = 1024;
 /// Beyond these, keys are probably data, and will not come again.
@@ -16,7 +16,7 @@ const LONGEST_KEY: usize = 64;
 pub struct Place(usize);
 
 struct Node {
-    mould: Mould,
+    template: Template,
     /// Each with its key, as `"name":`.
     branches: Vec<(Box<str>, Place)>,
 }
@@ -28,7 +28,7 @@ pub struct Shapes {
 
 impl Shapes {
     pub fn new(vm: &Vm) -> Shapes {
-        let root = || Node { mould: vm.empty_mould(), branches: Vec::new() };
+        let root = || Node { template: vm.empty_template(), branches: Vec::new() };
         Shapes { tree: vec![root(), root()] }
     }
 
@@ -36,8 +36,8 @@ impl Shapes {
         Place(frozen.into())
     }
 
-    pub fn mould(&self, place: Place) -> Mould {
-        self.tree[place.0].mould
+    pub fn template(&self, place: Place) -> Template {
+        self.tree[place.0].template
     }
 
     /// If `json` begins with a key that is known to come next: where that leads, and its length.
@@ -50,7 +50,7 @@ impl Shapes {
     /// Where `name`, which needs no escapes, leads. `None` if that is not worth knowing.
     pub fn grow(&mut self, vm: &Vm, place: Place, name: &str, frozen: bool) -> Attempt<Option<Place>> {
         let node = &self.tree[place.0];
-        if name.len() > LONGEST_KEY || is_index(name) || node.mould.len() == MOST_KEYS {
+        if name.len() > LONGEST_KEY || is_index(name) || node.template.len() == MOST_KEYS {
             return Ok(None);
         }
         if node.branches.len() == MOST_BRANCHES || self.tree.len() == MOST_SHAPES {
@@ -60,9 +60,11 @@ impl Shapes {
         if let Some((known, _)) = self.follow(place, &label) {
             return Ok(Some(known));
         }
-        let Some(mould) = vm.extend_mould(node.mould, &vm.atom(name)?, !frozen)? else { return Ok(None) };
+        let Some(template) = vm.extend_template(node.template, &vm.atom(name)?, !frozen)? else {
+            return Ok(None);
+        };
         let next = Place(self.tree.len());
-        self.tree.push(Node { mould, branches: Vec::new() });
+        self.tree.push(Node { template, branches: Vec::new() });
         self.tree[place.0].branches.push((label.into(), next));
         Ok(Some(next))
     }

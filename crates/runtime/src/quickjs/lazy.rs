@@ -71,7 +71,7 @@ impl Vm {
     /// A frozen object with the fields of `json`, which must be an object as the encoder would write it.
     #[inline]
     pub fn lazy(&self, json: &str) -> Attempt<Js> {
-        let object = self.cast(self.empty_mould(), std::iter::empty(), false)?;
+        let object = self.cast(self.empty_template(), std::iter::empty(), false)?;
         // SAFETY: the block has room for the state and the text, and the object is new and has no properties.
         unsafe {
             let lazy = sys::js_malloc(self.context, (size_of::<Lazy>() + json.len()) as _).cast::<Lazy>();

@@ -9,9 +9,9 @@ use smallvec::SmallVec;
 
 use super::ask::check;
 use super::escape::in_engine;
-use super::{Attempt, Js, Mould, Ref, Thrown, Vm, layout};
+use super::{Attempt, Js, Ref, Template, Thrown, Vm, layout};
 
-/// Each length has a mould of its own, as large as the array.
+/// Each length has a template of its own, as large as the array.
 const LONGEST_MOULDED_ARRAY: usize = 128;
 
 unsafe extern "C" {
@@ -34,10 +34,10 @@ unsafe extern "C" {
 pub(super) struct Known {
     pub object_prototype: Ref<'static>,
     pub array_prototype: Ref<'static>,
-    empty_mould: Mould,
+    empty_template: Template,
     /// Of frozen arrays, by their length. Made as they are needed.
-    array_moulds: RefCell<Vec<Mould>>,
-    promise_mould: Mould,
+    array_templates: RefCell<Vec<Template>>,
+    promise_template: Template,
     promise_class: sys::JSClassID,
     token_class: sys::JSClassID,
     pub lazy_class: sys::JSClassID,
@@ -50,7 +50,7 @@ impl Known {
         unsafe {
             let promise = sys::JS_NewSettledPromise(context, false, sys::JS_UNDEFINED);
             let object = sys::JS_NewObject(context);
-            let mould = |value| {
+            let template = |value| {
                 Ref::new(value).own_fields().and_then(|it| it.pin()).expect("new objects share shapes")
             };
             let array_prototype = sys::JS_GetPrototype(context, sys::JS_NewArray(context));
@@ -62,9 +62,9 @@ impl Known {
             Known {
                 object_prototype: Ref::new(sys::JS_GetPrototype(context, object)),
                 array_prototype: Ref::new(array_prototype),
-                array_moulds: vec![mould(empty_array)].into(),
-                empty_mould: mould(object),
-                promise_mould: mould(promise),
+                array_templates: vec![template(empty_array)].into(),
+                empty_template: template(object),
+                promise_template: template(promise),
                 promise_class: sys::JS_GetClassID(promise),
                 token_class,
                 lazy_class: super::lazy::new_class(runtime),
@@ -171,31 +171,36 @@ impl Vm {
         self.own(unsafe { sys::JS_NewObject(self.context) })
     }
 
-    pub fn empty_mould(&self) -> Mould {
-        self.known.empty_mould
+    pub fn empty_template(&self) -> Template {
+        self.known.empty_template
     }
 
     /// With one more property. `None` if it has that one already.
-    pub fn extend_mould(&self, mould: Mould, name: &Atom, writable: bool) -> Attempt<Option<Mould>> {
-        let model = self.cast(mould, (0..mould.len()).map(|_| Js::NULL), true)?;
+    pub fn extend_template(
+        &self,
+        template: Template,
+        name: &Atom,
+        writable: bool,
+    ) -> Attempt<Option<Template>> {
+        let model = self.cast(template, (0..template.len()).map(|_| Js::NULL), true)?;
         self.define(model.get(), name, Js::NULL, writable)?;
         Ok(model
             .get()
             .own_fields()
-            .filter(|fields| fields.len() > mould.len())
+            .filter(|fields| fields.len() > template.len())
             .and_then(|fields| fields.pin()))
     }
 
-    /// An object with these values for the properties of `mould`, which this `Vm` made.
+    /// An object with these values for the properties of `template`, which this `Vm` made.
     #[inline]
     pub fn cast(
         &self,
-        mould: Mould,
+        template: Template,
         values: impl ExactSizeIterator<Item = Js>,
         extensible: bool,
     ) -> Attempt<Js> {
-        assert_eq!(values.len(), mould.len());
-        self.own(unsafe { mould.cast(self.context, values.map(Js::into_raw), extensible) }.ok_or(Thrown)?)
+        assert_eq!(values.len(), template.len());
+        self.own(unsafe { template.cast(self.context, values.map(Js::into_raw), extensible) }.ok_or(Thrown)?)
     }
 
     /// Adds an enumerable property. Unless it is `writable` it can be neither changed nor deleted.
@@ -225,13 +230,13 @@ impl Vm {
             let array = self.array_of(elements.map(Ok))?;
             return check(unsafe { sys::JS_FreezeObject(self.context, array.get().raw()) }).map(|_| array);
         }
-        let mut moulds = self.known.array_moulds.borrow_mut();
-        for index in moulds.len() - 1..length {
-            let longer = self.extend_mould(moulds[index], &self.atom(&index.to_string())?, false)?;
-            moulds.push(longer.expect("each index is new"));
+        let mut templates = self.known.array_templates.borrow_mut();
+        for index in templates.len() - 1..length {
+            let longer = self.extend_template(templates[index], &self.atom(&index.to_string())?, false)?;
+            templates.push(longer.expect("each index is new"));
         }
         let values = [Js::number(length as f64)].into_iter().chain(elements).map(Js::into_raw);
-        self.own(unsafe { moulds[length].cast_array(self.context, values) }.ok_or(Thrown)?)
+        self.own(unsafe { templates[length].cast_array(self.context, values) }.ok_or(Thrown)?)
     }
 
     #[inline]
@@ -291,9 +296,9 @@ impl Vm {
     /// As `Promise.resolve(value)`, for a value that is not a thenable.
     #[inline]
     pub fn fulfilled(&self, value: Js) -> Attempt<Js> {
-        let Known { promise_mould, promise_class, .. } = self.known;
+        let Known { promise_template, promise_class, .. } = self.known;
         self.own(
-            unsafe { promise_mould.cast_promise(self.context, promise_class, || value.into_raw()) }
+            unsafe { promise_template.cast_promise(self.context, promise_class, || value.into_raw()) }
                 .ok_or(Thrown)?,
         )
     }

@@ -15,10 +15,10 @@ mod rig;
 
 use std::time::{Duration, Instant};
 
-use lattice::{Count, Family, Json, Key, Kind, Op, Selector, Text, Value, Write};
+use hence_lattice::{Count, Family, Json, Key, Kind, Op, Selector, Text, Value, Write};
+use hence_simnet::Random;
+use hence_wire::message::read::Want;
 use rig::Rig;
-use wire::message::read::Want;
-use world::Random;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

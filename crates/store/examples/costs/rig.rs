@@ -8,15 +8,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use causal::{Stamp, Time, View};
-use follow::Identity;
+use hence_causal::{Stamp, Time, View};
+use hence_follow::Identity;
+use hence_lattice::{Origin, Record, Span, Value, Write};
 use hence_store::Store;
-use lattice::{Origin, Record, Span, Value, Write};
-use wire::map::{Epoch, Member, Node, Range, Role};
-use wire::message::control::{Control, Detail};
-use wire::message::publish::Publish;
-use wire::message::read::{Fill, Query, Read, Want};
-use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
+use hence_wire::map::{Epoch, Member, Node, Range, Role};
+use hence_wire::message::control::{Control, Detail};
+use hence_wire::message::publish::Publish;
+use hence_wire::message::read::{Fill, Query, Read, Want};
+use hence_wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 
 const TICK: Duration = Duration::from_millis(10);
 
@@ -95,7 +95,7 @@ impl Rig {
         let (name, zone, dir) = Default::default();
         let node = Node { name, zone, dir, roles, ..Node::default() };
         let settings = Settings { store_memory_bytes: Some(memory as u64), ..Settings::default() };
-        let mut map = control::found([0; 32], settings, 1, vec![node]);
+        let mut map = hence_control::found([0; 32], settings, 1, vec![node]);
         map.ledgers[0] =
             Epoch { number: 1, members: vec![Member { node: 1, disk: 0, run: 0 }], ..Epoch::default() };
         map.ranges.push(Range::new(Span::ALL, vec![1]));
@@ -119,9 +119,10 @@ impl Rig {
     fn turn(&mut self, message: Option<Message>) {
         // Decoding a message is part of what it costs.
         let mut frame = Vec::new();
-        message.into_iter().for_each(|message| wire::codec::encode(&message, &mut frame));
+        message.into_iter().for_each(|message| hence_wire::codec::encode(&message, &mut frame));
         let began = own_time();
-        let message = wire::codec::decode(&frame).expect("it was just encoded").map(|(message, _)| message);
+        let message =
+            hence_wire::codec::decode(&frame).expect("it was just encoded").map(|(message, _)| message);
         message.into_iter().for_each(|message| self.store.receive(Peer::Caller(0), message, &mut self.wire));
         self.store.poll(&mut self.wire);
         self.turns.push(own_time() - began);

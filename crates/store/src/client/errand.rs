@@ -1,10 +1,10 @@
 use std::time::Duration;
 
-use causal::Time;
-use lattice::Span;
-use wire::message::read::Unable;
-use wire::message::survey::{Content, Purpose, Survey};
-use wire::{Address, Io, Message, Moment, Peer};
+use hence_causal::Time;
+use hence_lattice::Span;
+use hence_wire::message::read::Unable;
+use hence_wire::message::survey::{Content, Purpose, Survey};
+use hence_wire::{Address, Io, Message, Moment, Peer};
 
 const RETRY: Duration = Duration::from_millis(25);
 const SILENCE: Duration = Duration::from_secs(20);

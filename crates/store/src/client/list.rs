@@ -1,12 +1,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use causal::Time;
-use lattice::{Family, Text};
-use wire::map::{Map, Role};
-use wire::message::admin::Status;
-use wire::message::survey::{Content, Purpose};
-use wire::{Io, Machine, Message, Moment, Peer};
+use hence_causal::Time;
+use hence_lattice::{Family, Text};
+use hence_wire::map::{Map, Role};
+use hence_wire::message::admin::Status;
+use hence_wire::message::survey::{Content, Purpose};
+use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use super::errand::{Errand, Failure};
 

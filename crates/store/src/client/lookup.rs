@@ -1,11 +1,11 @@
 use std::time::Duration;
 
-use causal::Time;
-use lattice::{Place, Value};
-use wire::map::Role;
-use wire::message::admin::Status;
-use wire::message::read::{Query, Read, Unable, Want};
-use wire::{Address, Io, Machine, Message, Moment, Peer};
+use hence_causal::Time;
+use hence_lattice::{Place, Value};
+use hence_wire::map::Role;
+use hence_wire::message::admin::Status;
+use hence_wire::message::read::{Query, Read, Unable, Want};
+use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
 const SILENCE: Duration = Duration::from_secs(2);
 

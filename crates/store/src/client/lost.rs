@@ -3,14 +3,14 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use causal::Time;
-use lattice::{Place, Salvage, Span, Write};
-use wire::import::Phase;
-use wire::map::{NodeId, Role};
-use wire::message::admin::Status;
-use wire::message::control::{Detail, Flaw, Imported, Salvageable};
+use hence_causal::Time;
+use hence_lattice::{Place, Salvage, Span, Write};
+use hence_wire::import::Phase;
+use hence_wire::map::{NodeId, Role};
+use hence_wire::message::admin::Status;
+use hence_wire::message::control::{Detail, Flaw, Imported, Salvageable};
 
-use lattice::spans::Spans;
+use hence_lattice::spans::Spans;
 
 /// The places that no store which is up can read.
 #[derive(Clone, Debug, PartialEq)]

@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use causal::Time;
-use wire::map::{COPIES, MIN_ZONES, Map, NodeId, Range, Role};
-use wire::message::admin::Status;
-use wire::message::survey::{Content, Digest, Purpose, Sample};
-use wire::{Io, Machine, Message, Moment, Peer};
+use hence_causal::Time;
+use hence_wire::map::{COPIES, MIN_ZONES, Map, NodeId, Range, Role};
+use hence_wire::message::admin::Status;
+use hence_wire::message::survey::{Content, Digest, Purpose, Sample};
+use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use super::errand::{Errand, Failure};
 

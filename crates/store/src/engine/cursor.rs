@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use lattice::{Place, Span};
+use hence_lattice::{Place, Span};
 
 use super::Result;
 use super::index::Segment;

@@ -128,11 +128,12 @@ pub fn read_together(reads: &[(&DataFile, Range<u64>)]) -> Result<Vec<Bytes>> {
     let descriptors = Vec::from_iter(reads.iter().map(|(file, extent)| file.handle.prepare(extent.clone())));
     let direct =
         descriptors.iter().zip(reads).map(|(it, (_, extent))| Some((it.as_deref()?, extent.clone())));
-    let results = medium::read_directly(&Vec::from_iter(direct)).into_iter().zip(reads);
-    let finish = |(result, (file, extent)): (Option<medium::Extent>, &(&DataFile, Range<u64>))| match result {
-        Some(bytes) => Ok(Bytes::from_owner(bytes)),
-        None => file.handle.read(extent.clone()),
-    };
+    let results = hence_disk::read_directly(&Vec::from_iter(direct)).into_iter().zip(reads);
+    let finish =
+        |(result, (file, extent)): (Option<hence_disk::Extent>, &(&DataFile, Range<u64>))| match result {
+            Some(bytes) => Ok(Bytes::from_owner(bytes)),
+            None => file.handle.read(extent.clone()),
+        };
     results.map(finish).collect()
 }
 

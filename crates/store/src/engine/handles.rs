@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
-use medium::Residency;
+use hence_disk::Residency;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, UnitWeighter};
 use rustc_hash::FxBuildHasher;
@@ -42,7 +42,7 @@ impl Handle {
 
     /// A descriptor that reads past the kernel's cache. `path` is the file's own.
     pub fn direct(&self, path: &Path) -> Option<Arc<File>> {
-        self.direct.get_or_init(|| medium::open_direct(path).map(Arc::new)).clone()
+        self.direct.get_or_init(|| hence_disk::open_direct(path).map(Arc::new)).clone()
     }
 }
 
@@ -55,7 +55,7 @@ pub struct HandleCache {
 
 /// Half of the process's descriptors are left for connections, and for a ledger.
 fn capacity() -> u64 {
-    (medium::open_file_limit() / 4).min(MAX_HANDLES)
+    (hence_disk::open_file_limit() / 4).min(MAX_HANDLES)
 }
 
 impl HandleCache {
@@ -80,7 +80,7 @@ impl HandleCache {
 
     /// Keeps a file open, and closes others if there are too many.
     pub fn insert(&self, id: u64, file: File, length: u64) -> Arc<Handle> {
-        medium::advise_random(&file);
+        hence_disk::advise_random(&file);
         let handle = Arc::new(Handle {
             residency: Residency::of(&file, length),
             file,

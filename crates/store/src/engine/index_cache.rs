@@ -110,7 +110,7 @@ impl Drop for Segments {
 
 #[cfg(test)]
 mod tests {
-    use lattice::Place;
+    use hence_lattice::Place;
 
     use super::*;
     use crate::engine::RowKeyBuf;

@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use causal::Time;
-use lattice::Span;
-use lattice::spans::Spans;
+use hence_causal::Time;
+use hence_lattice::Span;
+use hence_lattice::spans::Spans;
+use hence_wire::loss::Newest;
+use hence_wire::map::Branch;
+use hence_wire::message::control::MissingFile;
 use serde::{Deserialize, Serialize};
-use wire::loss::Newest;
-use wire::map::Branch;
-use wire::message::control::MissingFile;
 
 use super::files::{Claim, DataFile, file_name, file_number};
 use super::pack::{put_twice, take_either};
@@ -469,7 +469,7 @@ impl Opener<'_> {
 
 #[cfg(test)]
 mod tests {
-    use lattice::{Family, Kind, Place};
+    use hence_lattice::{Family, Kind, Place};
 
     use super::*;
     use crate::engine::files::roster_name;

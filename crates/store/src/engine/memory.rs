@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use medium::Volume;
+use hence_disk::Volume;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::files::{Disk, File, Folder, file_number};

@@ -46,8 +46,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 pub use cursor::{Cursor, RunCursor};
 pub use files::Disk;
 use files::{Claim, Folder, file_name};
+use hence_lattice::{Place, Span};
+use hence_wire::message::control::MissingFile;
 use index_cache::IndexCache;
-use lattice::{Place, Span};
 pub use memory::{DiskCounts, DiskImage, MemoryDisk, Operation, Sector, SectorFault};
 pub use reader::{FETCH_ROUNDS, Mode, Reader};
 pub use real::RealDisk;
@@ -56,10 +57,9 @@ pub use scrub::Pass;
 pub use set_aside::{Lender, Replaceable, SetAside, Standing};
 pub use staging::{Imports, Staging};
 pub use version::{Checkpoint, Merge, Rows, Run, Slice, Sweep, Version};
-use wire::message::control::MissingFile;
 pub use writer::RunWriter;
 
-use lattice::spans::Spans;
+use hence_lattice::spans::Spans;
 
 /// The version of the engine's files and of the layout. It is in the manifest, and in every page of a copy.
 pub const FORMAT: u8 = 6;

@@ -3,8 +3,8 @@
 //! A recent table has few ids, but they are spread over all places. If only the table knew them, its loss would cost
 //! every key. So a file beside it has them too, and so does the manifest for the newest small tables.
 
-use lattice::spans::Spans;
-use lattice::{Place, Span};
+use hence_lattice::spans::Spans;
+use hence_lattice::{Place, Span};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 

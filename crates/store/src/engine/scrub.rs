@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use lattice::Place;
-use lattice::spans::Spans;
+use hence_lattice::Place;
+use hence_lattice::spans::Spans;
 
 use super::pack::{take_either, take_frame};
 use super::row::{Blob, BlockDecoder, Cell};
@@ -94,7 +94,7 @@ impl Pass {
     /// Returns whether it came to the end of the table.
     fn read_table(&mut self, step: &mut Step) -> Result<bool> {
         while step.bytes < STEP_BYTES {
-            medium::budget::pace();
+            hence_disk::budget::pace();
             let outcome = if let Some(blob) = self.blobs.pop() {
                 step.blob(blob)
             } else if self.segment < step.table.footer.segments.len() {

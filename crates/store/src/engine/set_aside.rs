@@ -4,13 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use causal::Time;
-use lattice::Span;
-use lattice::spans::Spans;
+use hence_causal::Time;
+use hence_lattice::Span;
+use hence_lattice::spans::Spans;
+use hence_wire::loss::Newest;
+use hence_wire::map::NodeId;
+use hence_wire::message::control::Flaw;
 use serde::{Deserialize, Serialize};
-use wire::loss::Newest;
-use wire::map::NodeId;
-use wire::message::control::Flaw;
 
 use super::files::Claim;
 use super::table::Table;
@@ -51,7 +51,7 @@ pub enum Standing {
     Agreed,
     /// Only once an operator has chosen them.
     Disputed(Flaw),
-    /// An operator has, by a [`lattice::Salvage`] at this time.
+    /// An operator has, by a [`hence_lattice::Salvage`] at this time.
     Chosen { time: Time, discard_through: Option<Time> },
 }
 
@@ -95,7 +95,7 @@ pub struct SetAside {
     pub base: Option<Time>,
     /// The time of the record that gave up all until `base`, if that is why there are no rows.
     pub given_up: Option<Time>,
-    /// That record's [`lattice::Discard::last_import`].
+    /// That record's [`hence_lattice::Discard::last_import`].
     pub last_import: Option<Time>,
     pub standing: Standing,
     /// If they are chosen, these add their sound keys (rule 215). The oldest come first.

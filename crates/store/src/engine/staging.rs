@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use causal::{Stamp, Time};
-use lattice::spans::Spans;
+use hence_causal::{Stamp, Time};
+use hence_lattice::spans::Spans;
+use hence_wire::message::control::Imported;
 use serde::{Deserialize, Serialize};
-use wire::message::control::Imported;
 
 use super::version::Run;
 use crate::import::Progress;

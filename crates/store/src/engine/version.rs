@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use causal::Time;
-use lattice::spans::{Spans, overlap};
-use lattice::{Place, Salvage, Span};
+use hence_causal::Time;
+use hence_lattice::spans::{Spans, overlap};
+use hence_lattice::{Place, Salvage, Span};
+use hence_wire::loss::Newest;
+use hence_wire::message::control::Flaw;
 use serde::{Deserialize, Serialize};
-use wire::loss::Newest;
-use wire::message::control::Flaw;
 
 use super::set_aside::{Lender, Replaceable, SetAside, Standing};
 use super::staging::{Imports, Staging};

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use lattice::Span;
-use lattice::spans::Spans;
+use hence_lattice::Span;
+use hence_lattice::spans::Spans;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::files::{Claim, DataFile, Folder, file_name, read_together};

@@ -18,13 +18,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::Time;
 pub use generation::{Generation, weigh};
-use lattice::spans::Spans;
-use lattice::{Record, Span};
+use hence_causal::Time;
+use hence_lattice::spans::Spans;
+use hence_lattice::{Record, Span};
+use hence_wire::Moment;
+use hence_wire::message::read::Unable;
 pub use read::Unread;
-use wire::Moment;
-use wire::message::read::Unable;
 
 use crate::engine::{Rows, Version};
 
@@ -58,7 +58,7 @@ impl History {
         if !self.newest.whole.covers(span) {
             return Err(Unable::NotHere);
         }
-        if causal::rules::holds(10) && snapshot > self.frontier() {
+        if hence_causal::rules::holds(10) && snapshot > self.frontier() {
             return Err(Unable::Behind);
         }
         self.covering(snapshot).filter(|generation| generation.whole.covers(span)).ok_or(Unable::Expired)
@@ -126,8 +126,8 @@ impl History {
 
 #[cfg(test)]
 mod tests {
-    use causal::{Stamp, View};
-    use lattice::Origin;
+    use hence_causal::{Stamp, View};
+    use hence_lattice::Origin;
 
     use super::*;
 

@@ -4,11 +4,11 @@
 //! Nor does it help that stores have not prepared it, as they may have been wiped since or replaced before. So it takes
 //! rows that have followed the ledgers to the present, and have met no record.
 
-use causal::Time;
-use lattice::Span;
-use lattice::spans::Spans;
-use wire::message::admin::Status;
-use wire::message::control::{Detail, Report};
+use hence_causal::Time;
+use hence_lattice::Span;
+use hence_lattice::spans::Spans;
+use hence_wire::message::admin::Status;
+use hence_wire::message::control::{Detail, Report};
 
 /// Looks for an import's record in one status after another.
 pub struct RecordSearch {

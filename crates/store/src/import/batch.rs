@@ -1,8 +1,8 @@
 //! Some megabytes of an import's lines, parsed and sorted by key, so that each store's share of them is a
 //! few stretches of bytes.
 
-use lattice::spans::Spans;
-use lattice::{Family, Place, Span};
+use hence_lattice::spans::Spans;
+use hence_lattice::{Family, Place, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::json::Schema;

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use lattice::MAX_JSON_DEPTH;
+use hence_lattice::MAX_JSON_DEPTH;
 use smallvec::SmallVec;
 
 /// Every integer with up to this many digits is a JavaScript number, and is written as it stands.

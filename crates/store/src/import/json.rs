@@ -3,12 +3,12 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use causal::Stamp;
-use lattice::{Count, Family, Kind, MAX_NAME_BYTES, MAX_WRITE_BYTES, Text, max_value_bytes};
+use hence_causal::Stamp;
+use hence_lattice::{Count, Family, Kind, MAX_NAME_BYTES, MAX_WRITE_BYTES, Text, max_value_bytes};
+use hence_wire::import::Import;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
-use wire::import::Import;
 
 use super::canonical;
 use crate::engine::pack::{MAX_NUMBER, put_chunk, put_number};

@@ -6,7 +6,7 @@
 //!   └──────── command ────────┘        staged                           import's record comes
 //! ```
 //!
-//! It is an external merge sort, shared among the stores, and then a two-phase commit (`control::imports`).
+//! It is an external merge sort, shared among the stores, and then a two-phase commit (`hence_control::imports`).
 //! Nothing that is staged or prepared can be read. The import's record gives it a place in the order of all
 //! records, so it appears in snapshots as any other write does: all at once, and on every replica alike.
 //!

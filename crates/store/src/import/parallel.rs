@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use lattice::spans::Spans;
-use medium::budget;
+use hence_disk::budget;
+use hence_lattice::spans::Spans;
 
 use crate::engine::{Engine, Result, RunWriter, Slice};
 

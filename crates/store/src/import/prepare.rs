@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use causal::Stamp;
-use lattice::{Adds, Count, Json, Kind, Span};
+use hence_causal::Stamp;
+use hence_lattice::{Adds, Count, Json, Kind, Span};
 
 use super::staged::{Union, field_of};
 use crate::engine::pack::{Packed, put_chunk};

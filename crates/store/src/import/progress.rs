@@ -1,10 +1,10 @@
 use std::collections::BTreeMap;
 
+use hence_wire::import::Position;
+use hence_wire::message::import::Positions;
 use serde::{Deserialize, Serialize};
-use wire::import::Position;
-use wire::message::import::Positions;
 
-use lattice::spans::Spans;
+use hence_lattice::spans::Spans;
 
 /// How much of one part of an import a store has, in each span. Spans differ because ranges move.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

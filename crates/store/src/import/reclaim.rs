@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use lattice::spans::Spans;
-use medium::budget::Pacer;
+use hence_disk::budget::Pacer;
+use hence_lattice::spans::Spans;
 
 use crate::engine::{Engine, Mode, Reader, Result, Rows, RunCursor, Slice, Staging};
 

@@ -10,12 +10,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use causal::Time;
-use lattice::spans::Spans;
-use wire::import::Position;
-use wire::map::{Map, NodeId, Role};
-use wire::message::import::{Piece, Stage};
-use wire::{Address, Io, Moment, Peer};
+use hence_causal::Time;
+use hence_lattice::spans::Spans;
+use hence_wire::import::Position;
+use hence_wire::map::{Map, NodeId, Role};
+use hence_wire::message::import::{Piece, Stage};
+use hence_wire::{Address, Io, Moment, Peer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::batch::Batch;
@@ -322,10 +322,10 @@ impl Target {
 
 #[cfg(test)]
 mod tests {
-    use lattice::{Kind, Span};
-    use wire::Message;
-    use wire::import::{Import, Phase};
-    use wire::map::Declaration;
+    use hence_lattice::{Kind, Span};
+    use hence_wire::Message;
+    use hence_wire::import::{Import, Phase};
+    use hence_wire::map::Declaration;
 
     use super::*;
     use crate::import::Schema;

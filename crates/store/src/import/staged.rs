@@ -16,12 +16,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use causal::Stamp;
-use lattice::spans::Spans;
-use lattice::{Kind, Place};
-use medium::budget::Pacer;
+use hence_causal::Stamp;
+use hence_disk::budget::Pacer;
+use hence_lattice::spans::Spans;
+use hence_lattice::{Kind, Place};
+use hence_wire::message::import::Piece;
 use smallvec::SmallVec;
-use wire::message::import::Piece;
 
 use super::batch::Line;
 use crate::engine::pack::{Packed, put_chunk, put_number};
@@ -251,7 +251,7 @@ impl Union {
 
 #[cfg(test)]
 mod tests {
-    use lattice::{Family, Span};
+    use hence_lattice::{Family, Span};
 
     use super::*;
     use crate::engine::{Engine, MemoryDisk};

@@ -12,13 +12,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use causal::{Time, rules};
-use lattice::spans::Spans;
-use medium::budget::Pacer;
-use wire::import::{Import, Phase};
-use wire::message::control::Prepared;
-use wire::message::import::{Piece, Stage};
-use wire::{Io, Moment, Peer};
+use hence_causal::{Time, rules};
+use hence_disk::budget::Pacer;
+use hence_lattice::spans::Spans;
+use hence_wire::import::{Import, Phase};
+use hence_wire::message::control::Prepared;
+use hence_wire::message::import::{Piece, Stage};
+use hence_wire::{Io, Moment, Peer};
 
 use super::parallel::Parallelism;
 use super::prepare::Preparer;
@@ -114,7 +114,9 @@ impl Stager {
         let Some(lines) = take_frame(&mut Bytes::from(std::mem::take(&mut piece.lines).into_vec()), 0) else {
             return tracing::warn!("a piece of an import fails its checksum, and will be sent again");
         };
-        if self.queued_bytes > self.budget || self.setback.is_some() || piece.part >= wire::import::MAX_PARTS
+        if self.queued_bytes > self.budget
+            || self.setback.is_some()
+            || piece.part >= hence_wire::import::MAX_PARTS
         {
             return;
         }

@@ -4,8 +4,8 @@
 //! A fold reads what it changes. Only so can the size be kept, without which every read of it would count.
 
 use bytes::Bytes;
-use causal::Time;
-use lattice::{Adds, Elements, Json, Kind, Op, Text, Value};
+use hence_causal::Time;
+use hence_lattice::{Adds, Elements, Json, Kind, Op, Text, Value};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -21,7 +21,7 @@ const ELEMENTS_A_PREFETCH: usize = 64;
 const ADDS_BYTES: usize = 10;
 
 /// What a set holds for a member, or a map for a field.
-pub trait Element: lattice::Element + Serialize + DeserializeOwned {
+pub trait Element: hence_lattice::Element + Serialize + DeserializeOwned {
     /// What one of its own ops makes of it.
     fn apply(held: Option<Self>, delta: Delta) -> Option<Self>;
 

@@ -9,8 +9,8 @@
 //!
 //! So an append reads nothing, and entries beyond `keep` are dropped when fragments are merged.
 
-use causal::Stamp;
-use lattice::Op;
+use hence_causal::Stamp;
+use hence_lattice::Op;
 
 use super::Delta;
 use crate::engine::pack::{MAX_NUMBER, Packed, put_chunk, put_number, text};

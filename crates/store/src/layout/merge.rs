@@ -4,7 +4,7 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use lattice::{Kind, Place};
+use hence_lattice::{Kind, Place};
 
 use super::collection;
 use super::feed::{FragmentWriter, Growth, take_entry};

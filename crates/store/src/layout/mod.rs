@@ -20,7 +20,7 @@ mod merge;
 pub mod scalar;
 pub mod versions;
 
-use lattice::{Kind, MAX_NAME_BYTES, Op, Origin, Text, Write};
+use hence_lattice::{Kind, MAX_NAME_BYTES, Op, Origin, Text, Write};
 pub use merge::Merger;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 

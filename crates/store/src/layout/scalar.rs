@@ -1,6 +1,6 @@
 //! Registers, counters and maxima. Each is a head alone, which a fold writes without reading.
 
-use lattice::{Count, Kind, Op, Value};
+use hence_lattice::{Count, Kind, Op, Value};
 
 use super::Delta;
 use crate::engine::pack::text;

@@ -1,8 +1,8 @@
 //! Versions. The head lists their stamps, and each value is a part that its stamp names. Any number
 //! of writers may put at once, so the values together may be of any size.
 
-use causal::Stamp;
-use lattice::{Json, Op, Versions};
+use hence_causal::Stamp;
+use hence_lattice::{Json, Op, Versions};
 
 use super::Delta;
 use crate::engine::pack::{Packed, text};

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
-use lattice::{Place, Span};
-use wire::Moment;
+use hence_lattice::{Place, Span};
+use hence_wire::Moment;
 
 /// Rates are smoothed over about this long, so that a burst moves no range.
 const SMOOTHING: Duration = Duration::from_secs(20);

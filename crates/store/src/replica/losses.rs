@@ -1,15 +1,15 @@
-//! Going past records that a ledger has lost. See [`wire::loss`].
+//! Going past records that a ledger has lost. See [`hence_wire::loss`].
 //!
 //! The frontier stops where the ledger's stream does. The store says what it has, once that is on its disk, and
 //! waits for the map to say what is kept. Its spans that hold more or less than that stop being whole (rule 92). Their rows
 //! are set aside until a copy has come, since there may be only one store to copy from (rule 140).
 
-use causal::{LedgerId, Time};
-use lattice::Span;
-use lattice::spans::Spans;
-use wire::loss::{Prefix, Remnant};
-use wire::map::NodeId;
-use wire::message::replicate::Stretch;
+use hence_causal::{LedgerId, Time};
+use hence_lattice::Span;
+use hence_lattice::spans::Spans;
+use hence_wire::loss::{Prefix, Remnant};
+use hence_wire::map::NodeId;
+use hence_wire::message::replicate::Stretch;
 
 use super::Replica;
 use crate::engine::Standing;
@@ -107,7 +107,7 @@ impl Replica {
         }
     }
 
-    /// See [`wire::message::control::Missing::is_settling`].
+    /// See [`hence_wire::message::control::Missing::is_settling`].
     pub(super) fn is_settling(&self) -> bool {
         let is_before =
             |history: &History| self.map.lost_records().any(|(_, it)| history.frontier() < it.through);

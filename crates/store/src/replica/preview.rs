@@ -4,9 +4,9 @@
 //! it makes the same fold in memory, and follows the ledgers on top of that. This serves reads and nothing else: it is
 //! never reported as durable, copied or folded. It goes when the real fold has been committed (rule 145).
 
-use causal::Time;
-use follow::Follower;
-use lattice::spans::Spans;
+use hence_causal::Time;
+use hence_follow::Follower;
+use hence_lattice::spans::Spans;
 
 use super::write::BulkRecord;
 use crate::engine::{Engine, Result, Rows, Slice};

@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lattice::spans::Spans;
-use lattice::{Family, Kind, Place, Span};
+use hence_lattice::spans::Spans;
+use hence_lattice::{Family, Kind, Place, Span};
 
 use crate::engine::pack::text;
 use crate::engine::{
@@ -85,7 +85,7 @@ pub fn lend(
     engine: &Engine,
     set_aside: &[SetAside],
     spans: &Spans,
-    asked: &[lattice::Key],
+    asked: &[hence_lattice::Key],
 ) -> Result<Export> {
     let (mut all, mut lacking, mut sound) = (Vec::new(), spans.clone(), Sound::default());
     for kept in set_aside {
@@ -109,13 +109,13 @@ pub fn lend(
 }
 
 /// The keys of some rows, for a lender to be asked about. It cuts `spans` short if they are too many.
-pub fn keys_to_ask(rows: &[Slice], spans: &mut Spans) -> Result<Vec<lattice::Key>> {
+pub fn keys_to_ask(rows: &[Slice], spans: &mut Spans) -> Result<Vec<hence_lattice::Key>> {
     let keys = legible_keys(&[Run::new(0, rows.to_vec())], spans, &Reader::new(Rows::default(), Mode::Scan))?;
     if let Some(&(last, ..)) = keys.iter().nth(MAX_ASKED_KEYS) {
         *spans = spans.within(Span { last, ..Span::ALL }).collect();
     }
     let asked = keys.into_iter().filter(|(place, ..)| spans.contains(*place));
-    asked.map(|(_, id, family)| Ok(lattice::Key { family, id: text(&id)?.into() })).collect()
+    asked.map(|(_, id, family)| Ok(hence_lattice::Key { family, id: text(&id)?.into() })).collect()
 }
 
 /// The `own` rows of `spans`, in which each key that is `lent` has taken the place of the same, unless that is `kept`.

@@ -7,9 +7,9 @@
 
 use std::time::Duration;
 
-use causal::Time;
-use wire::map::{Map, NodeId, Role};
-use wire::{Moment, Settings};
+use hence_causal::Time;
+use hence_wire::map::{Map, NodeId, Role};
+use hence_wire::{Moment, Settings};
 
 use crate::history::Generation;
 

@@ -12,9 +12,9 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use lattice::spans::Spans;
-use lattice::{Family, Place, Record, Span};
-use medium::budget::Pacer;
+use hence_disk::budget::Pacer;
+use hence_lattice::spans::Spans;
+use hence_lattice::{Family, Place, Record, Span};
 
 use crate::engine::{
     Cell, Engine, Fault, Imports, Mode, Reader, Result, RowKey, Rows, RunCursor, RunWriter, Slice,

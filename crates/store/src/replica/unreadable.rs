@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lattice::Span;
-use lattice::spans::Spans;
+use hence_lattice::Span;
+use hence_lattice::spans::Spans;
 
 use super::salvage::{Keys, sound_keys};
 use crate::engine::{Engine, MemoryDisk, Pass, Result};

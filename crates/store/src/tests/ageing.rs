@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use lattice::{Family, Kind, Op, Write};
-use wire::Settings;
-use world::Random;
+use hence_lattice::{Family, Kind, Op, Write};
+use hence_simnet::Random;
+use hence_wire::Settings;
 
 use super::cluster::Cluster;
 use super::faults::seeds;

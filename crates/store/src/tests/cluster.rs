@@ -4,19 +4,19 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use causal::{Stamp, Time, View};
-use follow::{Identity, Uplink};
-use lattice::{Discard, Origin, Place, Record, Span, Write};
-use wire::loss::Loss;
-use wire::map::{Epoch, Map, Member, Node, NodeId, Role};
-use wire::message::admin::{Admin, Command, Edit, Reply, Status};
-use wire::message::append::{Append, Issued, Verdict};
-use wire::message::control::{Amendment, Detail, LedgerReport, Report};
-use wire::message::publish::Publish;
-use wire::message::read::{Query, Read, Want};
-use wire::message::replicate::{Part, Replicate, Step, Stretch};
-use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
-use world::{Host, World};
+use hence_causal::{Stamp, Time, View};
+use hence_follow::{Identity, Uplink};
+use hence_lattice::{Discard, Origin, Place, Record, Span, Write};
+use hence_simnet::{Host, World};
+use hence_wire::loss::Loss;
+use hence_wire::map::{Epoch, Map, Member, Node, NodeId, Role};
+use hence_wire::message::admin::{Admin, Command, Edit, Reply, Status};
+use hence_wire::message::append::{Append, Issued, Verdict};
+use hence_wire::message::control::{Amendment, Detail, LedgerReport, Report};
+use hence_wire::message::publish::Publish;
+use hence_wire::message::read::{Query, Read, Want};
+use hence_wire::message::replicate::{Part, Replicate, Step, Stretch};
+use hence_wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 
 use super::model::Model;
 use crate::{MemoryDisk, Store, Verify};
@@ -167,7 +167,7 @@ impl Machine for Ledger {
 pub struct Cluster {
     pub world: World,
     pub stores: Vec<(Host, MemoryDisk)>,
-    registry: registry::Memory,
+    registry: hence_registry::Memory,
     controller: Address,
     controller_host: Host,
     /// The closed time that is on the controller's disk.
@@ -209,14 +209,15 @@ impl Cluster {
             store_memory_bytes: Some(world.random().pick(&[200 << 10, 1 << 20, 1 << 30])),
             ..Settings::default()
         };
-        let mut map = control::found([7; 32], settings, 1, hosts.iter().enumerate().map(node).collect());
+        let mut map =
+            hence_control::found([7; 32], settings, 1, hosts.iter().enumerate().map(node).collect());
         let (controller, ledger) = (hosts[stores].address(1), hosts[stores + 1].address(1));
         let members = vec![Member { node: stores as NodeId + 2, disk: 1, run: 1 }];
         map.ledgers[0] = Epoch { number: 1, members, ..Epoch::default() };
 
         let mut cluster = Cluster {
             stores: hosts[..stores].iter().map(|&host| (host, MemoryDisk::default())).collect(),
-            registry: registry::Memory::new(map),
+            registry: hence_registry::Memory::new(map),
             controller,
             controller_host: hosts[stores],
             noted: Arc::default(),
@@ -229,7 +230,7 @@ impl Cluster {
         let machine = Ledger {
             uplink: Uplink::new(cluster.identity(stores + 1), Role::Ledger),
             model: Model::new(cluster.world.random().fork(), 90),
-            closed: world::GENESIS,
+            closed: hence_simnet::GENESIS,
             trimmed: Time::ZERO,
             trims: true,
             stalled: false,
@@ -273,15 +274,16 @@ impl Cluster {
     pub fn restore_registry(&mut self, map: Map, stores: usize) {
         self.stop_controller();
         self.stores[..stores].iter().for_each(|&(host, _)| self.world.kill(host));
-        self.registry = registry::Memory::new(map);
+        self.registry = hence_registry::Memory::new(map);
         self.start_controller();
         (0..stores).for_each(|store| self.start(store));
     }
 
     pub fn start_controller(&mut self) {
         let (saved, noted) = (*self.noted.lock().unwrap(), self.noted.clone());
-        let machine = control::Controller::new(self.identity(self.stores.len()), self.registry.client())
-            .remembering_closed(saved, Box::new(move |time| *noted.lock().unwrap() = time));
+        let machine =
+            hence_control::Controller::new(self.identity(self.stores.len()), self.registry.client())
+                .remembering_closed(saved, Box::new(move |time| *noted.lock().unwrap() = time));
         self.world.start(self.controller_host, self.controller, machine);
     }
 

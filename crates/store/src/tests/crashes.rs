@@ -6,14 +6,14 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use causal::Time;
-use lattice::spans::Spans;
-use lattice::{Kind, Place, Span};
-use wire::import::{Import, Phase, Position};
-use wire::map::Declaration;
-use wire::message::import::{Piece, Stage};
-use wire::{Io, Message, Moment, Peer};
-use world::Random;
+use hence_causal::Time;
+use hence_lattice::spans::Spans;
+use hence_lattice::{Kind, Place, Span};
+use hence_simnet::Random;
+use hence_wire::import::{Import, Phase, Position};
+use hence_wire::map::Declaration;
+use hence_wire::message::import::{Piece, Stage};
+use hence_wire::{Io, Message, Moment, Peer};
 
 use super::faults::seeds;
 use super::jobs::{Held, Jobs};
@@ -126,7 +126,7 @@ fn what_an_import_has_staged_and_prepared_outlasts_a_crash_at_any_operation() {
     let position = |batches| Position { batches, hash: batches.into() };
     let declaration = Declaration { kind: Kind::Register, keep: u64::MAX };
     let import = Import {
-        id: world::GENESIS,
+        id: hence_simnet::GENESIS,
         app: "test".into(),
         name: "".into(),
         families: [("family".into(), declaration)].into(),

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use lattice::{Key, Kind, Selector};
-use wire::message::read::{Query, Read, Want};
-use wire::{Message, Peer};
+use hence_lattice::{Key, Kind, Selector};
+use hence_wire::message::read::{Query, Read, Want};
+use hence_wire::{Message, Peer};
 
 use super::cluster::Cluster;
 use super::model::family;

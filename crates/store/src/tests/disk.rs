@@ -5,10 +5,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use causal::Time;
-use lattice::spans::Spans;
-use lattice::{Kind, Op, Place, Span};
-use world::Random;
+use hence_causal::Time;
+use hence_lattice::spans::Spans;
+use hence_lattice::{Kind, Op, Place, Span};
+use hence_simnet::Random;
 
 use super::model::Model;
 use super::rows::{NEVER, compact, exported, fold_into, get, hashes, open, put, write};
@@ -19,7 +19,7 @@ fn files(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let mut files: Vec<_> =
         paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect();
-    files.retain(|path| !path.ends_with(medium::Ballast::NAME));
+    files.retain(|path| !path.ends_with(hence_disk::Ballast::NAME));
     files.sort();
     files
 }
@@ -209,7 +209,7 @@ fn a_purge_removes_all_that_was_deleted_overwritten_or_trimmed() {
 #[test]
 fn a_disk_that_is_three_quarters_full_frees_what_is_deleted_or_shed() {
     for bytes in [500, 3000] {
-        let volume = medium::Volume::default();
+        let volume = hence_disk::Volume::default();
         let disk = MemoryDisk::on(volume.clone());
         let engine = open(&disk);
         for round in 0..30 {
@@ -221,7 +221,7 @@ fn a_disk_that_is_three_quarters_full_frees_what_is_deleted_or_shed() {
         write(&engine, Kind::Register, (0..1200).step_by(4).map(|id| (id.to_string(), Op::Assign(None))));
         let third = Span { first: Place(0), last: Place(u64::MAX / 3) };
         engine.commit(|version| version.remove(&third.into())).unwrap();
-        let limits = Limits::new(u64::MAX, NEVER, Some(wire::Space::default()), 0);
+        let limits = Limits::new(u64::MAX, NEVER, Some(hence_wire::Space::default()), 0);
         let mut collector = Collector::default();
         while compaction::step(&engine, limits, &mut collector).unwrap() {}
         assert!(disk.bytes() < before * 6 / 10, "{} of {before} bytes", disk.bytes());

@@ -3,13 +3,13 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use lattice::spans::Spans;
-use lattice::{Family, Key, Kind, Op, Place, Selector, Span, Value, Write};
-use wire::Message;
-use wire::map::{Map, Range};
-use wire::message::read::Want;
-use wire::message::survey::{Content, Sample, Survey};
-use world::Fate;
+use hence_lattice::spans::Spans;
+use hence_lattice::{Family, Key, Kind, Op, Place, Selector, Span, Value, Write};
+use hence_simnet::Fate;
+use hence_wire::Message;
+use hence_wire::map::{Map, Range};
+use hence_wire::message::read::Want;
+use hence_wire::message::survey::{Content, Sample, Survey};
 
 use super::cluster::Cluster;
 use super::model::family;
@@ -64,7 +64,7 @@ fn verify_finds_a_replica_that_differs_or_is_down() {
 /// What `hence verify` says under writes, while each fold takes 20 s.
 fn problems_with_slow_folds(memory_bytes: u64) -> Vec<String> {
     let mut cluster = Cluster::new(1, 3, 3);
-    cluster.set(wire::Settings { store_memory_bytes: Some(memory_bytes), ..cluster.map().settings });
+    cluster.set(hence_wire::Settings { store_memory_bytes: Some(memory_bytes), ..cluster.map().settings });
     cluster.run(seconds(1));
     crate::workers::FOLD_TIME.set(seconds(20));
     cluster.run(seconds(4));
@@ -163,7 +163,7 @@ fn snapshots_stay_readable_while_the_frontier_stands_and_a_wiped_store_is_filled
     cluster.with_ledger(|ledger| ledger.stalled = true);
     cluster.run(seconds(5));
     let (status, key) = (cluster.status(), Key { family: family(Kind::Counter), id: "".into() });
-    let earlier = wire::message::admin::Status { frontier: status.frontier - seconds(1) / 2, ..status };
+    let earlier = hence_wire::message::admin::Status { frontier: status.frontier - seconds(1) / 2, ..status };
     assert!(
         cluster
             .operate(Lookup::new(&earlier, Want { key, selector: Selector::Whole }), Lookup::outcome)
@@ -462,9 +462,9 @@ fn verify_fails_if_two_copies_are_on_one_machine() {
     let mut status = cluster.status();
     let map = std::sync::Arc::make_mut(&mut status.map);
     // A node's first role tells its machine. This way its store stays where it can be asked.
-    let neighbour = map.address(1, wire::map::Role::Store).unwrap();
-    map.nodes.get_mut(&2).unwrap().roles.insert(wire::map::Role::Gateway, neighbour);
-    map.ledgers[0].members = (1..=3).map(|node| wire::map::Member { node, disk: 0, run: 0 }).collect();
+    let neighbour = map.address(1, hence_wire::map::Role::Store).unwrap();
+    map.nodes.get_mut(&2).unwrap().roles.insert(hence_wire::map::Role::Gateway, neighbour);
+    map.ledgers[0].members = (1..=3).map(|node| hence_wire::map::Member { node, disk: 0, run: 0 }).collect();
     let ranges = map.ranges.len();
     let problems = cluster.operate(Verify::new(status), Verify::outcome).problems;
     assert_eq!(problems.iter().filter(|it| it.contains("not on three machines")).count(), ranges + 1);
@@ -476,8 +476,8 @@ fn a_move_gets_past_a_slow_source_that_lacks_the_range() {
     let mut cluster = Cluster::new(1, 3, 4);
     cluster.run(Duration::from_secs(3));
     cluster.world.set_filter(|envelope| match envelope.message {
-        wire::Message::Survey(_) => world::Fate::Break,
-        _ => world::Fate::Deliver,
+        hence_wire::Message::Survey(_) => hence_simnet::Fate::Break,
+        _ => hence_simnet::Fate::Deliver,
     });
     cluster.drain(3, false);
     cluster.drain(0, true);
@@ -491,12 +491,12 @@ fn a_move_gets_past_a_slow_source_that_lacks_the_range() {
     super::damage::restart(&mut cluster, source, crate::MemoryDisk::wipe);
     cluster.world.set_delay(hosts[0], hosts[1], Duration::from_millis(300)..Duration::from_millis(301));
     cluster.world.set_filter(move |envelope| match envelope.message {
-        wire::Message::Survey(wire::message::survey::Survey::Begin { .. })
+        hence_wire::Message::Survey(hence_wire::message::survey::Survey::Begin { .. })
             if envelope.from.ip() == hosts[0].address(0).ip() =>
         {
-            world::Fate::Hold
+            hence_simnet::Fate::Hold
         }
-        _ => world::Fate::Deliver,
+        _ => hence_simnet::Fate::Deliver,
     });
     cluster.run(Duration::from_secs(8));
     assert!(cluster.map().range_of(range.span.first).unwrap().replicas.contains(&planned.to));

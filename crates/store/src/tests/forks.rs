@@ -1,8 +1,8 @@
 //! A ledger has forked, and a store has folded a write of the other branch (rule 72).
 
-use wire::loss::Loss;
-use wire::map::{Branch, Epoch};
-use wire::message::replicate::Stretch;
+use hence_wire::loss::Loss;
+use hence_wire::map::{Branch, Epoch};
+use hence_wire::message::replicate::Stretch;
 
 use super::cluster::Cluster;
 use super::damage::{assert_whole, has_value, put_extra, recover, seconds, start_all};

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lattice::{Kind, Op, Place, Span};
-use wire::Space;
-use world::Random;
+use hence_lattice::{Kind, Op, Place, Span};
+use hence_simnet::Random;
+use hence_wire::Space;
 
 use super::rows::{NEVER, get, hashes, open, put, write};
 use crate::compaction::{self, Collector, Limits};
@@ -156,8 +156,8 @@ fn a_purge_rewrites_only_where_something_has_died() {
         let mut rig = Rig::new(Duration::from_secs(DAY));
         rig.second(Kind::Register, [put("key", "secret", bytes)]);
         rig.load(10_000_000 / bytes, 100, bytes);
-        rig.second(Kind::Counter, [("count".into(), Op::Add(lattice::Count(1)))]);
-        rig.second(Kind::Counter, [("count".into(), Op::Add(lattice::Count(1)))]);
+        rig.second(Kind::Counter, [("count".into(), Op::Add(hence_lattice::Count(1)))]);
+        rig.second(Kind::Counter, [("count".into(), Op::Add(hence_lattice::Count(1)))]);
         let quiet: u64 = rig.idle(DAY).iter().sum();
         rig.second(Kind::Register, [delete("key")]);
         let purged: u64 = rig.idle(DAY).iter().sum();
@@ -278,7 +278,7 @@ fn whatever_dies_whenever_it_does_leaves_the_disk_in_time() {
 #[test]
 fn a_store_may_have_more_files_than_it_may_open() {
     const LIMIT: u64 = 64;
-    if medium::open_file_limit() > LIMIT {
+    if hence_disk::open_file_limit() > LIMIT {
         let name = std::thread::current().name().unwrap().to_string();
         let mut command = std::process::Command::new("sh");
         command.arg("-c").arg(format!("ulimit -n {LIMIT} && exec \"$0\" --exact {name}"));
@@ -300,7 +300,7 @@ fn a_store_may_have_more_files_than_it_may_open() {
 }
 
 /// Compacts for a day, on a disk that is four fifths full.
-fn purge_with_little_room(engine: &Engine, volume: &medium::Volume) {
+fn purge_with_little_room(engine: &Engine, volume: &hence_disk::Volume) {
     volume.resize(volume.used() * 5 / 4);
     let (limits, mut collector) =
         (Limits::new(u64::MAX, Duration::from_secs(DAY), None, 0), Collector::default());
@@ -313,7 +313,7 @@ fn purge_with_little_room(engine: &Engine, volume: &medium::Volume) {
 /// One set is larger than the room that is left, and lies in enough runs to be due a merge.
 #[test]
 fn a_key_that_is_too_large_to_merge_does_not_stop_the_purging_of_others() {
-    let volume = medium::Volume::default();
+    let volume = hence_disk::Volume::default();
     let disk = MemoryDisk::on(volume.clone());
     let mut engine = open(&disk);
     engine.sizes.table = 16 << 10;
@@ -330,7 +330,7 @@ fn a_key_that_is_too_large_to_merge_does_not_stop_the_purging_of_others() {
 /// Others are written, overwritten and deleted round it, and it loses members of its own. In the end there is room.
 #[test]
 fn a_key_that_was_passed_over_is_whole_and_is_purged_once_there_is_room() {
-    let volume = medium::Volume::default();
+    let volume = hence_disk::Volume::default();
     let disk = MemoryDisk::on(volume.clone());
     let mut engine = open(&disk);
     engine.sizes.table = 16 << 10;
@@ -366,7 +366,7 @@ fn a_key_that_was_passed_over_is_whole_and_is_purged_once_there_is_room() {
 #[test]
 #[should_panic(expected = "a deleted value stays")]
 fn known_issue_a_key_that_is_too_large_to_rewrite_keeps_deleted_data_in_its_file() {
-    let volume = medium::Volume::default();
+    let volume = hence_disk::Volume::default();
     let disk = MemoryDisk::on(volume.clone());
     let mut engine = open(&disk);
     engine.sizes.table = 16 << 10;

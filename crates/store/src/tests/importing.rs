@@ -5,14 +5,14 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::Time;
-use lattice::{Kind, Write};
-use wire::import::{Import, Phase, Position};
-use wire::map::{App, CodeId, Declaration, Map, Node, Role, Scale};
-use wire::message::admin::{Admin, Command, Reply, Status};
-use wire::message::import::Stage;
-use wire::{Address, Machine, Message, Moment, Peer, Settings};
-use world::Fate;
+use hence_causal::Time;
+use hence_lattice::{Kind, Write};
+use hence_simnet::Fate;
+use hence_wire::import::{Import, Phase, Position};
+use hence_wire::map::{App, CodeId, Declaration, Map, Node, Role, Scale};
+use hence_wire::message::admin::{Admin, Command, Reply, Status};
+use hence_wire::message::import::Stage;
+use hence_wire::{Address, Machine, Message, Moment, Peer, Settings};
 
 use super::cluster::Cluster;
 use super::damage::{prepare_deletion, restart, seconds};
@@ -116,7 +116,7 @@ fn map_with(controller: Address) -> Map {
         roles: [(Role::Controller, controller)].into(),
         ..Node::default()
     };
-    control::found([0; 32], Settings::default(), 1, vec![node])
+    hence_control::found([0; 32], Settings::default(), 1, vec![node])
 }
 
 /// Has the controller of `map` say that the command's edit is done, and has made that map.
@@ -133,7 +133,7 @@ fn hear(importer: &mut Importer<Slow>, map: Map) {
 
 #[test]
 fn an_edit_quotes_its_controllers_clock_so_that_it_is_not_made_late() {
-    let mut world = world::World::new(1);
+    let mut world = hence_simnet::World::new(1);
     let (controller, host) = (world.add_probe("controller"), world.add_host("command"));
     let request = ImportRequest { app: "test".into(), name: "".into(), part: 0, parts: 1, window_bytes: 1 };
     world.start(

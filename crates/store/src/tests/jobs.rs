@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use causal::Time;
-use lattice::spans::Spans;
-use lattice::{Place, Record, Span};
-use world::Random;
+use hence_causal::Time;
+use hence_lattice::spans::Spans;
+use hence_lattice::{Place, Record, Span};
+use hence_simnet::Random;
 
 use super::model::Model;
 use super::rows::{NEVER, exported, fold_into, open};
@@ -103,7 +103,7 @@ impl Jobs {
     /// A step of compaction, under limits that call for each kind of step in time.
     pub fn compact(&mut self) -> Job {
         let purge_after = self.random.pick(&[NEVER, NEVER, NEVER, Duration::ZERO]);
-        let full = self.random.one_in(4).then(wire::Space::default);
+        let full = self.random.one_in(4).then(hence_wire::Space::default);
         Job::Compact(Limits::new(u64::MAX, purge_after, full, 0))
     }
 

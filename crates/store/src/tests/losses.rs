@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use causal::Time;
-use lattice::spans::Spans;
-use lattice::{Family, Kind, Op, Place, Span, Value, Write};
-use wire::import::{Import, Phase};
-use wire::loss::{Kept, Prefix, Settlement};
-use wire::map::{MAX_KEPT_SPANS, Map};
-use wire::message::replicate::Stretch;
+use hence_causal::Time;
+use hence_lattice::spans::Spans;
+use hence_lattice::{Family, Kind, Op, Place, Span, Value, Write};
+use hence_wire::import::{Import, Phase};
+use hence_wire::loss::{Kept, Prefix, Settlement};
+use hence_wire::map::{MAX_KEPT_SPANS, Map};
+use hence_wire::message::replicate::Stretch;
 
 use super::cluster::Cluster;
 use super::damage::{
@@ -102,10 +102,12 @@ fn a_loss_of_which_no_store_had_anything_makes_none_copy() {
     cut_power(&mut cluster);
     cluster.with_ledger(|ledger| ledger.lose(Stretch { after, through: ledger.closed }));
     cluster.world.set_filter(|envelope| {
-        let is_copy =
-            matches!(envelope.message, wire::Message::Survey(wire::message::survey::Survey::Begin { .. }));
+        let is_copy = matches!(
+            envelope.message,
+            hence_wire::Message::Survey(hence_wire::message::survey::Survey::Begin { .. })
+        );
         assert!(!is_copy, "a store copies");
-        world::Fate::Deliver
+        hence_simnet::Fate::Deliver
     });
     start_all(&mut cluster);
     cluster.run(seconds(3));
@@ -144,9 +146,11 @@ fn rule_123_copied_rows_claim_no_record_that_their_source_has_folded_since() {
     let copier = cluster.stores[0].0.address(0).ip();
     let hold = |cluster: &mut Cluster, records: bool, copies: bool| {
         cluster.world.set_filter(move |envelope| match envelope.message {
-            wire::Message::Publish(_) if records && envelope.to.ip() == copier => world::Fate::Hold,
-            wire::Message::Survey(_) if copies => world::Fate::Hold,
-            _ => world::Fate::Deliver,
+            hence_wire::Message::Publish(_) if records && envelope.to.ip() == copier => {
+                hence_simnet::Fate::Hold
+            }
+            hence_wire::Message::Survey(_) if copies => hence_simnet::Fate::Hold,
+            _ => hence_simnet::Fate::Deliver,
         });
         cluster.world.run_for(Duration::from_millis(400));
     };
@@ -273,8 +277,8 @@ fn return_with_all_of_a_hole(seed: u64, is_mended_late: bool) {
     if is_mended_late {
         // They find that they cannot read the rows before they come to the hole.
         cluster.world.set_filter(|envelope| match envelope.message {
-            wire::Message::Publish(_) => world::Fate::Hold,
-            _ => world::Fate::Deliver,
+            hence_wire::Message::Publish(_) => hence_simnet::Fate::Hold,
+            _ => hence_simnet::Fate::Deliver,
         });
         (0..2).for_each(|store| cluster.start(store));
         cluster.world.run_for(seconds(2));
@@ -405,8 +409,8 @@ fn known_issue_a_request_that_a_ledger_has_lost_may_be_kept_in_part() {
 
 fn break_copies(cluster: &mut Cluster) {
     cluster.world.set_filter(|envelope| match envelope.message {
-        wire::Message::Survey(_) => world::Fate::Break,
-        _ => world::Fate::Deliver,
+        hence_wire::Message::Survey(_) => hence_simnet::Fate::Break,
+        _ => hence_simnet::Fate::Deliver,
     });
 }
 
@@ -477,7 +481,7 @@ fn a_salvage_loses_no_later_write_to_an_import_or_a_restart() {
     for seed in super::faults::seeds(12) {
         println!("seed {seed}");
         let mut cluster = with_the_store_ahead_lost();
-        let (mut random, id) = (world::Random::new(seed), cluster.ledger().closed);
+        let (mut random, id) = (hence_simnet::Random::new(seed), cluster.ledger().closed);
         (0..3).for_each(|store| restart(&mut cluster, store, |disk| prepare_deletion(disk, id)));
         put_unread(&mut cluster, &["deleted", "since"]);
         cluster.world.run_for(seconds(2));
@@ -561,7 +565,7 @@ fn known_issue_a_salvage_drops_a_write_that_stores_had_kept_of_a_loss() {
     let counter = Family::new("test", "another", Kind::Counter);
     let add = |ids: &[&str]| Write {
         family: counter,
-        op: Op::Add(lattice::Count(1)),
+        op: Op::Add(hence_lattice::Count(1)),
         ids: ids.iter().map(|&id| id.into()).collect(),
     };
     let op = Op::Assign(Some(format!("\"value of large.{}\"", " ".repeat(20_000)).as_str().into()));
@@ -577,15 +581,15 @@ fn known_issue_a_salvage_drops_a_write_that_stores_had_kept_of_a_loss() {
     recover(&mut cluster);
     cluster.run(seconds(4));
     let [sound, whole] = ["lost", "whole"].map(|id| value(&mut cluster, counter, id).unwrap());
-    assert_eq!(whole, Value::Counter(lattice::Count(2)));
-    assert_ne!(sound, Value::Counter(lattice::Count(0)));
+    assert_eq!(whole, Value::Counter(hence_lattice::Count(2)));
+    assert_ne!(sound, Value::Counter(hence_lattice::Count(0)));
     assert_eq!(sound, whole, "the sound key lacks the write");
 }
 
 /// The ledger still has a put, and has lost the delete that followed. The id's only value is damaged on every store.
 fn keeps_a_delete_that_only_stores_have(is_merged: bool) -> bool {
     let mut cluster = Cluster::new(1, 3, 3);
-    cluster.set(wire::Settings { purge_after: seconds(3600), ..cluster.map().settings });
+    cluster.set(hence_wire::Settings { purge_after: seconds(3600), ..cluster.map().settings });
     let write = |name: &str, text: Option<&str>| {
         let (family, op) = (Family::new("test", name, Kind::Register), Op::Assign(text.map(Into::into)));
         Write { family, op, ids: ["lost".into()].into() }
@@ -603,7 +607,7 @@ fn keeps_a_delete_that_only_stores_have(is_merged: bool) -> bool {
     cluster.world.run_for(Duration::from_millis(20));
     keep_a_lost_write(&mut cluster, write("extra", None));
     if is_merged {
-        cluster.set(wire::Settings { purge_after: seconds(10), ..cluster.map().settings });
+        cluster.set(hence_wire::Settings { purge_after: seconds(10), ..cluster.map().settings });
         cluster.run(seconds(15));
     }
     assert_eq!(has_value(&mut cluster, "lost"), Some(false));
@@ -680,7 +684,7 @@ fn rule_301_a_lender_empties_only_the_keys_that_it_knows_to_be_empty() {
     let write = |family, op| Write { family, op, ids: ["lost".into()].into() };
     cluster.with_ledger(|ledger| {
         ledger.extra_writes = vec![
-            write(counter, Op::Add(lattice::Count(5))),
+            write(counter, Op::Add(hence_lattice::Count(5))),
             write(feed, Op::Append { entry: "1".into(), keep: 10 }),
             write(set, Op::Insert("member".into())),
         ]
@@ -690,13 +694,13 @@ fn rule_301_a_lender_empties_only_the_keys_that_it_knows_to_be_empty() {
         [feed, set, Family::new("test", "a", Kind::Register), Family::new("test", "b", Kind::Register)];
     let before = others.map(|family| value(&mut cluster, family, "lost").unwrap());
     cluster.world.kill(cluster.stores[0].0);
-    keep_a_lost_write(&mut cluster, write(counter, Op::Add(lattice::Count(-5))));
+    keep_a_lost_write(&mut cluster, write(counter, Op::Add(hence_lattice::Count(-5))));
     (1..3).for_each(|store| corrupt(&mut cluster, store, "a"));
     corrupt(&mut cluster, 0, "b");
     cluster.run(seconds(8));
     recover(&mut cluster);
     cluster.run(seconds(5));
-    assert_eq!(value(&mut cluster, counter, "lost"), Some(Value::Counter(lattice::Count(0))));
+    assert_eq!(value(&mut cluster, counter, "lost"), Some(Value::Counter(hence_lattice::Count(0))));
     assert!(others.map(|family| value(&mut cluster, family, "lost").unwrap()) == before, "a key has changed");
 }
 
@@ -819,7 +823,7 @@ fn lose_what_only_damaged_rows_have(is_found_first: bool) {
     assert!(has_value(&mut cluster, "lost").unwrap(), "a write that one store could read is gone");
     let large = value(&mut cluster, Family::new("test", "large", Kind::Register), "lost");
     assert!(
-        matches!(large, Some(lattice::Value::Register(Some(_)))),
+        matches!(large, Some(hence_lattice::Value::Register(Some(_)))),
         "the key that it could not read is gone"
     );
     cluster.with_ledger(|ledger| (ledger.trims, ledger.is_idle) = (true, false));

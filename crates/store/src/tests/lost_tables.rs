@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use lattice::{Place, Span};
-use wire::Settings;
-use wire::map::NodeId;
+use hence_lattice::{Place, Span};
+use hence_wire::Settings;
+use hence_wire::map::NodeId;
 
 use super::cluster::Cluster;
 use super::damage::{

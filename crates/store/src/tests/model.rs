@@ -1,12 +1,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use causal::{Stamp, Time, View};
-use lattice::{
+use hence_causal::{Stamp, Time, View};
+use hence_lattice::{
     Count, Elements, Family, Json, Key, Kind, Op, Origin, Place, Record, Selector, Span, Text, Value, Write,
 };
-use wire::message::read::{Fill, Want};
-use world::Random;
+use hence_simnet::Random;
+use hence_wire::message::read::{Fill, Want};
 
 const NAMES: usize = 90;
 
@@ -149,7 +149,7 @@ impl Model {
                     adds.collapse(horizon);
                     // It is marked if others were there when it was collapsed, which depends on when that was.
                     adds.restamp_oldest(|it| {
-                        if it.time() <= horizon { causal::Stamp::new(it.time(), 0) } else { it }
+                        if it.time() <= horizon { hence_causal::Stamp::new(it.time(), 0) } else { it }
                     });
                     adds
                 }),
@@ -165,7 +165,7 @@ impl Model {
     }
 }
 
-fn is_part_of<T: lattice::Element + PartialEq>(
+fn is_part_of<T: hence_lattice::Element + PartialEq>(
     part: &Elements<T>,
     all: &Elements<T>,
     plain: impl Fn(&T) -> T,

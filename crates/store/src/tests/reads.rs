@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Stamp, Time, View};
-use lattice::spans::Spans;
-use lattice::{Key, Kind, Op, Origin, Place, Record, Selector, Span, Value, Write};
-use wire::Moment;
-use wire::message::read::Want;
-use world::Random;
+use hence_causal::{Stamp, Time, View};
+use hence_lattice::spans::Spans;
+use hence_lattice::{Key, Kind, Op, Origin, Place, Record, Selector, Span, Value, Write};
+use hence_simnet::Random;
+use hence_wire::Moment;
+use hence_wire::message::read::Want;
 
 use super::model::{Model, family};
 use super::rows::{NEVER, exported, fold_into, fold_with_horizon, hashes, open, write};
@@ -172,7 +172,7 @@ fn a_page_that_begins_with_very_many_removed_members_is_left_to_a_worker() {
     let (engine, member) = (open(&MemoryDisk::default()), |index: u32| format!("{index:05}").into());
     write(&engine, Kind::Set, (0..6000).map(|index| ("id".into(), Op::Insert(member(index)))));
     write(&engine, Kind::Set, (0..5000).map(|index| ("id".into(), Op::Remove(member(index)))));
-    let key = Key { family: lattice::Family(Kind::Set as u64), id: "id".into() };
+    let key = Key { family: hence_lattice::Family(Kind::Set as u64), id: "id".into() };
     let want = Want { key, selector: Selector::Page { after: None, limit: 1 } };
     let mut history = History::new(engine.version().rows(), Time::ZERO, Span::ALL.into());
     let mut read =
@@ -193,7 +193,8 @@ fn a_page_that_begins_with_very_many_removed_members_is_left_to_a_worker() {
 
 #[test]
 fn a_page_that_begins_with_very_many_unfolded_removes_is_left_to_a_worker() {
-    let (family, member) = (lattice::Family(Kind::Set as u64), |index: u32| format!("{index:05}").into());
+    let (family, member) =
+        (hence_lattice::Family(Kind::Set as u64), |index: u32| format!("{index:05}").into());
     let record = |time, ops: Vec<Op>| {
         let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::at(Time(time - 1)) };
         let write = |op| Write { family, op, ids: ["id".into()].into() };

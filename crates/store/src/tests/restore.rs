@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wire::map::{Map, NodeId};
+use hence_wire::map::{Map, NodeId};
 
 use super::cluster::Cluster;
 

@@ -4,13 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Stamp, Time, View};
-use lattice::{Kind, Op, Origin, Record, Span, Value, Write};
-use medium::Volume;
-use wire::message::control::Control;
-use wire::message::replicate::Stretch;
-use wire::{Message, Settings, Space};
-use world::Fate;
+use hence_causal::{Stamp, Time, View};
+use hence_disk::Volume;
+use hence_lattice::{Kind, Op, Origin, Record, Span, Value, Write};
+use hence_simnet::Fate;
+use hence_wire::message::control::Control;
+use hence_wire::message::replicate::Stretch;
+use hence_wire::{Message, Settings, Space};
 
 use super::cluster::Cluster;
 use super::damage::{
@@ -32,7 +32,7 @@ fn with_large_values(percent: u64) -> Cluster {
 fn filled(mut cluster: Cluster, percent: u64) -> Cluster {
     cluster.set(Settings { disk_reserve_bytes: 0, ..cluster.map().settings });
     let large = Op::Assign(Some("1".repeat(20_000).as_str().into()));
-    let family = lattice::Family::new("test", "large", Kind::Register);
+    let family = hence_lattice::Family::new("test", "large", Kind::Register);
     let put = |id: u32| Write { family, op: large.clone(), ids: [id.to_string().into()].into() };
     cluster.with_ledger(|ledger| {
         ledger.is_idle = true;
@@ -124,7 +124,7 @@ fn rule_220_a_disk_that_fails_all_reads_keeps_its_rows_however_long_that_lasts()
 }
 
 fn reads_large_values(cluster: &mut Cluster) -> bool {
-    let family = lattice::Family::new("test", "large", Kind::Register);
+    let family = hence_lattice::Family::new("test", "large", Kind::Register);
     (0..100).all(|id| matches!(value(cluster, family, &id.to_string()), Some(Value::Register(Some(_)))))
 }
 
@@ -219,7 +219,7 @@ fn outlasts_hidden_tables(mut cluster: Cluster, hide: fn(&MemoryDisk) -> Vec<Str
 fn any_one_crowded_store_has_all_its_rows_once_random_read_errors_have_passed() {
     for seed in super::faults::seeds(4) {
         println!("seed {seed}");
-        let mut random = world::Random::new(seed);
+        let mut random = hence_simnet::Random::new(seed);
         let mut cluster = filled(Cluster::new(seed, 3, 3), random.pick(&[50, 62, 70, 73]));
         cluster.limit_copies(random.pick(&[0, 100_000, 400_000]));
         for _ in 0..8 {
@@ -251,7 +251,7 @@ fn any_one_crowded_store_has_all_its_rows_once_random_read_errors_have_passed() 
 fn a_crowded_store_that_has_lost_tables_for_good_is_repaired_at_any_rate_of_copying() {
     for seed in super::faults::seeds(4) {
         println!("seed {seed}");
-        let mut random = world::Random::new(seed);
+        let mut random = hence_simnet::Random::new(seed);
         let mut cluster = filled(Cluster::new(seed, 3, 3), random.within(45..73));
         cluster.limit_copies(random.pick(&[0, 400_000]));
         cluster.run(random.millis(500..1500));
@@ -346,7 +346,7 @@ fn replicas_whose_rows_find_no_room_do_not_drop_them_on_each_others_word() {
 fn a_repair_on_a_crowded_disk_outlasts_crashes() {
     for seed in super::faults::seeds(6) {
         println!("seed {seed}");
-        let mut random = world::Random::new(seed);
+        let mut random = hence_simnet::Random::new(seed);
         let mut cluster = filled(Cluster::new(seed, 3, 3), random.within(40..88));
         cluster.limit_copies(random.pick(&[0, 200_000, 600_000]));
         cluster.run(seconds(1));
@@ -388,7 +388,7 @@ fn known_issue_a_long_loss_of_some_files_costs_a_store_the_rows_whose_copy_does_
 #[test]
 fn older_damage_does_not_make_a_crowded_store_drop_rows_for_a_short_read_error() {
     let mut cluster = crowded_without_copies();
-    let family = lattice::Family::new("test", "large", Kind::Register);
+    let family = hence_lattice::Family::new("test", "large", Kind::Register);
     let is_read = |cluster: &mut Cluster| (0..20).all(|id| value(cluster, family, &id.to_string()).is_some());
     corrupt(&mut cluster, 0, "last");
     cluster.run(seconds(10));
@@ -424,7 +424,7 @@ fn a_store_that_has_lost_a_table_needs_no_room_for_a_second_copy() {
 /// It takes a megabyte in rows, and a hundredth of that as a record.
 fn fan_out() -> Write {
     let op = Op::Append { entry: "1".repeat(2000).as_str().into(), keep: u64::MAX };
-    let family = lattice::Family::new("test", "large", Kind::Feed);
+    let family = hence_lattice::Family::new("test", "large", Kind::Feed);
     Write { family, op, ids: (0..500).map(|id| id.to_string().into()).collect() }
 }
 
@@ -458,7 +458,7 @@ fn an_export_does_not_hold_the_rows_of_a_fan_out_in_memory() {
 fn after_a_loss(mut cluster: Cluster) -> Cluster {
     (1..3).for_each(|store| cluster.world.kill(cluster.stores[store].0));
     let after = cluster.ledger().closed;
-    let family = lattice::Family::new("test", "extra", Kind::Register);
+    let family = hence_lattice::Family::new("test", "extra", Kind::Register);
     let write = Write { family, op: Op::Assign(Some("1".into())), ids: ["new".into()].into() };
     cluster.with_ledger(|ledger| ledger.extra_writes = vec![write]);
     cluster.world.run_for(seconds(1));
@@ -494,7 +494,7 @@ fn lose_the_source_of_the_copies(mut cluster: Cluster, tenths: u32) {
     cluster.world.run_for(seconds(8));
     recover(&mut cluster);
     cluster.world.run_for(seconds(4));
-    let family = lattice::Family::new("test", "large", Kind::Register);
+    let family = hence_lattice::Family::new("test", "large", Kind::Register);
     let is_kept =
         |id: u32| matches!(value(&mut cluster, family, &id.to_string()), Some(Value::Register(Some(_))));
     assert!((0..100).all(is_kept), "a key that two disks had is gone after {tenths}");

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Stamp, Time, View};
-use lattice::spans::Spans;
-use lattice::{Family, Key, Kind, Op, Origin, Place, Record, Selector, Span, Value, Write};
-use wire::message::read::Want;
+use hence_causal::{Stamp, Time, View};
+use hence_lattice::spans::Spans;
+use hence_lattice::{Family, Key, Kind, Op, Origin, Place, Record, Selector, Span, Value, Write};
+use hence_wire::message::read::Want;
 
 use crate::compaction::{self, Collector, Limits};
 use crate::engine::{Checkpoint, Disk, Engine, Mode, Reader, Result, Rows};

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use causal::{Stamp, Time, View};
-use lattice::spans::Spans;
-use lattice::{Family, Kind, Op, Origin, Place, Record, Value, Write};
-use wire::Message;
-use wire::message::survey::{Purpose, Survey};
-use world::Fate;
+use hence_causal::{Stamp, Time, View};
+use hence_lattice::spans::Spans;
+use hence_lattice::{Family, Kind, Op, Origin, Place, Record, Value, Write};
+use hence_simnet::Fate;
+use hence_wire::Message;
+use hence_wire::message::survey::{Purpose, Survey};
 
 use super::cluster::Cluster;
 use super::damage::{
@@ -65,7 +65,7 @@ fn a_salvaged_id_has_each_write_once_and_no_value_from_under_a_damaged_one() {
         cluster.run(seconds(4));
     };
     let append = |entry| (feed, Op::Append { entry, keep: 10 });
-    let add = (counter, Op::Add(lattice::Count(7)));
+    let add = (counter, Op::Add(hence_lattice::Count(7)));
     publish(&mut cluster, vec![(hidden, Op::Assign(Some("1".into()))), add.clone(), append("1".into())]);
     let [first, second] = ["hidden", "rewritten"].map(|it| Op::Assign(Some(large(it))));
     publish(&mut cluster, vec![(hidden, first)]);
@@ -389,7 +389,7 @@ fn a_former_replica_that_missed_an_import_is_not_said_to_have_sound_rows() {
     put_extra(&mut cluster, &["lost"]);
     cluster.drain(3, false);
     let is_leaving = |cluster: &mut Cluster| {
-        wire::map::Range::containing(Place::of("lost"), &cluster.map().ranges).unwrap().leaving == [1]
+        hence_wire::map::Range::containing(Place::of("lost"), &cluster.map().ranges).unwrap().leaving == [1]
     };
     cluster.drain(0, true);
     while !is_leaving(&mut cluster) {

@@ -6,15 +6,15 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Stamp, Time, View};
-use follow::Identity;
-use lattice::{Key, Kind, Op, Origin, Place, Record, Selector, Span, Value, Write};
-use wire::flow::Flow;
-use wire::map::{Epoch, Member, Node, Role};
-use wire::message::control::{Control, Pulse};
-use wire::message::publish::Publish;
-use wire::message::read::{Fill, Query, Read, Unable, Want};
-use wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
+use hence_causal::{Stamp, Time, View};
+use hence_follow::Identity;
+use hence_lattice::{Key, Kind, Op, Origin, Place, Record, Selector, Span, Value, Write};
+use hence_wire::flow::Flow;
+use hence_wire::map::{Epoch, Member, Node, Role};
+use hence_wire::message::control::{Control, Pulse};
+use hence_wire::message::publish::Publish;
+use hence_wire::message::read::{Fill, Query, Read, Unable, Want};
+use hence_wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 
 use super::model::family;
 use crate::engine::Disk;
@@ -79,10 +79,10 @@ impl Rig {
         let roles = [(Role::Ledger, at), (Role::Controller, at), (Role::Store, at)].into();
         let (name, zone, dir) = Default::default();
         let node = Node { name, zone, dir, roles, ..Node::default() };
-        let mut map = control::found([0; 32], Settings::default(), 1, vec![node]);
+        let mut map = hence_control::found([0; 32], Settings::default(), 1, vec![node]);
         map.ledgers[0] =
             Epoch { number: 1, members: vec![Member { node: 1, disk: 0, run: 0 }], ..Epoch::default() };
-        map.ranges.push(wire::map::Range::new(Span::ALL, vec![1]));
+        map.ranges.push(hence_wire::map::Range::new(Span::ALL, vec![1]));
         let (mut io, disk) = (Outbox::default(), MemoryDisk::default());
         let (identity, now) =
             (Identity { node: 1, tenure: 0, pid: 0, controllers: vec![at] }, io.now.clone());

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use lattice::Place;
+use hence_lattice::Place;
 use serde::{Deserialize, Serialize};
 
 /// Names the function that some work is for. The default is the platform's own work.

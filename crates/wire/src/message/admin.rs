@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::Time;
-use lattice::Text;
+use hence_causal::Time;
+use hence_lattice::Text;
 use serde::{Deserialize, Serialize};
 
 use super::control::Report;

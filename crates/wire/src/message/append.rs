@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{LedgerId, Stamp, Time, View};
-use lattice::{Family, Record, Write};
+use hence_causal::{LedgerId, Stamp, Time, View};
+use hence_lattice::{Family, Record, Write};
 use serde::{Deserialize, Serialize};
 
 use super::invoke::Outcome;

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{LedgerId, Time};
-use lattice::{Span, Text};
+use hence_causal::{LedgerId, Time};
+use hence_lattice::{Span, Text};
 use serde::{Deserialize, Serialize};
 
 use crate::keeps::Keeps;

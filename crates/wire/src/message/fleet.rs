@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lattice::Text;
+use hence_lattice::Text;
 use serde::{Deserialize, Serialize};
 
 use crate::Address;

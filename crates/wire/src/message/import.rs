@@ -1,7 +1,7 @@
 //! An import's command sends its batches to the stores, which stage them until its record comes.
 
-use causal::Time;
-use lattice::Span;
+use hence_causal::Time;
+use hence_lattice::Span;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 

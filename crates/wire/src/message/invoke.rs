@@ -4,8 +4,8 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{Time, View};
-use lattice::{Json, Text, Write};
+use hence_causal::{Time, View};
+use hence_lattice::{Json, Text, Write};
 use serde::{Deserialize, Serialize};
 
 use super::span::Span;
@@ -321,7 +321,7 @@ impl Roster {
     /// The executors to try for an affinity, best first; each appears at least once. Few affinities
     /// move when the roster grows or shrinks, and a dead executor's are spread over all the rest.
     pub fn choices(&self, affinity: &str) -> impl Iterator<Item = Address> {
-        let (hash, count) = (lattice::Place::of(affinity).0, self.slots.len());
+        let (hash, count) = (hence_lattice::Place::of(affinity).0, self.slots.len());
         let drawn = (0..8u64).map(move |draw| jump(hash ^ draw.wrapping_mul(0x9e37_79b9_7f4a_7c15), count));
         let swept = (0..count).map(move |step| (hash as usize % count + step) % count);
         drawn.chain(swept).filter_map(|slot| *self.slots.get(slot)?)

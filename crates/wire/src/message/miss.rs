@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use causal::Time;
-use lattice::{Kind, Text, Value};
+use hence_causal::Time;
+use hence_lattice::{Kind, Text, Value};
 use serde::{Deserialize, Serialize};
 
 use super::read::{Query, Unable};

@@ -1,6 +1,6 @@
 //! What an operator's commands ask of ledger nodes.
 
-use causal::{LedgerId, Time};
+use hence_causal::{LedgerId, Time};
 use serde::{Deserialize, Serialize};
 
 use super::replicate::Horizon;

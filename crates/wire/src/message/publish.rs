@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use causal::{LedgerId, Time};
-use lattice::Span;
+use hence_causal::{LedgerId, Time};
+use hence_lattice::Span;
 use serde::{Deserialize, Serialize};
 
 use super::replicate::Stretch;

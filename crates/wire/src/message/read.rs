@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::Time;
-use lattice::{Key, Selector, Value};
+use hence_causal::Time;
+use hence_lattice::{Key, Selector, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::flow::{Flow, Overloaded, Timing};

@@ -5,8 +5,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causal::{LedgerId, Time, View};
-use lattice::Record;
+use hence_causal::{LedgerId, Time, View};
+use hence_lattice::Record;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 

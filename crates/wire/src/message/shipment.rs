@@ -7,7 +7,7 @@
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
-use lattice::Record;
+use hence_lattice::Record;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::Bytes;
@@ -82,8 +82,8 @@ impl<'de> Deserialize<'de> for Shipment {
 
 #[cfg(test)]
 mod tests {
-    use causal::{Stamp, View};
-    use lattice::{Family, Kind, Op, Origin, Write};
+    use hence_causal::{Stamp, View};
+    use hence_lattice::{Family, Kind, Op, Origin, Write};
 
     use super::*;
 

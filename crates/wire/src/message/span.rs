@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use lattice::Text;
+use hence_lattice::Text;
 use serde::{Deserialize, Serialize};
 
 use crate::Address;

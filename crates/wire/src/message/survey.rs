@@ -1,7 +1,7 @@
 //! Going through all that a store holds in some spans, at one snapshot, a page at a time.
 
-use causal::Time;
-use lattice::{Family, Key, Place, Span, Text};
+use hence_causal::Time;
+use hence_lattice::{Family, Key, Place, Span, Text};
 use serde::{Deserialize, Serialize};
 pub use serde_bytes::ByteBuf;
 

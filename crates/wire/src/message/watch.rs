@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use causal::{Stamp, Time};
-use lattice::{Change, Key, Record, Span, Tag};
+use hence_causal::{Stamp, Time};
+use hence_lattice::{Change, Key, Record, Span, Tag};
 use serde::{Deserialize, Serialize};
 
 use super::read::{Fill, Want};

@@ -1,13 +1,13 @@
-//! Making objects, arrays and promises whole, from a mould, and not a property at a time.
+//! Making objects, arrays and promises whole, from a template, and not a property at a time.
 
 use rquickjs_sys as sys;
 
 use super::{
-    CLASS_ARRAY, CLASS_OBJECT, EXOTIC, EXTENSIBLE, Mould, Object, PromiseState, close, enlist, references,
+    CLASS_ARRAY, CLASS_OBJECT, EXOTIC, EXTENSIBLE, Object, PromiseState, Template, close, enlist, references,
 };
 
-impl Mould {
-    /// Of a pinned mould.
+impl Template {
+    /// Of a pinned template.
     #[inline]
     pub fn len(self) -> usize {
         // SAFETY: it is pinned.
@@ -17,7 +17,7 @@ impl Mould {
     /// A new object, which takes over `values`. `None` if there is no memory, with an exception pending.
     ///
     /// # Safety
-    /// The mould is pinned in `context`, and there is a value for each of its properties.
+    /// The template is pinned in `context`, and there is a value for each of its properties.
     #[inline]
     pub(in crate::quickjs) unsafe fn cast(
         self,
@@ -46,7 +46,7 @@ impl Mould {
     /// A frozen array, which keeps its length and then its elements as read-only properties.
     ///
     /// # Safety
-    /// As for `cast`, and the mould has those properties.
+    /// As for `cast`, and the template has those properties.
     pub(in crate::quickjs) unsafe fn cast_array(
         self,
         context: *mut sys::JSContext,
@@ -64,7 +64,7 @@ impl Mould {
     /// call one, and throw both away.
     ///
     /// # Safety
-    /// The mould is that of a new promise in `context`, and `class` is its class.
+    /// The template is that of a new promise in `context`, and `class` is its class.
     #[inline]
     pub(in crate::quickjs) unsafe fn cast_promise(
         self,

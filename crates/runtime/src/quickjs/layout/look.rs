@@ -6,7 +6,7 @@ use std::slice;
 use rquickjs_sys as sys;
 
 use super::{
-    CLASS_ARRAY, EXOTIC, FAST_ARRAY, INDEX_ATOM, Mould, Object, Property, Shape, StringHeader, references,
+    CLASS_ARRAY, EXOTIC, FAST_ARRAY, INDEX_ATOM, Object, Property, Shape, StringHeader, Template, references,
 };
 use crate::quickjs::Ref;
 
@@ -25,12 +25,12 @@ pub struct Fields<'a> {
 
 impl<'a> Fields<'a> {
     /// `None` if only this object may have its shape.
-    pub fn pin(self) -> Option<Mould> {
+    pub fn pin(self) -> Option<Template> {
         // SAFETY: the object keeps its shape alive. A shared shape is copied before it is changed.
         unsafe {
             ((*self.shape).flags & 1 == 1).then(|| {
                 *references(self.shape.cast()) += 1;
-                Mould(self.shape)
+                Template(self.shape)
             })
         }
     }

@@ -1,0 +1,495 @@
+//! What a controller does once it has a map.
+//!
+//! All controllers hear everything and could do everything. To keep them from doing it all at once,
+//! the first one that is up *leads*: it alone places ranges and executors. Nothing breaks if two
+//! think that they lead, so this needs no election.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hence_causal::Time;
+use hence_follow::Follower;
+use hence_registry::Registry;
+use hence_wire::map::{MAX_RANGES, Map, NodeId, Role};
+use hence_wire::message::admin::{Reply, Status};
+use hence_wire::message::control::{Control, Detail, Heartbeat, Pulse, Report};
+use hence_wire::message::invoke::Invoke;
+use hence_wire::{Io, Moment, Peer, Room};
+
+use crate::code_cache::CodeCache;
+use crate::collector::Collector;
+use crate::deploys::Retirements;
+use crate::edit_queue::EditQueue;
+use crate::fleet::Fleet;
+use crate::imports::{self, Committer};
+use crate::leases::Leases;
+use crate::liveness::{Liveness, has_other_edits};
+use crate::losses;
+use crate::news::News;
+use crate::placement;
+
+/// Work that grows with the cluster is done this often, not in every turn.
+const CHORES: Duration = Duration::from_millis(100);
+/// A turn this late means that the process was frozen.
+const PAUSE: Duration = Duration::from_millis(500);
+
+pub struct ControllerState {
+    node: NodeId,
+    pub map: Arc<Map>,
+    /// The first map in which this controller saw the present council.
+    council_since: u64,
+    /// Since when most of the present council, not counting this one, have known of it.
+    move_known: Option<Moment>,
+    pub news: News,
+    /// It cannot have forgotten a later council by restarting.
+    pub knows_council: bool,
+    /// Rule 72. A ledger has forked, so reads may lack acknowledged writes, and any store may have their last copy.
+    pub has_forked: bool,
+    pub liveness: Liveness,
+    pub pulse: Pulse,
+    pulse_taken: Moment,
+    /// Until then the pulse may rest on heartbeats that lay in its sockets during a pause.
+    doubts_until: Moment,
+    pub follower: Follower,
+    /// When the frontier last moved.
+    advanced: Moment,
+    pub leases: Leases,
+    pub code_cache: CodeCache,
+    pub collector: Collector,
+    pub edit_queue: EditQueue,
+    pub committer: Committer,
+    retirements: Retirements,
+    pub fleet: Fleet,
+    chores_due: Moment,
+    placement_due: bool,
+    /// When ranges were last looked at.
+    placed: Moment,
+    /// When a node last joined or left, or else when this controller started.
+    nodes_changed: Moment,
+    /// A store already had the version that this controller last swapped in, so what it has is another map.
+    version_reused: bool,
+    /// The version and the last edit of a node's map that was no older than this one, and had other edits.
+    unknown_map: Option<(u64, u64)>,
+}
+
+impl ControllerState {
+    pub fn new(node: NodeId, map: Arc<Map>, io: &mut dyn Io) -> ControllerState {
+        let mut retirements = Retirements::default();
+        retirements.adopt(&map, io.now());
+        ControllerState {
+            node,
+            council_since: map.version,
+            move_known: None,
+            news: News::of(&map),
+            knows_council: false,
+            has_forked: false,
+            liveness: Liveness::new(&map, io.now()),
+            pulse: Pulse::default(),
+            pulse_taken: io.now(),
+            doubts_until: io.now(),
+            follower: Follower::new(None, Vec::new()),
+            advanced: io.now(),
+            leases: Leases::new(&map, io),
+            code_cache: CodeCache::default(),
+            collector: Collector::default(),
+            edit_queue: EditQueue::new(io.now()),
+            committer: Committer::default(),
+            retirements,
+            fleet: Fleet::new(node, &map, io.now()),
+            chores_due: io.now(),
+            placement_due: false,
+            placed: io.now(),
+            nodes_changed: io.now(),
+            version_reused: false,
+            unknown_map: None,
+            map,
+        }
+    }
+
+    pub fn adopt(&mut self, map: Arc<Map>, io: &mut dyn Io) {
+        // In the versions between, the council may have changed and changed back.
+        let has_skipped = map.version > self.map.version + 1;
+        if self.leases.follow_council(&map, io) || has_skipped {
+            self.leases.doubt_that_most_know_the_council();
+            self.council_since = map.version;
+            self.move_known = None;
+        }
+        if !map.nodes.keys().eq(self.map.nodes.keys()) {
+            self.nodes_changed = io.now();
+        }
+        self.news = self.news.after(&self.map, &map);
+        if self.news.of_serving == map.version {
+            self.leases.require(&map);
+            self.edit_queue.serving_since = io.now();
+        }
+        self.liveness.adopt(&map);
+        self.fleet.adopt(&map);
+        self.retirements.adopt(&map, io.now());
+        self.map = map;
+    }
+
+    /// Sends a map that this controller has just swapped in. A newcomer is no hurry: when hundreds
+    /// join together, the others hear of many at a time, with their next heartbeat.
+    pub fn announce(&mut self, map: &Arc<Map>, io: &mut dyn Io) {
+        self.version_reused = self
+            .liveness
+            .present(Role::Store, io.now())
+            .any(|store| store.heartbeat.map_version >= map.version);
+        let newcomer = map.nodes.len() > self.map.nodes.len() && map.council() == self.map.council();
+        let for_gateways = self.news.after(&self.map, map).of_serving == map.version;
+        for node_role in self.liveness.node_roles() {
+            let hurried = match node_role.heartbeat.role {
+                Role::Controller => true,
+                role if role.is_numerous() => for_gateways && role == Role::Gateway,
+                _ => !newcomer,
+            };
+            if let (true, Some(peer)) = (hurried, node_role.peer) {
+                node_role.sent_version = map.version;
+                io.send(peer, Control::Map(map.clone()).into());
+            }
+        }
+    }
+
+    pub fn heartbeat(&mut self, from: Peer, heartbeat: Heartbeat, io: &mut dyn Io) {
+        let (now, own_address) = (io.now(), self.map.address(self.node, Role::Controller));
+        let Heartbeat { node, tenure, role, map_version, sent, guide, .. } = heartbeat;
+        if self.map.has_replaced(node, tenure) {
+            // Its word is not the node's, and the map will stop it.
+            return io.send(from, Control::Map(self.map.clone()).into());
+        }
+        self.has_forked |= heartbeat.report.has_forked() && hence_causal::rules::holds(72);
+        let is_astray = has_other_edits(&heartbeat, &self.map);
+        if is_astray && role.is_numerous() && map_version >= self.map.version {
+            self.unknown_map = Some((map_version, heartbeat.last_edit));
+        }
+        let needs_latest = is_astray
+            || matches!(heartbeat.report.detail, Detail::AwaitsMap(version) if version <= self.map.version);
+        let (node_role, before) = self.liveness.record(from, heartbeat, now);
+        // Its guide sends it the map. The others do only if that has not worked.
+        let needed = if role.is_numerous() && !needs_latest { self.news.of_nodes } else { self.map.version };
+        let stuck = std::mem::replace(&mut node_role.behind, needed > map_version);
+        let my_turn = guide.is_none() || guide == own_address || stuck;
+        if my_turn && needed > map_version.max(node_role.sent_version) {
+            node_role.sent_version = self.map.version;
+            io.send(from, Control::Map(self.map.clone()).into());
+        }
+        let mut pulse = Pulse { asked: sent, sent: now, ..self.pulse.clone() };
+        pulse.date_bounds = pulse.date_bounds.map(|bounds| bounds.aged(now.since(self.pulse_taken)));
+        if pulse.wall > Time::ZERO {
+            pulse.wall = pulse.wall + now.since(self.pulse_taken);
+        }
+        // A store drops its stray rows on this word, so the ledgers beside it must first have looked for a fork.
+        let is_unchecked = self.map.address(node, Role::Ledger).is_some()
+            && self.liveness.map_version(node, Role::Ledger) == 0;
+        if is_unchecked || self.has_forked {
+            pulse.synced = Time::ZERO;
+        }
+        // Rule 330: stores that were whole before a pause may have lost their disks during it.
+        if self.has_been_paused(now) || now < self.doubts_until {
+            (pulse.synced, pulse.synced_twice, pulse.synced_once) = (Time::ZERO, Time::ZERO, Time::ZERO);
+        }
+        io.send(from, Control::Pulse(pulse).into());
+        if role != Role::Gateway || guide != own_address {
+            return;
+        }
+        if before.is_none_or(|before| before.guide != guide) {
+            self.fleet.rosters().for_each(|roster| io.send(from, Invoke::Roster(roster.clone()).into()));
+        } else {
+            let versions = self.fleet.rosters().map(|roster| (roster.app.clone(), roster.version));
+            io.send(from, Invoke::RosterVersions(versions.collect()).into());
+        }
+    }
+
+    /// How many controllers that are up come before this one.
+    pub fn rank(&self, now: Moment) -> usize {
+        self.controllers_up(now).filter(|&node| node < self.node).count()
+    }
+
+    /// One that is cut off from the others would see most nodes as dead, and must not act on that.
+    fn leads(&self, now: Moment) -> bool {
+        self.rank(now) == 0 && self.controllers_up(now).count() >= self.majority()
+    }
+
+    fn controllers_up(&self, now: Moment) -> impl Iterator<Item = NodeId> {
+        let council = self.map.with_role(Role::Controller).map(|(node, _)| node);
+        council.filter(move |&node| node == self.node || self.liveness.is_up(node, Role::Controller, now))
+    }
+
+    fn majority(&self) -> usize {
+        self.map.with_role(Role::Controller).count() / 2 + 1
+    }
+
+    fn has_moved(&self, node: NodeId) -> bool {
+        self.map.nodes.get(&node).is_some_and(|node| node.has_moved)
+    }
+
+    /// Whether it may grant leases and clear times.
+    pub fn is_seated(&self) -> bool {
+        self.knows_council && !self.has_moved(self.node)
+    }
+
+    pub fn poll(&mut self, registry: &mut dyn Registry, io: &mut dyn Io) -> Moment {
+        let now = io.now();
+        if self.has_been_paused(now) {
+            // What it knew is old, and its plans may have been overtaken.
+            (self.liveness, self.fleet) =
+                (Liveness::new(&self.map, now), Fleet::new(self.node, &self.map, now));
+            self.doubts_until = now + PAUSE + placement::FRESH;
+        }
+        if let Some(advance) = self.follower.advance() {
+            self.advanced = now;
+            self.leases.advance(advance.frontier, now);
+        }
+        if self.follower.trimmed() {
+            // Only the frontier is wanted, so there is nothing to miss by starting again from now.
+            self.follower = Follower::new(None, Vec::new());
+        }
+        if now >= self.chores_due {
+            self.chores_due = now + CHORES;
+            self.chores(registry, io);
+        }
+        if self.collector.is_due(|| self.leads(now), now) {
+            self.collector.start(registry, now);
+        }
+        if now >= self.fleet.due() {
+            self.keep_fleet(io);
+        }
+        let (following, probing) = (self.follower.poll(&self.map, io), self.leases.poll(&self.map, io));
+        let hurrying =
+            if self.is_seated() { self.leases.hurry_barriers(&self.map, io) } else { Moment::NEVER };
+        following.min(probing).min(hurrying).min(self.fleet.due()).min(self.chores_due)
+    }
+
+    fn has_been_paused(&self, now: Moment) -> bool {
+        now > self.chores_due + PAUSE
+    }
+
+    fn chores(&mut self, registry: &mut dyn Registry, io: &mut dyn Io) {
+        let (now, map) = (io.now(), &self.map);
+        self.pulse.down = self.liveness.down(map, now);
+        // One that is cut off knows only what the wall clocks said before, and they may have been set since.
+        let is_cut_off = self.controllers_up(now).count() < self.majority();
+        self.pulse.wall = if is_cut_off { Time::ZERO } else { self.liveness.wall(map, now) };
+        self.pulse.date_bounds = self.liveness.date_bounds(map, now);
+        self.pulse_taken = now;
+        self.has_forked = self.liveness.hears_of_a_fork(now) && hence_causal::rules::holds(72);
+        let stores = self.liveness.stores(map, now);
+        self.pulse.trim = placement::trim(map, &stores);
+        self.pulse.synced = placement::synced(map, &stores);
+        self.pulse.synced_twice = placement::synced_on(2, map, &stores);
+        self.pulse.synced_once = placement::synced_on(1, map, &stores);
+        let heartbeats = self.liveness.present(Role::Store, now).map(|store| &store.heartbeat);
+        self.pulse.settling = heartbeats.filter(|it| it.report.is_settling()).map(|it| it.node).collect();
+        self.pulse.closed =
+            self.pulse.closed.max(self.liveness.highest_closed()).max(self.follower.highest_closed());
+        self.pulse.headroom = placement::headroom(map, &stores);
+        let ledgers = self.liveness.present(Role::Ledger, now);
+        self.pulse.claims = Report::greatest_claims(ledgers.map(|it| &it.heartbeat.report));
+        let room = placement::room(map, &stores);
+        match room {
+            _ if room == self.pulse.room => {}
+            Room::Ample => tracing::info!("the stores have room again"),
+            _ => tracing::warn!(?room, "the stores are full, so writes will be refused"),
+        }
+        self.pulse.room = room;
+        self.placement_due = now >= self.placed + placement::period(map) && !self.has_forked;
+        if is_cut_off {
+            self.fleet.cut_off(now);
+        }
+        self.code_cache.tidy(map, registry, io);
+        if self.leads(now) {
+            self.committer.submit(map, &self.liveness, io);
+        }
+        self.hear_council(now);
+    }
+
+    /// Notes what the other controllers' heartbeats show that they know.
+    fn hear_council(&mut self, now: Moment) {
+        let map = &self.map;
+        let is_member = |node| map.address(node, Role::Controller).is_some();
+        let council = self.liveness.present(Role::Controller, now).map(|node_role| &node_role.heartbeat);
+        let others = Vec::from_iter(council.filter(|other| other.node != self.node && is_member(other.node)));
+        let informed = others.iter().filter(|other| other.map_version >= self.council_since);
+        let informed = Vec::from_iter(informed.map(|other| other.node));
+        let counts = |&&node: &&NodeId| is_member(node) && !self.has_moved(node);
+        if informed.iter().chain([&self.node]).filter(counts).count() >= self.majority() {
+            self.leases.most_know_the_council(now);
+        }
+        let members = map.with_role(Role::Controller).count();
+        // The rest may go by the council before, which had one member more or less.
+        if informed.len() >= self.majority().min(members - 1) {
+            self.move_known.get_or_insert(now);
+        }
+        // Rule 83. With the registry down, a majority that leaves this one out can vouch for its map.
+        let vouches = |other: &&&Heartbeat| {
+            matches!(other.report.detail, Detail::KnowsCouncil) && other.map_version <= map.version
+        };
+        self.knows_council |= others.iter().filter(vouches).count() >= self.majority();
+    }
+
+    /// The map after the first of the operators' edits that can be made now.
+    pub fn draft_edit(&mut self, registry: &mut dyn Registry, io: &mut dyn Io) -> Option<Map> {
+        let (now, own) = (io.now(), self.node);
+        let is_up =
+            |node, role| (node, role) == (own, Role::Controller) || self.liveness.is_up(node, role, now);
+        let ledgers_have =
+            |version: u64| self.liveness.ledgers_have(&self.map, version.min(self.news.of_keeps), now);
+        self.edit_queue.draft(
+            &self.map,
+            self.leases.council_may_change(now),
+            &is_up,
+            ledgers_have,
+            registry,
+            io,
+        )
+    }
+
+    /// Rule 151. The map in which this controller counts again, once no lease can be left that needed its old address.
+    pub fn end_move(&self, now: Moment) -> Option<Map> {
+        let is_due = self.has_moved(self.node) && self.leases.have_run_out(self.move_known, now);
+        let mut draft = is_due.then(|| Map::clone(&self.map))?;
+        draft.nodes.get_mut(&self.node)?.has_moved = false;
+        Some(draft)
+    }
+
+    /// The map without the retired mutations that can no longer be retried, if there are any.
+    pub fn expire_retired(&self, now: Moment) -> Option<Map> {
+        self.retirements.expire(&self.map, now)
+    }
+
+    /// The map with what the stores keep of a ledger's lost records, if this controller leads and they wait for that.
+    pub fn settle_losses(&self, now: Moment) -> Option<Map> {
+        let (is_due, times) =
+            (self.placement_due && self.leads(now), (self.pulse.trim, self.follower.highest_closed()));
+        is_due.then(|| losses::draft(&self.map, &self.liveness, times, now))?
+    }
+
+    /// The map with its import a phase further, if this controller leads and that phase has been reached.
+    pub fn advance_import(&self, now: Moment) -> Option<Map> {
+        let is_due = self.placement_due && self.leads(now);
+        is_due.then(|| self.committer.draft(&self.map, &self.liveness, now))?
+    }
+
+    /// The map with ranges better placed, if this controller leads and they can be.
+    pub fn place_ranges(&mut self, now: Moment) -> Option<Map> {
+        if !std::mem::take(&mut self.placement_due) || !self.leads(now) || imports::pins_ranges(&self.map) {
+            return None;
+        }
+        self.placed = now;
+        let mut draft = Map::clone(&self.map);
+        let stores = self.liveness.stores(&self.map, now);
+        // A store that has yet to join is waited for as long as one that is down, before a spare takes its place.
+        let all_have_joined = now.since(self.nodes_changed) > self.map.settings.repair_after;
+        let is_better = placement::improve(&mut draft, &stores)
+            || (all_have_joined && placement::found_with_spares(&mut draft, &stores));
+        is_better.then_some(draft)
+    }
+
+    /// The map as it is, if a store has or awaits a later version, or a gateway or an agent has other edits
+    /// and would not take this version. Either this one is behind, and the swap will
+    /// lose, or the registry has been restored from an old copy, and its version has to catch up.
+    pub fn raise_version(&self, now: Moment) -> Option<Map> {
+        let version_of = |store: &Heartbeat| match store.report.detail {
+            Detail::AwaitsMap(version) => version.max(store.map_version),
+            _ => store.map_version,
+        };
+        let mut stores = self.liveness.present(Role::Store, now);
+        let is_astray = |(version, last_edit)| {
+            version >= self.map.version && last_edit != self.map.recent_edits.last_by(version)
+        };
+        let is_awaited = self.version_reused
+            || stores.any(|store| version_of(&store.heartbeat) > self.map.version)
+            || self.unknown_map.is_some_and(is_astray);
+        (is_awaited && self.leads(now)).then(|| Map::clone(&self.map))
+    }
+
+    fn keep_fleet(&mut self, io: &mut dyn Io) {
+        let (now, own_address) = (io.now(), self.map.address(self.node, Role::Controller));
+        let slow = self.liveness.slow_caches(&self.map, now);
+        for message in self.fleet.poll(&self.map, self.leads(now), &slow, io) {
+            for gateway in self.liveness.node_roles() {
+                let Heartbeat { role, guide, .. } = gateway.heartbeat;
+                if let (Role::Gateway, true, Some(peer)) = (role, guide == own_address, gateway.peer) {
+                    io.send(peer, message.clone().into());
+                }
+            }
+        }
+    }
+
+    /// The answer to [`Command::Map`](hence_wire::message::admin::Command::Map).
+    pub fn map_if_newer(&mut self, version: u64, now: Moment) -> Reply {
+        Reply::Map {
+            newer: Some(self.map.clone()).filter(|map| map.version > version),
+            frontier: self.leases.frontier(),
+            cleared: if self.is_seated() { self.leases.cleared(now) } else { Time::ZERO },
+            council: self.map.council(),
+            taken: now,
+        }
+    }
+
+    pub fn status(&self, now: Moment) -> Status {
+        Status {
+            map: self.map.clone(),
+            roles: self.liveness.status(&self.map, now),
+            executors: self.fleet.executors(now),
+            frontier: self.leases.frontier(),
+            frontier_age: now.since(self.advanced),
+            taken: now,
+            is_provisional: self.has_been_paused(now)
+                || self.liveness.is_provisional(&self.map, self.advanced, now),
+        }
+    }
+
+    pub fn report(&self, now: Moment) -> Report {
+        let detail = if self.knows_council { Detail::KnowsCouncil } else { Detail::None };
+        let mut report = Report { detail, closed: self.pulse.closed, ..Report::default() };
+        if !(self.leases.is_granting() && self.knows_council) {
+            let ledger = self.follower.slowest().unwrap_or_default();
+            report.waiting_for.push(format!("ledger {ledger} to move, before it can grant leases"));
+        }
+        if self.has_moved(self.node) {
+            report.waiting_for.push(
+                "more controllers to hear of its new address, before it can grant leases: start them or, if nothing \
+                 runs at its old address, start it once with --take-over"
+                    .into(),
+            );
+        }
+        if self.controllers_up(now).count() < self.majority() {
+            report.waiting_for.push(
+                "most controllers to be up: `hence node start` those that are not. In the place of one that has gone \
+                 for good, `hence join` a node with its --name, --zone and --roles, an empty folder and --take-over"
+                    .into(),
+            );
+        }
+        let stores = self.liveness.stores(&self.map, now);
+        if self.leads(now) {
+            report.waiting_for.extend(self.collector.waiting_for());
+            report.waiting_for.extend(self.fleet.shortfalls(&self.map, now));
+            report.waiting_for.extend(placement::waiting_for(&self.map, &stores));
+            report.warnings.extend(placement::disk_warning(&self.map, &stores, self.pulse.room));
+            report.warnings.extend(self.map.lacks_machines().then(|| {
+                "storage is on fewer than three machines, so each address stands for one, and copies share them: add machines"
+                    .into()
+            }));
+            report.warnings.extend((self.map.ranges.len() >= MAX_RANGES).then(|| {
+                format!("the map has room for no more than {MAX_RANGES} ranges, so they now grow without splitting")
+            }));
+        }
+        let frontier = self.leases.frontier();
+        let lag = self.follower.highest_closed().since(frontier).max(now.since(self.advanced));
+        report.gauges = vec![
+            ("leads".into(), f64::from(self.leads(now))),
+            ("storage_full".into(), f64::from(self.pulse.room != Room::Ample)),
+            (
+                "fullest_disk_ratio".into(),
+                placement::fullest(&self.map, &stores).map_or(0.0, |(_, share)| share),
+            ),
+            ("lease_holders".into(), self.leases.holders() as f64),
+            ("frontier_lag_seconds".into(), lag.as_secs_f64()),
+            ("slowest_ledger".into(), f64::from(self.follower.slowest().unwrap_or_default())),
+        ];
+        let cluster_time = (frontier > Time::ZERO).then(|| frontier + lag);
+        self.liveness.clocks(&self.map, now).report(cluster_time, self.leads(now), &mut report);
+        report
+    }
+}

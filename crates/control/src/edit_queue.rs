@@ -1,0 +1,328 @@
+//! Operators' edits, on their way from a connection to every gateway's map.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hence_lattice::Kind;
+use hence_registry::{Registry, Request};
+use hence_wire::import::ImportEdit;
+use hence_wire::map::{CodeId, Map, NodeId, Role};
+use hence_wire::message::admin::{Admin, Declined, Edit, Reply, Ticket};
+use hence_wire::{Io, Moment, Peer};
+
+use crate::{deploys, edits};
+
+const MOST_PENDING: usize = 256;
+/// How many edits the map remembers. One that is tried again after more than these is refused.
+const REMEMBERED: usize = 64;
+pub const PATIENCE: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// An edit is judged against a map read after it came: the command before it may have gone to
+    /// another controller.
+    Unread,
+    Reading,
+    Ready,
+    /// A deploy's code is stored once the deploy is known to be allowed, and before any map names it.
+    Storing,
+    /// Its code keeps more of a feed, and a map that says so is being swapped in.
+    Announcing,
+    /// It waits for the ledger nodes to note that, from this version.
+    Announced(u64),
+    Swapping,
+    /// Its caller will use it at once, so it is not done until the gateways have this version.
+    Spreading(u64),
+}
+
+struct Pending {
+    from: Peer,
+    id: u64,
+    edit: Edit,
+    /// It had not been carried out by the version `after`, which rises as this controller learns so.
+    ticket: Option<Ticket>,
+    /// For a deploy, its code.
+    code: Option<CodeId>,
+    is_stored: bool,
+    stage: Stage,
+    deadline: Moment,
+    /// A moment by which it had been carried out, perhaps in an earlier try.
+    made: Option<Moment>,
+}
+
+impl Pending {
+    /// Joins, and the ends of an import's parts, come by the thousand. They are told from later edits by what they say.
+    fn is_remembered(&self) -> bool {
+        !matches!(self.edit, Edit::Join(_) | Edit::Import(ImportEdit::Begin { .. } | ImportEdit::End { .. }))
+    }
+
+    /// Rule 106. Refuses a join if another process has got the name since it was sent. If its own is still there, it asks again.
+    fn check_precedence(&self, map: &Map) -> Result<(), Declined> {
+        match (&self.edit, self.ticket) {
+            (Edit::Join(node), Some(ticket)) if edits::has_gone_elsewhere(map, node, ticket.after) => {
+                Err(Declined::NotNow(format!("another process has just joined as {}", node.name)))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Rule 84. Whether it has been carried out already, by this controller or another.
+    fn is_done(&mut self, map: &Map) -> Result<bool, Declined> {
+        let is_remembered = self.is_remembered();
+        let Some(ticket) = self.ticket.as_mut().filter(|_| is_remembered) else { return Ok(false) };
+        if matches!(self.stage, Stage::Spreading(_))
+            || map.recent_edits.done.iter().any(|&(id, _)| id == ticket.id)
+        {
+            return Ok(true);
+        }
+        if map.recent_edits.forgotten > ticket.after {
+            let reason =
+                "the change may not have been made, and many others have been since: look, then try again";
+            return Err(Declined::Invalid(reason.into()));
+        }
+        ticket.after = ticket.after.max(map.version);
+        Ok(false)
+    }
+
+    /// Whether it may have told a feed to keep more. Earlier code keeps more only where a loss has been allowed since.
+    fn may_raise_a_keep(&self, map: &Map) -> bool {
+        let (Edit::Deploy { app, .. } | Edit::Rollback { app, .. }) = &self.edit else { return false };
+        let Some(app) = map.apps.get(app) else { return false };
+        let mut feeds = app.manifest.families.iter().filter(|(_, family)| family.kind == Kind::Feed);
+        feeds.any(|(name, _)| {
+            matches!(self.edit, Edit::Deploy { .. }) || app.retired.losses.contains_key(name)
+        })
+    }
+
+    /// Rule 311. The map that the ledger nodes must have before `draft` may follow it, if its code keeps more of a feed.
+    fn announcement(&self, map: &Map, draft: &Map) -> Option<Map> {
+        let (Edit::Deploy { app, .. } | Edit::Rollback { app, .. }) = &self.edit else { return None };
+        let mut first = map.clone();
+        deploys::announce(first.apps.get_mut(app)?, &draft.apps[app].manifest).then_some(first)
+    }
+
+    /// Has the map remember it, even if it changed nothing: a copy that came later might.
+    fn note_in(&self, draft: &mut Map) {
+        let recent = &mut draft.recent_edits;
+        let ticket = self.ticket.filter(|_| self.is_remembered());
+        recent.done.extend(ticket.map(|ticket| (ticket.id, draft.version + 1)));
+        if recent.done.len() > REMEMBERED {
+            (_, recent.forgotten) = recent.done.remove(0);
+        }
+    }
+}
+
+pub struct EditQueue {
+    pending: Vec<Pending>,
+    /// Since when this controller has had every edit that concerns gateways.
+    pub serving_since: Moment,
+}
+
+pub fn answer(to: Peer, id: u64, reply: Result<Reply, Declined>, io: &mut dyn Io) {
+    io.send(to, Admin::Answer { id, reply }.into());
+}
+
+impl EditQueue {
+    pub fn new(now: Moment) -> EditQueue {
+        EditQueue { pending: Vec::new(), serving_since: now }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.pending.len() >= MOST_PENDING
+    }
+
+    /// Queues an edit. `code` is that of a deploy.
+    pub fn accept(
+        &mut self,
+        from: Peer,
+        id: u64,
+        edit: Edit,
+        ticket: Option<Ticket>,
+        code: Option<CodeId>,
+        now: Moment,
+    ) {
+        // Rule 84. It may have lain in a socket for long. A moment that is yet to come is another clock's.
+        let sent = ticket.map_or(now, |ticket| ticket.sent_after);
+        let (stage, deadline) = (Stage::Unread, if sent <= now { sent + PATIENCE } else { now });
+        self.pending.push(Pending {
+            from,
+            id,
+            edit,
+            ticket,
+            code,
+            is_stored: false,
+            stage,
+            deadline,
+            made: None,
+        });
+    }
+
+    /// Takes the registry's answer to storing code. After a passing error, the deploy times out.
+    pub fn stored(&mut self, code: CodeId, result: std::io::Result<()>, io: &mut dyn Io) {
+        let waits = |pending: &mut Pending| pending.stage == Stage::Storing && pending.code == Some(code);
+        let Err(error) = result else {
+            for pending in &mut self.pending {
+                if waits(pending) {
+                    pending.is_stored = true;
+                    pending.stage = Stage::Unread;
+                }
+            }
+            return;
+        };
+        tracing::warn!("cannot store code: {error}");
+        if error.kind() == std::io::ErrorKind::StorageFull {
+            let reason = format!(
+                "the registry has no room for this code ({error}): give it more, or forget earlier deploys \
+                 with `hence prune APP`"
+            );
+            for pending in self.pending.extract_if(.., waits) {
+                answer(pending.from, pending.id, Err(Declined::Invalid(reason.clone())), io);
+            }
+        }
+    }
+
+    /// The code and the deadline of the edit that is being swapped in, if any is.
+    pub fn terms_of_swap(&self) -> (Option<CodeId>, Option<Moment>) {
+        let swapping = self.pending.iter().find(|it| matches!(it.stage, Stage::Announcing | Stage::Swapping));
+        swapping
+            .map_or((None, None), |it| (it.code.filter(|_| it.stage == Stage::Swapping), Some(it.deadline)))
+    }
+
+    pub fn wants_read(&self) -> bool {
+        self.pending.iter().any(|pending| pending.stage == Stage::Unread)
+    }
+
+    pub fn read_began(&mut self) {
+        self.advance(Stage::Unread, Stage::Reading);
+    }
+
+    pub fn read_succeeded(&mut self) {
+        self.advance(Stage::Reading, Stage::Ready);
+    }
+
+    pub fn swap_ended(&mut self, version: Option<u64>) {
+        // A deploy's swap may have lost because its code had been collected.
+        for pending in self.pending.iter_mut().filter(|pending| pending.stage == Stage::Swapping) {
+            pending.is_stored = false;
+        }
+        self.advance(Stage::Announcing, Stage::Ready);
+        self.advance(Stage::Swapping, version.map_or(Stage::Ready, Stage::Spreading));
+    }
+
+    fn advance(&mut self, from: Stage, to: Stage) {
+        self.pending
+            .iter_mut()
+            .filter(|pending| pending.stage == from)
+            .for_each(|pending| pending.stage = to);
+    }
+
+    /// The map after the first edit that changes it.
+    pub fn draft(
+        &mut self,
+        map: &Map,
+        council_may_change: bool,
+        is_up: &dyn Fn(NodeId, Role) -> bool,
+        ledgers_have: impl Fn(u64) -> bool,
+        registry: &mut dyn Registry,
+        io: &mut dyn Io,
+    ) -> Option<Map> {
+        let mut chosen = None;
+        self.pending.retain_mut(|pending| {
+            match pending.is_done(map) {
+                Ok(false) => {}
+                Ok(true) if matches!(pending.stage, Stage::Spreading(_)) => {}
+                Ok(true) => pending.stage = Stage::Spreading(map.version),
+                Err(declined) => {
+                    answer(pending.from, pending.id, Err(declined), io);
+                    return false;
+                }
+            }
+            // After a pause, its caller may have gone on to later commands that this would undo.
+            if pending.stage != Stage::Ready || chosen.is_some() || io.now() >= pending.deadline {
+                return true;
+            }
+            let mut draft = map.clone();
+            let verdict = (edits::apply(&pending.edit, &mut draft).map_err(Declined::Invalid))
+                .and_then(|()| pending.check_precedence(map))
+                .and_then(|()| edits::check_the_living(&pending.edit, map, &draft, is_up));
+            if let Err(declined) = verdict {
+                answer(pending.from, pending.id, Err(declined), io);
+                return false;
+            }
+            pending.note_in(&mut draft);
+            let announcement = pending.announcement(map, &draft);
+            if let (Edit::Deploy { bundle, .. }, Some(code), false) =
+                (&pending.edit, pending.code, pending.is_stored)
+            {
+                pending.stage = Stage::Storing;
+                registry.submit(Request::PutCode(code, bundle.clone()), io.now());
+            } else if announcement.as_ref().is_some_and(|first| first != map) {
+                (pending.stage, chosen) = (Stage::Announcing, announcement);
+            } else if announcement.is_some() && !ledgers_have(map.version) {
+                pending.stage = Stage::Announced(map.version);
+            } else if draft == *map {
+                pending.stage = Stage::Spreading(map.version);
+            } else if council_may_change || draft.has_controllers_of(map) {
+                (pending.stage, chosen) = (Stage::Swapping, Some(draft));
+            }
+            true
+        });
+        chosen
+    }
+
+    /// Answers those that are done or have waited too long. `may_be_missed` is whether some gateway may still take
+    /// calls without a version that was made at that moment.
+    pub fn poll(
+        &mut self,
+        map: &Arc<Map>,
+        gateways_have: impl Fn(u64) -> bool,
+        ledgers_have: impl Fn(u64) -> bool,
+        may_be_missed: impl Fn(u64, Moment) -> bool,
+        trouble: Option<&str>,
+        io: &mut dyn Io,
+    ) {
+        let now = io.now();
+        self.pending.retain_mut(|pending| {
+            let late = now >= pending.deadline;
+            let reply = match pending.stage {
+                Stage::Announced(_) if late => Err(Declined::NotNow(
+                    "the old code is still live, as the ledgers have yet to note that a feed is to keep more"
+                        .into(),
+                )),
+                Stage::Announced(version) if ledgers_have(version) => {
+                    pending.stage = Stage::Ready;
+                    return true;
+                }
+                // Rule 78.
+                Stage::Spreading(version) if pending.may_raise_a_keep(map) && !ledgers_have(version) => {
+                    if !late {
+                        return true;
+                    }
+                    Err(Declined::NotNow(
+                        "the code is live, but the ledgers have yet to note how much its feeds keep".into(),
+                    ))
+                }
+                // Rule 266.
+                Stage::Spreading(version)
+                    if matches!(pending.edit, Edit::RevokeKey { .. })
+                        && may_be_missed(version, *pending.made.get_or_insert(self.serving_since)) =>
+                {
+                    if !late {
+                        return true;
+                    }
+                    Err(Declined::NotNow(
+                        "a gateway that is down may take the key until its lease runs out".into(),
+                    ))
+                }
+                Stage::Spreading(version) if late || gateways_have(version) => Ok(Reply::Done(map.clone())),
+                _ if late => Err(Declined::NotNow(format!(
+                    "still waiting for {}",
+                    trouble.unwrap_or("the registry or most controllers: see `hence status`")
+                ))),
+                _ => return true,
+            };
+            answer(pending.from, pending.id, reply, io);
+            false
+        });
+    }
+}

@@ -1,0 +1,320 @@
+//! Who is up, from heartbeats. All of it is hints: no answer's correctness rests on it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hence_causal::Time;
+use hence_wire::cadence::HEARTBEAT;
+use hence_wire::map::{Map, NodeId, Role};
+use hence_wire::message::admin::RoleStatus;
+use hence_wire::message::control::{DateBounds, Detail, Heartbeat};
+use hence_wire::{Moment, Peer};
+
+use crate::clocks::{self, Clocks, Reading};
+use crate::placement::{Sighting, Stores};
+
+/// A role that has missed this many heartbeats is down.
+pub const MISSED: u32 = 4;
+/// How long a new controller waits for most wall clocks to agree, if it has not heard them all. The
+/// machines that it has not heard by then have no vote until it does: they may be switched off.
+const ROLL_CALL: Duration = Duration::from_secs(10);
+/// How long it waits if all that it has heard agree. No gateway serves until then.
+const SHORT_ROLL_CALL: Duration = Duration::from_secs(3);
+
+/// Rule 152. Whether the sender's map has other edits than `map` had by that version, as after a restore of the registry.
+pub fn has_other_edits(heartbeat: &Heartbeat, map: &Map) -> bool {
+    heartbeat.last_edit != map.recent_edits.last_by(heartbeat.map_version)
+}
+
+/// One role of one node, as last heard from.
+pub struct NodeRole {
+    pub heartbeat: Heartbeat,
+    /// `None` once its connection has broken.
+    pub peer: Option<Peer>,
+    /// The newest map sent on this connection.
+    pub sent_version: u64,
+    /// Whether its last heartbeat showed that it needs a newer map.
+    pub behind: bool,
+    heard: Moment,
+}
+
+impl NodeRole {
+    /// What its wall clock shows now, if the age of its heartbeat is known.
+    fn wall_clock(&self, now: Moment) -> Option<DateBounds> {
+        let Heartbeat { wall, sent_after, .. } = self.heartbeat;
+        // A later moment is from a node that has not heard this controller since it restarted.
+        let age = (sent_after <= self.heard).then(|| now.since(sent_after))?;
+        Some(DateBounds { low: wall + now.since(self.heard), high: wall + age, age })
+    }
+}
+
+pub struct Liveness {
+    node_roles: BTreeMap<(Role, NodeId), NodeRole>,
+    /// When this controller started or woke from a pause. It cannot tell who was silent before.
+    listening_since: Moment,
+    periods: Periods,
+    /// Since when each of these nodes' agents has been heard without its cache server.
+    cacheless: BTreeMap<NodeId, Moment>,
+}
+
+/// The times between heartbeats, which are dear to work out from a large map.
+struct Periods {
+    numerous: Duration,
+    storage_and_relays: Duration,
+}
+
+impl Periods {
+    fn of(map: &Map) -> Periods {
+        Periods { numerous: map.heartbeat(Role::Gateway), storage_and_relays: map.heartbeat(Role::Store) }
+    }
+}
+
+/// The nodes whose cache servers are slow, and those of them that are silent.
+pub struct SlowCaches {
+    pub nodes: BTreeSet<NodeId>,
+    pub silent: BTreeSet<NodeId>,
+}
+
+impl Liveness {
+    pub fn new(map: &Map, now: Moment) -> Liveness {
+        Liveness {
+            node_roles: BTreeMap::new(),
+            listening_since: now,
+            periods: Periods::of(map),
+            cacheless: BTreeMap::new(),
+        }
+    }
+
+    /// How long a role may go unheard.
+    fn silence(&self, role: Role) -> Duration {
+        let period = match role {
+            Role::Controller => HEARTBEAT,
+            _ if role.is_numerous() => self.periods.numerous,
+            _ => self.periods.storage_and_relays,
+        };
+        MISSED * period
+    }
+
+    /// Returns the node role, and its previous heartbeat on this connection.
+    pub fn record(
+        &mut self,
+        peer: Peer,
+        heartbeat: Heartbeat,
+        now: Moment,
+    ) -> (&mut NodeRole, Option<Heartbeat>) {
+        let key = (heartbeat.role, heartbeat.node);
+        let before = self.node_roles.remove(&key).filter(|before| before.peer == Some(peer));
+        let (sent_version, behind) = before.as_ref().map_or((0, false), |it| (it.sent_version, it.behind));
+        let node_role = NodeRole { heartbeat, peer: Some(peer), sent_version, behind, heard: now };
+        (self.node_roles.entry(key).or_insert(node_role), before.map(|before| before.heartbeat))
+    }
+
+    pub fn lost(&mut self, peer: Peer) {
+        for node_role in self.node_roles.values_mut() {
+            node_role.peer.take_if(|held| *held == peer);
+        }
+    }
+
+    pub fn adopt(&mut self, map: &Map) {
+        self.periods = Periods::of(map);
+        self.node_roles.retain(|&(role, node), node_role| {
+            // A gateway takes calls for as long as it runs, so edits wait for it even if it has been removed.
+            let counts =
+                map.address(node, role).is_some() || (role == Role::Gateway && node_role.peer.is_some());
+            counts && !map.has_replaced(node, node_role.heartbeat.tenure)
+        });
+    }
+
+    pub fn node_roles(&mut self) -> impl Iterator<Item = &mut NodeRole> {
+        self.node_roles.values_mut()
+    }
+
+    /// The highest time that any store or controller has said is closed, even one that has gone down since.
+    pub fn highest_closed(&self) -> Time {
+        self.node_roles.values().map(|it| it.heartbeat.report.closed).max().unwrap_or_default()
+    }
+
+    /// Those with this role that have been heard from lately.
+    pub fn present(&self, role: Role, now: Moment) -> impl Iterator<Item = &NodeRole> {
+        let node_roles =
+            self.node_roles.range((role, 0)..=(role, NodeId::MAX)).map(|(_, node_role)| node_role);
+        node_roles.filter(move |node_role| {
+            node_role.peer.is_some() && now.since(node_role.heard) <= self.silence(role)
+        })
+    }
+
+    /// The nodes whose cache servers say that they are slow, or say nothing while their agents go on.
+    /// If none says anything, there is nowhere better to go.
+    pub fn slow_caches(&mut self, map: &Map, now: Moment) -> SlowCaches {
+        let heartbeats = |role| self.present(role, now).map(|node_role| &node_role.heartbeat);
+        let heard = BTreeSet::from_iter(heartbeats(Role::Cache).map(|cache| cache.node));
+        let mut slow =
+            BTreeSet::from_iter(heartbeats(Role::Cache).filter(|it| it.report.is_slow).map(|it| it.node));
+        let cacheless = heartbeats(Role::Agent).map(|agent| agent.node).filter(|node| {
+            !heard.is_empty() && !heard.contains(node) && map.address(*node, Role::Cache).is_some()
+        });
+        self.cacheless =
+            cacheless.map(|node| (node, self.cacheless.get(&node).copied().unwrap_or(now))).collect();
+        // When a node starts or wakes, one of the two is heard first.
+        let silent =
+            self.cacheless.iter().filter(|&(_, &since)| now.since(since) > self.silence(Role::Cache));
+        let silent = BTreeSet::from_iter(silent.map(|(&node, _)| node));
+        slow.extend(&silent);
+        SlowCaches { nodes: slow, silent }
+    }
+
+    /// With the benefit of the doubt, if this controller has only just begun to listen.
+    pub fn is_up(&self, node: NodeId, role: Role, now: Moment) -> bool {
+        match self.node_roles.get(&(role, node)) {
+            Some(NodeRole { peer: None, .. }) => false,
+            Some(node_role) if now.since(node_role.heard) <= self.silence(role) => true,
+            _ => now.since(self.listening_since) <= self.silence(role),
+        }
+    }
+
+    /// Whether it is too soon to tell that a role which has not been heard is down, or that the frontier, which
+    /// last `advanced` then, stands still.
+    pub fn is_provisional(&self, map: &Map, advanced: Moment, now: Moment) -> bool {
+        let is_early = |role| now.since(self.listening_since) <= self.silence(role);
+        let mut roles =
+            map.nodes.iter().flat_map(|(&id, node)| node.roles.keys().map(move |&role| (role, id)));
+        (advanced <= self.listening_since && is_early(Role::Ledger))
+            || roles.any(|key| is_early(key.0) && !self.node_roles.contains_key(&key))
+    }
+
+    /// Whether a ledger's node says that its log has forked.
+    pub fn hears_of_a_fork(&self, now: Moment) -> bool {
+        self.present(Role::Ledger, now).any(|node_role| node_role.heartbeat.report.has_forked())
+    }
+
+    pub fn map_version(&self, node: NodeId, role: Role) -> u64 {
+        self.node_roles.get(&(role, node)).map_or(0, |node_role| node_role.heartbeat.map_version)
+    }
+
+    /// Whether this version, and no other map's, has reached every gateway that is up.
+    pub fn gateways_have(&self, map: &Map, version: u64, now: Moment) -> bool {
+        self.gateways_without(map, version, now).all(|node| !self.is_up(node, Role::Gateway, now))
+    }
+
+    /// The gateways that this version is not known to have reached, up or down.
+    pub fn gateways_without(&self, map: &Map, version: u64, now: Moment) -> impl Iterator<Item = NodeId> {
+        let has =
+            move |it: &NodeRole| it.heartbeat.map_version >= version && !has_other_edits(&it.heartbeat, map);
+        let heard = self.present(Role::Gateway, now).map(|it| it.heartbeat.node);
+        let gateways = map.with_role(Role::Gateway).map(|(node, _)| node).chain(heard);
+        gateways.filter(move |&node| !self.node_roles.get(&(Role::Gateway, node)).is_some_and(has))
+    }
+
+    /// Whether this version has reached every ledger node that is up, and of every ledger that has members, some
+    /// member's disk and its leader, unless that has been stopped. One that seems to be down may only be cut off.
+    pub fn ledgers_have(&self, map: &Map, version: u64, now: Moment) -> bool {
+        let has = |node| self.map_version(node, Role::Ledger) >= version;
+        let has_saved = |node| {
+            has(node)
+                && self
+                    .node_roles
+                    .get(&(Role::Ledger, node))
+                    .is_none_or(|it| !it.heartbeat.report.has_unsaved_keeps)
+        };
+        let has_sealed = |node, ledger: usize, epoch: u64| {
+            let detail = self.node_roles.get(&(Role::Ledger, node)).map(|it| &it.heartbeat.report.detail);
+            let Some(Detail::Ledger(reports)) = detail else { return false };
+            reports.iter().any(|it| (usize::from(it.ledger), it.epoch) == (ledger, epoch) && it.is_sealed)
+        };
+        let mut founded = map.ledgers.iter().enumerate().filter(|(_, epoch)| !epoch.members.is_empty());
+        map.with_role(Role::Ledger).all(|(node, _)| has(node) || !self.is_up(node, Role::Ledger, now))
+            && founded.all(|(ledger, epoch)| {
+                let members = || epoch.members.iter().map(|member| member.node);
+                let is_stopped = members().any(|node| has(node) && has_sealed(node, ledger, epoch.number));
+                (has(epoch.members[0].node) || is_stopped) && members().any(has_saved)
+            })
+    }
+
+    pub fn down(&self, map: &Map, now: Moment) -> Vec<NodeId> {
+        let down =
+            map.nodes.iter().filter(|(id, node)| !node.roles.keys().any(|&role| self.is_up(**id, role, now)));
+        down.map(|(&id, _)| id).collect()
+    }
+
+    /// The median of the wall clocks, or zero while it may be that of a few wrong ones.
+    pub fn wall(&self, map: &Map, now: Moment) -> Time {
+        let clocks = self.clocks(map, now);
+        let median = if clocks.is_settled() { clocks.median() } else { Time::ZERO };
+        let will_do = median == Time::ZERO && now.since(self.listening_since) >= SHORT_ROLL_CALL;
+        clocks.unanimous().filter(|_| will_do).unwrap_or(median)
+    }
+
+    fn has_a_vote(&self, node: NodeId, role: Role, now: Moment) -> bool {
+        now.since(self.listening_since) < ROLL_CALL || self.node_roles.contains_key(&(role, node))
+    }
+
+    /// Where the median lies, going only by heartbeats that are known to have been sent lately.
+    pub fn date_bounds(&self, map: &Map, now: Moment) -> Option<DateBounds> {
+        let mut machines = BTreeMap::new();
+        for (&id, node) in &map.nodes {
+            for &role in node.roles.keys().filter(|&&role| self.has_a_vote(id, role, now)) {
+                let newest: &mut Option<DateBounds> = machines.entry((node.ip(), &node.zone)).or_default();
+                let reading =
+                    self.node_roles.get(&(role, id)).and_then(|node_role| node_role.wall_clock(now));
+                let recent = reading.filter(|reading| reading.age <= self.silence(role));
+                *newest = newest.iter().copied().chain(recent).min_by_key(|reading| reading.age);
+            }
+        }
+        clocks::median_bounds(machines.len(), machines.into_values().flatten().collect())
+    }
+
+    /// Each machine's wall clock, by the newest heartbeat of any node on it.
+    pub fn clocks<'a>(&self, map: &'a Map, now: Moment) -> Clocks<'a> {
+        let mut machines = BTreeMap::new();
+        for (&id, node) in &map.nodes {
+            for &role in node.roles.keys().filter(|&&role| self.has_a_vote(id, role, now)) {
+                let unheard = Reading { node: &node.name, date: Time::ZERO, is_fresh: false };
+                let (heard, reading) =
+                    machines.entry((node.ip(), &node.zone)).or_insert((Moment(0), unheard));
+                if let Some(node_role) = self.node_roles.get(&(role, id)).filter(|it| it.heard >= *heard) {
+                    *heard = node_role.heard;
+                    reading.date = node_role.heartbeat.wall + now.since(node_role.heard);
+                    reading.is_fresh = now.since(node_role.heard) <= self.silence(role);
+                }
+            }
+        }
+        Clocks::new(machines.into_values().map(|(_, reading)| reading).collect())
+    }
+
+    pub fn stores(&self, map: &Map, now: Moment) -> Stores<'_> {
+        let sighting = |node| {
+            let node_role = self.node_roles.get(&(Role::Store, node));
+            let heard = node_role.map_or(self.listening_since, |node_role| node_role.heard);
+            let ranges = match node_role.map(|node_role| &node_role.heartbeat.report.detail) {
+                Some(Detail::Store(ranges)) => &ranges[..],
+                _ => &[],
+            };
+            let space = node_role.and_then(|node_role| node_role.heartbeat.report.space);
+            let effort = node_role.and_then(|node_role| node_role.heartbeat.report.effort);
+            Sighting {
+                silent: now.since(heard),
+                map_version: self.map_version(node, Role::Store),
+                ranges,
+                space,
+                effort,
+            }
+        };
+        map.with_role(Role::Store).map(|(node, _)| (node, sighting(node))).collect()
+    }
+
+    pub fn status(&self, map: &Map, now: Moment) -> Vec<RoleStatus> {
+        let roles = map.nodes.iter().flat_map(|(&id, node)| node.roles.keys().map(move |&role| (id, role)));
+        let status = |(node, role)| {
+            let last = self.node_roles.get(&(role, node)).map(|node_role| &node_role.heartbeat);
+            RoleStatus {
+                node,
+                role,
+                up: last.is_some() && self.is_up(node, role, now),
+                pid: last.map(|last| last.pid),
+                map_version: self.map_version(node, role),
+                report: last.map(|last| last.report.clone()).unwrap_or_default(),
+            }
+        };
+        roles.map(status).collect()
+    }
+}

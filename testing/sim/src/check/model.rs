@@ -1,0 +1,313 @@
+//! What every read ought to return, worked out from the reference's table and nothing else.
+//!
+//! It shares no code with `lattice`. A value is defined by the whole list of edits in view, with no
+//! folding, windows or caching.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hence_causal::{Stamp, Time, View};
+use hence_lattice::Text;
+use hence_wire::Table;
+use serde_json::{Value, json};
+
+use super::records::Records;
+use crate::history::{History, RunId};
+use crate::workload::program::{Change, FEED_KEEPS, Family, Function, Part, Step};
+
+pub struct Model<'a> {
+    pub history: &'a History,
+    /// In stamp order.
+    pub saved: Vec<Saved>,
+    pub record_of: BTreeMap<RunId, usize>,
+    edits: Table<(Family, &'a str), Vec<Edit<'a>>>,
+    /// For each key that a salvage has changed, how many stores' rows it was not taken from, the newest first.
+    passed: BTreeMap<(Family, &'a str), usize>,
+}
+
+pub struct Saved {
+    pub stamp: Stamp,
+    pub run: RunId,
+    /// The records that its run saw: its true dependencies.
+    pub saw: Records,
+    pub barrier: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Edit<'a> {
+    family: Family,
+    id: &'a str,
+    change: &'a Change,
+    tag: u32,
+    run: RunId,
+    /// `None` for a write of the run that is reading.
+    record: Option<usize>,
+}
+
+/// A run, done again.
+struct Replay<'a, 'm> {
+    run: RunId,
+    /// `None` if only the writes are wanted.
+    reading: Option<(&'m Model<'a>, &'m Records)>,
+    writes: Vec<Edit<'a>>,
+    barrier: bool,
+}
+
+impl<'a> Model<'a> {
+    pub fn new(history: &'a History) -> Result<Model<'a>, String> {
+        let mut model = Model {
+            history,
+            saved: Vec::new(),
+            record_of: BTreeMap::new(),
+            edits: Table::default(),
+            passed: BTreeMap::new(),
+        };
+        for (record, (&stamp, &run)) in history.records.iter().enumerate() {
+            let program = history.program(run);
+            let barrier = program.function == Function::Barrier;
+            let mut replay = Replay { run, reading: None, writes: Vec::new(), barrier };
+            replay.steps(&program.steps).ok_or(format!("{run:?} threw, yet its writes are at {stamp:?}"))?;
+            for edit in replay.writes {
+                let edits = model.edits.entry((edit.family, edit.id)).or_default();
+                edits.push(Edit { record: Some(record), ..edit });
+            }
+            model.saved.push(Saved { stamp, run, saw: Records::default(), barrier: replay.barrier });
+            model.record_of.insert(run, record);
+        }
+        for record in 0..model.saved.len() {
+            model.saved[record].saw = model.seen_by(model.saved[record].run)?;
+        }
+        let first = history.inspections.iter().filter(|it| it.snapshot == history.losses.settled);
+        for it in first {
+            let (key, records) = ((it.family, it.id.as_str()), model.in_view(&View::at(it.snapshot)));
+            for passed in 1..=history.losses.salvages_of(&it.id).len() {
+                if it.value != model.stored(it.family, &it.id, &records) {
+                    model.passed.insert(key, passed);
+                }
+            }
+        }
+        Ok(model)
+    }
+
+    /// Snapshots from before an operator gave data up may have any amount of it.
+    pub fn is_judged(&self, snapshot: Time) -> bool {
+        snapshot >= self.history.losses.settled
+    }
+
+    /// Each record, with each key that it writes to.
+    pub fn writes(&self) -> BTreeSet<(usize, Family, &str)> {
+        self.edits.values().flatten().filter_map(|edit| Some((edit.record?, edit.family, edit.id))).collect()
+    }
+
+    /// Whether no operator has given up a record's writes to a key.
+    pub fn is_kept(&self, record: usize, family: Family, id: &str) -> bool {
+        let passed = self.passed.get(&(family, id)).copied().unwrap_or(0);
+        !self.history.losses.is_given_up(self.saved[record].stamp, id, passed)
+    }
+
+    pub fn in_view(&self, view: &View) -> Records {
+        let mut records = Records::first(self.below(view));
+        self.referenced(view).for_each(|record| records.insert(record));
+        records
+    }
+
+    /// How many records lie at or below the view's snapshot.
+    pub fn below(&self, view: &View) -> usize {
+        self.saved.partition_point(|saved| saved.stamp.time() <= view.snapshot())
+    }
+
+    pub fn referenced(&self, view: &View) -> impl Iterator<Item = usize> {
+        let place = |stamp| self.saved.binary_search_by_key(stamp, |saved| saved.stamp).ok();
+        view.references().iter().filter_map(place)
+    }
+
+    pub fn seen_by(&self, run: RunId) -> Result<Records, String> {
+        let known = self.history.runs.get(&run).ok_or_else(|| format!("{run:?} never reached a ledger"))?;
+        Ok(self.in_view(&known.view))
+    }
+
+    pub fn describe(&self, record: usize) -> String {
+        format!("record {:?} of request {}", self.saved[record].stamp, self.saved[record].run.request)
+    }
+
+    /// What a run should report having read. `None` if it should throw.
+    pub fn reads_of(&self, run: RunId, seen: &Records) -> Option<Value> {
+        let mut replay = Replay { run, reading: Some((self, seen)), writes: Vec::new(), barrier: false };
+        replay.steps(&self.history.program(run).steps)
+    }
+
+    pub fn stored(&self, family: Family, id: &str, seen: &Records) -> Value {
+        self.read(family, id, &family.everything(), seen, &[])
+    }
+
+    fn read(&self, family: Family, id: &str, part: &Part, seen: &Records, own: &[Edit<'a>]) -> Value {
+        let saved = self.edits.get(&(family, id)).into_iter().flatten();
+        let edits: Vec<&Edit> = saved
+            .filter(|edit| {
+                edit.record.is_some_and(|record| seen.contains(record) && self.is_kept(record, family, id))
+            })
+            .chain(own.iter().filter(|edit| (edit.family, edit.id) == (family, id)))
+            .collect();
+        let cleared = edits.iter().rposition(|edit| matches!(edit.change, Change::Clear));
+        let edits = &edits[cleared.map_or(0, |at| at + 1)..];
+        let amounts = edits.iter().filter_map(|edit| edit.amount());
+        match (family, part) {
+            (Family::Marks | Family::Register, _) => json!(edits.last().and_then(|edit| edit.value())),
+            (Family::Counter, _) => json!(amounts.sum::<i64>()),
+            (Family::Max, _) => json!(amounts.max()),
+            (Family::Versions, _) => {
+                let unseen = |&at: &usize| !edits[at + 1..].iter().any(|later| self.saw(later, edits[at]));
+                (0..edits.len()).filter(unseen).map(|at| edits[at].value()).collect()
+            }
+            (Family::Feed, Part::Newest { limit }) => {
+                edits.iter().rev().take(FEED_KEEPS.min(*limit as usize)).map(|edit| edit.value()).collect()
+            }
+            (Family::Feed, _) => json!(edits.len().min(FEED_KEEPS)),
+            (Family::Set | Family::Map, _) => {
+                let elements = self.elements(edits);
+                let page = |after: &'_ Option<Text>, limit: &u32| {
+                    let later = elements.iter().filter(|(name, _)| Some(**name) > after.as_deref());
+                    later.take(*limit as usize).collect::<Vec<_>>()
+                };
+                match part {
+                    Part::Has { name } => json!(elements.contains_key(name.as_str())),
+                    Part::Field { name } => json!(elements.get(name.as_str())),
+                    Part::Members { after, limit } => {
+                        page(after, limit).iter().map(|(name, _)| **name).collect()
+                    }
+                    Part::Entries { after, limit } => json!(page(after, limit)),
+                    _ => json!(elements.len()),
+                }
+            }
+        }
+    }
+
+    /// Each feed is read until an entry is lower than `limit` of the feeds' newest.
+    fn merge(&self, ids: &[Text], limit: u32, seen: &Records, own: &[Edit<'a>]) -> Value {
+        let feeds = ids.iter().map(|id| self.read(Family::Feed, id, &Part::Newest { limit }, seen, own));
+        let feeds: Vec<Vec<String>> =
+            feeds.map(|feed| serde_json::from_value(feed).expect("it has strings")).collect();
+        let newest: BTreeSet<_> = feeds.iter().filter_map(|feed| feed.first()).collect();
+        let counts = |entry: &&String| newest.iter().filter(|other| *other > entry).count() < limit as usize;
+        let all: BTreeSet<_> = feeds.iter().flat_map(|feed| feed.iter().take_while(counts)).collect();
+        all.into_iter().rev().take(limit as usize).cloned().collect()
+    }
+
+    /// A field has its last put. A member is there while some insert has been seen by no remove
+    /// and no later insert.
+    fn elements(&self, edits: &[&Edit<'a>]) -> BTreeMap<&'a str, Option<String>> {
+        let mut standing = BTreeMap::<&str, Vec<&Edit>>::new();
+        for &edit in edits {
+            match edit.change {
+                Change::Insert { name } => {
+                    let adds = standing.entry(name).or_default();
+                    adds.retain(|add| !self.saw(edit, add));
+                    adds.push(edit);
+                }
+                Change::PutField { name } => standing.entry(name).or_default().push(edit),
+                Change::Remove { name } | Change::RemoveSeen { name } => {
+                    standing.entry(name).or_default().retain(|add| !self.saw(edit, add))
+                }
+                Change::DeleteField { name } => standing.entry(name).or_default().clear(),
+                _ => {}
+            }
+        }
+        standing.into_iter().filter_map(|(name, edits)| Some((name, edits.last()?.value()))).collect()
+    }
+
+    /// Whether an insert missed another of its member that is no newer.
+    fn is_contested(&self, insert: &Edit, name: &Text) -> bool {
+        let Some(Saved { stamp, saw, .. }) = insert.record.map(|record| &self.saved[record]) else {
+            return false;
+        };
+        let edits = self.edits[&(insert.family, insert.id)].iter();
+        let inserts = edits.filter(|edit| matches!(edit.change, Change::Insert { name: it } if it == name));
+        inserts.filter_map(|edit| edit.record).any(|other| {
+            Some(other) != insert.record
+                && self.saved[other].stamp.time() <= stamp.time()
+                && !saw.contains(other)
+        })
+    }
+
+    fn saw(&self, later: &Edit, earlier: &Edit) -> bool {
+        let only_seen = matches!(later.change, Change::PutSeen | Change::RemoveSeen { .. });
+        match (later.record, earlier.record) {
+            (_, Some(record)) if only_seen && later.record != Some(record) => {
+                let (seen, stamp) = (&self.history.runs[&later.run].seen, self.saved[record].stamp);
+                // An old token may leave a contested insert that it has seen. It must remove any other.
+                let covered = match later.change {
+                    Change::RemoveSeen { name } if self.is_contested(earlier, name) => {
+                        seen.removes.get(&(later.id.into(), name.clone()))
+                    }
+                    _ => None,
+                };
+                seen.token.contains(stamp) && covered.is_none_or(|view| view.contains(stamp))
+            }
+            (Some(later), Some(earlier)) => later == earlier || self.saved[later].saw.contains(earlier),
+            _ => true,
+        }
+    }
+}
+
+impl Edit<'_> {
+    fn value(&self) -> Option<String> {
+        let RunId { request, nonce } = self.run;
+        matches!(self.change, Change::Put | Change::PutSeen | Change::PutField { .. } | Change::Append)
+            .then(|| format!("{request}.{nonce}.{}{}", self.tag, "-".repeat(self.tag as usize % 100_000)))
+    }
+
+    fn amount(&self) -> Option<i64> {
+        let (Change::Add { amount } | Change::Raise { amount }) = self.change else { return None };
+        Some(amount + (self.run.nonce % 1000) as i64)
+    }
+}
+
+impl<'a> Replay<'a, '_> {
+    /// Mirrors `perform` in `app.js`. `None` is a throw.
+    fn steps(&mut self, steps: &'a [Step]) -> Option<Value> {
+        let mut reads = Vec::new();
+        for step in steps {
+            match step {
+                Step::Read { family, ids, part } | Step::Memo { family, ids, part, .. } => {
+                    reads.extend(self.reading.map(|(model, seen)| {
+                        ids.iter().map(|id| model.read(*family, id, part, seen, &self.writes)).collect()
+                    }))
+                }
+                Step::Merge { ids, limit } => {
+                    reads.extend(
+                        self.reading.map(|(model, seen)| model.merge(ids, *limit, seen, &self.writes)),
+                    );
+                }
+                &Step::Write { family, ref ids, ref change, tag } => {
+                    let run = self.run;
+                    self.writes.extend(ids.iter().map(|id| Edit {
+                        family,
+                        id,
+                        change,
+                        tag,
+                        run,
+                        record: None,
+                    }));
+                }
+                Step::Calls { calls } => {
+                    reads.push(calls.iter().map(|call| self.call(call.callee, &call.steps)).collect());
+                }
+                Step::Toss { even, odd } => {
+                    reads.push(self.steps(if self.run.nonce.is_multiple_of(2) { even } else { odd })?);
+                }
+                Step::Detach { steps } => reads.push(self.steps(steps)?),
+                Step::Throw => return None,
+            }
+        }
+        Some(Value::Array(reads))
+    }
+
+    fn call(&mut self, callee: Function, steps: &'a [Step]) -> Value {
+        let (written, barrier) = (self.writes.len(), self.barrier);
+        self.barrier |= callee == Function::Barrier;
+        self.steps(steps).unwrap_or_else(|| {
+            self.writes.truncate(written);
+            self.barrier = barrier;
+            json!("threw")
+        })
+    }
+}

@@ -1,0 +1,43 @@
+//! A run reads one view, and its own writes, by each lattice's rule.
+//!
+//! Every value that any run read, on however many executors, must be what the model makes of the
+//! whole records in that run's one view. So a record seen in part, two snapshots in one request, a
+//! delta counted twice, a stale cache entry and a wrong merge all fail here. Attempts that lost the
+//! race to their ledger are held to it too.
+
+use hence_wire::message::invoke::Outcome;
+use serde_json::Value;
+
+use super::{Model, Verdict};
+
+pub fn check(model: &Model) -> Verdict {
+    for (&id, run) in model.history.runs.iter().filter(|(_, run)| model.is_judged(run.view.snapshot())) {
+        let expected = model.reads_of(id, &model.in_view(&run.view));
+        let got = match &run.outcome {
+            Outcome::Returned(result) => {
+                serde_json::from_str(&expand(result)).ok().map(|mut all: Value| all["reads"].take())
+            }
+            Outcome::Threw(_) => None,
+        };
+        if got != expected {
+            let show = |reads: Option<Value>| reads.map_or("a throw".into(), |reads| reads.to_string());
+            let steps = serde_json::to_string(&model.history.program(id).steps).expect("steps serialize");
+            return Err(format!(
+                "{id:?} misread {:?}\n  steps    {steps}\n  read     {}\n  expected {}",
+                run.view,
+                show(got),
+                show(expected)
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Undoes the app's `abbreviate`, which writes a run of N dashes as `~N~`.
+fn expand(result: &str) -> String {
+    let expand = |(index, piece): (usize, &str)| match piece.parse() {
+        Ok(length) if index % 2 == 1 => "-".repeat(length),
+        _ => piece.to_owned(),
+    };
+    Vec::from_iter(result.split('~').enumerate().map(expand)).concat()
+}

@@ -1,0 +1,95 @@
+//! The computers' wall clocks, and the clients'.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hence_causal::Time;
+use hence_simnet::GENESIS;
+use hence_wire::map::NodeId;
+
+use super::Cluster;
+
+/// What the simulation knows of the wall clocks. Errors are in seconds ahead of true time.
+#[derive(Clone, Copy, Debug)]
+pub struct Clocks {
+    /// The error of every computer but the round's victims. `None` if they disagree.
+    pub common_error: Option<i64>,
+    /// The error of the clock by which clients date their keys.
+    pub client_error: i64,
+    /// When either of those last changed.
+    pub changed: Duration,
+}
+
+impl Clocks {
+    pub const RIGHT: Clocks = Clocks { common_error: Some(0), client_error: 0, changed: Duration::ZERO };
+
+    /// The date on the clients' clock.
+    pub fn client_date(&self, now: Duration) -> Time {
+        date(self.client_error, now)
+    }
+
+    /// The date on most computers' clocks, if they agree.
+    pub fn common_date(&self, now: Duration) -> Option<Time> {
+        self.common_error.map(|error| date(error, now))
+    }
+
+    /// Whether the cluster may rightly refuse, for its date, a key that a client made at `made`. It may
+    /// only if the key has at some time disagreed with most clocks.
+    pub fn excuse_a_refusal(&self, made: Duration) -> bool {
+        made <= self.changed || self.common_error != Some(self.client_error)
+    }
+}
+
+fn date(error: i64, now: Duration) -> Time {
+    Time((GENESIS + now).0.saturating_add_signed(error * 1_000_000))
+}
+
+impl Cluster {
+    /// Sets one computer's wall clock.
+    pub fn set_clock(&mut self, computer: usize, error: i64) {
+        self.hosts_on(&[computer]).into_iter().for_each(|host| self.world.set_wall_error(host, error));
+    }
+
+    /// Sets every computer's wall clock alike, and perhaps the clients' too.
+    pub fn set_all_clocks(&mut self, error: i64, clients_too: bool) {
+        self.computers().into_iter().for_each(|computer| self.set_clock(computer, error));
+        let client_error = if clients_too { error } else { self.clocks.client_error };
+        if (Some(error), client_error) != (self.clocks.common_error, self.clocks.client_error) {
+            self.clocks = Clocks { common_error: Some(error), client_error, changed: self.world.now() };
+        }
+    }
+
+    /// Sets the clients' clock and all but those of `members`, if the rest are most even without the `unreliable` computers.
+    pub fn set_other_clocks(&mut self, error: i64, members: &[NodeId], unreliable: &[usize]) -> Option<()> {
+        let (map, before) = (self.map(), self.clocks.common_error?);
+        let (mut all, mut wrong, mut lagging) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+        for (id, entry) in &map.nodes {
+            let node = &self.nodes[self.node_with_id(*id)?];
+            let machines = entry.roles.values().map(|address| (address.ip(), &entry.zone));
+            all.extend(machines.clone());
+            if members.contains(id) || unreliable.contains(&node.computer) {
+                wrong.extend(machines);
+            }
+            lagging.extend(members.contains(id).then_some(node.host));
+        }
+        if 2 * wrong.len() >= all.len() {
+            return None;
+        }
+        self.set_all_clocks(error, true);
+        lagging.iter().for_each(|&host| self.world.set_wall_error(host, before));
+        self.lagging = lagging;
+        Some(())
+    }
+
+    pub(super) fn let_clocks_catch_up(&mut self) {
+        for host in std::mem::take(&mut self.lagging) {
+            self.clocks.common_error.into_iter().for_each(|error| self.world.set_wall_error(host, error));
+        }
+    }
+
+    /// Gives every computer's wall clock an error of its own.
+    pub fn scatter_clocks(&mut self, mut error: impl FnMut() -> i64) {
+        self.computers().into_iter().for_each(|computer| self.set_clock(computer, error()));
+        self.clocks = Clocks { common_error: None, changed: self.world.now(), ..self.clocks };
+    }
+}

@@ -1,0 +1,75 @@
+//! A gateway without its HTTP: calls are handed to it, and its responses go to the mailbox.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use hence_follow::Identity;
+use hence_gateway::{Gateway, Problem};
+use hence_wire::map::Role;
+use hence_wire::{Io, Machine, Message, Moment, Peer};
+
+use super::operations::BEARER;
+use super::{Cluster, Mailbox, Notice, addresses};
+use crate::workload::{APP, Call};
+
+pub struct Front {
+    gateway: Gateway,
+    /// They wait here for a turn, as they would in a frozen gateway's sockets. Each has the moment that it came.
+    calls: Vec<(Call, Moment)>,
+    mailbox: Rc<RefCell<Mailbox>>,
+}
+
+impl Front {
+    pub(super) fn new(identity: Identity, mailbox: Rc<RefCell<Mailbox>>) -> Front {
+        Front { gateway: Gateway::new(identity), calls: Vec::new(), mailbox }
+    }
+}
+
+impl Machine for Front {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        self.gateway.receive(from, message, io);
+    }
+
+    fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
+        self.gateway.lost(peer, io);
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        for (Call { send, function, arguments, session, key, affinity, .. }, came) in self.calls.drain(..) {
+            let call = hence_gateway::Call {
+                app: APP,
+                function: &function,
+                bearer: BEARER,
+                arguments: &arguments,
+                session: Some(&session),
+                key: key.as_deref(),
+                affinity: affinity.as_deref(),
+                waiting_since: Some(came),
+                ..hence_gateway::Call::default()
+            };
+            self.gateway.call(send as u64, call, io);
+        }
+        let next = self.gateway.poll(io);
+        while let Some((send, response)) = self.gateway.next_response() {
+            let shortage = if let Err(Problem::Overloaded(cause)) = response { Some(cause) } else { None };
+            let response =
+                response.map(|served| (served.outcome, served.token)).map_err(|problem| problem.status());
+            let notice = Notice::Response { send: send as usize, response, shortage };
+            self.mailbox.borrow_mut().notices.push_back(notice);
+        }
+        next
+    }
+}
+
+impl Cluster {
+    /// A dead gateway refuses the connection, which is as good as a 503.
+    pub fn submit(&mut self, call: Call) {
+        let (send, gateways) = (call.send, addresses(&self.nodes, Role::Gateway));
+        let gateway = gateways[call.gateway % gateways.len()];
+        self.world.note(format_args!("client -> {} {call:?}", self.world.name(self.world.host_of(gateway))));
+        if self.world.drive(gateway, |front: &mut Front, io| front.calls.push((call, io.now()))).is_none() {
+            let notice = Notice::Response { send, response: Err(503), shortage: None };
+            self.mailbox.borrow_mut().notices.push_back(notice);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! What a request does: a short program, which `app.js` runs and the model runs again.
+
+use hence_lattice::{Kind, Text};
+use serde::Serialize;
+
+/// The `keep` of the app's feeds.
+pub const FEED_KEEPS: usize = 12;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub enum Function {
+    Query,
+    Mutation,
+    Barrier,
+    Guarded,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Program {
+    #[serde(skip)]
+    pub function: Function,
+    pub request: usize,
+    pub guard: Option<u64>,
+    pub steps: Vec<Step>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+#[serde(tag = "kind")]
+pub enum Step {
+    Read {
+        family: Family,
+        ids: Vec<Text>,
+        part: Part,
+    },
+    /// The same as a `Read`, through a memo for each id, and if it is `nested` one more for them all.
+    #[serde(rename_all = "camelCase")]
+    Memo {
+        family: Family,
+        ids: Vec<Text>,
+        part: Part,
+        nested: bool,
+        looks_at_clock: bool,
+    },
+    /// The greatest entries of some feeds, whose entries here are in no order.
+    Merge {
+        ids: Vec<Text>,
+        limit: u32,
+    },
+    /// A value that it writes is the text `request.nonce.tag`, then `tag % 100_000` dashes.
+    Write {
+        family: Family,
+        ids: Vec<Text>,
+        change: Change,
+        tag: u32,
+    },
+    /// All at once. If there are several, either none writes or they only add to counters.
+    Calls {
+        calls: Vec<Call>,
+    },
+    /// Goes by the run's nonce, so that two attempts may write different keys, or one may throw.
+    Toss {
+        even: Vec<Step>,
+        odd: Vec<Step>,
+    },
+    /// Is begun and not awaited. Only the write of the request's mark may follow it in its call.
+    Detach {
+        steps: Vec<Step>,
+    },
+    Throw,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Call {
+    pub callee: Function,
+    pub affinity: Option<Text>,
+    pub steps: Vec<Step>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+pub enum Family {
+    /// A register for each request that writes, by which its record is known on the wire.
+    Marks,
+    Register,
+    Versions,
+    Counter,
+    Max,
+    Set,
+    Map,
+    Feed,
+}
+
+impl Family {
+    pub const SHARED: [Family; 7] = {
+        use Family::*;
+        [Register, Versions, Counter, Max, Set, Map, Feed]
+    };
+
+    pub fn stored(self) -> hence_lattice::Family {
+        let kind = Kind::ALL[(self as usize).saturating_sub(1)];
+        hence_lattice::Family::new(super::APP, &format!("{self:?}"), kind)
+    }
+
+    /// The read that shows all of a key.
+    pub fn everything(self) -> Part {
+        match self {
+            Family::Set => Part::Members { after: None, limit: 1000 },
+            Family::Map => Part::Entries { after: None, limit: 1000 },
+            Family::Feed => Part::Newest { limit: 1000 },
+            _ => Part::Whole,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+#[serde(tag = "kind")]
+pub enum Part {
+    Whole,
+    Has { name: Text },
+    Field { name: Text },
+    Size,
+    Members { after: Option<Text>, limit: u32 },
+    Entries { after: Option<Text>, limit: u32 },
+    Newest { limit: u32 },
+}
+
+#[derive(Clone, Debug, Serialize)]
+#[serde(tag = "kind")]
+pub enum Change {
+    Put,
+    /// A put to versions, with `onlySeen`.
+    PutSeen,
+    Delete,
+    /// The run adds its nonce modulo 1000 to an amount.
+    Add {
+        amount: i64,
+    },
+    Raise {
+        amount: i64,
+    },
+    Insert {
+        name: Text,
+    },
+    Remove {
+        name: Text,
+    },
+    /// A remove with `onlySeen`.
+    RemoveSeen {
+        name: Text,
+    },
+    PutField {
+        name: Text,
+    },
+    DeleteField {
+        name: Text,
+    },
+    Append,
+    /// Forgets all that came before. Only an import does this.
+    Clear,
+}
