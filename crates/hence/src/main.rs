@@ -24,6 +24,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     hence_net::raise_file_limit();
+    hence_net::tls::install_provider();
     match commands::Hence::parse().run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -141,6 +141,15 @@ impl Acceptor {
     }
 }
 
+/// Gives this module's cryptography to the process's other users of rustls. HTTPS clients have none until then.
+pub fn install_provider() {
+    let mut provider = Arc::unwrap_or_clone(provider());
+    // Others' servers may take no other group.
+    provider.kx_groups.push(ring::kx_group::SECP384R1);
+    // It fails only if the process has one already.
+    let _ = provider.install_default();
+}
+
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with a C compiler alone")]
 fn provider() -> Arc<CryptoProvider> {
     let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];

@@ -251,6 +251,7 @@ fn etcd_over_mutual_tls_keeps_the_contract_and_refuses_strangers() {
     };
     let own = credentials("own");
     let stranger = Tls { ca: own.ca.clone(), ..credentials("stranger") };
+    hence_net::tls::install_provider();
     let etcd = Etcd::start(1, folder.path(), Some(own));
     keeps_the_contract(&Location::Etcd(etcd.config.clone()));
     assert!(

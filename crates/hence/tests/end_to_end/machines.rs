@@ -46,6 +46,7 @@ pub fn host(machine: usize) -> String {
 
 impl Fleet {
     pub fn init(scheme: &str, members: usize) -> Fleet {
+        hence_net::tls::install_provider();
         let cluster = Cluster::unstarted();
         let etcd_port = cluster.ports.first + 90;
         let members: Vec<_> = (0..members).map(|machine| format!("{}:{etcd_port}", host(machine))).collect();
