@@ -108,8 +108,10 @@ Begin with the first two.
 
 | Evidence | |
 |---|---|
+| [promises](promises.md) | Every promise, and what was last seen of it |
+| [fleet](fleet.md) | An earlier design on 200 machines: faults, load and cost |
 | [an-outside-check](an-outside-check.md) | Checking the promises on what clients see |
-| [runs/promises-after-the-fixes](runs/promises-after-the-fixes.md) | The first of the checks of [every promise](../docs/promises.md) since b050f8b, which that page lists |
+| [runs/promises-after-the-fixes](runs/promises-after-the-fixes.md) | The first of the checks of [every promise](promises.md) since b050f8b, which that page lists |
 | [simulation](simulation.md) | The whole cluster from a seed |
 | [ageing-a-store](ageing-a-store.md) | Four weeks in ten seconds, and a second rewrite that they showed |
 | [crashes-at-each-operation](crashes-at-each-operation.md) | Tests that miss no sync of the store, nor its guard against a race |
@@ -121,7 +123,7 @@ Begin with the first two.
 | [hostile-input](hostile-input.md) | Fuzzing, floods and runaway functions |
 | [tags-are-not-names](tags-are-not-names.md) | A wrong answer that no test could have drawn |
 
-Each bug that was found after b050f8b has a file `bug-NAME.md`: how it showed, its cause, the fix, its test and what that cost.
+Each bug that was found after b050f8b has a file in [`bugs/`](bugs): how it showed, its cause, the fix, its test and what that cost.
 It says who found it, except for about forty of the earlier ones, where only the run or the search that showed it was recorded.
 [What the fixes cost](runs/what-the-fixes-cost.md) adds those up. Those of two earlier reviews were fixed before b050f8b, and are told with their designs:
 
@@ -144,5 +146,5 @@ It says who found it, except for about forty of the earlier ones, where only the
 [`runs/`](runs) has the logs of benchmarks, simulations and checks, failures included.
 
 Two things that entries mention are not in this repository. **The design** is the plan, with its trial
-measurements, that was written before any code; its [numbered rules](../docs/rules.md) are kept here.
+measurements, that was written before any code; its [numbered rules](../docs/internals/rules.md) are kept here.
 **The yardstick** is an outside load driver and checker for Murmurline, which also runs the same app on Redis.

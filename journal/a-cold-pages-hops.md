@@ -6,7 +6,7 @@
 |---|--:|---|
 | *Through a relay*, as it was | 2, or 1 if the relay's machine has the key | |
 | *A relay on each serving machine* (4d650c9, removed in 1a2bffa) | 1 | Every serving machine follows every write |
-| *Straight to the stores* (283a4cc). The relay is asked at the same time, only to watch | 1 | The relay must replay a key's changes since the read's snapshot ([rule 34](../docs/rules.md)). Serving machines talk to every store |
+| *Straight to the stores* (283a4cc). The relay is asked at the same time, only to watch | 1 | The relay must replay a key's changes since the read's snapshot ([rule 34](../docs/internals/rules.md)). Serving machines talk to every store |
 
 Both leave the number of trips as it was. With warm caches every cold page takes one, 47% take a second and 2% a third.
 
@@ -38,7 +38,7 @@ a cache that was slow to leave a deaf relay, and hedges with no budget.
 
 ## What it costs elsewhere
 
-- In [the scaling test](../docs/scaling.md#how-traffic-grows-with-the-fleet), relays handle far fewer packets, but stores a quarter to a half more and serving machines over twice as many. A fleet with hundreds of stores, or of
+- In [the scaling test](../docs/internals/scaling.md#how-traffic-grows-with-the-fleet), relays handle far fewer packets, but stores a quarter to a half more and serving machines over twice as many. A fleet with hundreds of stores, or of
   one-core machines, must either batch those reads or place keys so that a page needs few stores.
 - [A flood of misses](runs/twelve-machines.md#bursts-and-faults) delayed other functions more than before, in one run.
 - It did not raise [the top rate](runs/twelve-machines.md) by itself. We had guessed that the hops were most of the tail. [Threads that waited for a core](pinning-threads.md) were more of it.

@@ -20,4 +20,4 @@ map and the next pulse. It now waits for a trim above the frontier at which it f
 restored map until the version crept past its own, so controllers now raise the version past every store's.
 
 **A controller that runs through a restore** spreads the lost map, and no change can be made until all controllers are restarted together.
-That is [now on purpose, and is said](bug-gateway-keeps-lost-map.md).
+That is [now on purpose, and is said](bugs/gateway-keeps-lost-map.md).

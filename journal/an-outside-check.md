@@ -58,7 +58,7 @@ That was wrong. When 6, 8, 13, 14, 15 and 17 were tried with `--short`, it caugh
 
 ## Taking aim
 
-The promises were listed afresh from the requirements and the documents, before the check or `docs/guarantees.md`
+The promises were listed afresh from the requirements and the documents, before the check or `docs/guide/guarantees.md`
 was read, and still without the platform's code. That list had some twenty things that no fault test on real processes
 looked at. Closing those, and catching the missing rules, took four tools:
 
@@ -83,7 +83,7 @@ looked at. Closing those, and catching the missing rules, took four tools:
 | 8 | Any fault shorter than a request's 30 s | Freezing all storage for longer |
 | 17 | Killing controllers, or cutting off a gateway | Both at once, under barriers, with reads so small that a cut-off executor can answer them |
 
-All 17 are now caught: [`docs/guarantees.md`](../docs/guarantees.md#on-a-broken-build) has the runs. The aim is
+All 17 are now caught: [`docs/guide/guarantees.md`](../docs/guide/guarantees.md#on-a-broken-build) has the runs. The aim is
 not sure. On a host at a load average of 90, the first and shorter tries missed rules 4 (2 rounds), 5 (4 rounds, four
 ledgers), 6 (2 rounds, four ledgers), 12 (executors' deaths alone) and 17 (1 round). So one pass through the faults is
 likely, not certain, to notice such a bug, and it is worth repeating the aimed ones.
@@ -121,7 +121,7 @@ after a false suspicion (b96e82b).
 member, and could not get the next. It was found by chance, so a fault was added that blinks etcd until it finds
 such a moment. Asking the registry just before sealing (1071349) did not cure it. The moves were frequent because two
 ledgers chased each other from node to node, which is fixed. A window of tens of milliseconds for each move
-remains, and `docs/guarantees.md` says so; the new fault may still find it.
+remains, and `docs/guide/guarantees.md` says so; the new fault may still find it.
 
 **(c) `hence verify` itself took up to 15 s.** With little store memory it compared 4 KB a round trip. Fixed.
 

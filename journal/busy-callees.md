@@ -69,7 +69,7 @@ before, and take 1,014 now.
 ## What is left
 
 - A call whose two executors have both frozen waits for one of them, or for its deadline, even if it was not the cause. If both
-  are then lost, its request ends at once with a 504. (It now [waits 3 s](bug-two-frozen-machines-hold-call.md).)
+  are then lost, its request ends at once with a 504. (It now [waits 3 s](bugs/two-frozen-machines-hold-call.md).)
 - That limit is each call's own. If a frozen executor also held a call further up the chain, that one is hedged too, and makes
   the call anew.
-- `Unavailable` is still tried on three callees and then by the caller, at each level of a chain. (It is now [at one level only](bug-chain-multiplies-tries.md).)
+- `Unavailable` is still tried on three callees and then by the caller, at each level of a chain. (It is now [at one level only](bugs/chain-multiplies-tries.md).)

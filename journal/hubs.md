@@ -18,7 +18,7 @@ Both count processes, where the network only cares about machines.
 | Use only as many of a machine's executors as it has cores | The cheapest by far, and it would have emptied the test: most of the 3,000 would never see a request. Not tried |
 | **A hub: an executor to the relay, and a relay to its executors** | Chosen |
 
-For gateways, [local routing](../docs/operating.md#local-routing) keeps a request on the machine that took it.
+For gateways, [local routing](../docs/operate/local-routing.md) keeps a request on the machine that took it.
 
 The hub cost little new protocol, because the executor's side of the conversation moved into a crate that both use.
 It needed one change. An executor used to learn that a relay had replayed its gap by comparing two times. A hub can
@@ -45,7 +45,7 @@ answered 17 to 30%, and with one they are a pure loss: 35 to 47 µs a request.
 | Packets, in and out | 39.5 | 6.2 |
 | µs of busy machine | 5,334 | 933 |
 
-The sizes differ; [the fleet's results](../docs/fleet.md) compare like with like.
+The sizes differ; [the fleet's results](fleet.md) compare like with like.
 
 ## Wrong guesses
 

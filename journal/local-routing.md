@@ -2,7 +2,7 @@
 
 **Problem.** On 200 machines, 42 gateways and 3,000 executors had 126,000 connections, each too quiet to batch. An
 executor's packets a request rose from 1.1 to 11, and a gateway's machine spent 898 µs on a request, 183 of them in
-Hence ([the fleet's results](../docs/fleet.md)). Loopback costs little by comparison.
+Hence ([the fleet's results](fleet.md)). Loopback costs little by comparison.
 
 ## Options (all reasoned; only the last was built)
 

@@ -2,7 +2,7 @@
 
 **Problem.** Overload was decided in 14 places. Offered twice its peak, a cluster answered half to three quarters of it; started
 cold, it refused 15%; and half of the gateway's rules could be switched off with no test noticing. What replaced them is in
-[docs/flow-control.md](../docs/flow-control.md).
+[docs/internals/flow-control.md](../docs/internals/flow-control.md).
 
 ## Seeing it collapse
 

@@ -30,4 +30,4 @@ to each heartbeat, and while there are any, `status` says that and nothing else,
 
 **Not done.** Rolling upgrades. Without TLS a node of 3a8b790 hangs up with no greeting, so it is known only when it is the one that
 dials. On many machines, a node that has exited over its folder's format looks dead to `status`. A controller of another build can
-still write to the registry, whose documents have a version of their own, unless [that differs too](bug-old-controller-strips-the-map.md).
+still write to the registry, whose documents have a version of their own, unless [that differs too](bugs/old-controller-strips-the-map.md).

@@ -1,7 +1,7 @@
 # Timeouts that fed an overload
 
 3,000 executors had run well on one machine. On 200 they collapsed under 20,000 requests/s, a hundred a
-machine. [The fleet's results](../docs/fleet.md) have the set-up; each figure here is from one run.
+machine. [The fleet's results](fleet.md) have the set-up; each figure here is from one run.
 
 ## What we saw
 

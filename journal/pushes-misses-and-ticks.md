@@ -39,7 +39,7 @@ executor must find out for itself that a store is silent, where a relay finds ou
 
 *Later this was reversed*, once machines had one cache each and a cold page's trips crossed a real network. [Two ways to halve the hops](a-cold-pages-hops.md) were built: a relay on
 each serving machine (4d650c9, removed in 1a2bffa), which has each follow every write, and cache servers that ask the stores themselves (283a4cc), which stayed.
-[Its price in packets](../docs/scaling.md#how-traffic-grows-with-the-fleet) falls on stores and serving machines.
+[Its price in packets](../docs/internals/scaling.md#how-traffic-grows-with-the-fleet) falls on stores and serving machines.
 
 **The tick stays at 10 ms.** 25 ms doubles the wait to see a post and saves ledgers under 2 µs. 2 ms more than halves
 it and costs them 8 µs. That is lost in the total here, but the messages grow with ledgers times followers, so we

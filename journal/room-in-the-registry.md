@@ -45,4 +45,4 @@ A registry that refuses deploys needs a way out other than a deploy, hence `henc
 
 The map is still one value. Deploys and keys may grow it to 1 MiB of etcd's 1.5, but nodes and ranges are not held to that, so
 a large enough fleet would first have growing deploys refused and then reach the limit. That needs the map to be split.
-It has since been [compressed and bounded](bug-map-outgrows-etcd.md) instead.
+It has since been [compressed and bounded](bugs/map-outgrows-etcd.md) instead.

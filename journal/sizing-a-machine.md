@@ -5,7 +5,7 @@
 
 ## Memory
 
-Larger constants would suit no two machines, so each node goes by its own memory: [the shares](../docs/operating.md#sizes). They were reasoned
+Larger constants would suit no two machines, so each node goes by its own memory: [the shares](../docs/operate/sizes.md). They were reasoned
 from what had been given by hand (3 GB for a store on 16 GB, 12 GB of cache on 32), and not searched for.
 
 We feared that a cache with a large limit would keep garbage. It does not: dead rows are cleaned at a quarter of the live ones, whatever the limit.

@@ -2,7 +2,7 @@
 
 **Problem.** [The last flow control](one-flow-control.md) was fitted on one overloaded core. On separate machines an independent check found two defects. It counted a miss's whole
 round trip as a wait, and so refused calls while the stores were half idle. And its lane for cold users held calls for seconds, neither served nor refused.
-[docs/flow-control.md](../docs/flow-control.md) has what replaced it. **Several of the goals below are not met.**
+[docs/internals/flow-control.md](../docs/internals/flow-control.md) has what replaced it. **Several of the goals below are not met.**
 
 ## In the simulator
 

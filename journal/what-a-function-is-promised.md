@@ -16,7 +16,7 @@ and not for the rest, and answered 200. The simulation missed it because its app
 Waiting is not enough: work that throws half-way has also written in part. So a rejection that has no handler when
 the call ends fails the call, as it would stop Node. We do not notice un-awaited work that is parked on a promise
 which nothing will ever settle, since the loser of a `Promise.race` looks the same. Its earlier writes count.
-(That has since been [fixed](bug-parked-work-counts-in-part.md).)
+(That has since been [fixed](bugs/parked-work-counts-in-part.md).)
 
 ## Ids
 
@@ -38,7 +38,7 @@ Dropping old references would stop a user from undoing their own hide a minute l
 up small metadata. So, for sets only, references older than half the history are traded for a snapshot at the same
 time, as already happens in a token with too many. The price: such a token also covers an add that it had not seen
 but that was stamped before its session's last write, normally a window of a tick or two. Versions are exact.
-(That price is [no longer paid](bug-old-token-undoes-unseen-hide.md).)
+(That price is [no longer paid](bugs/old-token-undoes-unseen-hide.md).)
 
 ## Requests that can never succeed
 

@@ -12,7 +12,7 @@ alone, so one key from tomorrow expired all of today's.
 
 ## What we chose
 
-**Elapsed time, cluster time and the date are kept apart** ([the table](../docs/operating.md#wall-clocks)). `ctx.now()` is the
+**Elapsed time, cluster time and the date are kept apart** ([the table](../docs/operate/clocks.md)). `ctx.now()` is the
 date, which the gateway puts in the request. Receipts already aged by the monotonic clock.
 
 **A gateway's key has no date.** It is a nonce and the gateway's floor. Every attempt is stamped above that floor, so its

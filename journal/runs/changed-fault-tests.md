@@ -11,7 +11,7 @@ cheap, the earlier test was run against the later code. None of those runs showe
 most wall clocks. The simulation also excuses every refusal from a jump until 3 s after healing. With only the promise's excuse, 32 of
 113 seeds fail, mostly in the first second of a cluster that was founded with wrong clocks: a leader goes by the last median that it
 heard. The answer is 400 or 410 and nothing is applied. The excuse belongs to new faults, so no older test was eased,
-but the promise is not met. It stands as written, and [the guarantees](../../docs/guarantees.md#promised-but-checked-only-in-part)
+but the promise is not met. It stands as written, and [the guarantees](../../docs/guide/guarantees.md#promised-but-checked-only-in-part)
 now list the miss. A leader whose own clock has jumped since it last heard the median could answer "try again"; that was not built then.
 It [has been since](../wrong-clocks.md#keys-just-after-a-jump), and the excuse is gone.
 
@@ -281,11 +281,11 @@ This covers changes up to `d37cfbe`, by someone who wrote none of them. It is by
 
 | Change | Verdict |
 |---|---|
-| A key costs 300 µs only in long runs at the shortest limit (`fe1ddde`) | Stricter than what it replaced, with the same draws. It can hide only a late answer, and [such a stall](../bug-retries-starve-a-large-read.md) still shows |
+| A key costs 300 µs only in long runs at the shortest limit (`fe1ddde`) | Stricter than what it replaced, with the same draws. It can hide only a late answer, and [such a stall](../bugs/retries-starve-a-large-read.md) still shows |
 | `rule_177_a_cache_keeps_nothing…` waits 500 ms before it reads (`9493f1e`) | Justified. Rule 178 feeds no cache until its relay has the map, so the old form asked for what is now unsafe. The assertions are the same, and the row must be cached for the last to count. A fill just after the reset has its own test in the cache |
 | A ledger's loss comes with damaged rows in one case of four (`b821eb3`) | New faults, but **eased for those cases**. They note no surviving copies for any id, where only the damaged ids needed the excuse. So a recovery that gave up more than it had to would pass there. The other three in four still check it. Since restored, by the true state of each disk |
 | Destroyed stores need not return, as with `--without-down-stores` (`b821eb3`) | Sound for data: only destroyed nodes are passed over, and the check of copies stands. A little looser for progress: rows may now be given up as soon as the stores are back, so it no longer shows that their return alone is enough |
-| The model: a discard drops what a ledger had lost (`b821eb3`), and so may a sound key of a salvaged id (`c32a9ce`) | The old model asked for records that no replay can have, and the new one covers only lost records in those spans. But **these are writes that the first recovery had kept**, and the guide says that sound keys stay. Now [a known issue](../bug-discard-after-a-ledger-loss.md) |
+| The model: a discard drops what a ledger had lost (`b821eb3`), and so may a sound key of a salvaged id (`c32a9ce`) | The old model asked for records that no replay can have, and the new one covers only lost records in those spans. But **these are writes that the first recovery had kept**, and the guide says that sound keys stay. Now [a known issue](../bugs/discard-after-a-ledger-loss.md) |
 | The model: a discard passes over an import whose record is lost (`b76a5c7`) | Right if the stores lost the import too. It does not ask whether they did, so **it accepts the return of writes that a kept import had replaced**. The guide promised otherwise, so there the old model was right. Since fixed, and restored |
 | The model: a repeat of an import bounds neither a salvage (`fa6bd5b`) nor a discard that meets the first record (`e78bb32`) | Stricter: more writes must be kept. It still expects the loss where the first record is trimmed, which is a known issue with its own test |
 | A key that reuses a lost receipt's may get 410 (`7ba313f`) | Justified. It is as old as the key that it reuses, and nothing is applied |
@@ -295,10 +295,10 @@ The last fixes were read too.
 
 | Rule | Found |
 |---|---|
-| 178 | A cache and a relay that [both lack the map](../bug-cache-outlasts-a-hole.md) pass it. By reading, and since reproduced |
+| 178 | A cache and a relay that [both lack the map](../bugs/cache-outlasts-a-hole.md) pass it. By reading, and since reproduced |
 | 179 | Nothing |
-| 205 | [One timer serves the whole store](../bug-crowded-store-drops-sound-rows.md). By reading, and since reproduced |
-| 206 (`2f61591`) | It [fails if the epoch's file is damaged too](../bug-receipts-made-from-a-hole.md). Reproduced, and since fixed |
+| 205 | [One timer serves the whole store](../bugs/crowded-store-drops-sound-rows.md). By reading, and since reproduced |
+| 206 (`2f61591`) | It [fails if the epoch's file is damaged too](../bugs/receipts-made-from-a-hole.md). Reproduced, and since fixed |
 
 ## The simulation's check of sound keys
 
@@ -306,12 +306,12 @@ This covers `6b04ebd` and `b2e2a68`, by someone who wrote neither.
 
 | Change | Verdict |
 |---|---|
-| It skips ids whose sound keys no one store has | **Eased, to pass over a bug.** That is [fixed](../bug-salvage-picks-the-worse-store.md), and the check restored |
-| It skips the sound keys of an id that another replica has whole | **Eased, to pass over a bug**, which was then open, and has [since been fixed](../bug-salvage-picks-the-worse-store.md). It hides only records that a ledger has lost, as the whole replica's copy is still checked |
+| It skips ids whose sound keys no one store has | **Eased, to pass over a bug.** That is [fixed](../bugs/salvage-picks-the-worse-store.md), and the check restored |
+| It skips the sound keys of an id that another replica has whole | **Eased, to pass over a bug**, which was then open, and has [since been fixed](../bugs/salvage-picks-the-worse-store.md). It hides only records that a ledger has lost, as the whole replica's copy is still checked |
 | A lost table or piece of index counts as damage to its whole span | It matches the guide, and the command refuses there without its flag. It does accept the loss of a register whose newest value lies above that table |
 | An import's record can be lost with ledger 0's others | Right: that ledger saves it |
 
-The second of those has [since been fixed](../bug-salvage-picks-the-worse-store.md), and the check restored. Someone else then read the changes that came with rules 214 to 216.
+The second of those has [since been fixed](../bugs/salvage-picks-the-worse-store.md), and the check restored. Someone else then read the changes that came with rules 214 to 216.
 
 | Change | Verdict |
 |---|---|
@@ -334,7 +334,7 @@ Each was read, and tried with planted faults where it says so, by someone who ha
 
 | Change | Verdict |
 |---|---|
-| [The model holds a run to its own send's token](../bug-model-joins-a-retrys-tokens.md) | The old model was wrong. With three planted faults both caught the same seeds: 18, 12 and 4 of 200 |
-| [The check copies back only what a node changed](../bug-check-times-its-own-copy.md) | It did time its own copy, though the 12.6 s were never repeated. All seven folders were the same byte for byte. The run that failed still counts as failed |
-| [The simulation lets `verify` try again for a member that joined meanwhile](../bug-simulation-verifies-during-a-move.md) | The old check was wrong. Three planted faults were caught on the same seeds, 68, 73 and 67 of 100. It is looser in one way: a newcomer that is only 5 s late was caught 39 times, and before 41 |
+| [The model holds a run to its own send's token](../bugs/model-joins-a-retrys-tokens.md) | The old model was wrong. With three planted faults both caught the same seeds: 18, 12 and 4 of 200 |
+| [The check copies back only what a node changed](../bugs/check-times-its-own-copy.md) | It did time its own copy, though the 12.6 s were never repeated. All seven folders were the same byte for byte. The run that failed still counts as failed |
+| [The simulation lets `verify` try again for a member that joined meanwhile](../bugs/simulation-verifies-during-a-move.md) | The old check was wrong. Three planted faults were caught on the same seeds, 68, 73 and 67 of 100. It is looser in one way: a newcomer that is only 5 s late was caught 39 times, and before 41 |
 | Known issues that became the tests of rules 280, 300, 301, 310 and 311 | As strict, by reading. That of an abort with a slow clock is gone, as its case now needs a false `--not-restored` |

@@ -141,14 +141,14 @@ For the machines lost for good, "to verify" runs from a few seconds after the lo
 | eee3b45 | One machine, seed 11, 1 ledger | 547,722 | 164,820 | The same |
 | eee3b45 | One machine, seed 12, 2 ledgers | 518,432 | 154,975 | The same |
 | eee3b45 | One machine, seed 13, 2 ledgers, 1 MB caches and ranges | 469,179 | 138,595 | The same |
-| eee3b45 | [Simulation](../../docs/simulation.md#long-runs), 200,000 seeds | | | **16 failed.** None gave a wrong answer; one lost saved records, with three disks harmed |
+| eee3b45 | [Simulation](../../docs/internals/simulation.md#long-runs), 200,000 seeds | | | **16 failed.** None gave a wrong answer; one lost saved records, with three disks harmed |
 | cc71bcf | Twelve machines, seed 14 | 207,318 | 59,957 | All 20 promises kept |
 | cc71bcf | One machine, seeds 11, 12 and 13, as above | 1,554,387 | 465,076 | The same, in all three |
 | cc71bcf | Simulation, the same seeds | | | **5 failed:** three false alarms from `hence verify`, and two on time |
 | 25759f5 | One machine, seeds 11, 12 and 13 | 1,588,867 | 478,131 | All 20 promises kept, in all three |
 | 25759f5 | Simulation, the same seeds | | | **2 failed**, both on time, and both since fixed |
 | 1164c3a | One machine, seed 108 | | 74,401 | **Failed** convergence: [stores refused a restored map](../an-outside-check.md#with-the-aimed-faults). Fixed in d107f13 and 9adee34 |
-| fa754c9 | [200 machines](../../docs/fleet.md#faults-on-200-machines), 3,000 executors, beside 72,800 requests/s | 312,965 | 74,941 | All 23 promises kept |
+| fa754c9 | [200 machines](../fleet.md#faults-on-200-machines), 3,000 executors, beside 72,800 requests/s | 312,965 | 74,941 | All 23 promises kept |
 | d107f13 | One machine, seeds 108 and 202, and share 2/2 of 201 | 1,051,332 | 302,637 | All 23 promises kept |
 | d107f13 | One machine, share 1/2 of seed 201 | 46,943 | 13,600 | **Failed**, by a mistake of the check's (a) |
 | d107f13 | The same, with the check mended | 223,426 | 65,176 | All 23 kept |
@@ -163,7 +163,7 @@ For the machines lost for good, "to verify" runs from a few seconds after the lo
 | **493e477** | One machine, seed 202, with hubs, colocated roles and local routing | 436,276 | 125,630 | All 23 kept |
 | **493e477** | One machine, seed 204, the faults that have limits on time | 240,011 | 72,955 | All 23 kept |
 | **493e477** | Twelve machines, seed 203 | 322,276 | 94,516 | All 23 kept |
-| **493e477** | [Simulation](../../docs/simulation.md#long-runs), the same 200,000 seeds | | | All passed |
+| **493e477** | [Simulation](../../docs/internals/simulation.md#long-runs), the same 200,000 seeds | | | All passed |
 
 **(a)** After etcd was restored, `hence status` rightly asked for `hence ledger recover`. The check's operator had already left, as no
 client had yet waited a second, so service never resumed and nothing was audited. Since 8c856b5 it stays until requests are answered.
@@ -175,5 +175,5 @@ Neither change touched a limit, the load or a seed, and each was reviewed by som
 
 No run on real processes has given a wrong answer or lost a write. Earlier ones failed on time: on a host that was
 starved of CPU, replicas took up to 17 s to verify; a ledger that was moving as etcd froze stopped writes until it thawed;
-and in [the first attempt on 200 machines](../../docs/fleet.md#runs-that-failed) some requests waited 23 s. [The journal](../an-outside-check.md)
+and in [the first attempt on 200 machines](../fleet.md#runs-that-failed) some requests waited 23 s. [The journal](../an-outside-check.md)
 lists the earlier runs on one machine.

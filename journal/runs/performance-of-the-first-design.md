@@ -1,7 +1,7 @@
 # Performance of the first design
 
 This was the performance page before the store, the cache and the serving path were rebuilt. "Now" and "since then" mean
-the commits that it names. [Today's page](../../docs/performance.md) has the current figures.
+the commits that it names. [Today's page](../../docs/internals/performance.md) has the current figures.
 
 On 8 cores, with every role counted, data on disk and an executor killed every 20 s, Hence serves Murmurline's
 evening mix at **27,000 requests a second** within the latency limits. That is about twice what hand-tuned Node
@@ -187,7 +187,7 @@ One store on a real disk, without the network, on a busy machine. [The journal](
   independent check of the first design, with new users in each run.
 - **Pushing changes** saves 17% of CPU with warm caches, and nothing with cold ones.
 
-So do not multiply 3,400 requests a second a core by a fleet's cores. [On a fleet](../../docs/fleet.md) has what was measured there.
+So do not multiply 3,400 requests a second a core by a fleet's cores. [On a fleet](../fleet.md) has what was measured there.
 
 ## Repeating it
 
@@ -201,6 +201,6 @@ scripts/chain GATEWAY_URL KEY                                       # on a clust
 ```
 
 `scripts/measure` starts a cluster on cores 0-7 and runs `hence bench`, which checks every answer, on cores 8-15.
-[The benchmark](../../docs/benchmark.md) says how to make a run like the target. Add `--cold 0` to compare with the figures marked †.
+[The benchmark](../../docs/internals/benchmark.md) says how to make a run like the target. Add `--cold 0` to compare with the figures marked †.
 `hence bench find` searches for a running cluster's highest rate. With the yardstick, the first table is
 `yardstick run --system hence --find --rate 24000` (the peer's searches began at 12,000) and `--rate 16000` without `--find`.

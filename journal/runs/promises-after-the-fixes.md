@@ -1,6 +1,6 @@
 # The promises, checked from outside after the fixes to b050f8b
 
-Someone who wrote none of the fixes recorded what clients sent and got while real processes failed, and judged that against [the list of promises](../../docs/promises.md).
+Someone who wrote none of the fixes recorded what clients sent and got while real processes failed, and judged that against [the list of promises](../promises.md).
 Every run is listed, and no failure was run again until it passed. All were release builds with two rooms, on two cores, unless the row says otherwise. The machine and its disk were
 shared, at a load average of 50 to 370. **No run on the fixed code lost a write, applied one twice or broke causality.** Several missed limits on time.
 The last build that was checked is 6c0843e.
@@ -31,19 +31,19 @@ The last build that was checked is 6c0843e.
 | ad856e7 | 70107 | Seven with read errors or restarts, to trace (e) | Passed |
 | ad856e7 | 70107 | Failing reads as the first fault, twice, to trace (e) | Both **failed** (e) |
 | ad856e7 | 890460 | The faults of the share that was cut short, as shares 2, 6, 10 and 14 of 16 | Two passed, and 14 **failed** (e). Share 10 was **stopped** for lack of time after 250 s, during a drain in its fourth fault, and not judged |
-| 6c0843e | 761830 | Shares 1, 3 and 5 of 5, with disks in memory | Shares 3 and 5 passed, with 23 faults each. Share 1 **failed** progress and convergence in its second: [failovers fed each other](../bug-failovers-feed-each-other.md) |
+| 6c0843e | 761830 | Shares 1, 3 and 5 of 5, with disks in memory | Shares 3 and 5 passed, with 23 faults each. Share 1 **failed** progress and convergence in its second: [failovers fed each other](../bugs/failovers-feed-each-other.md) |
 | 6c0843e | 761830 | Shares 4 and 9 of 10, 11 and 16 of 20, and 2 of 5, likewise | The first four passed, with 35 faults. The last was **stopped** for lack of time after 18, and not judged |
 | 6c0843e | 934991 | Share 2 of 5, small, likewise | Passed, with 23 faults |
 
 **(a) A late remove left the client's own add**, with a 200, if an outage had made its token older than half the history. The first fix for
-[old tokens](../bug-old-token-undoes-unseen-hide.md) had caused that. It was fixed in 0b9d2ed, and the judge was not changed.
+[old tokens](../bugs/old-token-undoes-unseen-hide.md) had caused that. It was fixed in 0b9d2ed, and the judge was not changed.
 
 **(b) `hence verify` passed 12.2 s after executors were killed**, against a limit of 10. Until then it said that both ledgers had two of their three copies. No member had failed, but the
 ledgers moved five times in 12 s, one of them back to the node that it had left. A move off a disk that looks slow does not wait for the newcomer's copy (`crates/ledger/src/balancer.rs`).
 That the shared disk set those off is an inference, as a move does not log its reason. b050f8b had that code, and missed this limit once too. Since b3ce88a such a move waits for the copy.
 
 **(c) After `hence ledger recover`, keys that were seconds old got 410**, although two members had every write and nothing was lost. The fix for
-[retries after a recovery](../bug-recover-applies-retry-twice.md) had caused that: b050f8b passes the same fault. It was fixed in bdb3d2f.
+[retries after a recovery](../bugs/recover-applies-retry-twice.md) had caused that: b050f8b passes the same fault. It was fixed in bdb3d2f.
 
 **(d) Limits on time were missed while the machine was overloaded**, at a load average of 260 to 370. `hence verify` passed 10.3 to 53 s after a healing, and three times not before the check gave up.
 Writes waited up to 18 s, one drain took over 90 s, and some reads without a token missed writes that were 10 s old. The worst of it fell in the same two minutes in three clusters that had different faults.
@@ -51,7 +51,7 @@ In the two that were looked at, the median write then took 1 to 3 s and the medi
 the smaller misses, of 10 to 13 s, were not each traced. A single `verify` also takes longer as the ledgers grow: from 0.4 s to 4.5 s in a run of 700 s. **So all faults with the default settings have not passed together on the final code.**
 
 **(e) `hence verify` passed although the check was failing every store's reads.** It happens when that is the first fault, three seconds into a cluster's life, and did on b050f8b too, in one of two runs.
-The check assumes that an import makes `verify` read files through the call that it fails. Stores may still have the rows in memory, or read cached pages by another call, but which it was had not been traced. The check was not changed. It has [since been fixed](../bug-verify-reads-the-cache.md).
+The check assumes that an import makes `verify` read files through the call that it fails. Stores may still have the rows in memory, or read cached pages by another call, but which it was had not been traced. The check was not changed. It has [since been fixed](../bugs/verify-reads-the-cache.md).
 
 ## Faults that `hence-check run` lacks
 
@@ -71,7 +71,7 @@ These scripts are not in this repository. They inject faults and do operators' w
 | a05737a, 822b832 | The 25 scripts that repeat older bugs: 15 on the first build, and the other ten on the second | Passed |
 | ad856e7 | Six of those, of damage, feeds and deploys | Passed |
 
-**(f) A folder whose node has been replaced no longer takes its name back**, [on purpose](../bug-replaced-node-returns.md). The script expects that it does, and kills the replacement, which leaves too few storage nodes
+**(f) A folder whose node has been replaced no longer takes its name back**, [on purpose](../bugs/replaced-node-returns.md). The script expects that it does, and kills the replacement, which leaves too few storage nodes
 until an operator gives `--take-over`. The form that expects the refusal has the same timing, limits and judge, but never has the old folder take over beside a live replacement. The form with `--take-over` does, so the two together are as strict as the first.
 
 ## What changed in the check

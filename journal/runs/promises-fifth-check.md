@@ -1,6 +1,6 @@
 # The promises, checked from outside a fifth time
 
-Someone who wrote none of the code recorded what clients sent and got while real processes failed, and judged that against [the list of promises](../../docs/promises.md).
+Someone who wrote none of the code recorded what clients sent and got while real processes failed, and judged that against [the list of promises](../promises.md).
 It follows [the fourth such check](promises-fourth-check.md), and aims at the fixes made since. Every run is listed. Each had a release build and its disks in memory,
 on a machine whose load average, over 32 cores, was 30 to 91. **No run lost a write, applied one twice or gave a wrong answer.** Both whole runs failed.
 
@@ -12,7 +12,7 @@ and the reads were answered within 1.7 s of the nodes' return. 752b562 makes the
 **(b) On 4e718ec, part of a range stayed unreadable for 16 s after a fifth of the stores' reads had stopped failing** (P49, P57, P82). A read waited 18 s and a write 15 s, and `hence verify` passed after 22.4 s.
 The fault before had put 60,000 colliding ids at one place. With only those two faults, two of two runs failed, and stack traces showed stores counting that place's keys in place of reading their rows again.
 In one run `verify` passed after 16.9 s. In the other a store was still not whole after 39 s, and read its rows at once when it was restarted. A debugger stopped two threads for a moment in those runs.
-The count came with b2e2a68, and 194d992 is [the fix](../bug-counting-keys-stalls-a-reread.md). Since then the same two seeds pass.
+The count came with b2e2a68, and 194d992 is [the fix](../bugs/counting-keys-stalls-a-reread.md). Since then the same two seeds pass.
 
 ## `hence-check run`
 

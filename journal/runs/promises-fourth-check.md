@@ -1,6 +1,6 @@
 # The promises, checked from outside a fourth time
 
-Someone who wrote none of the code recorded what clients sent and got while real processes failed, and judged that against [the list of promises](../../docs/promises.md).
+Someone who wrote none of the code recorded what clients sent and got while real processes failed, and judged that against [the list of promises](../promises.md).
 It follows [the third such check](promises-third-check.md), and tries what the earlier ones left out, above all two faults at once. It has no whole default run.
 Every run is listed, some in one row. Each had a release build, two cores and its disks in memory, on a machine whose load average, over 32 cores, was 17 to 110 and mostly 45 to 80.
 **No run lost a write, applied one twice or gave a wrong answer.** Three things failed.
@@ -13,10 +13,10 @@ Later runs had a limit of 5 s, to get past this.
 
 **(b) Machines whose executors die or hang at their start kept an app down**, beside a sound machine (P73, P55). With executors that were killed after 0.1 s, or frozen after 0.05 s, an idle app did not wake in 40 s, and
 `hence status` waited for nothing. Killed at once, it woke after 26 s. Frozen at once, a running app's clients waited 19 s, until the fault ended. An executor that became ready cleared its agent's count of failures.
-9e98394 is [the fix](../bug-broken-agent-keeps-app-down.md). On 044fe25 the same run woke the app in all four forms, and the judge passed. But with executors frozen at once on two of three machines that took 15.04 s, so the script **failed** its limit of 15.
+9e98394 is [the fix](../bugs/broken-agent-keeps-app-down.md). On 044fe25 the same run woke the app in all four forms, and the judge passed. But with executors frozen at once on two of three machines that took 15.04 s, so the script **failed** its limit of 15.
 
 **(c) With 880 machines in the map switched off, service returned 15.7 s after a restart of everything**, and six clients waited over the 15 s allowed. Nodes spent about 6 s waiting for etcd, whose logs held 490 MB.
-With 3,000 machines and short logs it took 14.9 and 10.5 s. That the rest is the controllers' 10 s of waiting for machines that they have not heard was an inference, which [the fix](../bug-machines-that-are-off-delay-a-restart.md) bore out in part.
+With 3,000 machines and short logs it took 14.9 and 10.5 s. That the rest is the controllers' 10 s of waiting for machines that they have not heard was an inference, which [the fix](../bugs/machines-that-are-off-delay-a-restart.md) bore out in part.
 
 ## `hence-check run` and `scenario`
 

@@ -1,6 +1,6 @@
 # The promises, checked from outside a second time
 
-Someone who wrote none of the fixes recorded what clients sent and got while real processes failed, and judged that against [the list of promises](../../docs/promises.md).
+Someone who wrote none of the fixes recorded what clients sent and got while real processes failed, and judged that against [the list of promises](../promises.md).
 It follows [the first such check](promises-after-the-fixes.md). Every run is listed, some in one row. Each had a release build of the platform, three cores and its disks in memory, on a machine whose load
 average, over 32 cores, was mostly 40 to 110. **No run lost a write, applied one twice or gave a wrong answer.** Several missed limits on time, and **the whole default run still does not pass.**
 
@@ -38,13 +38,13 @@ Someone else then went through the whole record.
 | | 3 | A ledger still lacked a whole copy 8 to 11 s after the healing, and then (a) |
 | | 1 | (d) |
 | Progress | 205 | (b) |
-| | 10 | (d): nine requests, and the run was cut short. See [its file](../bug-slow-repair-after-read-errors.md) |
-| | 6 | Reads while etcd and two storage nodes were dead. See [its file](../bug-cold-reads-wait-for-a-dead-leader.md) |
+| | 10 | (d): nine requests, and the run was cut short. See [its file](../bugs/slow-repair-after-read-errors.md) |
+| | 6 | Reads while etcd and two storage nodes were dead. See [its file](../bugs/cold-reads-wait-for-a-dead-leader.md) |
 | | 1 | (c) |
 
 - **(c)** was run again with about 200 MB of receipts a ledger, and writes resumed at once. So they did on 53b0e3c, which says nothing of the fix. In that fault reads wait while the check itself copies the
   folders of the nodes that it has killed: 13 s in the whole run, of the 15 allowed.
-- **The slow link** below was run three more times. Where the record was read, the gateway had leases again 3 s after the healing, but its barriers waited until 7.5 and 8.8 s. It has since been [traced and fixed](../bug-slow-link-heals-slowly.md).
+- **The slow link** below was run three more times. Where the record was read, the gateway had leases again 3 s after the healing, but its barriers waited until 7.5 and 8.8 s. It has since been [traced and fixed](../bugs/slow-link-heals-slowly.md).
 - **`/health`** was 503 after 2.4 s where the machine had an executor. A cache with none wants no relay, which would explain the 5 s below.
 
 ## Promises that `hence-check run` does not try
@@ -74,7 +74,7 @@ These scripts are not in this repository. Those marked * ran under `hence-check 
 | c7b5c9f | P13 * | The same | Passed |
 | c7b5c9f | P55 * | The eight ways again | **Failed** in one (e) |
 
-**(e) A leader that reaches only its backups' machines stops service.** It is not replaced, and the other stores cannot follow it. Barriers and some cold reads failed for as long as that lasted. See [its file](../bug-islanded-leader.md).
+**(e) A leader that reaches only its backups' machines stops service.** It is not replaced, and the other stores cannot follow it. Barriers and some cold reads failed for as long as that lasted. See [its file](../bugs/islanded-leader.md).
 
 **(f) Two serving machines that reach no storage hold up the third.** Each callee that is sent to them waits a second or two before it runs elsewhere. Clients waited 32 s. Since c7b5c9f the longest wait was 5.7 s.
 

@@ -1,6 +1,6 @@
 # The promises, checked from outside a seventh time
 
-An independent check repeated [the sixth](promises-sixth-check.md), with its scripts and seeds, after about sixty more commits. It judged what clients sent and got against [the list of promises](../../docs/promises.md).
+An independent check repeated [the sixth](promises-sixth-check.md), with its scripts and seeds, after about sixty more commits. It judged what clients sent and got against [the list of promises](../promises.md).
 Every run is listed. **All but two controls were on a release build of 4a9e0094**, on a machine whose load average, over 32 cores, was 55 to 125. No later commit was checked, and later ones change the executor, the ledger and the store.
 The whole run had its disks on a shared virtual disk, and the other recorded runs had theirs in memory.
 
@@ -9,7 +9,7 @@ The whole run had its disks on a shared virtual disk, and the other recorded run
 ## The failures
 
 **(a) In the whole run, `hence verify` passed 10.5 s after "fill all disks", of the 10 allowed** (P49). The sixth check had 15.7 s there. The run was not repeated.
-[The change to the check](../bug-check-times-its-own-copy.md) did what it was meant to: every ledger had a leader about 3 s after the restart of all storage, and no read waited over 4.5 s.
+[The change to the check](../bugs/check-times-its-own-copy.md) did what it was meant to: every ledger had a leader about 3 s after the restart of all storage, and no read waited over 4.5 s.
 The first `verify` began at once, while the nodes were down, and failed for that. The second passed. Meanwhile one ledger's leader fell silent, for a reason that is not known, and the ledger failed over and moved twice.
 
 The limit has little room late in a run, as `verify` reads every ledger whole. Where it passed at its first try, it took a median of 0.8, 1.7, 2.2 and 3.0 s in the run's four quarters, and up to 7.1 s.
@@ -19,7 +19,7 @@ The record does not say when the first try ended, so how the 10.5 s divide betwe
 It ended as ten executors left. A second run of that seed, made to print its random commands, passed with 6.1 s. It had by then set `--tick-ms 2`, `--routing global`, `--range-mb 1` and `--purge-after-s 10`,
 and scaled to 12 executors, and its two cores were never over 1% idle. So the likely cause is want of CPU, but that is an inference: there was no control.
 
-**(c) The same three [known issues](../../README.md#known-issues) showed with no fault.** Each control passed, as in the sixth check.
+**(c) The same three [known issues](../../docs/known-issues.md) showed with no fault.** Each control passed, as in the sixth check.
 
 | Promise | The requests | What happened |
 |---|---|---|
@@ -33,8 +33,8 @@ The sixth check had 15 and 37. It looks like the host: in short runs side by sid
 
 ## The sixth check's other failures
 
-The overload passed, with [rule 380](../bug-senior-retries-refused.md). Its longest write waited 13.7 s of the 15 allowed, which is not much room.
-Other input [no longer spoiled](../bug-other-input-spoils-a-resume.md) a stopped import.
+The overload passed, with [rule 380](../bugs/senior-retries-refused.md). Its longest write waited 13.7 s of the 15 allowed, which is not much room.
+Other input [no longer spoiled](../bugs/other-input-spoils-a-resume.md) a stopped import.
 
 ## The runs
 

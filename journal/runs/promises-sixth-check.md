@@ -1,6 +1,6 @@
 # The promises, checked from outside a sixth time
 
-An independent check recorded what clients sent and got while real processes failed, and judged that against [the list of promises](../../docs/promises.md).
+An independent check recorded what clients sent and got while real processes failed, and judged that against [the list of promises](../promises.md).
 It follows [the fifth](promises-fifth-check.md). Every run is listed. **All were on a release build of 07a709f6**, on a machine whose load average, over 32 cores, was 50 to 150. No later commit was checked.
 The whole run had its disks on a shared virtual disk, and the other recorded runs had theirs in memory.
 
@@ -11,16 +11,16 @@ The whole run had its disks on a shared virtual disk, and the other recorded run
 **(a) The whole run missed two limits at the end of "fill all disks"** (P49, P55). Two reads waited 15.01 and 15.05 s, and `hence verify` passed after 15.7 s. Writes had resumed when there was room.
 The check then killed every storage node, copied some gigabytes back from memory to the disk, and called that healed. The ledgers led 11 to 12.5 s after their nodes had joined, against 1.1 s on the same folders in memory.
 A ledger that starts syncs its files, drops them from the kernel's cache (rule 74), and reads nearly all of them. Three nodes with 1.2 GB each served again in 2.2 to 2.9 s, and in 4.2 to 4.3 s after such a copy.
-That a busy disk made up the rest is an inference. [The check timed its own copy](../bug-check-times-its-own-copy.md), and 14c69137 has since changed how it moves folders back.
+That a busy disk made up the rest is an inference. [The check timed its own copy](../bugs/check-times-its-own-copy.md), and 14c69137 has since changed how it moves folders back.
 
 **(b) Under overload, five writes in two runs waited 15 to 20 s** (P66, P55). The median write of the first run waited 0.7 s. Its two were each refused about 20 times with 429, and within 220 ms even when they were over 10 s old.
 [Seniority](../seniority-for-retries.md) should have let them in. A gateway forgets its refusals in any round in which the queue does not shed, but that this is the cause was not shown. The fifth check's same run had 10.6 s.
-[The cause proved to be another](../bug-senior-retries-refused.md), and rule 380 is the fix. [The seventh check](promises-seventh-check.md) repeated (a) to (d).
+[The cause proved to be another](../bugs/senior-retries-refused.md), and rule 380 is the fix. [The seventh check](promises-seventh-check.md) repeated (a) to (d).
 
 **(c) Other input spoiled an import that had been stopped** (P48). If one store lagged, the other input reached it before it was refused. From then on the right input was refused too.
-It repeated in three of three tries with a frozen store, and in neither control: without the other input, and with no store frozen. f53c0e3e is [the fix](../bug-other-input-spoils-a-resume.md), which came too late for this check.
+It repeated in three of three tries with a frozen store, and in neither control: without the other input, and with no store frozen. f53c0e3e is [the fix](../bugs/other-input-spoils-a-resume.md), which came too late for this check.
 
-**(d) Three [known issues](../../README.md#known-issues) showed with no fault.** Each control passed.
+**(d) Three [known issues](../../docs/known-issues.md) showed with no fault.** Each control passed.
 
 | Promise | The requests | What happened | Control |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # The promises, checked from outside a third time
 
-Someone who wrote none of the code recorded what clients sent and got while real processes failed, and judged that against [the list of promises](../../docs/promises.md).
+Someone who wrote none of the code recorded what clients sent and got while real processes failed, and judged that against [the list of promises](../promises.md).
 It follows [the second such check](promises-second-check.md). Every run is listed, some in one row, and none that failed was run again. Each had a release build, two or three cores and its disks in memory,
 on a machine whose load average, over 32 cores, was mostly 30 to 70, and 124 at first. **No run lost a write, applied one twice, gave a wrong answer or failed on progress.**
 **The whole default run still does not pass:** it missed the limit on convergence four times, by up to 2.9 s. The last build that was checked is 2f61591, which had no whole run. Later commits, such as 85c9b37, were not checked.
@@ -14,7 +14,7 @@ on a machine whose load average, over 32 cores, was mostly 30 to 70, and 124 at 
 | f540746 | 1110550 | None: all 123 faults | 3 | Kept 24 promises over 1.8 million operations in 36 minutes. **Failed** convergence four times (below) |
 | f540746 | 418273 | `--rounds 2 --only "replace every member,fill all disks,stores' reads"` | 3 | Passed, with 12 faults |
 | f540746 | 696744 | `--rooms 2 --only "idle leader's large,lose an id"` | 3 | Passed, but the two came in the other order than when that seed failed, so it says nothing of that |
-| b64fd09 | 696744 | `--rooms 2 --only "idle leader,lose an id"` | 3 | Passed, in the order that had failed, after [the fix](../bug-recover-erases-sound-rows.md) |
+| b64fd09 | 696744 | `--rooms 2 --only "idle leader,lose an id"` | 3 | Passed, in the order that had failed, after [the fix](../bugs/recover-erases-sound-rows.md) |
 | 2f61591 | 274906 | `--rooms 60 --pause-ms 2 --share 1/2 --rounds 10 --only "kill executors,stutter two caches,kill a gateway"`: [the overload](../seniority-for-retries.md) | 3 | Passed: 893,840 operations, 1,144,346 refusals with 429, and a longest wait of 8.8 s |
 | 2f61591 | 905317 | `--share 1/3` | 3 | Passed, with 41 faults |
 | 2f61591 | 905317 | `--share 2/5`, which has eight of the same faults | 3 | Passed, with 25 |
@@ -36,9 +36,9 @@ A `hence verify` must have passed within 10 s of the healing. The check runs one
 | 27 | Fail all ledgers' reads, restart | 12.9 s | 5.0 s | One ledger had two copies |
 | 33 | Outlast requests' time limit | 10.4 s | 0 s | Three ledgers had two copies |
 
-Each time a ledger lacked a copy. By the end a storage node's ledgers took 500 to 800 MB, which [a newcomer must copy, and `verify` must read](../bug-verify-decodes-every-receipt.md).
+Each time a ledger lacked a copy. By the end a storage node's ledgers took 500 to 800 MB, which [a newcomer must copy, and `verify` must read](../bugs/verify-decodes-every-receipt.md).
 With nothing to repair, one `verify` took 0.4 s at first and mostly 3 to 6 s after 20 minutes. So the copies may have agreed within 10 s, but the record does not show when they did.
-In the first case the stores' logs show the last [reread](../bug-slow-repair-after-read-errors.md) 4.9 s after the last error, and all four ledgers failing over in between, for members that were silent.
+In the first case the stores' logs show the last [reread](../bugs/slow-repair-after-read-errors.md) 4.9 s after the last error, and all four ledgers failing over in between, for members that were silent.
 The logs of the other three were not read. Three more passed only after 9.4 to 9.6 s.
 
 ### What else that run showed
@@ -54,7 +54,7 @@ These scripts are not in this repository. All but the first ran under `hence-che
 
 | Platform | Script | Result |
 |---|---|---|
-| f540746 | [A leader that reaches only its backups](../bug-islanded-leader.md) | Passed: cold reads, writes and barriers were served |
+| f540746 | [A leader that reaches only its backups](../bugs/islanded-leader.md) | Passed: cold reads, writes and barriers were served |
 | f540746 | Eight ways to lose some links or ports (29511, which had failed, and 73121) | Passed. The longest wait was 4.7 s, with a leader's port closed |
 | b64fd09 | Links of 300 kbit/s (8108), and a cluster of b050f8b started with this build (8110) | Passed. The longest waits were 1.9 and 2.2 s |
 | b64fd09 | Repairs (8101), attrition (8102), drains (8103), ledger rot (8104), recover after (8105), namesakes (8106), settings (8107), down and up (8109), from zero (8111), spares (8112), node pauses (8113) | Passed |

@@ -10,31 +10,31 @@ Each run of unused seeds also had a tenth as many with `--focus caches`, of whic
 | 53b0e3c*, with every key at 600 µs | 4,000 | 5100000 | 2: [audits that no store could answer in time](changed-fault-tests.md#four-that-were-still-looser-than-at-first) |
 | Just before fd32f70* | 3,000 | 5200000 | None |
 | c2b5a63 | 1,800 | 5300000 | None |
-| fe8c3b2 | 2,700 | 5302000 | 2: [410s after a recovery that lost nothing](../bug-stalls-around-losses.md), and a store that rightly stopped |
+| fe8c3b2 | 2,700 | 5302000 | 2: [410s after a recovery that lost nothing](../bugs/stalls-around-losses.md), and a store that rightly stopped |
 | Just before d62b9a6* | 1,800 | 5305000 | 2: stores that rightly stopped (d328145) |
 | 72d0a22, with no seeds for caches | 1,500 | 5400000 | None |
 | fd32f70, and again 3fb9529 | 2,000 | 0 | None |
-| Just after 7fee5a2* | 2,000 | 0 | 1: [**two ranges were lost**](../bug-crowded-store-drops-sound-rows.md) |
-| Eight builds, from 72d0a22 to b7bf7b6 | 14,400: the first 800 of each thousand | 6000000 | 1, since fixed: [an audit that retries kept from an answer](../bug-retries-starve-a-large-read.md) |
+| Just after 7fee5a2* | 2,000 | 0 | 1: [**two ranges were lost**](../bugs/crowded-store-drops-sound-rows.md) |
+| Eight builds, from 72d0a22 to b7bf7b6 | 14,400: the first 800 of each thousand | 6000000 | 1, since fixed: [an audit that retries kept from an answer](../bugs/retries-starve-a-large-read.md) |
 | b7bf7b6, and again 2f61591 | 2,000 | 0 | None |
 | 8813138, with no seeds for caches | 6,000 | 9000000 | None |
 | f39f1b1, with no seeds for caches | 12,000 | 9400000 | None |
 | b15e27d, and again f39f1b1 | 2,000 | 0 | None |
 | cf182cc, with 200 seeds for caches | 2,000 | 0 | None |
-| cf182cc, with no seeds for caches | 8,000 | 10600000 | 1: in 10602527 [the model held a retry to another send's token](../bug-model-joins-a-retrys-tokens.md) |
+| cf182cc, with no seeds for caches | 8,000 | 10600000 | 1: in 10602527 [the model held a retry to another send's token](../bugs/model-joins-a-retrys-tokens.md) |
 
 In the next runs, each whole ten thousand was 8,000 plain seeds, 1,500 for losses and 500 for caches. Each run was stopped when the code changed, or time ran out.
 At each commit, seeds 0 to 1999 and 200 for caches passed too.
 
 | Commit | Seeds | From | Failed |
 |---|--:|--:|---|
-| 742c68c | 13,600 | 11000000 | 1: in 11007828 [`verify` ran as a ledger moved](../bug-simulation-verifies-during-a-move.md), and the check was wrong |
+| 742c68c | 13,600 | 11000000 | 1: in 11007828 [`verify` ran as a ledger moved](../bugs/simulation-verifies-during-a-move.md), and the check was wrong |
 | 1bd769f | 6,100 | 13000000 | None |
 | f69ce4a | 18,000 | 14000000 | None |
-| c746db1 | 22,000 | 15000000 | 1: in 15005882 [a slow store kept its reads](../bug-slow-store-keeps-its-reads.md), which is open |
+| c746db1 | 22,000 | 15000000 | 1: in 15005882 [a slow store kept its reads](../bugs/slow-store-keeps-its-reads.md), which is open |
 
-The new series `--focus losses` ran about 8,000 seeds, as it was being written. It found [a recovery that stamped into the past](../bug-recovery-stamps-into-the-past.md),
-[a replica that gave itself up](../bug-copied-rows-claim-later-records.md), [caches and memos that outlasted a loss](../bug-cache-outlasts-a-hole.md) and [three stalls](../bug-stalls-around-losses.md).
+The new series `--focus losses` ran about 8,000 seeds, as it was being written. It found [a recovery that stamped into the past](../bugs/recovery-stamps-into-the-past.md),
+[a replica that gave itself up](../bugs/copied-rows-claim-later-records.md), [caches and memos that outlasted a loss](../bugs/cache-outlasts-a-hole.md) and [three stalls](../bugs/stalls-around-losses.md).
 Its other failures were its own: it had not allowed for keys whose receipts were lost, for repeats of an import's record, or for a range that waits for a better replica.
 
 At 72d0a22, 2 of 1,500 of its seeds from 5400000 failed. One was the memo. In the other the model was wrong: a salvaged key rightly kept a write from between an import's record and its repeat.
@@ -43,11 +43,11 @@ The builds from 72d0a22 to b7bf7b6 also ran 6,800 of its seeds, the first 400 of
 
 | Seeds | Cause |
 |---|---|
-| 6000078 | [A memo that outlasted a loss](../bug-cache-outlasts-a-hole.md), as a replay at 72d0a22 has since shown. One request read a counter as 68,629 through a memo from before the loss, and as 67,456 directly, which was right. 721ccfc fixed that |
-| 6001011 | [A leaving replica dropped the best rows](../bug-leaving-replica-drops-the-best-rows.md) |
-| 6015140 | [Receipts were made from a hole](../bug-receipts-made-from-a-hole.md) |
-| 6015293 | [A salvage that found damage was waited for in vain](../bug-salvage-finds-damage.md) |
-| 6001222 | [Fixed](../bug-tiny-ranges-from-a-slow-store.md): 1,010 tiny ranges, eight at a time from a store that still took 200 ms a turn, were not copied in 30 s |
+| 6000078 | [A memo that outlasted a loss](../bugs/cache-outlasts-a-hole.md), as a replay at 72d0a22 has since shown. One request read a counter as 68,629 through a memo from before the loss, and as 67,456 directly, which was right. 721ccfc fixed that |
+| 6001011 | [A leaving replica dropped the best rows](../bugs/leaving-replica-drops-the-best-rows.md) |
+| 6015140 | [Receipts were made from a hole](../bugs/receipts-made-from-a-hole.md) |
+| 6015293 | [A salvage that found damage was waited for in vain](../bugs/salvage-finds-damage.md) |
+| 6001222 | [Fixed](../bugs/tiny-ranges-from-a-slow-store.md): 1,010 tiny ranges, eight at a time from a store that still took 200 ms a turn, were not copied in 30 s |
 | 6008112 | A range needed `hence storage recover`, which the simulation did not yet run there |
 | 6009000, 6014125 | The model was wrong about salvaged keys' lost records, and about an import whose record was lost. Both pass now |
 
@@ -55,21 +55,21 @@ The model was then made strict again, and what is given up is now held against e
 
 | Seeds | Cause |
 |---|---|
-| 9100434 and three more | [A salvage picked the worse store](../bug-salvage-picks-the-worse-store.md) |
-| 9100859, 9100940 | [An id's keys all came from one store](../bug-salvage-picks-the-worse-store.md). Since fixed, and judged again |
-| 9103449, 9103666 | [A whole replica was preferred](../bug-salvage-picks-the-worse-store.md) to sound keys with more of a loss. Since fixed, and judged again |
+| 9100434 and three more | [A salvage picked the worse store](../bugs/salvage-picks-the-worse-store.md) |
+| 9100859, 9100940 | [An id's keys all came from one store](../bugs/salvage-picks-the-worse-store.md). Since fixed, and judged again |
+| 9103449, 9103666 | [A whole replica was preferred](../bugs/salvage-picks-the-worse-store.md) to sound keys with more of a loss. Since fixed, and judged again |
 | 9103508, 9103994, 9104450 | Sound rows in the span of a lost table or piece of index, which the guide says that the flag erases. The check now takes that span for damaged |
-| 9105213 | [Rows went past a loss unlisted](../bug-reread-past-an-unsettled-hole.md) |
+| 9105213 | [Rows went past a loss unlisted](../bugs/reread-past-an-unsettled-hole.md) |
 | 9104848 | The model did not know that an import's record can be lost like any other of its ledger's |
 | 9101282 | The inspector asked one store for 900 keys at once, and the last few waited for its disk for over their 30 ms. It now asks for 600 at a time, and with that alone the seed passes at c2581a6 |
-| 9103349 | An audit got no answer. [Retries starved a large read](../bug-retries-starve-a-large-read.md): stores were still being asked at snapshots 3 s old. With that fix alone the run is the same until 26 s, after the recovery, and passes |
+| 9103349 | An audit got no answer. [Retries starved a large read](../bugs/retries-starve-a-large-read.md): stores were still being asked at snapshots 3 s old. With that fix alone the run is the same until 26 s, after the recovery, and passes |
 
-Four builds from 24823f8 on ran 5,300 seeds from 9200000, all but the first 600 with [keys gathered from every store](../bug-salvage-picks-the-worse-store.md) and judged so:
+Four builds from 24823f8 on ran 5,300 seeds from 9200000, all but the first 600 with [keys gathered from every store](../bugs/salvage-picks-the-worse-store.md) and judged so:
 
 | Seeds | Cause |
 |---|---|
 | 9201596 | A range's last replica had yet to make its first fold when its ledger was lost. The stores rightly waited for `hence storage recover`, which the simulation did not run there. Now it does |
-| 9203010 | [A sound tombstone was given up](../bug-recover-undoes-a-lost-delete.md) |
+| 9203010 | [A sound tombstone was given up](../bugs/recover-undoes-a-lost-delete.md) |
 
 At cf182cc, 2,000 of its seeds from 10500000 all passed.
 
@@ -82,7 +82,7 @@ say little of anything rarer than one in a few thousand.
 
 | Commit | Seeds | From | Failed |
 |---|--:|--:|---|
-| 89b239c | 4,000 | 5000000 | 9: six [stalls after a recovery](../bug-stalls-after-recovery.md), a [false report of damage](../bug-scrub-blames-a-new-label.md), and two 410s after a recovery that had lost nothing (bdb3d2f) |
+| 89b239c | 4,000 | 5000000 | 9: six [stalls after a recovery](../bugs/stalls-after-recovery.md), a [false report of damage](../bugs/scrub-blames-a-new-label.md), and two 410s after a recovery that had lost nothing (bdb3d2f) |
 | 8be524a, with the first fixes | 1,281, then stopped | 5004000 | 1: copied rows claimed records that they lacked (858d515) |
 | 822b832, with those of 917cb58 | 2,000 | 5010000 | None |
 | The same | 2,070, then stopped | 5012000 | 1: new nodes were taken for emptied ones (ad856e7) |
@@ -138,7 +138,7 @@ None was a wrong answer, but a seed ends at its first failure, so those 16 were 
 | 1002082, 1015849, 1021371, 1063483, 1067594, 1083571, 1107705, 1128221, 1130617, 1152471, 1183305, 1185414 | A few requests went unanswered, nine times while a role was slow. In the traces that were read, an executor stayed too long with a slow or frozen relay, or without one, having been made [more patient](../overload-on-a-fleet.md) |
 | 1052793 | **Saved records were lost.** One member's log rotted, and `hence verify` passed, as it read those records from memory. Then the other two members were destroyed, and the first restarted. The ledger stopped and said so. Since 44a7898 an audit reads the files |
 | 1126908, 1196707 | A ledger waited for an operator, after rot in an earlier round. Both pass at 44a7898 |
-| 1097874 | A ledger needed the registry, which had stopped just after a node was slow. See [what is not promised](../../docs/guarantees.md#not-promised) |
+| 1097874 | A ledger needed the registry, which had stopped just after a node was slow. See [what is not promised](../../docs/guide/guarantees.md#not-promised) |
 
 At cc71bcf, with those waits capped and the audit reading the disk, the same seeds: **199,995 passed and 5 failed.**
 

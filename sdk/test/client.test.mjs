@@ -175,9 +175,9 @@ test("sessions can be saved and handed over", () => {
   assert.equal(`${session}`, "a,b,c");
 });
 
-test("a write with a kept token is seen by the client's next call, if the reference's recipe is followed", async (t) => {
-  const reference = await readFile(new URL("../../docs/reference.md", import.meta.url), "utf8");
-  const [, afterwards] = reference.match(/Afterwards call `(.*?)`/);
+test("a write with a kept token is seen by the client's next call, if the guide's recipe is followed", async (t) => {
+  const guide = await readFile(new URL("../../docs/guide/late-writes.md", import.meta.url), "utf8");
+  const [, afterwards] = guide.match(/Afterwards call `(.*?)`/);
   const one = await gateway(t, (response, count) => ok(response, `t${count}`));
   const hence = client([one]), session = new Session("kept");
   await hence.call("remove", {}, { session });

@@ -52,7 +52,7 @@ declare module "hence" {
     barrier?: boolean;
     // Off by default, as mutations that share a value must wait or run again. Turn it on where a write depends on a
     // read, as in claiming a name. The gain is that guarantee, and has no figure. Hence's
-    // journal/bug-slow-guarded-call-starves.md has how such mutations take turns.
+    // journal/bugs/slow-guarded-call-starves.md has how such mutations take turns.
     /** Mutations that guard on an argument of this name, with the same value, run as if one at a time. */
     guard?: keyof A & string;
   }

@@ -1,4 +1,4 @@
-//! A way to take out one of the numbered rules of `docs/rules.md`, to show that a test notices.
+//! A way to take out one of the numbered rules of `docs/internals/rules.md`, to show that a test notices.
 //!
 //! Code that keeps a rule asks [`holds`]. In every ordinary build that is the constant `true`. Only
 //! a build made with `RUSTFLAGS="--cfg break_rules"` reads `HENCE_BROKEN_RULE`, and `HENCE_BROKEN_AT`,

@@ -3,7 +3,7 @@
 //! The machines are the production ones, and functions run in the real runtime. Only sockets, clocks,
 //! disks, the registry and the starting of processes are simulated. A seed draws a `plan`; clients
 //! (`workload`) call an app while a `nemesis` does harm; the `cluster` is healed and must recover;
-//! and the `history` goes to one `check` for each promise. `docs/simulation.md` says how to use it.
+//! and the `history` goes to one `check` for each promise. `docs/internals/simulation.md` says how to use it.
 
 mod check;
 mod cluster;

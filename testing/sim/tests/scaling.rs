@@ -5,7 +5,7 @@
 //! cold reads, and enough other reads to see each new post. Every packet and byte between two machines is
 //! counted, and the busiest node of each role must be within that role's budget.
 //!
-//! `scripts/scaling` runs any size. `docs/scaling.md` has the results.
+//! `scripts/scaling` runs any size. `docs/internals/scaling.md` has the results.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;

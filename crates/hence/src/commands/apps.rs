@@ -136,7 +136,7 @@ impl Prune {
 pub struct Scale {
     app: String,
     // It is 0 by default, so that an idle app costs no process. With more, no call waits for a start: such a call took
-    // a median of 6.0 ms (docs/scaling.md). Raise it before a sudden load: a step from 1,600 to 16,000 requests/s on
+    // a median of 6.0 ms (docs/internals/scaling.md). Raise it before a sudden load: a step from 1,600 to 16,000 requests/s on
     // one executor had a p99 of 193 ms in its first second. The same step with a higher minimum was not measured. See
     // journal/scaling-by-cpu-time.md.
     /// With 0, an idle app has none, and the next call starts one

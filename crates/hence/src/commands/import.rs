@@ -57,7 +57,7 @@ pub struct Import {
     abort: bool,
     // Off by default, as after a restore the import may have been committed, and would then show. It lets an abort go
     // ahead in an outage, so give it if there has been no restore. No gain was measured. See
-    // journal/bug-abort-after-a-restore-spoils-every-range.md.
+    // journal/bugs/abort-after-a-restore-spoils-every-range.md.
     /// Aborts it though ledgers or stores are down. Only if the registry has not been restored since it began
     #[arg(long, requires = "abort")]
     not_restored: bool,

@@ -33,13 +33,13 @@ pub enum Ledger {
         ledgers: Vec<LedgerId>,
         // Off by default, as it gives up acknowledged writes that only those members hold. It gets the ledger going
         // again, so give it once they are gone for good. No gain was measured. See
-        // journal/bug-restored-registry-empties-ledger.md.
+        // journal/bugs/restored-registry-empties-ledger.md.
         /// After a restore of etcd, go on even if none of a ledger's latest members has come back
         #[arg(long)]
         without_latest_members: bool,
         // Off by default, as those stores may be ahead of the recovery, and would skip its first writes if they came
         // back. It gets the ledger going again, so give it once they are gone for good. No gain was measured. See
-        // journal/bug-recovery-stamps-into-the-past.md.
+        // journal/bugs/recovery-stamps-into-the-past.md.
         /// Go on although most replicas of some range are down, and none has been heard with its rows
         #[arg(long)]
         without_down_stores: bool,
@@ -184,8 +184,8 @@ pub fn advice(status: &Status) -> Option<String> {
         |report: &Report| report.gauges.iter().any(|(name, count)| name == "kept_files" && *count > 0.0);
     if status.roles.iter().any(|role| role.up && role.role == Role::Ledger && keeps_files(&role.report)) {
         advice += ". But do not recover yet: files are kept as damaged, and may only have failed to read. Once the \
-                   disks read again, restart the ledger's nodes. If it still waits, see \"A ledger's damaged files\" \
-                   in docs/operating.md";
+                   disks read again, restart the ledger's nodes. If it still waits, see \
+                   docs/operate/damaged-ledger-files.md";
     }
     if complaints(status).iter().any(|complaint| complaint.contains("cannot be sure")) {
         advice += ". Members that have all restarted cannot show that their disks are not old copies";

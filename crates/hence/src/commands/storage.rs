@@ -43,13 +43,13 @@ pub enum Storage {
     Recover {
         // Off by default, as a store that is down may have the only good copy. It lets the cluster go on without
         // waiting, so give it once those stores are gone for good. No gain was measured. See
-        // journal/bug-stalls-around-losses.md.
+        // journal/bugs/stalls-around-losses.md.
         /// Go on although stores are down, and so give up whatever only they can read
         #[arg(long)]
         without_down_stores: bool,
         // Off by default, as it erases sound rows: unguarded, the command once emptied 98 of 100 keys. It ends a loss
         // that nothing else can, so give it once the files cannot be put back. No gain was measured. See
-        // journal/bug-recover-erases-sound-rows.md.
+        // journal/bugs/recover-erases-sound-rows.md.
         /// Go on although the lost spans hold sound rows too, and so erase each key in them that the best store for its id cannot read whole, which may be all keys
         #[arg(long)]
         without_missing_files: bool,

@@ -222,7 +222,7 @@ fn the_tutorial_is_true() {
     let cluster = Cluster::unstarted();
     cluster.up("--storage 3");
     let mut source = String::new();
-    for block in include_str!("../../../../docs/tutorial.md").split("```").skip(1).step_by(2) {
+    for block in include_str!("../../../../docs/guide/tutorial.md").split("```").skip(1).step_by(2) {
         if let Some(code) = block.strip_prefix("ts\n") {
             source += code;
             cluster.deploy(&cluster.write_app("board", &source));

@@ -1,4 +1,4 @@
-//! Reads the lines that `hence import` takes. `docs/importing.md` describes them.
+//! Reads the lines that `hence import` takes. `docs/guide/importing.md` describes them.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;

@@ -1,4 +1,4 @@
-//! Everything that `docs/guarantees.md` promises a client, with a checker for each.
+//! Everything that `docs/guide/guarantees.md` promises a client, with a checker for each.
 
 mod atomicity;
 mod barriers;

@@ -1,30 +1,0 @@
-# A slow store that has answered first keeps its reads
-
-**Open.** It is a delay: the run saw no wrong answer, though it ended before its last checks.
-
-**How it showed.** The simulation found it, in one of 8,000 unused seeds at c746db18: `seed 15005882 fails availability: at 25.152722s an audit has no answer`.
-It fails in the same way at 742c68c9 and f69ce4a6. From 11.45 s one store takes up to 700 ms a turn, and the other two replicas of its ranges answer in 2 to 5 ms.
-The seed has caches of 1 KB, 1.7 s of history and a time limit of 1.5 s. A query that reads every key, in several rounds of misses, gets no answer in 10 s and twelve sends.
-
-**Cause.** This is read from the trace and from `crates/fetch`. The reader's estimate is not in the trace, and no experiment has confirmed it.
-
-A reader keeps one estimate of how long a get takes, for all stores. It hedges a get that is later than that allows, and learns only from answers that no other replica beat.
-
-1. At first that works: the slow store's gets are hedged within about 20 ms, and most go elsewhere.
-2. A few reads are at a snapshot that the other replicas call `Expired`. The slow store still has it, so at 12.32 s its answers, over 800 ms late, are the first, and are measured.
-3. The timeout grows, and is soon at its most, 1 s. An answer within twice the timeout clears a suspect, so the store is again preferred, as it is in the reader's zone.
-4. Now it mostly answers before a hedge is sent, so it is first again, and that keeps the estimate high. Quick answers from other ranges' stores are too few to bring it down.
-   From 16 s on each hedge leaves 1 s after its get, and is answered within a few milliseconds.
-
-So each round of misses that touches the store costs up to a second, and a call with several rounds runs out of time on each try. The same estimate had a part when
-[retries starved a large read](bug-retries-starve-a-large-read.md). That fix shares out gets of over 256 keys, and these have at most six.
-
-**Not known.** Whether it happens on real processes, or with the default history and time limit, where step 2 should be rarer and a second matters less. Whether other causes of a late first
-answer, such as a spent budget for hedges, start it too. Whether it ends while the store stays slow. Why those reads were at so old a snapshot. How old it is: `crates/fetch` has not changed since 07a709f6, but the seed was not run there.
-
-**What to do.** Stop the slow node, as a store that cannot be reached is passed over at once. That was not tried in this seed.
-
-**No fix was tried.** An estimate for each store, with the timeout taken from a range's quickest replica, might do. It must still not add hedges when all stores are slow from load.
-
-**Test.** `known_issue_a_slow_store_that_has_answered_first_keeps_its_reads` replays the seed. A change to any message changes what a seed does, so if it
-stops failing, that alone does not show a fix.

@@ -1,0 +1,31 @@
+# More faults in QuickJS
+
+A review found five faults in the engine. This was a search for others.
+
+**Where it looked.** `rquickjs-sys` 0.15.0 is the newest, and carries a newer quickjs-ng than any copy of that project's history at hand.
+So the search went through the fixes in Fabrice Bellard's QuickJS since the two parted, and ran that one's tests, the SpiderMonkey tests
+that test262 has in staging (which quickjs-ng does not run), and about ninety programs by hand against Node 20.
+
+| How it showed | The cause |
+|---|---|
+| `new Date("2020-01-31 10:00:00-0500")` was in the year 500, and `"2020/1/32"` in 2032 | The offset's sign was skipped as a separator, and a second year replaced the first |
+| After a throw in a `for await`, the `catch` ran before the iterator's `finally` had ended. An iterator whose `next` had failed was closed | The loop used the handler of a synchronous one |
+| `{ ..."ab" }` was `{}` | Only objects were spread |
+| In `{ [key]: value }`, a key that is an object became a string after `value` had changed it | The order of two steps |
+| `pop` on a proxy with a `defineProperty` trap threw | Two checks took "does not say writable" and "says writable" for "not writable" |
+| `sort` on a frozen array did not throw if it was in order | An element that stayed in its place was not written |
+| Three more [chains](iterator-chain-kills-executors.md) killed the process | No check of the stack |
+
+**The fixes** are in `runtime/engine/edits.rs` and `faults.c`, and each has a test in `runtime/tests/language.rs`. The first fix for
+`for await` left a synchronous iterator open if a promise that it gave failed, which test262 noticed, so that is now done as the
+standard says. With them all, test262's `language` and `built-ins` fail nothing that the stock engine passes,
+and 9,000 generated programs of loops, closures, `try`, `for await` and async generators agree with Node.
+
+An independent check compared 36 more programs with Node: closures in generators, `finally`, `switch` and classes, ropes and big integers
+under every operator, dates and regular expressions. They differed only as below, or where the standard leaves it to the engine.
+
+**Left as they are.** These fail loudly: `continue` to the outer of two labels on one loop, a field named `get` before a generator, and
+joining an array that holds itself. The rest of the 81 staging tests that fail are
+about sloppy mode, error types, or the order in which getters, traps and callbacks that change their own input are run.
+
+**Cost.** Not measured. No format or message changed.
