@@ -6,7 +6,7 @@
 
 /// Not one rule but causality as a whole, to measure what it costs. Without it there are no tokens,
 /// leases or barriers, and a read takes whatever a cache or a store has (as without rule 10).
-pub const CAUSALITY: u8 = 0;
+pub const CAUSALITY: u16 = 0;
 
 /// Asserts what follows from a numbered rule, in every build but one that is made to break that rule.
 ///
@@ -21,7 +21,7 @@ macro_rules! assert_rule {
 
 #[cfg(not(break_rules))]
 #[inline(always)]
-pub const fn holds(_rule: u8) -> bool {
+pub const fn holds(_rule: u16) -> bool {
     true
 }
 
@@ -30,10 +30,10 @@ pub const fn holds(_rule: u8) -> bool {
 // and leaving it out gave 1,800 to 4,800 wrong answers a run (journal/what-causality-costs.md).
 #[cfg(break_rules)]
 #[track_caller]
-pub fn holds(rule: u8) -> bool {
+pub fn holds(rule: u16) -> bool {
     use std::env::var;
     use std::sync::LazyLock;
-    static BROKEN: LazyLock<Option<u8>> = LazyLock::new(|| var("HENCE_BROKEN_RULE").ok()?.parse().ok());
+    static BROKEN: LazyLock<Option<u16>> = LazyLock::new(|| var("HENCE_BROKEN_RULE").ok()?.parse().ok());
     static ONLY_AT: LazyLock<Option<(String, u32)>> = LazyLock::new(|| {
         let place = var("HENCE_BROKEN_AT").ok()?;
         let (file, line) = place.split_once(':')?;
