@@ -27,6 +27,7 @@ mod registry;
 mod restarts;
 mod sessions;
 mod store_files;
+mod stored;
 mod strangers;
 mod strangers_over_http;
 mod watching;

@@ -26,12 +26,12 @@ fn find(folder: &Path, text: &str) -> Vec<(PathBuf, usize)> {
     paths.filter(|path| !path.ends_with("ballast")).flat_map(within).collect()
 }
 
-fn store_folders(cluster: &Cluster) -> Vec<PathBuf> {
+pub fn store_folders(cluster: &Cluster) -> Vec<PathBuf> {
     cluster.nodes("store").iter().map(|node| node.dir.as_ref().unwrap().join("store")).collect()
 }
 
 /// Flips a bit at the start of `text` in a store's files, and returns how often it is there.
-fn flip(folder: &Path, text: &str) -> usize {
+pub fn flip(folder: &Path, text: &str) -> usize {
     let flip = |(path, at): &(PathBuf, usize)| {
         let file = fs::OpenOptions::new().write(true).open(path).unwrap();
         file.write_all_at(&[text.as_bytes()[0] ^ 1], *at as u64).unwrap();
@@ -41,7 +41,7 @@ fn flip(folder: &Path, text: &str) -> usize {
 
 /// Waits until every store has committed a file that holds `text`. The bytes show before that, and a restart would
 /// then remove the file. A store runs one fold at a time, so the bytes of a later write prove the commit.
-fn wait_until_committed(client: &mut Client, folders: &[PathBuf], text: &str) {
+pub fn wait_until_committed(client: &mut Client, folders: &[PathBuf], text: &str) {
     let all_have = |text| folders.iter().all(|folder| !find(folder, text).is_empty()).then_some(());
     eventually("the stores have it", || all_have(text));
     client.write(json!([["register.put", "marker", "in the next fold"]]));
@@ -63,7 +63,7 @@ fn with_victim_and(options: &str) -> (Cluster, Client, Vec<PathBuf>) {
 }
 
 /// Waits until no ledger's log has `text`, so that no store can replay it. That needs [`PURGING`].
-fn wait_until_trimmed(folders: &[PathBuf], text: &str) {
+pub fn wait_until_trimmed(folders: &[PathBuf], text: &str) {
     let is_in_a_log = |folder: &PathBuf| {
         let found = find(&folder.with_file_name("ledger"), text);
         found.iter().any(|(path, _)| path.extension().is_some_and(|it| it == "log"))
@@ -196,7 +196,7 @@ fn the_spans_of_files_that_do_not_open_are_not_given_up_unasked() {
 }
 
 /// Has `harm` done to each store's folder while it is stopped, and waits until the register `victim` is listed as lost.
-fn lose_victim(cluster: &Cluster, harm: impl Fn(&Path)) {
+pub fn lose_victim(cluster: &Cluster, harm: impl Fn(&Path)) {
     let (stores, folders) = (cluster.nodes("store"), store_folders(cluster));
     stores.iter().for_each(|node| node.kill());
     folders.iter().for_each(|folder| harm(folder));

@@ -27,8 +27,10 @@ impl Ports {
     }
 }
 
+/// This build's program, unless `HENCE_TEST_PROGRAM` names another.
 pub fn hence() -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_hence"));
+    let program = std::env::var_os("HENCE_TEST_PROGRAM").unwrap_or(env!("CARGO_BIN_EXE_hence").into());
+    let mut command = Command::new(program);
     command.env_remove("HENCE_DIR");
     command
 }

@@ -1,0 +1,125 @@
+//! Folders that earlier releases wrote open whole: every kind of family, imports, keys, tokens and receipts.
+//!
+//! Each archive in `tests/stored` has a stopped local cluster, and the [`Facts`] that its clients had been told.
+//! An archive is never changed. A release that changes a format adds its own, with `recording`.
+
+mod recording;
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::harness::{Client, Cluster, succeeds};
+
+const FACTS: &str = "facts.json";
+
+/// What the release that wrote a folder told its clients.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Facts {
+    app_key: String,
+    /// The oldest first.
+    tokens: Vec<String>,
+    /// Steps for the contract app's `read`, and what each gave at the end.
+    reads: Vec<(Value, Value)>,
+    receipts: Vec<Receipt>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Receipt {
+    function: String,
+    key: String,
+    arguments: Value,
+    status: u16,
+    body: Value,
+}
+
+impl Facts {
+    /// Asserts that every key reads as it did.
+    #[track_caller]
+    pub fn assert_values(&self, client: &mut Client) {
+        let found = client.read(self.reads.iter().map(|(step, _)| step.clone()).collect());
+        for (index, (step, value)) in self.reads.iter().enumerate() {
+            assert!(found[index] == *value, "{step} gives {:.300}", found[index].to_string());
+        }
+    }
+
+    fn assert_all(&self, cluster: &Cluster) -> Client {
+        let mut client = Client::new(cluster.status().gateways, "contract", self.app_key.clone());
+        for token in &self.tokens {
+            client.token.clone_from(token);
+            client.call("nothing", json!({})).ok();
+        }
+        for Receipt { function, key, arguments, status, body } in &self.receipts {
+            let answer = client.send(function, key, arguments.clone());
+            assert_eq!(answer.status, *status, "the retry of {key}: {}", answer.body);
+            // A 410 is no saved outcome, and tells the present time.
+            assert!(*status == 410 || answer.body == *body, "the retry of {key}: {}", answer.body);
+        }
+        self.assert_values(&mut client);
+        client
+    }
+}
+
+fn archive(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/stored/{name}.tar.gz"))
+}
+
+/// The cluster in an archive, not yet started.
+pub fn unpack(name: &str) -> (Cluster, Facts) {
+    let cluster = Cluster::unstarted();
+    succeeds(Command::new("tar").arg("-xzf").arg(archive(name)).current_dir(&cluster.scratch));
+    let facts = std::fs::read(cluster.scratch.path().join(FACTS)).unwrap();
+    (cluster, serde_json::from_slice(&facts).unwrap())
+}
+
+/// Opens it twice, as the first start may have converted it.
+fn assert_opens_whole(name: &str) -> (Cluster, Facts, Client) {
+    let (cluster, facts) = unpack(name);
+    cluster.up("");
+    let mut writer = facts.assert_all(&cluster);
+    writer.write(json!([["counter.add", "since the upgrade", 1]]));
+    cluster.wait_until_whole();
+
+    cluster.run("down");
+    cluster.up("");
+    let mut client = facts.assert_all(&cluster);
+    client.join(&writer);
+    assert_eq!(client.read(json!([["counter.get", "since the upgrade"]])), json!([1]));
+    cluster.wait_until_whole();
+    (cluster, facts, client)
+}
+
+#[test]
+fn a_busy_cluster_of_282b1eab_opens_whole() {
+    let (cluster, facts, mut client) = assert_opens_whole("282b1eab-busy");
+
+    let Receipt { function, key, .. } = &facts.receipts[0];
+    assert_eq!(client.send(function, key, json!({"id": "another"})).status, 409);
+
+    // A named import that is done is not made again, over the writes since.
+    cluster.run(recording::IMPORT);
+    cluster.run("rollback contract");
+    facts.assert_values(&mut client);
+    cluster.deploy_contract();
+    facts.assert_values(&mut client);
+
+    assert_eq!(client.call("ticket", json!({"lock": "tickets"})).ok(), 3);
+
+    // An old token still says exactly what its session had seen.
+    let mut early = Client { token: facts.tokens[0].clone(), ..client.stranger() };
+    let remove = |member| json!(["set.remove", "both", member, {"onlySeen": true}]);
+    early.write(json!([remove("of round 0"), remove("of round 1")]));
+    assert_eq!(early.read(json!([["set.members", "both"]])), json!([["of round 1"]]));
+}
+
+#[test]
+fn a_cluster_that_282b1eab_took_through_both_recoveries_opens_whole() {
+    assert_opens_whole("282b1eab-recovered");
+}
+
+#[test]
+fn a_cluster_whose_ledger_282b1eab_recovered_within_a_receipts_life_opens_whole() {
+    assert_opens_whole("282b1eab-just-recovered");
+}
