@@ -1,0 +1,208 @@
+//! The objects that say what a backup holds.
+
+use std::collections::BTreeMap;
+
+use hence_causal::Time;
+use hence_lattice::Span;
+use hence_wire::map::{CodeId, Map};
+use hence_wire::message::invoke::Bundle;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::{BackupId, Encoding, Link, Object};
+
+const COMMITS_A_FOLDER: u64 = 10_000;
+
+/// The first object of a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Label {
+    pub backup: BackupId,
+    /// See [`Label::cluster_of`].
+    pub cluster: u64,
+}
+
+impl Label {
+    /// Tells a cluster from every other, and from those that are restored from it. It gives no secret away.
+    pub fn cluster_of(map: &Map) -> u64 {
+        u64::from_le_bytes(blake3::derive_key("hence backup", &map.secret).as_chunks().0[0])
+    }
+}
+
+impl Object for Label {
+    const FOLDER: &str = "label";
+}
+
+/// A cut, and when it was.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Point {
+    pub time: Time,
+    /// By the wall clocks, in milliseconds since 1970. Every write that was acknowledged before then is in the cut.
+    pub date_ms: u64,
+}
+
+/// The first and the last cut that can be restored. An import or an interruption leaves a gap between them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Window {
+    pub earliest: Point,
+    pub latest: Point,
+}
+
+/// Says how far the catalog goes at least. Each replaces the one before.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Head {
+    pub number: u64,
+    pub commit: Link,
+    /// Nothing happened from the commit's end to here. So an idle cluster's backup does not grow.
+    pub end: Point,
+}
+
+impl Head {
+    /// A later head's name sorts after an earlier one's.
+    pub fn name(&self) -> String {
+        format!("{}/{:012}-{:016}", Head::FOLDER, self.number, self.end.time.0)
+    }
+}
+
+impl Object for Head {
+    const FOLDER: &str = "head";
+}
+
+/// Adds all that every ledger saved in `after < time <= end.time`, and says what else a restore to then needs.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Commit {
+    pub number: u64,
+    pub previous: Option<Link>,
+    /// The commits before this one have expired.
+    pub oldest: u64,
+    /// The log has no gap after this time.
+    pub log_start: Time,
+    /// The previous commit's end, or else `log_start`.
+    pub after: Time,
+    pub end: Point,
+    /// By the ledger's id.
+    pub ledgers: Vec<LedgerPart>,
+    /// The times of the imports in its interval. Their writes are not in the log.
+    pub imports: Vec<Time>,
+    /// The log cannot bring an image from before this time up to `end`. It is that of the last import, or `log_start`.
+    pub images_from: Time,
+    /// An [`ImageIndex`], with no snapshot above `end`.
+    pub images: Option<Link>,
+    /// A [`ReceiptIndex`], once there is one, and until all its receipts have had their life.
+    pub receipts: Option<Link>,
+    /// [`SavedMap`]s, in order, each with the time from which it holds. The first holds from `after` or before.
+    pub maps: Vec<(Time, Link)>,
+    /// That of the whole backup, up to this commit.
+    pub window: Option<Window>,
+}
+
+impl Commit {
+    /// The name of the commit with this number.
+    pub fn name(number: u64) -> String {
+        format!("{}/{:08}/{number:012}", Commit::FOLDER, number / COMMITS_A_FOLDER)
+    }
+
+    /// Whether its end can be restored.
+    pub fn is_restorable(&self) -> bool {
+        self.window.is_some_and(|window| window.latest == self.end)
+    }
+
+    /// Moves its end on, over a time in which nothing happened.
+    pub fn extend_to(&mut self, end: Point) {
+        if self.is_restorable() {
+            self.window = self.window.map(|window| Window { latest: end, ..window });
+        }
+        self.end = end;
+    }
+}
+
+impl Object for Commit {
+    const FOLDER: &str = "catalog";
+}
+
+/// One ledger's part of a commit.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LedgerPart {
+    /// [`Entries`](super::Entries), in order.
+    pub log: Vec<Link>,
+    /// Its receipts up to this time have had their life.
+    pub forgotten: Time,
+    /// Covers the dates in those receipts' keys. Each pair stands for `first < date <= second`.
+    pub forgotten_dates: Vec<(Time, Time)>,
+}
+
+/// The receipts that the ledgers held when the log began.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReceiptIndex {
+    /// Each ledger's [`Receipts`](super::Receipts), in order.
+    pub ledgers: Vec<Vec<Link>>,
+}
+
+impl Object for ReceiptIndex {
+    const FOLDER: &str = "indexes";
+}
+
+/// The newest image of each place that has one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ImageIndex {
+    /// In order, and disjoint.
+    pub images: Vec<Image>,
+}
+
+impl Object for ImageIndex {
+    const FOLDER: &str = "indexes";
+}
+
+/// The rows of a span at one snapshot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Image {
+    /// The part of [`Contents::span`] that counts. Newer images have replaced the rest.
+    pub span: Span,
+    pub snapshot: Time,
+    /// Its [`Contents`].
+    pub contents: Link,
+}
+
+/// What a store sent in one installment of a copy.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Contents {
+    /// All its rows lie in this.
+    pub span: Span,
+    /// The version of the stores' format that its frames are in.
+    pub store_format: u8,
+    /// The id and the time of each import that the store had taken in, which rows may refer to.
+    pub imports: Vec<(Time, Time)>,
+    /// [`Rows`], in order.
+    pub rows: Vec<Link>,
+    /// The size of all the frames.
+    pub bytes: u64,
+}
+
+impl Object for Contents {
+    const FOLDER: &str = "images";
+}
+
+/// A few frames of an image, in order.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Rows(pub Vec<ByteBuf>);
+
+impl Object for Rows {
+    const FOLDER: &str = "rows";
+    const ENCODING: Encoding = Encoding::Packed;
+}
+
+/// The cluster's map, as of a change to its apps, keys or settings.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedMap {
+    /// Its secret is zeroed.
+    pub map: Map,
+    /// The [`Bundle`] of all the code that it names.
+    pub code: BTreeMap<CodeId, Link>,
+}
+
+impl Object for SavedMap {
+    const FOLDER: &str = "maps";
+}
+
+impl Object for Bundle {
+    const FOLDER: &str = "code";
+}

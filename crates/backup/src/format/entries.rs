@@ -1,0 +1,124 @@
+//! The stored forms of the ledgers' entries and receipts, which stay as they are when the messages change.
+
+use std::sync::Arc;
+
+use hence_causal::{Time, View};
+use hence_lattice::{Json, Record};
+use hence_wire::message::append::{Claim, Issued};
+use hence_wire::message::invoke::Outcome;
+use hence_wire::message::replicate::{Entry, Receipt};
+use serde::{Deserialize, Serialize};
+
+use super::{Encoding, Object};
+
+/// Some consecutive entries of one ledger.
+#[derive(Serialize, Deserialize)]
+pub struct Entries(Vec<(Arc<Record>, Request)>);
+
+impl Object for Entries {
+    const FOLDER: &str = "log";
+    const ENCODING: Encoding = Encoding::Packed;
+}
+
+impl FromIterator<Entry> for Entries {
+    fn from_iter<I: IntoIterator<Item = Entry>>(entries: I) -> Entries {
+        let stored = |Entry { record, claim, guard, outcome, barrier }| {
+            (record, Request::new(claim, guard, outcome, barrier))
+        };
+        Entries(entries.into_iter().map(stored).collect())
+    }
+}
+
+impl Entries {
+    /// Oldest first.
+    pub fn unpack(self) -> impl Iterator<Item = Entry> {
+        self.0.into_iter().map(|(record, request)| {
+            let (claim, guard, outcome, barrier) = request.unpack();
+            Entry { record, claim, guard, outcome, barrier }
+        })
+    }
+}
+
+/// Some consecutive receipts of one ledger, each with its time and its token.
+#[derive(Serialize, Deserialize)]
+pub struct Receipts(Vec<(Time, View, Request)>);
+
+impl Object for Receipts {
+    const FOLDER: &str = "receipts";
+    const ENCODING: Encoding = Encoding::Packed;
+}
+
+impl FromIterator<Receipt> for Receipts {
+    fn from_iter<I: IntoIterator<Item = Receipt>>(receipts: I) -> Receipts {
+        let stored = |Receipt { time, claim, guard, outcome, token, barrier }| {
+            (time, token, Request::new(claim, guard, outcome, barrier))
+        };
+        Receipts(receipts.into_iter().map(stored).collect())
+    }
+}
+
+impl Receipts {
+    /// Oldest first.
+    pub fn unpack(self) -> impl Iterator<Item = Receipt> {
+        self.0.into_iter().map(|(time, token, request)| {
+            let (claim, guard, outcome, barrier) = request.unpack();
+            Receipt { time, claim, guard, outcome, token, barrier }
+        })
+    }
+}
+
+/// What it takes to answer a retry.
+#[derive(Serialize, Deserialize)]
+struct Request {
+    key: [u8; 16],
+    fingerprint: [u8; 8],
+    age: KeyAge,
+    guard: Option<[u8; 16]>,
+    outcome: Result<Json, String>,
+    barrier: bool,
+}
+
+/// The stored form of [`Issued`].
+#[derive(Serialize, Deserialize)]
+enum KeyAge {
+    Unknown,
+    Dated(Time),
+    After(Time),
+    Undated(Time),
+}
+
+impl Request {
+    fn new(claim: Claim, guard: Option<u128>, outcome: Outcome, barrier: bool) -> Request {
+        Request {
+            key: claim.key.to_le_bytes(),
+            fingerprint: claim.fingerprint.to_le_bytes(),
+            age: match claim.issued {
+                Issued::Unknown => KeyAge::Unknown,
+                Issued::Dated(date) => KeyAge::Dated(date),
+                Issued::After(time) => KeyAge::After(time),
+                Issued::Undated { sent } => KeyAge::Undated(sent),
+            },
+            guard: guard.map(u128::to_le_bytes),
+            outcome: match outcome {
+                Outcome::Returned(json) => Ok(json),
+                Outcome::Threw(message) => Err(message),
+            },
+            barrier,
+        }
+    }
+
+    fn unpack(self) -> (Claim, Option<u128>, Outcome, bool) {
+        let claim = Claim {
+            key: u128::from_le_bytes(self.key),
+            fingerprint: u64::from_le_bytes(self.fingerprint),
+            issued: match self.age {
+                KeyAge::Unknown => Issued::Unknown,
+                KeyAge::Dated(date) => Issued::Dated(date),
+                KeyAge::After(time) => Issued::After(time),
+                KeyAge::Undated(sent) => Issued::Undated { sent },
+            },
+        };
+        let outcome = self.outcome.map_or_else(Outcome::Threw, Outcome::Returned);
+        (claim, self.guard.map(u128::from_le_bytes), outcome, self.barrier)
+    }
+}

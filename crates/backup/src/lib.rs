@@ -1,0 +1,16 @@
+//! A continuous backup, for point-in-time recovery: images of the stores' rows, and the ledgers' log since then.
+//!
+//! A stamp is above all that its request saw, so the records up to any time are one causal snapshot of whole requests.
+//! Such a time is a **cut**. A span's rows at a cut are any earlier image of it, and the log from there to the cut.
+//!
+//! [`format`] says what is stored, [`storage`] where, and [`Backup`] reads it.
+
+mod error;
+pub mod format;
+mod plan;
+mod reader;
+pub mod storage;
+
+pub use error::{Error, Flaw, Result};
+pub use plan::Plan;
+pub use reader::Backup;

@@ -1,0 +1,135 @@
+//! All that a restore to one cut needs. Rows, records and receipts are streamed, an object at a time.
+//!
+//! A stream that has given an error is incomplete, and all that was built from it must be thrown away.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hence_causal::{LedgerId, Time};
+use hence_lattice::Record;
+use hence_lattice::spans::Spans;
+use hence_wire::Dates;
+use hence_wire::map::{CodeId, Map};
+use hence_wire::message::invoke::Bundle;
+use hence_wire::message::replicate::{Entry, Horizon, Receipt, Stretch};
+use itertools::Itertools;
+
+use crate::format::{
+    Commit, Contents, Entries, Image, ImageIndex, Link, ReceiptIndex, Receipts, Rows, SavedMap,
+};
+use crate::{Backup, Error, Flaw, Result};
+
+/// How to restore some spans to a cut. Any number of threads may read from it at once.
+pub struct Plan {
+    pub cut: Time,
+    /// The cluster's map, with the apps, keys and settings that it had at the cut. Its secret is zeroed.
+    pub map: Map,
+    /// They are in order, cover just the spans that were asked for, and have no snapshot above the cut.
+    /// No import lies between any of them and the cut.
+    pub images: Vec<Image>,
+    backup: Backup,
+    /// The one whose interval holds the cut.
+    commit: Commit,
+    code: BTreeMap<CodeId, Link>,
+    early_receipts: ReceiptIndex,
+}
+
+impl Plan {
+    pub(crate) fn new(backup: Backup, cut: Time, spans: &Spans) -> Result<Plan> {
+        let objects = &backup.objects;
+        let commit = backup.first_commit(|commit| commit.end.time >= cut)?;
+        let index = |commit: &Commit| commit.images.as_ref().map(|it| objects.get(it)).transpose();
+        let mut base = commit.clone();
+        let mut all: ImageIndex = index(&base)?.unwrap_or_default();
+        let is_too_new = commit.images_from > cut || all.images.iter().any(|image| image.snapshot > cut);
+        if let Some(previous) = commit.previous.as_ref().filter(|_| is_too_new) {
+            base = objects.get(previous)?;
+            all = index(&base)?.unwrap_or_default();
+        }
+        let imports = commit.imports.iter().copied().filter(|&time| time <= cut);
+        let usable = imports.fold(base.images_from.max(commit.log_start), Time::max)..=cut;
+        let images = all.images.iter().filter(|image| usable.contains(&image.snapshot));
+        let images = Vec::from_iter(
+            images.flat_map(|image| spans.within(image.span).map(|span| Image { span, ..image.clone() })),
+        );
+        let has_receipts =
+            commit.receipts.is_some() || commit.ledgers.iter().all(|it| it.forgotten >= commit.log_start);
+        if cut < commit.after || !has_receipts || Spans::from_iter(images.iter().map(|it| it.span)) != *spans
+        {
+            let earlier = commit.previous.as_ref().map(|it| objects.get::<Commit>(it)).transpose()?;
+            let windows = [commit.window, earlier.and_then(|it| it.window)];
+            let window = windows.into_iter().flatten().find(|it| it.latest.time < cut);
+            return Err(window.map_or(Error::Incomplete, |it| Error::Gap { earlier_ms: it.latest.date_ms }));
+        }
+
+        let map = commit.maps.iter().rfind(|(from, _)| *from <= cut);
+        let (_, map) = map.ok_or_else(|| Flaw::Damaged.of(&Commit::name(commit.number)))?;
+        let SavedMap { map, code } = objects.get(map)?;
+        let early_receipts =
+            commit.receipts.as_ref().map(|it| objects.get(it)).transpose()?.unwrap_or_default();
+        Ok(Plan { cut, map, images, backup, commit, code, early_receipts })
+    }
+
+    /// All the code that the map names.
+    pub fn code(&self) -> impl Iterator<Item = Result<(CodeId, Bundle)>> {
+        self.code.iter().map(|(&id, link)| Ok((id, self.backup.objects.get(link)?)))
+    }
+
+    /// What one of its images holds. That may be more than the image's span, and the rest must be left out.
+    pub fn contents(&self, image: &Image) -> Result<Contents> {
+        self.backup.objects.get(&image.contents)
+    }
+
+    /// An image's frames of rows, in order, as a store sent them.
+    pub fn frames(&self, contents: &Contents) -> impl Iterator<Item = Result<Vec<u8>>> {
+        let parts = contents.rows.iter().map(|link| self.backup.objects.get(link));
+        parts.map_ok(|Rows(frames)| frames.into_iter().map(|frame| frame.into_vec())).flatten_ok()
+    }
+
+    /// Every ledger's records in `after < time <= cut` that write anything, in the order of their stamps.
+    /// `after` is no earlier than the oldest of its images.
+    pub fn records(&self, after: Time) -> impl Iterator<Item = Result<Arc<Record>>> {
+        assert!(after >= self.commit.log_start, "the log does not go back to {after:?}");
+        let stamp = |entry: &Result<Entry>| entry.as_ref().ok().map(|entry| entry.record.stamp());
+        let merged = self.commits(after).map_ok(move |commit| {
+            let logs = commit.ledgers.into_iter().map(|part| self.entries(part.log, after));
+            logs.kmerge_by(move |a, b| stamp(a) < stamp(b))
+        });
+        let records = merged.flatten_ok().map(|entry| Ok(entry??.record));
+        records.filter_ok(|record| !record.writes.is_empty())
+    }
+
+    /// What a restored ledger need not hold: any record, and the receipts that had had their life.
+    pub fn horizon(&self, ledger: LedgerId) -> Horizon {
+        let part = &self.commit.ledgers[usize::from(ledger)];
+        let dates = part.forgotten_dates.iter().map(|&(after, through)| Stretch { after, through });
+        let dates = Dates::covering(dates, Duration::ZERO, Time::ZERO);
+        Horizon { trimmed: self.cut, forgotten: part.forgotten.min(self.cut), dates }
+    }
+
+    /// All of a ledger's receipts from its [horizon](Plan::horizon) to the cut, oldest first.
+    pub fn receipts(&self, ledger: LedgerId) -> impl Iterator<Item = Result<Receipt>> {
+        let (after, ledger) = (self.horizon(ledger).forgotten, usize::from(ledger));
+        let early = self.early_receipts.ledgers.get(ledger).into_iter().flatten();
+        let early = early.map(|link| self.backup.objects.get(link).map(Receipts::unpack)).flatten_ok();
+        let logged = self.commits(after.max(self.commit.log_start));
+        let logged =
+            logged.map_ok(move |mut commit| self.entries(commit.ledgers.swap_remove(ledger).log, after));
+        let logged = logged.flatten_ok().map(|entry| Ok(entry??.receipt()));
+        early.filter_ok(move |receipt| receipt.time > after).chain(logged)
+    }
+
+    /// The commits that hold the log from `after` to the cut.
+    fn commits(&self, after: Time) -> impl Iterator<Item = Result<Commit>> {
+        let first = self.backup.first_commit(|commit| commit.end.time > after);
+        let commits = first.map(|first| self.backup.commits(first.number..=self.commit.number));
+        [commits].into_iter().flatten_ok().map(Result::flatten)
+    }
+
+    fn entries(&self, log: Vec<Link>, after: Time) -> impl Iterator<Item = Result<Entry>> {
+        let wanted = Stretch { after, through: self.cut };
+        let entries = log.into_iter().map(|link| self.backup.objects.get(&link).map(Entries::unpack));
+        entries.flatten_ok().filter_ok(move |entry| wanted.contains(entry.time()))
+    }
+}

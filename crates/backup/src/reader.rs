@@ -1,0 +1,173 @@
+//! Opening a backup, and finding things in its catalog. Nothing is handed out before its checksum has been checked.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hence_causal::Time;
+use hence_lattice::spans::Spans;
+use hence_wire::map::Map;
+
+use crate::format::{Commit, Head, Label, Link, Object, Point, Window};
+use crate::storage::Storage;
+use crate::{Error, Flaw, Plan, Result};
+
+/// A backup as it was when it was opened. Its writer may be going on meanwhile.
+#[derive(Clone)]
+pub struct Backup {
+    pub(crate) objects: Objects,
+    /// The last commit, extended to the head's end.
+    pub(crate) last: Arc<Commit>,
+    pub(crate) last_link: Link,
+}
+
+impl Backup {
+    /// Reads the label and the end of the catalog.
+    pub fn open(storage: Arc<dyn Storage>) -> Result<Backup> {
+        let objects = Objects::open(storage)?;
+        let head = objects.head()?.ok_or_else(|| Flaw::Missing.of(&format!("{}/*", Head::FOLDER)))?;
+        let mut last: Commit = objects.get(&head.commit)?;
+        last.extend_to(head.end);
+        Backup::from_commit(objects, last, head.commit)
+    }
+
+    /// Goes on from a commit to the last. A writer may have stopped between a commit and its head.
+    pub(crate) fn from_commit(objects: Objects, mut last: Commit, mut last_link: Link) -> Result<Backup> {
+        while let Some((next, link)) =
+            unless_missing(objects.named::<Commit>(&Commit::name(last.number + 1)))?
+        {
+            if next.previous != Some(last_link) {
+                return Err(Flaw::Foreign.of(&link.name));
+            }
+            last = next;
+            last_link = link;
+        }
+        Ok(Backup { objects, last: Arc::new(last), last_link })
+    }
+
+    /// Whether it was taken of the cluster that has this map.
+    pub fn is_of(&self, map: &Map) -> bool {
+        self.objects.label.cluster == Label::cluster_of(map)
+    }
+
+    /// The first and the last cut that can be restored.
+    pub fn window(&self) -> Result<Window> {
+        self.last.window.ok_or(Error::Incomplete)
+    }
+
+    /// How far its log goes. That is past the window while new images are being taken.
+    pub fn head(&self) -> Point {
+        self.last.end
+    }
+
+    /// The cut for a date in the window, in milliseconds since 1970.
+    pub fn cut_at(&self, date_ms: u64) -> Result<Time> {
+        let Window { earliest, latest } = self.window()?;
+        if !(earliest.date_ms..=latest.date_ms).contains(&date_ms) {
+            return Err(self.outside_window());
+        }
+        if date_ms == latest.date_ms {
+            return Ok(latest.time);
+        }
+        let commit = self.first_commit(|commit| commit.end.date_ms >= date_ms)?;
+        let cut = commit.end.time - Duration::from_millis(commit.end.date_ms - date_ms);
+        Ok(cut.max(commit.after).clamp(earliest.time, latest.time))
+    }
+
+    /// What it takes to restore `spans` as they were at `cut`.
+    pub fn plan(&self, cut: Time, spans: &Spans) -> Result<Plan> {
+        if !(self.window()?.earliest.time..=self.head().time).contains(&cut) {
+            return Err(self.outside_window());
+        }
+        Plan::new(self.clone(), cut, spans)
+    }
+
+    fn outside_window(&self) -> Error {
+        self.last.window.map_or(Error::Incomplete, |Window { earliest, latest }| Error::OutsideWindow {
+            earliest_ms: earliest.date_ms,
+            latest_ms: latest.date_ms,
+        })
+    }
+
+    pub(crate) fn commit(&self, number: u64) -> Result<(Commit, Link)> {
+        if number == self.last.number {
+            return Ok((Commit::clone(&self.last), self.last_link.clone()));
+        }
+        self.objects.named(&Commit::name(number))
+    }
+
+    /// The first commit that passes a test which all later ones pass too, or else the last.
+    pub(crate) fn first_commit(&self, passes: impl Fn(&Commit) -> bool) -> Result<Commit> {
+        let (mut low, mut found) = (self.last.oldest, Commit::clone(&self.last));
+        while low < found.number {
+            let (middle, _) = self.commit(low.midpoint(found.number))?;
+            if passes(&middle) {
+                found = middle;
+            } else {
+                low = middle.number + 1;
+            }
+        }
+        Ok(found)
+    }
+
+    /// Reads commits in order, and checks that each follows from the one before.
+    pub(crate) fn commits(&self, numbers: RangeInclusive<u64>) -> impl Iterator<Item = Result<Commit>> {
+        let mut previous: Option<Link> = None;
+        numbers.map(move |number| {
+            let (commit, link) = self.commit(number)?;
+            match previous.replace(link) {
+                Some(read) if commit.previous.as_ref() != Some(&read) => Err(Flaw::Foreign.of(&read.name)),
+                _ => Ok(commit),
+            }
+        })
+    }
+}
+
+/// Reads the objects of one backup.
+#[derive(Clone)]
+pub(crate) struct Objects {
+    pub storage: Arc<dyn Storage>,
+    pub label: Label,
+}
+
+impl Objects {
+    pub fn open(storage: Arc<dyn Storage>) -> Result<Objects> {
+        let (label, _) = Label::unseal(&read(&*storage, Label::FOLDER)?, None, Label::FOLDER)?;
+        Ok(Objects { storage, label })
+    }
+
+    pub fn named<T: Object>(&self, name: &str) -> Result<(T, Link)> {
+        T::unseal(&read(&*self.storage, name)?, Some(self.label.backup), name)
+    }
+
+    pub fn get<T: Object>(&self, link: &Link) -> Result<T> {
+        let (object, found) = self.named(&link.name)?;
+        if found == *link { Ok(object) } else { Err(Flaw::Foreign.of(&link.name)) }
+    }
+
+    /// The newest head. A writer may replace it between the listing and the reading.
+    pub fn head(&self) -> Result<Option<Head>> {
+        let mut vanished = None;
+        loop {
+            let mut names = self.storage.list(Head::FOLDER).map_err(|it| Flaw::from(it).of(Head::FOLDER))?;
+            let Some(name) = names.pop().filter(|name| vanished.as_ref() != Some(name)) else {
+                return Ok(None);
+            };
+            if let Some((head, _)) = unless_missing(self.named(&name))? {
+                return Ok(Some(head));
+            }
+            vanished = Some(name);
+        }
+    }
+}
+
+fn read(storage: &dyn Storage, name: &str) -> Result<Vec<u8>> {
+    storage.read(name).map_err(|error| Flaw::from(error).of(name))
+}
+
+pub(crate) fn unless_missing<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(Error::Object { flaw: Flaw::Missing, .. }) => Ok(None),
+        result => result.map(Some),
+    }
+}

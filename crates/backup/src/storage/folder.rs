@@ -1,0 +1,87 @@
+//! A backup in a folder, which only its owner can read.
+
+use std::fs::{self, DirBuilder, File, Permissions};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use super::Storage;
+
+const OWNER_ONLY: u32 = 0o700;
+/// Begins the name of a file that is still being written.
+const UNFINISHED: &str = ".unfinished-";
+/// Far more than any object takes. No more of a file is read, so a longer one fails its checksum.
+const MAX_OBJECT_BYTES: u64 = 1 << 30;
+
+/// Each object is a file. Only [`Folder::make`] makes the folder itself, so nothing is written where a volume is not mounted.
+pub struct Folder(PathBuf);
+
+impl Folder {
+    /// Touches nothing.
+    pub fn new(path: impl Into<PathBuf>) -> Folder {
+        Folder(path.into())
+    }
+
+    /// Makes the folder if need be, and closes it to all but its owner.
+    pub fn make(&self) -> io::Result<()> {
+        let path = std::path::absolute(&self.0)?;
+        let new_folders = path.ancestors().position(Path::exists).unwrap_or(0);
+        DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(&path)?;
+        fs::set_permissions(&path, Permissions::from_mode(OWNER_ONLY))?;
+        path.ancestors().take(new_folders + 1).try_for_each(sync)
+    }
+
+    /// Makes the folders between the top one and an object.
+    fn make_within(&self, folder: &Path) -> io::Result<()> {
+        let Some(parent) = folder.parent().filter(|_| folder != self.0 && !folder.is_dir()) else {
+            return Ok(());
+        };
+        self.make_within(parent)?;
+        match DirBuilder::new().mode(OWNER_ONLY).create(folder) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+            _ => sync(parent),
+        }
+    }
+}
+
+fn sync(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+impl Storage for Folder {
+    fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let path = self.0.join(name);
+        let folder = path.parent().unwrap_or(&self.0);
+        self.make_within(folder)?;
+        // Such a file is for its owner alone.
+        let mut file = tempfile::Builder::new().prefix(UNFINISHED).tempfile_in(folder)?;
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(&path)?;
+        sync(folder)
+    }
+
+    fn read(&self, name: &str) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        File::open(self.0.join(name))?.take(MAX_OBJECT_BYTES).read_to_end(&mut bytes)?;
+        Ok(bytes)
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        let entries = match fs::read_dir(self.0.join(folder)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries?,
+        };
+        let name = |entry: fs::DirEntry| Path::new(folder).join(entry.file_name()).display().to_string();
+        let mut names = entries.map(|entry| entry.map(name)).collect::<io::Result<Vec<_>>>()?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        match fs::remove_file(self.0.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+}
