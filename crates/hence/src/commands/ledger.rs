@@ -23,7 +23,7 @@ const MEMBERS_HEARD_WITHIN: Duration = Duration::from_secs(10);
 /// An operator's commands for ledgers.
 #[derive(clap::Subcommand)]
 pub enum Ledger {
-    /// Restarts ledgers without the members that they are waiting for
+    /// Has ledgers and etcd go on without the members that they are waiting for
     ///
     /// Use it only when `hence status` advises it and those members are gone for good. Whatever only
     /// they held is lost.
@@ -50,6 +50,9 @@ impl Ledger {
     /// Returns once each ledger that needed help has a new epoch, and the stores have had time to agree.
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         let Ledger::Recover { mut ledgers, without_latest_members, without_down_stores } = self;
+        if cluster.release_voters()? {
+            await_ledgers(cluster)?;
+        }
         let status = cluster.status()?;
         if let Some(mismatch) = mismatch(cluster, &status) {
             bail!("nothing was recovered, as that could lose data that is not gone: {mismatch}");
@@ -147,6 +150,19 @@ fn unheard_replicas(status: &Status) -> BTreeSet<NodeId> {
     };
     let replicas = ranges.iter().filter(is_untold).filter(is_mostly_down).flat_map(|range| &range.replicas);
     replicas.copied().filter(|node| down.contains(node)).collect()
+}
+
+/// After a release, the ledgers need a moment to find out whether they can go on by themselves.
+fn await_ledgers(cluster: &Cluster) -> Result<()> {
+    wait("Listening for the ledgers", Duration::from_secs(60), || {
+        let status = match cluster.status() {
+            Ok(status) => status,
+            Err(error) => return Ok(Some(error.to_string())),
+        };
+        let (asking, mut ledgers) = (those_that_ask(&status), (0..).take(status.map.ledgers.len()));
+        let undecided = ledgers.find(|ledger| !asking.contains(ledger) && !is_sound(&status, *ledger));
+        Ok(undecided.map(|ledger| format!("ledger {ledger} neither works nor asks for help")))
+    })
 }
 
 /// Says why some node may be missing only because of its build: its messages differ or, on a local

@@ -22,6 +22,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 
 pub use call::Call;
+pub use machines::resolve;
 pub use state::State;
 pub use status::Report;
 

@@ -71,7 +71,7 @@ impl Status {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         let report = match Local::of(cluster) {
             Ok(local) => Report::local(&local),
-            Err(_) => Report::from(&cluster.status()?),
+            Err(_) => Report::on_machines(cluster)?,
         };
         if self.json {
             print(serde_json::to_string(&report)?);
@@ -173,6 +173,21 @@ impl From<&hence_wire::map::Node> for Process {
 }
 
 impl Report {
+    /// Voters that wait are asked directly, since no controller may serve until they go on.
+    fn on_machines(cluster: &Cluster) -> Result<Report> {
+        let (status, voters) = std::thread::scope(|scope| {
+            let voters = scope.spawn(|| cluster.waiting_voters());
+            (cluster.status(), voters.join().expect("a panic aborts"))
+        });
+        let mut report = match status {
+            Ok(status) => Report::from(&status),
+            Err(error) if voters.is_empty() => return Err(error),
+            Err(_) => Report::default(),
+        };
+        report.waiting_for.extend(voters.iter().map(ToString::to_string));
+        Ok(report)
+    }
+
     /// On this machine the kernel knows who is alive sooner than controllers do, and without them.
     fn local(local: &Local) -> Report {
         let planned: Vec<_> = local.plan.nodes(&local.cluster.dir).collect();

@@ -21,9 +21,13 @@ impl Foreground {
         Foreground(command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap())
     }
 
-    pub fn interrupt(&mut self) {
+    pub fn signal(&self, signal: i32) {
         // SAFETY: `kill` takes no pointers.
-        unsafe { libc::kill(self.0.id() as i32, libc::SIGINT) };
+        unsafe { libc::kill(self.0.id() as i32, signal) };
+    }
+
+    pub fn interrupt(&mut self) {
+        self.signal(libc::SIGINT);
         assert!(self.0.wait().unwrap().success());
     }
 }

@@ -11,6 +11,7 @@ mod builds;
 mod calls;
 mod deploys;
 mod developing;
+mod etcd_restarts;
 mod exit_statuses;
 mod families;
 mod formats;

@@ -10,7 +10,7 @@ use crate::identity::copy;
 use crate::machines::{EVERYTHING, Fleet, Foreground, host};
 
 impl Fleet {
-    fn etcdctl(&self, machine: usize, words: &str) -> Command {
+    pub fn etcdctl(&self, machine: usize, words: &str) -> Command {
         let mut command = Command::new("etcdctl");
         command.current_dir(&self.cluster.scratch).env("ETCDCTL_API", "3");
         command.args(["--cacert", "cluster/credentials/authority.pem"]);
@@ -21,20 +21,20 @@ impl Fleet {
     }
 
     /// What `etcdctl` prints, once the member carries the command out.
-    fn ask_etcd(&self, machine: usize, words: &str) -> String {
+    pub fn ask_etcd(&self, machine: usize, words: &str) -> String {
         eventually(&format!("etcd on machine {machine} answers `{words}`"), || {
             let output = self.etcdctl(machine, words).output().unwrap();
             output.status.success().then(|| String::from_utf8(output.stdout).unwrap().trim().into())
         })
     }
 
-    fn etcd_members(&self, machine: usize) -> Vec<Value> {
+    pub fn etcd_members(&self, machine: usize) -> Vec<Value> {
         let list: Value = serde_json::from_str(&self.ask_etcd(machine, "member list -w json")).unwrap();
         list["members"].as_array().unwrap().clone()
     }
 
     /// Founds a registry of five members, and returns once each has started.
-    fn five_members() -> (Fleet, Vec<Option<Foreground>>) {
+    pub fn five_members() -> (Fleet, Vec<Option<Foreground>>) {
         let fleet = Fleet::init("etcds", 5);
         let members = (0..5).map(|machine| Some(fleet.start("etcd", machine))).collect();
         (0..5).for_each(|machine| drop(fleet.ask_etcd(machine, "put key old")));

@@ -209,7 +209,12 @@ fn post(http: &ureq::Agent, url: &str, body: &str, patience: Duration) -> io::Re
     let request = http.post(url).config().timeout_global(Some(patience)).build();
     let mut response = request.send(body).map_err(io::Error::other)?;
     let text = response.body_mut().read_to_string().map_err(io::Error::other)?;
-    if !response.status().is_success() {
+    // The gateway's own errors are JSON.
+    if response.status() == 404 && !text.starts_with('{') {
+        return Err(io::Error::other(
+            "it has no JSON gateway; it takes etcd 3.4 or later, with `enable-grpc-gateway: true` if it has a --config-file",
+        ));
+    } else if !response.status().is_success() {
         return Err(io::Error::other(text.trim().to_owned()));
     }
     Ok(serde_json::from_str(&text)?)

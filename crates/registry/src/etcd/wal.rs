@@ -1,49 +1,143 @@
-//! As much of etcd's write-ahead log as tells whether a member has ever followed a leader.
+//! As much of etcd's write-ahead log as tells whose it is, and where it ends.
 //!
 //! A file is a run of frames, and then zeros. A frame is a length, a record in protocol buffers, and padding.
 
-use std::io::{self, Read};
-use std::path::Path;
+use std::fs::File;
+use std::io::{self, BufReader, Read};
+use std::path::{Path, PathBuf};
+
+use prost::Message;
 
 /// The file with which a member's log begins.
-pub const FIRST_FILE: &str = "0000000000000000-0000000000000000.wal";
-/// A founder writes a few hundred bytes for each member.
-const LONGEST_FOUNDING: u64 = 64 << 10;
-const ENTRY: u64 = 2;
+const FIRST_FILE: &str = "0000000000000000-0000000000000000.wal";
+/// This many zeros after the last frame are the end of a file, and not a hole in it.
+const ZEROS_AT_THE_END: u64 = 64 << 10;
 /// That of the entries with which a founder lists the members. Leaders have later ones.
 const FOUNDING_TERM: u64 = 1;
 
-/// Whether the file surely has no entry from any leader.
-pub fn has_only_founding(file: &Path) -> io::Result<bool> {
-    let mut bytes = Vec::new();
-    std::fs::File::open(file)?.take(LONGEST_FOUNDING).read_to_end(&mut bytes)?;
-    Ok(last_term(&bytes).is_some_and(|term| term <= FOUNDING_TERM))
+/// What etcd would find in a member's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Log {
+    pub cluster: u64,
+    pub member: u64,
+    /// The term and the index of the last entry. Raft takes the log with the greater pair for the newer.
+    pub last: (u64, u64),
+    /// It surely has no entry from any leader.
+    pub has_only_founding: bool,
 }
 
-/// The highest term of any entry, or `None` unless the log ends within these bytes and is understood.
-fn last_term(mut bytes: &[u8]) -> Option<u64> {
-    let mut term = 0;
-    loop {
-        let (head, rest) = bytes.split_first_chunk()?;
-        let head = u64::from_le_bytes(*head);
-        if head == 0 {
-            return rest.iter().all(|&byte| byte == 0).then_some(term);
+impl Log {
+    /// Reads the log that is made of these files, if there are any.
+    pub fn read(mut files: Vec<PathBuf>) -> io::Result<Option<Log>> {
+        files.sort();
+        let Some(newest) = files.last() else { return Ok(None) };
+        let (mut reader, mut is_whole) = (Reader::default(), false);
+        // The newest may have no entry yet. The one before was ended because it was full of them.
+        for file in &files[files.len().saturating_sub(2)..] {
+            is_whole = reader.read(file)?;
         }
-        let (length, padding) = (head & u64::from(u32::MAX), head >> 56 & 7);
-        let mut record = rest.get(..length as usize)?;
-        if field(&mut record, 0x08)? == ENTRY {
-            let (_checksum, _length) = (field(&mut record, 0x10)?, field(&mut record, 0x1a)?);
-            let _kind = field(&mut record, 0x08)?;
-            term = term.max(field(&mut record, 0x10)?);
-        }
-        bytes = rest.get((length + padding) as usize..)?;
+        let Reader { mut log, snapshots, committed, .. } = reader;
+        // A leader's snapshot replaces the entries, but only once the member has noted it as committed.
+        log.last = snapshots.into_iter().filter(|&(_, index)| index <= committed).fold(log.last, Ord::max);
+        log.has_only_founding = is_whole && newest.ends_with(FIRST_FILE) && log.last.0 <= FOUNDING_TERM;
+        Ok(Some(log))
     }
 }
 
-/// Takes the number that follows `tag`, which must come next.
-fn field(bytes: &mut &[u8], tag: u8) -> Option<u64> {
-    let rest = bytes.strip_prefix(&[tag])?;
-    let (digits, rest) = rest.split_at(rest.iter().take(10).position(|&byte| byte < 0x80)? + 1);
-    *bytes = rest;
-    Some(digits.iter().rfold(0, |number, &digit| number << 7 | u64::from(digit & 0x7f)))
+#[derive(Default)]
+struct Reader {
+    log: Log,
+    snapshots: Vec<(u64, u64)>,
+    committed: u64,
+    /// Of the data of all records so far.
+    checksum: u32,
+}
+
+impl Reader {
+    /// Takes a file's records up to the first that is torn or damaged. Returns whether there is no such.
+    fn read(&mut self, file: &Path) -> io::Result<bool> {
+        let mut file = BufReader::new(File::open(file)?);
+        let mut next = |count| {
+            let mut bytes = Vec::new();
+            file.by_ref().take(count).read_to_end(&mut bytes).map(|_| bytes)
+        };
+        loop {
+            let head = next(8)?.try_into().map_or(0, u64::from_le_bytes);
+            if head == 0 {
+                return Ok(next(ZEROS_AT_THE_END)?.iter().all(|&byte| byte == 0));
+            }
+            let (record, _padding) = (next(head & u64::from(u32::MAX))?, next(head >> 56 & 7)?);
+            if self.take(&record).is_none() {
+                return Ok(false);
+            }
+        }
+    }
+
+    fn take(&mut self, record: &[u8]) -> Option<()> {
+        let Record { kind, checksum, data } = Record::decode(record).ok()?;
+        if kind != CHECKSUM && checksum != crc32c::crc32c_append(self.checksum, &data) {
+            return None;
+        }
+        self.checksum = checksum;
+        match kind {
+            METADATA => {
+                let Metadata { member, cluster } = Metadata::decode(&*data).ok()?;
+                self.log = Log { member, cluster, ..self.log };
+            }
+            // An entry replaces any that had its index or a higher one.
+            ENTRY => self.log.last = Entry::decode(&*data).map(|it| (it.term, it.index)).ok()?,
+            STATE => self.committed = State::decode(&*data).ok()?.committed,
+            SNAPSHOT => self.snapshots.push(Snapshot::decode(&*data).map(|it| (it.term, it.index)).ok()?),
+            CHECKSUM => {}
+            _ => return None,
+        }
+        Some(())
+    }
+}
+
+const METADATA: u64 = 1;
+const ENTRY: u64 = 2;
+const STATE: u64 = 3;
+/// A file begins with the checksum that the last one ended with.
+const CHECKSUM: u64 = 4;
+const SNAPSHOT: u64 = 5;
+
+#[derive(Message)]
+struct Record {
+    #[prost(uint64, tag = "1")]
+    kind: u64,
+    #[prost(uint32, tag = "2")]
+    checksum: u32,
+    #[prost(bytes = "vec", tag = "3")]
+    data: Vec<u8>,
+}
+
+#[derive(Message)]
+struct Metadata {
+    #[prost(uint64, tag = "1")]
+    member: u64,
+    #[prost(uint64, tag = "2")]
+    cluster: u64,
+}
+
+#[derive(Message)]
+struct Entry {
+    #[prost(uint64, tag = "2")]
+    term: u64,
+    #[prost(uint64, tag = "3")]
+    index: u64,
+}
+
+#[derive(Message)]
+struct State {
+    #[prost(uint64, tag = "3")]
+    committed: u64,
+}
+
+#[derive(Message)]
+struct Snapshot {
+    #[prost(uint64, tag = "1")]
+    index: u64,
+    #[prost(uint64, tag = "2")]
+    term: u64,
 }

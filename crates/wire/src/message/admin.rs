@@ -36,6 +36,10 @@ pub enum Command {
         app: Text,
         after: u64,
     },
+    /// To a voter that is [`Waiting`]: these will not answer, so it is to go on without them. Answered like `Status`.
+    Release {
+        without: Vec<String>,
+    },
 }
 
 /// What tells an edit from a late or repeated copy of it.
@@ -127,6 +131,26 @@ pub enum Reply {
     EmptyDisk {
         name: String,
     },
+    Waiting(Waiting),
+}
+
+/// The status of a voter that has restarted, and does not count until it is admitted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Waiting {
+    /// The voters that it is waiting for, by the names that an operator knows.
+    pub absent: Vec<String>,
+    /// What a member of etcd has on its disk.
+    pub log: Option<EtcdLog>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct EtcdLog {
+    /// etcd's id for the cluster, which a restore changes.
+    pub cluster: u64,
+    /// The term and the index of the last entry.
+    pub last: (u64, u64),
+    /// It has found that it may start, and is asking once more.
+    pub is_starting: bool,
 }
 
 /// Why a command was not carried out, and what to do about it.

@@ -58,6 +58,9 @@ pub fn recover_as_advised(nemesis: &mut Nemesis) {
             nemesis.name_victim(format!("recover {ledger}"));
             // The ledger may have recovered meanwhile. All that counts is that service resumes.
             let _ = nemesis.cluster.hence_within(Duration::from_secs(5), &["ledger", "recover", ledger]);
+        } else if waiting_for.contains("`hence ledger recover` goes on without them") {
+            nemesis.name_victim("release".into());
+            let _ = nemesis.cluster.hence_within(Duration::from_secs(5), &["ledger", "recover"]);
         }
         // In the outage's first second nobody has waited long, though nobody has been served.
         if nemesis.clients.longest_wait() < nemesis.recording.since(restarted).min(Duration::from_secs(1)) {

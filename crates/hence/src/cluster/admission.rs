@@ -1,0 +1,117 @@
+//! Voters that have restarted, and wait to be admitted: how an operator sees them, and releases them.
+
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::Result;
+use hence_wire::Address;
+use hence_wire::message::admin::{Command, Reply};
+
+use super::{Cluster, EtcdMember, ask, in_parallel};
+use crate::terminal::{print, wait};
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// One that is just starting, or in an election, is absent for less than this.
+const ABSENT_FOR: Duration = Duration::from_secs(2);
+const SERVES_WITHIN: Duration = Duration::from_secs(30);
+
+/// It is shown as a line of `hence status`.
+pub struct WaitingVoter {
+    /// What comes before its name in a sentence.
+    kind: &'static str,
+    /// As other voters have it in `absent`.
+    name: String,
+    absent: Vec<String>,
+}
+
+impl WaitingVoter {
+    pub fn of_etcd(member: &EtcdMember, absent: Vec<String>) -> WaitingVoter {
+        WaitingVoter { kind: "etcd at", name: member.to_string(), absent }
+    }
+}
+
+impl fmt::Display for WaitingVoter {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} {} has restarted, and ", self.kind, self.name)?;
+        if self.absent.is_empty() {
+            return write!(f, "is being admitted");
+        }
+        write!(
+            f,
+            "waits for {}, which may know of later changes; if they are gone for good, `hence ledger recover` goes on \
+             without them",
+            self.absent.join(", ")
+        )
+    }
+}
+
+impl Cluster {
+    /// It needs neither a controller that serves nor the registry.
+    pub fn waiting_voters(&self) -> Vec<WaitingVoter> {
+        self.waiting_etcd_members().into_iter().map(|(_, voter)| voter).collect()
+    }
+
+    /// Has the voters that wait go on without those that are absent. Returns, once they serve, whether there were any.
+    pub fn release_voters(&self) -> Result<bool> {
+        let registry = self.registry()?;
+        let obstacle = || registry.stored_code().err().map(|error| error.to_string());
+        self.release(|| self.waiting_etcd_members(), obstacle)
+    }
+
+    /// `Settings::recover_after` by the newest map that a controller has saved, unless that says to wait for ever.
+    pub fn recover_after(&self) -> Option<Duration> {
+        let maps = in_parallel(&self.controllers(), |&controller| {
+            match ask(&mut self.connect(controller).ok()?, Command::Map { newer_than: 0 }, ANSWER_TIMEOUT) {
+                Ok(Reply::Map { newer, .. }) => newer,
+                _ => None,
+            }
+        });
+        let newest = maps.into_iter().flatten().max_by_key(|map| map.version)?;
+        Some(newest.settings.recover_after).filter(|limit| !limit.is_zero())
+    }
+
+    fn waiting_etcd_members(&self) -> Vec<(Address, WaitingVoter)> {
+        let members = self.description.etcd.as_ref().map(EtcdMember::all).unwrap_or_default();
+        let waiting = in_parallel(&members, |member| {
+            let Reply::Waiting(waiting) =
+                member.refuses_clients().then(|| member.ask(self, Command::Status))??
+            else {
+                return None;
+            };
+            Some((member.peer_address().ok()?, WaitingVoter::of_etcd(member, waiting.absent)))
+        });
+        waiting.into_iter().flatten().collect()
+    }
+
+    /// `obstacle` says why no majority of this kind of voter serves. While one does, only it admits any.
+    fn release(
+        &self,
+        waiting: impl Fn() -> Vec<(Address, WaitingVoter)>,
+        obstacle: impl Fn() -> Option<String>,
+    ) -> Result<bool> {
+        let before = waiting();
+        if before.is_empty() || obstacle().is_none() {
+            return Ok(false);
+        }
+        std::thread::sleep(ABSENT_FOR);
+        let (voters, mut is_released) = (waiting(), false);
+        // One that has answered this command is not gone, though some may not reach it.
+        let is_gone = |name: &&String| {
+            before.iter().any(|(_, voter)| voter.absent.contains(name))
+                && before.iter().chain(&voters).all(|(_, voter)| voter.name != **name)
+        };
+        for (address, WaitingVoter { kind, name, absent }) in &voters {
+            let without = Vec::from_iter(absent.iter().filter(is_gone).cloned());
+            if !without.is_empty() {
+                print(format!("Releasing {kind} {name}, which goes on without {}", without.join(", ")));
+                // It may have been admitted meanwhile. All that counts is that a majority serves.
+                _ = ask(&mut self.connect(*address)?, Command::Release { without }, ANSWER_TIMEOUT);
+                is_released = true;
+            }
+        }
+        if is_released {
+            wait("Releasing", SERVES_WITHIN, || Ok(obstacle()))?;
+        }
+        Ok(is_released)
+    }
+}

@@ -1,0 +1,62 @@
+//! The members of etcd, as `hence init` named them.
+
+use std::fmt;
+use std::io::ErrorKind;
+use std::net::TcpStream;
+use std::time::Duration;
+
+use anyhow::Result;
+use hence_wire::Address;
+use hence_wire::message::admin::{Command, Reply};
+
+use super::{Cluster, Etcd, ask};
+use crate::commands::resolve;
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// It is shown as `HOST:PORT`.
+#[derive(PartialEq, PartialOrd)]
+pub struct EtcdMember {
+    pub host: String,
+    /// For clients. Members talk to each other on the next.
+    pub port: u16,
+    pub scheme: &'static str,
+}
+
+impl EtcdMember {
+    pub fn all(etcd: &Etcd) -> Vec<EtcdMember> {
+        let scheme = if etcd.tls { "https" } else { "http" };
+        etcd.members.iter().cloned().map(|(host, port)| EtcdMember { host, port, scheme }).collect()
+    }
+
+    pub fn name(&self) -> String {
+        format!("{}-{}", self.host, self.port)
+    }
+
+    pub fn peer_url(&self) -> String {
+        format!("{}://{}:{}", self.scheme, self.host, self.port + 1)
+    }
+
+    pub fn peer_address(&self) -> Result<Address> {
+        Ok(Address::new(resolve(&self.host)?, self.port + 1))
+    }
+
+    /// Whether its machine is up, and etcd does not listen there.
+    pub fn refuses_clients(&self) -> bool {
+        let connect = |ip| TcpStream::connect_timeout(&Address::new(ip, self.port), CONNECT_TIMEOUT);
+        resolve(&self.host)
+            .is_ok_and(|ip| connect(ip).is_err_and(|it| it.kind() == ErrorKind::ConnectionRefused))
+    }
+
+    /// The answer of `hence etcd`, if it is waiting to start this member.
+    pub fn ask(&self, cluster: &Cluster, command: Command) -> Option<Reply> {
+        ask(&mut cluster.connect(self.peer_address().ok()?).ok()?, command, ANSWER_TIMEOUT).ok()
+    }
+}
+
+impl fmt::Display for EtcdMember {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}:{}", self.host, self.port)
+    }
+}

@@ -1,0 +1,155 @@
+//! Members of etcd restart, some on old images of their disks. A frozen process stands for one that is cut off.
+
+use std::path::PathBuf;
+
+use crate::harness::eventually;
+use crate::identity::copy;
+use crate::machines::{Fleet, Foreground, host};
+
+const READ: &str = "get key --print-value-only";
+
+/// Five members, with `old` under `key`.
+struct Registry {
+    members: Vec<Option<Foreground>>,
+    fleet: Fleet,
+}
+
+impl Registry {
+    fn new() -> Registry {
+        let (fleet, members) = Fleet::five_members();
+        Registry { members, fleet }
+    }
+
+    fn path(&self, name: String) -> PathBuf {
+        self.fleet.cluster.scratch.path().join(name)
+    }
+
+    fn kill(&mut self, machines: &[usize]) {
+        machines.iter().for_each(|&machine| self.members[machine] = None);
+    }
+
+    fn start(&mut self, machines: &[usize]) {
+        machines.iter().for_each(|&machine| self.members[machine] = Some(self.fleet.start("etcd", machine)));
+    }
+
+    fn signal(&self, machines: &[usize], signal: i32) {
+        machines.iter().for_each(|&machine| self.members[machine].as_ref().unwrap().signal(signal));
+    }
+
+    /// The member then runs on, and acknowledges more.
+    fn make_image(&mut self, machine: usize) {
+        self.kill(&[machine]);
+        copy(&self.path(format!("etcd-{machine}")), &self.path(format!("image-{machine}")));
+        self.start(&[machine]);
+        self.fleet.ask_etcd(machine, "put other value");
+    }
+
+    fn go_back_to_image(&mut self, machine: usize) {
+        self.kill(&[machine]);
+        self.fleet.wipe(&format!("etcd-{machine}"));
+        copy(&self.path(format!("image-{machine}")), &self.path(format!("etcd-{machine}")));
+    }
+
+    /// Returns once `hence status` says that the member waits for just these. It must answer no read until then.
+    fn assert_waits(&self, machine: usize, absent: &[usize]) {
+        let name = |&machine: &usize| format!("{}:{}", host(machine), self.fleet.etcd_port);
+        let absent = Vec::from_iter(absent.iter().map(name)).join(", ");
+        let line = format!("etcd at {} has restarted, and waits for {absent}, which", name(&machine));
+        eventually(&line, || {
+            let status = self.fleet.cluster.command("status").output().unwrap();
+            let read = self.fleet.etcdctl(machine, READ).arg("--command-timeout=2s").output().unwrap();
+            assert!(!read.status.success(), "it answered {}", String::from_utf8_lossy(&read.stdout));
+            String::from_utf8_lossy(&status.stdout).contains(&line).then_some(())
+        });
+    }
+
+    fn assert_have_new_value(&self, machines: &[usize]) {
+        for &machine in machines {
+            assert_eq!(self.fleet.ask_etcd(machine, READ), "new", "machine {machine}");
+        }
+    }
+}
+
+#[test]
+fn an_old_image_makes_no_majority_with_two_running_members_that_are_behind() {
+    let mut registry = Registry::new();
+    registry.make_image(0);
+    registry.kill(&[3, 4]);
+    registry.fleet.ask_etcd(0, "put key new");
+    registry.go_back_to_image(0);
+    registry.signal(&[1, 2], libc::SIGSTOP);
+    // Once released, the two are like members that were cut off and never stopped.
+    registry.start(&[3, 4]);
+    [3, 4].into_iter().for_each(|machine| registry.assert_waits(machine, &[0, 1, 2]));
+    let mut recover = registry.fleet.cluster.command("ledger recover");
+    let operator = Foreground::start(&mut recover, &registry.path("recover.log".into()));
+    let is_released = |machine| registry.fleet.log(&format!("etcd-{machine}")).contains("is released");
+    eventually("the two run", || [3, 4].into_iter().all(is_released).then_some(()));
+    drop(operator);
+
+    registry.start(&[0]);
+    registry.assert_waits(0, &[1, 2]);
+    registry.signal(&[1, 2], libc::SIGCONT);
+    registry.assert_have_new_value(&[0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn after_a_restart_of_all_the_only_disk_with_a_write_prevails() {
+    let mut registry = Registry::new();
+    registry.make_image(1);
+    registry.make_image(2);
+    registry.kill(&[3, 4]);
+    registry.fleet.ask_etcd(0, "put key new");
+    registry.kill(&[0]);
+    registry.go_back_to_image(1);
+    registry.go_back_to_image(2);
+    registry.start(&[1, 2, 3, 4]);
+    registry.assert_waits(4, &[0]);
+    registry.start(&[0]);
+    registry.assert_have_new_value(&[4, 3, 2, 1, 0]);
+}
+
+#[test]
+fn an_old_image_is_admitted_by_a_majority_while_another_member_is_away() {
+    let mut registry = Registry::new();
+    registry.make_image(0);
+    registry.signal(&[4], libc::SIGSTOP);
+    registry.fleet.ask_etcd(0, "put key new");
+    registry.go_back_to_image(0);
+    registry.start(&[0]);
+    registry.assert_have_new_value(&[0]);
+    // It votes: there is no majority without it.
+    registry.kill(&[1]);
+    registry.fleet.ask_etcd(2, "put key newer");
+}
+
+#[test]
+fn an_image_from_before_its_member_was_replaced_enters_as_a_new_member() {
+    let mut registry = Registry::new();
+    registry.make_image(0);
+    registry.kill(&[0]);
+    registry.fleet.wipe("etcd-0");
+    registry.start(&[0]);
+    registry.fleet.ask_etcd(0, "put key new");
+    registry.go_back_to_image(0);
+    registry.start(&[0]);
+    registry.assert_have_new_value(&[0]);
+    assert_eq!(registry.fleet.etcd_members(0).len(), 5);
+}
+
+#[test]
+fn an_operator_releases_members_that_wait_and_the_newest_of_their_logs_prevails() {
+    let mut registry = Registry::new();
+    registry.make_image(1);
+    registry.kill(&[3, 4]);
+    registry.fleet.ask_etcd(0, "put key new");
+    registry.kill(&[0, 2]);
+    registry.go_back_to_image(1);
+    registry.start(&[0, 1, 3, 4]);
+    registry.assert_waits(4, &[2]);
+    let mut recover = registry.fleet.cluster.command("ledger recover");
+    let _operator = Foreground::start(&mut recover, &registry.path("recover.log".into()));
+    registry.assert_have_new_value(&[4, 3, 1, 0]);
+    registry.start(&[2]);
+    registry.assert_have_new_value(&[2]);
+}
