@@ -46,6 +46,7 @@ mod replica;
 mod reprieve;
 mod roll_call;
 mod scrubber;
+mod seed;
 mod slow_disks;
 mod standby;
 mod tuning;
