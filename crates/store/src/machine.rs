@@ -21,7 +21,7 @@ use crate::replica::{Pressure, REREAD_PAUSE, Replica, Written};
 use crate::scrub::Scrub;
 use crate::serve::{Get, Server};
 use crate::space::{DiskSpace, RETRY_WHEN_FULL};
-use crate::survey::{Question, Surveys};
+use crate::survey::Surveys;
 use crate::workers::{Done, Lane, Workers};
 
 /// After this long, a controller's pulse no longer rests on what a store reported before it closed.
@@ -123,26 +123,13 @@ impl Store {
     }
 
     fn survey(&mut self, from: Peer, message: Survey, io: &mut dyn Io) {
-        let (id, outcome) = match (message, self.replica.as_mut().filter(|_| !self.is_closing)) {
-            (Survey::Begin { id, spans, snapshot, purpose, keys }, replica) => {
-                let begin = |replica: &mut Replica| {
-                    let question = Question { spans, snapshot, purpose, keys };
-                    Some(self.surveys.begin(
-                        (from, id),
-                        question,
-                        replica.source()?,
-                        &mut self.workers,
-                        io.now(),
-                    ))
-                };
-                (id, replica.and_then(begin).unwrap_or(Err(Unable::NotHere)))
+        match (message, self.replica.as_mut().filter(|_| !self.is_closing)) {
+            (question @ (Survey::Begin { .. } | Survey::Next { .. }), replica) => {
+                self.surveys.receive(from, question, replica.and_then(Replica::source), &mut self.workers, io)
             }
-            (Survey::Next { id }, _) => (id, self.surveys.next((from, id))),
-            (answer, Some(replica)) => return replica.copied(from, answer, io.now()),
-            (_, None) => return,
-        };
-        if let Err(why) = outcome {
-            io.send(from, Survey::Refused { id, why, frontier: self.frontier() }.into());
+            (Survey::Offer(spans), Some(replica)) => replica.offers.note(from, spans),
+            (answer, Some(replica)) => replica.copied(from, answer, io.now()),
+            (_, None) => {}
         }
     }
 

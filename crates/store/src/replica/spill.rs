@@ -41,6 +41,24 @@ pub struct Replay {
     pub collapse_age: Duration,
 }
 
+impl Replay {
+    /// Folds one batch of records over `runs`, which are oldest first, and adds the run that results.
+    pub fn fold(
+        self,
+        engine: &Engine,
+        batch: Backlog,
+        runs: &mut Vec<Vec<Slice>>,
+        imports: &Imports,
+    ) -> Result<()> {
+        let Some(last) = batch.records.last().map(|record| record.stamp().time()) else { return Ok(()) };
+        let (rows, spans, mut writer) =
+            (Rows::uncommitted(runs, imports), batch.spans.clone(), engine.writer());
+        fold(rows, &[batch], last - self.collapse_age, &mut |key, cell| writer.push(key, cell))?;
+        runs.push(writer.finish(&spans)?);
+        merge_newest(engine, &spans, runs)
+    }
+}
+
 impl Spill {
     /// An empty file for the records of `spans`.
     pub fn new(engine: &Engine, spans: &Spans) -> Spill {
@@ -70,7 +88,7 @@ impl Spill {
         spans: &Spans,
         runs: &mut Vec<Vec<Slice>>,
         imports: &Imports,
-        Replay { batch_bytes, collapse_age }: Replay,
+        replay: Replay,
     ) -> Result<()> {
         let Spill { place, file } = self;
         let malformed = || Fault::Malformed.at(place);
@@ -79,21 +97,17 @@ impl Spill {
         let mut cursor = RunCursor::new(writer.finish(&Span { first: place, last: place }.into())?, &reader)?;
         loop {
             let (mut records, mut weight) = (Vec::new(), 0);
-            while let Some(row) = cursor.current.as_ref().filter(|_| weight <= batch_bytes) {
+            while let Some(row) = cursor.current.as_ref().filter(|_| weight <= replay.batch_bytes) {
                 let bytes = row.value(&reader)?.ok_or_else(malformed)?;
                 let record: Record = postcard::from_bytes(&bytes).map_err(|_| malformed())?;
                 weight += weigh(&record);
                 records.push(Arc::new(record));
                 cursor.advance(&reader)?;
             }
-            let Some(last) = records.last().map(|record| record.stamp().time()) else {
+            if records.is_empty() {
                 return Ok(());
-            };
-            let (rows, mut writer) = (Rows::uncommitted(runs, imports), engine.writer());
-            let backlog = Backlog { spans: spans.clone(), records };
-            fold(rows, &[backlog], last - collapse_age, &mut |key, cell| writer.push(key, cell))?;
-            runs.push(writer.finish(spans)?);
-            merge_newest(engine, spans, runs)?;
+            }
+            replay.fold(engine, Backlog { spans: spans.clone(), records }, runs, imports)?;
         }
     }
 }

@@ -35,6 +35,9 @@ pub enum Survey {
         why: Unable,
         frontier: Time,
     },
+    /// From a command that has rebuilt these spans from a backup. For as long as this connection lasts, the store
+    /// may ask it for copies as it would a peer.
+    Offer(Vec<Span>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
