@@ -383,6 +383,7 @@ fn main() -> io::Result<()> {
         nodes,
         ledgers,
         ranges,
+        restoring: None,
         apps,
         import: None,
         recent_edits: Default::default(),

@@ -193,6 +193,7 @@ mod tests {
             nodes: (0..).zip(places).map(node).collect(),
             ledgers: vec![Epoch::default()],
             ranges: Vec::new(),
+            restoring: None,
             apps: BTreeMap::new(),
             import: None,
             recent_edits: Default::default(),

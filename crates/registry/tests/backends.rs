@@ -28,6 +28,7 @@ fn first_map() -> Map {
         nodes,
         ledgers,
         ranges,
+        restoring: None,
         apps,
         import: None,
         recent_edits: Default::default(),

@@ -13,6 +13,7 @@ pub mod loss;
 mod machine;
 pub mod map;
 pub mod message;
+pub mod restore;
 mod settings;
 pub mod shape;
 pub mod shards;

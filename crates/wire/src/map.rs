@@ -65,6 +65,8 @@ pub struct Map {
     pub ledgers: Vec<Epoch>,
     /// In order, covering every place. Empty until the cluster has enough stores.
     pub ranges: Vec<Range>,
+    #[serde(default)]
+    pub restoring: Option<crate::restore::Restoring>,
     pub apps: BTreeMap<Text, App>,
     #[serde(default)]
     pub import: Option<Import>,

@@ -32,7 +32,8 @@ fn ranges_a_store(seen: &Sightings) -> usize {
 /// as few distinct sets of replicas as it can, which saves the ledgers work.
 pub fn found(seen: &Sightings) -> Vec<Range> {
     let expected = |node| !seen.up(node) && !seen.gone(node) && !seen.draining(node);
-    if !seen.map.is_spread(&seen.fit) || seen.all().any(expected) {
+    let lacks_stores = seen.map.restoring.is_some_and(|restoring| seen.fit.len() < restoring.stores);
+    if !seen.map.is_spread(&seen.fit) || seen.all().any(expected) || lacks_stores {
         return Vec::new();
     }
     let mut held: Vec<(usize, NodeId)> = seen.fit.iter().map(|&node| (0, node)).collect();

@@ -49,6 +49,7 @@ impl Model {
             nodes: BTreeMap::new(),
             ledgers: Vec::new(),
             ranges: Vec::new(),
+            restoring: None,
             apps: BTreeMap::new(),
             import: None,
             recent_edits: Default::default(),

@@ -51,6 +51,7 @@ pub fn map(controllers: &[Address]) -> Map {
         nodes: (1..).zip(controllers.iter().map(node)).collect(),
         ledgers: Vec::new(),
         ranges: Vec::new(),
+        restoring: None,
         apps: ["app", "other"].map(|name| (name.into(), app(name))).into(),
         import: None,
         recent_edits: Default::default(),

@@ -138,6 +138,7 @@ impl Cluster {
             nodes: [(NodeId::MAX, node("controller", 0, Role::Controller, controller))].into(),
             ledgers: vec![Epoch::default(); ledgers],
             ranges: Vec::new(),
+            restoring: None,
             apps: BTreeMap::new(),
             import: None,
             recent_edits: Default::default(),

@@ -95,6 +95,8 @@ pub enum Edit {
         to: Box<Settings>,
     },
     Import(ImportEdit),
+    /// Says that every store and ledger has what the backup held.
+    EndRestore,
     /// Adds a node, or updates the one of that name. Its id is in the reply's map. Its `tenure` is the last that its
     /// folder had, and no lower than its id was then, or zero if the folder is new. A controller that replaces another
     /// gets that role only the second time that it asks.
