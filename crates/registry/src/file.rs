@@ -144,7 +144,8 @@ impl Backend for Folder {
 
     fn stored_code(&self) -> io::Result<BTreeSet<CodeId>> {
         let id = |name: &str| u128::from_str_radix(name.strip_prefix("code-")?, 16).ok().map(CodeId);
-        Ok(fs::read_dir(&self.0)?.flatten().filter_map(|file| id(file.file_name().to_str()?)).collect())
+        let files = fs::read_dir(&self.0)?.collect::<io::Result<Vec<_>>>()?;
+        Ok(files.iter().filter_map(|file| id(file.file_name().to_str()?)).collect())
     }
 
     fn delete_code(&self, id: CodeId, version: u64) -> io::Result<bool> {

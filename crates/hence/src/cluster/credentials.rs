@@ -44,7 +44,7 @@ impl Credentials {
     }
 
     pub fn exist(&self) -> bool {
-        self.folder.exists()
+        super::may_exist(&self.folder)
     }
 
     /// `None` for a local cluster that an earlier build made without any, until `hence up` has run.

@@ -7,7 +7,7 @@
 use std::num::NonZeroU64;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use hence_wire::map::Map;
 use serde::{Deserialize, Serialize};
 
@@ -30,12 +30,13 @@ impl Founding {
         Founding::from(Founding::fingerprint(map))
     }
 
-    pub(super) fn noted_in(dir: &Path) -> Option<Founding> {
-        read_json(&dir.join(NOTE)).ok().flatten()
+    pub(super) fn noted_in(dir: &Path) -> Result<Option<Founding>> {
+        read_json(&dir.join(NOTE))
+            .context("the note of which cluster this is must be put back, or else deleted")
     }
 
     pub(super) fn note_in(self, dir: &Path) -> Result<()> {
-        if Founding::noted_in(dir) == Some(self) { Ok(()) } else { write_json(&dir.join(NOTE), &self) }
+        if Founding::noted_in(dir)? == Some(self) { Ok(()) } else { write_json(&dir.join(NOTE), &self) }
     }
 }
 
@@ -60,7 +61,7 @@ impl Cluster {
     pub fn has_been_founded(&self) -> bool {
         self.founding().is_some()
             || self.description.local.is_some()
-            || self.dir.join(super::CONTROLLERS).exists()
+            || super::may_exist(&self.dir.join(super::CONTROLLERS))
     }
 
     /// Fails unless the map is this cluster's. The first map that a folder meets says which that is.

@@ -13,7 +13,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use ureq::http::HeaderValue;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
-use crate::cluster::{Cluster, app_named, lock, write_file};
+use crate::cluster::{Cluster, app_named, lock, read_file, write_file};
 use crate::terminal::{print, spinner};
 
 /// The file of tokens, in the cluster's folder.
@@ -90,7 +90,7 @@ impl Call {
             if (!is_in_doubt || hence_net::now().since(began) <= give_up)
                 && let Some(gateway) = attempts.free_gateway()
             {
-                let held = std::fs::read_to_string(&session).unwrap_or_default();
+                let held = read_file(&session)?.unwrap_or_default();
                 let tokens = first_tokens(&held).to_owned();
                 // Too many for one header are first joined, a part at a time.
                 let is_call = tokens.len() == held.len();
@@ -204,7 +204,7 @@ fn first_tokens(held: &str) -> &str {
 /// Puts an answer's token in place of those that its request `sent`. Other calls' tokens stay (rule 13).
 fn replace_tokens(session: &Path, sent: &str, token: &str) -> Result<()> {
     let _lock = lock(&session.with_extension("lock"))?;
-    let held = std::fs::read_to_string(session).unwrap_or_default();
+    let held = read_file(session)?.unwrap_or_default();
     let is_kept =
         |held: &&str| !held.is_empty() && *held != token && !sent.split(',').any(|sent| sent == *held);
     write_file(session, &Vec::from_iter(held.split(',').filter(is_kept).chain([token])).join(","))

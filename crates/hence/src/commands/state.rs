@@ -80,9 +80,9 @@ impl State {
 
 /// A status whose frontier has passed all that `hence call` has seen and written from this folder.
 fn status_after_calls(cluster: &Cluster) -> Result<Status> {
-    let tokens = std::fs::read(cluster.dir.join(SESSION)).unwrap_or_default();
+    let tokens = crate::cluster::read_file(&cluster.dir.join(SESSION))?.unwrap_or_default();
     let mut status = cluster.status()?;
-    let seen = Signer::new(&status.map.secret).read(&tokens).unwrap_or_default().view.ceiling();
+    let seen = Signer::new(&status.map.secret).read(tokens.as_bytes()).unwrap_or_default().view.ceiling();
     wait("Catching up with `hence call`", CATCH_UP, || {
         if status.frontier < seen {
             status = cluster.status()?;

@@ -121,3 +121,26 @@ fn mistaken_commands_say_what_to_do_in_one_line() {
     cluster.run("down");
     says("key contract", "hence up");
 }
+
+/// A link to itself fails every read, and even the question whether it exists.
+#[test]
+fn a_file_of_the_clusters_that_cannot_be_read_does_not_pass_for_absent() {
+    let (cluster, _) = Cluster::serving_with("--storage 3");
+    let (call, up) = ("call contract nothing {}", format!("up --detach --port {}", cluster.ports.first));
+    cluster.run(call);
+    for (name, words) in
+        [("session", call), ("founding.json", call), ("cluster.json", &up), ("credentials", &up)]
+    {
+        let (path, moved) = (cluster.dir().join(name), cluster.scratch.path().join(name));
+        // Only a cluster on many machines notes its founding.
+        let was_there = std::fs::rename(&path, &moved).is_ok();
+        std::os::unix::fs::symlink(name, &path).unwrap();
+        let output = cluster.command(words).output().unwrap();
+        let is_untouched = path.is_symlink();
+        std::fs::remove_file(&path).unwrap();
+        assert_eq!(std::fs::rename(&moved, &path).is_ok(), was_there);
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        assert!(is_untouched && complaint.contains("cannot read") && complaint.contains(name), "{complaint}");
+    }
+    cluster.run(call);
+}

@@ -4,17 +4,17 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use hence_causal::Time;
 use hence_lattice::Span;
 use hence_lattice::spans::Spans;
 use hence_wire::loss::Newest;
 use hence_wire::map::Branch;
 use hence_wire::message::control::MissingFile;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::files::{Claim, DataFile, file_name, file_number};
-use super::pack::{put_twice, take_either};
+use super::pack::{put_twice, sound_copy, take_either};
 use super::roster::Roster;
 use super::set_aside::{ClosedRun, Lender, SetAside, Standing, TableAddress};
 use super::staging::{Imports, Staging};
@@ -27,9 +27,6 @@ use crate::lineage::Lineage;
 const NAME: &str = "manifest";
 /// The most ids in all of a manifest's rosters, as every commit writes them.
 const MAX_ROSTER_IDS: usize = 8192;
-
-/// It comes first, so that a build of any format can read it.
-type Format = u8;
 
 #[derive(Serialize, Deserialize)]
 struct Manifest {
@@ -206,12 +203,11 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         Err(fault @ Fault::Unavailable(_)) => (file.read(0..file.length())?, fault),
         bytes => (bytes?, Fault::Unreadable("both copies of its manifest are damaged".into())),
     };
-    if take_either::<Format>(bytes.clone()).is_some_and(|(format, _)| format != FORMAT) {
-        return Err(Fault::Failed("another version of hence wrote it: run that one".into()));
-    }
-    let ((_, mut manifest), is_sound) = take_either::<(Format, Manifest)>(bytes.clone()).ok_or(failure)?;
-    let (mut appendix, SecondAppendix { standings, unproven, roster_checksums }, third) =
-        take_appendices(bytes).unwrap_or_default();
+    let (body, is_sound) = sound_copy(bytes).ok_or(failure)?;
+    // Its checksum holds, so this is no damage, and the folder must not be set aside as if it were.
+    let foreign = || Fault::Failed("another version of hence wrote it: run that one".into());
+    let (mut manifest, mut appendix, SecondAppendix { standings, unproven, roster_checksums }, third) =
+        decode(&body).ok_or_else(foreign)?;
     appendix.lineage.unproven = unproven;
     manifest.addresses().for_each(|it| it.roster_checksum = roster_checksums.get(&it.number).copied());
     if !is_sound {
@@ -308,16 +304,17 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
     Ok((version, damage))
 }
 
-/// What follows the manifest in its file, as far as the build that wrote it went.
-fn take_appendices(bytes: Bytes) -> Option<(Appendix, SecondAppendix, ThirdAppendix)> {
-    if let Some(((.., appendices), _)) = take_either::<(Format, Manifest, _)>(bytes.clone()) {
-        return Some(appendices);
+/// `None` unless every byte is understood. An appendix is absent only if the body ends where it would begin.
+fn decode(body: &[u8]) -> Option<(Manifest, Appendix, SecondAppendix, ThirdAppendix)> {
+    fn appendix<T: Default + DeserializeOwned>(rest: &[u8]) -> Option<(T, &[u8])> {
+        if rest.is_empty() { Some((T::default(), rest)) } else { postcard::take_from_bytes(rest).ok() }
     }
-    if let Some(((.., appendix, second), _)) = take_either::<(Format, Manifest, _, _)>(bytes.clone()) {
-        return Some((appendix, second, Default::default()));
-    }
-    take_either::<(Format, Manifest, _)>(bytes)
-        .map(|((.., appendix), _)| (appendix, Default::default(), Default::default()))
+    // The format comes first, so that a build of any format can read it.
+    let (manifest, rest) = postcard::take_from_bytes(body.strip_prefix(&[FORMAT])?).ok()?;
+    let (first, rest) = appendix(rest)?;
+    let (second, rest) = appendix(rest)?;
+    let (third, rest) = appendix(rest)?;
+    rest.is_empty().then_some((manifest, first, second, third))
 }
 
 /// The tables that do not open or have lost a piece of their index, of some rows that were set aside.
@@ -473,6 +470,7 @@ mod tests {
 
     use super::*;
     use crate::engine::files::roster_name;
+    use crate::engine::pack::{begin_frame, end_frame};
     use crate::engine::{Cell, Engine, MemoryDisk, RowKey};
 
     /// If this fails, a field has been added where an earlier build wrote another. Put it in a later appendix.
@@ -483,7 +481,7 @@ mod tests {
         engine.commit(|version| version.give_up(&all, &all, Time(1), None, Time(2))).unwrap();
         let folder = &engine.shared.folder;
         let file = folder.open(NAME).unwrap().unwrap();
-        let (start, _) = take_either::<(Format, Manifest)>(file.read(0..file.length()).unwrap()).unwrap();
+        let (start, _) = take_either::<(u8, Manifest)>(file.read(0..file.length()).unwrap()).unwrap();
         let lineage = vec![(3u64, vec![Branch { first: 1, run: 7 }]); 2];
         let (newest, rosters) = (Newest::all(Time(1)), BTreeMap::<u64, Roster>::new());
         let appendix = (vec![Some(Time(2))], Some(&newest), lineage, rosters, vec![&newest]);
@@ -493,6 +491,29 @@ mod tests {
 
         let version = Engine::open(&disk, 0).unwrap().version();
         assert_eq!((version.set_aside[0].given_up, version.newest.of(0)), (Some(Time(2)), Time(1)));
+    }
+
+    #[test]
+    fn a_sound_manifest_that_does_not_decode_is_refused_and_left_as_it_is() {
+        let disk = MemoryDisk::default();
+        let engine = Engine::open(&disk, 0).unwrap();
+        engine.commit(|version| version.set_aside.push(SetAside::new(Span::ALL.into(), None, &[]))).unwrap();
+        let folder = &engine.shared.folder;
+        let read = || folder.read_exactly(NAME, 0..1 << 20).unwrap();
+        let body = [&sound_copy(read()).unwrap().0[..], &[0]].concat();
+        let opens = |&length: &usize| {
+            let mut bytes = Vec::new();
+            let start = begin_frame(&mut bytes);
+            bytes.extend(&body[..length]);
+            end_frame(&mut bytes, start, 0);
+            folder.replace(NAME, &bytes).unwrap();
+            let outcome = Engine::open(&disk, 0);
+            assert!(matches!(outcome, Ok(_) | Err(Fault::Failed(_))), "it passes for damage at {length}");
+            assert_eq!(read(), bytes);
+            outcome.is_ok()
+        };
+        // It may end after the manifest itself, or after any of the three appendices.
+        assert_eq!((0..=body.len()).filter(opens).count(), 4);
     }
 
     /// Replicas number their files alike, so an operator may well put one's in the place of another's.

@@ -122,11 +122,17 @@ pub fn put_twice(out: &mut Vec<u8>, value: &impl serde::Serialize, offset: u64, 
 
 /// Reads what [`put_twice`] wrote, and says whether both copies were sound.
 pub fn take_either<T: serde::de::DeserializeOwned>(bytes: Bytes) -> Option<(T, bool)> {
+    let (body, both) = sound_copy(bytes)?;
+    Some((postcard::from_bytes(&body).ok()?, both))
+}
+
+/// Like [`take_either`], but it leaves the value encoded.
+pub fn sound_copy(bytes: Bytes) -> Option<(Bytes, bool)> {
     let second = bytes.split_last_chunk().and_then(|(frames, size)| {
         let start = frames.len().checked_sub(u32::from_le_bytes(*size) as usize)?;
         take_frame(&mut bytes.slice(start..), 0)
     });
     let first = take_frame(&mut bytes.clone(), 0);
     let both = first.is_some() && second.is_some();
-    Some((postcard::from_bytes(&first.or(second)?).ok()?, both))
+    Some((first.or(second)?, both))
 }

@@ -91,8 +91,9 @@ fn decode<T: Element>(reader: &Reader, bytes: &[u8]) -> Result<T> {
     Ok(element)
 }
 
-fn pairs(mut packed: Packed<'_>) -> impl Iterator<Item = (&[u8], &[u8])> {
-    std::iter::from_fn(move || Some((packed.next()?, packed.next()?)))
+/// The names and values in a head. What does not parse is an error, or the elements from there on would pass for absent.
+fn pairs(mut packed: Packed<'_>) -> impl Iterator<Item = Result<(&[u8], &[u8])>> {
+    std::iter::from_fn(move || (!packed.0.is_empty()).then(|| Ok((packed.chunk()?, packed.chunk()?))))
 }
 
 /// A set or a map as the rows have it.
@@ -127,8 +128,9 @@ impl<'a> Collection<'a> {
     /// One element.
     pub fn get<T: Element>(&self, reader: &Reader, name: &str) -> Result<Option<T>> {
         if self.is_small() {
-            let found = pairs(Packed(&self.inline)).find(|(own, _)| *own == name.as_bytes());
-            return found.map(|(_, value)| decode(reader, value)).transpose();
+            let found = pairs(Packed(&self.inline))
+                .find(|it| !it.as_ref().is_ok_and(|(own, _)| *own != name.as_bytes()));
+            return found.map(|pair| decode(reader, pair?.1)).transpose();
         }
         reader.get(self.head.with_part(name.as_bytes()))?.map(|value| decode(reader, &value)).transpose()
     }
@@ -152,8 +154,9 @@ impl<'a> Collection<'a> {
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool>,
     ) -> Result<()> {
         if self.is_small() {
-            for (name, value) in pairs(Packed(&self.inline)).filter(|&(name, _)| Some(name) > after) {
-                if !visit(name, value)? {
+            for pair in pairs(Packed(&self.inline)) {
+                let (name, value) = pair?;
+                if Some(name) > after && !visit(name, value)? {
                     break;
                 }
             }
@@ -224,7 +227,11 @@ pub fn without_inserts(head: &[u8]) -> Vec<u8> {
         .into_iter()
         .flatten()
         .for_each(|number| put_number(&mut names, number));
-    pairs(packed).for_each(|(name, _)| put_chunk(&mut names, name));
+    for pair in pairs(packed) {
+        // One that does not parse must differ from every sound one.
+        let Ok((name, _)) = pair else { return head.to_vec() };
+        put_chunk(&mut names, name);
+    }
     names
 }
 
@@ -233,7 +240,7 @@ pub fn is_within(kind: Kind, older: Cell, newer: Cell) -> bool {
     fn elements(head: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
         let mut packed = Packed(head);
         let _sizes = [packed.number(), packed.number()];
-        pairs(packed)
+        pairs(packed).map_while(Result::ok)
     }
     let (Cell::Inline(older), Cell::Inline(newer)) = (older, newer) else { return false };
     let mut newer = elements(newer);
@@ -252,7 +259,8 @@ pub fn fold<T: Element>(
 ) -> Result<Vec<(Text, Time)>> {
     let old = Collection::load(reader, head)?;
     let (mut size, mut bytes) = (old.size, old.bytes);
-    let mut inline = pairs(Packed(&old.inline)).peekable();
+    let mut inline = pairs(Packed(&old.inline));
+    let mut next = inline.next().transpose()?;
     let (mut changes, mut contested) = (Vec::new(), Vec::new());
     deltas.sort_by_key(|delta| delta.op.element());
     let mut elements = deltas.chunk_by(|a, b| a.op.element() == b.op.element());
@@ -263,9 +271,11 @@ pub fn fold<T: Element>(
         }
         let Some(deltas) = elements.next() else { break };
         let name = name_of(deltas);
-        while inline.next_if(|(own, _)| *own < name).is_some() {}
+        while next.is_some_and(|(own, _)| own < name) {
+            next = inline.next().transpose()?;
+        }
         let row = if old.is_small() { None } else { reader.get(head.with_part(name))? };
-        let before = row.as_deref().or(inline.next_if(|(own, _)| *own == name).map(|(_, value)| value));
+        let before = row.as_deref().or(next.filter(|(own, _)| *own == name).map(|(_, value)| value));
         let mut after =
             deltas.iter().copied().fold(before.map(|value| decode(reader, value)).transpose()?, T::apply);
         if let Some(later) = after.as_mut().and_then(|element| element.collapse(horizon)) {

@@ -11,7 +11,8 @@ use crate::engine::{Cell, Fault, Reader, Result, RowKey, Sink};
 /// The stamps of a key's versions, oldest first, as they are stored. See [`Reader::resolve`].
 pub fn stamps(reader: &Reader, head: RowKey) -> Result<Vec<Stamp>> {
     let head = reader.get(head)?.unwrap_or_default();
-    Ok(head.as_chunks().0.iter().map(|stamp| Stamp(u64::from_be_bytes(*stamp))).collect())
+    let (stamps, []) = head.as_chunks() else { return Err(Fault::Malformed) };
+    Ok(stamps.iter().map(|stamp| Stamp(u64::from_be_bytes(*stamp))).collect())
 }
 
 /// The value of one of those.
