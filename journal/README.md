@@ -22,6 +22,7 @@ Begin with the first two.
 | [a-late-member](a-late-member.md) | One timeout for frozen members and slow disks, and the write that waited 2.7 s |
 | [rot](rot.md) | What damage can and cannot bring back, and scrubbing |
 | [unreadable-files](unreadable-files.md) | Telling a torn write from damage, and marking formats |
+| [reading-a-ledger-again](reading-a-ledger-again.md) | Making a ledger's read errors reversible |
 | [damage-and-lost-keys](damage-and-lost-keys.md) | Read errors that pass, bad sectors, and giving up what has no good copy |
 | [other-builds](other-builds.md) | A fingerprint of the messages, which nobody has to remember |
 | [asserting-the-rules](asserting-the-rules.md) | What the ledger asserts, and what it must not |

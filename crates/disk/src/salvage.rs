@@ -1,6 +1,7 @@
 //! Reading around the sectors that a disk has lost.
 
 use std::io;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use crate::BLOCK_BYTES;
@@ -13,14 +14,14 @@ const TRIES: u32 = 32;
 pub struct Patience {
     /// Only failures use it up. A disk that is slow to fail has been trying again by itself.
     left: Duration,
-    /// The end of the last block that has been read as zeroes, or else zero.
-    pub unread_end: u64,
+    /// The blocks that have been read as zeroes.
+    pub unread: Vec<Range<u64>>,
 }
 
 impl Patience {
     /// Each block is tried many times, until the failures of all have taken `limit`.
     pub fn new(limit: Duration) -> Patience {
-        Patience { left: limit, unread_end: 0 }
+        Patience { left: limit, unread: Vec::new() }
     }
 
     #[allow(clippy::disallowed_methods, reason = "no simulation has a real disk")]
@@ -41,7 +42,7 @@ impl Patience {
             }
         }
         block.fill(0);
-        self.unread_end = at + block.len() as u64;
+        self.unread.push(at..at + block.len() as u64);
         Ok(())
     }
 }
@@ -121,10 +122,10 @@ mod tests {
             })
             .unwrap();
             assert_eq!(
-                patience.unread_end as usize,
+                patience.unread.last().map_or(0, |block| block.end as usize),
                 buffer.iter().rposition(|&it| it == 0).map_or(0, |at| at + 1)
             );
-            (patience.unread_end > 0, reads)
+            (!patience.unread.is_empty(), reads)
         };
         assert_eq!(read(Duration::MAX, 20), (false, 63));
         assert_eq!(read(Duration::MAX, 1000), (true, 1 + 3 * TRIES));

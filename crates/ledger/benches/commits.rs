@@ -114,8 +114,8 @@ impl Disk for MeteredDisk {
         self.disk.read(name, offset, length)
     }
 
-    fn unread_end(&self) -> u64 {
-        self.disk.unread_end()
+    fn unread(&self) -> Vec<std::ops::Range<u64>> {
+        self.disk.unread()
     }
 
     fn commit(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -333,9 +333,8 @@ impl LedgerNode {
             report.gauges.push(("kept_files".into(), kept.len() as f64));
             report.warnings.extend(kept.first().map(|first| {
                 format!(
-                    "its ledger folder has been damaged, and {} files are kept, such as {first}. If the disk only \
-                     failed to read them, they are sound, and may be the last copies. Once `hence verify` passes \
-                     with no writes given up, check the disk and delete those that end in .damaged",
+                    "its ledger folder has been damaged, and {} files are kept, such as {first}. Check the disk. Once \
+                     `hence verify` passes, delete those that end in .damaged",
                     kept.len()
                 )
             }));

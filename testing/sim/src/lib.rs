@@ -52,6 +52,8 @@ pub enum Focus {
     All,
     /// Caches and relays: a few busy keys, slow fetches, and shards that lag.
     Caches,
+    /// Read errors in the ledgers' files on every node at once, among other faults.
+    LedgerReads,
     /// Data that is lost for good, and the two `recover` commands.
     Losses,
 }

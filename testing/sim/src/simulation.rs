@@ -59,6 +59,7 @@ impl Simulation {
         let mut plan = Plan::draw(&mut random, trace);
         match focus {
             Focus::All => {}
+            Focus::LedgerReads => plan.focus = focus,
             Focus::Caches => plan.focus_on_caches(&mut random),
             Focus::Losses => plan.focus_on_losses(&mut random),
         }

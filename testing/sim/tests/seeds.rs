@@ -13,6 +13,11 @@ fn a_seed_replays_exactly() {
 }
 
 #[test]
+fn so_do_the_first_in_which_the_ledgers_fail_to_read() {
+    (0..3).for_each(|seed| _ = hence_sim::run_focused(hence_sim::Focus::LedgerReads, seed, false).unwrap());
+}
+
+#[test]
 fn so_do_the_first_that_focus_on_caches_and_they_replay_too() {
     let run = |seed| hence_sim::run_focused(hence_sim::Focus::Caches, seed, false).unwrap();
     (0..3).for_each(|seed| assert!(run(seed).answers > 0, "seed {seed}"));

@@ -199,9 +199,7 @@ pub fn advice(status: &Status) -> Option<String> {
     let keeps_files =
         |report: &Report| report.gauges.iter().any(|(name, count)| name == "kept_files" && *count > 0.0);
     if status.roles.iter().any(|role| role.up && role.role == Role::Ledger && keeps_files(&role.report)) {
-        advice += ". But do not recover yet: files are kept as damaged, and may only have failed to read. Once the \
-                   disks read again, restart the ledger's nodes. If it still waits, see \
-                   docs/operate/damaged-ledger-files.md";
+        advice += ". But some files cannot be read, and are tried again every few seconds: look at those disks first";
     }
     if complaints(status).iter().any(|complaint| complaint.contains("cannot be sure")) {
         advice += ". Members that have all restarted cannot show that their disks are not old copies";

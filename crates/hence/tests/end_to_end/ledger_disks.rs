@@ -143,3 +143,24 @@ fn read_errors_on_every_member_cost_nothing_once_they_have_passed() {
     faulty.cluster.wait_until_whole();
     assert!(!faulty.cluster.run("status").contains("damaged"));
 }
+
+#[test]
+fn logs_that_no_member_can_read_at_its_start_are_read_again_unasked() {
+    let (faulty, mut client) = Faulty::serving("");
+    let nodes = faulty.cluster.nodes("ledger");
+    nodes.iter().for_each(|node| node.kill());
+    let logs = Vec::from_iter(faulty.folders.iter().flat_map(|folder| files(folder, ".log")));
+    let inodes = Vec::from_iter(logs.iter().map(|log| log.metadata().unwrap().ino().to_string()));
+    inodes.iter().for_each(|inode| faulty.begin(inode));
+    nodes.iter().for_each(|node| faulty.run(&format!("node start {}", node.id)));
+    eventually("all three have failed to read", || {
+        (faulty.cluster.run("status").matches("files are kept, such as").count() == 3).then_some(())
+    });
+    assert!(logs.iter().all(|log| log.exists()), "a log that was never copied has been renamed");
+
+    let pids = faulty.pids();
+    inodes.iter().for_each(|inode| faulty.end(inode));
+    assert_eq!(client.write(json!([["counter.add", "a", 1], ["counter.get", "a"]])), json!([2]));
+    faulty.cluster.wait_until_whole();
+    assert_eq!(faulty.pids(), pids);
+}

@@ -1,5 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use hence_disk::Volume;
@@ -34,7 +35,7 @@ struct State {
     counts: Counts,
     /// Files whose reads fail from some byte on.
     unreadable: BTreeMap<String, usize>,
-    unread_end: u64,
+    unread: Option<Range<u64>>,
 }
 
 /// What a disk has been asked to do, over all its life.
@@ -221,13 +222,13 @@ impl Disk for MemoryDisk {
         let mut bytes = rest[..length.min(rest.len())].to_vec();
         let sound =
             state.unreadable.get(name).map_or(usize::MAX, |from| from.saturating_sub(offset as usize));
-        state.unread_end = if sound < bytes.len() { offset + bytes.len() as u64 } else { 0 };
+        state.unread = (sound < bytes.len()).then(|| offset + sound as u64..offset + bytes.len() as u64);
         bytes.iter_mut().skip(sound).for_each(|byte| *byte = 0);
         Ok(bytes)
     }
 
-    fn unread_end(&self) -> u64 {
-        self.state().unread_end
+    fn unread(&self) -> Vec<Range<u64>> {
+        Vec::from_iter(self.state().unread.clone())
     }
 
     fn commit(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -8,6 +8,7 @@ mod folder;
 mod memory;
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 pub use damage::Damage;
@@ -23,8 +24,8 @@ pub trait Disk: Send {
     /// Up to `length` bytes; fewer if the file ends first. Sectors that the disk has lost read as zeroes.
     fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
-    /// The end of the last sector for which the last `read` gave zeroes because it could not read it, or else zero.
-    fn unread_end(&self) -> u64;
+    /// The parts of its file for which the last `read` gave zeroes because it could not read them.
+    fn unread(&self) -> Vec<Range<u64>>;
 
     /// Makes the file if need be, writes, and syncs. After an error any part may have been written.
     fn commit(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;

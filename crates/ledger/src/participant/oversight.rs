@@ -128,7 +128,7 @@ impl Participant {
         ))
     }
 
-    fn is_whole(&mut self, cx: &Context) -> bool {
+    pub(super) fn is_whole(&mut self, cx: &Context) -> bool {
         self.is_at_work() && self.replica.health(cx).whole
     }
 }

@@ -1,7 +1,8 @@
 //! A node's disk, seen as the files of its ledgers, and what is done about those that are damaged.
 //!
-//! Rule 20: a file that could not be read is never deleted or reused. When it is no longer needed it
-//! is **set aside**, under its name and `.damaged`, and is reported until an operator removes it.
+//! A file that could not be read is never deleted or reused. It keeps its name, and so is read again, until all that it
+//! may hold has been copied. Only then is it **set aside**, under its name and `.damaged`, and reported until an
+//! operator removes it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
@@ -65,6 +66,9 @@ pub struct Entered {
     /// See [`Standing::is_blank`](hence_wire::message::replicate::Standing::is_blank).
     #[serde(default)]
     pub is_blank: bool,
+    /// A second copy of the label's [`Files::disk_id`].
+    #[serde(default)]
+    pub disk: Option<u64>,
 }
 
 fn decode_epoch(bytes: &[u8]) -> Option<Entered> {
@@ -100,7 +104,11 @@ pub struct Ticket(u64);
 pub struct Files {
     disk: Box<dyn Disk>,
     label: Label,
-    /// How often this process has written it.
+    /// Whether it was damaged or missing when the disk was opened.
+    was_label_lost: bool,
+    /// Ids that stand in for the label's, for logs whose ends failed to read. See [`Files::doubt_disk_id`].
+    provisional: BTreeMap<LedgerId, u64>,
+    /// How often this process has written the label.
     pub label_writes: u64,
     /// Whether it had the [`NEWCOMERS_NOTE`] when it was opened, and whether it still has.
     pub is_new: bool,
@@ -120,8 +128,10 @@ pub struct Files {
     pub slowest: Slowest,
     /// How often this process has found a file damaged.
     pub damaged: u64,
-    /// The files that are still in use, and are to be set aside rather than removed.
+    /// The files that are to be set aside rather than removed.
     to_keep: BTreeSet<Name>,
+    /// The files that are not in use, and stay until their ledger's copy is whole.
+    unused: BTreeSet<Name>,
     /// The files that have been set aside, and the chores that do so.
     set_aside: BTreeMap<String, Ticket>,
     /// Which mutations the disk had room for when it was last measured.
@@ -151,6 +161,8 @@ impl Files {
         let mut files = Files {
             disk,
             label,
+            was_label_lost: is_label_lost,
+            provisional: BTreeMap::new(),
             label_writes: 0,
             is_new,
             has_note: is_new,
@@ -165,6 +177,7 @@ impl Files {
             slowest: Slowest::default(),
             damaged: 0,
             to_keep: BTreeSet::new(),
+            unused: BTreeSet::new(),
             set_aside: set_aside.map(|name| (name.clone(), Ticket(0))).collect(),
             room: Room::Ample,
         };
@@ -198,7 +211,7 @@ impl Files {
         self.write_label()
     }
 
-    /// Tells whether the label is sound. If not, a restart would take this for another disk.
+    /// Tells whether the label is sound.
     /// The label is written out of turn, so the answer means nothing if `label_writes` has changed meanwhile.
     pub fn label_inspection(&self, tell: impl FnOnce(bool) + Send + 'static) -> Inspection {
         let label = self.label.bytes();
@@ -208,17 +221,43 @@ impl Files {
     /// Returns what a ledger knows this disk by. It is random, and new whenever the disk is found
     /// empty or has lost the end of that ledger's log.
     pub fn disk_id(&self, ledger: LedgerId) -> u64 {
+        self.provisional.get(&ledger).copied().unwrap_or_else(|| self.labelled_disk_id(ledger))
+    }
+
+    /// The same, but never a provisional one.
+    pub fn labelled_disk_id(&self, ledger: LedgerId) -> u64 {
         *self.label.replaced.get(&ledger).unwrap_or(&self.label.disk)
     }
 
     /// Makes this a new disk to one ledger, so that its log is no longer evidence of what was saved.
     pub fn replace_disk_id(&mut self, ledger: LedgerId, io: &mut dyn Io) -> io::Result<()> {
-        self.label.replaced.insert(ledger, io.random());
+        self.set_disk_id(ledger, io.random())
+    }
+
+    /// Does the same in memory alone, for a log whose end may yet be read.
+    pub fn doubt_disk_id(&mut self, ledger: LedgerId, io: &mut dyn Io) {
+        self.provisional.insert(ledger, io.random());
+    }
+
+    pub fn is_disk_id_provisional(&self, ledger: LedgerId) -> bool {
+        self.provisional.contains_key(&ledger)
+    }
+
+    /// Undoes [`Files::doubt_disk_id`].
+    pub fn restore_disk_id(&mut self, ledger: LedgerId) {
+        self.provisional.remove(&ledger);
+    }
+
+    /// Returns once the label has the id.
+    pub fn set_disk_id(&mut self, ledger: LedgerId, id: u64) -> io::Result<()> {
+        self.provisional.remove(&ledger);
+        self.label.replaced.insert(ledger, id);
         self.write_label()
     }
 
     /// Returns the latest epoch of a ledger that was written here, unless its file is missing or damaged.
-    pub fn read_epoch(&mut self, ledger: LedgerId) -> io::Result<Option<Entered>> {
+    /// A disk that has lost its label, and still `has_log`, gets its id back from there.
+    pub fn read_epoch(&mut self, ledger: LedgerId, has_log: bool) -> io::Result<Option<Entered>> {
         let name = epoch_file(ledger);
         let bytes = match self.disk.read(&name, 0, u32::MAX as usize) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
@@ -227,6 +266,9 @@ impl Files {
         let entered = decode_epoch(&bytes);
         if let Some(entered) = &entered {
             self.epochs.insert(ledger, entered.is_blank);
+            if let Some(id) = entered.disk.filter(|_| self.was_label_lost && has_log) {
+                self.set_disk_id(ledger, id)?;
+            }
         } else {
             self.set_epoch_aside(ledger);
         }
@@ -272,11 +314,12 @@ impl Files {
 
     /// Logs and counts damage to a file, and sees to it that the file is kept.
     pub fn note_damage(&mut self, name: Name, what: impl std::fmt::Display) {
-        tracing::warn!(
-            "{name} is damaged: {what}; it will be kept, and what it held copied from other nodes"
-        );
-        self.damaged += 1;
-        self.keep(name);
+        if self.to_keep.insert(name) {
+            tracing::warn!(
+                "{name} is damaged: {what}; it will be kept, and what it held copied from other nodes"
+            );
+            self.damaged += 1;
+        }
     }
 
     /// Has `remove` set this file aside instead.
@@ -287,6 +330,18 @@ impl Files {
     /// Tells whether a file must be neither deleted nor reused.
     pub fn must_keep(&self, name: Name) -> bool {
         self.to_keep.contains(&name)
+    }
+
+    /// A ledger's files that are kept and have not been set aside.
+    pub fn kept_of(&self, ledger: LedgerId) -> Vec<Name> {
+        self.to_keep.iter().copied().filter(|name| name.ledger == ledger).collect()
+    }
+
+    /// Lists a ledger's files as [`Files::open`] would now. It waits for the disk.
+    pub fn list(&mut self, ledger: LedgerId) -> io::Result<Vec<Name>> {
+        self.finish_chores()?;
+        let names = BTreeSet::from_iter(self.disk.list()?.iter().filter_map(|name| Name::parse(name)));
+        Ok(names.into_iter().filter(|name| name.ledger == ledger).collect())
     }
 
     /// Returns the names of the files that are being kept because of damage.
@@ -394,9 +449,9 @@ impl Files {
         self.read(name, 0..u64::from(u32::MAX))
     }
 
-    /// See [`Disk::unread_end`].
-    pub fn unread_end(&self) -> u64 {
-        self.disk.unread_end()
+    /// See [`Disk::unread`].
+    pub fn unread(&self) -> Vec<Range<u64>> {
+        self.disk.unread()
     }
 
     pub fn put(&mut self, name: Name, bytes: Vec<u8>) {
@@ -409,15 +464,41 @@ impl Files {
         self.queue(Chore::Prepare { name: name.to_string(), length, reuse: reuse.map(|old| old.to_string()) })
     }
 
-    /// Deletes a file, or sets it aside if it must be kept.
+    /// Deletes a file. One that must be kept is [left](Files::leave) instead.
     pub fn remove(&mut self, name: Name) {
-        if self.to_keep.remove(&name) {
-            let to = format!("{name}{SET_ASIDE}");
-            let ticket = self.queue(Chore::Rename { name: name.to_string(), to: to.clone() });
-            self.set_aside.insert(to, ticket);
+        if self.must_keep(name) {
+            self.leave(name);
         } else {
             self.queue(Chore::Remove { name: name.to_string() });
         }
+    }
+
+    /// Leaves a file that is not in use as it is, until [`Files::clear_unused`].
+    pub fn leave(&mut self, name: Name) {
+        self.unused.insert(name);
+    }
+
+    pub fn has_unused(&self) -> bool {
+        !self.unused.is_empty()
+    }
+
+    /// Sets aside or deletes the files that were left. Call it only once all that they may hold has been copied.
+    pub fn clear_unused(&mut self, ledger: LedgerId) {
+        for name in Vec::from_iter(self.unused.extract_if(.., |name| name.ledger == ledger)) {
+            if self.to_keep.remove(&name) {
+                let to = format!("{name}{SET_ASIDE}");
+                let ticket = self.queue(Chore::Rename { name: name.to_string(), to: to.clone() });
+                self.set_aside.insert(to, ticket);
+            } else {
+                self.remove(name);
+            }
+        }
+    }
+
+    /// Forgets which of a ledger's files were damaged, before they are all loaded again.
+    pub fn forget_damage(&mut self, ledger: LedgerId) {
+        self.to_keep.retain(|name| name.ledger != ledger);
+        self.unused.retain(|name| name.ledger != ledger);
     }
 
     /// Frees something large on the chores' thread, where that holds up no commit.

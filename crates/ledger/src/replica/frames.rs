@@ -132,6 +132,17 @@ impl Framing {
         std::iter::successors(next_from(0), move |(range, _)| next_from(range.end as usize))
     }
 
+    /// Tells whether a frame that began at `start`, or one that followed on from it, would touch any of the `parts`.
+    pub fn may_reach(self, parts: &[Range<u64>], start: u64, bytes: &[u8]) -> bool {
+        let next = |&start: &u64| {
+            let header = bytes.get(start as usize..)?.first_chunk::<FRAME_HEADER>()?;
+            let length = u32::from_le_bytes(*header.first_chunk()?);
+            (header[TAG] == self.tag).then_some(start + FRAME_HEADER as u64 + u64::from(length))
+        };
+        let end = std::iter::successors(Some(start), next).last().unwrap_or(start) + FRAME_HEADER as u64;
+        parts.iter().any(|part| part.start < end && start < part.end)
+    }
+
     fn frame_at(self, start: usize, bytes: &[u8]) -> Option<(Range<u64>, &[u8])> {
         let (header, rest) = bytes[start..].split_first_chunk::<FRAME_HEADER>()?;
         let body = rest.get(..u32::from_le_bytes(*header.first_chunk()?) as usize)?;

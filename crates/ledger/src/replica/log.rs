@@ -14,6 +14,7 @@
 //! synced, and so tell damage from a torn write: a checksum that holds, a sound frame further on, and
 //! the segment's **watermark**, which is written after each sync and before each acknowledgement. A
 //! disk that has lost the end of a log takes a new id, and recovery then treats it as a replacement.
+//! If the disk only failed to read, that can be undone: see [`reread`](super::reread).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
@@ -53,8 +54,10 @@ pub struct Log {
     recent_bytes: usize,
     /// Known to have no gap above the horizon.
     complete: bool,
-    /// Loading found that the log once went further.
+    /// The log once went further than its last batch that can be read.
     pub has_lost_its_end: bool,
+    /// What the disk failed to read of each segment, when the log was loaded.
+    pub unread: BTreeMap<Name, Vec<Range<u64>>>,
 }
 
 /// Where the entries of a stretch are.
@@ -94,14 +97,20 @@ impl Log {
                 "ledger {} has lost the end of its log here, and relies on other nodes",
                 cx.ledger
             );
-            cx.files.replace_disk_id(cx.ledger, cx.io)?;
+            if !log.unread.is_empty() && rules::holds(540) {
+                cx.files.doubt_disk_id(cx.ledger, cx.io);
+            } else {
+                cx.files.replace_disk_id(cx.ledger, cx.io)?;
+            }
         }
         for name in unused.into_iter().filter(|name| names.contains(name)) {
             // What lies beyond the end that is left may be the last copy of it.
             if log.has_lost_its_end && name.kind == Kind::Copy {
                 cx.files.keep(name);
             }
-            cx.files.remove(name);
+            // A watermark may be all that shows the damage to the next start.
+            let is_evidence = log.has_lost_its_end || cx.files.must_keep(name.with_kind(Kind::Log));
+            if is_evidence { cx.files.leave(name) } else { cx.files.remove(name) }
         }
         Ok(log)
     }
@@ -112,7 +121,7 @@ impl Log {
         let mut synced = if names.contains(&watermark) { cx.files.read_watermark(watermark)? } else { 0 };
         let exists = names.contains(&name);
         let bytes = if exists { cx.files.read_whole(name)? } else { Vec::new() };
-        let unread_end = if exists { cx.files.unread_end() } else { 0 };
+        let unread = if exists { cx.files.unread() } else { Vec::new() };
         let (mut end, mut damaged_at) = (0, None);
         for (range, body) in name.framing().frames_past_damage(&bytes) {
             synced = synced.max(range.end);
@@ -123,28 +132,25 @@ impl Log {
             end = range.end;
             self.apply(&batch, name, range, cx.tuning.recent_bytes);
             self.segments.note(name, &batch, end);
-            self.has_lost_its_end = false;
         }
-        // Rule 421. A watermark may be stale, unread or gone, so any part that cannot be read may have been synced.
-        let is_end_unknown = end < unread_end;
+        // A watermark may be stale, unread or gone, so a next frame that cannot be read may have been synced.
+        let is_end_unknown = name.framing().may_reach(&unread, end, &bytes);
         if end < synced || is_end_unknown {
             damaged_at.get_or_insert(end);
             self.has_lost_its_end = true;
         }
         match damaged_at {
-            Some(at) if exists => {
-                let length = synced.max(unread_end);
-                cx.files.note_damage(name, format_args!("byte {at} of {length} is unreadable"))
-            }
+            Some(at) if exists => cx.files.note_damage(name, format_args!("byte {at} is unreadable")),
             Some(_) => {
                 cx.files.note_damage(watermark, format_args!("its segment of {synced} bytes is missing"))
             }
             None => {}
         }
         // A crash may have come between a sync and its watermark. That batch counts from now on.
-        if end > 0 && !is_end_unknown {
+        if end > 0 && !(is_end_unknown && names.contains(&watermark)) {
             cx.files.write_watermark(name, synced)?;
         }
+        self.unread.extend((!unread.is_empty()).then_some((name, unread)));
         Ok(end > 0)
     }
 
@@ -160,6 +166,24 @@ impl Log {
             self.segments.note(name, &batch, end);
         }
         Ok(is_used)
+    }
+
+    /// Takes what can be read of one more segment or copy into a log that is never written, and changes no file.
+    /// Any of a log's segments may be replayed so, in order, since to leave one out is no worse than damage.
+    pub fn replay(&mut self, name: Name, files: &mut Files) -> io::Result<()> {
+        let bytes = files.read_whole(name)?;
+        for (range, body) in name.framing().frames_past_damage(&bytes) {
+            decode(body).into_iter().for_each(|batch| self.apply(&batch, name, range.clone(), usize::MAX));
+        }
+        Ok(())
+    }
+
+    /// Takes a log that has lost its end into a later epoch, and writes nothing. A batch that said where it now ends
+    /// would cut off the rest, should that be read again.
+    pub fn skip_to_epoch(&mut self, epoch: u64) {
+        self.cut(self.marks.saved);
+        self.last = self.marks.saved;
+        self.epoch = epoch;
     }
 
     pub fn is_empty(&self) -> bool {
@@ -184,6 +208,7 @@ impl Log {
         } else if batch.after < self.last {
             self.cut(batch.after);
         }
+        self.has_lost_its_end = false;
         self.epoch = batch.epoch;
         self.last = batch.entries.last().map_or(batch.after, |entry| entry.time());
         self.marks.saved = self.marks.saved.max(batch.marks.saved);

@@ -9,6 +9,7 @@ pub mod fuzz;
 mod index;
 mod log;
 mod receipts;
+mod reread;
 mod scrub;
 mod segments;
 mod table;
@@ -51,11 +52,12 @@ pub struct Replica {
 
 impl Replica {
     pub fn load(names: &[Name], cx: &mut Context) -> io::Result<Replica> {
+        let entered = cx.files.read_epoch(cx.ledger, !names.is_empty())?;
         let log = Log::load(names, cx)?;
+        cx.me.disk = cx.files.disk_id(cx.ledger);
         let Marks { saved, horizon, .. } = log.marks;
         let mut replica = Replica { receipts: Receipts::load(names, &log, cx)?, log, ..Replica::default() };
         let needed = Stretch { after: horizon.forgotten, through: saved };
-        let entered = cx.files.read_epoch(cx.ledger)?;
         // Rule 206: a hole in the records has been filled with nothing, and other nodes may have its receipts.
         let listed = &cx.map.ledgers[cx.ledger as usize];
         let losses = entered.iter().flat_map(|entered| &entered.epoch.losses).chain(&listed.losses);
@@ -71,7 +73,7 @@ impl Replica {
             replica.take_receipts(gap, cx)?;
         }
         replica.receipts.skip_to(saved, cx);
-        let Entered { epoch, is_blank } = entered.unwrap_or_default();
+        let Entered { epoch, is_blank, disk } = entered.unwrap_or_default();
         replica.entered = epoch;
         if replica.entered.number < replica.log.epoch {
             // All that is known of the log's epoch is its number, and what it must have come from.
@@ -79,7 +81,21 @@ impl Replica {
             replica.entered = Epoch { number: replica.log.epoch, start, forced, losses, ..Epoch::default() };
         }
         replica.is_blank = replica.entered.number == 0 || (is_blank && rules::holds(130));
+        if disk.is_some_and(|disk| disk != cx.files.labelled_disk_id(cx.ledger)) {
+            replica.write_epoch(cx);
+            cx.files.finish_chores()?;
+        }
         Ok(replica)
+    }
+
+    /// Whether the latest epoch that it has entered names this disk as a member's.
+    pub fn is_named(&self, cx: &Context) -> bool {
+        self.entered.members.iter().any(|member| member.disk == cx.me.disk)
+    }
+
+    /// Whether it has a copy, or files of one that it cannot read.
+    pub fn has_files(&self, cx: &Context) -> bool {
+        !self.log.is_empty() || !cx.files.kept_of(cx.ledger).is_empty()
     }
 
     pub fn marks(&self) -> Marks {
@@ -91,6 +107,12 @@ impl Replica {
         let saved = self.marks().saved.min(self.log.last);
         assert_rule!(7, batch.after >= saved, "the log is cut at {:?}, and {saved:?} was saved", batch.after);
         assert_rule!(2, is_in_order(batch.after, &batch.entries), "a time is stamped twice, or out of order");
+        if cx.files.is_disk_id_provisional(cx.ledger) {
+            // After this batch, nothing else will show that the log has lost an end.
+            cx.files.set_disk_id(cx.ledger, cx.me.disk)?;
+            self.write_epoch(cx);
+            cx.files.finish_chores()?;
+        }
         self.log.append(batch, cx)?;
         self.batches += 1;
         cx.files.measure_room(cx.map.settings.disk_reserve_bytes);
@@ -155,8 +177,9 @@ impl Replica {
 
     pub fn write_epoch(&self, cx: &mut Context) {
         if rules::holds(71) {
-            cx.files
-                .write_epoch(cx.ledger, &Entered { epoch: self.entered.clone(), is_blank: self.is_blank });
+            let disk = Some(cx.files.labelled_disk_id(cx.ledger));
+            let entered = Entered { epoch: self.entered.clone(), is_blank: self.is_blank, disk };
+            cx.files.write_epoch(cx.ledger, &entered);
             cx.files.remove_newcomers_note(cx.map.ledgers.len());
         }
     }
@@ -171,12 +194,17 @@ impl Replica {
         let Some(end) = end else { return Ok(()) };
         let forced = epoch.forced.iter().filter(|(number, _)| *number >= self.log.epoch);
         let end = forced.fold(end, |end, &(_, forced)| end.min(forced));
-        if end < self.marks().saved {
+        // Files that cannot be read may go further than an operator's recovery, unless the log's end is known.
+        let may_go_further = epoch.forced.len() > self.entered.forced.len()
+            && !self.is_named(cx)
+            && !cx.files.kept_of(cx.ledger).is_empty();
+        if end < self.marks().saved || may_go_further {
             tracing::warn!("ledger {} was recovered without this node's copy, which is set aside", cx.ledger);
             self.set_aside(cx)?;
         }
-        if self.log.is_empty() {
-            self.log.epoch = epoch.number;
+        let is_counted_on = epoch.members.iter().any(|member| member.disk == cx.me.disk);
+        if self.log.is_empty() || (self.log.has_lost_its_end && !is_counted_on) {
+            self.log.skip_to_epoch(epoch.number);
             return Ok(());
         }
         let last = end.min(self.log.last);
@@ -309,6 +337,7 @@ impl Replica {
         if rules::holds(71) {
             cx.files.replace_disk_id(cx.ledger, cx.io)?;
             cx.me.disk = cx.files.disk_id(cx.ledger);
+            self.write_epoch(cx);
         }
         let Replica { log, receipts, entered, is_blank, .. } = std::mem::take(self);
         self.log.epoch = log.epoch;
@@ -316,6 +345,7 @@ impl Replica {
         self.is_blank = is_blank;
         receipts.discard(cx.files);
         cx.files.remove_ages(cx.ledger);
+        cx.files.clear_unused(cx.ledger);
         log.discard(cx.files);
         Ok(())
     }

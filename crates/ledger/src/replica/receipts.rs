@@ -16,13 +16,13 @@ use hence_wire::message::append::Claim;
 use hence_wire::message::replicate::{Entry, Piece, Receipt, Stretch};
 use serde_bytes::ByteBuf;
 
-use super::above;
 use super::ages::Ages;
 use super::files::Files;
 use super::frames::{Kind, Name};
 use super::index::{Index, Number};
 use super::log::Log;
 use super::table::{Hashed, Table};
+use super::{above, gaps};
 use crate::context::Context;
 
 #[derive(Default)]
@@ -63,6 +63,10 @@ impl Receipts {
                 }
                 // What lies beyond the end that is left may be the last copy of it.
                 Some(_) if log.has_lost_its_end => cx.files.keep(name),
+                // So may the rest of a table that overlaps one which an earlier start could not read.
+                Some((table, _)) if receipts.lacks_part_of(table.summary.stretch, log.marks.saved) => {
+                    cx.files.keep(name)
+                }
                 Some(_) => {}
                 None => cx.files.note_damage(name, "its receipts are unreadable"),
             }
@@ -95,6 +99,10 @@ impl Receipts {
 
     fn fits(&self, stretch: Stretch, limit: Time) -> bool {
         stretch.through <= limit && self.held(stretch).next().is_none()
+    }
+
+    fn lacks_part_of(&self, stretch: Stretch, limit: Time) -> bool {
+        stretch.through <= limit && !gaps(stretch, self.held(stretch)).is_empty()
     }
 
     /// The parts of `stretch` that it holds, oldest first.

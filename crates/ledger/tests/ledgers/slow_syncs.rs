@@ -28,8 +28,8 @@ impl Disk for TimedDisk {
     fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         self.0.read(name, offset, length)
     }
-    fn unread_end(&self) -> u64 {
-        self.0.unread_end()
+    fn unread(&self) -> Vec<std::ops::Range<u64>> {
+        self.0.unread()
     }
 
     fn commit(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -1,11 +1,12 @@
 //! What a node cannot read is kept and reported, and never passes for a shorter log.
 
 use hence_ledger::{Chore, Damage, Disk, Tuning};
+use hence_simnet::Random;
 use hence_wire::map::NodeId;
 use hence_wire::message::append::Verdict;
 
 use crate::cluster::{millis, seconds};
-use crate::script::{Script, small};
+use crate::script::{Script, small, stamp_of};
 
 const NO_PROBLEMS: [&str; 0] = [];
 const WRITES: u64 = 40;
@@ -174,31 +175,7 @@ fn rule_421_nor_does_one_whose_watermark_is_gone() {
     }
 }
 
-/// Does as the operator's guide says.
-fn follow_the_guide(script: &mut Script) {
-    let asks = |script: &Script| script.waiting_for().iter().any(|it| it.contains("hence ledger recover 0"));
-    restart_with_sound_disks(script);
-    if asks(script) {
-        for node in 0..3 {
-            script.kill(node);
-            let mut disk = script.disk(node).clone();
-            disk.crash(1);
-            let kept =
-                [".log.damaged", ".copy.damaged", ".receipts.damaged"].map(|end| files(script, node, end));
-            for name in kept.into_iter().flatten() {
-                disk.queue(Chore::Rename { to: name.replace(".damaged", ""), name });
-                let done = disk.chores_finished();
-                while disk.chores_done().unwrap() == done {}
-            }
-        }
-        restart_with_sound_disks(script);
-    }
-    if asks(script) {
-        script.recover();
-    }
-}
-
-/// Starts the members while they can read none of their files of one kind, which are then set aside.
+/// Starts the members while they can read none of their files of one kind.
 fn started_without(extension: &str) -> Script {
     let mut script = stopped_after_writes(small());
     for node in 0..3 {
@@ -206,37 +183,104 @@ fn started_without(extension: &str) -> Script {
         script.start(node);
     }
     script.wait(seconds(2));
-    assert!((0..3).all(|node| !files(&script, node, ".damaged").is_empty()));
     script
 }
 
-#[test]
-fn the_guide_loses_nothing_that_only_failed_to_read() {
-    let mut scripts = Vec::from([".log", ".receipts"].map(started_without));
+/// Ledgers whose members have all started while the same files failed to read.
+fn started_with_read_errors() -> Vec<Script> {
+    let mut scripts = Vec::from([".log", ".receipts", ".epoch", "label"].map(started_without));
     for readable_percent in [50, 0] {
         let mut script = stopped_after_writes(Tuning::default());
         start_without_watermarks(&mut script, readable_percent);
         script.wait(seconds(2));
         scripts.push(script);
     }
-    for mut script in scripts {
-        follow_the_guide(&mut script);
+    scripts
+}
+
+#[test]
+fn a_file_that_every_member_failed_to_read_is_read_again_after_a_restart() {
+    for mut script in started_with_read_errors() {
+        restart_with_sound_disks(&mut script);
         expect_every_write(&mut script);
     }
 }
 
 #[test]
-#[should_panic(expected = "a sound file is not read again")]
-fn known_issue_a_file_that_every_member_failed_to_read_is_not_read_again() {
-    let mut script = started_without(".log");
-    restart_with_sound_disks(&mut script);
-    script.wait(seconds(10));
-    expect_every_write(&mut script);
+fn a_file_that_every_member_failed_to_read_is_read_again_with_no_restart() {
+    for mut script in started_with_read_errors() {
+        script.wait(seconds(10));
+        assert!((0..3).all(|node| files(&script, node, ".log.damaged").is_empty()), "nothing was copied");
+        (0..3).for_each(|node| script.disk(node).mend_reads());
+        script.wait(seconds(5));
+        expect_every_write(&mut script);
+    }
 }
 
 #[test]
-#[should_panic = "it waits for an operator"]
-fn known_issue_a_bad_sector_that_was_never_written_stops_a_ledger() {
+fn receipts_that_fail_to_read_on_every_running_member_are_waited_for_and_read_again() {
+    let mut script = Script::new(3, small());
+    let stamps = Vec::from_iter((0..WRITES).map(|key| script.write(key)));
+    script.registry.borrow_mut().trim = script.wall() + seconds(3);
+    script.wait(seconds(5));
+    assert!(script.replay().trimmed);
+    for node in 0..3 {
+        files(&script, node, ".receipts").iter().for_each(|name| script.disk(node).fail_reads(name, 0));
+    }
+    assert!(matches!(script.request(0), Verdict::NotNow));
+    assert!((0..3).all(|node| files(&script, node, ".damaged").is_empty()), "nothing was copied");
+    script.disk(script.members()[2]).mend_reads();
+    script.wait(seconds(5));
+    (0..).zip(stamps).for_each(|(key, stamp)| script.expect_receipt(key, stamp));
+    assert!(!files(&script, script.members()[0], ".receipts.damaged").is_empty());
+}
+
+/// No byte ever changes, so nothing may be lost, however the errors fall among restarts, epochs and writes.
+#[test]
+fn read_errors_that_come_and_go_on_every_disk_lose_nothing() {
+    for seed in 0..300 {
+        let mut random = Random::new(seed);
+        let nodes = random.pick(&[3, 5]);
+        let mut script = Script::new(nodes, small());
+        let mut saved = Vec::new();
+        for round in 0..6 {
+            for key in round * 10..round * 10 + 10 {
+                match script.request(key) {
+                    Verdict::NotNow => break,
+                    verdict => saved.push((key, stamp_of(verdict))),
+                }
+            }
+            let (restart_one_in, fail_one_in) = (random.pick(&[1, 1, 2]), random.pick(&[1, 2, 5]));
+            for node in 0..nodes {
+                if random.one_in(2) {
+                    script.disk(node).mend_reads();
+                }
+                for name in files(&script, node, "").iter().filter(|name| name.starts_with("0-")) {
+                    if random.one_in(fail_one_in) {
+                        script.disk(node).fail_reads(name, random.pick(&[0, 0, 300, 1000]));
+                    }
+                }
+                if random.one_in(restart_one_in) {
+                    script.kill(node);
+                }
+            }
+            (0..nodes).for_each(|node| script.start(node));
+            script.wait(seconds(random.pick(&[0, 1, 5])));
+        }
+        (0..nodes).for_each(|node| script.disk(node).mend_reads());
+        script.wait(seconds(20));
+        assert_eq!(script.audit(), NO_PROBLEMS, "seed {seed}: {:?}", script.waiting_for());
+        let replayed = script.replay().keys;
+        assert!(replayed.is_sorted_by(|earlier, later| earlier < later), "seed {seed}: {replayed:?}");
+        for (key, stamp) in saved {
+            assert!(replayed.contains(&key), "seed {seed} has lost {key}");
+            script.expect_receipt(key, stamp);
+        }
+    }
+}
+
+#[test]
+fn a_bad_sector_that_was_never_written_stops_nothing() {
     let mut script = stopped_after_writes(Tuning::default());
     for node in 0..3 {
         let (mut disk, log) = (script.disk(node).clone(), files(&script, node, ".log").pop().unwrap());
@@ -247,4 +291,5 @@ fn known_issue_a_bad_sector_that_was_never_written_stops_a_ledger() {
         script.start(node);
     }
     assert!(!matches!(script.request(WRITES), Verdict::NotNow), "it waits for an operator");
+    assert_eq!(script.replay().keys, Vec::from_iter(0..=WRITES));
 }

@@ -3,6 +3,7 @@ use std::rc::Rc;
 
 use hence_disk::Volume;
 use hence_ledger::{Damage, Disk};
+use hence_simnet::Random;
 
 /// A storage node's disks. Clones are handles on the same ones.
 #[derive(Clone)]
@@ -104,6 +105,24 @@ impl Disks {
         self.store.fail_reads(if failing { u64::MAX } else { 0 });
         self.failing_reads.set(failing);
         self.damaged.set(self.damaged.get() || failing);
+    }
+
+    /// Has reads fail in about half of the ledgers' files, though no byte changes. Watermarks are left to [`Reach`].
+    pub fn fail_ledger_reads(&self, random: &mut Random) {
+        let names = self.ledger.clone().list().expect("a disk in memory can be listed");
+        for name in
+            names.iter().filter(|name| [".log", ".copy", ".receipts"].iter().any(|it| name.ends_with(it)))
+        {
+            if random.one_in(2) {
+                self.ledger.fail_reads(name, random.pick(&[0, 200, 2000]));
+            }
+        }
+    }
+
+    /// Ends all failures of reads.
+    pub fn mend_reads(&self) {
+        self.fail_store_reads(false);
+        self.ledger.mend_reads();
     }
 
     pub fn are_failing(&self) -> bool {

@@ -252,7 +252,7 @@ impl Cluster {
         self.let_clocks_catch_up();
         self.restore_registry();
         self.disks().for_each(Disks::add_room);
-        self.disks().for_each(|disks| disks.fail_store_reads(false));
+        self.disks().for_each(Disks::mend_reads);
         self.hosts_but(&[]).into_iter().for_each(|host| self.world.resume(host));
         for node in 0..self.nodes.len() {
             if self.nodes[node].disks.as_ref().is_some_and(Disks::are_failing) {

@@ -131,6 +131,10 @@ impl Nemesis {
             kinds.truncate(random.pick(&[0, 0, 1, 3]));
             kinds.extend(reads::kinds(&mut random));
         }
+        if plan.focus == Focus::LedgerReads {
+            kinds.truncate(random.pick(&[0, 1, 3, 6]));
+            kinds.extend([("ledgers' read errors", Nemesis::fail_ledger_reads as Fault); 2]);
+        }
         let victims = victims::choose(&mut random, cluster);
         let names: Vec<&str> = kinds.iter().map(|(name, _)| *name).collect();
         cluster.world.note(format_args!("a round of {names:?}; the victims are computers {victims:?}"));
@@ -206,9 +210,7 @@ impl Nemesis {
                 Action::Resume(host) => cluster.world.resume(host),
                 Action::Recover(node) => cluster.set_pace(node, None),
                 Action::AddRoom(node) => cluster.nodes[node].disks.iter().for_each(Disks::add_room),
-                Action::MendReads(node) => {
-                    cluster.nodes[node].disks.iter().for_each(|it| it.fail_store_reads(false))
-                }
+                Action::MendReads(node) => cluster.nodes[node].disks.iter().for_each(Disks::mend_reads),
                 Action::Heal => cluster.world.heal(),
                 Action::Hasten(links) => links
                     .into_iter()

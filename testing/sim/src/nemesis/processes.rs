@@ -101,6 +101,15 @@ impl Nemesis {
         Some(())
     }
 
+    /// The same for every node's ledgers, which read most of their files only when they start.
+    pub(super) fn fail_ledger_reads(&mut self, cluster: &mut Cluster) -> Option<()> {
+        for node in cluster.nodes_with(Role::Ledger) {
+            cluster.nodes[node].disks.as_ref()?.fail_ledger_reads(&mut self.random);
+            self.undo(cluster, Action::MendReads(node));
+        }
+        if self.random.one_in(2) { self.cut_power_everywhere(cluster) } else { Some(()) }
+    }
+
     /// One node's disks, or everyone's.
     pub(super) fn fill_disks(&mut self, cluster: &mut Cluster) -> Option<()> {
         let nodes = if self.random.one_in(4) {
