@@ -12,10 +12,12 @@ use hence_follow::Follower;
 use hence_registry::Registry;
 use hence_wire::map::{MAX_RANGES, Map, NodeId, Role};
 use hence_wire::message::admin::{Reply, Status};
+use hence_wire::message::archive::{Archive, WriterReport};
 use hence_wire::message::control::{Control, Detail, Heartbeat, Pulse, Report};
 use hence_wire::message::invoke::Invoke;
 use hence_wire::{Io, Moment, Peer, Room};
 
+use crate::backups::Backups;
 use crate::code_cache::CodeCache;
 use crate::collector::Collector;
 use crate::deploys::Retirements;
@@ -58,6 +60,7 @@ pub struct ControllerState {
     pub collector: Collector,
     pub edit_queue: EditQueue,
     pub committer: Committer,
+    backups: Backups,
     retirements: Retirements,
     pub fleet: Fleet,
     chores_due: Moment,
@@ -94,6 +97,7 @@ impl ControllerState {
             collector: Collector::default(),
             edit_queue: EditQueue::new(io.now()),
             committer: Committer::default(),
+            backups: Backups::default(),
             retirements,
             fleet: Fleet::new(node, &map, io.now()),
             chores_due: io.now(),
@@ -275,6 +279,7 @@ impl ControllerState {
         self.has_forked = self.liveness.hears_of_a_fork(now) && hence_causal::rules::holds(72);
         let stores = self.liveness.stores(map, now);
         self.pulse.trim = placement::trim(map, &stores);
+        self.pulse.backed_up = self.backups.head(map);
         self.pulse.synced = placement::synced(map, &stores);
         self.pulse.synced_twice = placement::synced_on(2, map, &stores);
         self.pulse.synced_once = placement::synced_on(1, map, &stores);
@@ -427,11 +432,20 @@ impl ControllerState {
         }
     }
 
+    /// Answers a writer of the backup, which takes the word of most controllers that it has the latest apps.
+    pub fn hear_writer(&mut self, from: Peer, report: WriterReport, io: &mut dyn Io) {
+        let news = self.backups.hear(report, &self.map, self.leases.frontier(), self.pulse.wall, io.now());
+        if self.is_seated() && !self.has_forked {
+            io.send(from, Archive::News(news).into());
+        }
+    }
+
     pub fn status(&self, now: Moment) -> Status {
         Status {
             map: self.map.clone(),
             roles: self.liveness.status(&self.map, now),
             executors: self.fleet.executors(now),
+            backup: Box::new(self.backups.status(&self.map)),
             frontier: self.leases.frontier(),
             frontier_age: now.since(self.advanced),
             taken: now,

@@ -6,6 +6,7 @@
 //! rebuilt from what nodes keep saying about themselves. They write only a note of the ledgers' epochs.
 
 mod agent;
+mod backups;
 mod clocks;
 mod code_cache;
 mod collector;

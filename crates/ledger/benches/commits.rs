@@ -385,6 +385,7 @@ fn main() -> io::Result<()> {
         ranges,
         restoring: None,
         apps,
+        backup: None,
         import: None,
         recent_edits: Default::default(),
         settlements: Vec::new(),

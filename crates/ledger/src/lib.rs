@@ -25,6 +25,7 @@
 //! and `recovery`. `replica` is what it keeps on disk.
 
 mod absence;
+mod archive;
 mod audit;
 mod backfill;
 mod backup;

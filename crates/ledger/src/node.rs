@@ -7,6 +7,7 @@ use hence_causal::{LedgerId, Time};
 use hence_follow::{Identity, Uplink};
 use hence_wire::map::{Member, Role};
 use hence_wire::message::append::{Append, Verdict};
+use hence_wire::message::archive::{Archive, Unread};
 use hence_wire::message::control::{Control, Detail, Report};
 use hence_wire::message::oversee::Oversee;
 use hence_wire::message::publish::Publish;
@@ -386,6 +387,12 @@ impl Machine for LedgerNode {
             Message::Append(message) => self.append(from, message, io),
             Message::Publish(message) => self.publish(from, message, io),
             Message::Oversee(message) => self.oversee(from, message, io),
+            Message::Archive(Archive::Read { ledger, asked, part, stretch, held }) => {
+                let answer =
+                    self.with_participant(ledger, io, |it, cx| it.read_log((part, stretch, held), cx));
+                let answer = answer.unwrap_or(Err(Unread::NotNow));
+                io.send(from, Archive::Piece { ledger, asked, answer }.into());
+            }
             _ => {}
         }
     }

@@ -195,6 +195,7 @@ mod tests {
             ranges: Vec::new(),
             restoring: None,
             apps: BTreeMap::new(),
+            backup: None,
             import: None,
             recent_edits: Default::default(),
             settlements: Vec::new(),

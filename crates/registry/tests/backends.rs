@@ -30,6 +30,7 @@ fn first_map() -> Map {
         ranges,
         restoring: None,
         apps,
+        backup: None,
         import: None,
         recent_edits: Default::default(),
         settlements: Vec::new(),

@@ -69,6 +69,8 @@ pub struct Map {
     pub restoring: Option<crate::restore::Restoring>,
     pub apps: BTreeMap<Text, App>,
     #[serde(default)]
+    pub backup: Option<crate::backup::Target>,
+    #[serde(default)]
     pub import: Option<Import>,
     /// The last few edits that came with a [`Ticket`](crate::message::admin::Ticket).
     #[serde(default)]

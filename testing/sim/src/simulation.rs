@@ -309,6 +309,7 @@ impl Simulation {
             map: map.clone(),
             roles: Vec::new(),
             executors: Vec::new(),
+            backup: Default::default(),
             frontier,
             frontier_age: Duration::ZERO,
             is_provisional: false,

@@ -51,6 +51,7 @@ impl Model {
             ranges: Vec::new(),
             restoring: None,
             apps: BTreeMap::new(),
+            backup: None,
             import: None,
             recent_edits: Default::default(),
             settlements: Vec::new(),

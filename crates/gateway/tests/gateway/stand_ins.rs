@@ -53,6 +53,7 @@ pub fn map(controllers: &[Address]) -> Map {
         ranges: Vec::new(),
         restoring: None,
         apps: ["app", "other"].map(|name| (name.into(), app(name))).into(),
+        backup: None,
         import: None,
         recent_edits: Default::default(),
         settlements: Vec::new(),

@@ -49,6 +49,7 @@ pub fn status_with_store(is_damaged: bool, missing: &[Span], rereads: u64) -> St
         map: map.into(),
         roles: roles.into(),
         executors: Vec::new(),
+        backup: Default::default(),
         frontier: Time(1),
         frontier_age: Duration::ZERO,
         is_provisional: false,

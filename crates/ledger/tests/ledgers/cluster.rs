@@ -140,6 +140,7 @@ impl Cluster {
             ranges: Vec::new(),
             restoring: None,
             apps: BTreeMap::new(),
+            backup: None,
             import: None,
             recent_edits: Default::default(),
             settlements: Vec::new(),

@@ -97,6 +97,8 @@ pub enum Edit {
     Import(ImportEdit),
     /// Says that every store and ledger has what the backup held.
     EndRestore,
+    /// Starts, changes or stops the continuous backup.
+    Backup(Option<crate::backup::Target>),
     /// Adds a node, or updates the one of that name. Its id is in the reply's map. Its `tenure` is the last that its
     /// folder had, and no lower than its id was then, or zero if the folder is new. A controller that replaces another
     /// gets that role only the second time that it asks.
@@ -173,6 +175,7 @@ pub struct Status {
     /// Every role of every node in the map.
     pub roles: Vec<RoleStatus>,
     pub executors: Vec<ExecutorStatus>,
+    pub backup: Box<crate::backup::BackupStatus>,
     pub frontier: Time,
     /// How long the frontier has stood still.
     pub frontier_age: std::time::Duration,

@@ -310,6 +310,8 @@ pub struct Pulse {
     pub date_bounds: Option<DateBounds>,
     /// No store needs the records up to here, so ledgers may drop them.
     pub trim: Time,
+    /// Nor does the continuous backup up to here, if there is one. Zero until its writer has been heard.
+    pub backed_up: Option<Time>,
     /// Every replica of every range is whole, and synced up to here. Zero if one is not.
     pub synced: Time,
     /// Which mutations the stores have room for.

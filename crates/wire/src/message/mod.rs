@@ -2,6 +2,7 @@
 
 pub mod admin;
 pub mod append;
+pub mod archive;
 pub mod control;
 pub mod fleet;
 pub mod import;
@@ -59,4 +60,6 @@ conversations! {
     Fleet(fleet::Fleet),
     /// An operator and a controller or agent.
     Admin(admin::Admin),
+    /// The continuous backup's writer, and a controller or a ledger.
+    Archive(archive::Archive),
 }

@@ -1,0 +1,73 @@
+//! What a controller has heard from the writers of the continuous backup.
+//!
+//! It passes that on: to the ledgers, which hold their trim back, to the other writers, which stand by, and to
+//! operators. All of it is a hint. A controller that has restarted knows nothing, and so has the ledgers keep all.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hence_causal::Time;
+use hence_wire::Moment;
+use hence_wire::backup::{BackupStatus, Progress};
+use hence_wire::map::{Map, NodeId};
+use hence_wire::message::archive::{News, WriterReport};
+
+#[derive(Default)]
+pub struct Backups {
+    /// The id of the backup that the rest is about.
+    target: Option<u64>,
+    progress: Option<Progress>,
+    busy_until: BTreeMap<NodeId, Moment>,
+    failures: BTreeMap<NodeId, String>,
+}
+
+impl Backups {
+    /// Takes a writer's report, and answers it. `date` is the median of the wall clocks.
+    pub fn hear(
+        &mut self,
+        report: WriterReport,
+        map: &Arc<Map>,
+        frontier: Time,
+        date: Time,
+        now: Moment,
+    ) -> News {
+        if self.target != target(map) {
+            *self = Backups { target: target(map), ..Backups::default() };
+        }
+        if report.target == self.target && map.nodes.contains_key(&report.node) {
+            if report.progress.map(|it| it.head) > self.progress.map(|it| it.head) {
+                self.progress = report.progress;
+                self.failures.clear();
+            }
+            self.busy_until.insert(report.node, now + report.busy_for);
+            self.failures.extend(report.failure.map(|failure| (report.node, failure)));
+        }
+        let is_wanted = map.version > report.map_version && self.target.or(report.target).is_some();
+        let busy = self.busy_until.iter().find(|&(&node, &until)| node != report.node && now < until);
+        News {
+            asked: report.asked,
+            map: is_wanted.then(|| map.clone()),
+            frontier,
+            date,
+            progress: self.progress,
+            busy: busy.map(|(&node, _)| node),
+        }
+    }
+
+    /// See [`Pulse::backed_up`](hence_wire::message::control::Pulse::backed_up).
+    pub fn head(&self, map: &Map) -> Option<Time> {
+        let progress = self.progress.filter(|_| self.target == target(map));
+        map.backup.as_ref().map(|_| progress.unwrap_or_default().head)
+    }
+
+    pub fn status(&self, map: &Map) -> BackupStatus {
+        if self.target != target(map) {
+            return BackupStatus::default();
+        }
+        BackupStatus { progress: self.progress, failures: self.failures.clone().into_iter().collect() }
+    }
+}
+
+fn target(map: &Map) -> Option<u64> {
+    map.backup.as_ref().map(|target| target.id)
+}

@@ -1,0 +1,44 @@
+//! What the map says of the continuous backup, and what its writers say of their progress.
+
+use std::time::Duration;
+
+use hence_causal::Time;
+use serde::{Deserialize, Serialize};
+
+use crate::map::NodeId;
+
+/// Where the cluster is backed up to, and how.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Target {
+    /// Random, and new each time that a backup is started. Reports of progress name it.
+    pub id: u64,
+    /// A folder's absolute path.
+    pub to: String,
+    /// The id in that folder's label. Nothing is written to a folder that lacks it.
+    pub label: u64,
+    /// Each span gets a new image this often.
+    pub renew_after: Duration,
+    /// The most log that a ledger holds for a backup that is behind.
+    pub hold_bytes: u64,
+}
+
+/// How far a backup has come. All of that is durable.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// It needs no entry up to here from any ledger.
+    pub head: Time,
+    /// The first and the last date that can be restored, in milliseconds since 1970.
+    pub window_ms: Option<(u64, u64)>,
+    /// The cluster's time at the last of those.
+    pub latest: Time,
+    /// The share of all places that have an image from which `head` can be reached.
+    pub imaged: f64,
+}
+
+/// What a controller has heard of the backup.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BackupStatus {
+    pub progress: Option<Progress>,
+    /// Why each of these nodes' writers last gave up, if there has been no progress since.
+    pub failures: Vec<(NodeId, String)>,
+}

@@ -1,0 +1,98 @@
+//! What the writer of the continuous backup asks of controllers and ledgers. Its images are ordinary surveys.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hence_causal::{LedgerId, Time};
+use serde::{Deserialize, Serialize};
+
+use super::replicate::{Horizon, Part, Piece, Stretch};
+use crate::Moment;
+use crate::backup::Progress;
+use crate::map::{Map, NodeId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Archive {
+    /// To a controller, which answers with `News` if it can vouch for its map.
+    Report(WriterReport),
+    News(News),
+
+    /// To a ledger's leader, for the oldest piece of `stretch` that it has closed.
+    Read {
+        ledger: LedgerId,
+        asked: Moment,
+        part: Part,
+        stretch: Stretch,
+        held: Held,
+    },
+    Piece {
+        ledger: LedgerId,
+        asked: Moment,
+        answer: Result<Box<Excerpt>, Unread>,
+    },
+}
+
+/// A writer's heartbeat.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct WriterReport {
+    pub node: NodeId,
+    /// When it was sent, by the writer's clock. The answer says this back.
+    pub asked: Moment,
+    pub map_version: u64,
+    /// The [id](crate::backup::Target::id) of the backup that the rest is about.
+    pub target: Option<u64>,
+    /// The most that it has made or heard of.
+    pub progress: Option<Progress>,
+    /// It is at work, and the others are to stand by for this long.
+    pub busy_for: Duration,
+    /// Why it has just given up.
+    pub failure: Option<String>,
+}
+
+/// A controller's answer to a writer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct News {
+    pub asked: Moment,
+    /// The map, if it is newer than the writer's and either has a backup.
+    pub map: Option<Arc<Map>>,
+    pub frontier: Time,
+    /// The median of the wall clocks, or zero if that is not known.
+    pub date: Time,
+    pub progress: Option<Progress>,
+    /// The first of the other writers that are at work.
+    pub busy: Option<NodeId>,
+}
+
+/// How the backup's copy of a log ends, so that the leader can tell whether its own log goes on from there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Held {
+    /// The copy has no entry after this, up to the stretch that is asked for.
+    pub last: Time,
+    /// It has an entry at that time.
+    pub is_entry: bool,
+    /// The [`Excerpt::leader`] that has last agreed.
+    pub matched_by: Option<(u64, u64)>,
+}
+
+/// A piece of a log, with its leader's state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Excerpt {
+    /// It may be empty. Receipts that have had their life are left out.
+    pub piece: Piece,
+    pub horizon: Horizon,
+    /// The leader's clock, which is past all that it has acknowledged.
+    pub clock: Time,
+    /// The epoch's number, and the run of its leader's process.
+    pub leader: (u64, u64),
+}
+
+/// Why there is no piece.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Unread {
+    /// This node does not lead the ledger, or has yet to copy or to close that stretch.
+    NotNow,
+    /// The ledger has dropped what comes next.
+    Gone,
+    /// The ledger's history is not the one that was copied.
+    Diverged,
+}
