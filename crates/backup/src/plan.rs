@@ -39,20 +39,17 @@ impl Plan {
     pub(crate) fn new(backup: Backup, cut: Time, spans: &Spans) -> Result<Plan> {
         let objects = &backup.objects;
         let commit = backup.first_commit(|commit| commit.end.time >= cut)?;
-        let index = |commit: &Commit| commit.images.as_ref().map(|it| objects.get(it)).transpose();
         let mut base = commit.clone();
-        let mut all: ImageIndex = index(&base)?.unwrap_or_default();
+        let mut all: ImageIndex = objects.get_or_default(base.images.as_ref())?;
         let is_too_new = commit.images_from > cut || all.images.iter().any(|image| image.snapshot > cut);
         if let Some(previous) = commit.previous.as_ref().filter(|_| is_too_new) {
             base = objects.get(previous)?;
-            all = index(&base)?.unwrap_or_default();
+            all = objects.get_or_default(base.images.as_ref())?;
         }
         let imports = commit.imports.iter().copied().filter(|&time| time <= cut);
         let usable = imports.fold(base.images_from.max(commit.log_start), Time::max)..=cut;
         let images = all.images.iter().filter(|image| usable.contains(&image.snapshot));
-        let images = Vec::from_iter(
-            images.flat_map(|image| spans.within(image.span).map(|span| Image { span, ..image.clone() })),
-        );
+        let images = Vec::from_iter(images.flat_map(|image| image.within(spans)));
         let has_receipts =
             commit.receipts.is_some() || commit.ledgers.iter().all(|it| it.forgotten >= commit.log_start);
         if cut < commit.after || !has_receipts || Spans::from_iter(images.iter().map(|it| it.span)) != *spans
@@ -66,8 +63,7 @@ impl Plan {
         let map = commit.maps.iter().rfind(|(from, _)| *from <= cut);
         let (_, map) = map.ok_or_else(|| Flaw::Damaged.of(&Commit::name(commit.number)))?;
         let SavedMap { map, code } = objects.get(map)?;
-        let early_receipts =
-            commit.receipts.as_ref().map(|it| objects.get(it)).transpose()?.unwrap_or_default();
+        let early_receipts = objects.get_or_default(commit.receipts.as_ref())?;
         Ok(Plan { cut, map, images, backup, commit, code, early_receipts })
     }
 

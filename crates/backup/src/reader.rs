@@ -28,11 +28,8 @@ impl Backup {
         let head = objects.head()?.ok_or_else(|| Flaw::Missing.of(&format!("{}/*", Head::FOLDER)))?;
         let mut last: Commit = objects.get(&head.commit)?;
         last.extend_to(head.end);
-        Backup::from_commit(objects, last, head.commit)
-    }
-
-    /// Goes on from a commit to the last. A writer may have stopped between a commit and its head.
-    pub(crate) fn from_commit(objects: Objects, mut last: Commit, mut last_link: Link) -> Result<Backup> {
+        let mut last_link = head.commit;
+        // A writer may have stopped between a commit and its head.
         while let Some((next, link)) =
             unless_missing(objects.named::<Commit>(&Commit::name(last.number + 1)))?
         {
@@ -145,11 +142,19 @@ impl Objects {
         if found == *link { Ok(object) } else { Err(Flaw::Foreign.of(&link.name)) }
     }
 
+    pub fn get_or_default<T: Object + Default>(&self, link: Option<&Link>) -> Result<T> {
+        link.map_or(Ok(T::default()), |link| self.get(link))
+    }
+
+    pub fn list(&self, folder: &str) -> Result<Vec<String>> {
+        self.storage.list(folder).map_err(|error| Flaw::from(error).of(folder))
+    }
+
     /// The newest head. A writer may replace it between the listing and the reading.
     pub fn head(&self) -> Result<Option<Head>> {
         let mut vanished = None;
         loop {
-            let mut names = self.storage.list(Head::FOLDER).map_err(|it| Flaw::from(it).of(Head::FOLDER))?;
+            let mut names = self.list(Head::FOLDER)?;
             let Some(name) = names.pop().filter(|name| vanished.as_ref() != Some(name)) else {
                 return Ok(None);
             };

@@ -49,6 +49,7 @@ impl Backups {
             map: is_wanted.then(|| map.clone()),
             frontier,
             date,
+            target: self.target,
             progress: self.progress,
             busy: busy.map(|(&node, _)| node),
         }

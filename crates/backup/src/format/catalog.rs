@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use hence_causal::Time;
 use hence_lattice::Span;
+use hence_lattice::spans::Spans;
 use hence_wire::map::{CodeId, Map};
 use hence_wire::message::invoke::Bundle;
 use serde::{Deserialize, Serialize};
@@ -81,7 +82,7 @@ pub struct Commit {
     pub end: Point,
     /// By the ledger's id.
     pub ledgers: Vec<LedgerPart>,
-    /// The times of the imports in its interval. Their writes are not in the log.
+    /// The times of the imports in its interval, and of any other record that changes keys which it does not name.
     pub imports: Vec<Time>,
     /// The log cannot bring an image from before this time up to `end`. It is that of the last import, or `log_start`.
     pub images_from: Time,
@@ -99,6 +100,11 @@ impl Commit {
     /// The name of the commit with this number.
     pub fn name(number: u64) -> String {
         format!("{}/{:08}/{number:012}", Commit::FOLDER, number / COMMITS_A_FOLDER)
+    }
+
+    /// The number in a commit's name.
+    pub fn number_of(name: &str) -> Option<u64> {
+        name.rsplit('/').next()?.parse().ok()
     }
 
     /// Whether its end can be restored.
@@ -124,6 +130,8 @@ impl Object for Commit {
 pub struct LedgerPart {
     /// [`Entries`](super::Entries), in order.
     pub log: Vec<Link>,
+    /// The time of its last entry or receipt in the backup, if that has any since `log_start`.
+    pub last_entry: Option<Time>,
     /// Its receipts up to this time have had their life.
     pub forgotten: Time,
     /// Covers the dates in those receipts' keys. Each pair stands for `first < date <= second`.
@@ -160,6 +168,13 @@ pub struct Image {
     pub snapshot: Time,
     /// Its [`Contents`].
     pub contents: Link,
+}
+
+impl Image {
+    /// The parts of it that lie in `spans`.
+    pub fn within(&self, spans: &Spans) -> impl Iterator<Item = Image> {
+        spans.within(self.span).map(|span| Image { span, ..self.clone() })
+    }
 }
 
 /// What a store sent in one installment of a copy.

@@ -1,6 +1,7 @@
 //! The command line. A command's `--help` is the comment on its arguments.
 
 mod apps;
+mod backup;
 mod bench;
 mod call;
 mod develop;
@@ -60,6 +61,9 @@ enum Command {
     Status(status::Status),
     Console(crate::watch::console::Console),
     Verify(verify::Verify),
+    /// Keeps a continuous backup of the cluster in a folder
+    #[command(subcommand)]
+    Backup(backup::Backup),
     Settings(apps::Settings),
     /// Starts a dead node, or forgets one
     #[command(subcommand)]
@@ -99,6 +103,7 @@ impl Hence {
             Command::Status(status) => status.run(&cluster()?),
             Command::Console(console) => console.run(&cluster()?),
             Command::Verify(verify) => verify.run(&cluster()?),
+            Command::Backup(backup) => backup.run(&dir),
             Command::Settings(settings) => settings.run(&cluster()?),
             Command::Node(node) => node.run(&dir),
             Command::Storage(storage) => storage.run(&dir),

@@ -6,7 +6,7 @@ use hence_wire::map::Role;
 use hence_wire::message::admin;
 use serde::Serialize;
 
-use super::ledger;
+use super::{backup, ledger};
 use crate::cluster::{Cluster, complaints, obstacle_to_serving, obstacle_to_writing, stuck_roles, warnings};
 use crate::local::{Condition, Local, Slot};
 use crate::node::role_name;
@@ -29,6 +29,7 @@ pub struct Report {
     /// The node that leads each ledger.
     leaders: Vec<Option<String>>,
     serving: bool,
+    backup: Option<backup::Summary>,
     waiting_for: Vec<String>,
     warnings: Vec<String>,
 }
@@ -152,7 +153,8 @@ impl From<&admin::Status> for Report {
                 .chain(complaints(status))
                 .chain(ledger::advice(status))
                 .collect(),
-            warnings: warnings(status),
+            backup: backup::Summary::of(status),
+            warnings: warnings(status).into_iter().chain(backup::Summary::warning(status)).collect(),
         }
     }
 }
@@ -265,6 +267,7 @@ impl Report {
             "\nNot serving".into()
         });
         self.waiting_for.iter().for_each(|what| print(format!("  - {what}")));
+        self.backup.iter().for_each(print);
         self.warnings.iter().for_each(|what| print(format!("Warning: {what}")));
     }
 }

@@ -58,6 +58,8 @@ pub struct News {
     pub frontier: Time,
     /// The median of the wall clocks, or zero if that is not known.
     pub date: Time,
+    /// The id of the backup in the controller's map, which the rest is about.
+    pub target: Option<u64>,
     pub progress: Option<Progress>,
     /// The first of the other writers that are at work.
     pub busy: Option<NodeId>,

@@ -1,0 +1,167 @@
+//! The writer's tie to the controllers: it reports, and learns the map, the frontier and the date.
+//!
+//! A cut must come with code no older than any that wrote to it (rule 552). No request runs under a map that most
+//! controllers know nothing of. So if a time was closed before the writer asked, and most have answered, the newest of
+//! their maps will do for all records up to that time. It is then **confirmed**.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hence_causal::{Time, rules};
+use hence_wire::backup::{Progress, Target};
+use hence_wire::map::{Map, NodeId, Role};
+use hence_wire::message::archive::{Archive, News, WriterReport};
+use hence_wire::{Address, Io, Moment, Peer};
+
+/// The time between the reports of a writer at work. A deploy's place in the log is known to within this.
+const BUSY_PERIOD: Duration = Duration::from_millis(100);
+const IDLE_PERIOD: Duration = Duration::from_millis(250);
+/// A later answer counts for nothing.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
+/// No session begins unless most controllers have answered this lately.
+const LATELY: Duration = Duration::from_secs(1);
+/// This machine's wall clock is more exact than the median of all, unless it is this far from it.
+const MAX_CLOCK_ERROR: Duration = Duration::from_secs(1);
+
+pub struct Controllers {
+    node: NodeId,
+    /// The node's own, which is the only one to be asked while there is no backup.
+    home: Address,
+    map: Option<Arc<Map>>,
+    /// Every ledger has closed this time.
+    pub frontier: Time,
+    confirmed: Time,
+    /// For each report that most have yet to answer: the frontier then, and who has answered.
+    unanswered: BTreeMap<Moment, (Time, BTreeSet<Peer>)>,
+    most_answered: Option<Moment>,
+    /// The median of the wall clocks, and two moments between which that was so.
+    median: Option<(Time, Moment, Moment)>,
+    progress: Option<Progress>,
+    failure: Option<String>,
+    due: Moment,
+}
+
+impl Controllers {
+    pub fn new(node: NodeId, home: Address) -> Controllers {
+        Controllers {
+            node,
+            home,
+            map: None,
+            frontier: Time::ZERO,
+            confirmed: Time::ZERO,
+            unanswered: BTreeMap::new(),
+            most_answered: None,
+            median: None,
+            progress: None,
+            failure: None,
+            due: Moment(0),
+        }
+    }
+
+    pub fn target(&self) -> Option<&Target> {
+        self.map.as_ref()?.backup.as_ref()
+    }
+
+    /// The newest map. There is one if there is a target.
+    pub fn map(&self) -> &Arc<Map> {
+        self.map.as_ref().expect("the map has named a target")
+    }
+
+    /// Whether the map is as new as any that a record up to `time` was written under.
+    pub fn has_confirmed(&self, time: Time) -> bool {
+        time <= self.confirmed || !rules::holds(552)
+    }
+
+    pub fn most_answer(&self, now: Moment) -> bool {
+        self.frontier > Time::ZERO && self.most_answered.is_some_and(|asked| now.since(asked) < LATELY)
+    }
+
+    /// What the wall clocks show.
+    pub fn date(&self, io: &dyn Io) -> Time {
+        let Some((median, asked, heard)) = self.median else { return io.wall() };
+        let (low, high) = (median + io.now().since(heard), median + io.now().since(asked));
+        if (low - MAX_CLOCK_ERROR..high + MAX_CLOCK_ERROR).contains(&io.wall()) { io.wall() } else { low }
+    }
+
+    /// Makes the next report due now.
+    pub fn hurry(&mut self) {
+        self.due = Moment(0);
+    }
+
+    pub fn report_progress(&mut self, progress: Progress) {
+        self.progress = Some(progress);
+        self.hurry();
+    }
+
+    pub fn report_failure(&mut self, failure: String) {
+        self.failure = Some(failure);
+        self.hurry();
+    }
+
+    /// Takes a controller's answer. Returns its map if that is new, with the first time that it may have been used at.
+    pub fn hear(&mut self, from: Peer, news: News, now: Moment) -> Option<(Time, Arc<Map>)> {
+        let newer = news.map.filter(|map| map.version > self.map_version());
+        let change = newer.map(|map| (Time(self.confirmed.0 + 1), map));
+        if let Some((_, map)) = &change {
+            self.progress = self.progress.filter(|_| self.target().map(|it| it.id) == news.target);
+            self.map = Some(map.clone());
+        }
+        let is_further = news.progress.map(|it| it.head) > self.progress.map(|it| it.head);
+        if is_further && news.target == self.target().map(|it| it.id) {
+            self.progress = news.progress;
+        }
+        self.frontier = self.frontier.max(news.frontier);
+        if news.date > Time::ZERO {
+            self.median = Some((news.date, news.asked, now));
+        }
+        let all = self.addresses();
+        if let Some((frontier, answered)) = self.unanswered.get_mut(&news.asked) {
+            answered.insert(from);
+            if 2 * all.iter().filter(|&&it| answered.contains(&Peer::At(it))).count() > all.len() {
+                self.confirmed = *frontier;
+                self.most_answered = Some(news.asked);
+                self.unanswered.retain(|&asked, _| asked > news.asked);
+            }
+        }
+        change
+    }
+
+    /// Sends a report if one is due, and returns when the next is.
+    pub fn poll(&mut self, busy_for: Option<Duration>, io: &mut dyn Io) -> Moment {
+        let now = io.now();
+        if now < self.due {
+            return self.due;
+        }
+        self.due = now + if busy_for.is_some() { BUSY_PERIOD } else { IDLE_PERIOD };
+        self.unanswered.retain(|&asked, _| now.since(asked) < ANSWER_TIMEOUT);
+        if self.target().is_some() {
+            self.unanswered.entry(now).or_insert((self.frontier, BTreeSet::new()));
+        }
+        let report = WriterReport {
+            node: self.node,
+            asked: now,
+            map_version: self.map_version(),
+            target: self.target().map(|it| it.id),
+            progress: self.progress,
+            busy_for: busy_for.unwrap_or_default(),
+            failure: self.failure.take(),
+        };
+        for controller in self.addresses() {
+            io.send(Peer::At(controller), Archive::Report(report.clone()).into());
+        }
+        self.due
+    }
+
+    /// The controllers to ask.
+    pub fn addresses(&self) -> Vec<Address> {
+        match self.target() {
+            Some(_) => self.map().with_role(Role::Controller).map(|(_, address)| address).collect(),
+            None => vec![self.home],
+        }
+    }
+
+    fn map_version(&self) -> u64 {
+        self.map.as_ref().map_or(0, |map| map.version)
+    }
+}

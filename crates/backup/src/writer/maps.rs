@@ -1,0 +1,113 @@
+//! Saves each map that changes what a restore needs, with the code that it names.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use hence_causal::Time;
+use hence_wire::map::{CodeId, Map};
+use hence_wire::message::invoke::{Bundle, Invoke};
+use hence_wire::{Address, Io, Moment, Peer};
+
+use super::Failure;
+use super::catalog::Catalog;
+use crate::format::{Link, SavedMap};
+
+const ASK_AGAIN: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Maps {
+    /// The last that is in a commit.
+    pub saved: Option<Map>,
+    /// Those since, each with the time from which it holds.
+    unsaved: VecDeque<(Time, Map)>,
+    /// What is stored of the code that any of them names.
+    code: BTreeMap<CodeId, Link>,
+    /// When it last got some.
+    pub moved: Moment,
+    due: Moment,
+}
+
+impl From<SavedMap> for Maps {
+    fn from(SavedMap { map, code }: SavedMap) -> Maps {
+        Maps { saved: Some(map), code, ..Maps::default() }
+    }
+}
+
+impl Maps {
+    /// Takes a map that may have been used at any time `from` this on.
+    pub fn adopt(&mut self, from: Time, map: &Map) {
+        let newest = self.unsaved.back().map(|(_, map)| map).or(self.saved.as_ref());
+        if newest.is_none_or(|old| {
+            (&old.apps, &old.settings, &old.import) != (&map.apps, &map.settings, &map.import)
+        }) {
+            self.unsaved.push_back((from, Map { secret: [0; 32], backup: None, ..map.clone() }));
+        }
+    }
+
+    /// The code that the first map with any missing lacks, and that map's place among the unsaved.
+    fn missing_code(&self) -> Option<(usize, CodeId)> {
+        let missing = |map: &Map| map.named_code().into_iter().find(|id| !self.code.contains_key(id));
+        self.unsaved.iter().enumerate().find_map(|(place, (_, map))| Some((place, missing(map)?)))
+    }
+
+    /// Asks one of the `controllers` for missing code.
+    pub fn poll(&mut self, controllers: impl FnOnce() -> Vec<Address>, io: &mut dyn Io) -> Moment {
+        let Some((_, id)) = self.missing_code() else { return Moment::NEVER };
+        if io.now() >= self.due {
+            let controllers = controllers();
+            let controller = controllers[io.random() as usize % controllers.len()];
+            io.send(Peer::At(controller), Invoke::AskCode(id).into());
+            self.due = io.now() + ASK_AGAIN;
+        }
+        self.due
+    }
+
+    pub fn receive(
+        &mut self,
+        id: CodeId,
+        bundle: Option<&Bundle>,
+        catalog: &mut Catalog,
+        io: &mut dyn Io,
+    ) -> Result<(), Failure> {
+        let Some((place, _)) = self.missing_code().filter(|&(_, missing)| missing == id) else {
+            return Ok(());
+        };
+        match bundle {
+            Some(bundle) => _ = self.code.insert(id, catalog.put(bundle, io)?),
+            // The registry has deleted it since. A later map will do for any cut.
+            None if place + 1 < self.unsaved.len() => {
+                self.unsaved[place + 1].0 = self.unsaved[place].0;
+                self.unsaved.remove(place);
+            }
+            None => return Ok(()),
+        }
+        self.moved = io.now();
+        self.due = io.now();
+        Ok(())
+    }
+
+    /// Whether it has all the code that cuts up to `time` need.
+    pub fn is_ready(&self, time: Time) -> bool {
+        self.missing_code().is_none_or(|(place, _)| self.unsaved[place].0 > time)
+    }
+
+    /// Stores the maps that hold by `time`, for a commit that ends then.
+    pub fn take(
+        &mut self,
+        time: Time,
+        catalog: &mut Catalog,
+        io: &mut dyn Io,
+    ) -> Result<Vec<(Time, Link)>, Failure> {
+        let mut links = Vec::new();
+        while let Some((from, map)) = self.unsaved.pop_front_if(|(from, _)| *from <= time) {
+            let code = map.named_code().into_iter().map(|id| (id, self.code[&id].clone())).collect();
+            let saved = SavedMap { map, code };
+            links.push((from, catalog.put(&saved, io)?));
+            self.saved = Some(saved.map);
+            if self.unsaved.is_empty() {
+                self.code = saved.code;
+            }
+        }
+        Ok(links)
+    }
+}

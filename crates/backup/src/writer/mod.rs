@@ -1,0 +1,205 @@
+//! The writer of the backup, which is only a client of controllers, ledgers and stores.
+//!
+//! One runs beside each controller. One of them works, and the others stand by until it has been silent for a random
+//! time. Two at once cost only work, as the catalog takes one's commits and stops the other.
+//!
+//! It has no state but the backup itself. After any failure it drops its [`Session`], and the next goes on from the
+//! catalog. It blocks on the storage, so it needs a thread of its own.
+
+mod catalog;
+mod controllers;
+mod images;
+mod maps;
+mod session;
+mod tail;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hence_causal::LedgerId;
+use hence_wire::backup::Target;
+use hence_wire::map::NodeId;
+use hence_wire::message::archive::Archive;
+use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
+
+use crate::storage::Storage;
+use controllers::Controllers;
+use session::Session;
+
+/// A writer that has stopped, or has heard of another at work, waits from one to three times this long.
+const STAND_BY: Duration = Duration::from_millis(400);
+/// The others wait for this many of a writer's slowest turns, so that slow storage does not make them take over.
+const SLOW_TURNS: u32 = 4;
+const MAX_SLOW_TURN: Duration = Duration::from_secs(15);
+
+/// Sizes and times that affect cost and never correctness. Simulations shrink them.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// The time between commits. A restore loses about this much.
+    pub interval: Duration,
+    /// An object takes no more entries, receipts or rows once it is this large.
+    pub object_bytes: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning { interval: Duration::from_secs(1), object_bytes: 4 << 20 }
+    }
+}
+
+/// Why a session has ended.
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error(transparent)]
+    Unreadable(#[from] crate::Error),
+    #[error("cannot write the backup's file {0}: {1}")]
+    Unwritable(String, io::Error),
+    #[error("the folder is not there, or is not the one that the backup was started in")]
+    OtherFolder,
+    #[error("another writer has taken over")]
+    Overtaken,
+    #[error(
+        "the backup has a history that the cluster has since lost, so nothing is added to it: keep it, and start \
+         one in another folder"
+    )]
+    Diverged,
+    #[error("ledger {0} gives no more of its log")]
+    NoLog(LedgerId),
+    #[error("the controllers do not give the latest map, or its code")]
+    NoMap,
+    #[error("no store gives the rows that have no image")]
+    NoRows,
+}
+
+/// Gives the storage that a [`Target::to`] names.
+pub type OpenStorage = Box<dyn Fn(&str) -> Arc<dyn Storage>>;
+
+/// See the module's header.
+pub struct Writer {
+    node: NodeId,
+    open: OpenStorage,
+    tuning: Tuning,
+    controllers: Controllers,
+    session: Option<Session>,
+    stands_by_until: Moment,
+    /// When this turn was due, and the most that any has been late. That is mostly time spent in the storage.
+    turn_due: Moment,
+    slowest_turn: Duration,
+    /// The last that was logged.
+    failure: String,
+}
+
+impl Writer {
+    /// The writer of `node`, whose controller is at `controller`.
+    pub fn new(node: NodeId, controller: Address, open: OpenStorage, tuning: Tuning) -> Writer {
+        Writer {
+            node,
+            open,
+            tuning,
+            controllers: Controllers::new(node, controller),
+            session: None,
+            stands_by_until: Moment(0),
+            turn_due: Moment::NEVER,
+            slowest_turn: Duration::ZERO,
+            failure: String::new(),
+        }
+    }
+
+    /// Whether it is the one at work.
+    pub fn is_writing(&self) -> bool {
+        self.session.is_some()
+    }
+
+    fn stand_by(&mut self, io: &mut dyn Io) {
+        if let Some(session) = self.session.take() {
+            session.close();
+        }
+        let spread = Duration::from_micros(io.random() % (2 * STAND_BY).as_micros() as u64);
+        self.stands_by_until = io.now() + STAND_BY + spread;
+    }
+
+    fn fail(&mut self, failure: Failure, io: &mut dyn Io) {
+        self.stand_by(io);
+        let text = failure.to_string();
+        if matches!(failure, Failure::Overtaken) {
+            return tracing::info!("{text}");
+        }
+        // The names of objects differ from one try to the next.
+        let kind = text.replace(|it: char| it.is_ascii_hexdigit(), "");
+        if std::mem::replace(&mut self.failure, kind) != self.failure {
+            tracing::warn!("the backup is held up: {text}");
+        }
+        self.controllers.report_failure(text);
+    }
+
+    fn work(&mut self, target: &Target, io: &mut dyn Io) -> Result<Moment, Failure> {
+        if self.session.is_none()
+            && io.now() >= self.stands_by_until
+            && self.controllers.most_answer(io.now())
+        {
+            self.session =
+                Some(Session::open((self.open)(&target.to), target, self.tuning, &self.controllers, io)?);
+            self.controllers.hurry();
+        }
+        let Some(session) = &mut self.session else { return Ok(Moment::NEVER) };
+        let due = session.poll(&mut self.controllers, SLOW_TURNS * self.slowest_turn, io)?;
+        if let Some(progress) = session.commit(&self.controllers, io)? {
+            if !std::mem::take(&mut self.failure).is_empty() {
+                tracing::info!("the backup goes on");
+            }
+            self.controllers.report_progress(progress);
+            self.slowest_turn = self.slowest_turn * 7 / 8;
+            return Ok(io.now());
+        }
+        Ok(due)
+    }
+}
+
+impl Machine for Writer {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        let result = match (message, &mut self.session) {
+            (Message::Archive(Archive::News(news)), session) => {
+                let must_yield = news.busy.is_some_and(|other| other < self.node || session.is_none());
+                let change = self.controllers.hear(from, news, io.now());
+                if must_yield
+                    || session.as_ref().is_some_and(|it| Some(&it.target) != self.controllers.target())
+                {
+                    return self.stand_by(io);
+                }
+                session
+                    .as_mut()
+                    .zip(change)
+                    .map_or(Ok(()), |(session, (from, map))| session.adopt(from, &map))
+            }
+            (message, Some(session)) => session.receive(message, io),
+            (_, None) => Ok(()),
+        };
+        result.unwrap_or_else(|failure| self.fail(failure, io));
+    }
+
+    fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
+        if let Some(session) = &mut self.session {
+            session.lost(peer, io.now());
+        }
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        self.slowest_turn = self.slowest_turn.max(io.now().since(self.turn_due).min(MAX_SLOW_TURN));
+        let began = io.now();
+        let worked = self.controllers.target().cloned().map_or(Ok(Moment::NEVER), |it| self.work(&it, io));
+        let due = worked.unwrap_or_else(|failure| {
+            self.fail(failure, io);
+            Moment::NEVER
+        });
+        self.slowest_turn = self.slowest_turn.max(io.now().since(began).min(MAX_SLOW_TURN));
+        let busy_for = self.session.as_ref().map(|_| STAND_BY + SLOW_TURNS * self.slowest_turn);
+        self.turn_due = due.min(self.controllers.poll(busy_for, io)).max(io.now());
+        self.turn_due
+    }
+}
+
+/// The next multiple of `period` after `now`. What is timed by this happens together.
+fn next_tick(now: Moment, period: Duration) -> Moment {
+    Moment((now.0 + 1).next_multiple_of(period.as_micros() as u64))
+}

@@ -1,0 +1,260 @@
+//! A writer at work: it brings the log, the images and the maps to one cut, and commits that.
+//!
+//! A cut is the highest of the leaders' clocks, and its date is from before any of them was read. So it holds every
+//! write that was acknowledged by its date.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hence_causal::{Time, rules};
+use hence_wire::backup::{Progress, Target};
+use hence_wire::map::Map;
+use hence_wire::message::archive::Archive;
+use hence_wire::message::invoke::Invoke;
+use hence_wire::{Io, Message, Moment, Peer};
+
+use super::catalog::Catalog;
+use super::controllers::Controllers;
+use super::images::Images;
+use super::maps::Maps;
+use super::tail::Tail;
+use super::{Failure, Tuning, next_tick};
+use crate::format::{BackupId, Commit, ImageIndex, Label, Point, ReceiptIndex, SavedMap, Window};
+use crate::storage::Storage;
+
+/// A session that has got nowhere for this long gives up. Another node's writer may reach what this one cannot.
+const LOG_TIMEOUT: Duration = Duration::from_secs(3);
+const IMAGES_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct Session {
+    pub target: Target,
+    tuning: Tuning,
+    catalog: Catalog,
+    log_start: Time,
+    tails: Vec<Tail>,
+    images: Images,
+    maps: Maps,
+    /// The end of the next commit, once that has been chosen, and when it is to be.
+    cut: Option<Point>,
+    cut_due: Moment,
+    /// When it last opened or committed.
+    moved: Moment,
+}
+
+impl Session {
+    /// Goes on from the last commit, if there is one.
+    pub fn open(
+        storage: Arc<dyn Storage>,
+        target: &Target,
+        tuning: Tuning,
+        controllers: &Controllers,
+        io: &mut dyn Io,
+    ) -> Result<Session, Failure> {
+        let map = controllers.map();
+        let label = Label { backup: BackupId(target.label), cluster: Label::cluster_of(map) };
+        let catalog = Catalog::open(storage, label)?;
+        let last = catalog.draft();
+        let index = catalog.objects.get_or_default(last.images.as_ref())?;
+        let saved = last.maps.last().map(|(_, link)| catalog.objects.get::<SavedMap>(link)).transpose()?;
+        let now = io.now();
+        let tail = |(ledger, part)| {
+            Tail::new(ledger, last.log_start, tuning.object_bytes, now).resuming(part, last.end.time)
+        };
+        let mut session = Session {
+            target: target.clone(),
+            tuning,
+            catalog,
+            log_start: last.log_start,
+            tails: (0..).zip(&last.ledgers).map(tail).collect(),
+            images: Images::new(index, tuning.object_bytes, target.renew_after, now),
+            maps: saved.map(Maps::from).unwrap_or_default(),
+            cut: None,
+            cut_due: now,
+            moved: now,
+        };
+        session.adopt(Time::ZERO, map)?;
+        if session.catalog.last().is_none() {
+            session.start_log(controllers, now);
+        }
+        Ok(session)
+    }
+
+    /// Begins the log from now, with the receipts that the ledgers hold and new images.
+    fn start_log(&mut self, controllers: &Controllers, now: Moment) {
+        let Tuning { object_bytes, .. } = self.tuning;
+        self.log_start = controllers.frontier.max(self.after_head());
+        let ledgers = 0..controllers.map().ledgers.len() as u16;
+        self.tails = ledgers.map(|ledger| Tail::new(ledger, self.log_start, object_bytes, now)).collect();
+        self.images = Images::new(ImageIndex::default(), object_bytes, self.target.renew_after, now);
+        self.cut = None;
+    }
+
+    /// The first time of which the backup says nothing.
+    fn after_head(&self) -> Time {
+        Time(self.catalog.last().map_or(0, |last| last.end.time.0) + 1)
+    }
+
+    pub fn close(self) {
+        self.catalog.close();
+    }
+
+    /// Takes a map that may have been used at any time `from` this on.
+    pub fn adopt(&mut self, from: Time, map: &Map) -> Result<(), Failure> {
+        self.maps.adopt(from.max(self.after_head()), map);
+        Ok(())
+    }
+
+    pub fn receive(&mut self, message: Message, io: &mut dyn Io) -> Result<(), Failure> {
+        let catalog = &mut self.catalog;
+        match message {
+            Message::Archive(Archive::Piece { ledger, asked, answer }) => {
+                let tail = self.tails.get_mut(usize::from(ledger));
+                tail.map_or(Ok(()), |tail| tail.receive(asked, answer, catalog, io))
+            }
+            Message::Invoke(Invoke::Code(id, bundle)) => {
+                self.maps.receive(id, bundle.as_deref(), catalog, io)
+            }
+            Message::Survey(message) => {
+                if self.images.receive(message, catalog, io)? {
+                    self.cut_due = self.cut_due.min(io.now());
+                }
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn lost(&mut self, peer: Peer, now: Moment) {
+        self.tails.iter_mut().for_each(|tail| tail.lost(peer, now));
+        self.images.lost(peer, now);
+    }
+
+    /// Asks for what is due. All timeouts are longer by `slack`.
+    pub fn poll(
+        &mut self,
+        controllers: &mut Controllers,
+        slack: Duration,
+        io: &mut dyn Io,
+    ) -> Result<Moment, Failure> {
+        let now = io.now();
+        // Until every ledger has answered, this may be a backup of another history.
+        let is_checked = self.tails.iter().all(|tail| tail.is_broken || tail.reading.is_some());
+        if is_checked && let Some(tail) = self.tails.iter().find(|tail| tail.is_broken) {
+            tracing::warn!(
+                "ledger {} could not hold its log until the backup had it, so the backup takes new images",
+                tail.ledger
+            );
+            self.catalog.close_log()?;
+            self.start_log(controllers, now);
+        }
+        self.cut = self.cut.or_else(|| self.choose_cut(controllers, io));
+        let limit = self.cut.map_or(controllers.frontier, |cut| cut.time);
+        if limit > controllers.frontier && self.tails.iter().all(|tail| tail.position == limit) {
+            controllers.frontier = limit;
+            controllers.hurry();
+        }
+        self.catalog.time = controllers.frontier.max(self.after_head());
+        self.check_progress(slack, now)?;
+
+        let (map, is_urgent) = (controllers.map(), self.cut.is_some());
+        let mut due = Moment::NEVER;
+        for tail in &mut self.tails {
+            due = due.min(tail.poll(limit, is_urgent, map, io));
+        }
+        if is_checked {
+            due = due.min(self.images.poll(map, self.catalog.time.max(self.log_start), io));
+            due = due.min(self.maps.poll(|| controllers.addresses(), io));
+        }
+        Ok(due)
+    }
+
+    fn choose_cut(&mut self, controllers: &Controllers, io: &dyn Io) -> Option<Point> {
+        let (mut time, mut asked) =
+            (controllers.frontier.max(self.after_head()).max(self.log_start), io.now());
+        for tail in &self.tails {
+            let reading = tail.reading.filter(|reading| reading.asked >= self.cut_due)?;
+            time = time.max(reading.clock);
+            asked = asked.min(reading.asked);
+        }
+        self.cut_due = next_tick(io.now(), self.tuning.interval);
+        Some(Point { time, date_ms: (controllers.date(io) - io.now().since(asked)).as_millis() })
+    }
+
+    fn check_progress(&self, slack: Duration, now: Moment) -> Result<(), Failure> {
+        let is_late =
+            |moved: Moment| now.since(moved.max(self.moved)) > self.tuning.interval + LOG_TIMEOUT + slack;
+        let is_awaited = |tail: &&Tail| match self.cut {
+            Some(cut) => tail.position < cut.time,
+            None => tail.reading.is_none_or(|reading| reading.asked < self.cut_due),
+        };
+        match self.tails.iter().filter(is_awaited).min_by_key(|tail| (tail.is_broken, tail.moved)) {
+            Some(tail) if is_late(tail.moved) => Err(Failure::NoLog(tail.ledger)),
+            None if is_late(self.maps.moved) && self.tails.iter().all(|tail| is_late(tail.moved)) => {
+                Err(Failure::NoMap)
+            }
+            _ if now.since(self.images.moved) > IMAGES_TIMEOUT + slack => Err(Failure::NoRows),
+            _ => Ok(()),
+        }
+    }
+
+    /// Commits the cut, if all is there for that.
+    pub fn commit(
+        &mut self,
+        controllers: &Controllers,
+        io: &mut dyn Io,
+    ) -> Result<Option<Progress>, Failure> {
+        let is_ready = |cut: &mut Point| {
+            self.tails.iter().all(|tail| tail.position == cut.time)
+                && controllers.has_confirmed(cut.time)
+                && self.maps.is_ready(cut.time)
+        };
+        let Some(end) = self.cut.take_if(is_ready) else { return Ok(None) };
+        let draft = self.catalog.draft();
+        let commit = self.complete(Commit { end, ..draft.clone() }, io)?;
+        let is_idle = commit.ledgers.iter().all(|part| part.log.is_empty())
+            && (commit.log_start, &commit.images, &commit.maps)
+                == (draft.log_start, &draft.images, &draft.maps);
+        match (draft.is_restorable(), commit.is_restorable()) {
+            (false, true) => tracing::info!("the backup has an image of every span, and is up to date"),
+            (true, false) => tracing::info!("the backup needs new images before it can be restored to now"),
+            _ => {}
+        }
+        let progress = Progress {
+            head: end.time,
+            window_ms: commit.window.map(|it| (it.earliest.date_ms, it.latest.date_ms)),
+            latest: commit.window.map_or(Time::ZERO, |it| it.latest.time),
+            imaged: self.images.share(),
+        };
+        if is_idle { self.catalog.extend_to(end) } else { self.catalog.append(commit) }?;
+        self.moved = io.now();
+        Ok(Some(progress))
+    }
+
+    /// Stores all that has come up to the end of a draft, and adds it to that.
+    fn complete(&mut self, mut commit: Commit, io: &mut dyn Io) -> Result<Commit, Failure> {
+        let (catalog, end) = (&mut self.catalog, commit.end);
+        commit.ledgers =
+            self.tails.iter_mut().map(|tail| tail.take_part(catalog, io)).collect::<Result<_, _>>()?;
+        if commit.log_start != self.log_start {
+            let ledgers =
+                self.tails.iter_mut().map(|tail| std::mem::take(&mut tail.early_receipts)).collect();
+            commit.receipts = Some(catalog.put(&ReceiptIndex { ledgers }, io)?);
+            commit.log_start = self.log_start;
+            commit.after = self.log_start;
+            commit.images_from = self.log_start;
+            commit.images = None;
+        }
+        commit.imports = self.tails.iter_mut().flat_map(|tail| tail.imports.drain(..)).collect();
+        commit.imports.retain(|_| rules::holds(553));
+        commit.images_from = commit.imports.iter().copied().fold(commit.images_from, Time::max);
+        if let Some(index) = self.images.take(commit.images_from, end.time) {
+            commit.images = Some(catalog.put(index, io)?);
+        }
+        commit.maps.extend(self.maps.take(end.time, catalog, io)?);
+        if self.images.is_complete() {
+            commit.window =
+                Some(Window { earliest: commit.window.map_or(end, |it| it.earliest), latest: end });
+        }
+        Ok(commit)
+    }
+}

@@ -1,0 +1,238 @@
+//! Starting and stopping the continuous backup, and saying how far it has come.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use hence_backup::format::{BackupId, Label, Object};
+use hence_backup::storage::{Folder, Storage};
+use hence_causal::Time;
+use hence_wire::backup::Target;
+use hence_wire::map::Map;
+use hence_wire::message::admin::{Edit, Status};
+use serde::Serialize;
+
+use super::logs::date;
+use crate::cluster::Cluster;
+use crate::terminal::{print, wait};
+
+/// `hence status` warns of a backup that is further behind than this.
+const MAX_LAG: Duration = Duration::from_secs(10);
+/// `start` gives up once writers have been failing for this long, which gives each of them several turns.
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long `status` waits for the first word of the writer of a cluster that has just started.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(clap::Subcommand)]
+pub enum Backup {
+    Start(Start),
+    /// Stops the backup. What it has can still be restored, or gone on with
+    Stop,
+    /// Shows the dates between which a restore is possible
+    Status {
+        /// Read the backup in this folder, and ask no cluster
+        to: Option<PathBuf>,
+        /// For programs: {"earliest_ms", "latest_ms"}, in milliseconds since 1970
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+/// Starts a backup, and returns once it can be restored from. It then goes on by itself
+#[derive(clap::Args)]
+pub struct Start {
+    /// A folder that is new, empty or has this cluster's backup. Controllers must see it at the same path
+    to: PathBuf,
+    /// How often each key is copied anew. A restore replays up to this much of the log
+    #[arg(long, value_name = "S", default_value_t = 86_400, value_parser = clap::value_parser!(u32).range(1..))]
+    renew_s: u32,
+    /// The most log that each ledger holds while the backup is behind. Past that, every key is copied anew
+    #[arg(long, value_name = "MB", default_value_t = 1024)]
+    hold_mb: u32,
+}
+
+impl Backup {
+    pub fn run(self, dir: &Path) -> Result<()> {
+        match self {
+            Backup::Start(start) => start.run(&Cluster::open(dir)?),
+            Backup::Stop => stop(&Cluster::open(dir)?),
+            Backup::Status { to, json } => {
+                let (earliest_ms, latest_ms) = match to {
+                    Some(to) => stored_window(&to).with_context(|| format!("cannot use {}", to.display()))?,
+                    None => reported_window(&Cluster::open(dir)?)?,
+                };
+                if json {
+                    print(serde_json::json!({ "earliest_ms": earliest_ms, "latest_ms": latest_ms }));
+                } else {
+                    for (name, ms) in [("Earliest", earliest_ms), ("Latest  ", latest_ms)] {
+                        print(format!("{name}  {}  --at {ms}", date(Time::from_millis(ms))));
+                    }
+                }
+                Ok(())
+            }
+        }
+    }
+}
+
+impl Start {
+    fn run(self, cluster: &Cluster) -> Result<()> {
+        ensure!(!self.to.to_string_lossy().contains("://"), "a backup goes to a folder, and not to a URL");
+        let path: PathBuf = std::path::absolute(&self.to)?.components().collect();
+        let to = path.to_str().context("the folder's path must be UTF-8")?;
+        let before = cluster.status()?;
+        let running = before.map.backup.as_ref();
+        if let Some(other) = running.filter(|running| running.to != to) {
+            bail!("the cluster is being backed up to {}: `hence backup stop` first", other.to);
+        }
+        let label = claim(&path, &before.map).with_context(|| format!("cannot back up to {to}"))?.backup.0;
+        let running = running.filter(|running| running.label == label);
+        let target = Target {
+            id: running.map_or_else(crate::random_seed, |running| running.id),
+            to: to.into(),
+            label,
+            renew_after: Duration::from_secs(self.renew_s.into()),
+            hold_bytes: u64::from(self.hold_mb) << 20,
+        };
+        cluster.edit(Edit::Backup(Some(target.clone())))?;
+        if let Some(failure) = catch_up(cluster, &target, Duration::MAX)? {
+            ensure!(running.is_none(), "the backup is held up: {failure}");
+            cluster.edit(Edit::Backup(None))?;
+            bail!("no backup was started: {failure}");
+        }
+        print(format!("Backing up to {to}"));
+        Ok(())
+    }
+}
+
+/// Gives a new folder its label, or checks the one that it has.
+fn claim(path: &Path, map: &Map) -> Result<Label> {
+    let folder = Folder::new(path);
+    let names = folder.list("")?;
+    let label = if names.iter().any(|name| name == Label::FOLDER) {
+        Label::unseal(&folder.read(Label::FOLDER)?, None, Label::FOLDER)?.0
+    } else {
+        // A file system's root has a `lost+found` from the start.
+        ensure!(names.iter().all(|name| name == "lost+found"), "it is not empty, and holds no backup");
+        let label = Label { backup: BackupId(crate::random_seed()), cluster: Label::cluster_of(map) };
+        folder.make()?;
+        folder.create(Label::FOLDER, &label.seal_as(label.backup, Label::FOLDER.into()).bytes)?;
+        label
+    };
+    ensure!(label.cluster == Label::cluster_of(map), "it holds the backup of another cluster");
+    Ok(label)
+}
+
+/// Waits until all that has been acknowledged can be restored. Returns why not, if the writers keep failing.
+fn catch_up(cluster: &Cluster, target: &Target, timeout: Duration) -> Result<Option<String>> {
+    let (mut failing_since, mut failure) = (None, None);
+    let mut cuts = Vec::new();
+    wait("Backing up", timeout, || {
+        let status = cluster.status()?;
+        ensure!(
+            status.map.backup.as_ref().is_some_and(|it| it.id == target.id),
+            "the backup has been stopped"
+        );
+        // The cut after the one that it finds may have been chosen already, but not the one after that.
+        let progress = status.backup.progress.unwrap_or_default();
+        if cuts.last() < Some(&progress.head) {
+            cuts.push(progress.head);
+            failing_since = None;
+        }
+        let is_fresh = |&cut: &Time| progress.latest >= cut;
+        if cuts.get(2).is_some_and(is_fresh) {
+            return Ok(None);
+        }
+        if !status.backup.failures.is_empty()
+            && failing_since.get_or_insert_with(Instant::now).elapsed() > FAILURE_TIMEOUT
+        {
+            failure = Some(obstacle(&status));
+            return Ok(None);
+        }
+        Ok(Some(obstacle(&status)))
+    })?;
+    Ok(failure)
+}
+
+fn stop(cluster: &Cluster) -> Result<()> {
+    let status = cluster.status()?;
+    let Some(target) = &status.map.backup else {
+        print("No backup is running");
+        return Ok(());
+    };
+    let is_working = status.backup.failures.is_empty();
+    let has_all = is_working && matches!(catch_up(cluster, target, MAX_LAG), Ok(None));
+    cluster.edit(Edit::Backup(None))?;
+    let lack = if has_all { "" } else { "; it was behind, and lacks the latest writes" };
+    print(format!("Stopped backing up to {}{lack}", target.to));
+    Ok(())
+}
+
+fn stored_window(to: &Path) -> Result<(u64, u64)> {
+    let window = hence_backup::Backup::open(Arc::new(Folder::new(to)))?.window()?;
+    Ok((window.earliest.date_ms, window.latest.date_ms))
+}
+
+fn reported_window(cluster: &Cluster) -> Result<(u64, u64)> {
+    let mut status = cluster.status()?;
+    ensure!(status.map.backup.is_some(), "no backup is running: `hence backup start` one, or name a folder");
+    wait("Asking the backup's writer", REPORT_TIMEOUT, || {
+        if *status.backup == Default::default() {
+            status = cluster.status()?;
+            return Ok(Some(obstacle(&status)));
+        }
+        Ok(None)
+    })?;
+    let window = status.backup.progress.and_then(|progress| progress.window_ms);
+    window.with_context(|| format!("no date is known to be restorable: {}", obstacle(&status)))
+}
+
+/// What the backup is waiting for.
+fn obstacle(status: &Status) -> String {
+    let name = |node| status.map.nodes.get(node).map_or("a removed node", |node| &node.name);
+    let mut failures = std::collections::BTreeMap::<&str, Vec<&str>>::new();
+    for (node, failure) in &status.backup.failures {
+        failures.entry(failure).or_default().push(name(node));
+    }
+    let failures =
+        Vec::from_iter(failures.iter().map(|(why, nodes)| format!("on {}, {why}", nodes.join(", "))));
+    match status.backup.progress {
+        _ if !failures.is_empty() => failures.join("; "),
+        Some(progress) if progress.latest < progress.head => {
+            format!("it has copied {:.0}% of the keys", (100.0 * progress.imaged).floor())
+        }
+        _ => "it is waiting for the ledgers or for its storage".into(),
+    }
+}
+
+/// What `hence status` says of the backup.
+#[derive(Serialize)]
+pub struct Summary {
+    to: String,
+    /// How much a restore would lose. `None` while no date is known to be restorable.
+    behind_ms: Option<u64>,
+}
+
+impl Summary {
+    pub fn of(status: &Status) -> Option<Summary> {
+        let progress = status.backup.progress.filter(|progress| progress.window_ms.is_some());
+        let behind_ms = progress.map(|progress| status.frontier.since(progress.latest).as_millis() as u64);
+        Some(Summary { to: status.map.backup.as_ref()?.to.clone(), behind_ms })
+    }
+
+    /// Says why the backup is far behind, if it is.
+    pub fn warning(status: &Status) -> Option<String> {
+        let is_late = Summary::of(status)?.behind_ms.map(|ms| Duration::from_millis(ms) > MAX_LAG);
+        let is_late = is_late.unwrap_or(*status.backup != Default::default());
+        is_late.then(|| format!("the backup is behind: {}", obstacle(status)))
+    }
+}
+
+impl std::fmt::Display for Summary {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self.behind_ms {
+            Some(ms) => write!(out, "Backing up to {}, {:.1} s behind", self.to, ms as f64 / 1000.0),
+            None => write!(out, "Backing up to {}, with no date known to be restorable yet", self.to),
+        }
+    }
+}
