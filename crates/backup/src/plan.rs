@@ -36,7 +36,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub(crate) fn new(backup: Backup, cut: Time, spans: &Spans) -> Result<Plan> {
+    pub(crate) fn new(backup: Backup, cut: Time, spans: &Spans, needed: &Spans) -> Result<Plan> {
         let objects = &backup.objects;
         let commit = backup.first_commit(|commit| commit.end.time >= cut)?;
         let mut base = commit.clone();
@@ -52,7 +52,9 @@ impl Plan {
         let images = Vec::from_iter(images.flat_map(|image| image.within(spans)));
         let has_receipts =
             commit.receipts.is_some() || commit.ledgers.iter().all(|it| it.forgotten >= commit.log_start);
-        if cut < commit.after || !has_receipts || Spans::from_iter(images.iter().map(|it| it.span)) != *spans
+        if cut < commit.after
+            || !has_receipts
+            || !needed.difference(&images.iter().map(|it| it.span).collect()).is_empty()
         {
             let earlier = commit.previous.as_ref().map(|it| objects.get::<Commit>(it)).transpose()?;
             let windows = [commit.window, earlier.and_then(|it| it.window)];

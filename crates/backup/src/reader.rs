@@ -42,6 +42,11 @@ impl Backup {
         Ok(Backup { objects, last: Arc::new(last), last_link })
     }
 
+    /// Tells it from every other backup.
+    pub fn id(&self) -> u64 {
+        self.objects.label.backup.0
+    }
+
     /// Whether it was taken of the cluster that has this map.
     pub fn is_of(&self, map: &Map) -> bool {
         self.objects.label.cluster == Label::cluster_of(map)
@@ -73,10 +78,15 @@ impl Backup {
 
     /// What it takes to restore `spans` as they were at `cut`.
     pub fn plan(&self, cut: Time, spans: &Spans) -> Result<Plan> {
+        self.plan_some(cut, spans, spans)
+    }
+
+    /// The same for as much of `spans` as it has images of, which must include all that is `needed`.
+    pub fn plan_some(&self, cut: Time, spans: &Spans, needed: &Spans) -> Result<Plan> {
         if !(self.window()?.earliest.time..=self.head().time).contains(&cut) {
             return Err(self.outside_window());
         }
-        Plan::new(self.clone(), cut, spans)
+        Plan::new(self.clone(), cut, spans, needed)
     }
 
     fn outside_window(&self) -> Error {

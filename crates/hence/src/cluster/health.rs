@@ -13,6 +13,8 @@ use hence_wire::message::control::Detail;
 /// A frontier that has stood still for this long is held up by more than a failover.
 const STALLED: Duration = Duration::from_secs(2);
 
+const BEING_RESTORED: &str = "`hence restore` to finish; if that has stopped, run it again";
+
 /// Says where builds with different messages have lately refused each other, if they have.
 pub fn mixed_builds(status: &Status) -> Option<String> {
     let running = || status.roles.iter().filter(|role| role.up);
@@ -46,7 +48,12 @@ pub fn complaints(status: &Status) -> Vec<String> {
     if let Some(mixed) = mixed_builds(status) {
         return vec![mixed];
     }
-    let mut complaints = Vec::new();
+    let mut complaints = Vec::from_iter(status.map.restoring.map(|_| BEING_RESTORED.into()));
+    let is_founded = !status.map.ranges.is_empty() && status.map.ledgers.iter().all(|epoch| epoch.number > 0);
+    // Its stores and ledgers take what they have yet to be sent for lost, and their advice would do harm.
+    if status.map.restoring.is_some() && is_founded && status.frontier_age < STALLED {
+        return complaints;
+    }
     for role in status.roles.iter().filter(|role| role.up) {
         let name = &status.map.nodes[&role.node].name;
         complaints.extend(role.report.waiting_for.iter().map(|what| format!("{name}: {what}")));
@@ -120,7 +127,7 @@ pub fn lost_keys(status: &Status, lost: &Lost) -> Option<String> {
              their manifest"
         );
     }
-    (!lost.is_empty()).then_some(text)
+    (!lost.is_empty() && status.map.restoring.is_none()).then_some(text)
 }
 
 /// The id of an import that a store has staged, and that began after the map's last one was over.

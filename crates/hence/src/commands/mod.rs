@@ -12,6 +12,9 @@ mod ledger;
 mod logs;
 mod lost;
 mod machines;
+mod rebuilt;
+mod repair;
+mod restore;
 mod state;
 mod status;
 mod storage;
@@ -75,6 +78,7 @@ enum Command {
     #[command(subcommand)]
     Ledger(ledger::Ledger),
 
+    Restore(restore::Restore),
     Init(machines::Init),
     Etcd(etcd::Etcd),
     Join(machines::Join),
@@ -108,6 +112,7 @@ impl Hence {
             Command::Node(node) => node.run(&dir),
             Command::Storage(storage) => storage.run(&dir),
             Command::Ledger(ledger) => ledger.run(&cluster()?),
+            Command::Restore(restore) => restore.run(&dir),
             Command::Init(init) => init.run(&dir),
             Command::Etcd(etcd) => etcd.run(&cluster()?),
             Command::Join(join) => join.run(&cluster()?),

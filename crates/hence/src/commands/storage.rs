@@ -53,6 +53,8 @@ pub enum Storage {
         /// Go on although the lost spans hold sound rows too, and so erase each key in them that the best store for its id cannot read whole, which may be all keys
         #[arg(long)]
         without_missing_files: bool,
+        #[command(flatten)]
+        repair: super::repair::Options,
     },
 }
 
@@ -66,8 +68,8 @@ impl Storage {
                 if keep { Ok(()) } else { nodes.iter().try_for_each(|name| super::up::remove(dir, name)) }
             }
             Storage::Lost { ids } => super::lost::list(&cluster, ids),
-            Storage::Recover { without_down_stores, without_missing_files } => {
-                super::lost::give_up(&cluster, without_down_stores, without_missing_files)
+            Storage::Recover { without_down_stores, without_missing_files, repair } => {
+                super::lost::give_up(&cluster, without_down_stores, without_missing_files, &repair)
             }
             Storage::Fill { id } => {
                 let node = node_named(&cluster.status()?.map, &id)?;

@@ -109,9 +109,7 @@ impl Rebuild {
     /// Begins on what an image has in `spans`. Its frames are in that version of the stores' format.
     pub fn image_writer(&self, spans: Spans, format: u8) -> Result<ImageWriter> {
         if format != FORMAT {
-            return Err(Fault::Unreadable(
-                format!("an image has format {format}, and this build reads {FORMAT}").into(),
-            ));
+            return Err(Fault::Malformed);
         }
         Ok(ImageWriter { spans, writer: self.engine.writer() })
     }

@@ -1,11 +1,14 @@
+mod backups;
 mod client;
 mod cluster;
+mod tallies;
 
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 pub use client::{Client, uuid_v7};
 pub use cluster::{Cluster, Ports, fails, hence, succeeds, transcript};
+pub use tallies::Tallies;
 
 /// Waits for `check` to give a value.
 #[track_caller]

@@ -1,0 +1,57 @@
+//! Repairing, from the backup and the ledgers' logs, the rows that no store has a good copy of.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use hence_lattice::Span;
+use hence_lattice::spans::Spans;
+use hence_restore::Supply;
+
+use super::rebuilt::{Scratch, open_backup};
+use crate::cluster::Cluster;
+
+/// A refusal names no more spans than this.
+const MAX_NAMED: usize = 5;
+
+/// Where a repair reads and writes.
+#[derive(clap::Args)]
+pub struct Options {
+    /// The backup's folder, as this machine sees it [default: the one that the cluster is backed up to]
+    #[arg(long, value_name = "TO")]
+    pub from: Option<PathBuf>,
+    #[command(flatten)]
+    scratch: Scratch,
+}
+
+/// Returns once stores have all of `lost` on their disks, with every write. It repairs as much as the backup covers,
+/// and then fails if that is not all.
+pub fn from_backup(cluster: &Cluster, lost: &Spans, options: &Options) -> Result<()> {
+    let map = cluster.status()?.map;
+    let running = map.backup.as_ref().map(|target| PathBuf::from(&target.to));
+    let to = options
+        .from
+        .clone()
+        .or(running)
+        .context("no backup is running; if there is an earlier one, name its folder with --from")?;
+    let repair = || {
+        let plan = hence_restore::plan_repair(&open_backup(&to)?, &map, lost)?;
+        options.scratch.rebuild(&cluster.dir, &plan)?.supply(
+            cluster,
+            |donor| Supply::repair(map.clone(), donor),
+            || Ok(()),
+        )
+    };
+    let repaired = repair().with_context(|| format!("cannot repair from {}", to.display()))?;
+    let left = Vec::from_iter(lost.difference(&repaired).iter());
+    if left.is_empty() {
+        return Ok(());
+    }
+    let name = |Span { first, last }: &Span| format!("{:016x}-{:016x}", first.0, last.0);
+    bail!(
+        "{} was repaired. The backup has no image of {} spans ({}) from which its log goes on: they were lost before \
+         it could copy them, after it began or after an import",
+        if repaired.is_empty() { "nothing" } else { "only a part" },
+        left.len(),
+        Vec::from_iter(left.iter().take(MAX_NAMED).map(name)).join(", "),
+    )
+}

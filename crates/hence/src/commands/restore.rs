@@ -1,0 +1,157 @@
+//! `hence restore`: founds a new cluster from a backup, and fills it.
+//!
+//! All that is needed is read, and so checked, before anything is founded. From then on the map says that the cluster
+//! is being restored, and from which cut, so the same command goes on with one that was interrupted.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use hence_backup::{Backup, Plan};
+use hence_causal::Time;
+use hence_lattice::Span;
+use hence_restore::Supply;
+use hence_wire::message::admin::Edit;
+use hence_wire::restore::Restoring;
+
+use super::rebuilt::{Rebuilt, Scratch, open_backup};
+use super::up::Up;
+use crate::cluster::{Cluster, RESTORE_NOTE, write_file};
+use crate::local::{Local, take_turn};
+use crate::terminal::{print, wait};
+
+const REGISTRY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Makes a new cluster from a backup, with its apps, keys and data
+///
+/// It is on this machine, unless --dir is a folder that `hence init` has made. In that case start `hence etcd`, run
+/// this, and start `hence join` on every machine once it says so. If it is interrupted, run it again.
+#[derive(clap::Args)]
+pub struct Restore {
+    /// The folder that `hence backup start` was given
+    to: PathBuf,
+    /// The date to go back to, in milliseconds since 1970; `hence backup status TO` shows the choice [default: the latest]
+    #[arg(long, value_name = "MS")]
+    at: Option<u64>,
+    #[command(flatten)]
+    scratch: Scratch,
+    #[command(flatten)]
+    up: Up,
+}
+
+impl Restore {
+    pub fn run(self, dir: &Path) -> Result<()> {
+        let prepared = self.prepare(dir);
+        let (cluster, plan, rows) =
+            prepared.with_context(|| format!("cannot restore {}", self.to.display()))?;
+        if cluster.description.local.is_some() {
+            return self.up.run_with(dir, |cluster, started| fill(cluster, plan, rows, || started.check()));
+        }
+        eprintln!("Start `hence join` on every machine now.");
+        wait("Waiting for a controller", Duration::MAX, || {
+            Ok(cluster.status().err().map(|it| it.to_string()))
+        })?;
+        fill(&cluster, plan, rows, || Ok(()))?;
+        print("Restored");
+        Ok(())
+    }
+
+    /// Rebuilds the rows, and founds the cluster unless an earlier run has.
+    fn prepare(&self, dir: &Path) -> Result<(Cluster, Plan, Rebuilt)> {
+        let backup = open_backup(&self.to)?;
+        let chosen = self.at.map(|date_ms| backup.cut_at(date_ms)).transpose()?;
+        let latest = backup.window()?.latest;
+        Cluster::make_folder(dir)?;
+        let _turn = take_turn(dir)?;
+        let cluster = self.up.describe(dir)?;
+        let begun = begun_in(&cluster, &backup, chosen)?;
+        let cut = begun.or(chosen).unwrap_or(latest.time);
+        let plan = backup.plan(cut, &Span::ALL.into())?;
+        if begun.is_some() {
+            eprintln!("Going on with the restore that was begun in {}", dir.display());
+            let rows = self.scratch.rebuild(dir, &plan)?;
+            return Ok((cluster, plan, rows));
+        }
+        let date = super::logs::date(Time::from_millis(self.at.unwrap_or(latest.date_ms)));
+        eprintln!("Restoring the cluster as it was at {date}");
+        // Until there is a map to say so. Otherwise `hence up` would make an empty cluster here if this were killed.
+        write_file(&dir.join(RESTORE_NOTE), "A restore into this folder has begun.\n")?;
+        let founded = self.found(cluster, &backup, &plan);
+        std::fs::remove_file(dir.join(RESTORE_NOTE))?;
+        founded.map(|(cluster, rows)| (cluster, plan, rows))
+    }
+
+    fn found(&self, mut cluster: Cluster, backup: &Backup, plan: &Plan) -> Result<(Cluster, Rebuilt)> {
+        let ledgers = plan.map.ledgers.len();
+        ensure!(
+            self.up.ledgers.is_none_or(|wanted| usize::from(wanted) == ledgers),
+            "its cluster's number of ledgers is {ledgers} for good; leave out --ledgers"
+        );
+        cluster.description.ledgers = ledgers as u16;
+        let settings =
+            self.up.tuning.applied_to(cluster.description.tuning.applied_to(plan.map.settings.clone())?)?;
+        let (nodes, stores) = match &cluster.description.local {
+            Some(local) => {
+                Local::of(&cluster)?.startable(&local.nodes)?;
+                (local.nodes(&cluster.dir).collect(), 0)
+            }
+            None => (
+                Vec::new(),
+                self.up
+                    .storage
+                    .context("say with --storage how many stores will join, not counting spares")?,
+            ),
+        };
+        let code: Vec<_> = plan.code().collect::<Result<_, _>>()?;
+        hence_restore::check_receipts(plan)?;
+        let rows = self.scratch.rebuild(&cluster.dir, plan)?;
+
+        let restoring = Restoring { backup: backup.id(), cut: plan.cut, stores: stores.into() };
+        let empty = hence_control::found(crate::random(), settings, ledgers, nodes);
+        let map = hence_restore::first_map(empty, plan, &rows.rows, restoring);
+        let registry = cluster.registry()?;
+        code.iter().try_for_each(|(id, bundle)| registry.put_code(*id, bundle))?;
+        ensure!(
+            registry.create(&map)?,
+            "a controller has founded an empty cluster meanwhile: begin again with `hence init`"
+        );
+        cluster.remember(&map);
+        cluster.save()?;
+        Ok((cluster, rows))
+    }
+}
+
+/// The cut of the restore that has been begun in this cluster, if any. It must be of this `backup`, and any `chosen` cut.
+fn begun_in(cluster: &Cluster, backup: &Backup, chosen: Option<Time>) -> Result<Option<Time>> {
+    let (registry, mut stored) = (cluster.registry()?, None);
+    wait("Reading the registry", REGISTRY_TIMEOUT, || {
+        Ok(registry.read().map(|map| stored = map).err().map(|error| error.to_string()))
+    })?;
+    if stored.is_none() && !(Cluster::exists(&cluster.dir) && cluster.has_been_founded()) {
+        return Ok(None);
+    }
+    let dir = cluster.dir.display();
+    let begun = stored.and_then(|map| map.restoring);
+    let begun = begun.with_context(|| format!("{dir} holds a cluster already; choose another --dir"))?;
+    ensure!(
+        begun.backup == backup.id() && chosen.is_none_or(|cut| cut == begun.cut),
+        "{dir} holds an unfinished restore of another backup or date; choose another --dir"
+    );
+    cluster.save()?;
+    Ok(Some(begun.cut))
+}
+
+/// Gives the running nodes all that the backup has, for as long as `check` passes.
+fn fill(cluster: &Cluster, plan: Plan, rows: Rebuilt, check: impl FnMut() -> Result<()>) -> Result<()> {
+    let fill = || {
+        let map = Arc::new(cluster.registry()?.read()?.context(crate::cluster::LOST_MAP)?);
+        if map.restoring.is_none() {
+            return Ok(());
+        }
+        let table_bytes = hence_ledger::Tuning::default().table_bytes;
+        rows.supply(cluster, |donor| Supply::restore(map, donor, plan.into(), table_bytes), check)?;
+        cluster.edit(Edit::EndRestore).map(drop)
+    };
+    fill().context("the restore is unfinished, and goes on when you run this again")
+}

@@ -1,0 +1,36 @@
+//! The map that a restored cluster is founded with.
+
+use hence_backup::Plan;
+use hence_causal::{Time, rules};
+use hence_store::rebuild::Rebuild;
+use hence_wire::import::{Import, Phase};
+use hence_wire::map::{Epoch, Map};
+use hence_wire::restore::Restoring;
+
+/// Adds what the backup says to `empty`, the map of a new cluster. That has its own nodes and settings, and its own
+/// secret, which shuts out the old cluster's tokens, disks and nodes. `rows` are those at the cut.
+pub fn first_map(empty: Map, plan: &Plan, rows: &Rebuild, restoring: Restoring) -> Map {
+    assert_eq!(restoring.cut, plan.cut, "the ledgers begin where the rows end");
+    let mut settings = plan.map.settings.clone();
+    settings.change_to(empty.settings.clone());
+    Map {
+        settings,
+        // A key or a guard finds its receipts by a hash, so there must be as many ledgers as before.
+        ledgers: vec![Epoch { start: plan.cut, ..Epoch::default() }; plan.map.ledgers.len()],
+        restoring: Some(restoring),
+        apps: plan.map.apps.clone(),
+        import: plan.map.import.clone().map(|import| concluded(import, rows)),
+        ..empty
+    }
+}
+
+/// Rule 564. The map of a cut may be a little ahead of it or behind it, and no store has staged anything. So an import
+/// is done just if the rows have it, and its name then keeps it from being run again. Any other may be.
+fn concluded(mut import: Import, rows: &Rebuild) -> Import {
+    let phase = |id: Time| rows.import_time(id).map_or(Phase::Aborted, Phase::Done);
+    if rules::holds(564) {
+        import.phase = phase(import.id);
+        import.earlier.iter_mut().for_each(|earlier| earlier.phase = phase(earlier.id));
+    }
+    import
+}
