@@ -19,7 +19,7 @@ const hence = (...words) => run(program, [...words, "--dir", dir]);
 let browser, server, address;
 
 before(async () => {
-  for (let port = 17500; ; port += 200) {
+  for (let port = 21000; ; port += 200) {
     try {
       hence("up", "--detach", "--port", port);
       break;

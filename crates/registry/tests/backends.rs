@@ -2,14 +2,15 @@
 #![allow(clippy::disallowed_methods)]
 
 use std::collections::BTreeSet;
-use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use hence_causal::Time;
 use hence_lattice::{Place, Span};
+use hence_ports::Ports;
 use hence_registry::{Backend, EtcdConfig, Location, Members, Tls, document, open};
 use hence_wire::loss::{Kept, Prefix, Settlement};
 use hence_wire::map::{
@@ -163,11 +164,9 @@ struct Etcd {
 }
 
 fn free_address() -> String {
-    static TRIED: AtomicU16 = AtomicU16::new(0);
-    let next = || 24_000 + (std::process::id() % 200) as u16 * 20 + TRIED.fetch_add(1, Ordering::Relaxed);
-    std::iter::repeat_with(|| format!("127.0.0.1:{}", next()))
-        .find(|at| TcpListener::bind(at).is_ok())
-        .unwrap()
+    static PORTS: LazyLock<Ports> = LazyLock::new(Ports::claim);
+    static TAKEN: AtomicU16 = AtomicU16::new(0);
+    format!("127.0.0.1:{}", PORTS.first + TAKEN.fetch_add(1, Ordering::Relaxed))
 }
 
 impl Etcd {

@@ -1,31 +1,11 @@
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
+use hence_ports::Ports;
 use serde::Deserialize;
 use tempfile::TempDir;
 
 use super::{Client, eventually};
-
-/// A run of ports that no other test will take, in this process or another.
-pub struct Ports {
-    pub first: u16,
-    _claim: TcpListener,
-}
-
-impl Ports {
-    pub fn claim() -> Ports {
-        let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
-        eventually("a run of free ports", || {
-            (22_000..32_000).step_by(200).find_map(|start: u16| {
-                let claim = bind(start)?;
-                (start + 1..start + 200)
-                    .all(|port| bind(port).is_some())
-                    .then(|| Ports { first: start + 1, _claim: claim })
-            })
-        })
-    }
-}
 
 /// This build's program, unless `HENCE_TEST_PROGRAM` names another.
 pub fn hence() -> Command {

@@ -7,7 +7,8 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 pub use client::{Client, uuid_v7};
-pub use cluster::{Cluster, Ports, fails, hence, succeeds, transcript};
+pub use cluster::{Cluster, fails, hence, succeeds, transcript};
+pub use hence_ports::Ports;
 pub use tallies::Tallies;
 
 /// Waits for `check` to give a value.
