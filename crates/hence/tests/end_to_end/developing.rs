@@ -59,19 +59,19 @@ fn dev_deploys_a_save_of_a_file_that_is_imported_from_outside_the_folder() {
 }
 
 #[test]
-fn dev_reports_a_memo_that_reads_a_variable_and_a_plain_deploy_runs_no_memo_again() {
+fn a_memo_never_sees_its_callers_variable_and_only_dev_runs_it_again() {
     let cluster = Cluster::unstarted();
     let folder = cluster.write_app(
         "leaky",
         "import { memo, query } from 'hence';
-        const state = { asker: '' };
+        const state = { asker: 'anyone' };
         const greeting = memo<string, string>(async (ctx, page) => {
-          console.log(`ran for ${state.asker}`);
+          console.log(`ran for ${page}`);
           return `${page} for ${state.asker}`;
         });
-        export const view = query(async (ctx, { user }) => {
-          if (state.asker !== user) state.asker = user;
-          return greeting.get(ctx, 'home');
+        export const view = query(async (ctx, { user, page }) => {
+          state.asker = user;
+          return `${await greeting.get(ctx, page)}, to ${state.asker}`;
         });",
     );
     let log = cluster.scratch.path().join("log");
@@ -79,23 +79,28 @@ fn dev_reports_a_memo_that_reads_a_variable_and_a_plain_deploy_runs_no_memo_agai
     let mut dev = Foreground::start(command.arg(&folder), &log);
     let shows =
         |text: &str| eventually(text, || std::fs::read_to_string(&log).unwrap().contains(text).then_some(()));
-    let view = |user: &str| cluster.run(&format!(r#"call leaky view {{"user":"{user}"}}"#));
+    let view = |user: &str, page: &str| {
+        let answer = cluster.run(&format!(r#"call leaky view {{"user":"{user}","page":"{page}"}}"#));
+        assert_eq!(answer, format!(r#""{page} for anyone, to {user}""#));
+    };
+    let runs_of = |page: &str| {
+        let last = format!("after-{page}");
+        for (user, page) in [("Ada", page), ("Bob", page), ("Cy", &last)] {
+            view(user, page);
+        }
+        let logs = eventually("the last run is logged", || {
+            Some(cluster.run("logs leaky")).filter(|logs| logs.contains(&format!("ran for {last}")))
+        });
+        logs.matches(&format!("ran for {page}")).count()
+    };
 
     shows("Deployed leaky");
     cluster.run("scale leaky --min 1 --max 1");
-    assert_eq!(["Ada", "Bob"].map(view), [r#""home for Ada""#, r#""home for Bob""#]);
-    shows(
-        r#"the memo greeting (index.ts:3) kept "home for Ada" for the argument "home", but now gives "home for Bob""#,
-    );
+    assert_eq!(runs_of("home"), 2);
+    shows("ran for home");
 
     cluster.deploy(&folder);
-    for user in ["Cy", "Cy", "Dee"] {
-        assert_eq!(view(user), format!(r#""home for {user}""#));
-    }
-    let logs = eventually("the last run is logged", || {
-        Some(cluster.run("logs leaky")).filter(|logs| logs.contains("ran for Dee"))
-    });
-    assert_eq!(logs.matches("ran for Cy").count(), 1, "{logs}");
+    assert_eq!(runs_of("help"), 1);
     dev.interrupt();
 }
 
