@@ -29,7 +29,7 @@ pub use losses::{Losses, Portion};
 pub use newcomers::Described;
 
 /// An import comes after all other records of its time, so its stamp here names this ledger. The first one saves it.
-const IMPORTS: LedgerId = (Stamp::MAX_LEDGERS - 1) as LedgerId;
+pub const IMPORTS: LedgerId = (Stamp::MAX_LEDGERS - 1) as LedgerId;
 
 pub struct History {
     pub requests: Vec<Request>,
@@ -42,6 +42,8 @@ pub struct History {
     pub records: BTreeMap<Stamp, RunId>,
     /// Each time that a gateway sent a request to an executor, and with what token.
     pub placements: Vec<(usize, View)>,
+    /// The code that gateways have asked each request to be run with.
+    pub code_of_requests: BTreeMap<usize, Vec<hence_wire::map::CodeId>>,
     /// By the id of a stream that is of all keys.
     pub stretches: BTreeMap<u64, Stretch>,
     pub inspections: Vec<Inspection>,
@@ -178,6 +180,7 @@ impl History {
             runs: BTreeMap::new(),
             records: BTreeMap::new(),
             placements: Vec::new(),
+            code_of_requests: BTreeMap::new(),
             stretches: BTreeMap::new(),
             inspections: Vec::new(),
             imports: Vec::new(),
@@ -230,6 +233,7 @@ impl History {
                 let number = request.arguments.split([':', ',']).nth(1).and_then(|first| first.parse().ok());
                 let number = number.expect("a program begins with its request");
                 self.placements.push((number, request.token.clone()));
+                self.code_of_requests.entry(number).or_default().push(request.code);
                 self.unanswered
                     .entry(to)
                     .or_default()

@@ -52,6 +52,8 @@ pub enum Focus {
     All,
     /// Caches and relays: a few busy keys, slow fetches, and shards that lag.
     Caches,
+    /// The continuous backup, which one seed in four of the first series has too.
+    Backups,
     /// Read errors in the ledgers' files on every node at once, among other faults.
     LedgerReads,
     /// Data that is lost for good, and the two `recover` commands.

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use hence_simnet::Random;
+use hence_wire::backup::Target;
 use hence_wire::codec::MAX_FRAME;
 use hence_wire::{Message, Routing, Settings};
 
@@ -47,6 +48,7 @@ pub struct Plan {
     pub unattended: bool,
     /// Whether each round has an import.
     pub imports: bool,
+    pub backup: Option<(Target, hence_backup::Tuning)>,
     pub focus: Focus,
 }
 
@@ -123,6 +125,7 @@ impl Plan {
             disk_bytes: random.one_in(4).then(|| random.pick(&[16 << 10, 64 << 10, 256 << 10])),
             unattended: random.one_in(2),
             imports: random.one_in(3),
+            backup: None,
             focus: Focus::All,
         };
         // After a long run an audit may ask one store for 700 keys, which at that cost outlast the shortest limit.
@@ -148,6 +151,29 @@ impl Plan {
         self.disk_bytes = None;
         self.rounds = vec![random.millis(500..2000)];
         self.settings.recover_after = Duration::ZERO;
+    }
+
+    /// Has the cluster keep a backup, with objects and periods that are as small as all else here.
+    pub fn add_backup(&mut self, random: &mut Random) {
+        let millis = Duration::from_millis;
+        let target = Target {
+            id: 0,
+            to: "backup".into(),
+            label: random.bits(),
+            renew_after: millis(random.pick(&[1000, 5000, 86_400_000])),
+            hold_bytes: random.pick(&[0, 1 << 30, 1 << 30]),
+        };
+        let interval = millis(random.pick(&[200, 1000]));
+        let object_bytes = random.pick(&[256, 4 << 10, 4 << 20]);
+        self.backup = Some((target, hence_backup::Tuning { interval, object_bytes }));
+    }
+
+    /// Leaves out the trials that are not about the backup.
+    pub fn focus_on_backups(&mut self, random: &mut Random) {
+        self.focus = Focus::Backups;
+        self.trial = false;
+        self.imports = random.one_in(2);
+        self.add_backup(random);
     }
 
     /// Brings together what a race in a cache needs, and what separate draws almost never give at once: several

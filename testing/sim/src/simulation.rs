@@ -1,5 +1,6 @@
 //! One run: found a cluster, then in each round do harm under load, heal, and demand recovery.
 
+mod backups;
 mod full_disks;
 mod imports;
 mod losses;
@@ -58,7 +59,9 @@ impl Simulation {
         let mut random = Random::new(seed);
         let mut plan = Plan::draw(&mut random, trace);
         match focus {
+            Focus::All if seed % 4 == 1 => plan.add_backup(&mut random),
             Focus::All => {}
+            Focus::Backups => plan.focus_on_backups(&mut random),
             Focus::LedgerReads => plan.focus = focus,
             Focus::Caches => plan.focus_on_caches(&mut random),
             Focus::Losses => plan.focus_on_losses(&mut random),
@@ -84,10 +87,15 @@ impl Simulation {
     pub fn run(mut self) -> Result<Summary, Failure> {
         self.cluster.install_app(&mut self.random);
         self.await_until(TO_CONVERGE, Self::is_settled)?;
+        // Otherwise it is started later, when the ledgers hold receipts already.
+        if self.plan.backup.is_some() && !self.random.one_in(3) {
+            self.check_backup()?;
+        }
         for length in self.plan.rounds.clone() {
             self.cluster.restore_all();
             self.await_until(self.now() + TO_REPAIR, Self::is_settled)?;
             self.round(length)?;
+            self.check_backup()?;
         }
         if self.plan.trial {
             self.trial(|this| begin_trial(&mut this.random, &mut this.cluster))?;
@@ -100,6 +108,7 @@ impl Simulation {
         if self.plan.disk_bytes.is_some() && self.plan.slow_motion == 1 {
             self.fill_every_disk()?;
         }
+        self.try_backup()?;
         check::all(&self.cluster.history.borrow())?;
         if self.plan.focus == Focus::Losses {
             self.lose_data()?;

@@ -8,6 +8,11 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
+fn so_do_the_first_that_focus_on_the_backup() {
+    (0..6).for_each(|seed| _ = hence_sim::run_focused(hence_sim::Focus::Backups, seed, false).unwrap());
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     assert_eq!(hence_sim::run(8, false), hence_sim::run(8, false));
 }

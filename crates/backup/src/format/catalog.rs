@@ -10,7 +10,7 @@ use hence_wire::message::invoke::Bundle;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{BackupId, Encoding, Link, Object};
+use super::{BackupId, Encoding, Link, Object, Sealed};
 
 const COMMITS_A_FOLDER: u64 = 10_000;
 
@@ -23,6 +23,11 @@ pub struct Label {
 }
 
 impl Label {
+    /// As it is stored.
+    pub fn sealed(&self) -> Sealed {
+        self.seal_as(self.backup, Label::FOLDER.into())
+    }
+
     /// Tells a cluster from every other, and from those that are restored from it. It gives no secret away.
     pub fn cluster_of(map: &Map) -> u64 {
         u64::from_le_bytes(blake3::derive_key("hence backup", &map.secret).as_chunks().0[0])

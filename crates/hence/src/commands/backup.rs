@@ -116,7 +116,7 @@ fn claim(path: &Path, map: &Map) -> Result<Label> {
         ensure!(names.iter().all(|name| name == "lost+found"), "it is not empty, and holds no backup");
         let label = Label { backup: BackupId(crate::random_seed()), cluster: Label::cluster_of(map) };
         folder.make()?;
-        folder.create(Label::FOLDER, &label.seal_as(label.backup, Label::FOLDER.into()).bytes)?;
+        folder.create(Label::FOLDER, &label.sealed().bytes)?;
         label
     };
     ensure!(label.cluster == Label::cluster_of(map), "it holds the backup of another cluster");

@@ -3,6 +3,7 @@
 //! [`values`] shows that each run read exactly the records in its view. The others can then speak
 //! of sets of records instead of values: what a run saw, what a client knew, what a record depends on.
 
+mod backups;
 mod barriers;
 mod causality;
 mod closed_times;
@@ -19,6 +20,7 @@ mod values;
 
 use crate::Failure;
 use crate::history::History;
+pub use backups::check as backup;
 use model::Model;
 
 type Verdict = Result<(), String>;

@@ -3,6 +3,7 @@
 //! This stands where the `hence` program stands in production: it starts roles and does nothing for
 //! them. Computer `n` is in zone `n % ZONES`.
 
+mod backups;
 mod clocks;
 mod disks;
 mod executors;
@@ -29,6 +30,8 @@ use crate::Focus;
 use crate::history::History;
 use crate::plan::Plan;
 use crate::workload::Response;
+use backups::BackupFolder;
+pub use backups::Condition;
 pub use clocks::Clocks;
 pub use disks::{Disks, DisksImage, Reach};
 use executors::Executors;
@@ -79,6 +82,7 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub history: Rc<RefCell<History>>,
     pub clocks: Clocks,
+    pub backup_folder: std::sync::Arc<BackupFolder>,
     /// The hosts whose wall clocks missed the last jump. They catch up when the faults end.
     lagging: Vec<Host>,
     plan: Plan,
@@ -122,6 +126,7 @@ impl Cluster {
             nodes,
             history,
             clocks: Clocks::RIGHT,
+            backup_folder: Default::default(),
             lagging: Vec::new(),
             plan,
             registry,
@@ -208,6 +213,7 @@ impl Cluster {
                 Role::Agent => world.start(host, address, self.executors.agent(index, identity, address)),
             }
         }
+        self.start_writer(index);
         self.set_pace(index, None);
     }
 
@@ -250,6 +256,7 @@ impl Cluster {
     pub fn heal(&mut self) {
         self.world.heal();
         self.let_clocks_catch_up();
+        self.backup_folder.set(Condition::Sound);
         self.restore_registry();
         self.disks().for_each(Disks::add_room);
         self.disks().for_each(Disks::mend_reads);
@@ -338,7 +345,7 @@ impl Node {
     }
 }
 
-/// Ports tell roles apart in a trace: 1 gateway, 2 relay, 3 ledger, 4 store, 5 controller, 6 agent, 7 cache.
+/// Ports tell roles apart in a trace: 1 gateway, 2 relay, 3 ledger, 4 store, 5 controller, 6 agent, 7 cache, 8 backup.
 fn lay_out(plan: &Plan, world: &mut World) -> Vec<Node> {
     let control = &[Role::Controller, Role::Agent, Role::Cache][..];
     let (relays, storage): (_, &[Role]) = if plan.separate_relays > 0 {

@@ -1,5 +1,6 @@
 //! What an operator does to a running cluster.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use hence_causal::{LedgerId, Time, View};
@@ -60,6 +61,11 @@ impl Cluster {
             || hence_runtime::Runtime::load(APP, &bundle, LIMITS).expect("the app loads").manifest().clone();
         let manifest = MANIFEST.get_or_init(load).clone();
         self.edit(Edit::Deploy { app: APP.into(), bundle, manifest, allow_loss: Vec::new() })
+    }
+
+    /// The number of each deploy so far.
+    pub fn deployed_code(&self) -> BTreeMap<map::CodeId, u32> {
+        (1..=self.deploys).map(|number| (hence_control::code_id(&workload::bundle(number)), number)).collect()
     }
 
     /// From a minimum of zero, the last executor goes within a pause between requests.

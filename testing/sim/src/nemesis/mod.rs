@@ -5,6 +5,7 @@
 //! bounded is lost data: only the round's *victims*, which are two computers or one zone, may lose
 //! their disks or never come back. The next round picks others, once the cluster is whole again.
 
+mod backups;
 mod clocks;
 mod network;
 mod processes;
@@ -18,7 +19,7 @@ use std::time::Duration;
 use hence_simnet::{Host, Random};
 
 use crate::Focus;
-use crate::cluster::{Cluster, Disks, DisksImage};
+use crate::cluster::{Cluster, Condition, Disks, DisksImage};
 use crate::plan::Plan;
 pub use trials::{begin_trial, stop_all_but_some};
 pub use victims::choose as choose_victims;
@@ -89,6 +90,8 @@ enum Action {
     Hasten(Vec<(Host, Host)>),
     Flap { side: Vec<Host>, times: u32 },
     RegistryUp,
+    MendBackup,
+    StartBackup,
     CorrectClocks,
 }
 
@@ -134,6 +137,9 @@ impl Nemesis {
         if plan.focus == Focus::LedgerReads {
             kinds.truncate(random.pick(&[0, 1, 3, 6]));
             kinds.extend([("ledgers' read errors", Nemesis::fail_ledger_reads as Fault); 2]);
+        }
+        if plan.backup.is_some() {
+            kinds.extend(backups::kinds(&mut random));
         }
         let victims = victims::choose(&mut random, cluster);
         let names: Vec<&str> = kinds.iter().map(|(name, _)| *name).collect();
@@ -217,6 +223,8 @@ impl Nemesis {
                     .for_each(|(from, to)| cluster.world.set_delay(from, to, self.delay.clone())),
                 Action::Flap { side, times } => self.flap(side, times, cluster),
                 Action::RegistryUp => cluster.restore_registry(),
+                Action::MendBackup => cluster.backup_folder.set(Condition::Sound),
+                Action::StartBackup => _ = cluster.start_backup(),
                 Action::CorrectClocks => cluster.set_all_clocks(0, true),
             }
         }

@@ -131,7 +131,7 @@ impl Nemesis {
         if self.spares_other_ledgers && keeps_ledgers { self.victim(cluster) } else { Some(node) }
     }
 
-    fn freeze(&mut self, hosts: Vec<Host>, cluster: &mut Cluster) {
+    pub(super) fn freeze(&mut self, hosts: Vec<Host>, cluster: &mut Cluster) {
         let length = self.length();
         for host in hosts {
             cluster.world.pause(host);

@@ -1,0 +1,107 @@
+//! The continuous backup: its folder, which can fail, and the operator's commands for it.
+
+use std::io::{self, ErrorKind};
+use std::sync::Mutex;
+
+use hence_backup::Writer;
+use hence_backup::format::{BackupId, Label};
+use hence_backup::storage::{Memory, Storage};
+use hence_simnet::Random;
+use hence_wire::backup::Target;
+use hence_wire::map::Role;
+use hence_wire::message::admin::Edit;
+
+use super::Cluster;
+
+const WRITER_PORT: u16 = 8;
+
+/// How the backup's storage behaves.
+#[derive(Default)]
+pub enum Condition {
+    #[default]
+    Sound,
+    /// It looks like an empty folder.
+    Unmounted,
+    Full,
+    /// One call in so many fails, and may have taken effect all the same. To the backup, that is a crash at that point.
+    Flaky(usize, Random),
+}
+
+/// The backup's folder, which all writers share.
+#[derive(Default)]
+pub struct BackupFolder {
+    pub files: Memory,
+    condition: Mutex<Condition>,
+}
+
+impl BackupFolder {
+    pub fn set(&self, condition: Condition) {
+        *self.condition.lock().expect("there is one thread") = condition;
+    }
+
+    fn call<T>(&self, needs_room: bool, call: impl FnOnce(&Memory) -> io::Result<T>) -> io::Result<T> {
+        match &mut *self.condition.lock().expect("there is one thread") {
+            Condition::Unmounted => {
+                assert!(!needs_room, "the backup is written where its volume is not mounted");
+                call(&Memory::default())
+            }
+            Condition::Full if needs_room => Err(ErrorKind::StorageFull.into()),
+            Condition::Flaky(odds, random) => match random.below(2 * *odds) {
+                0 => Err(ErrorKind::TimedOut.into()),
+                1 => call(&self.files).and(Err(ErrorKind::TimedOut.into())),
+                _ => call(&self.files),
+            },
+            _ => call(&self.files),
+        }
+    }
+}
+
+impl Storage for BackupFolder {
+    fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.call(true, |files| files.create(name, bytes))
+    }
+
+    fn read(&self, name: &str) -> io::Result<Vec<u8>> {
+        self.call(false, |files| files.read(name))
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.call(false, |files| files.list(folder))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.call(false, |files| files.remove(name))
+    }
+}
+
+impl Cluster {
+    /// Starts the writer beside a node's controller, if it has one and the plan has a backup.
+    pub(super) fn start_writer(&mut self, index: usize) -> Option<()> {
+        let (node, folder) = (&self.nodes[index], self.backup_folder.clone());
+        let (&controller, (_, tuning)) = node.roles.get(&Role::Controller).zip(self.plan.backup.as_ref())?;
+        let writer = Writer::new(node.id?, controller, Box::new(move |_| folder.clone()), *tuning);
+        self.world.start(node.host, node.host.address(WRITER_PORT), writer);
+        Some(())
+    }
+
+    /// The node whose writer is at work.
+    pub fn writing_node(&self) -> Option<usize> {
+        self.nodes.iter().position(|node| {
+            self.world.inspect(node.host.address(WRITER_PORT)).is_some_and(Writer::is_writing)
+        })
+    }
+
+    /// Does what `hence backup start` does, but for the waiting.
+    pub fn start_backup(&mut self) -> Option<()> {
+        let (target, _) = self.plan.backup.clone()?;
+        let label =
+            Label { backup: BackupId(target.label), cluster: Label::cluster_of(&self.map()) }.sealed();
+        self.backup_folder.files.objects().insert(label.link.name, label.bytes);
+        let id = self.world.random().bits();
+        self.edit(Edit::Backup(Some(Target { id, ..target })))
+    }
+
+    pub fn stop_backup(&mut self) -> Option<()> {
+        self.edit(Edit::Backup(None))
+    }
+}
