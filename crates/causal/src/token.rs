@@ -27,6 +27,8 @@ pub struct Session {
     pub view: View,
     /// The part of that which its client has surely seen, however many references that takes.
     pub seen: View,
+    /// It may also have seen any record up to here, as references to those were traded.
+    pub maybe_seen: Time,
 }
 
 /// Signs and checks tokens. A forged one could name a time that never comes.
@@ -50,7 +52,7 @@ impl Signer {
 
     /// One token in place of the comma-separated ones in a header.
     pub fn join(&self, header: &[u8]) -> Result<String, BadToken> {
-        let (Session { view, seen }, mut token) = (self.read(header)?, String::new());
+        let (Session { view, seen, .. }, mut token) = (self.read(header)?, String::new());
         self.write(&view, seen.snapshot(), &mut token);
         Ok(token)
     }
@@ -79,9 +81,10 @@ impl Signer {
         let wanted = if crate::rules::holds(13) { usize::MAX } else { 1 };
         for token in header.rsplit(|&byte| byte == b',').take(wanted).map(<[u8]>::trim_ascii) {
             if !token.is_empty() {
-                let Session { view, seen } = self.read_one(token)?;
+                let Session { view, seen, maybe_seen } = self.read_one(token)?;
                 session.view.join(&view);
                 session.seen.unite(&seen);
+                session.maybe_seen = session.maybe_seen.max(maybe_seen);
             }
         }
         Ok(session)
@@ -108,7 +111,7 @@ impl Signer {
             view.keep_references(0);
             seen = View::at(first);
         }
-        Ok(Session { view, seen })
+        Ok(Session { maybe_seen: view.snapshot(), view, seen })
     }
 }
 
@@ -142,7 +145,7 @@ mod tests {
                 joined = signer.join(format!("{joined},{}", signed(1, view)).as_bytes()).unwrap();
             }
             for token in [joined, signed(1, &union)] {
-                let Session { view, seen } = signer.read(token.as_bytes()).unwrap();
+                let Session { view, seen, .. } = signer.read(token.as_bytes()).unwrap();
                 prop_assert!(token.len() <= 256 && view.holds_all_of(&union) && union.holds_all_of(&seen));
                 prop_assert_eq!((seen.snapshot(), seen.references()), (union.snapshot(), view.references()));
             }

@@ -9,6 +9,8 @@ use hence_wire::message::invoke::IdempotencyKey;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use crate::canonical;
+
 const YEAR_2100_MILLIS: u64 = 4_102_444_800_000;
 
 fn hash(parts: &[&[u8]]) -> u128 {
@@ -27,7 +29,12 @@ pub fn claim(app: &str, key: &IdempotencyKey, guard: Option<u128>, function: &st
         ),
         IdempotencyKey::Gateway { nonce, floor } => (*nonce, Issued::After(*floor)),
     };
-    Claim { key, fingerprint: hash(&[function.as_bytes(), arguments.as_bytes()]) as u64, issued }
+    Claim { key, fingerprint: hash(&[b"", function.as_bytes(), &canonical::form(arguments)]) as u64, issued }
+}
+
+/// The fingerprint in receipts that were saved before arguments were compared by value. It has no empty first part.
+pub fn fingerprint_as_spelt(function: &str, arguments: &str) -> u64 {
+    hash(&[function.as_bytes(), arguments.as_bytes()]) as u64
 }
 
 /// Names a guard within an app. Arguments that JavaScript reads as equal give the same name, however

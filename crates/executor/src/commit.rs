@@ -11,12 +11,13 @@ use std::time::Duration;
 use hence_causal::{Stamp, Time, View, rules};
 use hence_lattice::{Family, Op, Origin, Record, Write};
 use hence_wire::flow::{Resource, Wait};
-use hence_wire::message::append::{Append, Attempt, Issued, Verdict};
+use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
 use hence_wire::message::invoke::{Answer, Invoke, Outcome, Refusal};
 use hence_wire::message::span::Activity;
 use hence_wire::{Address, Io, Moment, Peer, Table, codec};
 
 use crate::job::{JobId, RootKind, Stage};
+use crate::old_tokens;
 use crate::{Executor, claim};
 
 const SOON: Duration = Duration::from_millis(10);
@@ -56,17 +57,24 @@ impl Executor {
             "a function that threw has writes"
         );
         let now = io.now();
-        let attempt = Arc::new(Attempt {
+        // An earlier attempt's outcome stands even so.
+        let is_undecided = writes.iter().any(old_tokens::is_undecided);
+        let attempt = Attempt {
             claim: claim::claim(&self.app, key, job.scope.guard, &job.root.function, &job.root.arguments),
             guard: job.scope.guard.map(|guard| claim::app_guard(&self.app, guard)),
             view: job.scope.view.clone(),
             barrier: job.run.barrier && matches!(outcome, Outcome::Returned(_)),
-            only_asks: retired.is_some(),
+            only_asks: retired.is_some() || is_undecided,
             rerun_within: Attempt::time_to_rerun(now.since(job.since), job.deadline.since(now))
                 .filter(|_| job.scope.guard.is_some()),
-            writes,
+            writes: if is_undecided { Vec::new() } else { writes },
             outcome,
-        });
+        };
+        self.begin_attempt(id, attempt, io);
+    }
+
+    fn begin_attempt(&mut self, id: JobId, attempt: Attempt, io: &mut dyn Io) {
+        let (now, attempt) = (io.now(), Arc::new(attempt));
         // A new name for each attempt, so that a late verdict on an earlier one is not taken for its.
         let renamed = self.work.new_id();
         let Some(mut job) = self.work.jobs.remove(&id) else { return };
@@ -204,8 +212,25 @@ impl Executor {
                 return (*leader, *sent_to, *again, job.since) = (None, None, io.now() + SOON, io.now());
             }
             Verdict::Held => return self.refuse(id, Refusal::Unavailable, io),
-            Verdict::KeyReused => return self.refuse(id, Refusal::KeyReused, io),
-            Verdict::NoReceipt => return self.refuse(id, Refusal::NoReceipt, io),
+            Verdict::KeyReused | Verdict::NoReceipt => {
+                let fingerprint = claim::fingerprint_as_spelt(&job.root.function, &job.root.arguments);
+                let refusal = match (verdict, attempt.claim.fingerprint == fingerprint) {
+                    (Verdict::KeyReused, false) => {
+                        let claim = Claim { fingerprint, ..attempt.claim };
+                        let question =
+                            Attempt { claim, only_asks: true, writes: Vec::new(), ..Attempt::clone(attempt) };
+                        return self.begin_attempt(id, question, io);
+                    }
+                    (Verdict::KeyReused, true) => Refusal::KeyReused,
+                    // The receipt has just expired.
+                    (_, true) => Refusal::Unavailable,
+                    _ if matches!(job.root.kind, RootKind::Request { retired: Some(_), .. }) => {
+                        Refusal::NoReceipt
+                    }
+                    _ => Refusal::TokenTooOld,
+                };
+                return self.refuse(id, refusal, io);
+            }
             Verdict::StorageFull => return self.refuse(id, Refusal::StorageFull, io),
             Verdict::KeyExpired if matches!(attempt.claim.issued, Issued::Dated(_)) => {
                 return self.refuse(id, Refusal::KeyExpired, io);

@@ -17,6 +17,7 @@ mod admission;
 mod cache_link;
 mod call_count;
 mod callees;
+mod canonical;
 mod claim;
 mod commit;
 mod cut_off;

@@ -4,8 +4,11 @@
 //! single one out (rule 8). The remove looks at the member's inserts instead, and covers a plain snapshot: the highest
 //! in which the token has seen them all. Writes cannot wait, so a call that lacks them runs again once they have come.
 //! If it may not, it covers just the token's snapshot.
+//!
+//! A token may also have lost references, so that it cannot tell whether its client saw some records. If a remove, or a put to
+//! versions, meets one of those, it is **undecided**, and its request is refused.
 
-use hence_causal::{View, rules};
+use hence_causal::{Time, View, rules};
 use hence_lattice::{Adds, Key, Op, Selector, Tag, Value, Write};
 use hence_wire::SecretTable;
 use hence_wire::message::read::Want;
@@ -19,11 +22,10 @@ pub struct Inserts(SecretTable<Want, Option<Option<Adds>>>);
 
 impl Inserts {
     pub fn note(&mut self, want: &Want, value: &Value) {
-        if let (Selector::Element(member), Value::Set(members)) = (&want.selector, value)
-            && value.answers(&want.selector)
+        if value.answers(&want.selector)
             && let Some(adds) = self.0.get_mut(want)
         {
-            *adds = Some(members.element(member));
+            *adds = Some(inserts(value, &want.selector));
         }
     }
 
@@ -32,18 +34,42 @@ impl Inserts {
     }
 }
 
+/// The stamps that a write with `onlySeen` may overrule.
+fn inserts(value: &Value, selector: &Selector) -> Option<Adds> {
+    match (value, selector) {
+        (Value::Set(members), Selector::Element(member)) => members.element(member),
+        (Value::Versions(versions), _) => Some(versions.stamps().collect()),
+        _ => None,
+    }
+}
+
+/// The mark is in the write, so that it comes back from a callee with that, or is dropped with it.
+pub fn is_undecided(write: &Write) -> bool {
+    write.op.seen().is_some_and(|seen| seen.snapshot() == Time::MAX)
+}
+
 impl Work {
     /// If this is such a remove, trades its references for a snapshot that covers no more of the member's inserts.
     pub(crate) fn settle_old_references(&mut self, call_id: CallId, write: &mut Write) {
-        let (Op::RemoveSeen(member, seen), [id]) = (&mut write.op, &write.ids[..]) else { return };
+        let (member, seen, id) = match (&mut write.op, &write.ids[..]) {
+            (Op::RemoveSeen(member, seen), [id]) => (Some(&*member), seen, id),
+            (Op::ReviseSeen(_, seen), [id]) => (None, seen, id),
+            _ => return,
+        };
         let Some(call) = self.calls.get_mut(&call_id) else { return };
         let Some(job) = self.jobs.get_mut(&call.job) else { return };
         let (run, snapshot) = (&mut job.run, job.scope.view.snapshot());
-        if seen.references().is_empty() || seen.snapshot() >= run.distinct_since || !rules::holds(8) {
+        let is_old = member.is_some()
+            && !seen.references().is_empty()
+            && seen.snapshot() < run.distinct_since
+            && rules::holds(8);
+        let maybe_seen = job.scope.maybe_seen;
+        let mut is_undecided = maybe_seen > seen.snapshot();
+        if !is_old && !is_undecided {
             return;
         }
         let name = (Tag::of(write.family, id), write.family, id.as_str());
-        let selector = Selector::Element(member.clone());
+        let selector = member.cloned().map_or(Selector::Whole, Selector::Element);
         let cached = self.cache.value(name, snapshot, Some(std::slice::from_ref(&selector)));
         let known = [cached.as_ref(), run.fetched.get(name).map(|(value, _)| value)]
             .into_iter()
@@ -51,12 +77,15 @@ impl Work {
             .find(|it| it.answers(&selector));
         let want = Want { key: Key { family: write.family, id: id.clone() }, selector };
         let adds = match known {
-            Some(Value::Set(members)) => Some(members.element(member)),
-            _ => run.inserts.0.entry(want.clone()).or_default().clone(),
+            Some(value) => Some(inserts(value, &want.selector)),
+            None => run.inserts.0.entry(want.clone()).or_default().clone(),
         };
         let mut through = seen.snapshot();
         if let Some(adds) = adds {
-            through = adds.map_or(through, |adds| adds.seen_through(seen, snapshot));
+            let adds = adds.unwrap_or_default();
+            through = adds.seen_through(seen, snapshot);
+            is_undecided &=
+                adds.stamps().iter().any(|&stamp| stamp.time() <= maybe_seen && !seen.contains(stamp));
         } else if call.reruns.discount_run() {
             run.wants.add(call_id, want);
             if run.missing.last() != Some(&call_id) {
@@ -64,6 +93,10 @@ impl Work {
                 self.missed.push(call.job);
             }
         }
-        **seen = View::at(through);
+        if is_undecided {
+            **seen = View::at(Time::MAX);
+        } else if is_old {
+            **seen = View::at(through);
+        }
     }
 }

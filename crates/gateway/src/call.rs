@@ -133,7 +133,8 @@ impl Directory {
         let arguments = check_arguments(call.arguments)?;
         // Rule 68: a join may hold records that none of the tokens does, which the client has not seen.
         let session = call.session.unwrap_or("").as_bytes();
-        let Session { view: token, seen } = self.signer.read(session).map_err(|_| Problem::BadToken)?;
+        let Session { view: token, seen, maybe_seen } =
+            self.signer.read(session).map_err(|_| Problem::BadToken)?;
         let request = Request {
             id: 0,
             app: name.clone(),
@@ -141,6 +142,7 @@ impl Directory {
             function: call.function.into(),
             arguments,
             seen: if is_mutation { seen } else { View::default() },
+            maybe_seen: if is_mutation { maybe_seen } else { Time::ZERO },
             token,
             key: is_mutation.then(|| match call.key {
                 Some(key) => IdempotencyKey::Client { key: key.into(), sent: Time::ZERO },

@@ -9,6 +9,7 @@ pub enum Problem {
     BadRequest(&'static str),
     BadJson(String),
     BadToken,
+    TokenTooOld,
     /// With the cluster's date, by which the client can date its next keys. It is zero if unknown.
     KeyFromFuture(Time),
     Unauthorized,
@@ -86,6 +87,7 @@ impl Problem {
             BadRequest(why) => (400, "bad_request", why),
             BadJson(why) => (400, "bad_json", why),
             BadToken => (400, "bad_token", "Hence-Session holds a token that this cluster did not issue"),
+            TokenTooOld => (400, "token_too_old", "the token cannot tell what a write with onlySeen should overrule: read again, and send the new token"),
             KeyFromFuture(_) => (400, "key_from_future", "the idempotency key's time is far ahead: check the client's clock"),
             Unauthorized => (401, "unauthorized", "send `Authorization: Bearer KEY`, with a key from `hence key APP`"),
             Forbidden => (403, "forbidden", "this key is not for that app"),

@@ -29,6 +29,10 @@ impl Versions {
         puts.push((origin.stamp, value));
     }
 
+    pub fn stamps(&self) -> impl Iterator<Item = Stamp> {
+        self.0.iter().map(|(stamp, _)| *stamp)
+    }
+
     pub fn values(&self) -> impl ExactSizeIterator<Item = &Json> + Clone {
         self.0.iter().map(|(_, value)| value)
     }

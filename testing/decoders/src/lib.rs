@@ -83,7 +83,10 @@ fn token(input: &[u8]) {
     stamps.for_each(|stamp| view.include(stamp));
     signer.sign(&view, &mut token);
     assert!(token.len() <= 256);
-    assert_eq!(signer.read(token.as_bytes()), Ok(Session { view: view.clone(), seen: view }));
+    assert_eq!(
+        signer.read(token.as_bytes()),
+        Ok(Session { view: view.clone(), maybe_seen: view.snapshot(), seen: view })
+    );
 }
 
 /// Whatever is taken for a message can be passed on.

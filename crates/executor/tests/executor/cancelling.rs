@@ -25,6 +25,7 @@ fn in_the_middle(io: &mut Outbox) -> (Executor, Peer, u64) {
             code: CODE,
             view: View::at(FRONTIER),
             seen: View::default(),
+            maybe_seen: Default::default(),
             now: FRONTIER,
             guard: None,
             roster: 1,

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_causal::{MAX_REFERENCES, Signer, Stamp, Time, View};
+use hence_causal::{MAX_REFERENCES, Session, Signer, Stamp, Time, View};
 use hence_executor::Executor;
 use hence_lattice::{Adds, Elements, Origin, Record, Value};
 use hence_runtime::Limits;
 use hence_wire::message::append::{Append, Attempt, Verdict};
-use hence_wire::message::invoke::{Call, IdempotencyKey, Invoke, Request, Scope};
+use hence_wire::message::invoke::{Call, IdempotencyKey, Invoke, Refusal, Request, Scope};
 use hence_wire::message::miss::Miss;
 use hence_wire::message::read::Unable;
 use hence_wire::message::watch::Directory;
@@ -16,7 +16,9 @@ use hence_wire::{Machine, Peer, Settings};
 
 use crate::rig::{CALLER, CODE, Outbox, address, query, start};
 
-const APP: &str = "import { mutation, register, set } from 'hence';
+const APP: &str = "import { mutation, register, set, versions } from 'hence';
+    const drafts = versions('drafts');
+    export const revise = mutation((ctx) => drafts.put(ctx, 'post', 2, { onlySeen: true }));
     const hidden = set('hidden');
     export const unhide = mutation((ctx) => hidden.remove(ctx, 'post', 'eve', { onlySeen: true }));
     export const unhideAny = mutation((ctx) => hidden.remove(ctx, ctx.uuid(), 'eve', { onlySeen: true }));
@@ -70,7 +72,16 @@ fn removes(function: &str, seen: View, age: Duration, settings: Settings, adds: 
         app: "app".into(),
         function: function.into(),
         arguments: "{}".into(),
-        scope: Scope { code: CODE, view, seen, now: Time::ZERO, guard: None, roster: 1, traced: false },
+        scope: Scope {
+            code: CODE,
+            view,
+            seen,
+            maybe_seen: Default::default(),
+            now: Time::ZERO,
+            guard: None,
+            roster: 1,
+            traced: false,
+        },
         writes: Vec::new(),
         depth: 1,
         may_write: true,
@@ -163,13 +174,59 @@ fn callees_that_read_and_remove_from_another_set_in_each_run_still_end() {
 /// `token()` as a build from before rule 161 signed it.
 const OLD_TOKEN: &str = "AQAAAAAAD0JAAAAAAQyOAADgBwCDm8mohb1UqKE";
 
-/// The token and the stored add are those of the next test, in which the add stands for another too.
+/// The attempt of a request with these tokens, if the member's inserts, or the puts, are these. It comes with its id.
+fn attempt_with(header: &str, function: &str, adds: &Adds, io: &mut Outbox) -> (Executor, u64, Arc<Attempt>) {
+    let mut executor = start(APP, Limits::default(), io);
+    let Session { seen, maybe_seen, .. } = Signer::new(&[1; 32]).read(header.as_bytes()).unwrap();
+    let key = Some(IdempotencyKey::Client { key: "k".into(), sent: Time::ZERO });
+    let request =
+        Request { key, token: View::at(Time::from_millis(2000)), seen, maybe_seen, ..query(1, function) };
+    executor.receive(CALLER, Invoke::Request(request).into(), io);
+    executor.poll(io);
+    let directory = Directory { ledgers: vec![vec![address(20)]], ..Directory::default() };
+    executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(directory)).into(), io);
+    io.now = io.now + Duration::from_millis(25);
+    while executor.poll(io) == io.now {}
+    let Some((server, Miss::Read { id, .. })) = io.misses.pop() else { panic!("nothing was read") };
+    let value = match function {
+        "revise" => Value::Versions(adds.stamps().iter().map(|&stamp| (stamp, "1".into())).collect()),
+        _ => Value::Set(Arc::new(Elements::one("eve", Some(adds.clone())))),
+    };
+    executor.receive(
+        server,
+        Miss::Filled { id, values: Ok(vec![Some(value)]), timing: Default::default() }.into(),
+        io,
+    );
+    while executor.poll(io) == io.now {}
+    let Some(Append::Submit { id, attempt, .. }) = io.appends.pop() else { panic!("nothing was submitted") };
+    (executor, id, attempt)
+}
+
 #[test]
-#[should_panic(expected = "its own add was left")]
-fn known_issue_a_token_from_before_the_upgrade_leaves_its_sessions_last_add() {
-    let seen = Signer::new(&[1; 32]).read(OLD_TOKEN.as_bytes()).unwrap().seen;
-    let covered = covered_by("unhide", seen, Duration::from_secs(3600), Settings::default(), &adds(&[1100]));
-    assert!(covered.contains(Stamp::new(Time::from_millis(1100), 0)), "its own add was left");
+fn a_token_that_cannot_tell_whether_it_saw_a_write_is_refused_unless_its_key_has_an_outcome() {
+    let traded = Signer::new(&[1; 32]).join(OLD_TOKEN.as_bytes()).unwrap();
+    for (header, function) in [(OLD_TOKEN, "unhide"), (OLD_TOKEN, "revise"), (&traded, "unhide")] {
+        for has_receipt in [false, true] {
+            let io = &mut Outbox::default();
+            let (mut executor, id, attempt) = attempt_with(header, function, &adds(&[1100]), io);
+            assert!(attempt.only_asks && attempt.writes.is_empty());
+            let earlier =
+                Verdict::Earlier { outcome: attempt.outcome.clone(), token: token(), barrier: None };
+            let verdict = if has_receipt { earlier } else { Verdict::NoReceipt };
+            let judged = Append::Verdict { id, verdict, commit_time: Duration::ZERO };
+            executor.receive(Peer::At(address(20)), judged.into(), io);
+            let [(_, Invoke::Reply { reply, .. })] = &io.sent[..] else { panic!("{:?}", io.sent) };
+            assert_eq!(reply.as_ref().err(), (!has_receipt).then_some(&Refusal::TokenTooOld));
+        }
+    }
+}
+
+#[test]
+fn such_a_token_serves_for_writes_that_it_can_tell_about() {
+    for function in ["unhide", "revise"] {
+        let (.., attempt) = attempt_with(OLD_TOKEN, function, &adds(&[900, 1200]), &mut Outbox::default());
+        assert_eq!(attempt.writes[0].op.seen(), Some(&View::at(token().snapshot())));
+    }
 }
 
 #[test]

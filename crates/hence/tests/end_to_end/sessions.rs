@@ -40,6 +40,8 @@ fn every_attempt_with_a_key_gets_the_first_outcome() {
             "{attempts:?}"
         );
 
+        let respelt = format!("{{ \"\\u0069d\": {key:?} }}\n");
+        assert_eq!(client.post("gamble", Some(&key), respelt.as_bytes()).unwrap().ok(), *first);
         let reused = client.send("gamble", &key, json!({"id": "another"}));
         assert_eq!((reused.status, &reused.body["code"]), (409, &json!("key_reused")));
     }

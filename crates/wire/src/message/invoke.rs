@@ -72,6 +72,8 @@ pub struct Request {
     pub token: View,
     /// For a mutation: the session's token just as the client sent it (rule 19).
     pub seen: View,
+    /// Up to this time, the token cannot tell that its client has not seen a record.
+    pub maybe_seen: Time,
     /// A mutation has one, and a query has none.
     pub key: Option<IdempotencyKey>,
     /// The code no longer exports this mutation. Nothing is run, and the answer is the key's receipt.
@@ -162,6 +164,8 @@ pub enum Refusal {
     DateUnchecked,
     /// The request is for a retired mutation, and its key has no outcome.
     NoReceipt,
+    /// A write with `onlySeen` cannot tell what the client had seen, and the key has no outcome.
+    TokenTooOld,
     /// The cluster has no room for the request's writes.
     StorageFull,
     /// There is no room for the request now. It is to wait at its gateway.
@@ -177,7 +181,16 @@ impl Refusal {
     /// Whether it says that the attempt has applied nothing, and never will.
     pub fn is_final(self) -> bool {
         use Refusal::*;
-        matches!(self, KeyReused | KeyExpired | KeyFromFuture | DateUnchecked | StorageFull | Overloaded(_))
+        matches!(
+            self,
+            KeyReused
+                | KeyExpired
+                | KeyFromFuture
+                | DateUnchecked
+                | TokenTooOld
+                | StorageFull
+                | Overloaded(_)
+        )
     }
 }
 
@@ -204,6 +217,8 @@ pub struct Scope {
     pub view: View,
     /// The part of the view that the client's own token holds. Nothing ever raises it (rule 19).
     pub seen: View,
+    /// Up to this time, the token cannot tell that its client has not seen a record.
+    pub maybe_seen: Time,
     /// For `ctx.now()`.
     pub now: Time,
     pub guard: Option<u128>,

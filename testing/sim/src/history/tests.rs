@@ -48,6 +48,7 @@ fn sent(sends: &[(View, u16)]) -> History {
         });
         history.sends.push(Send { request: 0, at, answers_before: send, tokens: vec![send] });
         let request = invoke::Request {
+            maybe_seen: Default::default(),
             id: send as u64,
             app: "steps".into(),
             code: CodeId(0),

@@ -164,6 +164,7 @@ impl Workload {
         };
         let may_be_forgotten =
             self.habits.keys_expire || self.receipts_lost.is_some_and(|lost| made <= lost || *reuses_key);
+        let is_traded = |&answer: &usize| history.answers[answer].token != history.answers[answer].seen;
         match response {
             Ok((outcome, token)) => return self.answered(send, outcome, token, now, history),
             Err(429 | 500..) => {
@@ -173,6 +174,8 @@ impl Workload {
             // Once a receipt is lost, the request that reuses its key may take it.
             Err(409) if *reuses_key || Some(made) <= self.receipts_lost => {}
             Err(400) if *reuses_key && is_dated && self.receipts_lost.is_some() => {}
+            // Such a token may not be able to tell what a write with `onlySeen` is to overrule.
+            Err(400) if history.sends[send].tokens.iter().any(is_traded) && !had_receipt() => {}
             Err(410) if is_dated && may_be_forgotten => {}
             Err(400 | 410)
                 if is_dated && self.clocks.excuse_a_refusal(made) && (may_be_forgotten || !had_receipt()) => {
@@ -186,7 +189,7 @@ impl Workload {
         let request = history.sends[send].request;
         let open = self.open.remove(&request);
         let run = RunId::of(&outcome).filter(|run| run.request == request);
-        let (Some(run), Ok(hence_causal::Session { view: token, seen }), ..=256) =
+        let (Some(run), Ok(hence_causal::Session { view: token, seen, .. }), ..=256) =
             (run, self.signer.read(text.as_bytes()), text.len())
         else {
             return history.complaints.push(format!("request {request} got {outcome:?}, {text:?} at {at:?}"));
