@@ -77,7 +77,9 @@ pub fn may_be_forgotten(issued: Issued, horizon: &Horizon, retention: &Retention
         && match issued {
             Issued::Unknown => false,
             Issued::After(floor) => floor < horizon.forgotten,
-            Issued::Dated(date) => horizon.dates.contains(date),
+            Issued::Dated(date) => {
+                horizon.dates.contains(date) || Some(date) <= cx.map.settings.keys_expired_through
+            }
             Issued::Undated { sent } => {
                 let delay = retention.allowed_delay(sent, horizon, cx);
                 let is_late = horizon.forgotten > Time::ZERO && sent + delay < cx.time();

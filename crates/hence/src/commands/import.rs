@@ -19,6 +19,7 @@ use hence_wire::import::{ImportEdit, Phase};
 use hence_wire::message::admin::Edit;
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 
+use super::export_date::ExportDate;
 use crate::cluster::{Cluster, app_named, forgotten_import};
 use crate::terminal::{print, spinner};
 
@@ -97,6 +98,7 @@ impl Import {
         let threads = self.threads.map_or(cores.min(8), |threads| threads as usize);
         let (read, began) = (Arc::new(Counts::default()), Instant::now());
         let mut progress = Progress { bar: spinner("Importing"), read: &read, total_bytes, shown: began };
+        let export = Arc::new(ExportDate::default());
         let input = |waker| Files {
             paths: self.files.into(),
             may_read: true,
@@ -104,6 +106,7 @@ impl Import {
             threads,
             waker,
             read: read.clone(),
+            export: export.clone(),
             parsed: Vec::new(),
             taken: 0,
         };
@@ -111,9 +114,12 @@ impl Import {
             |waker| Importer::new(map, request, input(waker)),
             |importer| {
                 progress.show(|| importer.activity());
-                importer.outcome().map(|outcome| (outcome, importer.unused_import()))
+                if let Err(error) = export.expire_keys(cluster) {
+                    return Some(Err(error));
+                }
+                importer.outcome().map(|outcome| Ok((outcome, importer.unused_import())))
             },
-        )?;
+        )??;
         drop(progress);
 
         match (outcome, unused.filter(|_| parts == 1)) {
@@ -229,6 +235,7 @@ struct Files {
     threads: usize,
     waker: hence_net::Waker,
     read: Arc<Counts>,
+    export: Arc<ExportDate>,
     /// What each parser has made. Dropping these ends the threads.
     parsed: Vec<Receiver<Result<Batch, String>>>,
     taken: usize,
@@ -252,9 +259,10 @@ impl Input for Files {
         self.taken = 0;
         let start_parser = |_| {
             let ((give, texts), (deliver, batches)) = (sync_channel(1), sync_channel(1));
-            let (schema, waker) = (schema.clone(), self.waker.clone());
+            let (schema, export, waker) = (schema.clone(), self.export.clone(), self.waker.clone());
             std::thread::spawn(move || {
-                let parsed = texts.into_iter().map(|text: Result<Text, String>| text?.parse(&schema));
+                let parsed =
+                    texts.into_iter().map(|text: Result<Text, String>| text?.parse(&schema, &export));
                 parsed.map_while(|batch| deliver.send(batch).ok()).for_each(|()| waker.wake());
                 drop(deliver);
                 waker.wake();
@@ -292,6 +300,7 @@ impl Input for Files {
                 batch.map_or_else(Next::Failed, Next::Batch)
             }
             Err(TryRecvError::Empty) => Next::Pending,
+            Err(TryRecvError::Disconnected) if self.export.is_pending() => Next::Pending,
             Err(TryRecvError::Disconnected) => Next::End,
         }
     }
@@ -323,12 +332,13 @@ fn cut(path: &Path, read: &Counts, mut take: impl FnMut(Text) -> bool) -> io::Re
 }
 
 impl Text {
-    fn parse(self, schema: &Schema) -> Result<Batch, String> {
+    fn parse(mut self, schema: &Schema, export: &ExportDate) -> Result<Batch, String> {
+        let explain =
+            |BadLine { index, why }| format!("{}, line {}: {why}", self.file, self.first_line + index);
+        export.take_headers(&mut self.bytes).map_err(explain)?;
         if self.is_skipped {
             return Ok(Batch::skip(&self.bytes));
         }
-        let explain =
-            |BadLine { index, why }| format!("{}, line {}: {why}", self.file, self.first_line + index);
         Batch::parse(&self.bytes, schema).map_err(explain)
     }
 }

@@ -6,6 +6,7 @@ mod bench;
 mod call;
 mod develop;
 mod etcd;
+mod export_date;
 mod import;
 mod keys;
 mod ledger;

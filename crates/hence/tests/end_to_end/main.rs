@@ -13,6 +13,7 @@ mod deploys;
 mod developing;
 mod etcd_restarts;
 mod exit_statuses;
+mod exported_keys;
 mod families;
 mod formats;
 mod full_disks;

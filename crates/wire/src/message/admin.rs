@@ -95,6 +95,8 @@ pub enum Edit {
         to: Box<Settings>,
     },
     Import(ImportEdit),
+    /// Raises [`Settings::keys_expired_through`].
+    ExpireKeys(Time),
     /// Says that every store and ledger has what the backup held.
     EndRestore,
     /// Starts, changes or stops the continuous backup.

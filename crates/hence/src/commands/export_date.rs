@@ -1,0 +1,86 @@
+//! The line that heads an export, `{"exported":UNIX_MS}`, and what an import does about it.
+//!
+//! An export has no receipts, so the cluster that imports it cannot tell a retry from a new request. It therefore
+//! refuses every dated key from before the export. Every ledger has heard of that before the import's input ends, and
+//! so before any of its lines shows.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use anyhow::Result;
+use hence_causal::Time;
+use hence_store::import::BadLine;
+use hence_wire::map::Role;
+use hence_wire::message::admin::Edit;
+use serde::Deserialize;
+
+use crate::cluster::Cluster;
+use crate::terminal::wait;
+
+const START: &[u8] = br#"{"exported""#;
+/// A later date is refused, as nothing can undo it, and no dated key would be taken until it had come.
+const MAX_AHEAD: Duration = Duration::from_secs(60);
+const LEDGERS_HEAR_WITHIN: Duration = Duration::from_secs(60);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Header {
+    exported: u64,
+}
+
+/// The latest date in an import's input, in Unix milliseconds. Parsers raise it, and the command acts on it.
+#[derive(Default)]
+pub struct ExportDate {
+    read: AtomicU64,
+    applied: AtomicU64,
+}
+
+impl ExportDate {
+    /// Notes the headers among some lines, and blanks them. There are several if exports have been concatenated.
+    pub fn take_headers(&self, text: &mut [u8]) -> Result<(), BadLine> {
+        for start in Vec::from_iter(memchr::memmem::find_iter(text, START)) {
+            let (before, rest) = text.split_at_mut(start);
+            if before.last().is_none_or(|&byte| byte == b'\n') {
+                let end = memchr::memchr(b'\n', rest).unwrap_or(rest.len());
+                let bad = |why| BadLine { index: memchr::memchr_iter(b'\n', before).count() as u64, why };
+                self.read.fetch_max(date_in(&rest[..end]).map_err(bad)?, SeqCst);
+                rest[..end].fill(b' ');
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the ledgers have yet to hear of a date that has been read.
+    pub fn is_pending(&self) -> bool {
+        self.applied.load(SeqCst) < self.read.load(SeqCst)
+    }
+
+    /// Returns once every member of every ledger refuses the keys from before the dates that have been read.
+    pub fn expire_keys(&self, cluster: &Cluster) -> Result<()> {
+        if !self.is_pending() {
+            return Ok(());
+        }
+        let date = self.read.load(SeqCst);
+        let version = cluster.edit(Edit::ExpireKeys(Time::from_millis(date)))?.version;
+        wait("Expiring the exported cluster's keys", LEDGERS_HEAR_WITHIN, || {
+            let status = cluster.status()?;
+            let is_member =
+                |node| status.map.ledgers.iter().flat_map(|it| &it.members).any(|it| it.node == node);
+            let mut members = status.roles.iter().filter(|it| it.role == Role::Ledger && is_member(it.node));
+            let is_heard = status.map.version >= version && members.all(|it| it.map_version >= version);
+            Ok((!is_heard).then(|| "a ledger has not heard of it".into()))
+        })?;
+        self.applied.store(date, SeqCst);
+        Ok(())
+    }
+}
+
+fn date_in(line: &[u8]) -> Result<u64, String> {
+    let Header { exported } = serde_json::from_slice(line)
+        .map_err(|_| r#"an export's first line is {"exported":N}, with N in Unix milliseconds"#)?;
+    if exported > (hence_net::wall() + MAX_AHEAD).as_millis() {
+        return Err("this export is dated in the future: check the clocks of both machines".into());
+    }
+    Ok(exported)
+}

@@ -1,0 +1,43 @@
+//! A cluster that imports another's export applies no retry of a call that the other may have applied.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use serde_json::json;
+
+use crate::harness::{Client, Cluster, uuid_v7};
+
+fn header(date: SystemTime) -> String {
+    json!({"exported": date.duration_since(UNIX_EPOCH).unwrap().as_millis()}).to_string()
+}
+
+fn add(client: &mut Client, key: &str) -> u16 {
+    client.send("write", key, json!({"steps": [["counter.add", "a", 1]]})).status
+}
+
+#[test]
+fn a_key_from_before_an_export_gets_410_from_the_cluster_that_imports_it() {
+    let (cluster, mut client) = Cluster::serving();
+    let write_export = |text: String| std::fs::write(cluster.scratch.path().join("export"), text).unwrap();
+    let exported = SystemTime::now();
+    let [applied_there, applied_here] = [20, 30].map(|ago| uuid_v7(exported - Duration::from_secs(ago)));
+    assert_eq!(add(&mut client, &applied_here), 200, "a new cluster serves a client whose clock is behind");
+
+    write_export(header(exported + Duration::from_secs(3600)));
+    assert!(cluster.refuses("import contract export").contains("line 1: this export is dated in the future"));
+    write_export("\n{\"exported\":\"today\"}".into());
+    assert!(cluster.refuses("import contract export").contains("line 2: an export's first line"));
+
+    let counter = json!({"family": "counter", "id": "a", "value": 10});
+    let register = json!({"family": "register", "id": "a", "value": {"exported": 1}});
+    write_export(format!("{}\r\n{counter}\n{}\n{register}", header(exported), header(UNIX_EPOCH)));
+    cluster.run("import contract export");
+    for round in 1..=2 {
+        assert_eq!(add(&mut client, &applied_there), 410);
+        assert_eq!(add(&mut client, &applied_here), 200, "its receipt still counts");
+        assert_eq!(add(&mut client, &uuid_v7(SystemTime::now())), 200);
+        let values = client.read(json!([["counter.get", "a"], ["register.get", "a"]]));
+        assert_eq!(values, json!([10 + round, {"exported": 1}]));
+        cluster.run("down");
+        cluster.up("--history-s 50");
+    }
+}
