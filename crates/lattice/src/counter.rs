@@ -41,9 +41,14 @@ impl Count {
         Ok(Count(number.trunc() as i128 * UNIT + units.round() as i128))
     }
 
-    /// Exactly `number`, which a float may not be able to hold.
-    pub fn from_integer(number: i64) -> Count {
-        Count(i128::from(number) * UNIT)
+    /// Exactly a decimal of up to nine places and no exponent, as a count is displayed.
+    pub fn from_decimal(text: &str) -> Option<Count> {
+        let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+        let scale = 10u32.pow(9u32.checked_sub(fraction.len().try_into().ok()?)?);
+        let billionths =
+            if fraction.is_empty() { 0 } else { i128::from(fraction.parse::<u32>().ok()? * scale) };
+        let billionths = if whole.starts_with('-') { -billionths } else { billionths };
+        whole.parse::<i128>().ok()?.checked_mul(UNIT)?.checked_add(billionths).map(Count)
     }
 
     #[inline]
@@ -61,6 +66,15 @@ impl Count {
         let shift = size.leading_zeros();
         let quotient = ((size << shift) / unit) | u128::from(!(size << shift).is_multiple_of(unit));
         (quotient as f64 / (1u128 << shift) as f64).copysign(self.0 as f64)
+    }
+}
+
+impl std::fmt::Display for Count {
+    /// Every digit, which a float may not be able to hold.
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let (sign, whole, fraction) =
+            (if self.0 < 0 { "-" } else { "" }, (self.0 / UNIT).abs(), (self.0 % UNIT).abs());
+        write!(f, "{sign}{whole}{}", format!(".{fraction:09}").trim_end_matches(['0', '.']))
     }
 }
 
@@ -91,6 +105,17 @@ mod tests {
                 let units = whole * UNIT + part;
                 assert_eq!([units, -units].map(|it| Count(it).to_number()), [nearest, -nearest]);
             }
+        }
+    }
+
+    #[test]
+    fn a_count_is_read_back_exactly_as_it_is_displayed() {
+        for count in [0, 1, -1, 10 * UNIT, -UNIT / 2, 100 * UNIT + 10, i128::MAX, i128::MIN].map(Count) {
+            assert_eq!(Count::from_decimal(&count.to_string()), Some(count));
+        }
+        assert_eq!(Count(-10 * UNIT - UNIT / 20).to_string(), "-10.05");
+        for inexact in ["1e3", "1.5e3", "0.0000000001", &"9".repeat(30)] {
+            assert_eq!(Count::from_decimal(inexact), None);
         }
     }
 }

@@ -134,7 +134,7 @@ impl LedgerNode {
         let State::AwaitingMap(disk) = std::mem::replace(&mut self.state, State::Halted) else {
             return Ok(());
         };
-        let (mut files, names) = Files::open(disk, &map.secret, io)?;
+        let (mut files, names) = Files::open(disk, &map.secret, || io.random())?;
         let run = io.random();
         let mut participants = Vec::new();
         for ledger in 0..map.ledgers.len() as LedgerId {

@@ -187,7 +187,7 @@ impl Dice {
             Kind::Register => Op::Assign((choice > 0).then_some(json)),
             Kind::Versions if choice > 0 => Op::ReviseSeen(json, seen),
             Kind::Versions => Op::Revise(json),
-            Kind::Counter => Op::Add(hence_lattice::Count::from_integer(number as i64)),
+            Kind::Counter => Op::Add(hence_lattice::Count::from_number(number as f64).unwrap()),
             Kind::Max => Op::Raise(number as f64),
             Kind::Set if choice == 0 => Op::RemoveSeen(name, seen),
             Kind::Set if choice < 3 => Op::Remove(name),

@@ -6,6 +6,7 @@ mod bench;
 mod call;
 mod develop;
 mod etcd;
+mod export;
 mod export_date;
 mod import;
 mod keys;
@@ -56,6 +57,7 @@ enum Command {
     Logs(logs::Logs),
     State(state::State),
     Import(import::Import),
+    Export(export::Export),
     Scale(apps::Scale),
     Bench(Box<bench::Bench>),
 
@@ -101,6 +103,7 @@ impl Hence {
             Command::Logs(logs) => logs.run(&cluster()?),
             Command::State(state) => state.run(&cluster()?),
             Command::Import(import) => import.run(&cluster()?),
+            Command::Export(export) => export.run(&cluster()?),
             Command::Scale(scale) => scale.run(&cluster()?),
             Command::Bench(bench) => bench.run(&dir),
             Command::Up(up) => up.run(&dir),

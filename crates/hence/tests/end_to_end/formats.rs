@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use crate::harness::{Cluster, eventually};
 
 /// Returns every file under a folder, and what it holds.
-fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let mut files = BTreeMap::new();
     for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
         if path.is_dir() {

@@ -24,6 +24,7 @@ mod identity;
 mod imports;
 mod ledger_disks;
 mod machines;
+mod offline_export;
 mod operating;
 mod registry;
 mod repairs;

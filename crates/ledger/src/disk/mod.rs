@@ -6,6 +6,7 @@
 mod damage;
 mod folder;
 mod memory;
+mod read_only;
 
 use std::io;
 use std::ops::Range;
@@ -15,6 +16,7 @@ pub use damage::Damage;
 pub use folder::FolderDisk;
 use hence_wire::Room;
 pub use memory::{Counts, Image, MemoryDisk};
+pub use read_only::ReadOnlyDisk;
 
 /// Running out of space is not one of a disk's errors. It keeps a ballast to write into, and when
 /// that is gone it waits for room, which to the other members is a node that has paused.

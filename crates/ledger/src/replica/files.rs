@@ -143,7 +143,7 @@ impl Files {
     pub fn open(
         mut disk: Box<dyn Disk>,
         secret: &[u8; 32],
-        io: &mut dyn Io,
+        mut random: impl FnMut() -> u64,
     ) -> io::Result<(Files, Vec<Name>)> {
         let listing = disk.list()?;
         let cluster = xxh3_64(secret);
@@ -153,7 +153,7 @@ impl Files {
             return Err(io::Error::new(ErrorKind::InvalidData, "it belongs to another cluster"));
         }
         let is_label_lost = found.is_none();
-        let label = found.unwrap_or(Label { cluster, disk: io.random(), replaced: BTreeMap::new() });
+        let label = found.unwrap_or(Label { cluster, disk: random(), replaced: BTreeMap::new() });
         let set_aside = listing.iter().filter(|name| name.ends_with(SET_ASIDE));
         let mut names: Vec<Name> = listing.iter().filter_map(|name| Name::parse(name)).collect();
         names.sort();
@@ -168,7 +168,7 @@ impl Files {
             has_note: is_new,
             epochs: BTreeMap::new(),
             sequence: names.iter().map(|name| name.sequence).max().unwrap_or(0),
-            salt: io.random() as u32,
+            salt: random() as u32,
             queued: Ticket(0),
             done: Ticket(0),
             unwritten: VecDeque::new(),

@@ -23,6 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::{Time, rules};
+use hence_wire::map::{End, Epoch};
 use hence_wire::message::replicate::{Batch, Entry, Marks, Stretch};
 
 use super::files::Files;
@@ -71,26 +72,7 @@ struct Extent {
 impl Log {
     /// Reads a log from those of `names` that are its files, and removes any that add nothing to it.
     pub fn load(names: &[Name], cx: &mut Context) -> io::Result<Log> {
-        let (mut log, mut unused) = (Log::default(), Vec::new());
-        let segments = names.iter().filter(|name| matches!(name.kind, Kind::Log | Kind::Watermark));
-        for segment in segments.map(|name| name.with_kind(Kind::Log)).collect::<BTreeSet<_>>() {
-            if !log.load_segment(segment, names, cx)? {
-                unused.extend([segment, segment.with_kind(Kind::Watermark)]);
-            }
-        }
-        for &copy in names.iter().filter(|name| name.kind == Kind::Copy) {
-            if !log.load_copy(copy, cx.files)? {
-                unused.push(copy);
-            }
-        }
-        // Only saved entries can be copied again. A log that has lost others ends before them, or
-        // it could be the longest of all and yet have no tail to give.
-        let unsaved = Stretch { after: log.marks.saved, through: log.last };
-        if !gaps(unsaved, log.held(unsaved)).is_empty() {
-            log.cut(unsaved.after);
-            log.last = unsaved.after;
-            log.has_lost_its_end = true;
-        }
+        let (log, unused) = Log::read_files(names, cx.files, cx.tuning.recent_bytes)?;
         // This comes before anything is removed, so that no crash can hide the loss.
         if log.has_lost_its_end && rules::holds(20) {
             tracing::warn!(
@@ -115,13 +97,48 @@ impl Log {
         Ok(log)
     }
 
+    /// Returns the log that its files hold, and those that add nothing to it.
+    pub(super) fn read_files(
+        names: &[Name],
+        files: &mut Files,
+        recent_bytes: usize,
+    ) -> io::Result<(Log, Vec<Name>)> {
+        let (mut log, mut unused) = (Log::default(), Vec::new());
+        let segments = names.iter().filter(|name| matches!(name.kind, Kind::Log | Kind::Watermark));
+        for segment in segments.map(|name| name.with_kind(Kind::Log)).collect::<BTreeSet<_>>() {
+            if !log.load_segment(segment, names, files, recent_bytes)? {
+                unused.extend([segment, segment.with_kind(Kind::Watermark)]);
+            }
+        }
+        for &copy in names.iter().filter(|name| name.kind == Kind::Copy) {
+            if !log.load_copy(copy, files)? {
+                unused.push(copy);
+            }
+        }
+        // Only saved entries can be copied again. A log that has lost others ends before them, or
+        // it could be the longest of all and yet have no tail to give.
+        let unsaved = Stretch { after: log.marks.saved, through: log.last };
+        if !gaps(unsaved, log.held(unsaved)).is_empty() {
+            log.cut(unsaved.after);
+            log.last = unsaved.after;
+            log.has_lost_its_end = true;
+        }
+        Ok((log, unused))
+    }
+
     /// Replays every batch of a segment that can be read, and returns whether there were any.
-    fn load_segment(&mut self, name: Name, names: &[Name], cx: &mut Context) -> io::Result<bool> {
+    fn load_segment(
+        &mut self,
+        name: Name,
+        names: &[Name],
+        files: &mut Files,
+        recent_bytes: usize,
+    ) -> io::Result<bool> {
         let watermark = name.with_kind(Kind::Watermark);
-        let mut synced = if names.contains(&watermark) { cx.files.read_watermark(watermark)? } else { 0 };
+        let mut synced = if names.contains(&watermark) { files.read_watermark(watermark)? } else { 0 };
         let exists = names.contains(&name);
-        let bytes = if exists { cx.files.read_whole(name)? } else { Vec::new() };
-        let unread = if exists { cx.files.unread() } else { Vec::new() };
+        let bytes = if exists { files.read_whole(name)? } else { Vec::new() };
+        let unread = if exists { files.unread() } else { Vec::new() };
         let (mut end, mut damaged_at) = (0, None);
         for (range, body) in name.framing().frames_past_damage(&bytes) {
             synced = synced.max(range.end);
@@ -130,7 +147,7 @@ impl Log {
                 damaged_at.get_or_insert(end);
             }
             end = range.end;
-            self.apply(&batch, name, range, cx.tuning.recent_bytes);
+            self.apply(&batch, name, range, recent_bytes);
             self.segments.note(name, &batch, end);
         }
         // A watermark may be stale, unread or gone, so a next frame that cannot be read may have been synced.
@@ -140,15 +157,13 @@ impl Log {
             self.has_lost_its_end = true;
         }
         match damaged_at {
-            Some(at) if exists => cx.files.note_damage(name, format_args!("byte {at} is unreadable")),
-            Some(_) => {
-                cx.files.note_damage(watermark, format_args!("its segment of {synced} bytes is missing"))
-            }
+            Some(at) if exists => files.note_damage(name, format_args!("byte {at} is unreadable")),
+            Some(_) => files.note_damage(watermark, format_args!("its segment of {synced} bytes is missing")),
             None => {}
         }
         // A crash may have come between a sync and its watermark. That batch counts from now on.
         if end > 0 && !(is_end_unknown && names.contains(&watermark)) {
-            cx.files.write_watermark(name, synced)?;
+            files.write_watermark(name, synced)?;
         }
         self.unread.extend((!unread.is_empty()).then_some((name, unread)));
         Ok(end > 0)
@@ -184,6 +199,15 @@ impl Log {
         self.cut(self.marks.saved);
         self.last = self.marks.saved;
         self.epoch = epoch;
+    }
+
+    /// Where its own epoch ended, if `epoch` is a later one. It is `Time::MAX` if the log has only been handed over since.
+    pub fn end_before(&self, epoch: &Epoch) -> Option<Time> {
+        let ends = epoch.ends.get(..(epoch.number - self.epoch) as usize);
+        let end = ends
+            .map_or(Some(self.marks.saved), |ends| (!ends.is_empty()).then(|| End::cut(ends, self.last)))?;
+        let forced = epoch.forced.iter().filter(|(number, _)| *number >= self.epoch);
+        Some(forced.fold(end, |end, &(_, forced)| end.min(forced)))
     }
 
     pub fn is_empty(&self) -> bool {

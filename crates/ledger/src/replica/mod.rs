@@ -8,6 +8,7 @@ mod frames;
 pub mod fuzz;
 mod index;
 mod log;
+mod offline;
 mod receipts;
 mod reread;
 mod scrub;
@@ -23,9 +24,10 @@ pub use files::{Files, NEWCOMERS_NOTE, folder_format};
 pub use frames::{FRAME_HEADER, Name};
 use hence_causal::{Time, assert_rule, rules};
 use hence_wire::Moment;
-use hence_wire::map::{End, Epoch};
+use hence_wire::map::Epoch;
 use hence_wire::message::replicate::{Batch, Health, Horizon, Marks, Part, Piece, Stretch};
 pub use log::{Log, is_in_order};
+pub use offline::Remains;
 use receipts::Receipts;
 pub use scrub::{Progress, Scrub};
 
@@ -187,13 +189,7 @@ impl Replica {
     /// Cuts the log where its own epoch ended. What remains is a prefix of `epoch`'s, and was saved
     /// unless the log has only been handed over since.
     fn cut_for(&mut self, epoch: &Epoch, cx: &mut Context) -> io::Result<()> {
-        let ends = epoch.ends.get(..(epoch.number - self.log.epoch) as usize);
-        let end = ends.map_or(Some(self.marks().saved), |ends| {
-            (!ends.is_empty()).then(|| End::cut(ends, self.log.last))
-        });
-        let Some(end) = end else { return Ok(()) };
-        let forced = epoch.forced.iter().filter(|(number, _)| *number >= self.log.epoch);
-        let end = forced.fold(end, |end, &(_, forced)| end.min(forced));
+        let Some(end) = self.log.end_before(epoch) else { return Ok(()) };
         // Files that cannot be read may go further than an operator's recovery, unless the log's end is known.
         let may_go_further = epoch.forced.len() > self.entered.forced.len()
             && !self.is_named(cx)

@@ -29,6 +29,13 @@ pub struct Checkpoint {
     pub lineage: Lineage,
 }
 
+impl Checkpoint {
+    /// The `cluster` of the stores of a map.
+    pub fn cluster_of(map: &hence_wire::map::Map) -> u64 {
+        u64::from_le_bytes(blake3::derive_key("hence store disk", &map.secret).as_chunks().0[0])
+    }
+}
+
 /// The rows that a table has in a span. Its other rows are as good as gone.
 #[derive(Clone)]
 pub struct Slice {

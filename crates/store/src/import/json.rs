@@ -110,9 +110,9 @@ impl Schema {
             Kind::Register => write_value(raw, &id.0, "", items)?,
             Kind::Counter => {
                 let number = serde_json::from_str(value).map_err(expected("a number"))?;
-                let count = match value.parse::<i64>() {
-                    Ok(exact) => Count::from_integer(exact),
-                    Err(_) => {
+                let count = match Count::from_decimal(value) {
+                    Some(exact) => exact,
+                    None => {
                         Count::from_number(number).map_err(|wanted| format!("a count must be {wanted}"))?
                     }
                 };

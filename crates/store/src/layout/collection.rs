@@ -92,7 +92,7 @@ fn decode<T: Element>(reader: &Reader, bytes: &[u8]) -> Result<T> {
 }
 
 /// The names and values in a head. What does not parse is an error, or the elements from there on would pass for absent.
-fn pairs(mut packed: Packed<'_>) -> impl Iterator<Item = Result<(&[u8], &[u8])>> {
+pub fn pairs(mut packed: Packed<'_>) -> impl Iterator<Item = Result<(&[u8], &[u8])>> {
     std::iter::from_fn(move || (!packed.0.is_empty()).then(|| Ok((packed.chunk()?, packed.chunk()?))))
 }
 

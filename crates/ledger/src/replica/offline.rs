@@ -1,0 +1,143 @@
+//! Reads what is left of the ledgers in the folders of stopped nodes, and says what is not. It changes no file.
+//!
+//! A log is loaded as a restart would load it. Of the latest epoch's logs every entry counts, as the last batch may have
+//! been acknowledged before any log said that it was saved. An older log counts as far as its epoch's end.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+use hence_causal::{LedgerId, Time};
+use hence_lattice::Record;
+use hence_wire::map::{Epoch, Map};
+use hence_wire::message::replicate::Stretch;
+use itertools::Itertools;
+
+use super::{Files, Log, gaps};
+use crate::disk::ReadOnlyDisk;
+
+const READ_BYTES: usize = 1 << 20;
+
+/// The logs in some nodes' folders.
+pub struct Remains {
+    disks: Vec<Mutex<Disk>>,
+    ledgers: Vec<Ledger>,
+}
+
+struct Disk {
+    folder: PathBuf,
+    files: Files,
+    /// By ledger.
+    logs: Vec<Log>,
+}
+
+struct Ledger {
+    /// The stretches that are held, in order and apart, each with a disk that has it.
+    pieces: Vec<(Stretch, usize)>,
+    /// Its last entry's time, or `Time::MAX` if no log is known to go to the end.
+    end: Time,
+    /// How many logs go to the end.
+    copies: usize,
+}
+
+impl Remains {
+    /// `reached` is a time that every ledger is known to have closed. It shows some old disks for what they are.
+    pub fn open(folders: &[PathBuf], map: &Map, reached: Time) -> io::Result<Remains> {
+        let open = |folder: &PathBuf| {
+            let named =
+                |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", folder.display()));
+            Disk::open(folder.clone(), map).map_err(named)
+        };
+        let disks: Vec<Disk> = folders.iter().map(open).try_collect()?;
+        let ledger = |(index, epoch)| {
+            Ledger::of(&Vec::from_iter(disks.iter().map(|disk: &Disk| &disk.logs[index])), epoch, reached)
+        };
+        let ledgers = map.ledgers.iter().enumerate().map(ledger).collect();
+        Ok(Remains { disks: disks.into_iter().map(Mutex::new).collect(), ledgers })
+    }
+
+    /// The stretches after a time of which a ledger's records are lost. One that goes to `Time::MAX` is its end.
+    pub fn missing(&self, after: Time) -> Vec<(LedgerId, Stretch)> {
+        let missing = |(id, ledger): (LedgerId, &Ledger)| {
+            let needed = Stretch { after, through: ledger.end };
+            let held =
+                ledger.pieces.iter().map(|(held, _)| held.within(needed)).filter(|held| !held.is_empty());
+            gaps(needed, held).into_iter().map(move |gap| (id, gap))
+        };
+        (0..).zip(&self.ledgers).flat_map(missing).collect()
+    }
+
+    /// For each ledger, how many logs go to its end.
+    pub fn copies(&self) -> impl Iterator<Item = usize> {
+        self.ledgers.iter().map(|ledger| ledger.copies)
+    }
+
+    /// All the records after a time that are left, in the order of their stamps.
+    pub fn records(&self, after: Time) -> impl Iterator<Item = io::Result<Arc<Record>>> {
+        let stamp = |record: &io::Result<Arc<Record>>| record.as_ref().ok().map(|record| record.stamp());
+        let ledgers = (0..self.ledgers.len()).map(move |ledger| self.records_of(ledger, after));
+        ledgers.kmerge_by(move |one, other| stamp(one) < stamp(other))
+    }
+
+    fn records_of(&self, ledger: usize, mut after: Time) -> impl Iterator<Item = io::Result<Arc<Record>>> {
+        let pieces = &self.ledgers[ledger].pieces;
+        let next = move || {
+            let &(held, disk) = pieces.get(pieces.partition_point(|(held, _)| held.through <= after))?;
+            let wanted = Stretch { after: after.max(held.after), ..held };
+            let read = self.disks[disk].lock().expect("a panic ends the process").read(ledger, wanted);
+            after = read.as_ref().map_or(Time::MAX, |(_, reached)| *reached);
+            Some(read.map(|(records, _)| records))
+        };
+        std::iter::from_fn(next).flatten_ok()
+    }
+}
+
+impl Disk {
+    fn open(folder: PathBuf, map: &Map) -> io::Result<Disk> {
+        // Random bits go only into what is written.
+        let (mut files, names) = Files::open(Box::new(ReadOnlyDisk::new(folder.clone())), &map.secret, || 0)?;
+        let load = |ledger| {
+            let names = Vec::from_iter(names.iter().copied().filter(|name| name.ledger == ledger));
+            Log::read_files(&names, &mut files, 0).map(|(log, _)| log)
+        };
+        let logs = (0..map.ledgers.len() as LedgerId).map(load).try_collect()?;
+        Ok(Disk { folder, files, logs })
+    }
+
+    /// The first records of a stretch that it held when it was opened, and the time that they go to.
+    fn read(&mut self, ledger: usize, stretch: Stretch) -> io::Result<(Vec<Arc<Record>>, Time)> {
+        let (entries, reached) = self.logs[ledger].read(stretch, READ_BYTES, &mut self.files)?;
+        if reached == stretch.after {
+            let folder = self.folder.display();
+            return Err(io::Error::other(format!("{folder} no longer reads as it did a moment ago")));
+        }
+        Ok((entries.iter().map(|entry| entry.record.clone()).collect(), reached))
+    }
+}
+
+impl Ledger {
+    fn of(logs: &[&Log], epoch: &Epoch, reached: Time) -> Ledger {
+        let latest = logs.iter().map(|log| log.epoch).fold(epoch.number, u64::max);
+        let counts_through = |log: &Log| match log.epoch {
+            number if number == latest => log.last,
+            _ if latest == epoch.number => log.end_before(epoch).map_or(log.last, |end| end.min(log.last)),
+            _ => log.marks.saved,
+        };
+        let held = logs.iter().enumerate().flat_map(|(disk, log)| {
+            log.held(Stretch { after: Time::ZERO, through: counts_through(log) })
+                .map(move |held| (held, disk))
+        });
+        let mut pieces: Vec<(Stretch, usize)> = Vec::new();
+        for (held, disk) in held.sorted_by_key(|(held, _)| held.after) {
+            let after = pieces.last().map_or(held.after, |(last, _)| last.through.max(held.after));
+            pieces.extend(Some((Stretch { after, ..held }, disk)).filter(|(rest, _)| !rest.is_empty()));
+        }
+
+        let goes_to_the_end = |log: &&&Log| {
+            log.epoch == latest && !log.is_empty() && !log.has_lost_its_end && log.marks.reserved >= reached
+        };
+        let copies = logs.iter().filter(goes_to_the_end).count();
+        let end = logs.iter().map(|log| counts_through(log)).max().filter(|_| copies > 0);
+        Ledger { pieces, end: end.unwrap_or(Time::MAX), copies }
+    }
+}

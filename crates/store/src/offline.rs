@@ -1,0 +1,215 @@
+//! Reads what is left in the folders of stopped stores, and brings it up to date with what is left of the ledgers.
+//!
+//! **No file of a store is changed.** The engine is opened on a scratch folder of links to them, so whatever it
+//! removes or replaces is a link. **No key is given in part:** each id comes from the newest folder that can read all
+//! its rows, which a first pass finds out. Damage that appears only later fails the export.
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use hence_causal::Time;
+use hence_lattice::spans::Spans;
+use hence_lattice::{Op, Place, Record, Span};
+use hence_wire::map::Map;
+use tempfile::TempDir;
+
+use crate::engine::{Cell, Checkpoint, Engine, Fault, Imports, RealDisk, Result, RowKey, Rows, Run, Slice};
+use crate::export::Export;
+use crate::fold::{Backlog, fold};
+use crate::jsonl::Lines;
+
+const INDEX_BYTES: u64 = 64 << 20;
+/// Records are folded once they weigh this much.
+const FOLD_BYTES: usize = 64 << 20;
+
+/// The stores' folders that have rows.
+pub struct Remains {
+    /// The newest first.
+    folders: Vec<Folder>,
+    scratch: PathBuf,
+    /// The folders that are of no use, and why.
+    pub left_out: Vec<(PathBuf, String)>,
+}
+
+struct Folder {
+    /// `None` for the empty rows that every store begins with.
+    path: Option<PathBuf>,
+    base: Time,
+    whole: Spans,
+}
+
+/// Where the keys of some spans came from.
+pub struct Source {
+    pub spans: Spans,
+    /// `None` if no folder can read them, so that they have only what the ledgers still hold.
+    pub folder: Option<PathBuf>,
+    /// The rows had every record up to this time.
+    pub base: Time,
+    /// The times of later records that name no keys, such as an import's, whose rows the folder lacks.
+    pub unapplied: Vec<Time>,
+}
+
+impl Remains {
+    /// Reads each folder's manifest. It writes only within `scratch`.
+    pub fn open(paths: &[PathBuf], map: &Map, scratch: &Path) -> Result<Remains> {
+        let (mut folders, mut left_out) = (Vec::new(), Vec::new());
+        for path in paths {
+            let saved = match open_engine(Some(path), scratch) {
+                Ok((engine, _links)) => engine.version().checkpoint.clone(),
+                Err(fault @ (Fault::Unreadable(_) | Fault::Unavailable(_))) => {
+                    left_out.push((path.clone(), fault.to_string()));
+                    None
+                }
+                Err(fault) => return Err(Fault::Failed(format!("{}: {fault}", path.display()).into())),
+            };
+            let Some(saved) = saved else { continue };
+            if saved.cluster != Checkpoint::cluster_of(map) {
+                return Err(Fault::Failed(format!("{} is another cluster's", path.display()).into()));
+            } else if saved.lineage.forks(map, saved.base).is_empty() {
+                folders.push(Folder { path: Some(path.clone()), base: saved.base, whole: saved.whole });
+            } else {
+                left_out
+                    .push((path.clone(), "its rows follow another branch of a ledger than the map".into()));
+            }
+        }
+        folders.sort_by_key(|folder| std::cmp::Reverse(folder.base));
+        folders.push(Folder { path: None, base: Time::ZERO, whole: Span::ALL.into() });
+        Ok(Remains { folders, scratch: scratch.into(), left_out })
+    }
+
+    /// The time of the newest rows. Every ledger had come this far.
+    pub fn newest(&self) -> Time {
+        self.folders[0].base
+    }
+
+    /// Shows each of `outputs` the keys in `share`. `records` gives those that the ledgers hold after a time, in order.
+    pub fn export<R: Iterator<Item = io::Result<Arc<Record>>>>(
+        &self,
+        mut share: Spans,
+        records: impl Fn(Time) -> R,
+        outputs: &mut [Lines<impl Write>],
+    ) -> Result<Vec<Source>> {
+        let mut sources = Vec::new();
+        for Folder { path, base, whole } in &self.folders {
+            let wanted = whole.intersection(&share);
+            if wanted.is_empty() {
+                continue;
+            }
+            let (engine, _links) = open_engine(path.as_deref(), &self.scratch)?;
+            let spans = sound_part(&engine.version().rows(), wanted)?;
+            if spans.is_empty() {
+                continue;
+            }
+            let mut replay = Replay::new(&engine, &spans);
+            let unapplied = replay.apply(records(*base))?;
+            let mut export = Export::of_runs(replay.rows().within(&spans))?;
+            while export
+                .step_inline(&mut |row, cell| outputs.iter_mut().try_for_each(|it| it.push(row, cell)))?
+            {
+            }
+            share = share.difference(&spans);
+            sources.push(Source { spans: spans.clone(), folder: path.clone(), base: *base, unapplied });
+        }
+        Ok(sources)
+    }
+}
+
+/// Opens links to the newest rows in a store's folder. The links last as long as the second value.
+fn open_engine(folder: Option<&Path>, scratch: &Path) -> Result<(Engine, TempDir)> {
+    let links = TempDir::new_in(scratch)?;
+    let disk = RealDisk(links.path().into());
+    folder.map_or(Ok(()), |folder| disk.link_to(&RealDisk(folder.into())))?;
+    Ok((Engine::open(&disk, INDEX_BYTES)?, links))
+}
+
+/// The part of `spans` in which every row can be read.
+fn sound_part(rows: &Rows, mut spans: Spans) -> Result<Spans> {
+    let mut from = Place(0);
+    loop {
+        let rest: Spans = spans.within(Span { first: from, ..Span::ALL }).collect();
+        let scan = Export::of_runs(rows.within(&rest)).and_then(|mut export| {
+            let mut note = |row: RowKey, _: Cell| {
+                from = row.place;
+                Ok(())
+            };
+            while export.step_checked(&mut note)? {}
+            Ok(())
+        });
+        match scan {
+            Err(Fault::Damaged(damage)) if !damage.spans.intersection(&rest).is_empty() => {
+                spans = spans.difference(&damage.spans);
+            }
+            scan => return scan.map(|()| spans),
+        }
+    }
+}
+
+/// A store's rows in some spans, with the records since. No manifest lists the runs that it adds.
+struct Replay<'a> {
+    engine: &'a Engine,
+    spans: &'a Spans,
+    /// The oldest first.
+    runs: Vec<Vec<Slice>>,
+    imports: Imports,
+}
+
+impl<'a> Replay<'a> {
+    fn new(engine: &'a Engine, spans: &'a Spans) -> Replay<'a> {
+        let version = engine.version();
+        let runs = version.rows().within(spans).into_iter().rev().collect();
+        Replay { engine, spans, runs, imports: version.imports.clone() }
+    }
+
+    fn rows(&self) -> Rows {
+        Rows::uncommitted(&self.runs, &self.imports)
+    }
+
+    /// Returns [`Source::unapplied`].
+    fn apply(&mut self, records: impl Iterator<Item = io::Result<Arc<Record>>>) -> Result<Vec<Time>> {
+        let (mut backlog, mut weight, mut unapplied) = (Vec::new(), 0, Vec::new());
+        for record in records {
+            let record = record?;
+            if record.is_bulk() || weight > FOLD_BYTES {
+                self.fold(std::mem::take(&mut backlog))?;
+                weight = 0;
+            }
+            if !record.is_bulk() {
+                weight += record.weight();
+                backlog.push(record);
+            } else if !self.apply_bulk(&record) {
+                unapplied.push(record.stamp().time());
+            }
+        }
+        self.fold(backlog).map(|()| unapplied)
+    }
+
+    fn fold(&mut self, records: Vec<Arc<Record>>) -> Result<()> {
+        let (backlog, mut writer) = (Backlog { spans: self.spans.clone(), records }, self.engine.writer());
+        fold(self.rows(), &[backlog], Time::ZERO, &mut |row, cell| writer.push(row, cell))?;
+        self.runs.push(writer.finish(self.spans)?);
+        Ok(())
+    }
+
+    /// Returns whether it had all that the record needs.
+    fn apply_bulk(&mut self, record: &Record) -> bool {
+        match record.writes[0].op {
+            // Of an import's records, the first counts.
+            Op::Import(id) if self.imports.time_of(id).is_some() => true,
+            Op::Import(id) => {
+                self.imports.extend([(id, record.stamp().time())]);
+                let version = self.engine.version();
+                version.staging.as_ref().filter(|staging| staging.import == id).is_some_and(|staging| {
+                    self.runs.push(staging.prepared.within(self.spans));
+                    self.spans.difference(&staging.prepared_spans).is_empty()
+                })
+            }
+            Op::Discard(ref deleted) => {
+                let kept = Spans::from_iter(deleted.iter().copied()).complement();
+                self.runs.iter_mut().for_each(|run| *run = Run::new(0, std::mem::take(run)).within(&kept));
+                true
+            }
+            _ => false,
+        }
+    }
+}
