@@ -72,11 +72,6 @@ pub trait Host {
         false
     }
 
-    /// Whether its request holds a guard, so that its callees may be waiting for it to have nothing else to do.
-    fn holds_guard(&self, _call: CallId) -> bool {
-        false
-    }
-
     /// How far the writes that this call sees have come.
     fn mark(&self, call: CallId) -> u32;
 

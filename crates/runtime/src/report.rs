@@ -133,6 +133,11 @@ pub fn size(bytes: usize) -> String {
     if bytes.is_multiple_of(1 << 20) { format!("{} MiB", bytes >> 20) } else { format!("{bytes} bytes") }
 }
 
+pub fn missing_global(global: &str) -> String {
+    let more = if global == "Intl" { ", and so no locales or their options" } else { "" };
+    format!("ReferenceError: {global} is not defined: functions have no {global}{more}")
+}
+
 fn shorten(mut text: String) -> String {
     if text.len() > LONGEST_TEXT {
         text.truncate(text.floor_char_boundary(LONGEST_TEXT));

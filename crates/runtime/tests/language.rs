@@ -2,7 +2,10 @@
 
 mod support;
 
-use support::evaluate;
+use std::time::Duration;
+
+use hence_runtime::Limits;
+use support::{App, bundle, evaluate, with_main};
 
 /// What the closures that `code` pushes give afterwards.
 fn captured(code: &str) -> String {
@@ -164,4 +167,67 @@ fn built_ins_that_are_replaced_keep_their_lengths() {
         evaluate("return [Promise.all.length, ''.localeCompare.length, Math.random.length]"),
         "[1,1,0]"
     );
+}
+
+#[test]
+fn an_async_generator_that_has_ended_answers_every_request_in_order() {
+    for (body, first) in [("await 0", "true"), ("await 0; throw 'end'", r#""end""#)] {
+        for requests in ["next next next", "return next throw", "throw return return", "throw throw next"] {
+            let code = format!(
+                "const walk = (async function* () {{ {body} }})(), answers = [];
+                 const ask = (how) => walk[how](how).then((step) => step.value ?? step.done, String);
+                 await Promise.all('next {requests}'.split(' ').map((how) => ask(how).then((it) => answers.push(it))));
+                 return answers"
+            );
+            let rest =
+                requests.split(' ').map(|how| if how == "next" { "true".into() } else { format!("{how:?}") });
+            assert_eq!(evaluate(&code), format!("[{first},{}]", Vec::from_iter(rest).join(",")));
+        }
+    }
+}
+
+#[test]
+fn an_async_generator_that_is_asked_again_as_it_yields_still_waits() {
+    let code = "const late = (async () => { for (let n = 0; n < 20; n++) await 0; return 'late' })();
+                const walk = (async function* () { yield 'first'; yield await late })();
+                let second;
+                Object.defineProperty(Object.prototype, 'then', { get() { if (this.value === 'first') second ??= walk.next() } });
+                await walk.next();
+                return (await second).value";
+    assert_eq!(evaluate(code), r#""late""#);
+}
+
+#[test]
+fn a_proxys_source_text_asks_no_trap() {
+    let code = "const { proxy, revoke } = Proxy.revocable(() => {}, {}); revoke();
+                return Function.prototype.toString.call(proxy).includes('[native code]')";
+    assert_eq!(evaluate(code), "true");
+}
+
+#[test]
+fn a_buffer_cannot_be_transferred_past_its_greatest_length() {
+    assert!(
+        evaluate("new ArrayBuffer(1, { maxByteLength: 2 }).transfer(3)").starts_with("threw: RangeError")
+    );
+}
+
+#[test]
+fn a_dom_exception_is_an_error() {
+    assert_eq!(
+        evaluate("return [new DOMException(), DOMException.prototype].map(Error.isError)"),
+        "[true,false]"
+    );
+    assert!(evaluate("atob('!')").starts_with("threw: InvalidCharacterError: "));
+}
+
+#[test]
+fn a_greedy_pattern_takes_no_memory_for_each_character() {
+    for letter in ["a", "ж"] {
+        let code = format!(
+            "const text = 'b' + '{letter}'.repeat(6e6);
+             return [/^[^<]*$/.test(text), /^(.+)(.{{3}})$/u.exec(text)[1].length, /^.*b/.exec(text)[0]]"
+        );
+        let limits = Limits { cpu: Duration::from_secs(60), ..Limits::default() };
+        assert_eq!(App::load(&bundle(&with_main(&code)), limits).call("main", "{}"), r#"[true,5999998,"b"]"#);
+    }
 }

@@ -72,7 +72,7 @@ pub enum Purpose {
 pub fn deploy(cluster: &Cluster, app: &str, code: (Bundle, Manifest), purpose: Purpose) -> Result<String> {
     let _spinner = spinner(format!("Deploying {app}"));
     let (mut bundle, manifest) = code;
-    bundle.checks_memos = matches!(purpose, Purpose::Developing);
+    bundle.is_for_dev = matches!(purpose, Purpose::Developing);
     let allow_loss = match purpose {
         Purpose::Serving { allow_loss } => allow_loss,
         Purpose::Developing => Vec::new(),

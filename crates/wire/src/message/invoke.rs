@@ -252,10 +252,11 @@ pub struct Bundle {
     /// What the top level declared when it was bundled. Deploys are checked against that, so every later run is
     /// held to it. Without one, each executor goes by its own first run.
     pub manifest: Option<Manifest>,
-    // Off by default, as it runs recalled memos again, which undoes what they save. It shows a memo that depends on a
-    // module's variable, so `hence dev` turns it on. Neither gain nor cost was measured. See journal/memos.md.
-    /// Whether each memo whose result is recalled is run again, and any difference logged.
-    pub checks_memos: bool,
+    // Off by default, as it runs recalled memos again, which undoes what they save. It shows mistakes that would pass in
+    // silence, so `hence dev` turns it on. Neither gain nor cost was measured. See journal/memos.md.
+    /// Whether changes to modules' variables are logged, and each recalled memo is run again and any difference logged.
+    #[serde(rename = "checks_memos")]
+    pub is_for_dev: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -280,7 +281,7 @@ impl Bundle {
     /// An app that is one file of plain JavaScript.
     pub fn of(code: impl Into<String>) -> Bundle {
         let module = Module { name: "index.js".into(), code: code.into(), mappings: Vec::new() };
-        Bundle { modules: vec![module], manifest: None, checks_memos: false }
+        Bundle { modules: vec![module], manifest: None, is_for_dev: false }
     }
 }
 

@@ -1,0 +1,56 @@
+//! What `hence dev` says of a call's changes to the top level, which end with the call.
+
+use hence_wire::TableSet;
+
+use crate::engine::Engine;
+use crate::quickjs::Attempt;
+
+/// Copying so many objects takes several times as long as a simple call.
+const MANY_CHANGES: u32 = 100;
+
+/// What an engine has warned of, so that it does so once.
+#[derive(Default)]
+pub struct Warned {
+    variables: TableSet<String>,
+    max_changes: u32,
+}
+
+impl Engine {
+    /// For a call or a memo's run that is about to end.
+    #[cold]
+    pub fn warn_of_changes(&self) -> Attempt<()> {
+        let (vm, changes) = (&self.vm, self.vm.count_changes());
+        if changes == 0 {
+            return Ok(());
+        }
+        let found = vm.changed_variables()?;
+        let text = |at| vm.display(vm.element(found.get(), at)?.get());
+        for at in (0..vm.length(found.get())?).step_by(2) {
+            let (name, module) = (text(at)?, text(at + 1)?);
+            let variable = format!("`{name}` ({module})");
+            // The bundler's own modules have a `?`.
+            if !module.contains('?') && self.warned.borrow_mut().variables.insert(variable.clone()) {
+                self.warn(&format!(
+                    "it changed {variable}, which no later call, callee or memo will see: each begins with the top level \
+                     as the deploy left it. Keep what must last in a family, and pass the rest as arguments"
+                ))?;
+            }
+        }
+        if changes >= MANY_CHANGES.max(2 * self.warned.borrow().max_changes) {
+            self.warned.borrow_mut().max_changes = changes;
+            self.warn(&format!(
+                "it changed {changes} of the top level's objects and variables, and each call pays for that again. If a \
+                 package prepares something on first use, use it once at the top level"
+            ))?;
+        }
+        Ok(())
+    }
+
+    fn warn(&self, line: &str) -> Attempt<()> {
+        let Some(call) = self.running_call() else { return Ok(()) };
+        self.with_host(|host| {
+            host.log(call, "warn", line);
+            Ok(())
+        })
+    }
+}

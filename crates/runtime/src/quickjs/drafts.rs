@@ -1,0 +1,104 @@
+//! The seal on the top level, and each call's copy-on-write draft of it. See `engine/drafts.c`.
+
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ptr;
+
+use rquickjs_sys as sys;
+
+use super::{Attempt, Js, Vm, ask};
+
+unsafe extern "C" {
+    fn hence_take_refusal(runtime: *mut sys::JSRuntime) -> *const c_char;
+    fn hence_seal(context: *mut sys::JSContext) -> c_int;
+    fn hence_unseal(context: *mut sys::JSContext);
+    fn hence_forbid_own_code(context: *mut sys::JSContext, forbids: bool);
+    fn hence_find_instances(context: *mut sys::JSContext, name: sys::JSAtom) -> sys::JSValue;
+    fn hence_changed_variables(context: *mut sys::JSContext) -> sys::JSValue;
+    fn hence_count_changes(context: *mut sys::JSContext) -> u32;
+    fn hence_switch_drafts(context: *mut sys::JSContext, other: *mut Draft);
+    fn hence_free_draft(context: *mut sys::JSContext, draft: *mut Draft);
+}
+
+/// What one call has changed of the top level. See `engine/drafts.c`. Like a [`Js`], it is dropped before its `Vm`.
+#[repr(C)]
+pub struct Draft {
+    changes: *mut c_void,
+    count: u32,
+    room: u32,
+    context: *mut sys::JSContext,
+}
+
+impl Drop for Draft {
+    #[inline]
+    fn drop(&mut self) {
+        // SAFETY: the context's memory is still there, and a draft that is in place is not in a `Draft`.
+        unsafe {
+            if self.count > 0 && !sys::JS_GetContextOpaque(self.context).is_null() {
+                hence_free_draft(self.context, self);
+            }
+        }
+    }
+}
+
+impl Vm {
+    /// Why a change to the top level was refused, if one has been since this was last asked.
+    pub fn take_refusal(&self) -> Option<&'static str> {
+        // SAFETY: the runtime's memory is still there, and the text is a literal.
+        unsafe { hence_take_refusal(self.runtime).as_ref().and_then(|it| CStr::from_ptr(it).to_str().ok()) }
+    }
+
+    /// Ends the top level. From now on, what it made is changed only in drafts.
+    pub fn seal(&self) -> Attempt<()> {
+        // SAFETY: the context is alive.
+        ask::check(unsafe { hence_seal(self.context) }).map(drop)
+    }
+
+    /// There must be no draft.
+    pub fn unseal(&self) {
+        // SAFETY: the context is alive.
+        unsafe { hence_unseal(self.context) }
+    }
+
+    /// An array of the sealed objects that have or inherit a property, but for prototypes.
+    pub fn find_instances(&self, name: &str) -> Attempt<Js> {
+        // SAFETY: the context is alive.
+        self.own(unsafe { hence_find_instances(self.context, self.atom(name)?.raw()) })
+    }
+
+    /// Does `work`, in which only packages' functions can run. Any other is [refused](Vm::take_refusal).
+    pub fn without_own_code<T>(&self, work: impl FnOnce() -> T) -> T {
+        // SAFETY: the context is alive.
+        unsafe { hence_forbid_own_code(self.context, true) };
+        let result = work();
+        unsafe { hence_forbid_own_code(self.context, false) };
+        result
+    }
+
+    /// An array with the name, and then the module, of each of the app's variables that the draft in place has changed.
+    pub fn changed_variables(&self) -> Attempt<Js> {
+        // SAFETY: the context is alive.
+        self.own(unsafe { hence_changed_variables(self.context) })
+    }
+
+    /// How many objects and variables the draft in place has copied.
+    pub fn count_changes(&self) -> u32 {
+        // SAFETY: the context is alive.
+        unsafe { hence_count_changes(self.context) }
+    }
+
+    pub fn draft(&self) -> Draft {
+        Draft { changes: ptr::null_mut(), count: 0, room: 0, context: self.context }
+    }
+
+    /// Does `work` with the top level as `draft` has it, and notes its changes there.
+    #[inline]
+    pub fn in_draft<T>(&self, draft: &mut Draft, work: impl FnOnce() -> T) -> T {
+        // SAFETY: the context is alive, and made the draft. A wrecked engine is never entered again.
+        unsafe { hence_switch_drafts(self.context, draft) };
+        let result = work();
+        if !self.is_wrecked() {
+            unsafe { hence_switch_drafts(self.context, draft) };
+        }
+        result
+    }
+}
