@@ -76,7 +76,7 @@ declare module "hence" {
    * an answer without being parsed or serialized again.
    *
    * Make it at the top level of a module. The body may read and use other memos, but not write or `ctx.call`.
-   * It must not use variables of a module that change, which `hence dev` checks. A result that used the time or
+   * It sees the top level as the deploy left it, whatever its caller changed. A result that used the time or
    * a random number is not kept, nor is an error. Arguments and results are JSON, and results are frozen.
    */
   export function memo<A, R>(body: (ctx: ReadContext, argument: A) => R | Promise<R>): Memo<A, Answer<R>>;

@@ -71,15 +71,6 @@ impl Engine {
         frames().find(|frame| !frame.module.name.contains("node_modules/")).or_else(|| frames().next())
     }
 
-    /// Where the running native was called, and the variable that its result is for, as `name (file:line)`.
-    pub fn describe_declaration(&self) -> Attempt<String> {
-        let stack = self.vm.display(self.vm.trace(self.vm.error("")?.get())?.get())?;
-        Ok(self.frame(&stack).map_or_else(String::new, |frame| match frame.variable() {
-            Some(name) => format!("{name} ({frame})"),
-            None => format!("at {frame}"),
-        }))
-    }
-
     /// The error that a callee's [`Report`] stands for.
     pub fn error_from(&self, report: &str) -> Attempt<Js> {
         let is_place =
@@ -165,15 +156,6 @@ impl<'a> Frame<'a> {
             column: column.parse().ok()?,
             module: modules.iter().find(named)?,
         })
-    }
-
-    /// The variable that is assigned here. The bundler prints each statement on a line of its own.
-    fn variable(&self) -> Option<&'a str> {
-        let line = self.module.code.lines().nth(self.line.checked_sub(1)? as usize)?;
-        let before = line.get(..(self.column as usize).saturating_sub(1))?;
-        let (target, between) = before.rsplit_once(" = ")?;
-        let is_name = |text: &str| text.chars().all(|it| it.is_alphanumeric() || "_$.(".contains(it));
-        target.split_whitespace().next_back().filter(|name| is_name(name) && is_name(between))
     }
 }
 

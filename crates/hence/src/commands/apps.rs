@@ -63,7 +63,7 @@ pub fn app_in(folder: &Path) -> Result<String> {
 pub enum Purpose {
     /// By `hence deploy`, which may lose the data of these families.
     Serving { allow_loss: Vec<Text> },
-    /// By `hence dev`, which has memos checked. A save is no consent to lose data: the edit may be half made,
+    /// By `hence dev`, which warns of changes to modules' variables. A save is no consent to lose data: the edit may be half made,
     /// and the cluster a real one.
     Developing,
 }

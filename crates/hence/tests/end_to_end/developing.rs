@@ -59,7 +59,7 @@ fn dev_deploys_a_save_of_a_file_that_is_imported_from_outside_the_folder() {
 }
 
 #[test]
-fn a_memo_never_sees_its_callers_variable_and_only_dev_runs_it_again() {
+fn a_memo_never_sees_its_callers_variable_and_dev_warns_of_the_change() {
     let cluster = Cluster::unstarted();
     let folder = cluster.write_app(
         "leaky",
@@ -96,11 +96,13 @@ fn a_memo_never_sees_its_callers_variable_and_only_dev_runs_it_again() {
 
     shows("Deployed leaky");
     cluster.run("scale leaky --min 1 --max 1");
-    assert_eq!(runs_of("home"), 2);
+    assert_eq!(runs_of("home"), 1);
     shows("ran for home");
+    shows("warn view: it changed `state` (index.ts)");
 
     cluster.deploy(&folder);
     assert_eq!(runs_of("help"), 1);
+    assert_eq!(cluster.run("logs leaky").matches("it changed").count(), 1);
     dev.interrupt();
 }
 

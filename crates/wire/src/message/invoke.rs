@@ -252,9 +252,9 @@ pub struct Bundle {
     /// What the top level declared when it was bundled. Deploys are checked against that, so every later run is
     /// held to it. Without one, each executor goes by its own first run.
     pub manifest: Option<Manifest>,
-    // Off by default, as it runs recalled memos again, which undoes what they save. It shows mistakes that would pass in
-    // silence, so `hence dev` turns it on. Neither gain nor cost was measured. See journal/memos.md.
-    /// Whether changes to modules' variables are logged, and each recalled memo is run again and any difference logged.
+    // Off by default, as it searches the app's variables after each call. It shows a mistake that would pass in silence,
+    // so `hence dev` turns it on. Its cost was not measured. See journal/isolating-calls.md.
+    /// Whether a call's changes to the top level are logged.
     #[serde(rename = "checks_memos")]
     pub is_for_dev: bool,
 }
