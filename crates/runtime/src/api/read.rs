@@ -176,13 +176,10 @@ impl Engine {
             Method::Size => Selector::Size,
             Method::Newest => Selector::Newest(limit(part)?),
             Method::Page => {
-                let after = self.option(part, "after")?;
+                let [after, length] = self.options(part, ["after", "limit"])?;
                 let after =
                     (!after.get().is_nullish()).then(|| self.name("after", after.get())).transpose()?;
-                Selector::Page {
-                    after: after.map(Text::from),
-                    limit: limit(self.option(part, "limit")?.get())?,
-                }
+                Selector::Page { after: after.map(Text::from), limit: limit(length.get())? }
             }
         })
     }

@@ -61,8 +61,8 @@ impl Engine {
 
     /// What the client had seen, if the options confine a write to that.
     fn only_seen(&self, call: CallId, kind: Kind, options: Ref) -> Attempt<Option<Box<View>>> {
-        self.allow_only(options, &["onlySeen"])?;
-        let is_confined = self.flag(options, "onlySeen")?;
+        let [only_seen] = self.options(options, ["onlySeen"])?;
+        let is_confined = self.flag("onlySeen", only_seen.get())?;
         is_confined.then(|| self.with_host(|host| Ok(Box::new(host.seen(call, kind))))).transpose()
     }
 
