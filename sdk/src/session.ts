@@ -28,6 +28,11 @@ export class Session {
     for (const token of saved.split(",")) if (token.trim()) this.#tokens.add(token.trim());
   }
 
+  /** Gives up these tokens, and with them the promise to see what they had seen. */
+  forget(tokens: string): void {
+    for (const token of tokens.split(",")) this.#tokens.delete(token);
+  }
+
   toString(): string {
     return [...this.#tokens].join(",");
   }

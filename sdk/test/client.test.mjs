@@ -229,3 +229,23 @@ test("patience that has doubled many times still fits a timer", async (t) => {
   assert.equal(await client([one], { giveUpAfterMs: Infinity, patienceMs: 2 ** 30 }).call("f"), 7);
   assert.ok(one.seen.every((headers) => headers["hence-timeout"] < 2 ** 31));
 });
+
+test("tokens that the cluster will never take are reported once, and then a new session begins", async (t) => {
+  for (const code of ["lost_history", "bad_token"]) {
+    const one = await gateway(t, (response, count) =>
+      one.seen[count - 1]["hence-session"]?.includes("old") ? problem(response, 400, code) : ok(response, "new"),
+    );
+    const hence = client([one], { session: new Session("old1,old2") });
+    await assert.rejects(hence.call("f"), { code, status: 400, applied: "no" });
+    assert.equal(await hence.call("f"), 7);
+    assert.deepEqual(one.seen.map((headers) => headers["hence-session"]), ["old1,old2", undefined]);
+    assert.equal(`${hence.session}`, "new");
+  }
+});
+
+test("a session outlasts any other refusal", async (t) => {
+  const one = await gateway(t, (response) => problem(response, 400, "token_too_old"));
+  const hence = client([one], { session: new Session("old") });
+  await assert.rejects(hence.call("f"), { code: "token_too_old" });
+  assert.equal(`${hence.session}`, "old");
+});

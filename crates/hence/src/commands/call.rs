@@ -112,7 +112,7 @@ impl Call {
                 Some(Ok((body, answer, tokens, is_call))) => {
                     if let Some(token) = answer.headers().get("Hence-Session") {
                         // A read-only folder makes each call a session of its own.
-                        let replaced = replace_tokens(&session, &tokens, token.to_str()?);
+                        let replaced = replace_tokens(&session, &tokens, Some(token.to_str()?));
                         if !is_call {
                             replaced?;
                             continue;
@@ -122,7 +122,11 @@ impl Call {
                         return Ok(body);
                     }
                     let problem: serde_json::Value = serde_json::from_str(&body).unwrap_or_default();
-                    let detail = problem["detail"].as_str().unwrap_or(&body).to_owned();
+                    let mut detail = problem["detail"].as_str().unwrap_or(&body).to_owned();
+                    if matches!(problem["code"].as_str(), Some("lost_history" | "bad_token")) {
+                        replace_tokens(&session, &tokens, None).context(detail.clone())?;
+                        detail += ". The next call begins a new session";
+                    }
                     if let Some(now) = problem["now"].as_u64().filter(|_| may_change_key && !is_in_doubt) {
                         idempotency_key = key_after_refusal(date, Time::from_millis(now));
                         give_up = give_up_undated;
@@ -202,12 +206,12 @@ fn first_tokens(held: &str) -> &str {
 }
 
 /// Puts an answer's token in place of those that its request `sent`. Other calls' tokens stay (rule 13).
-fn replace_tokens(session: &Path, sent: &str, token: &str) -> Result<()> {
+fn replace_tokens(session: &Path, sent: &str, token: Option<&str>) -> Result<()> {
     let _lock = lock(&session.with_extension("lock"))?;
     let held = read_file(session)?.unwrap_or_default();
     let is_kept =
-        |held: &&str| !held.is_empty() && *held != token && !sent.split(',').any(|sent| sent == *held);
-    write_file(session, &Vec::from_iter(held.split(',').filter(is_kept).chain([token])).join(","))
+        |held: &&str| !held.is_empty() && Some(*held) != token && !sent.split(',').any(|sent| sent == *held);
+    write_file(session, &Vec::from_iter(held.split(',').filter(is_kept).chain(token)).join(","))
 }
 
 /// The URLs of those that are up.
