@@ -124,6 +124,21 @@ fn an_old_image_is_admitted_by_a_majority_while_another_member_is_away() {
 }
 
 #[test]
+fn an_empty_disk_is_admitted_by_a_majority_while_another_member_is_away() {
+    for signal in [libc::SIGKILL, libc::SIGSTOP] {
+        let mut registry = Registry::new();
+        registry.signal(&[4], signal);
+        registry.fleet.ask_etcd(0, "put key new");
+        registry.kill(&[0]);
+        registry.fleet.wipe("etcd-0");
+        registry.start(&[0]);
+        registry.assert_have_new_value(&[0]);
+        registry.kill(&[1]);
+        registry.fleet.ask_etcd(2, "put key newer");
+    }
+}
+
+#[test]
 fn an_image_from_before_its_member_was_replaced_enters_as_a_new_member() {
     let mut registry = Registry::new();
     registry.make_image(0);

@@ -41,6 +41,14 @@ impl Fleet {
         (fleet, members)
     }
 
+    /// Starts a member that does, or does not, refuse to add another while any is down.
+    fn start_member(&self, machine: usize, is_strict: bool) -> Foreground {
+        let mut etcd =
+            self.cluster.command(&format!("etcd --address {} --data etcd-{machine}", host(machine)));
+        let log = self.cluster.scratch.path().join(format!("etcd-{machine}.log"));
+        Foreground::start(etcd.env("ETCD_STRICT_RECONFIG_CHECK", is_strict.to_string()), &log)
+    }
+
     pub fn wipe(&self, folder: &str) {
         std::fs::remove_dir_all(self.cluster.scratch.path().join(folder)).unwrap();
     }
@@ -113,16 +121,10 @@ fn two_members_that_an_operator_has_removed_come_back_one_by_one() {
     assert_eq!(fleet.etcd_members(4).len(), 5);
 }
 
-/// etcd adds two at once only by a race, so here its check is off.
 #[test]
 fn of_two_members_that_were_added_at_once_the_second_lets_the_first_start() {
     let fleet = Fleet::init("etcds", 5);
-    let start = |machine| {
-        let mut etcd =
-            fleet.cluster.command(&format!("etcd --address {} --data etcd-{machine}", host(machine)));
-        let log = fleet.cluster.scratch.path().join(format!("etcd-{machine}.log"));
-        Foreground::start(etcd.env("ETCD_STRICT_RECONFIG_CHECK", "false"), &log)
-    };
+    let start = |machine| fleet.start_member(machine, false);
     let mut members = Vec::from_iter((0..5).map(start));
     (0..5).for_each(|machine| drop(fleet.ask_etcd(machine, "put key old")));
     members.truncate(3);
@@ -250,10 +252,12 @@ fn a_replacement_whose_etcd_hangs_is_made_again() {
 
 #[test]
 fn verify_warns_of_a_member_of_etcd_that_is_down_and_waits_for_one_that_is_being_replaced() {
-    let (fleet, mut members) = Fleet::five_members();
+    let fleet = Fleet::init("etcds", 5);
+    let mut members = Vec::from_iter((0..5).map(|machine| Some(fleet.start_member(machine, true))));
+    (0..5).for_each(|machine| drop(fleet.ask_etcd(machine, "put key old")));
     let _nodes = Vec::from_iter((0..3).map(|machine| fleet.join(machine, EVERYTHING)));
     fleet.wait_until_serving(3);
-    // etcd lets no member in while one that it lists is absent.
+    // A strict etcd lets no member in while one that it lists is absent.
     eventually("an absent member is listed", || {
         _ = fleet.etcdctl(0, &format!("member add absent --peer-urls https://{}:1", host(5))).output();
         (fleet.etcd_members(0).len() == 6).then_some(())

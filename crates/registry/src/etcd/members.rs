@@ -25,7 +25,7 @@ impl Members {
         Etcd::new(config).map(Members)
     }
 
-    /// Whether an error says that etcd changes no member now, as it has not heard all of them for the last five seconds.
+    /// Whether an error says that too few members are up for one to be added.
     pub fn lacks_some(error: &io::Error) -> bool {
         error.to_string().contains(UNHEALTHY)
     }
@@ -93,10 +93,16 @@ impl Members {
     /// majority of the others. One that has the name `own` is the caller itself, and stays. Returns the new list.
     pub fn replace(&self, peer_url: &str, own: &str) -> io::Result<Vec<Member>> {
         let list = self.list()?;
-        if let Some(old) = list.iter().find(|member| member.peer_url == peer_url) {
-            if old.name == own {
-                return Ok(list);
-            }
+        let (old, others): (Vec<_>, Vec<_>) = list.iter().partition(|member| member.peer_url == peer_url);
+        if old.iter().any(|old| old.name == own) {
+            return Ok(list);
+        }
+        // Those that answer must be a majority even if the new one never starts. One alone can grow in no other way.
+        let answering = self.answering().into_iter().filter(|&answers| answers).count();
+        if 2 * answering <= others.len() + 1 && others.len() > 1 {
+            return Err(io::Error::other(UNHEALTHY));
+        }
+        for old in old {
             self.0.call("cluster/member/remove", &json!({ "ID": old.id.to_string() }), CODE_PATIENCE)?;
         }
         let added = self.0.call("cluster/member/add", &json!({ "peerURLs": [peer_url] }), CODE_PATIENCE)?;

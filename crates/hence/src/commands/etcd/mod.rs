@@ -149,6 +149,10 @@ impl Etcd {
         // A zone may take etcd's leader and a ledger's together. The election should be over by the time
         // that the ledger needs it, and one too many costs little, as no request waits for etcd.
         command.args(["--heartbeat-interval=50", "--election-timeout=300"]);
+        // Otherwise it adds no member while another is down. A newcomer checks for itself that a majority is left.
+        if std::env::var_os("ETCD_STRICT_RECONFIG_CHECK").is_none() {
+            command.arg("--strict-reconfig-check=false");
+        }
         // Otherwise it warns, at every request, that it ignores the name in our certificate.
         command.args(["--logger=zap", "--log-level=error"]);
         if *scheme == "https" {

@@ -62,8 +62,8 @@ impl Newcomer<'_> {
                 Err(error) => error,
             };
             let waiting = if Members::lacks_some(&error) {
-                "etcd adds no member until all that it lists have been up for five seconds: start any other that is \
-                 down, on an empty disk if need be, or take it out with `etcdctl member remove`"
+                "too few of the members that etcd lists are up for it to add one: start any other that is down, on an \
+                 empty disk if need be, or take it out with `etcdctl member remove`"
                     .into()
             } else {
                 format!(

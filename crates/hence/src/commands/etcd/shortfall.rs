@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use hence_registry::Members;
-use hence_wire::message::admin::{Command, Reply};
+use hence_wire::message::admin::Command;
 
 use super::{LONGEST_TURN, RETRY_AFTER};
 use crate::cluster::{Cluster, EtcdMember};
@@ -19,7 +19,7 @@ pub struct Shortfall {
     silent: String,
     /// They are a minority, and one at least is waiting or starting.
     is_awaited: bool,
-    /// One is waiting that the others can admit. No newcomer is let in while another member is down.
+    /// One is waiting, which the others can admit.
     is_admitting: bool,
 }
 
@@ -32,13 +32,11 @@ impl Shortfall {
         let minority = silent.iter().filter(|_| 2 * silent.len() < etcd.members.len());
         let (running, rest): (Vec<_>, Vec<_>) =
             minority.partition(|it| members.cluster_at(&it.peer_url()).is_some());
-        let waiting = Vec::from_iter(rest.iter().filter_map(|it| it.ask(cluster, Command::Status)));
+        let is_admitting = rest.iter().any(|it| it.ask(cluster, Command::Status).is_some());
         (!silent.is_empty()).then(|| Shortfall {
             silent: Vec::from_iter(silent.iter().map(EtcdMember::to_string)).join(", "),
-            is_awaited: !running.is_empty() || !waiting.is_empty(),
-            is_admitting: waiting
-                .iter()
-                .any(|it| matches!(it, Reply::Waiting(_)) || waiting.len() == rest.len()),
+            is_awaited: !running.is_empty() || is_admitting,
+            is_admitting,
         })
     }
 
