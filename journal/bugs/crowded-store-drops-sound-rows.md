@@ -6,7 +6,7 @@
 
 **First fix.** It waited for `--repair-after-s`. A longer error still cost the copy, and so did a short one beside older damage, as one timer served the whole store.
 
-**Fix** (rules 205 and 220). Dropping is now the last resort.
+**Second fix** (rules 205 and 220). Dropping is now the last resort.
 
 - The disk must be full, and not only crowded, with no room for the copy. The timer begins again with each new damage, and with each row that is read again.
 - A reread that fails also writes a small file and reads it back from the device. If that fails too, the disk is out and not those files. The store then copies nothing, so it does not fill, and no timer runs.
@@ -32,7 +32,7 @@ Other seeds showed two ways in which a repair never ended. A store over 75% full
 
 An independent check found that the report of 70% also hid a store that was full of sound rows, and [four more ways](repairs-stall-on-full-stores.md) in which a repair never ended. Those are fixed.
 
-**Still open.** Some files fail for `--repair-after-s` while the disk reads others, their copy does not fit, and they come back just as the two other replicas are lost:
+**What that left.** Some files fail for `--repair-after-s` while the disk reads others, their copy does not fit, and they come back just as the two other replicas are lost:
 `known_issue_a_long_loss_of_some_files_…`. Up to the drop, the store sees just what it would if the files were gone for good. Then a repair must reuse their room, since files of blobs
 have values from all over and [are freed only together](missing-table-never-repaired.md). To wait for ever would leave two copies for ever.
 
@@ -40,5 +40,13 @@ have values from all over and [are freed only together](missing-table-never-repa
 `a_crowded_store_that_has_lost_tables_for_good_…`, `a_repair_that_has_used_all_the_room_…`, `a_repair_on_a_crowded_disk_outlasts_crashes`, `a_store_that_waits_to_drop_…` and `rows_that_find_no_room_to_come_back_…`.
 Files that are gone for good would leave two copies until an operator came, which is worse. It is not kept.
 
-**Not built.** A controller could move the range to a store with room before the rows are dropped, which would not help a cluster of three. Or a copy could reuse the values that the old files of blobs already hold,
-which needs a way to find them without the lost tables.
+**Last fix: never drop, after all** (rule 94). The attempt above was judged by tests that had only three stores. Two copies until an operator comes is what a dead store costs
+such a cluster too, and it is not worse than a loss. Placement already moves the ranges of a store that can neither read nor replace its rows, and lets it go only once three others
+are whole. So the fix only deletes: the drop, its timer and the timer's four resets. Both tests of the known issue pass. The same five tests failed as before. Each now expects the store
+to keep its rows and ask for room, and then brings in a fourth store.
+
+One of them found that a store whose full disk had stopped its frontier said that it waited for a ledger. It now asks for room first. More seeds found that a store which lacked
+anything never swept the ranges that had left it, though its repair needed their room. It now does once it lacks room. Where all three stores are over 75% full, one new store may not be enough.
+
+**Not built.** A store could drop its rows once two others and the backup have them. But nothing shows it that the backup can still be read. Or a copy could reuse the values that the old
+files of blobs already hold, which needs a way to find them without the lost tables.

@@ -404,7 +404,7 @@ impl Machine for Store {
             self.object(io);
         }
         let (effort, trim) = (self.effort, self.uplink.pulse().trim);
-        let may_make_room = self.replica.as_ref().is_some_and(|it| it.may_make_room(self.uplink.pulse()));
+        let has_two_whole = self.uplink.pulse().synced_twice > Time::ZERO;
         let heartbeat = self.uplink.poll(io, || {
             let mut report =
                 self.replica.as_mut().map_or_else(Report::default, |replica| replica.report(now));
@@ -419,7 +419,7 @@ impl Machine for Store {
                 });
                 report.detail = Detail::AwaitsMap(self.disk_version);
             }
-            self.space.report(&mut report, may_make_room);
+            self.space.report(&mut report, has_two_whole);
             report.effort = effort;
             report.remnants = self.replica.as_ref().map(|replica| replica.remnants(trim)).unwrap_or_default();
             report.closed = self.replica.as_ref().map_or(Time::ZERO, Replica::highest_closed);

@@ -101,7 +101,8 @@ impl DiskSpace {
             capacity = capacity.min(settings.store_disk_bytes);
         }
         let is_blocked = replica.is_some_and(Replica::is_blocked);
-        self.would_have_room = !Space { used, capacity: capacity + self.set_aside, is_blocked }.is_full();
+        self.would_have_room =
+            self.set_aside > 0 && !Space { used, capacity: capacity + self.set_aside, is_blocked }.is_full();
         if is_blocked {
             capacity = capacity.min(used);
         }
@@ -126,11 +127,11 @@ impl DiskSpace {
         }
     }
 
-    /// Adds the disk's state to a heartbeat. A store that `may_make_room` asks for no more ranges, but does not count as
-    /// full if only files that are set aside make it so. That would have the cluster refuse writes during its repair.
-    pub fn report(&self, report: &mut Report, may_make_room: bool) {
+    /// Adds the disk's state to a heartbeat. While every range `has_two_whole` replicas, a store that only files which are
+    /// set aside make full asks for no more ranges, but does not have writes refused. It is no worse than one that is down.
+    pub fn report(&self, report: &mut Report, has_two_whole: bool) {
         report.space =
-            self.space.map(|space| match may_make_room && space.is_full() && self.would_have_room {
+            self.space.map(|space| match has_two_whole && space.is_full() && self.would_have_room {
                 true => Space { capacity: (space.used as f64 / Space::COPY_LIMIT) as u64, ..space },
                 false => space,
             });

@@ -54,7 +54,7 @@ pub use reader::{FETCH_ROUNDS, Mode, Reader};
 pub use real::RealDisk;
 pub use row::{BlockDecoder, BlockEncoder, Cell, RowKey, RowKeyBuf, Sink};
 pub use scrub::Pass;
-pub use set_aside::{Lender, Replaceable, SetAside, Standing};
+pub use set_aside::{Lender, SetAside, Standing};
 pub use staging::{Imports, Staging};
 pub use version::{Checkpoint, Merge, Rows, Run, Slice, Sweep, Version};
 pub use writer::RunWriter;

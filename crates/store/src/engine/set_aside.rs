@@ -1,5 +1,8 @@
 //! Rows that could not be read, or that may differ from other replicas'. They leave the runs, so that folds and merges
 //! go on without them, but their files stay as they are. A read that failed may succeed later, and this may be the last copy.
+//!
+//! So damaged rows go only once they have been replaced here, or their range is whole on three other stores. No lack of
+//! room shortens that: nothing tells a file that is lost for good from one that will be back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -71,13 +74,6 @@ impl Standing {
     }
 }
 
-/// Rows that are set aside must make room if they are from before these times, as other replicas have better ones.
-#[derive(Clone, Copy)]
-pub struct Replaceable {
-    pub damaged: Time,
-    pub disputed: Time,
-}
-
 /// A store that has set aside damaged rows of the same ids as those that are chosen, and may read other keys there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Lender {
@@ -137,9 +133,8 @@ impl SetAside {
         self.files.retain(|file| !unneeded.contains(&file.number));
     }
 
-    pub(super) fn has_files_from_before(&self, Replaceable { damaged, disputed }: Replaceable) -> bool {
-        let time = if self.standing.is_disputed() { disputed } else { damaged };
-        !self.files.is_empty() && self.base.unwrap_or_default() < time
+    pub(super) fn has_disputed_files_from_before(&self, time: Time) -> bool {
+        self.standing.is_disputed() && !self.files.is_empty() && self.base.unwrap_or_default() < time
     }
 
     fn tables(&self) -> BTreeSet<u64> {

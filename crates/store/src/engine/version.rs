@@ -10,7 +10,7 @@ use hence_wire::loss::Newest;
 use hence_wire::message::control::Flaw;
 use serde::{Deserialize, Serialize};
 
-use super::set_aside::{Lender, Replaceable, SetAside, Standing};
+use super::set_aside::{Lender, SetAside, Standing};
 use super::staging::{Imports, Staging};
 use super::table::Table;
 use crate::lineage::Lineage;
@@ -325,14 +325,15 @@ impl Version {
         self.set_aside.iter().flat_map(|kept| &kept.files).map(|file| file.number).collect()
     }
 
-    /// Whether it keeps files for rows that are set aside, and must make room.
-    pub fn has_set_aside_files(&self, replaceable: Replaceable) -> bool {
-        self.set_aside.iter().any(|kept| kept.has_files_from_before(replaceable))
+    /// Whether it keeps files for disputed rows from before this time.
+    pub fn has_set_aside_files(&self, replaceable: Time) -> bool {
+        self.set_aside.iter().any(|kept| kept.has_disputed_files_from_before(replaceable))
     }
 
     /// Lets go of those files. The spans are still known to be damaged, and only a peer's copy can make them whole.
-    pub fn drop_set_aside_files(&mut self, replaceable: Replaceable) {
-        for kept in self.set_aside.iter_mut().filter(|kept| kept.has_files_from_before(replaceable)) {
+    pub fn drop_set_aside_files(&mut self, replaceable: Time) {
+        for kept in self.set_aside.iter_mut().filter(|kept| kept.has_disputed_files_from_before(replaceable))
+        {
             *kept = SetAside { standing: kept.standing, ..SetAside::new(kept.spans.clone(), None, &[]) };
         }
     }

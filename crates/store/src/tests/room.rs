@@ -92,7 +92,7 @@ fn outlasts_a_read_error(length: Duration) -> bool {
 }
 
 #[test]
-fn rule_205_a_read_error_that_passes_costs_a_crowded_store_no_rows() {
+fn a_read_error_that_passes_costs_a_crowded_store_no_rows() {
     assert!(outlasts_a_read_error(seconds(3)));
 }
 
@@ -155,6 +155,29 @@ fn hide(disk: &MemoryDisk, mut names: Vec<String>) -> Vec<String> {
     names
 }
 
+/// The first store has been repaired, or else has kept its damaged rows and asks for another store. Each time that it
+/// does, one of those that are drained is brought in.
+fn assert_whole_with_the_stores_that_it_asks_for(cluster: &mut Cluster) {
+    for spare in 3..cluster.stores.len() {
+        if cluster.status().roles[0].report.waiting_for.iter().any(|it| it.contains("add a store")) {
+            let version = open(&cluster.stores[0].1.fork()).version();
+            assert!(version.recoverable() == version.damaged(), "it has dropped rows");
+            cluster.drain(spare, false);
+            cluster.run(seconds(15));
+        }
+    }
+    assert_whole(cluster);
+}
+
+#[test]
+fn a_store_that_waits_for_room_is_repaired_where_it_is_once_its_disk_is_larger() {
+    let mut cluster = with_large_values(70);
+    restart(&mut cluster, 0, |disk| _ = hide_all_tables(disk));
+    cluster.run(seconds(15));
+    assert!(!cluster.problems().is_empty());
+    assert!(is_whole_once_there_is_room(cluster));
+}
+
 #[test]
 fn a_full_store_repairs_a_damaged_value() {
     let mut cluster = with_large_values(80);
@@ -165,10 +188,10 @@ fn a_full_store_repairs_a_damaged_value() {
 
 /// Where a seed gives little memory, copies are committed in small parts, up to the disk's last byte. No reread then fits.
 #[test]
-fn a_repair_that_has_used_all_the_room_still_drops_the_damaged_rows() {
+fn a_repair_that_has_used_all_the_room_ends_on_a_fourth_store() {
     for seed in super::faults::seeds(9) {
         println!("seed {seed}");
-        let mut cluster = filled(Cluster::new(seed, 3, 3), 70);
+        let mut cluster = filled(Cluster::new(seed, 3, 4), 70);
         restart(&mut cluster, 0, |disk| {
             let folder = disk.open().unwrap().0;
             for name in hide_tables(disk) {
@@ -177,22 +200,22 @@ fn a_repair_that_has_used_all_the_room_still_drops_the_damaged_rows() {
             }
         });
         cluster.run(seconds(15));
-        assert_whole(&mut cluster);
+        assert_whole_with_the_stores_that_it_asks_for(&mut cluster);
     }
 }
 
 /// A full store that is stuck has the cluster refuse writes.
 #[test]
-fn a_store_that_waits_to_drop_its_damaged_rows_does_not_count_as_full() {
+fn a_store_that_waits_for_room_beside_its_damaged_rows_does_not_count_as_full() {
     for seed in super::faults::seeds(5).chain([501]) {
         println!("seed {seed}");
-        let mut cluster = filled(Cluster::new(seed, 3, 3), 70);
+        let mut cluster = filled(Cluster::new(seed, 3, 4), 70);
         restart(&mut cluster, 0, |disk| _ = hide_tables(disk));
         for _ in 0..60 {
             cluster.world.run_for(Duration::from_millis(200));
             assert!(!is_any_full(&mut cluster), "writes are refused");
         }
-        assert_whole(&mut cluster);
+        assert_whole_with_the_stores_that_it_asks_for(&mut cluster);
     }
 }
 
@@ -252,7 +275,7 @@ fn a_crowded_store_that_has_lost_tables_for_good_is_repaired_at_any_rate_of_copy
     for seed in super::faults::seeds(4) {
         println!("seed {seed}");
         let mut random = hence_simnet::Random::new(seed);
-        let mut cluster = filled(Cluster::new(seed, 3, 3), random.within(45..73));
+        let mut cluster = filled(Cluster::new(seed, 3, 4), random.within(45..73));
         cluster.limit_copies(random.pick(&[0, 400_000]));
         cluster.run(random.millis(500..1500));
         restart(&mut cluster, 0, |disk| {
@@ -265,7 +288,7 @@ fn a_crowded_store_that_has_lost_tables_for_good_is_repaired_at_any_rate_of_copy
             }
         });
         cluster.run(seconds(15));
-        assert_whole(&mut cluster);
+        assert_whole_with_the_stores_that_it_asks_for(&mut cluster);
     }
 }
 
@@ -273,12 +296,13 @@ fn a_crowded_store_that_has_lost_tables_for_good_is_repaired_at_any_rate_of_copy
 #[test]
 fn rows_that_find_no_room_to_come_back_do_not_block_a_store_for_good() {
     for spare in [0, 10_000, 100_000] {
-        let mut cluster = with_large_values(40);
+        let mut cluster = filled(Cluster::new(1, 3, 4), 40);
         restart(&mut cluster, 0, |disk| fail_data_reads(disk, true));
         cluster.run(seconds(3));
         resize(&mut cluster, 0, |bytes| bytes + spare);
         cluster.with_ledger(|ledger| ledger.is_idle = false);
         cluster.run(seconds(12));
+        assert_whole_with_the_stores_that_it_asks_for(&mut cluster);
         assert!(
             open(&cluster.stores[0].1.fork()).version().set_aside_files().is_empty(),
             "with {spare} to spare"
@@ -302,7 +326,7 @@ fn is_whole_once_there_is_room(mut cluster: Cluster) -> bool {
 
 /// The last that it has heard is that the other two are whole.
 #[test]
-fn rule_222_a_store_that_hears_no_controller_drops_no_rows() {
+fn a_store_that_hears_no_controller_drops_no_rows() {
     let mut cluster = with_large_values(40);
     leave_no_room_to_come_back(&mut cluster, 0..1);
     cluster.world.run_for(seconds(1));
@@ -316,10 +340,9 @@ fn rule_222_a_store_that_hears_no_controller_drops_no_rows() {
     assert!(is_whole_once_there_is_room(cluster), "the last copy is gone");
 }
 
-/// The other two disks are lost after the last pulse that it acts on, which is the same to it as just after the drop.
+/// The other two disks are lost as soon as it has dropped the rows, or else after 10 s.
 #[test]
-#[should_panic(expected = "the last copy is gone")]
-fn known_issue_a_long_loss_of_some_files_for_lack_of_room_ends_in_a_drop_just_as_the_others_are_lost() {
+fn rows_that_have_long_lacked_room_to_come_back_outlast_both_other_disks() {
     let mut cluster = with_large_values(40);
     leave_no_room_to_come_back(&mut cluster, 0..1);
     let disk = cluster.stores[0].1.clone();
@@ -341,13 +364,14 @@ fn replicas_whose_rows_find_no_room_do_not_drop_them_on_each_others_word() {
     }
 }
 
-/// Rereads race with copies, and rows are dropped for room. Power fails in the middle of any of that.
+/// Rereads race with copies, and both may lack room. Power fails in the middle of any of that.
 #[test]
 fn a_repair_on_a_crowded_disk_outlasts_crashes() {
     for seed in super::faults::seeds(6) {
         println!("seed {seed}");
         let mut random = hence_simnet::Random::new(seed);
-        let mut cluster = filled(Cluster::new(seed, 3, 3), random.within(40..88));
+        // Over 75% all three are full, and a fourth may take the place of a sound one.
+        let mut cluster = filled(Cluster::new(seed, 3, 5), random.within(40..88));
         cluster.limit_copies(random.pick(&[0, 200_000, 600_000]));
         cluster.run(seconds(1));
         match random.below(4) {
@@ -366,7 +390,7 @@ fn a_repair_on_a_crowded_disk_outlasts_crashes() {
         cluster.limit_copies(0);
         cluster.run(seconds(15));
         assert!(reads_large_values(&mut cluster), "the rows are gone");
-        assert_whole(&mut cluster);
+        assert_whole_with_the_stores_that_it_asks_for(&mut cluster);
     }
 }
 
@@ -377,8 +401,7 @@ fn a_crowded_store_drops_no_rows_for_a_copy_that_never_comes() {
 
 /// The store cannot tell these files from ones that are lost, whose repair needs their room.
 #[test]
-#[should_panic(expected = "the rows are gone")]
-fn known_issue_a_long_loss_of_some_files_costs_a_store_the_rows_whose_copy_does_not_fit() {
+fn a_long_loss_of_some_files_costs_a_store_no_rows_though_their_copy_does_not_fit() {
     let mut cluster = with_large_values(70);
     let (own, delay) = (cluster.stores[0].0, Duration::from_millis(20)..Duration::from_millis(30));
     (1..3).for_each(|store| cluster.world.set_delay(own, cluster.stores[store].0, delay.clone()));
