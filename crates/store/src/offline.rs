@@ -7,6 +7,7 @@
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use hence_causal::Time;
 use hence_lattice::spans::Spans;
@@ -16,8 +17,9 @@ use tempfile::TempDir;
 
 use crate::engine::{Cell, Checkpoint, Engine, Fault, Imports, RealDisk, Result, RowKey, Rows, Run, Slice};
 use crate::export::Export;
-use crate::fold::{Backlog, fold};
+use crate::fold::Backlog;
 use crate::jsonl::Lines;
+use crate::replica::Replay;
 
 const INDEX_BYTES: u64 = 64 << 20;
 /// Records are folded once they weigh this much.
@@ -101,9 +103,9 @@ impl Remains {
             if spans.is_empty() {
                 continue;
             }
-            let mut replay = Replay::new(&engine, &spans);
-            let unapplied = replay.apply(records(*base))?;
-            let mut export = Export::of_runs(replay.rows().within(&spans))?;
+            let mut updated = Updated::new(&engine, &spans);
+            let unapplied = updated.apply(records(*base))?;
+            let mut export = Export::of_runs(updated.rows().within(&spans))?;
             while export
                 .step_inline(&mut |row, cell| outputs.iter_mut().try_for_each(|it| it.push(row, cell)))?
             {
@@ -146,7 +148,7 @@ fn sound_part(rows: &Rows, mut spans: Spans) -> Result<Spans> {
 }
 
 /// A store's rows in some spans, with the records since. No manifest lists the runs that it adds.
-struct Replay<'a> {
+struct Updated<'a> {
     engine: &'a Engine,
     spans: &'a Spans,
     /// The oldest first.
@@ -154,11 +156,11 @@ struct Replay<'a> {
     imports: Imports,
 }
 
-impl<'a> Replay<'a> {
-    fn new(engine: &'a Engine, spans: &'a Spans) -> Replay<'a> {
+impl<'a> Updated<'a> {
+    fn new(engine: &'a Engine, spans: &'a Spans) -> Updated<'a> {
         let version = engine.version();
         let runs = version.rows().within(spans).into_iter().rev().collect();
-        Replay { engine, spans, runs, imports: version.imports.clone() }
+        Updated { engine, spans, runs, imports: version.imports.clone() }
     }
 
     fn rows(&self) -> Rows {
@@ -185,10 +187,14 @@ impl<'a> Replay<'a> {
     }
 
     fn fold(&mut self, records: Vec<Arc<Record>>) -> Result<()> {
-        let (backlog, mut writer) = (Backlog { spans: self.spans.clone(), records }, self.engine.writer());
-        fold(self.rows(), &[backlog], Time::ZERO, &mut |row, cell| writer.push(row, cell))?;
-        self.runs.push(writer.finish(self.spans)?);
-        Ok(())
+        // Lines have no stamps, so a set's member may as well keep all its inserts.
+        let replay = Replay { batch_bytes: FOLD_BYTES, collapse_age: Duration::from_secs(u32::MAX.into()) };
+        replay.fold(
+            self.engine,
+            Backlog { spans: self.spans.clone(), records },
+            &mut self.runs,
+            &self.imports,
+        )
     }
 
     /// Returns whether it had all that the record needs.
