@@ -6,6 +6,7 @@
 
 mod losses;
 mod newcomers;
+mod restored;
 #[cfg(test)]
 mod tests;
 
@@ -16,10 +17,11 @@ use hence_causal::{LedgerId, Stamp, Time, View};
 use hence_lattice::{Op, Record, Span, Text, Write};
 use hence_wire::map::NodeId;
 use hence_wire::message::append::Append;
+use hence_wire::message::archive::Archive;
 use hence_wire::message::invoke::{Invoke, Outcome};
 use hence_wire::message::oversee::Oversee;
 use hence_wire::message::publish::Publish;
-use hence_wire::message::replicate::{Replicate, Step};
+use hence_wire::message::replicate::{Piece, Replicate, Step};
 use hence_wire::{Address, Message};
 use serde::Deserialize;
 use serde_json::Value;
@@ -226,6 +228,12 @@ impl History {
                 self.stamped.extend(Vec::from_iter(marked));
             }
             Message::Append(Append::Fetched(_, Some(record))) => self.note_record(record),
+            // Stores that were emptied just then get such a record only in the rows of a repair.
+            Message::Archive(Archive::Piece { answer: Ok(excerpt), .. }) => {
+                if let Piece::Records(_, entries) = &excerpt.piece {
+                    entries.iter().for_each(|entry| self.note_record(&entry.record));
+                }
+            }
             Message::Oversee(Oversee::Described { ledger, description }) => {
                 self.described.note(*ledger, from, description.whole);
             }

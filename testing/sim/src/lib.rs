@@ -54,6 +54,10 @@ pub enum Focus {
     Caches,
     /// The continuous backup, which one seed in four of the first series has too.
     Backups,
+    /// A cluster that is destroyed under load, and restored under faults, to another size and perhaps an earlier moment.
+    Restores,
+    /// Rows that are lost on every store, and repaired from the backup.
+    Repairs,
     /// Read errors in the ledgers' files on every node at once, among other faults.
     LedgerReads,
     /// Data that is lost for good, and the two `recover` commands.

@@ -176,6 +176,16 @@ impl Plan {
         self.add_backup(random);
     }
 
+    /// A backup that can always be gone on from, after one short round.
+    pub fn focus_on_using_backups(&mut self, focus: Focus, random: &mut Random) {
+        self.focus_on_backups(random);
+        self.focus = focus;
+        self.slow_motion = 1;
+        self.disk_bytes = None;
+        self.rounds = vec![random.millis(500..3000)];
+        self.backup.iter_mut().for_each(|(target, _)| target.hold_bytes = 1 << 30);
+    }
+
     /// Brings together what a race in a cache needs, and what separate draws almost never give at once: several
     /// shards, relays that lag apart from the stores, and a few busy keys that are dropped and missed again.
     pub fn focus_on_caches(&mut self, random: &mut Random) {

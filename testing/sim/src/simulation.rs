@@ -1,9 +1,12 @@
 //! One run: found a cluster, then in each round do harm under load, heal, and demand recovery.
 
 mod backups;
+mod commands;
 mod full_disks;
 mod imports;
 mod losses;
+mod repairs;
+mod restores;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +24,7 @@ use crate::plan::Plan;
 use crate::workload::Workload;
 use crate::{Failure, Focus, Summary, check};
 use imports::Importing;
+use restores::Restorer;
 
 /// From healing until every request is answered and every replica has every write.
 const TO_CONVERGE: Duration = Duration::from_secs(10);
@@ -46,6 +50,7 @@ pub struct Simulation {
     workload: Workload,
     nemesis: Option<Nemesis>,
     importing: Option<Importing>,
+    restorer: Option<Restorer>,
     on_trial: bool,
     /// The nodes that a trial has left out of a restart of all the others.
     left_out: Vec<usize>,
@@ -62,6 +67,7 @@ impl Simulation {
             Focus::All if seed % 4 == 1 => plan.add_backup(&mut random),
             Focus::All => {}
             Focus::Backups => plan.focus_on_backups(&mut random),
+            Focus::Restores | Focus::Repairs => plan.focus_on_using_backups(focus, &mut random),
             Focus::LedgerReads => plan.focus = focus,
             Focus::Caches => plan.focus_on_caches(&mut random),
             Focus::Losses => plan.focus_on_losses(&mut random),
@@ -76,6 +82,7 @@ impl Simulation {
             workload,
             nemesis: None,
             importing: None,
+            restorer: None,
             on_trial: false,
             left_out: Vec::new(),
             next_inspection: Duration::ZERO,
@@ -108,7 +115,11 @@ impl Simulation {
         if self.plan.disk_bytes.is_some() && self.plan.slow_motion == 1 {
             self.fill_every_disk()?;
         }
-        self.try_backup()?;
+        match self.plan.focus {
+            Focus::Restores => self.destroy_and_restore()?,
+            Focus::Repairs => self.lose_rows_and_repair()?,
+            _ => self.try_backup()?,
+        }
         check::all(&self.cluster.history.borrow())?;
         if self.plan.focus == Focus::Losses {
             self.lose_data()?;
@@ -425,6 +436,7 @@ impl Simulation {
         while self.now() < end {
             self.nemesis.iter_mut().for_each(|nemesis| nemesis.act(&mut self.cluster));
             self.importing.iter_mut().for_each(|importing| importing.act(&mut self.cluster));
+            self.restorer.iter_mut().for_each(|restorer| restorer.act(&mut self.cluster));
             if self.plan.focus == Focus::Caches
                 && self.nemesis.is_some()
                 && self.now() >= self.next_inspection
@@ -440,6 +452,7 @@ impl Simulation {
                 self.workload.next_due(),
                 self.nemesis.as_ref().and_then(Nemesis::next_due),
                 self.importing.as_ref().map(Importing::next_due),
+                self.restorer.as_ref().map(Restorer::next_due),
             ];
             let next = due.into_iter().flatten().fold(end, Duration::min);
             match self.cluster.run(next.saturating_sub(self.now())) {

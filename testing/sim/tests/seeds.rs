@@ -34,6 +34,15 @@ fn the_first_seeds_that_lose_data_give_up_no_more_than_they_must() {
     (0..6).for_each(|seed| _ = hence_sim::run_focused(hence_sim::Focus::Losses, seed, false).unwrap());
 }
 
+#[test]
+fn the_first_seeds_that_restore_a_cluster_or_repair_its_rows_keep_every_promise() {
+    for focus in [hence_sim::Focus::Restores, hence_sim::Focus::Repairs] {
+        let run = |seed| hence_sim::run_focused(focus, seed, false).unwrap();
+        (0..4).for_each(|seed| assert!(run(seed).answers > 0, "seed {seed}"));
+        assert_eq!(run(4), run(4));
+    }
+}
+
 /// One store of three is slow. A change to any message changes what a seed does, so a pass alone does not show a fix.
 #[test]
 #[should_panic(expected = "an audit has no answer")]

@@ -22,12 +22,10 @@ use std::time::Duration;
 pub use donor::Donor;
 use hence_causal::{Time, rules};
 use hence_lattice::spans::Spans;
-use hence_lattice::{Op, Place, Record, Span, Write};
+use hence_lattice::{Place, Record, Span};
 
 pub use crate::engine::Fault;
-use crate::engine::{
-    Disk, Engine, FORMAT, Imports, MemoryDisk, RealDisk, Result, Rows, Run, RunWriter, Slice,
-};
+use crate::engine::{Disk, Engine, FORMAT, Imports, MemoryDisk, RealDisk, Result, Rows, RunWriter, Slice};
 use crate::export::read_page;
 use crate::fold::Backlog;
 use crate::history::weigh;
@@ -50,8 +48,6 @@ pub struct Rebuild {
     /// The records that have yet to be folded, and their weight.
     batch: Vec<Arc<Record>>,
     batch_bytes: usize,
-    /// The time of the last record that deleted whole spans, and those spans. It comes after the others of its time.
-    deleted: (Time, Spans),
 }
 
 /// An image that is being written to the scratch folder. Each may be on a thread of its own.
@@ -102,7 +98,6 @@ impl Rebuild {
             runs: vec![Vec::new()],
             batch: Vec::new(),
             batch_bytes: 0,
-            deleted: Default::default(),
         })
     }
 
@@ -133,7 +128,8 @@ impl Rebuild {
     pub fn add_record(&mut self, record: &Record) -> Result<()> {
         let time = record.stamp().time();
         if record.is_bulk() {
-            return self.add_bulk_record(record);
+            self.add_bulk_record(record);
+            return Ok(());
         }
         if let Some(part) = record.filtered(|_, id| self.lacks(Place::of(id), time)) {
             self.batch_bytes += weigh(&part);
@@ -157,33 +153,17 @@ impl Rebuild {
         let image = self.snapshots.range(..=place).next_back();
         image.is_some_and(|(_, &(span, snapshot))| {
             span.contains(place) && (snapshot < time || !rules::holds(562))
-        }) && !(time == self.deleted.0 && self.deleted.1.contains(place))
+        })
     }
 
-    fn add_bulk_record(&mut self, record: &Record) -> Result<()> {
+    fn add_bulk_record(&mut self, record: &Record) {
         let time = record.stamp().time();
-        let earlier = self.snapshots.values().filter(|(_, snapshot)| *snapshot < time);
-        let earlier = Spans::from_iter(earlier.map(|(span, _)| *span));
-        match &record.writes[..] {
-            [Write { op: Op::Discard(spans), .. }] => {
-                let spans = Spans::from_iter(spans.iter().copied().filter(|span| span.first <= span.last));
-                return self.delete(spans.intersection(&earlier), time);
-            }
-            // Only the first record of an import counts.
-            [Write { op: Op::Import(id), .. }] if self.import_time(*id).is_some_and(|first| first < time) => {
-            }
-            _ if rules::holds(563) => self.whole = self.whole.difference(&earlier),
-            _ => {}
+        // Only the first record of an import counts.
+        let is_repeat = record.import().and_then(|id| self.import_time(id)).is_some_and(|first| first < time);
+        if !is_repeat && rules::holds(563) {
+            let earlier = self.snapshots.values().filter(|(_, snapshot)| *snapshot < time);
+            self.whole = self.whole.difference(&earlier.map(|(span, _)| *span).collect());
         }
-        Ok(())
-    }
-
-    fn delete(&mut self, spans: Spans, time: Time) -> Result<()> {
-        self.fold()?;
-        let rest = spans.complement();
-        self.runs.iter_mut().for_each(|run| *run = Run::new(0, std::mem::take(run)).within(&rest));
-        self.deleted = (time, if self.deleted.0 == time { self.deleted.1.union(&spans) } else { spans });
-        Ok(())
     }
 
     /// Folds the records that are still in memory. This must follow the last.

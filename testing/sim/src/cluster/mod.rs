@@ -12,6 +12,7 @@ mod health;
 mod lag;
 mod operations;
 mod operator;
+mod restored;
 mod stranded;
 
 use std::cell::RefCell;
@@ -98,6 +99,14 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn found(plan: &Plan, random: &mut Random) -> Cluster {
+        let mut cluster = Cluster::unstarted(plan, random);
+        // The first round corrects these.
+        cluster.set_all_clocks(random.pick(&[0, 0, 0, 0, 0, 0, -86_400, 86_400]), true);
+        cluster.tend();
+        cluster
+    }
+
+    fn unstarted(plan: &Plan, random: &mut Random) -> Cluster {
         let mut world = World::with_config(random.bits(), plan.network.clone());
         let mut nodes = lay_out(plan, &mut world);
         let founders = nodes.len() - UNJOINED;
@@ -121,7 +130,7 @@ impl Cluster {
         world.start(outside, operator, Operator::new(addresses(&nodes, Role::Controller)));
 
         let plan = plan.clone();
-        let mut cluster = Cluster {
+        Cluster {
             world,
             nodes,
             history,
@@ -136,11 +145,7 @@ impl Cluster {
             inspector,
             deploys: 0,
             last_pid: 0,
-        };
-        // The first round corrects these.
-        cluster.set_all_clocks(random.pick(&[0, 0, 0, 0, 0, 0, -86_400, 86_400]), true);
-        (0..founders).for_each(|node| cluster.start(node));
-        cluster
+        }
     }
 
     /// Runs the world for `span`, or until there is a notice.

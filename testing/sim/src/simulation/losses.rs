@@ -11,26 +11,24 @@ use hence_causal::{Time, View};
 use hence_lattice::spans::Spans;
 use hence_lattice::{Span, Write};
 use hence_store::{Lost, Unreadable};
+use hence_wire::Message;
 use hence_wire::loss::Settlement;
 use hence_wire::map::{Map, Role};
-use hence_wire::message::admin::{Admin, Command, Reply, Status};
 use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
 use hence_wire::message::invoke::Outcome;
 use hence_wire::message::oversee::Oversee;
 use hence_wire::message::replicate::Stretch;
-use hence_wire::{Address, Message};
 
+use super::commands::DISTURBANCE;
 use super::{AFTERMATH, LOOK_EVERY, OPERATOR_ARRIVES, Simulation, TO_CONVERGE, TO_REPAIR};
 use crate::cluster::Reach;
 use crate::history::Portion;
-use crate::nemesis::{Nemesis, choose_victims};
+use crate::nemesis::choose_victims;
 use crate::workload::program::Family;
 use crate::{Failure, check};
 
-const TO_ANSWER: Duration = Duration::from_secs(1);
 /// From an operator's order until a ledger goes on.
 const ORDER_TAKES: Duration = Duration::from_secs(2);
-const DISTURBANCE: Duration = Duration::from_secs(4);
 
 impl Simulation {
     pub(super) fn lose_data(&mut self) -> Result<(), Failure> {
@@ -261,14 +259,6 @@ impl Simulation {
         })
     }
 
-    /// Does something while processes and links fail, and then heals those.
-    fn disturb(&mut self, act: impl FnOnce(&mut Self)) {
-        self.nemesis = Some(Nemesis::harmless(self.random.fork(), &self.plan, &self.cluster, DISTURBANCE));
-        act(self);
-        self.nemesis = None;
-        self.cluster.heal();
-    }
-
     /// Does what `hence storage recover --without-missing-files` does, with `--without-down-stores` for those destroyed.
     fn give_up_rows(&mut self) -> Result<(), String> {
         let (mut first, found) = (Lost::of(&self.status()?), self.newest_record());
@@ -344,41 +334,6 @@ impl Simulation {
             _ => None,
         };
         self.ask(|map| map.leader(0), Append::Submit { id, ledger: 0, attempt }, time)
-    }
-
-    fn status(&mut self) -> Result<Status, String> {
-        let (id, draw) = (self.random.bits(), self.random.bits() as usize);
-        let controller = |map: &Map| {
-            let controllers = Vec::from_iter(map.with_role(Role::Controller));
-            Some(controllers[draw % controllers.len()].1)
-        };
-        self.ask(controller, Admin::Ask { id, command: Box::new(Command::Status) }, |it| match it {
-            Message::Admin(Admin::Answer { id: its, reply: Ok(Reply::Status(status)) }) if its == id => {
-                Some(status)
-            }
-            _ => None,
-        })
-    }
-
-    /// Asks until there is an answer that `read` accepts.
-    fn ask<T>(
-        &mut self,
-        whom: impl Fn(&Map) -> Option<Address>,
-        question: impl Into<Message>,
-        read: impl Fn(Message) -> Option<T>,
-    ) -> Result<T, String> {
-        let (question, deadline) = (question.into(), self.now() + TO_CONVERGE);
-        while self.now() < deadline {
-            whom(&self.cluster.map()).into_iter().for_each(|to| self.cluster.ask(to, question.clone()));
-            let again = self.now() + TO_ANSWER;
-            while self.now() < again {
-                self.wait(LOOK_EVERY / 5);
-                if let Some(answer) = self.cluster.answers().find_map(&read) {
-                    return Ok(answer);
-                }
-            }
-        }
-        Err(format!("{question:?} has no answer"))
     }
 
     /// The nodes of each ledger.

@@ -5,6 +5,7 @@
 mod generate;
 mod probe;
 pub mod program;
+mod restored;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
