@@ -116,6 +116,7 @@ Begin with the first two.
 | [an-outside-check](an-outside-check.md) | Checking the promises on what clients see |
 | [runs/promises-after-the-fixes](runs/promises-after-the-fixes.md) | The first of the checks of [every promise](promises.md) since b050f8b, which that page lists |
 | [simulation](simulation.md) | The whole cluster from a seed |
+| [the-test-command](the-test-command.md) | Running its programs side by side, and a quick tier |
 | [ageing-a-store](ageing-a-store.md) | Four weeks in ten seconds, and a second rewrite that they showed |
 | [crashes-at-each-operation](crashes-at-each-operation.md) | Tests that miss no sync of the store, nor its guard against a race |
 | [checked-load-from-many-drivers](checked-load-from-many-drivers.md) | Checking every answer at scale |
