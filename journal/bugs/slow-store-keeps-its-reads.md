@@ -6,7 +6,7 @@
 It fails in the same way at 742c68c9 and f69ce4a6. From 11.45 s one store takes up to 700 ms a turn, and the other two replicas of its ranges answer in 2 to 5 ms.
 The seed has caches of 1 KB, 1.7 s of history and a time limit of 1.5 s. A query that reads every key, in several rounds of misses, gets no answer in 10 s and twelve sends.
 
-**Cause.** This is read from the trace and from `crates/fetch`. The reader's estimate is not in the trace, and no experiment has confirmed it.
+**Cause.** This is read from the trace and from `crates/fetch`. The reader's estimate is not in the trace, but the test below bears it out.
 
 A reader keeps one estimate of how long a get takes, for all stores. It hedges a get that is later than that allows, and learns only from answers that no other replica beat.
 
@@ -19,12 +19,13 @@ A reader keeps one estimate of how long a get takes, for all stores. It hedges a
 So each round of misses that touches the store costs up to a second, and a call with several rounds runs out of time on each try. The same estimate had a part when
 [retries starved a large read](retries-starve-a-large-read.md). That fix shares out gets of over 256 keys, and these have at most six.
 
-**Not known.** Whether it happens on real processes, or with the default history and time limit, where step 2 should be rarer and a second matters less. Whether other causes of a late first
-answer, such as a spent budget for hedges, start it too. Whether it ends while the store stays slow. Why those reads were at so old a snapshot. How old it is: `crates/fetch` has not changed since 07a709f6, but the seed was not run there.
+**Not known.** Whether it happens on real processes.
+Whether a spent budget for hedges starts it too. Whether it ends while the store stays slow. Why those reads were at so old a snapshot. How old it is: `crates/fetch` has not changed since 07a709f6, but the seed was not run there.
 
 **What to do.** Stop the slow node, as a store that cannot be reached is passed over at once. That was not tried in this seed.
 
 **No fix was tried.** An estimate for each store, with the timeout taken from a range's quickest replica, might do. It must still not add hedges when all stores are slow from load.
 
-**Test.** `known_issue_a_slow_store_that_has_answered_first_keeps_its_reads` replays the seed. A change to any message changes what a seed does, so if it
-stops failing, that alone does not show a fix.
+**Test.** `known_issue_a_slow_store_that_has_answered_first_keeps_its_reads` first replayed the seed, which stopped failing after changes elsewhere, with no fix.
+It now sets the case up, at the default settings: all replicas take 700 ms for three misses, and then only the one in the reader's zone does. Each of the next
+twenty misses still takes 702 ms or more. Without the first three, misses leave the slow store.

@@ -42,10 +42,3 @@ fn the_first_seeds_that_restore_a_cluster_or_repair_its_rows_keep_every_promise(
         assert_eq!(run(4), run(4));
     }
 }
-
-/// One store of three is slow. A change to any message changes what a seed does, so a pass alone does not show a fix.
-#[test]
-#[should_panic(expected = "an audit has no answer")]
-fn known_issue_a_slow_store_that_has_answered_first_keeps_its_reads() {
-    hence_sim::run(15_005_882, false).unwrap();
-}

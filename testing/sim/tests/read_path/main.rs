@@ -5,3 +5,4 @@ mod costs;
 mod large_cache;
 mod races;
 mod ranges;
+mod slow_store;
