@@ -36,3 +36,7 @@ and one that reads new keys for ever are alike for as many runs as fit in a requ
 No rule can do both: `for (let n = 0; n < last; n++)` around a read or a memo is the same to an executor whether `last` is a million or `Infinity`, until it has got there.
 Only a limit on how many keys and memos a call may read would make the outcome the same when cold and warm, and that would refuse warm calls which work today.
 Slow storage or a crowded executor uses up the 5 s sooner, and so lowers the size at which this shows.
+
+**The end of it.** The second attempt was right: a false 422 is saved and tells the client never to try again, while a refusal costs only time. So a call that is out of reruns
+gets `503 too_many_misses`, endless readers included, and the tests of those expect it. A memo whose result is never kept, being too large or over the request's own writes, is no miss,
+or a loop after it could never earn its 422. A remove with `onlySeen` that is out of reruns no longer guesses either: its request is refused.

@@ -62,17 +62,19 @@ impl Executor {
         // Garbage that was collected in another call's step is still on its own call's bill.
         let bound = self.memory.bound + self.programs.overbilled();
         weights.sort_unstable_by_key(|(id, weight)| (weight.total(), *id));
+        let complaint = format!(
+            "the request's calls held more than {} MiB at once: run fewer of them side by side",
+            self.memory.bound >> 20
+        );
         while total > bound
             && let Some((heaviest, weight)) = weights.pop()
         {
             if weight.own <= bound {
                 self.refuse(heaviest, self.overloaded(Resource::Memory), io);
-            } else if weight.own - weight.missed > bound || !self.excuse_weight(heaviest, io.now()) {
-                let complaint = format!(
-                    "the request's calls held more than {} MiB at once: run fewer of them side by side",
-                    self.memory.bound >> 20
-                );
-                self.fail_run(heaviest, Outcome::Threw(complaint), io);
+            } else if weight.own - weight.missed > bound {
+                self.fail_run(heaviest, Outcome::Threw(complaint.clone()), io);
+            } else {
+                self.excuse_weight(heaviest, &complaint, io);
             }
             total -= weight.total();
         }

@@ -19,9 +19,12 @@ impl Work {
 
     /// Answers [`hence_runtime::Host::remember`].
     pub(crate) fn remember_memo(&mut self, question: MemoQuestion, memo: Memo) {
-        self.with_memos(question, |memos, function, state, _| memos.remember(function, memo, state));
+        let mut could_have_hit = false;
+        self.with_memos(question, |memos, function, state, _| {
+            could_have_hit = memos.remember(function, memo, state)
+        });
         if let Some(call) = self.calls.get_mut(&question.call) {
-            call.reruns.has_missed = true;
+            call.reruns.has_missed |= could_have_hit;
         }
     }
 

@@ -3,10 +3,10 @@
 //! Stores may by then have let one of a member's concurrent inserts stand in for the others, so a reference cannot
 //! single one out (rule 8). The remove looks at the member's inserts instead, and covers a plain snapshot: the highest
 //! in which the token has seen them all. Writes cannot wait, so a call that lacks them runs again once they have come.
-//! If it may not, it covers just the token's snapshot.
 //!
 //! A token may also have lost references, so that it cannot tell whether its client saw some records. If a remove, or a put to
-//! versions, meets one of those, it is **undecided**, and its request is refused.
+//! versions, meets one of those, it is **undecided**, and its request is refused. So is one that still lacks the inserts
+//! in its call's last run.
 
 use hence_causal::{Time, View, rules};
 use hence_lattice::{Adds, Key, Op, Selector, Tag, Value, Write};
@@ -92,6 +92,8 @@ impl Work {
                 run.missing.push(call_id);
                 self.missed.push(call.job);
             }
+        } else {
+            is_undecided = true;
         }
         if is_undecided {
             **seen = View::at(Time::MAX);

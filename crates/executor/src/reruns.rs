@@ -2,18 +2,22 @@
 //!
 //! A write cannot wait for a miss, so [a remove](crate::old_tokens) may have to guess. And a miss takes more CPU time and
 //! memory than a hit, as does a memo that has to run, so a run that has missed and broken a limit may have broken it only
-//! for that (rule 162). In both cases the call begins again once its misses have been answered.
+//! for that. In both cases the call begins again once its misses have been answered.
+//!
+//! **Only a run that has missed nothing can be failed for its CPU time or memory.** If a call is out of reruns before it has
+//! had such a run, its request is refused, and nothing is saved.
 
 use std::time::Duration;
 
-use hence_wire::{Moment, Table};
+use hence_wire::message::invoke::Refusal;
+use hence_wire::{Io, Moment, Table};
 
 use crate::Executor;
 use crate::job::{Call, CallId, JobId, Wake};
 
-/// A function may name other keys in each run, or more without end. After this many reruns its run counts.
+/// A function may name other keys in each run, or more without end.
 const MAX_RERUNS: u32 = 8;
-/// An endless one must hold up no others, and get its outcome within a request's time. So a breach stands once a call's
+/// An endless one must hold up no others, and get its answer within a request's time. So a call has no more once its
 /// runs have used its limit of CPU time this many times over, or have taken this long.
 const MAX_CPU: f64 = 4.0;
 const MAX_TIME: Duration = Duration::from_secs(5);
@@ -26,6 +30,8 @@ pub enum Rerun {
     Due,
     /// It is over, and the call begins again when its misses are answered.
     Awaiting,
+    /// It is over, does not count, and was the last.
+    Exhausted,
 }
 
 /// One call's.
@@ -40,7 +46,7 @@ pub struct Reruns {
     /// Of the runs that broke a limit, as a share of the limit.
     cpu: f64,
     began: Option<Moment>,
-    is_late: bool,
+    elapsed: Duration,
 }
 
 impl Reruns {
@@ -59,13 +65,16 @@ impl Reruns {
     }
 
     pub fn note_time(&mut self, now: Moment) {
-        self.is_late = now.since(*self.began.get_or_insert(now)) > MAX_TIME;
+        self.elapsed = now.since(*self.began.get_or_insert(now));
     }
 
     /// Answers [`hence_runtime::Host::excuse_breach`].
     pub fn excuse_breach(&mut self, cpu: f64) -> bool {
         self.cpu += cpu;
-        self.has_missed && self.cpu < MAX_CPU && !self.is_late && self.discount_run()
+        if self.has_missed && (self.cpu >= MAX_CPU || self.elapsed > MAX_TIME || !self.discount_run()) {
+            self.next = Rerun::Exhausted;
+        }
+        self.has_missed
     }
 
     pub fn forget_run(&mut self) {
@@ -79,22 +88,31 @@ pub fn any_will_rerun(ids: &[CallId], calls: &Table<CallId, Call>) -> bool {
 }
 
 impl Executor {
-    /// Begins a job again whose calls together hold too much only for having missed. False if that has been tried enough.
-    pub(crate) fn excuse_weight(&mut self, id: JobId, now: Moment) -> bool {
-        let Some(job) = self.work.jobs.get_mut(&id) else { return false };
+    /// Begins a job again whose calls together may hold too much only for having missed.
+    pub(crate) fn excuse_weight(&mut self, id: JobId, complaint: &str, io: &mut dyn Io) {
+        let Some(job) = self.work.jobs.get_mut(&id) else { return };
         let first = job.run.first_call;
-        let Some(Call { reruns, .. }) = self.work.calls.get_mut(&first) else { return false };
+        let Some(Call { reruns, .. }) = self.work.calls.get_mut(&first) else { return };
         reruns.has_missed = true;
-        reruns.note_time(now);
-        if !reruns.excuse_breach(0.0) {
-            return false;
+        reruns.note_time(io.now());
+        reruns.excuse_breach(0.0);
+        if reruns.next == Rerun::Exhausted {
+            return self.give_up_on_misses(first, complaint, io);
         }
         if !job.run.missing.is_empty() {
             job.run.missing = vec![first];
         }
         self.abandon(first);
         self.run_again(first);
-        true
+    }
+
+    /// Refuses the job of a call that is out of reruns.
+    pub(crate) fn give_up_on_misses(&mut self, id: CallId, complaint: &str, io: &mut dyn Io) {
+        let Some(call) = self.work.calls.get(&id) else { return };
+        let line =
+            format!("refused as too_many_misses: it still missed the cache in its last run, and {complaint}");
+        (self.work.log)(&call.function, "warn", &line);
+        self.refuse(call.job, Refusal::TooManyMisses, io);
     }
 
     /// Drops a run that does not count, and has the call begin again.

@@ -32,6 +32,7 @@ pub enum Problem {
     Held,
     NoExecutor,
     Unavailable,
+    TooManyMisses,
     TimedOut,
     StorageFull,
 }
@@ -108,6 +109,7 @@ impl Problem {
             Held => (503, "held", "the registry was restored, and the app must be deployed again: see `hence status`"),
             NoExecutor => (503, "no_executor", "no executor of the app can be reached"),
             Unavailable => (503, "unavailable", "no executor could finish the call: see `hence status`"),
+            TooManyMisses => (503, "too_many_misses", "the call ran out of CPU time or memory on reads that were not cached: try again, or read less in one call"),
             TimedOut => (504, "timed_out", "the call ran out of time, and may or may not have been applied"),
             StorageFull => (507, "storage_full", "the cluster's disks are too full for this write: delete data, or add storage"),
         }

@@ -216,12 +216,12 @@ impl Memos {
         cache.prefetch_ids(&to_run);
     }
 
-    /// Keeps a result that was computed on `state` from its inputs alone.
-    pub fn remember(&mut self, function: Function, memo: Memo, mut state: Visible) {
+    /// Keeps a result that was computed on `state` from its inputs alone. False if no such result is ever kept.
+    pub fn remember(&mut self, function: Function, memo: Memo, mut state: Visible) -> bool {
         // Rule 37: others may be told only what a snapshot holds, and only of the snapshot that was read.
         // The frontier may have moved on while the run waited for its misses.
         if rules::holds(37) && state.is_overlaid(memo) {
-            return;
+            return false;
         }
         let snapshot = if rules::holds(37) { state.snapshot } else { state.cache.frontier() };
 
@@ -230,18 +230,19 @@ impl Memos {
         let held = self.entries.get(hash);
         // Requests move on to newer snapshots, so a result for an older one is of less use.
         if held.is_some_and(|held| held.through.get() > snapshot) {
-            return;
+            return true;
         }
         let was_used = held.is_some();
         self.remove(hash);
         let entry = Entry::new(function, memo, snapshot);
         let Some(entry) = entry.filter(|entry| entry.weight() <= self.max_bytes / LARGEST_SHARE) else {
-            return;
+            return false;
         };
         entry.was_used.set(was_used);
         self.bytes += entry.weight();
         self.evict();
         self.entries.get_or_insert_with(hash, || entry);
+        true
     }
 
     /// Second chance: an entry goes unless it has been used since the hand last passed it.

@@ -54,6 +54,11 @@ fn token() -> View {
     token
 }
 
+/// What a callee gives as covered if it cannot tell, so that its request is refused.
+fn undecided() -> View {
+    View::at(Time::MAX)
+}
+
 fn covered(age: Duration, settings: Settings, adds: &Adds) -> View {
     covered_by("unhide", token(), age, settings, adds)
 }
@@ -168,7 +173,7 @@ fn rule_353_plain_reads_use_up_no_reruns_of_the_removes_beside_them() {
 fn callees_that_read_and_remove_from_another_set_in_each_run_still_end() {
     let (covered, _) =
         removes("anyBesideReads", token(), Duration::from_secs(3600), Settings::default(), &adds(&[1050]));
-    assert_eq!(covered, vec![View::at(token().snapshot()); 100]);
+    assert_eq!(covered, vec![undecided(); 100]);
 }
 
 /// `token()` as a build from before rule 161 signed it.
@@ -246,7 +251,7 @@ fn a_token_from_before_the_upgrade_covers_no_add_that_an_earlier_build_collapsed
 fn a_function_that_removes_from_another_set_in_each_run_still_ends() {
     let covered =
         covered_by("unhideAny", token(), Duration::from_secs(3600), Settings::default(), &adds(&[1050]));
-    assert_eq!(covered, View::at(token().snapshot()));
+    assert_eq!(covered, undecided());
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! What an executor makes of its cache server's answers.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +34,10 @@ const APP: &str = "import { feed, map, memo, mutation, query, register, set } fr
       while (all.length < 40) all.push(await pages.getMany(ctx, ids(100).map((id) => `${all.length}/${id}`)));
       return all.length;
     });
+    export const hoardFew = query(async (ctx) => {
+      const all = await pages.getMany(ctx, ids(100));
+      for (;;) all.push(new Uint8Array(1 << 20));
+    });
     export const sideBySide = query(async (ctx) => (await Promise.all(Array(3e4).fill('a').map((id) => pages.get(ctx, id)))).length);
     export const distinct = query(async (ctx) => (await Promise.all(ids(4e4).map((id) => pages.get(ctx, id)))).length);
     export const endless = query((ctx) => { for (;;) pages.get(ctx, ctx.uuid()) });
@@ -58,6 +64,11 @@ const APP: &str = "import { feed, map, memo, mutation, query, register, set } fr
       for (let n = 100; n < 200; n++) fields.delete(ctx, 'a', `${n}`);
       throw (await Promise.all([first(200), first(201)])).map(([[name]]) => name).join();
     });
+    const large = memo(() => 'x'.repeat(1 << 19));
+    export const afterUnkept = query(async (ctx) => { await large.get(ctx); for (;;); });
+    export const afterMisses = query(async (ctx) => { await pages.get(ctx, 'a'), await slow.get(ctx, 'a'); for (;;); });
+    export const catching = query((ctx) => ctx.call(unawaited, {}).catch(() => 'caught'));
+    export const anyHolders = query((ctx) => Promise.all(ids(60).map(() => ctx.call(holder, ctx.uuid()))));
     export const few = query((ctx) => count(ctx, 3));
     export const many = query((ctx) => count(ctx, 40_001));";
 
@@ -192,11 +203,10 @@ fn a_call_cannot_hold_copies_without_bound() {
         executor.receive(server, Miss::Filled { id, values, timing }.into(), io);
         executor.poll(io);
     }
-    let Some((_, Invoke::Reply { reply: Ok(answer), .. })) = io.sent.pop() else { panic!("no answer") };
     assert!(
-        matches!(&answer.outcome, Outcome::Threw(why) if why.contains("128 MiB")),
+        matches!(io.sent[..], [(_, Invoke::Reply { reply: Err(Refusal::TooManyMisses), .. })]),
         "{:?}",
-        answer.outcome
+        io.sent
     );
 }
 
@@ -220,7 +230,13 @@ fn cold_with(
     mut next: impl FnMut() -> Option<Json>,
 ) -> String {
     let io = &mut Outbox::default();
-    let mut executor = start_among(2, 3..9, APP, limits, Box::new(|_, _, _| compute()), io);
+    let last_line = Rc::new(RefCell::new(String::new()));
+    let kept = last_line.clone();
+    let log = move |_: &str, _: &str, line: &str| {
+        kept.replace(line.into());
+        compute();
+    };
+    let mut executor = start_among(2, 3..9, APP, limits, Box::new(log), io);
     request(&mut executor, 1, function, io);
     executor.poll(io);
     let settings = Settings { memo_bytes: Some(1 << 20), ..Settings::default() };
@@ -234,11 +250,17 @@ fn cold_with(
         let values = Ok(vec![Some(Value::Register(next())); wants.len()]);
         executor.receive(server, Miss::Filled { id, values, timing: Default::default() }.into(), io);
     }
-    let [(_, Invoke::Reply { reply: Ok(answer), .. })] = &io.sent[..] else { panic!("{:?}", io.sent) };
-    match &answer.outcome {
-        Outcome::Returned(json) => json.to_string(),
-        Outcome::Threw(why) => why.to_string(),
+    let [(_, Invoke::Reply { reply, .. })] = &io.sent[..] else { panic!("{:?}", io.sent) };
+    match reply.as_ref().map(|answer| &answer.outcome) {
+        Ok(Outcome::Returned(json)) => json.to_string(),
+        Ok(Outcome::Threw(why)) => why.to_string(),
+        Err(refusal) => format!("{refusal:?}: {}", last_line.borrow()),
     }
+}
+
+#[track_caller]
+fn assert_refused(answer: &str, limit: &str) {
+    assert!(answer.starts_with("TooManyMisses") && answer.contains(limit), "{answer}");
 }
 
 /// A read that waits holds more than one that is over.
@@ -248,8 +270,16 @@ fn reads_side_by_side_that_fit_when_they_hit_fit_when_they_miss() {
 }
 
 #[test]
-fn a_function_that_misses_without_end_breaks_its_limit() {
-    assert!(cold("endless", 4).contains("used more than 4 MiB"));
+fn a_function_that_misses_without_end_is_stopped_at_its_limit_and_refused() {
+    assert_refused(&cold("endless", 4), "used more than 4 MiB");
+}
+
+#[test]
+fn a_limit_that_is_broken_once_nothing_misses_is_the_outcome() {
+    assert!(cold("hoardFew", 16).starts_with("the function used more than 16 MiB"));
+    for function in ["afterMisses", "afterUnkept"] {
+        assert!(cold_memos(function).starts_with("the function used more than 200ms"), "{function}");
+    }
 }
 
 #[test]
@@ -281,7 +311,8 @@ fn one_that_gets_further_in_each_run_ends_within_four_times_its_cpu_time_or_soon
                 "1".into()
             })
         });
-        assert!(outcome.contains("of CPU time") && (2..=expected).contains(&runs), "{runs} runs: {outcome}");
+        assert_refused(&outcome, "of CPU time");
+        assert!((2..=expected).contains(&runs), "{runs} runs: {outcome}");
     }
 }
 
@@ -290,6 +321,7 @@ fn one_that_gets_further_in_each_run_ends_within_four_times_its_cpu_time_or_soon
 fn callees_that_fit_the_requests_bound_when_they_hit_fit_when_they_miss() {
     let limits = Limits { cpu: Duration::from_secs(60), memory_bytes: 4 << 20, ..Limits::default() };
     assert_eq!(cold_with("holders", limits, Duration::from_millis(30), || None), "60");
+    assert_refused(&cold_with("anyHolders", limits, Duration::from_millis(30), || None), "32 MiB at once");
 }
 
 fn cold_memos(function: &str) -> String {
@@ -307,9 +339,8 @@ fn a_call_whose_memos_take_more_than_its_time_goes_on_from_those_that_are_kept()
 }
 
 #[test]
-#[should_panic(expected = "of CPU time")]
-fn known_issue_a_call_that_still_misses_memos_after_its_reruns_is_billed_for_that() {
-    assert_eq!(cold_memos("manyMemos"), "3000");
+fn a_call_that_still_misses_memos_after_its_reruns_is_refused() {
+    assert_refused(&cold_memos("manyMemos"), "of CPU time");
 }
 
 #[test]
@@ -334,9 +365,10 @@ fn a_cache_server_is_not_given_up_on_for_a_probe_that_has_yet_to_leave() {
 
 /// When they hit, each is freed at once.
 #[test]
-#[should_panic(expected = "used more than 4 MiB")]
-fn known_issue_a_call_that_still_misses_after_eight_reruns_is_billed_for_that() {
-    assert_eq!(cold("unawaited", 4), "null");
+fn a_call_that_still_misses_after_eight_reruns_is_refused_and_no_caller_catches_that() {
+    for function in ["unawaited", "catching"] {
+        assert_refused(&cold(function, 4), "used more than 4 MiB");
+    }
 }
 
 #[test]

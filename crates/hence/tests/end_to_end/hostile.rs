@@ -28,6 +28,12 @@ export const hoard = query(async (ctx) => {
   for (let id = 0; ; id++) await values.get(ctx, `${id}`), held.length;
 });
 export const hoardTogether = query((ctx) => Promise.all(ids(12).map(() => ctx.call(hoard))));
+export const nothing = query(() => {});
+export const hold = query(async (ctx) => {
+  const held = new Uint8Array(100 << 20);
+  for (;;) await ctx.call(nothing), held.length, Array.from({ length: 1000 });
+});
+export const holdTogether = query((ctx) => Promise.all(ids(12).map(() => ctx.call(hold))));
 "#;
 
 /// Runs `attack` while the other app is written to. None of the platform's nodes may die.
@@ -72,11 +78,18 @@ fn a_function_cannot_fill_the_memory_of_other_nodes() {
             ("readEach", "128 MiB"),
             ("spread", "64 MiB"),
             ("shout", "CPU time"),
-            ("hoardTogether", "1024 MiB"),
+            ("holdTogether", "1024 MiB"),
         ] {
             let answer = hostile.call(function, json!({}));
             assert!(answer.thrown().contains(complaint), "{function}: {}", answer.body);
         }
+        let endless = hostile.post("hoardTogether", None, b"{}").unwrap();
+        assert_eq!(
+            (endless.status, &endless.body["code"]),
+            (503, &json!("too_many_misses")),
+            "{}",
+            endless.body
+        );
         assert_eq!(hostile.call("askAtLength", json!({})).ok(), 200_000);
         assert_eq!(hostile.call("get", json!({})).ok(), 1_000_000);
     });

@@ -9,6 +9,7 @@ mod balancer;
 mod benchmark;
 mod builds;
 mod calls;
+mod cold_calls;
 mod deploys;
 mod developing;
 mod etcd_restarts;

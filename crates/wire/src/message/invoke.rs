@@ -175,6 +175,8 @@ pub enum Refusal {
     TimedOut,
     /// The same as `Unavailable`, after a call beneath it has been tried on several executors. Only the gateway tries again.
     CalleesUnavailable,
+    /// A call broke a limit in each of its runs, but they all missed the cache. A later attempt may find it warmer.
+    TooManyMisses,
 }
 
 impl Refusal {
