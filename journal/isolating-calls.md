@@ -49,6 +49,7 @@ Each has a test in `crates/runtime/tests/isolation.rs`. All lie where test262 do
 | A walk that a call abandoned on a sealed `Map` kept its deleted entry, so a cache that drops its oldest grew without end | A walk knows which copy its entry is in |
 | A call that imported a module which the top level had left waiting added itself to that module's list for good | A barrier |
 
+Valgrind, on the audited tests, found one more: the rehearsal read past the end of the file name of a built-in that has none.
 Two guesses were wrong: a private field cannot be added to a frozen value that calls share, and the variables of a suspended generator are sealed with the rest.
 
 `hence dev` ran each recalled memo again to report a difference. Nothing could make one any more, so that went too.
