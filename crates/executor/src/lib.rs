@@ -14,6 +14,7 @@
 //! attempt. So any of this may be dropped and begun again, here or elsewhere, at any moment.
 
 mod admission;
+mod batches;
 mod cache_link;
 mod call_count;
 mod callees;
@@ -40,6 +41,7 @@ mod slow_lane;
 mod steps;
 mod trace;
 mod turns;
+mod write_log;
 
 pub use claim::guard;
 pub use executor::{Config, Executor, Log, SlowLane};

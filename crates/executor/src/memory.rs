@@ -1,7 +1,7 @@
 //! A bound on all that running jobs hold.
 //!
 //! Each call has a limit, but a request may have thousands of calls waiting, each with its own heap
-//! and its own copy of the writes so far. So they are added up now and then, and past the bound the
+//! and writes. So they are added up now and then, and past the bound the
 //! heaviest jobs are refused. That depends on what else is running, so it is never an outcome.
 //! But a job that passes the bound by itself would do so on every attempt, and has broken a limit, unless it
 //! [had missed](crate::reruns).
@@ -90,14 +90,15 @@ impl Executor {
                 + job.run.inserts.weight();
             let first = Weight { own: size_of::<Job>(), missed: 0, incidental };
             let weight = weights.entry(call.job).or_insert(first);
-            let mut own = size_of::<Call>() + call.arguments.len() + call.writes.bytes(call.caller.is_some());
+            let mut own =
+                size_of::<Call>() + call.arguments.len() + call.writes.log.bytes(call.caller.is_some());
             if let Some(runtime) = self.programs.runtime(job.scope.code) {
                 own += runtime.memory(id);
                 weight.incidental += runtime.engine_share(id);
             }
             weight.incidental += call.writes.index_bytes();
             weight.incidental +=
-                call.unsettled.iter().map(|(_, _, writes)| hence_wire::codec::size(writes)).sum::<usize>();
+                call.unsettled.iter().map(|ended| hence_wire::codec::size(&ended.writes)).sum::<usize>();
             weight.own += own;
             weight.missed += if call.reruns.has_missed { own } else { 0 };
         }

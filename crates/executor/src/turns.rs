@@ -28,10 +28,11 @@ impl Work {
     }
 
     fn begin_callee(&mut self, id: CallId) {
-        let Some(caller) = self.calls.get(&id).and_then(|call| self.calls.get(&call.caller?)) else { return };
-        let (writes, mark) = (caller.writes.all().to_vec(), caller.writes.mark());
+        let caller = self.calls.get(&id).and_then(|call| call.caller);
+        let Some(caller) = caller.and_then(|caller| self.calls.get_mut(&caller)) else { return };
+        let (writes, mark) = (caller.writes.share(), caller.writes.log.mark());
         let Some(call) = self.calls.get_mut(&id) else { return };
-        call.writes = OwnWrites::inheriting(writes);
+        call.writes = writes;
         call.callers_mark = mark;
         self.wake(id, Wake::Place);
     }
@@ -63,7 +64,7 @@ impl Executor {
         else {
             return false;
         };
-        self.work.calls.get(&caller).is_some_and(|caller| caller.writes.mark() != callers_mark)
+        self.work.calls.get(&caller).is_some_and(|caller| caller.writes.log.mark() != callers_mark)
             || self.running_callees(caller) != Some(1)
     }
 

@@ -95,7 +95,7 @@ impl Rig {
     }
 
     fn write(&mut self, op: Op) {
-        self.own.extend([Write { family: self.family, op, ids: ["id".into()].into() }]).unwrap();
+        self.own.log.extend([Write { family: self.family, op, ids: ["id".into()].into() }]).unwrap();
     }
 
     /// The answer, or else what is lacking. With `slack`, a page goes in steps.
@@ -158,7 +158,7 @@ impl Rig {
         for record in &self.records {
             record.writes.iter().for_each(|write| value.apply(&write.op, &record.origin));
         }
-        self.own.all()[..mark as usize].iter().for_each(|write| value.apply(&write.op, &unsaved));
+        (0..mark).for_each(|at| value.apply(self.own.log.op(at), &unsaved));
         format!("{:?}", value.part(selector, &mut String::new()))
     }
 }
@@ -234,7 +234,7 @@ fn reads_of_every_kind_under_an_overlay_are_those_of_the_whole_value() {
                 20 if seed % 2 == 0 => rig.cached = Some(rig.stored.clone()),
                 _ => {}
             }
-            waiting.push((rig.own.mark(), dice.selector()));
+            waiting.push((rig.own.log.mark(), dice.selector()));
             let slack = (is_stepped && step > 60).then(|| dice.below(4) as u32);
             for trip in 0.. {
                 assert!(trip < if is_stepped { 500 } else { 5 }, "seed {seed}: {waiting:?} get nowhere");
@@ -278,7 +278,7 @@ fn rule_350_a_cold_set_is_emptied_by_pages_without_beginning_again_at_each() {
     let mut rig = set_of(2000, Vec::new());
     for first in (0..2000).step_by(10) {
         let page = Selector::Page { after: None, limit: 10 };
-        assert_eq!(rig.read(rig.own.mark(), page.clone()), rig.plainly(rig.own.mark(), &page));
+        assert_eq!(rig.read(rig.own.log.mark(), page.clone()), rig.plainly(rig.own.log.mark(), &page));
         (first..first + 10).for_each(|number| rig.write(Op::Remove(member(number))));
     }
     assert_linear(&rig, 2000);
@@ -289,7 +289,10 @@ fn rule_350_a_cold_set_is_filled_to_a_size_without_beginning_again_at_each_membe
     let mut rig = set_of(100, Vec::new());
     for number in 0..500 {
         rig.write(Op::Insert(member(number)));
-        assert_eq!(rig.read(rig.own.mark(), Selector::Size), format!("Number({}.0)", 100.max(number + 1)));
+        assert_eq!(
+            rig.read(rig.own.log.mark(), Selector::Size),
+            format!("Number({}.0)", 100.max(number + 1))
+        );
     }
     assert_linear(&rig, 500);
 }
@@ -299,7 +302,7 @@ fn rule_350_a_cold_set_is_filled_to_a_size_without_beginning_again_at_each_membe
 fn rule_350_loops_side_by_side_do_not_fold_their_sessions_writes_again_at_each_miss() {
     let mut rig = set_of(0, vec![(0..500).map(|number| Op::Insert(member(2 * number))).collect()]);
     for number in (0..1000).step_by(2) {
-        let (mark, has) = (rig.own.mark(), |number| Selector::Element(member(number)));
+        let (mark, has) = (rig.own.log.mark(), |number| Selector::Element(member(number)));
         rig.write(Op::Insert(member(1000 + number)));
         assert_eq!(rig.read(mark + 1, has(number + 1)), "Boolean(false)");
         assert_eq!(rig.read(mark, has(number)), "Boolean(true)");

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hence_causal::View;
 use hence_executor::Executor;
 use hence_runtime::Limits;
-use hence_wire::message::invoke::{Call, Invoke, Outcome, Scope};
+use hence_wire::message::invoke::{Batch, Call, Invoke, Outcome, Scope};
 use hence_wire::message::miss::Miss;
 use hence_wire::{Machine, Message, Peer};
 use rand::rngs::StdRng;
@@ -18,6 +18,29 @@ const APP: &str = "import { mutation, query, register } from 'hence';
     const guarded = (body) => mutation({ guard: 'account' }, body);
     const anywhere = (ctx) => (Math.random() < 0.5 ? {} : { affinity: ctx.uuid() });
 
+    import { register as rowsOf, set as setOf } from 'hence';
+    const rows = rowsOf('rows'), saved = setOf('saved');
+    export const save = mutation(async (ctx, { n, reads, fails }) => {
+      rows.put(ctx, `${n}`, 'x'.repeat(100));
+      saved.add(ctx, 'all', fails ? `failed ${n}` : `${n}`);
+      const size = reads ? await saved.size(ctx, 'all') : n + 1;
+      if (fails) throw size;
+      return size;
+    });
+    export const inARow = mutation(async (ctx, { count, reads, spreads, fails }) => {
+      for (let n = 0; n < count; n++) {
+        const options = spreads && { affinity: `${n}` };
+        if (fails) await ctx.call(save, { n, reads, fails }, options).catch(() => {});
+        if (await ctx.call(save, { n, reads }, options) !== n + 1) return n;
+      }
+      return true;
+    });
+    export const overtaken = mutation(async (ctx) => {
+      const first = ctx.call(save, { n: 0, reads: true });
+      saved.add(ctx, 'all', 'meanwhile');
+      await first;
+      return ctx.call(save, { n: 1, reads: true });
+    });
     export const withdraw = guarded(async (ctx) => {
       const balance = await balances.get(ctx, 'a');
       await ctx.call(one, {}, anywhere(ctx));
@@ -121,6 +144,17 @@ const SLOW_LANE: u16 = 9;
 
 /// Runs a function among that many executors and a slow lane, in a request that holds the guard `account`.
 fn run(function: &str, arguments: &str, executors: u16, seed: u64) -> Outcome {
+    run_watching(function, arguments, executors, seed, |_| {})
+}
+
+/// The same, where `watch` sees each message between executors, and may change it.
+fn run_watching(
+    function: &str,
+    arguments: &str,
+    executors: u16,
+    seed: u64,
+    mut watch: impl FnMut(&mut Invoke),
+) -> Outcome {
     let (io, random) = (&mut Outbox::default(), &mut StdRng::seed_from_u64(seed));
     let ports = 10 + 10 * seed as u16..10 + 10 * seed as u16 + executors;
     let slice = arguments.contains("isSlow").then_some(Duration::from_millis(200));
@@ -168,7 +202,7 @@ fn run(function: &str, arguments: &str, executors: u16, seed: u64) -> Outcome {
                     let values = Ok(query
                         .wants
                         .iter()
-                        .map(|_| Some(hence_lattice::Value::empty(hence_lattice::Kind::Register)))
+                        .map(|want| Some(hence_lattice::Value::empty(want.key.family.kind())))
                         .collect());
                     inbox.push((server, Miss::Filled { id, values, timing: Default::default() }.into()));
                 }
@@ -176,7 +210,8 @@ fn run(function: &str, arguments: &str, executors: u16, seed: u64) -> Outcome {
             }
         }
         let from = Peer::At(address(*port));
-        for (to, message) in io.sent.drain(..) {
+        for (to, mut message) in io.sent.drain(..) {
+            watch(&mut message);
             match (nodes.iter_mut().find(|(port, ..)| Peer::At(address(*port)) == to), message) {
                 (Some((.., inbox)), message) => inbox.push((from, message.into())),
                 (None, Invoke::Return { returned, .. }) => return returned.unwrap().outcome,
@@ -265,4 +300,50 @@ fn calls_beneath_affinities_have_one_limit_wherever_they_run() {
             "{outcome:?}"
         );
     }
+}
+
+#[test]
+fn each_call_in_a_long_row_sees_all_the_writes_before_it() {
+    for arguments in [r#"{"count":16000}"#, r#"{"count":8000,"reads":true}"#] {
+        let began = cpu_time();
+        assert_eq!(run("inARow", arguments, 3, 0), returned("true"), "{arguments}");
+        assert!(cpu_time() - began < Duration::from_secs(4), "{arguments} took quadratic time");
+    }
+}
+
+fn cpu_time() -> Duration {
+    Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime)).unwrap()
+}
+
+#[test]
+fn calls_in_a_row_on_other_executors_are_not_each_sent_all_the_writes() {
+    let mut bytes = 0;
+    let arguments = r#"{"count":2000,"reads":true,"spreads":true}"#;
+    let outcome =
+        run_watching("inARow", arguments, 3, 0, |message| bytes += hence_wire::codec::size(message));
+    assert_eq!(outcome, returned("true"));
+    assert!(bytes < 15 << 20, "{bytes} bytes, where all the writes with each call are 200 MB");
+}
+
+#[test]
+fn a_callee_that_has_lost_some_writes_is_sent_them_again() {
+    let (mut calls, mut asked) = (0, 0);
+    let arguments = r#"{"count":300,"reads":true,"spreads":true,"fails":true}"#;
+    let outcome = run_watching("inARow", arguments, 3, 0, |message| match message {
+        Invoke::Call(call) => {
+            calls += 1;
+            if let (0, Some(Batch::Known(name))) = (calls % 7, call.writes.first_mut()) {
+                *name += 1;
+            }
+        }
+        Invoke::AskWrites(_) => asked += 1,
+        _ => {}
+    });
+    assert_eq!((outcome, asked > 10), (returned("true"), true));
+}
+
+#[test]
+fn no_callee_goes_on_from_what_one_folded_that_threw_or_was_overtaken() {
+    assert_eq!(run("inARow", r#"{"count":50,"reads":true,"fails":true}"#, 1, 0), returned("true"));
+    assert_eq!(run("overtaken", "{}", 1, 0), returned("3"));
 }

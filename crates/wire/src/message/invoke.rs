@@ -58,6 +58,8 @@ pub enum Invoke {
         machine: IpAddr,
         time_left: Duration,
     },
+    /// The call with this id has been dropped, as it names a [`Batch`] that its receiver lacks. It is to be sent whole.
+    AskWrites(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -205,11 +207,21 @@ pub struct Call {
     pub arguments: Json,
     pub scope: Scope,
     /// What the caller has written so far.
-    pub writes: Vec<Write>,
+    pub writes: Vec<Batch>,
     pub depth: u32,
     /// False beneath a query.
     pub may_write: bool,
     pub time_left: Duration,
+}
+
+/// Some writes in a row. A loop of calls would otherwise send all the earlier ones with each.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Batch {
+    Small(Vec<Write>),
+    /// The receiver is to keep them for a while, under this random name.
+    Named(u128, Vec<Write>),
+    /// Those that were lately sent under this name.
+    Known(u128),
 }
 
 /// What all the calls of one request share.
