@@ -1,9 +1,14 @@
 //! Finds the file that an import means, as a bundler for browsers would, and names it.
+//!
+//! A `package.json` or `tsconfig.json` that is there and cannot be read never passes for absent: the code would mean something
+//! else. It is noted and [fails the deploy](Resolver::check_configs), even where an import that is not found would not.
 
+use std::cell::OnceCell;
+use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use oxc_resolver::{ResolveError, ResolveOptions, TsConfig};
+use oxc_resolver::{ResolveError, ResolveOptions, TsConfig, TsconfigDiscovery};
 
 use crate::Error;
 
@@ -20,6 +25,10 @@ pub struct Resolver {
     folder: PathBuf,
     for_import: Finder,
     for_require: Finder,
+    /// Follows a `tsconfig.json`'s `references`.
+    projects: oxc_resolver::Resolver,
+    /// What is wrong with the first configuration that could not be read.
+    unreadable: OnceCell<String>,
 }
 
 /// Where there is both an `x.ts` and an `x.js`, an app means its source, and an installed package what it was built to.
@@ -52,6 +61,11 @@ fn is_installed(file: &Path) -> bool {
     file.iter().any(|part| part == "node_modules")
 }
 
+/// A link that leads nowhere is there too.
+fn is_there(file: &Path) -> bool {
+    file.symlink_metadata().is_ok()
+}
+
 impl Resolver {
     pub fn new(folder: &Path) -> Result<Resolver, Error> {
         let folder = folder
@@ -59,17 +73,47 @@ impl Resolver {
             .map_err(|error| Error(format!("cannot open {}: {error}", folder.display())))?;
         let for_import = Finder::new(options("import", &["browser", "module", "main"]));
         let for_require = Finder::new(options("require", &["browser", "main"]));
-        Ok(Resolver { folder, for_import, for_require })
+        let projects =
+            ResolveOptions { tsconfig: Some(TsconfigDiscovery::Auto), ..ResolveOptions::default() };
+        let projects = oxc_resolver::Resolver::new(projects);
+        Ok(Resolver { folder, for_import, for_require, projects, unreadable: OnceCell::new() })
+    }
+
+    /// Fails if any answer so far has lacked a configuration that could not be read.
+    pub fn check_configs(&self) -> Result<(), Error> {
+        self.unreadable.get().cloned().map_or(Ok(()), |problem| Err(Error(problem)))
+    }
+
+    fn note_unreadable(&self, config: &Path, cause: impl Display) {
+        self.unreadable.get_or_init(|| format!("cannot read {}: {cause}", self.name(config)));
+    }
+
+    /// Notes an error of the resolver's, which arose in `config` unless it names another.
+    fn note_error(&self, config: &Path, error: &ResolveError) {
+        match error {
+            ResolveError::TsconfigLoadFailed { path, source } => self.note_error(path, source),
+            ResolveError::Json(error) => self.note_unreadable(&error.path, &error.message),
+            ResolveError::TsconfigNotFound(base) => {
+                let base = if base.is_absolute() { self.name(base) } else { base.display().to_string() };
+                self.note_unreadable(config, format!("it needs {base}, which is missing"));
+            }
+            _ => self.note_unreadable(config, error),
+        }
     }
 
     pub fn entry(&self) -> Result<String, Error> {
         let entry = ["index.ts", "index.js"].into_iter().find(|name| self.path(name).is_file());
         let entry = entry.ok_or_else(|| Error(format!("{} has no index.ts", self.folder.display())))?;
-        Ok(self.name(&self.path(entry).canonicalize().unwrap_or_else(|_| self.path(entry))))
+        Ok(self.name(&self.real_path(entry)))
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
         self.folder.join(name)
+    }
+
+    fn real_path(&self, name: &str) -> PathBuf {
+        let path = self.path(name);
+        path.canonicalize().unwrap_or(path)
     }
 
     /// Whether the nearest `package.json` above a file says that its `.js` files are ES modules.
@@ -78,22 +122,42 @@ impl Resolver {
     }
 
     /// Each `package.json` above a file, the nearest first, up to the folder that it is installed in.
-    fn packages_above(&self, name: &str) -> impl Iterator<Item = serde_json::Value> + use<> {
-        let file = self.path(name);
-        let file = file.canonicalize().unwrap_or(file);
+    fn packages_above(&self, name: &str) -> impl Iterator<Item = serde_json::Value> + use<'_> {
+        let file = self.real_path(name);
         let folders = file.ancestors().skip(1).take_while(|folder| !folder.ends_with("node_modules"));
         let paths: Vec<_> = folders.map(|folder| folder.join("package.json")).collect();
-        paths
-            .into_iter()
-            .flat_map(std::fs::read)
-            .map(|text| serde_json::from_slice(&text).unwrap_or_default())
+        paths.into_iter().filter(|path| is_there(path)).filter_map(|path| self.read_package(&path))
     }
 
-    /// The `tsconfig.json` that `tsc` would find from a file's package, or else from the app.
+    fn read_package(&self, path: &Path) -> Option<serde_json::Value> {
+        let text =
+            std::fs::read_to_string(path).inspect_err(|error| self.note_unreadable(path, error)).ok()?;
+        let package = serde_json::from_str(text.trim_start_matches('\u{feff}'));
+        package.inspect_err(|error| self.note_unreadable(path, error)).ok()
+    }
+
+    /// The `tsconfig.json` that `tsc` would find from a file's package, or else from the app. If that only lists other
+    /// projects, it is the one of those that has the file.
     fn tsconfig(&self, name: &str) -> Option<Arc<TsConfig>> {
         let root = self.root_of(name);
         let mut paths = root.ancestors().chain(self.folder.ancestors()).map(|it| it.join("tsconfig.json"));
-        self.for_import.source_first.resolve_tsconfig(paths.find(|it| it.is_file())?).ok()
+        let path = paths.find(|path| is_there(path))?;
+        let load = |resolver: &oxc_resolver::Resolver, path: &Path| {
+            let config =
+                resolver.resolve_tsconfig(path).inspect_err(|error| self.note_error(path, error)).ok()?;
+            config.diagnostics().iter().for_each(|problem| self.note_error(&problem.path, &problem.error));
+            Some(config)
+        };
+        let config = load(&self.for_import.source_first, &path)?;
+        let has_no_files = config.files.as_ref().is_some_and(Vec::is_empty)
+            && config.include.as_ref().is_none_or(Vec::is_empty);
+        if !has_no_files {
+            return Some(config);
+        }
+        load(&self.projects, &path)?;
+        let owner = self.projects.find_tsconfig(self.real_path(name));
+        let owner = owner.inspect_err(|error| self.note_error(&path, error)).ok()?;
+        owner.map_or(Some(config), |owner| load(&self.for_import.source_first, owner.path()))
     }
 
     /// Whether a file's fields are assigned in the constructor, as TypeScript did before JavaScript had them.
@@ -108,8 +172,7 @@ impl Resolver {
 
     /// The folder of the package or the app that a file is in, or else its own.
     pub fn root_of(&self, name: &str) -> PathBuf {
-        let file = self.path(name);
-        let file = file.canonicalize().unwrap_or(file);
+        let file = self.real_path(name);
         let is_root = |folder: &&Path| *folder == self.folder || folder.join("package.json").is_file();
         file.ancestors().skip(1).find(is_root).or(file.parent()).unwrap_or(&self.folder).into()
     }
@@ -155,11 +218,16 @@ impl Resolver {
         if specifier == HENCE {
             return Ok(HENCE.into());
         }
-        let from = self.path(importer);
-        let from = from.canonicalize().unwrap_or(from);
+        let from = self.real_path(importer);
         match by.find(from.parent().unwrap_or(&self.folder), specifier) {
             Ok(found) => Ok(self.name(&found)),
             Err(ResolveError::Ignored(_)) => Ok(NOTHING.into()),
+            Err(ResolveError::Json(error)) => {
+                // Its parser's errors are not for people.
+                self.read_package(&error.path);
+                self.note_unreadable(&error.path, &error.message);
+                Err(error.message)
+            }
             Err(_) if specifier.starts_with("node:") || NODE_MODULES.contains(&specifier) => Err(format!(
                 "{specifier:?} is part of Node, and functions have no files, sockets or environment"
             )),
