@@ -64,6 +64,11 @@ pub enum Purpose {
     Write,
     /// A read without a token, once everything has healed and settled.
     Audit,
+    /// The same, of another cluster that was restored from a backup, to a date between these two.
+    Restored {
+        after: Micros,
+        before: Micros,
+    },
     /// The key and arguments of this earlier write, again.
     Replay(Id),
     /// The key of this earlier write, with other arguments.

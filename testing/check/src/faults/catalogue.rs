@@ -12,6 +12,7 @@ use super::losses::*;
 use super::machines::*;
 use super::membership::*;
 use super::registry::*;
+use super::restores::*;
 use super::{Nemesis, disks};
 use crate::history::{Bound, Micros, SECOND, Service};
 
@@ -257,4 +258,8 @@ pub const KINDS: &[Kind] = &[
     fault("fan out to colliding ids", fan_out_to_colliding_ids),
     fault("lose an id on every replica, recover", lose_id).loses_disks(),
     fault("lose every ledger, recover", lose_ledgers).may_stop_service().loses_disks().destroys_receipts(),
+    fault("kill everything, and restore the backup elsewhere", restore_elsewhere).may_stop_service(),
+    fault("empty every store, and repair from the backup", repair_every_store)
+        .may_stop_service()
+        .loses_disks(),
 ];

@@ -231,7 +231,7 @@ impl Cluster {
         self.command_within(PATIENCE, arguments)
     }
 
-    fn command_within(&self, patience: Duration, arguments: &[&str]) -> Command {
+    pub fn command_within(&self, patience: Duration, arguments: &[&str]) -> Command {
         let mut command = Command::new("timeout");
         command.arg(patience.as_secs().to_string()).arg(&self.program).args(arguments);
         command.env("HENCE_DIR", self.folder.join("cluster"));

@@ -15,6 +15,7 @@ mod membership;
 mod network;
 mod process;
 mod registry;
+mod restores;
 mod status;
 
 use std::thread::sleep;

@@ -104,7 +104,9 @@ impl<'a> Graph<'a> {
                 }
                 Purpose::Replay(_) => floor,
                 Purpose::Write if first.id != attempt.id => behind_token[&first.id],
-                Purpose::Write | Purpose::Read | Purpose::Audit => graph.observe(operation, attempt, floor),
+                Purpose::Write | Purpose::Read | Purpose::Audit | Purpose::Restored { .. } => {
+                    graph.observe(operation, attempt, floor)
+                }
             };
             behind_token.insert(attempt.id, behind);
         }
@@ -157,6 +159,11 @@ impl<'a> Graph<'a> {
 
     pub fn room(&self, observation: &Observation) -> &Room<'a> {
         &self.rooms[observation.operation.plan.room.as_str()]
+    }
+
+    /// The observations of the cluster itself. One that is restored from its backup is owed nothing recent.
+    pub fn live_observations(&self) -> impl Iterator<Item = &Observation<'a>> {
+        self.observations.iter().filter(|seen| !matches!(seen.operation.purpose, Purpose::Restored { .. }))
     }
 
     /// Every view whose writes are all known, so that its values can be worked out.

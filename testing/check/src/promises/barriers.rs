@@ -8,7 +8,7 @@ use crate::judge::{Findings, Graph, Room, Vector, Write};
 pub fn check(graph: &Graph, findings: &mut Findings) {
     let owed: FxHashMap<_, _> =
         graph.rooms.iter().map(|(&name, room)| (name, owed_over_time(room))).collect();
-    for observation in &graph.observations {
+    for observation in graph.live_observations() {
         let owed = &owed[observation.operation.plan.room.as_str()];
         let before = &owed[..owed.partition_point(|&(acknowledged, _)| acknowledged < observation.began)];
         if let Some(&(since, owed)) = before.last() {

@@ -48,7 +48,7 @@ pub fn check(graph: &Graph, findings: &mut Findings) {
         });
     }
     // Where nobody said when the faults were, any lateness may be their due.
-    for observation in graph.observations.iter().filter(|_| !faults.is_empty()) {
+    for observation in graph.live_observations().filter(|_| !faults.is_empty()) {
         let (began, ended) = (observation.began, observation.attempt.ended);
         if faults.iter().any(|fault| fault.began <= ended && began <= fault.healed + ALLOWED) {
             continue;

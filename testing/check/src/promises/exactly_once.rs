@@ -20,7 +20,7 @@ pub fn check(graph: &Graph, findings: &mut Findings) {
             continue;
         }
         let first = match operation.purpose {
-            Purpose::Read | Purpose::Audit => continue,
+            Purpose::Read | Purpose::Audit | Purpose::Restored { .. } => continue,
             Purpose::Write => graph.outcomes[&operation.id],
             Purpose::Replay(original) => graph.outcomes[&original],
             Purpose::Reuse(original) => {

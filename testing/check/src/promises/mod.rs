@@ -13,6 +13,7 @@ mod imports;
 mod merge;
 mod one_snapshot;
 mod progress;
+mod restores;
 mod sessions;
 mod statuses;
 
@@ -52,6 +53,7 @@ pub const PROMISES: &[Promise] = &[
     promise("large values", merge::crowd::check, "Sets and maps of thousands of elements are as exact as small ones."),
     promise("feed", merge::feed::check, "All entries are kept, in one order that respects causes."),
     promise("imports", imports::check, "An import replaces its keys at one moment, and no later request misses it."),
+    promise("restores", restores::check, "A restored cluster has one snapshot: all that was acknowledged by its date, and nothing sent later."),
     promise("convergence", convergence::check, "Replicas are identical within 10 s of healing, or 30 s of a lost disk."),
     promise("statuses", statuses::check, "Every answer is one that the reference allows, and no fault is a 422."),
     promise("refusals", errands::refusals, "A call that breaks a rule gets its status and applies nothing; a keyless one applies once."),

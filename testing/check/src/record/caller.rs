@@ -52,7 +52,7 @@ pub struct Call {
 pub struct Caller {
     gateways: Vec<Gateway>,
     shared: Arc<Shared>,
-    last_id: Cell<Id>,
+    last_id: Rc<Cell<Id>>,
 }
 
 /// What all attempts of an operation send.
@@ -66,7 +66,12 @@ struct Message {
 
 impl Caller {
     pub(super) fn new(target: &Target, shared: Arc<Shared>) -> Result<Caller> {
-        Ok(Caller { gateways: Gateway::all(target, CONNECTIONS)?, shared, last_id: Cell::new(0) })
+        Ok(Caller { gateways: Gateway::all(target, CONNECTIONS)?, shared, last_id: Rc::default() })
+    }
+
+    /// One that calls another cluster, and writes to the same history.
+    pub(super) fn aimed_at(&self, target: &Target) -> Result<Caller> {
+        Ok(Caller { last_id: self.last_id.clone(), ..Caller::new(target, self.shared.clone())? })
     }
 
     pub fn gateway_count(&self) -> usize {

@@ -5,6 +5,7 @@ mod caller;
 mod errands;
 mod generate;
 mod http;
+mod restored;
 mod room;
 
 use std::collections::BTreeMap;
@@ -90,6 +91,7 @@ pub struct Clients {
     receipt_life: Duration,
     shared: Arc<Shared>,
     audits: mpsc::UnboundedSender<()>,
+    restored: restored::Auditor,
     done: std::sync::mpsc::Receiver<()>,
     thread: std::thread::JoinHandle<Result<()>>,
 }
@@ -107,6 +109,7 @@ impl Clients {
             waiting: Mutex::default(),
         });
         let (audits, mut audits_wanted) = mpsc::unbounded_channel();
+        let (restored, restored_audits) = restored::Auditor::new();
         let (say_done, done) = std::sync::mpsc::channel();
         let (name, for_thread) = (format!("{:x}", fastrand::u32(..)), shared.clone());
         let (run, receipt_life) = (name.clone(), Duration::from_secs(load.receipt_life_s));
@@ -119,6 +122,7 @@ impl Clients {
                 let rooms: Vec<_> = (0..load.rooms).map(room).collect();
                 let mut tasks = JoinSet::new();
                 rooms.iter().for_each(|room| room.open(&mut tasks, &mut rng));
+                tokio::task::spawn_local(restored_audits.serve(caller.clone(), rooms.clone()));
                 let errands = Rc::new(Errands::new(run, caller.clone(), &target, &keys)?);
                 errands.open(&mut tasks, &mut rng);
                 browsers::open(&errands, &mut tasks, &mut rng);
@@ -135,7 +139,7 @@ impl Clients {
                 }
             })
         });
-        Ok(Clients { name, receipt_life, shared, audits, done, thread })
+        Ok(Clients { name, receipt_life, shared, audits, restored, done, thread })
     }
 
     /// Begins the id of every key that these clients use.
@@ -172,6 +176,11 @@ impl Clients {
     pub fn audit(&self) -> Result<()> {
         self.audits.send(())?;
         Ok(self.done.recv()?)
+    }
+
+    /// Does the same to another cluster, which has been restored to a date between `after` and `before`. It adds no write.
+    pub fn audit_restored(&self, target: Target, after: Micros, before: Micros) -> Result<()> {
+        self.restored.audit(target, after, before)
     }
 
     pub fn finish(self) -> Result<()> {

@@ -10,7 +10,7 @@ use tokio::task::{JoinSet, spawn_local};
 
 use super::caller::{Call, Caller, Token};
 use super::{Load, Phase, generate};
-use crate::history::{Attempt, Id, Purpose};
+use crate::history::{Attempt, Id, Micros, Purpose};
 use crate::plan::{Plan, WRITERS};
 
 const READERS: usize = 2;
@@ -37,6 +37,7 @@ struct Finished {
     operation: Id,
     call: Call,
     began: Instant,
+    answered: Micros,
 }
 
 impl Room {
@@ -104,7 +105,7 @@ impl Room {
     /// The write at this place in the archive, sent as `like` would be.
     fn replay(&self, place: usize, like: Call) -> Option<Call> {
         let archive = self.archive.borrow();
-        let Finished { operation, call, began } = archive.get(place)?;
+        let Finished { operation, call, began, .. } = archive.get(place)?;
         // Such a key counts as new once its receipt has gone, and the replay may have to wait.
         if call.key.starts_with(NOT_A_UUID) && began.elapsed() > self.receipt_life / 4 {
             return None;
@@ -132,6 +133,20 @@ impl Room {
                     let Some(_) = room.caller.call(&call).await else { break };
                 }
             });
+        }
+    }
+
+    /// Sends a restored cluster the writes that it must have once more, and then reads everything there.
+    pub async fn audit_restored(self: Rc<Self>, caller: Rc<Caller>, after: Micros, before: Micros) {
+        let mut rng = Rng::new();
+        let is_owed = |&place: &usize| self.archive.borrow().get(place).is_some_and(|it| it.answered < after);
+        let replays =
+            (0..ARCHIVE).filter(is_owed).filter_map(|place| self.replay(place, self.stranger(&mut rng)));
+        let (mut calls, purpose) = (Vec::from_iter(replays), Purpose::Restored { after, before });
+        let plans = generate::audit(&self.name, self.written.get()).into_iter();
+        calls.extend(plans.map(|plan| Call { purpose, plan, ..self.stranger(&mut rng) }));
+        for call in calls {
+            let Some(_) = caller.call(&call).await else { break };
         }
     }
 
@@ -233,7 +248,7 @@ impl Session {
             }
         }
         let (archive, total) = (&mut room.archive.borrow_mut(), room.written.get().iter().sum::<u32>());
-        let finished = Finished { operation: answer.operation, call, began };
+        let finished = Finished { operation: answer.operation, call, began, answered: answer.ended };
         if archive.len() < ARCHIVE {
             archive.push(finished);
         } else if let Some(place) = archive.get_mut(self.rng.usize(..=total as usize / 4)) {

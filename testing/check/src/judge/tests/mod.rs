@@ -28,6 +28,26 @@ fn a_lost_write() {
 }
 
 #[test]
+fn a_restore_that_lacks_a_write_has_a_later_one_or_is_no_snapshot() {
+    let restored = |views: &[[u32; 2]]| {
+        broken_by(|story| {
+            let first = story.write(ANN, [0, 0], &[]);
+            story.write(BOB, [1, 0], &[]);
+            story.write(ANN, [1, 1], &[]);
+            let (after, before) = (first * SECOND + 10, (first + 1) * SECOND + 10);
+            for &view in views {
+                let read = story.read(view);
+                story.history.operations[read as usize].purpose = Purpose::Restored { after, before };
+            }
+        })
+    };
+    assert_eq!([restored(&[[1, 0]]), restored(&[[1, 1]])], [NONE; 2]);
+    for wrong in [&[[0, 0]][..], &[[2, 1]], &[[1, 0], [1, 1]]] {
+        assert_eq!(restored(wrong), ["restores"]);
+    }
+}
+
+#[test]
 fn a_lost_write_that_a_later_one_covers_up() {
     let mut story = Story::default();
     story.write(ANN, [0, 0], &[]);
