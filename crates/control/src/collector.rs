@@ -54,13 +54,14 @@ impl Collector {
         !self.busy && (rested || self.still_full.is_none()) && (wanted || (rested && leads()))
     }
 
-    /// Asks the registry to collect.
+    /// Asks the registry to collect, and to say which code it has.
     pub fn start(&mut self, registry: &mut dyn Registry, now: Moment) {
         let mut candidates = std::mem::take(&mut self.dropped);
         candidates.extend(self.unnamed.iter().filter(|(_, due)| now >= **due).map(|(&id, _)| id));
         self.busy = true;
         self.due = None;
         registry.submit(Request::Collect(candidates), now);
+        registry.submit(Request::ListCode, now);
     }
 
     /// Takes the registry's answer: the code that it still holds and the map does not name.

@@ -25,8 +25,9 @@ use crate::edit_queue::EditQueue;
 use crate::fleet::Fleet;
 use crate::imports::{self, Committer};
 use crate::leases::Leases;
-use crate::liveness::{Liveness, has_other_edits};
+use crate::liveness::Liveness;
 use crate::losses;
+use crate::map_copy::MapCopy;
 use crate::news::News;
 use crate::placement;
 
@@ -40,11 +41,7 @@ pub struct ControllerState {
     pub map: Arc<Map>,
     /// The first map in which this controller saw the present council.
     council_since: u64,
-    /// Since when most of the present council, not counting this one, have known of it.
-    move_known: Option<Moment>,
     pub news: News,
-    /// It cannot have forgotten a later council by restarting.
-    pub knows_council: bool,
     /// Rule 72. A ledger has forked, so reads may lack acknowledged writes, and any store may have their last copy.
     pub has_forked: bool,
     pub liveness: Liveness,
@@ -69,10 +66,8 @@ pub struct ControllerState {
     placed: Moment,
     /// When a node last joined or left, or else when this controller started.
     nodes_changed: Moment,
-    /// A store already had the version that this controller last swapped in, so what it has is another map.
-    version_reused: bool,
-    /// The version and the last edit of a node's map that was no older than this one, and had other edits.
-    unknown_map: Option<(u64, u64)>,
+    /// The highest version that any node has had from an earlier era. It takes no map until that is passed.
+    earlier_version: u64,
 }
 
 impl ControllerState {
@@ -82,9 +77,7 @@ impl ControllerState {
         ControllerState {
             node,
             council_since: map.version,
-            move_known: None,
             news: News::of(&map),
-            knows_council: false,
             has_forked: false,
             liveness: Liveness::new(&map, io.now()),
             pulse: Pulse::default(),
@@ -104,8 +97,7 @@ impl ControllerState {
             placement_due: false,
             placed: io.now(),
             nodes_changed: io.now(),
-            version_reused: false,
-            unknown_map: None,
+            earlier_version: 0,
             map,
         }
     }
@@ -116,7 +108,6 @@ impl ControllerState {
         if self.leases.follow_council(&map, io) || has_skipped {
             self.leases.doubt_that_most_know_the_council();
             self.council_since = map.version;
-            self.move_known = None;
         }
         if !map.nodes.keys().eq(self.map.nodes.keys()) {
             self.nodes_changed = io.now();
@@ -132,18 +123,14 @@ impl ControllerState {
         self.map = map;
     }
 
-    /// Sends a map that this controller has just swapped in. A newcomer is no hurry: when hundreds
+    /// Sends a map of this controller's that has just been chosen. A newcomer is no hurry: when hundreds
     /// join together, the others hear of many at a time, with their next heartbeat.
     pub fn announce(&mut self, map: &Arc<Map>, io: &mut dyn Io) {
-        self.version_reused = self
-            .liveness
-            .present(Role::Store, io.now())
-            .any(|store| store.heartbeat.map_version >= map.version);
         let newcomer = map.nodes.len() > self.map.nodes.len() && map.council() == self.map.council();
         let for_gateways = self.news.after(&self.map, map).of_serving == map.version;
         for node_role in self.liveness.node_roles() {
             let hurried = match node_role.heartbeat.role {
-                Role::Controller => true,
+                Role::Controller => false,
                 role if role.is_numerous() => for_gateways && role == Role::Gateway,
                 _ => !newcomer,
             };
@@ -154,20 +141,20 @@ impl ControllerState {
         }
     }
 
-    pub fn heartbeat(&mut self, from: Peer, heartbeat: Heartbeat, io: &mut dyn Io) {
+    pub fn heartbeat(&mut self, from: Peer, mut heartbeat: Heartbeat, io: &mut dyn Io) {
         let (now, own_address) = (io.now(), self.map.address(self.node, Role::Controller));
+        if heartbeat.era < self.map.ballot.era && hence_causal::rules::holds(514) {
+            // Its version may be that of a map which the controllers have forgotten, so it counts as having none.
+            self.earlier_version = self.earlier_version.max(std::mem::take(&mut heartbeat.map_version));
+        }
         let Heartbeat { node, tenure, role, map_version, sent, guide, .. } = heartbeat;
         if self.map.has_replaced(node, tenure) {
             // Its word is not the node's, and the map will stop it.
             return io.send(from, Control::Map(self.map.clone()).into());
         }
         self.has_forked |= heartbeat.report.has_forked() && hence_causal::rules::holds(72);
-        let is_astray = has_other_edits(&heartbeat, &self.map);
-        if is_astray && role.is_numerous() && map_version >= self.map.version {
-            self.unknown_map = Some((map_version, heartbeat.last_edit));
-        }
-        let needs_latest = is_astray
-            || matches!(heartbeat.report.detail, Detail::AwaitsMap(version) if version <= self.map.version);
+        let needs_latest =
+            matches!(heartbeat.report.detail, Detail::AwaitsMap(version) if version <= self.map.version);
         let (node_role, before) = self.liveness.record(from, heartbeat, now);
         // Its guide sends it the map. The others do only if that has not worked.
         let needed = if role.is_numerous() && !needs_latest { self.news.of_nodes } else { self.map.version };
@@ -223,16 +210,12 @@ impl ControllerState {
         self.map.with_role(Role::Controller).count() / 2 + 1
     }
 
-    fn has_moved(&self, node: NodeId) -> bool {
-        self.map.nodes.get(&node).is_some_and(|node| node.has_moved)
-    }
-
-    /// Whether it may grant leases and clear times.
-    pub fn is_seated(&self) -> bool {
-        self.knows_council && !self.has_moved(self.node)
-    }
-
-    pub fn poll(&mut self, registry: &mut dyn Registry, io: &mut dyn Io) -> Moment {
+    pub fn poll(
+        &mut self,
+        copy: Option<&mut MapCopy>,
+        registry: &mut dyn Registry,
+        io: &mut dyn Io,
+    ) -> Moment {
         let now = io.now();
         if self.has_been_paused(now) {
             // What it knew is old, and its plans may have been overtaken.
@@ -250,7 +233,8 @@ impl ControllerState {
         }
         if now >= self.chores_due {
             self.chores_due = now + CHORES;
-            self.chores(registry, io);
+            self.chores(io);
+            self.code_cache.tidy(&self.map, copy, registry, io);
         }
         if self.collector.is_due(|| self.leads(now), now) {
             self.collector.start(registry, now);
@@ -259,16 +243,20 @@ impl ControllerState {
             self.keep_fleet(io);
         }
         let (following, probing) = (self.follower.poll(&self.map, io), self.leases.poll(&self.map, io));
-        let hurrying =
-            if self.is_seated() { self.leases.hurry_barriers(&self.map, io) } else { Moment::NEVER };
+        let hurrying = self.leases.hurry_barriers(&self.map, io);
         following.min(probing).min(hurrying).min(self.fleet.due()).min(self.chores_due)
+    }
+
+    /// Passes a turn in which its map is not known to be chosen, so that it only listens.
+    pub fn idle(&mut self, now: Moment) {
+        self.chores_due = now;
     }
 
     fn has_been_paused(&self, now: Moment) -> bool {
         now > self.chores_due + PAUSE
     }
 
-    fn chores(&mut self, registry: &mut dyn Registry, io: &mut dyn Io) {
+    fn chores(&mut self, io: &mut dyn Io) {
         let (now, map) = (io.now(), &self.map);
         self.pulse.down = self.liveness.down(map, now);
         // One that is cut off knows only what the wall clocks said before, and they may have been set since.
@@ -301,7 +289,6 @@ impl ControllerState {
         if is_cut_off {
             self.fleet.cut_off(now);
         }
-        self.code_cache.tidy(map, registry, io);
         if self.leads(now) {
             self.committer.submit(map, &self.liveness, io);
         }
@@ -315,21 +302,9 @@ impl ControllerState {
         let council = self.liveness.present(Role::Controller, now).map(|node_role| &node_role.heartbeat);
         let others = Vec::from_iter(council.filter(|other| other.node != self.node && is_member(other.node)));
         let informed = others.iter().filter(|other| other.map_version >= self.council_since);
-        let informed = Vec::from_iter(informed.map(|other| other.node));
-        let counts = |&&node: &&NodeId| is_member(node) && !self.has_moved(node);
-        if informed.iter().chain([&self.node]).filter(counts).count() >= self.majority() {
+        if informed.count() + usize::from(is_member(self.node)) >= self.majority() {
             self.leases.most_know_the_council(now);
         }
-        let members = map.with_role(Role::Controller).count();
-        // The rest may go by the council before, which had one member more or less.
-        if informed.len() >= self.majority().min(members - 1) {
-            self.move_known.get_or_insert(now);
-        }
-        // Rule 83. With the registry down, a majority that leaves this one out can vouch for its map.
-        let vouches = |other: &&&Heartbeat| {
-            matches!(other.report.detail, Detail::KnowsCouncil) && other.map_version <= map.version
-        };
-        self.knows_council |= others.iter().filter(vouches).count() >= self.majority();
     }
 
     /// The map after the first of the operators' edits that can be made now.
@@ -347,14 +322,6 @@ impl ControllerState {
             registry,
             io,
         )
-    }
-
-    /// Rule 151. The map in which this controller counts again, once no lease can be left that needed its old address.
-    pub fn end_move(&self, now: Moment) -> Option<Map> {
-        let is_due = self.has_moved(self.node) && self.leases.have_run_out(self.move_known, now);
-        let mut draft = is_due.then(|| Map::clone(&self.map))?;
-        draft.nodes.get_mut(&self.node)?.has_moved = false;
-        Some(draft)
     }
 
     /// The map without the retired mutations that can no longer be retried, if there are any.
@@ -390,22 +357,16 @@ impl ControllerState {
         is_better.then_some(draft)
     }
 
-    /// The map as it is, if a store has or awaits a later version, or a gateway or an agent has other edits
-    /// and would not take this version. Either this one is behind, and the swap will
-    /// lose, or the registry has been restored from an old copy, and its version has to catch up.
+    /// The map as it is, under a version that every node will take. Some may have had later ones, if the controllers
+    /// have all restarted and gone on without the newest map.
     pub fn raise_version(&self, now: Moment) -> Option<Map> {
-        let version_of = |store: &Heartbeat| match store.report.detail {
-            Detail::AwaitsMap(version) => version.max(store.map_version),
-            _ => store.map_version,
-        };
-        let mut stores = self.liveness.present(Role::Store, now);
-        let is_astray = |(version, last_edit)| {
-            version >= self.map.version && last_edit != self.map.recent_edits.last_by(version)
-        };
-        let is_awaited = self.version_reused
-            || stores.any(|store| version_of(&store.heartbeat) > self.map.version)
-            || self.unknown_map.is_some_and(is_astray);
-        (is_awaited && self.leads(now)).then(|| Map::clone(&self.map))
+        let stores = self.liveness.present(Role::Store, now);
+        let awaited = stores.filter_map(|store| match store.heartbeat.report.detail {
+            Detail::AwaitsMap(version) => version.checked_sub(1),
+            _ => None,
+        });
+        let version = awaited.fold(self.earlier_version, u64::max);
+        (version >= self.map.version && self.leads(now)).then(|| Map { version, ..Map::clone(&self.map) })
     }
 
     fn keep_fleet(&mut self, io: &mut dyn Io) {
@@ -426,8 +387,9 @@ impl ControllerState {
         Reply::Map {
             newer: Some(self.map.clone()).filter(|map| map.version > version),
             frontier: self.leases.frontier(),
-            cleared: if self.is_seated() { self.leases.cleared(now) } else { Time::ZERO },
+            cleared: self.leases.cleared(now),
             council: self.map.council(),
+            term: self.leases.term().unwrap_or_default(),
             taken: now,
         }
     }
@@ -435,7 +397,7 @@ impl ControllerState {
     /// Answers a writer of the backup, which takes the word of most controllers that it has the latest apps.
     pub fn hear_writer(&mut self, from: Peer, report: WriterReport, io: &mut dyn Io) {
         let news = self.backups.hear(report, &self.map, self.leases.frontier(), self.pulse.wall, io.now());
-        if self.is_seated() && !self.has_forked {
+        if self.leases.term().is_some() && !self.has_forked {
             io.send(from, Archive::News(news).into());
         }
     }
@@ -455,18 +417,10 @@ impl ControllerState {
     }
 
     pub fn report(&self, now: Moment) -> Report {
-        let detail = if self.knows_council { Detail::KnowsCouncil } else { Detail::None };
-        let mut report = Report { detail, closed: self.pulse.closed, ..Report::default() };
-        if !(self.leases.is_granting() && self.knows_council) {
+        let mut report = Report { closed: self.pulse.closed, ..Report::default() };
+        if self.leases.term().is_some() && !self.leases.is_granting() {
             let ledger = self.follower.slowest().unwrap_or_default();
             report.waiting_for.push(format!("ledger {ledger} to move, before it can grant leases"));
-        }
-        if self.has_moved(self.node) {
-            report.waiting_for.push(
-                "more controllers to hear of its new address, before it can grant leases: start them or, if nothing \
-                 runs at its old address, start it once with --take-over"
-                    .into(),
-            );
         }
         if self.controllers_up(now).count() < self.majority() {
             report.waiting_for.push(

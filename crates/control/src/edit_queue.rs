@@ -56,6 +56,14 @@ impl Pending {
         !matches!(self.edit, Edit::Join(_) | Edit::Import(ImportEdit::Begin { .. } | ImportEdit::End { .. }))
     }
 
+    /// Whether to undo it could lose data, or change who may call.
+    fn must_be_copied(&self) -> bool {
+        matches!(
+            self.edit,
+            Edit::Deploy { .. } | Edit::Rollback { .. } | Edit::AddKey { .. } | Edit::RevokeKey { .. }
+        )
+    }
+
     /// Rule 106. Refuses a join if another process has got the name since it was sent. If its own is still there, it asks again.
     fn check_precedence(&self, map: &Map) -> Result<(), Declined> {
         match (&self.edit, self.ticket) {
@@ -110,6 +118,16 @@ impl Pending {
             (_, recent.forgotten) = recent.done.remove(0);
         }
     }
+}
+
+/// How far each version of the map has got.
+pub struct Spread<'a> {
+    pub gateways_have: &'a dyn Fn(u64) -> bool,
+    pub ledgers_have: &'a dyn Fn(u64) -> bool,
+    /// Whether some gateway may still take calls without a version that was made at that moment.
+    pub may_be_missed: &'a dyn Fn(u64, Moment) -> bool,
+    /// Whether enough nodes have saved it to outlast the registry.
+    pub is_copied: &'a dyn Fn(u64) -> bool,
 }
 
 pub struct EditQueue {
@@ -186,6 +204,11 @@ impl EditQueue {
         let swapping = self.pending.iter().find(|it| matches!(it.stage, Stage::Announcing | Stage::Swapping));
         swapping
             .map_or((None, None), |it| (it.code.filter(|_| it.stage == Stage::Swapping), Some(it.deadline)))
+    }
+
+    /// Whether some edit has been made, and may be waiting for the nodes to save it.
+    pub fn awaits_copies(&self) -> bool {
+        self.pending.iter().any(|it| matches!(it.stage, Stage::Spreading(_)) && it.must_be_copied())
     }
 
     pub fn wants_read(&self) -> bool {
@@ -270,17 +293,9 @@ impl EditQueue {
         chosen
     }
 
-    /// Answers those that are done or have waited too long. `may_be_missed` is whether some gateway may still take
-    /// calls without a version that was made at that moment.
-    pub fn poll(
-        &mut self,
-        map: &Arc<Map>,
-        gateways_have: impl Fn(u64) -> bool,
-        ledgers_have: impl Fn(u64) -> bool,
-        may_be_missed: impl Fn(u64, Moment) -> bool,
-        trouble: Option<&str>,
-        io: &mut dyn Io,
-    ) {
+    /// Answers those that are done or have waited too long.
+    pub fn poll(&mut self, map: &Arc<Map>, spread: &Spread, trouble: Option<&str>, io: &mut dyn Io) {
+        let Spread { gateways_have, ledgers_have, may_be_missed, is_copied } = spread;
         let now = io.now();
         self.pending.retain_mut(|pending| {
             let late = now >= pending.deadline;
@@ -300,6 +315,14 @@ impl EditQueue {
                     }
                     Err(Declined::NotNow(
                         "the code is live, but the ledgers have yet to note how much its feeds keep".into(),
+                    ))
+                }
+                Stage::Spreading(version) if pending.must_be_copied() && !is_copied(version) => {
+                    if !late {
+                        return true;
+                    }
+                    Err(Declined::NotNow(
+                        "it is in effect, but too few nodes have saved it: see `hence status`".into(),
                     ))
                 }
                 // Rule 266.

@@ -20,10 +20,8 @@
 //! have known of the first for a whole lease, when nothing can be granted under the council before.
 //! Each change is followed by a new probe, which covers what earlier councils cleared.
 //!
-//! A member is one process at a time. If it turns up at another address with a new folder, the old process may be
-//! running still, so it leaves the council and joins again. With its own folder it keeps its seat, as all members may
-//! move at once. But that may be a disk's image, so it grants and clears nothing until a majority that leaves it out has
-//! known of the move for a whole lease. The rest then make no majority with the old process, in this council or the one before.
+//! A member may be two processes, if one is a clone. So a gateway counts only grants of one [term](crate::council), and
+//! "starts" above means "is admitted": from then on every majority with the old process has a member in a later term.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -61,9 +59,11 @@ enum Probe {
 
 pub struct Leases {
     council: u64,
-    /// The version of the map that a gateway needs in order to judge calls, and the last edit in that.
+    /// The version of the map that a gateway needs in order to judge calls, and its era.
     map_version: u64,
-    last_edit: u64,
+    era: u64,
+    /// The term in which this controller may grant and clear, if it is admitted.
+    term: Option<u64>,
     /// Since when most of the council has been known to know of it.
     council_known: Option<Moment>,
     /// A little longer than a gateway takes it to be, as its clock may run slower than this one.
@@ -96,7 +96,8 @@ impl Leases {
         Leases {
             council: map.council(),
             map_version: map.version,
-            last_edit: map.recent_edits.last_by(map.version),
+            era: map.ballot.era,
+            term: None,
             council_known: None,
             lease: if hence_causal::rules::holds(16) {
                 map.settings.lease * 5 / 4
@@ -130,7 +131,20 @@ impl Leases {
 
     /// Has later grants end a gateway's lapse only once it has this map.
     pub fn require(&mut self, map: &Map) {
-        (self.map_version, self.last_edit) = (map.version, map.recent_edits.last_by(map.version));
+        self.map_version = map.version;
+        self.era = map.ballot.era;
+    }
+
+    /// Takes the present term, or `None` while this controller is not admitted.
+    pub fn follow_term(&mut self, term: Option<u64>, io: &mut dyn Io) {
+        if std::mem::replace(&mut self.term, term).is_none() && term.is_some() {
+            self.started = io.now();
+            self.probe = Probe::Sending { id: io.random(), due: io.now() };
+        }
+    }
+
+    pub fn term(&self) -> Option<u64> {
+        self.term
     }
 
     pub fn doubt_that_most_know_the_council(&mut self) {
@@ -159,7 +173,8 @@ impl Leases {
     }
 
     pub fn is_granting(&self) -> bool {
-        !hence_causal::rules::holds(17) || matches!(self.probe, Probe::Saved(time) if time <= self.floor)
+        let has_passed_probe = matches!(self.probe, Probe::Saved(time) if time <= self.floor);
+        self.term.is_some() && (has_passed_probe || !hence_causal::rules::holds(17))
     }
 
     pub fn advance(&mut self, frontier: Time, now: Moment) {
@@ -187,8 +202,9 @@ impl Leases {
         self.may_have_cleared = true;
         Some(Control::Grant {
             council,
+            term: self.term?,
             map_version: self.map_version,
-            last_edit: self.last_edit,
+            era: self.era,
             asked,
             floor: granted,
             cleared: self.clear(now),
@@ -250,17 +266,17 @@ impl Leases {
     }
 
     /// Asks holders to raise their floors past what is awaited, and answers those whose wait is over.
-    /// It may be called only while this controller may grant leases. Returns when to call it again.
+    /// Returns when to call it again.
     pub fn hurry_barriers(&mut self, map: &Map, io: &mut dyn Io) -> Moment {
         let (now, floor) = (io.now(), self.granted_floor());
-        if self.awaited.is_empty() || !self.is_granting() {
+        let Some(term) = self.term.filter(|_| !self.awaited.is_empty() && self.is_granting()) else {
             return Moment::NEVER;
-        }
+        };
         if std::mem::take(&mut self.may_have_cleared) {
             let time = self.clear(now);
             for (_, holder) in self.awaited.extract_if(..=(time, u64::MAX), |_| true) {
                 if let Some(holder) = self.holders.get(&holder) {
-                    io.send(holder.peer, Control::Cleared { council: self.council, time }.into());
+                    io.send(holder.peer, Control::Cleared { council: self.council, term, time }.into());
                 }
             }
         }

@@ -1,10 +1,11 @@
 //! What runs a cluster without being on any request's path.
 //!
 //! A [`Controller`] keeps the map, grants barrier leases and decides how many executors run where.
-//! An [`Agent`] runs its machine's share of them. Controllers need no disk and hold no election:
-//! whatever must be agreed goes through the registry's compare-and-swap, and everything else is
-//! rebuilt from what nodes keep saying about themselves. They write only a note of the ledgers' epochs.
+//! An [`Agent`] runs its machine's share of them. Controllers hold no election: they vote on each map, which the
+//! registry stores, and everything else is rebuilt from what nodes keep saying about themselves. They and the storage
+//! nodes each keep a [`MapCopy`], from which a registry that has lost something is brought up to date.
 
+mod admission;
 mod agent;
 mod backups;
 mod clocks;
@@ -12,6 +13,7 @@ mod code_cache;
 mod collector;
 mod controller;
 mod controller_state;
+mod council;
 mod deploys;
 mod edit_queue;
 mod edits;
@@ -20,6 +22,8 @@ mod imports;
 mod leases;
 mod liveness;
 mod losses;
+mod map_copy;
+mod map_keeper;
 mod map_writer;
 mod milestones;
 mod news;
@@ -28,4 +32,6 @@ mod placement;
 pub use agent::{Agent, AgentConfig, Equip, Launch, Launched, Launcher, Processes, Processors};
 pub use controller::Controller;
 pub use edits::{SETTINGS_CHANGED, change_folder, code_id, found, join};
+pub use map_copy::{MapCopy, keeper_of};
+pub use map_keeper::MapKeeper;
 pub use milestones::{SaveClosed, SaveMilestones};

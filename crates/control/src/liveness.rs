@@ -21,11 +21,6 @@ const ROLL_CALL: Duration = Duration::from_secs(10);
 /// How long it waits if all that it has heard agree. No gateway serves until then.
 const SHORT_ROLL_CALL: Duration = Duration::from_secs(3);
 
-/// Rule 152. Whether the sender's map has other edits than `map` had by that version, as after a restore of the registry.
-pub fn has_other_edits(heartbeat: &Heartbeat, map: &Map) -> bool {
-    heartbeat.last_edit != map.recent_edits.last_by(heartbeat.map_version)
-}
-
 /// One role of one node, as last heard from.
 pub struct NodeRole {
     pub heartbeat: Heartbeat,
@@ -198,8 +193,7 @@ impl Liveness {
 
     /// The gateways that this version is not known to have reached, up or down.
     pub fn gateways_without(&self, map: &Map, version: u64, now: Moment) -> impl Iterator<Item = NodeId> {
-        let has =
-            move |it: &NodeRole| it.heartbeat.map_version >= version && !has_other_edits(&it.heartbeat, map);
+        let has = move |it: &NodeRole| it.heartbeat.map_version >= version;
         let heard = self.present(Role::Gateway, now).map(|it| it.heartbeat.node);
         let gateways = map.with_role(Role::Gateway).map(|(node, _)| node).chain(heard);
         gateways.filter(move |&node| !self.node_roles.get(&(Role::Gateway, node)).is_some_and(has))

@@ -1,4 +1,7 @@
 //! A controller's dealings with the registry over the map: one read or one swap at a time.
+//!
+//! **It writes a map only once most controllers have promised its ballot, and only one made from the newest that they
+//! have.** So a registry that holds an older map, or none, is simply overwritten.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -7,10 +10,13 @@ use std::time::Duration;
 
 use hence_causal::LedgerId;
 use hence_registry::{Registry, Request};
+use hence_wire::ballot::Rank;
 use hence_wire::keeps::Keeps;
 use hence_wire::map::{CodeId, Epoch, Map, Role};
 use hence_wire::message::control::Control;
 use hence_wire::{Io, Moment, Peer};
+
+use crate::council::Council;
 
 /// Controllers tell each other of new maps. Reading is for when they cannot.
 const READ_EVERY: Duration = Duration::from_millis(500);
@@ -27,12 +33,41 @@ struct Proposal {
     expires: Moment,
 }
 
+/// A change to the newest map, on its way to the registry.
+pub struct Draft {
+    pub map: Map,
+    /// Code that it names, which must be stored.
+    pub new_code: Option<CodeId>,
+    pub deadline: Option<Moment>,
+}
+
+/// What the last request showed of the registry.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum RegistryState {
+    #[default]
+    Unasked,
+    Unreachable,
+    /// It has lost maps, as it does when it is restored or emptied.
+    Behind,
+    Current,
+}
+
 #[derive(Default)]
 pub struct MapWriter {
     busy: bool,
-    /// The last request showed that the map in hand was the registry's.
+    /// The last request showed which map the registry has.
     current: bool,
-    has_read: bool,
+    state: RegistryState,
+    /// The newest map when the last read began.
+    read_against: Rank,
+    /// Whether that read asked for any map, and not only a later one.
+    reads_in_full: bool,
+    /// The version in a registry that is behind.
+    stale_version: u64,
+    /// A draft that waits for promises, and the map that it was made from.
+    prepared: Option<(Draft, Rank)>,
+    /// Since when the newest map has needed writing again.
+    unsettled_since: Option<Moment>,
     read_due: Moment,
     trouble: Option<String>,
     proposals: BTreeMap<LedgerId, Proposal>,
@@ -45,8 +80,8 @@ pub struct MapWriter {
 }
 
 impl MapWriter {
-    pub fn has_read(&self) -> bool {
-        self.has_read
+    pub fn state(&self) -> RegistryState {
+        self.state
     }
 
     pub fn trouble(&self) -> Option<&str> {
@@ -54,7 +89,19 @@ impl MapWriter {
     }
 
     pub fn may_swap(&self) -> bool {
-        self.current && !self.busy
+        self.current && !self.busy && self.prepared.is_none()
+    }
+
+    /// Whether the newest map must be written again, as it is, before any change is made to it.
+    pub fn must_rewrite(&mut self, council: &Council, now: Moment) -> bool {
+        let is_settled = council.is_settled() && self.state != RegistryState::Behind;
+        self.unsettled_since = (!is_settled).then(|| self.unsettled_since.unwrap_or(now));
+        !is_settled
+    }
+
+    /// Whether the `rank` live controllers before this one have had their chance to do that.
+    pub fn has_turn_to_rewrite(&self, rank: usize, now: Moment) -> bool {
+        self.unsettled_since.is_some_and(|since| now >= since + TURN * rank as u32)
     }
 
     /// `rank` is how many live controllers come before this one.
@@ -93,32 +140,78 @@ impl MapWriter {
         draft
     }
 
-    pub fn swap(
-        &mut self,
-        mut draft: Map,
-        new_code: Option<CodeId>,
-        deadline: Option<Moment>,
-        registry: &mut dyn Registry,
-        now: Moment,
-    ) {
-        self.keeps.mend(&mut draft);
-        draft.version += 1;
+    /// Asks the controllers to promise a ballot for a draft.
+    pub fn prepare(&mut self, mut draft: Draft, council: &mut Council, io: &mut dyn Io) {
+        self.keeps.mend(&mut draft.map);
+        self.prepared = Some((draft, council.own().newest));
+        council.propose(io);
+    }
+
+    /// Drops the prepared draft if it has been overtaken, or too few controllers are left. Says if it did.
+    pub fn abandon(&mut self, council: &mut Council, now: Moment) -> bool {
+        let own = council.own();
+        let is_lost =
+            |(_, base): &mut _| !own.is_proposing || own.newest != *base || !council.has_quorum(now);
+        self.prepared.take_if(is_lost).inspect(|_| council.end_round()).is_some()
+    }
+
+    /// Writes the prepared draft, once its ballot has been promised.
+    pub fn swap(&mut self, council: &Council, registry: &mut dyn Registry, now: Moment) {
+        let Some(ballot) = council.promised_by_most().filter(|_| !self.busy) else { return };
+        let Some((Draft { mut map, new_code, deadline }, base)) = self.prepared.take() else { return };
+        assert!(
+            base == council.own().newest && ballot > base.ballot,
+            "a map would lack the changes of one below it"
+        );
+        let mut expected = base.version;
+        if self.state == RegistryState::Behind && self.read_against == base {
+            expected = self.stale_version;
+            tracing::warn!(
+                stored = expected,
+                newest = base.version,
+                "putting the newest map back in the registry"
+            );
+        }
+        map.ballot = ballot;
+        map.version = map.version.max(expected) + 1;
         self.busy = true;
-        registry.submit(Request::Swap { map: Arc::new(draft), new_code, deadline }, now);
+        registry.submit(Request::Swap { expected, map: Arc::new(map), new_code, deadline }, now);
+    }
+
+    /// Notes that there is a newer map. Its writer has brought the registry up to date, as the next read will show.
+    pub fn follow(&mut self, newest: Rank, now: Moment) {
+        if self.state == RegistryState::Behind && self.current && newest > self.read_against {
+            self.current = false;
+            self.read_due = now;
+        }
     }
 
     /// Reads if it is time to, or if a read is `wanted` and the registry is well. Says if it did.
-    pub fn read(&mut self, newer_than: u64, wanted: bool, registry: &mut dyn Registry, now: Moment) -> bool {
-        let reads =
-            !self.busy && (now >= self.read_due || ((wanted || !self.knocks.is_empty()) && self.current));
+    pub fn read(&mut self, newest: Rank, wanted: bool, registry: &mut dyn Registry, now: Moment) -> bool {
+        let is_due = now >= self.read_due || ((wanted || !self.knocks.is_empty()) && self.current);
+        let reads = is_due && !self.busy && self.prepared.is_none();
         if reads {
             self.busy = true;
+            self.read_against = newest;
+            self.reads_in_full = self.state != RegistryState::Current;
+            let newer_than = if self.reads_in_full { 0 } else { newest.version };
             registry.submit(Request::Read { newer_than }, now);
         }
         reads
     }
 
-    /// Takes the end of a read, or of a swap, which is `Ok(false)` if it lost.
+    /// Takes the end of a read that has succeeded.
+    pub fn finish_read(&mut self, stored: Option<&Map>, io: &mut dyn Io) {
+        self.finish(Ok(true), io);
+        let unchanged = if self.reads_in_full { Rank::default() } else { self.read_against };
+        let stored = stored.map_or(unchanged, Map::rank);
+        if stored < self.read_against {
+            self.state = RegistryState::Behind;
+            self.stale_version = stored.version;
+        }
+    }
+
+    /// Takes the end of a read that has failed, or of a swap, which is `Ok(false)` if it lost.
     pub fn finish(&mut self, result: io::Result<bool>, io: &mut dyn Io) {
         let now = io.now();
         for peer in std::mem::take(&mut self.knocks).into_iter().filter(|_| result.is_ok()) {
@@ -126,11 +219,10 @@ impl MapWriter {
         }
         self.busy = false;
         self.current = matches!(result, Ok(true));
-        self.has_read |= self.current;
-        self.read_due = match result {
-            Ok(true) => now + READ_EVERY,
-            Ok(false) => now,
-            Err(_) => now + READ_AFTER_FAILURE,
+        (self.state, self.read_due) = match result {
+            Ok(true) => (RegistryState::Current, now + READ_EVERY),
+            Ok(false) => (self.state, now),
+            Err(_) => (RegistryState::Unreachable, now + READ_AFTER_FAILURE),
         };
         let trouble = result.err().map(|error| format!("the registry: {error}"));
         if let (None, Some(trouble)) = (&self.trouble, &trouble) {

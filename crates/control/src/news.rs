@@ -24,15 +24,10 @@ impl News {
 
     pub fn after(self, old: &Map, new: &Map) -> News {
         // A version that was skipped may have reached some nodes, and been undone since.
-        let skipped = new.version != old.version + 1;
-        // Rule 152. Grants name the last edit by `of_serving`, so gateways' maps must still have that.
-        let is_forgotten =
-            new.recent_edits.last_by(self.of_serving) != old.recent_edits.last_by(self.of_serving);
+        let skipped = new.version != old.version + 1 || new.ballot.era != old.ballot.era;
         if skipped || (old.apps != new.apps && !Keeps::of(old).has_feeds_of(&Keeps::of(new))) {
             News::of(new)
-        } else if is_forgotten
-            || (&old.apps, &old.settings, old.council()) != (&new.apps, &new.settings, new.council())
-        {
+        } else if (&old.apps, &old.settings, old.council()) != (&new.apps, &new.settings, new.council()) {
             News { of_keeps: self.of_keeps, ..News::of(new) }
         } else if old.nodes != new.nodes || old.rewrites() != new.rewrites() {
             News { of_nodes: new.version, ..self }

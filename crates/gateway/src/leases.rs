@@ -9,13 +9,16 @@
 //! A barrier waits for every gateway to learn a floor and then to report it. Renewals would do that, but
 //! they are rare. So a gateway that holds a barrier tells the controllers, which then ask all gateways at once.
 //!
+//! A majority must be of one *term*: its controllers agree on which process each of them is. Otherwise a controller and
+//! its clone could be the shared member of two majorities that do not meet.
+//!
 //! Nothing here trusts two clocks to agree, only that they run at about the same rate.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hence_causal::Time;
-use hence_wire::map::{Map, RecentEdits, Role};
+use hence_wire::map::{Map, Role};
 use hence_wire::message::control::Control;
 use hence_wire::{Address, Io, Moment, Peer};
 
@@ -28,8 +31,9 @@ const SLACK: u32 = 16;
 /// What a [`Control::Grant`] says.
 pub struct Grant {
     pub council: u64,
+    pub term: u64,
     pub map_version: u64,
-    pub last_edit: u64,
+    pub era: u64,
     pub asked: Moment,
     pub floor: Time,
     pub cleared: Time,
@@ -39,15 +43,25 @@ pub struct Grant {
 struct Granted {
     /// When the last renewal was sent.
     asked: Option<Moment>,
+    /// That of its last word. It has granted the other two in this term.
+    term: u64,
     until: Moment,
     cleared: Time,
+}
+
+impl Granted {
+    fn enter(&mut self, term: u64) {
+        if term != self.term && hence_causal::rules::holds(512) {
+            *self = Granted { asked: self.asked, term, ..Granted::default() };
+        }
+    }
 }
 
 #[derive(Default)]
 pub struct Leases {
     council: u64,
     map_version: u64,
-    edits: RecentEdits,
+    era: u64,
     length: Duration,
     renewal: Duration,
     controllers: BTreeMap<Address, Granted>,
@@ -68,7 +82,7 @@ impl Leases {
         self.renewal = map.shortest_renewal().max(map.settings.lease / RENEWALS_A_LEASE);
         self.next_renewal = Moment(0);
         self.map_version = map.version;
-        self.edits = map.recent_edits.clone();
+        self.era = map.ballot.era;
         let controllers = || map.with_role(Role::Controller).map(|(_, address)| address);
         if self.council != map.council()
             || !controllers().all(|address| self.controllers.contains_key(&address))
@@ -79,7 +93,7 @@ impl Leases {
     }
 
     pub fn grant(&mut self, from: Address, grant: Grant, now: Moment) {
-        let Grant { council, map_version, last_edit, asked, floor, cleared } = grant;
+        let Grant { council, term, map_version, era, asked, floor, cleared } = grant;
         let Some(granted) = self.controllers.get_mut(&from).filter(|_| council == self.council) else {
             return;
         };
@@ -89,13 +103,14 @@ impl Leases {
         // A grant may have been long on its way, and the controller's count began before it left.
         let start = if hence_causal::rules::holds(16) { asked } else { now };
         // Rule 86: operators' commands do not wait for a gateway that is cut off, so it may have missed some.
-        let has_its_map = map_version <= self.map_version && self.edits.last_by(map_version) == last_edit;
+        let has_its_map = (era, map_version) <= (self.era, self.map_version);
+        granted.enter(term);
         if now < granted.until || has_its_map {
             granted.until = granted.until.max(start + self.length);
         }
         granted.cleared = granted.cleared.max(cleared);
-        self.until = self.by_majority(|granted| granted.until);
-        self.cleared = self.cleared.max(self.by_majority(|granted| granted.cleared));
+        self.until = self.until.max(self.by_majority(from, |granted| granted.until));
+        self.cleared = self.cleared.max(self.by_majority(from, |granted| granted.cleared));
 
         let keeps_to_cleared = self.floor >= self.cleared || !hence_causal::rules::holds(15);
         assert!(keeps_to_cleared, "rule 15: this gateway's floor is below a time that was cleared");
@@ -112,20 +127,23 @@ impl Leases {
     }
 
     /// Takes a controller's word that it has cleared a time.
-    pub fn hear_cleared(&mut self, from: Address, council: u64, time: Time) {
+    pub fn hear_cleared(&mut self, from: Address, council: u64, term: u64, time: Time) {
         let Some(granted) = self.controllers.get_mut(&from).filter(|_| council == self.council) else {
             return;
         };
+        granted.enter(term);
         granted.cleared = granted.cleared.max(time);
         if hence_causal::rules::holds(15) {
             self.floor = self.floor.max(time);
         }
-        self.cleared = self.cleared.max(self.by_majority(|granted| granted.cleared));
+        self.cleared = self.cleared.max(self.by_majority(from, |granted| granted.cleared));
     }
 
-    /// The highest value that more than half of the controllers have reached.
-    fn by_majority<T: Ord + Copy>(&self, value: impl Fn(&Granted) -> T) -> T {
-        let mut values: Vec<T> = self.controllers.values().map(value).collect();
+    /// The highest value that more than half of the controllers have reached in the term of the one that has just spoken.
+    fn by_majority<T: Ord + Copy + Default>(&self, speaker: Address, value: impl Fn(&Granted) -> T) -> T {
+        let term = self.controllers[&speaker].term;
+        let in_term = |granted: &Granted| if granted.term == term { value(granted) } else { T::default() };
+        let mut values: Vec<T> = self.controllers.values().map(in_term).collect();
         values.sort_unstable();
         values[(values.len() - 1) / 2]
     }

@@ -378,6 +378,7 @@ fn main() -> io::Result<()> {
     let (ledgers, ranges, apps) = (vec![Epoch::default()], Vec::new(), BTreeMap::new());
     let map = Map {
         version: 1,
+        ballot: Default::default(),
         secret: [0; 32],
         settings: Settings::default(),
         nodes,

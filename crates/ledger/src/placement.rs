@@ -188,6 +188,7 @@ mod tests {
         };
         Map {
             version: 1,
+            ballot: Default::default(),
             secret: [0; 32],
             settings: hence_wire::Settings::default(),
             nodes: (0..).zip(places).map(node).collect(),

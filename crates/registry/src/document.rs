@@ -10,10 +10,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Rule 361: raise this when the map gains a field. A build that does not know the field would drop it at its next swap.
-/// The checksum does not cover it, and 3 is one bit from 2, so that number was passed over.
-const FORMAT: &str = "hence-registry-4";
-/// Its documents only lack some fields, so they are read as they are.
-const EARLIER_FORMAT: &str = "hence-registry-2";
+/// The checksum does not cover it, so no number is used that is one bit from an earlier one.
+const FORMAT: &str = "hence-registry-7";
+/// Their documents only lack some fields, or have some that are no longer used, so they are read as they are.
+const EARLIER_FORMATS: [&str; 2] = ["hence-registry-2", "hence-registry-4"];
 /// Follows the format if the JSON is compressed.
 const GZIP: &str = "-gzip";
 
@@ -41,7 +41,8 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     let end = bytes.iter().position(|&byte| byte == b'\n').ok_or_else(damaged)?;
     let (heading, body) = (str::from_utf8(&bytes[..end]).ok(), &bytes[end + 1..]);
     let (format, checksum) = heading.and_then(|heading| heading.split_once(' ')).ok_or_else(damaged)?;
-    if ![FORMAT, EARLIER_FORMAT].contains(&format.strip_suffix(GZIP).unwrap_or(format)) {
+    let version = format.strip_suffix(GZIP).unwrap_or(format);
+    if version != FORMAT && !EARLIER_FORMATS.contains(&version) {
         return Err(invalid("the registry was written by another version of hence: run that one"));
     }
     if checksum != blake3::hash(body).to_hex().as_str() {
@@ -60,12 +61,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn rule_361_the_earlier_format_is_read_and_never_written() {
-        let earlier = ["hence-registry-2 ", "hence-registry-2-gzip "];
-        for (bytes, earlier) in [encode(&[10, 20]), encode_compressed(&[10, 20])].iter().zip(earlier) {
-            assert!(!bytes.starts_with(earlier.as_bytes()), "an earlier build would rewrite it");
-            let rest = bytes.splitn(2, |&byte| byte == b' ').last().unwrap();
-            assert_eq!(decode::<Vec<u8>>(&[earlier.as_bytes(), rest].concat()).unwrap(), [10, 20]);
+    fn rule_361_the_earlier_formats_are_read_and_never_written() {
+        for (bytes, suffix) in [(encode(&[10, 20]), " "), (encode_compressed(&[10, 20]), "-gzip ")] {
+            for earlier in [2, 4].map(|number| format!("hence-registry-{number}{suffix}")) {
+                assert!(!bytes.starts_with(earlier.as_bytes()), "an earlier build would rewrite it");
+                let rest = bytes.splitn(2, |&byte| byte == b' ').last().unwrap();
+                assert_eq!(decode::<Vec<u8>>(&[earlier.as_bytes(), rest].concat()).unwrap(), [10, 20]);
+            }
         }
     }
 

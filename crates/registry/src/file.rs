@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hence_wire::map::{CodeId, Map};
@@ -27,7 +28,7 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(600);
 /// Code is refused if it would leave less of the disk free, which is room for many drafts of the map.
 const RESERVED_BYTES: u64 = 64 << 20;
 
-pub struct Folder(PathBuf);
+pub struct Folder(pub PathBuf);
 
 impl Folder {
     pub fn open(path: &Path) -> io::Result<Folder> {
@@ -157,6 +158,22 @@ impl Backend for Folder {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
             _ => Ok(true),
         }
+    }
+
+    /// It reads nothing, so it mends a damaged map, and it keeps no room for failovers.
+    fn keep(&self, map: &Map, new_code: &[(CodeId, Arc<Bundle>)]) -> io::Result<BTreeSet<CodeId>> {
+        if !self.0.exists() {
+            fs::create_dir(&self.0)?;
+            File::open(self.0.join(".."))?.sync_all()?;
+        }
+        for (id, bundle) in new_code {
+            self.draft(&document::encode(bundle))?.persist(self.0.join(code_name(*id)))?;
+        }
+        self.draft(&document::encode(map))?.persist(self.0.join(MAP))?;
+        self.sync_names()?;
+        let (stored, named) = (self.stored_code()?, map.named_code());
+        stored.difference(&named).try_for_each(|&id| fs::remove_file(self.0.join(code_name(id))))?;
+        self.free_space().map(|()| &stored & &named)
     }
 
     fn free_space(&self) -> io::Result<()> {

@@ -6,7 +6,10 @@
 //!
 //! All the code that the map names is stored. Two conditions keep it so, however deploys and deletions
 //! race: code is deleted only while the map is at a version that was seen not to name it, and a map
-//! that names new code is swapped in only while that code is there.
+//! that names new code is swapped in only while that code is there. The exception is a registry that has gone back in
+//! time: controllers put the map back first, and its code within seconds.
+//!
+//! A node's own copy of the map and the code is a backend too: see [`open_copy`].
 
 #[doc(hidden)]
 pub mod document;
@@ -21,6 +24,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use hence_wire::Moment;
+use hence_wire::ballot::Rank;
 use hence_wire::map::{CodeId, Map};
 use hence_wire::message::invoke::Bundle;
 
@@ -43,9 +47,14 @@ pub fn open(location: &Location) -> io::Result<Box<dyn Backend>> {
     })
 }
 
-/// The error for one who has had a map from a registry that now has none, or another cluster's.
+/// A node's own copy, which no other process writes. The folder is made at the first [`Backend::keep`].
+pub fn open_copy(folder: PathBuf) -> Box<dyn Backend> {
+    Box::new(file::Folder(folder))
+}
+
+/// The error for one who has had a map from a registry that now has none.
 pub fn lost_map() -> io::Error {
-    io::Error::other("it has lost the cluster's map: restore it from a snapshot")
+    io::Error::other("it has lost the cluster's map")
 }
 
 /// Whether the `stored` version is above one that is `known` to have been stored. Zero stands for no map.
@@ -53,10 +62,7 @@ fn is_newer(stored: u64, known: u64) -> io::Result<bool> {
     match stored {
         _ if stored >= known => Ok(stored > known),
         0 => Err(lost_map()),
-        _ => Err(io::Error::other(format!(
-            "it has gone back to version {stored} of the map, from {known}. To go on from there, and undo the deploys and \
-             revocations since, stop all the controllers together and start them again"
-        ))),
+        _ => Err(io::Error::other(format!("it has gone back to version {stored} of the map, from {known}"))),
     }
 }
 
@@ -118,6 +124,15 @@ pub trait Backend: Send + Sync {
         self.free_space().and(deleted).map(|()| unnamed)
     }
 
+    /// Makes it hold this map, whatever it held, and of the code only what that names. Returns the code that it then has.
+    /// It is for a backend with one writer.
+    fn keep(&self, map: &Map, new_code: &[(CodeId, Arc<Bundle>)]) -> io::Result<BTreeSet<CodeId>> {
+        new_code.iter().try_for_each(|(id, bundle)| self.put_code(*id, bundle))?;
+        self.replace(self.read()?.map_or(0, |stored| stored.version), map, None, None)?;
+        self.collect(&self.stored_code()?)?;
+        self.stored_code()
+    }
+
     fn read(&self) -> io::Result<Option<Map>> {
         self.newer_than(0)
     }
@@ -150,8 +165,9 @@ pub enum Request {
     Read {
         newer_than: u64,
     },
-    /// It is not made after the `deadline`.
+    /// It is made only if the stored version is `expected`, and not after the `deadline`.
     Swap {
+        expected: u64,
         map: Arc<Map>,
         new_code: Option<CodeId>,
         deadline: Option<Moment>,
@@ -159,6 +175,11 @@ pub enum Request {
     PutCode(CodeId, Arc<Bundle>),
     GetCode(CodeId),
     Collect(BTreeSet<CodeId>),
+    ListCode,
+    Keep {
+        map: Arc<Map>,
+        code: Vec<(CodeId, Arc<Bundle>)>,
+    },
 }
 
 #[derive(Debug)]
@@ -168,6 +189,8 @@ pub enum Response {
     PutCode(CodeId, io::Result<()>),
     GetCode(CodeId, io::Result<Option<Bundle>>),
     Collect(io::Result<BTreeSet<CodeId>>),
+    ListCode(io::Result<BTreeSet<CodeId>>),
+    Keep(Rank, io::Result<BTreeSet<CodeId>>),
 }
 
 impl Request {
@@ -176,14 +199,16 @@ impl Request {
             Request::Read { newer_than } => {
                 Response::Read(backend.newer_than(newer_than).map(|map| map.map(Arc::new)))
             }
-            Request::Swap { map, new_code, deadline } => {
+            Request::Swap { expected, map, new_code, deadline } => {
                 let is_late = deadline.map(|deadline| move || clock() >= deadline);
                 let is_late = is_late.as_ref().map(|is_late| is_late as IsLate);
-                Response::Swap(map.clone(), backend.replace(map.version - 1, &map, new_code, is_late))
+                Response::Swap(map.clone(), backend.replace(expected, &map, new_code, is_late))
             }
             Request::PutCode(id, bundle) => Response::PutCode(id, backend.put_code(id, &bundle)),
             Request::GetCode(id) => Response::GetCode(id, backend.code(id)),
             Request::Collect(candidates) => Response::Collect(backend.collect(&candidates)),
+            Request::ListCode => Response::ListCode(backend.stored_code()),
+            Request::Keep { map, code } => Response::Keep(map.rank(), backend.keep(&map, &code)),
         }
     }
 }

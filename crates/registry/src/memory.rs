@@ -13,19 +13,26 @@ use crate::{Backend, IsLate, Registry, Request, Response, require_in_time};
 
 const LATENCY: Duration = Duration::from_millis(3);
 
-/// Clones share one registry.
-#[derive(Clone)]
+/// Clones share one registry. The default is an empty one.
+#[derive(Clone, Default)]
 pub struct Memory(Arc<Mutex<Contents>>);
 
+#[derive(Clone, Default)]
 struct Contents {
-    map: Map,
+    map: Option<Map>,
     code: BTreeMap<CodeId, Bundle>,
     down: bool,
 }
 
+impl Contents {
+    fn version(&self) -> u64 {
+        self.map.as_ref().map_or(0, |map| map.version)
+    }
+}
+
 impl Memory {
     pub fn new(map: Map) -> Memory {
-        Memory(Arc::new(Mutex::new(Contents { map, code: BTreeMap::new(), down: false })))
+        Memory(Arc::new(Mutex::new(Contents { map: Some(map), ..Contents::default() })))
     }
 
     pub fn client(&self) -> Box<dyn Registry> {
@@ -39,7 +46,19 @@ impl Memory {
 
     /// The true map, even while the registry is down.
     pub fn map(&self) -> Map {
-        self.contents().map.clone()
+        self.contents().map.clone().expect("it is not empty")
+    }
+
+    /// Another registry, which holds what this one does now.
+    pub fn snapshot(&self) -> Memory {
+        Memory(Arc::new(Mutex::new(Contents { down: false, ..self.contents().clone() })))
+    }
+
+    /// Makes it hold what another does.
+    pub fn restore(&self, snapshot: &Memory) {
+        let restored = snapshot.contents().clone();
+        let mut contents = self.contents();
+        *contents = Contents { down: contents.down, ..restored };
     }
 
     fn contents(&self) -> MutexGuard<'_, Contents> {
@@ -54,7 +73,7 @@ impl Memory {
 impl Backend for Memory {
     fn newer_than(&self, version: u64) -> io::Result<Option<Map>> {
         let contents = self.reach()?;
-        Ok(crate::is_newer(contents.map.version, version)?.then(|| contents.map.clone()))
+        Ok(crate::is_newer(contents.version(), version)?.then(|| contents.map.clone()).flatten())
     }
 
     fn replace(
@@ -67,9 +86,9 @@ impl Backend for Memory {
         is_late.map_or(Ok(()), require_in_time)?;
         let mut contents = self.reach()?;
         let matches =
-            contents.map.version == expected && new_code.is_none_or(|id| contents.code.contains_key(&id));
+            contents.version() == expected && new_code.is_none_or(|id| contents.code.contains_key(&id));
         if matches {
-            contents.map = map.clone();
+            contents.map = Some(map.clone());
         }
         Ok(matches)
     }
@@ -85,9 +104,12 @@ impl Backend for Memory {
 
     fn delete_code(&self, id: CodeId, version: u64) -> io::Result<bool> {
         let mut contents = self.reach()?;
-        let matches = contents.map.version == version;
+        let matches = contents.version() == version;
         if matches {
-            assert!(!contents.map.named_code().contains(&id), "code is deleted only if the map lacks it");
+            assert!(
+                contents.map.iter().all(|map| !map.named_code().contains(&id)),
+                "code is deleted only if the map lacks it"
+            );
             contents.code.remove(&id);
         }
         Ok(matches)

@@ -42,7 +42,7 @@ impl Registry for Threaded {
     fn submit(&mut self, request: Request, _now: Moment) {
         let worker = match request {
             Request::Read { .. } | Request::Swap { .. } => &self.map_requests,
-            Request::PutCode(..) | Request::GetCode(_) | Request::Collect(_) => &self.code_requests,
+            _ => &self.code_requests,
         };
         worker.send(request).expect("a worker runs until its sender is dropped");
     }

@@ -24,6 +24,7 @@ fn first_map() -> Map {
     let (settings, nodes, ledgers, ranges, apps) = Default::default();
     Map {
         version: 1,
+        ballot: Default::default(),
         secret: [0; 32],
         settings,
         nodes,

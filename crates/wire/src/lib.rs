@@ -4,6 +4,7 @@
 //! threads or clock of its own, so the same code runs under the real driver and the simulator.
 
 pub mod backup;
+pub mod ballot;
 pub mod cadence;
 pub mod codec;
 mod dates;

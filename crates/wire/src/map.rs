@@ -8,6 +8,7 @@ use hence_causal::{LedgerId, Time};
 use hence_lattice::{Kind, Place, Span, Text};
 use serde::{Deserialize, Serialize};
 
+use crate::ballot::Ballot;
 use crate::import::Import;
 use crate::loss::{Loss, Settlement};
 use crate::message::replicate::{Part, Stretch};
@@ -56,6 +57,9 @@ fn is_nowhere(ip: IpAddr) -> bool {
 pub struct Map {
     /// Rises with every change.
     pub version: u64,
+    /// That of the last controller to write it. Any other process that changes the map leaves this as it is.
+    #[serde(default)]
+    pub ballot: Ballot,
     /// Signs session tokens, and tells this cluster's disks from another's.
     pub secret: [u8; 32],
     pub settings: Settings,
@@ -239,9 +243,6 @@ pub struct Node {
     /// The address that stands for its machine, if the nodes there have different ones (rule 150).
     #[serde(default)]
     pub machine: Option<IpAddr>,
-    /// It is a controller that has come from another address, where it may be running still (rule 151).
-    #[serde(default)]
-    pub has_moved: bool,
 }
 
 impl Node {

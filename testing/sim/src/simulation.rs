@@ -153,6 +153,9 @@ impl Simulation {
         let mut healed = self.now();
         self.pass(AFTERMATH);
         self.workload.stop();
+        if self.cluster.release_stranded_controllers(&[]) {
+            healed = self.now();
+        }
         if nemesis.may_need_operator() {
             self.wait(OPERATOR_ARRIVES);
             if !self.plan.unattended {
@@ -192,6 +195,7 @@ impl Simulation {
         self.on_trial = true;
         let deadline = self.now() + TO_SERVE_THROUGH;
         self.pass(AFTERMATH);
+        self.cluster.release_stranded_controllers(&self.left_out);
         self.workload.stop();
         while let Err(why) = self.is_answered().and_then(|()| self.audit()) {
             if !self.left_out.is_empty() && self.cluster.rightly_waits(&self.left_out, &[]) {
@@ -294,6 +298,7 @@ impl Simulation {
 
     fn is_settled(&mut self) -> Result<(), String> {
         self.cluster.is_whole()?;
+        self.cluster.has_admitted_all()?;
         self.cluster.unfinished_edit().map_or(Ok(()), |_| Err("an operator's command is not done".into()))
     }
 

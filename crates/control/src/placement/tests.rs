@@ -43,6 +43,7 @@ impl Model {
     /// Stores are dealt out to the machines in turn, and machines to the zones.
     fn on_machines(stores: u32, machines: u32, zones: u32) -> Model {
         let map = Map {
+            ballot: Default::default(),
             version: 1,
             secret: [0; 32],
             settings: Settings::default(),

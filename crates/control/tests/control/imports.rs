@@ -20,7 +20,12 @@ fn rewrite(cluster: &mut Cluster, change: impl FnOnce(&mut Import)) {
     let mut map = cluster.registry.map();
     map.version += 1;
     change(map.import.as_mut().unwrap());
-    let swap = hence_registry::Request::Swap { map: Arc::new(map), new_code: None, deadline: None };
+    let swap = hence_registry::Request::Swap {
+        expected: map.version - 1,
+        map: Arc::new(map),
+        new_code: None,
+        deadline: None,
+    };
     cluster.registry.client().submit(swap, Moment(0));
 }
 

@@ -1,11 +1,14 @@
 //! Controllers and agents in a simulated world, with stand-ins for every other role.
 
+mod admissions;
 mod cluster;
 mod commands;
+mod copies;
 mod deploys;
 mod fleet;
 mod imports;
 mod leases;
+mod machines;
 mod names;
 mod pulses;
 mod restores;

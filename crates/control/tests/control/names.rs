@@ -74,11 +74,13 @@ fn a_clone_counts_in_no_second_majority_just_after_the_council_has_grown() {
         cluster.world.kill(cluster.controllers[index]);
         let controller = Controller::new(cluster.identity(id), Memory::new(before.clone()).client());
         cluster.world.start(cluster.controllers[index], cluster.controller(index), controller);
+        cluster.world.run_for(ms(2000));
     }
     cluster.world.partition(&[c1, c2], &[c3, c4, clone]);
     let fourth = node("c4", &[(Role::Controller, c4.address(CONTROLLER))]);
-    let mut map = Map::clone(&cluster.edit(2, Edit::Join(fourth)).unwrap());
-    let id = *map.nodes.keys().last().unwrap();
+    assert!(cluster.edit(2, Edit::Join(fourth.clone())).is_err(), "a minority has let a controller in");
+    let (mut map, id) = (cluster.registry.map(), 100);
+    map.nodes.insert(id, fourth);
     let controller = Controller::new(cluster.identity(id), cluster.registry.client());
     cluster.world.start(c4, c4.address(CONTROLLER), controller);
     hence_control::join(&mut map, &first_controller_on(clone, 1)).unwrap();
@@ -90,7 +92,7 @@ fn a_clone_counts_in_no_second_majority_just_after_the_council_has_grown() {
     cluster.world.run_for(ms(5000));
     let sides =
         (cluster.granting(before.council(), &[c1, c2]), cluster.granting(map.council(), &[c3, c4, clone]));
-    assert_ne!(sides, (2, 3), "both sides have a majority");
+    assert_eq!(sides, (2, 0));
 
     cluster.world.heal();
     cluster.world.run_for(ms(5000));
@@ -107,6 +109,7 @@ fn a_clone_of_a_running_controller_at_another_address_counts_in_no_second_majori
         cluster.world.kill(cluster.controllers[index]);
         let controller = Controller::new(cluster.identity(id), Memory::new(before.clone()).client());
         cluster.world.start(cluster.controllers[index], cluster.controller(index), controller);
+        cluster.world.run_for(ms(2000));
     }
     cluster.world.partition(&[c1, c2], &[c3, clone]);
     let mut map = before.clone();
@@ -119,7 +122,7 @@ fn a_clone_of_a_running_controller_at_another_address_counts_in_no_second_majori
     cluster.world.run_for(ms(3000));
     let sides =
         (cluster.granting(before.council(), &[c1, c2]), cluster.granting(map.council(), &[c3, clone]));
-    assert_ne!(sides, (2, 2), "both sides have a majority");
+    assert_eq!(sides, (2, 0));
     assert!(cluster.edit(2, Edit::Remove { node: 2 }).is_err(), "the far side's member can be taken out");
 
     cluster.world.heal();
@@ -152,11 +155,9 @@ fn controllers_that_all_move_at_once_grant_leases_again() {
     assert_eq!(cluster.granting(map.council(), &hosts), 3);
 }
 
-/// The near side cannot tell this from a controller that has restarted while another is down, where it must go on. The
-/// world has one host for each address, so each side is a run of its own, from the same start.
+/// The world has one host for each address, so each side is a run of its own, from the same start.
 #[test]
-#[should_panic(expected = "both sides have a majority")]
-fn known_issue_a_clone_of_a_running_controller_at_its_address_counts_in_a_second_majority() {
+fn rule_511_a_clone_of_a_running_controller_at_its_address_counts_in_no_second_majority() {
     let (mut far, mut near) = (cluster_with_an_app(), cluster_with_an_app());
     let (council, [c1, c2, c3]) = (far.registry.map().council(), far.controllers);
     far.world.partition(&[c1, c2], &[c3]);
@@ -166,7 +167,29 @@ fn known_issue_a_clone_of_a_running_controller_at_its_address_counts_in_a_second
     far.world.run_for(ms(3000));
     near.world.run_for(ms(3000));
     let sides = (far.granting(council, &[c1, c2]), near.granting(council, &[c1, c3]));
-    assert_ne!(sides, (2, 2), "both sides have a majority");
+    assert_eq!(sides, (2, 1));
+}
+
+/// The clone is admitted while the original is cut off from the other controllers, though not from some gateway.
+#[test]
+fn a_controller_whose_clone_has_been_admitted_grants_leases_in_another_term_than_the_rest() {
+    let mut cluster = cluster_with_an_app();
+    let ([c1, c2, c3], clone) = (cluster.controllers, cluster.world.add_host("clone"));
+    cluster.world.partition(&[c1], &[c2, c3, clone]);
+    let (council, mut map) = (cluster.registry.map().council(), cluster.registry.map());
+    hence_control::join(&mut map, &first_controller_on(clone, 1)).unwrap();
+    map.version += 1;
+    assert!(cluster.registry.swap(&map).unwrap());
+    let identity = Identity { tenure: map.nodes[&1].tenure, ..cluster.identity(1) };
+    cluster.world.start(
+        clone,
+        clone.address(CONTROLLER),
+        Controller::new(identity, cluster.registry.client()),
+    );
+    cluster.world.run_for(ms(3000));
+    let terms = [clone, c2, c3].map(|host| cluster.term(map.council(), host).unwrap());
+    assert_eq!(terms, [terms[0]; 3]);
+    assert_ne!(cluster.term(council, c1).unwrap(), terms[0]);
 }
 
 #[test]
@@ -184,16 +207,18 @@ fn a_controller_that_skipped_versions_waits_before_it_changes_the_council() {
 }
 
 #[test]
-fn a_controller_that_has_been_removed_does_not_count_itself_towards_the_next_change() {
+fn one_of_two_controllers_does_not_change_the_council_by_itself() {
     let mut cluster = Cluster::start();
     cluster.edit(0, Edit::Remove { node: 3 }).unwrap();
     cluster.world.run_for(ms(2000));
     // The one that is left never hears of it.
     cluster.world.pause(cluster.controllers[1]);
-    cluster.edit(0, Edit::Remove { node: 1 }).unwrap();
+    let before = cluster.registry.map();
+    assert!(matches!(cluster.edit(0, Edit::Remove { node: 1 }), Err(Declined::NotNow(_))));
     let address = cluster.world.add_host("c4").address(CONTROLLER);
     let join = cluster.edit(0, Edit::Join(node("c4", &[(Role::Controller, address)])));
     assert!(matches!(join, Err(Declined::NotNow(_))));
+    assert_eq!(cluster.registry.map(), before);
 }
 
 #[test]

@@ -49,7 +49,12 @@ fn add_stores(cluster: &mut Cluster) -> [Host; 3] {
         cluster.world.start(host, host.address(1), Store(Uplink::new(cluster.identity(id), Role::Store)));
     }
     (map.version, map.ranges) = (map.version + 1, vec![Range::new(Span::ALL, nodes.collect())]);
-    let swap = hence_registry::Request::Swap { map: Arc::new(map), new_code: None, deadline: None };
+    let swap = hence_registry::Request::Swap {
+        expected: map.version - 1,
+        map: Arc::new(map),
+        new_code: None,
+        deadline: None,
+    };
     cluster.registry.client().submit(swap, Moment(0));
     hosts
 }

@@ -1,14 +1,13 @@
-//! The registry goes back to a snapshot while other processes run on.
+//! The registry goes back to a snapshot while other processes run on. These controllers keep no copies of the map, so when
+//! they all restart it is as if an operator had released them without every node that had one.
 
 use hence_causal::Time;
 use hence_registry::{Backend, Memory};
 use hence_simnet::Fate;
-use hence_wire::map::{AppKey, Map, Role};
+use hence_wire::map::{AppKey, Map};
 use hence_wire::message::admin::{Command, Declined, Edit};
-use hence_wire::message::control::Control;
-use hence_wire::{Message, Moment};
 
-use crate::cluster::{CONTROLLER, Cluster, deploy, ms, node};
+use crate::cluster::{Cluster, deploy, ms};
 use crate::commands::ticket;
 
 /// Makes an edit as a command does, with a ticket of this `id`.
@@ -44,7 +43,7 @@ fn revoke_first_key(cluster: &mut Cluster) {
 }
 
 #[test]
-fn a_key_that_is_revoked_after_a_restore_is_gone_from_gateways_that_ran_through_it() {
+fn rule_514_a_key_that_is_revoked_after_a_restore_is_gone_from_gateways_that_ran_through_it() {
     for later_keys in [1, 2, 10] {
         let (mut cluster, snapshot) = cluster_with_a_snapshot(later_keys);
         restore_and_restart_controllers(&mut cluster, snapshot);
@@ -53,18 +52,6 @@ fn a_key_that_is_revoked_after_a_restore_is_gone_from_gateways_that_ran_through_
             assert_eq!(cluster.gateway(gateway).uplink.map().unwrap().apps["app"].keys, [], "{later_keys}");
         }
     }
-}
-
-/// Two of the snapshot's three have gone. The third cannot tell that from a partition, in which they may be serving.
-#[test]
-#[should_panic(expected = "it needs an operator")]
-fn known_issue_controllers_that_replaced_most_of_a_snapshots_do_not_join_again_by_themselves() {
-    let (mut cluster, snapshot) = cluster_with_a_snapshot(0);
-    restore_and_restart_controllers(&mut cluster, snapshot);
-    [0, 1].into_iter().for_each(|gone| cluster.world.kill(cluster.controllers[gone]));
-    cluster.world.run_for(ms(5000));
-    let later = node("c4", &[(Role::Controller, cluster.world.add_host("c4").address(CONTROLLER))]);
-    cluster.edit(2, Edit::Join(later)).expect("it needs an operator");
 }
 
 #[test]
@@ -79,24 +66,6 @@ fn a_gateway_that_was_away_until_the_restored_map_had_overtaken_its_own_is_sent_
     cluster.world.resume(away);
     cluster.world.run_for(ms(2000));
     assert_eq!(cluster.gateway(1).uplink.map().unwrap().apps["app"].keys, []);
-}
-
-/// Or the gateway would take its map for a lost one, and its lease would never return.
-#[test]
-fn a_grant_names_an_edit_that_gateways_remember_however_many_did_not_concern_them() {
-    let (mut cluster, _) = cluster_with_a_snapshot(0);
-    for id in 300..370 {
-        edit(&mut cluster, id, Edit::Drain { node: 4, draining: id % 2 == 0 }).unwrap();
-    }
-    cluster.world.run_for(ms(2000));
-    let map = cluster.gateway(0).uplink.map().unwrap().clone();
-    let renew = Control::Renew { holder: 1, council: map.council(), asked: Moment(0), floor: Time::MAX };
-    let grant = cluster.exchange(cluster.controller(0), renew, ms(20));
-    let Some(Message::Control(Control::Grant { map_version, last_edit, .. })) = grant else {
-        panic!("{grant:?}")
-    };
-    assert!(map_version <= map.version);
-    assert_eq!(map.recent_edits.last_by(map_version), last_edit);
 }
 
 #[test]
@@ -135,13 +104,12 @@ fn rule_266_a_revocation_that_cannot_outwait_a_long_lease_is_done_by_a_later_try
 }
 
 #[test]
-fn controllers_that_ran_through_a_restore_say_so_and_bring_back_nothing() {
+fn controllers_that_ran_through_a_restore_put_their_map_back_and_bring_back_no_key() {
     let (mut cluster, snapshot) = cluster_with_a_snapshot(0);
     revoke_first_key(&mut cluster);
     assert!(cluster.registry.replace(snapshot.version + 1, &snapshot, None, None).unwrap());
-    let refusal = edit(&mut cluster, 2, add_key(2));
-    assert!(matches!(&refusal, Err(Declined::NotNow(why)) if why.contains("gone back")), "{refusal:?}");
-    let complaints = cluster.status(0).roles.into_iter().flat_map(|role| role.report.waiting_for);
-    assert_eq!(complaints.filter(|it| it.contains("stop all the controllers together")).count(), 3);
-    assert_eq!(cluster.gateway(0).uplink.map().unwrap().apps["app"].keys, []);
+    edit(&mut cluster, 2, add_key(2)).unwrap();
+    for map in [&cluster.registry.map(), cluster.gateway(0).uplink.map().unwrap()] {
+        assert_eq!(Vec::from_iter(map.apps["app"].keys.iter().map(|key| &*key.label)), ["2"]);
+    }
 }

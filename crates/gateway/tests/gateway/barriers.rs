@@ -2,7 +2,6 @@ use std::time::Duration;
 
 use hence_gateway::Call;
 use hence_wire::Peer;
-use hence_wire::map::RecentEdits;
 use hence_wire::message::control::Control;
 
 use crate::rig::{MILLISECOND, Rig, call};
@@ -126,19 +125,8 @@ fn a_call_that_has_waited_for_a_lease_is_judged_by_the_new_map_even_if_that_come
 
 #[test]
 fn a_lease_does_not_return_under_a_map_that_the_registry_has_lost() {
-    a_revoked_key_is_refused_after_the_loss_of(RecentEdits::default());
-}
-
-#[test]
-fn a_lease_does_not_return_under_a_lost_map_that_has_forgotten_its_early_edits() {
-    a_revoked_key_is_refused_after_the_loss_of(RecentEdits { done: vec![(5, 10)], forgotten: 9 });
-}
-
-fn a_revoked_key_is_refused_after_the_loss_of(edits: RecentEdits) {
     let mut rig = Rig::new(1, Duration::ZERO);
-    rig.set(&[0, 1, 2], |controller| {
-        (controller.map.version, controller.map.recent_edits) = (10, edits.clone())
-    });
+    rig.set(&[0, 1, 2], |controller| controller.map.version = 10);
     rig.run(1000);
     let host = rig.world.host_of(rig.gateway);
     rig.world.pause(host);
@@ -146,7 +134,7 @@ fn a_revoked_key_is_refused_after_the_loss_of(edits: RecentEdits) {
     rig.set(&[0, 1, 2], |controller| {
         controller.map.apps.get_mut("app").unwrap().keys.clear();
         controller.map.version = 2;
-        controller.map.recent_edits = RecentEdits { done: vec![(77, 2)], forgotten: 0 };
+        controller.map.ballot.era += 1;
     });
     rig.world.resume(host);
     let revoked = rig.send(call("echo", None));
@@ -154,4 +142,22 @@ fn a_revoked_key_is_refused_after_the_loss_of(edits: RecentEdits) {
     rig.set(&[0, 1, 2], |controller| controller.map.version = 11);
     rig.run(1000);
     assert_eq!((rig.calls[revoked].status, rig.seen(0).len()), (Some(401), 0));
+}
+
+/// The first controller has a clone, which the second has heard of. That and the third may be serving another gateway.
+#[test]
+fn rule_512_controllers_in_different_terms_make_no_majority() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    rig.world.kill(rig.world.host_of(rig.controllers[2]));
+    let hide = rig.send(call("hide", None));
+    rig.set(&[1], |controller| controller.term = 1);
+    rig.set(&[0, 1], |controller| controller.cleared = BARRIER);
+    rig.run(1000);
+    let refused = rig.send(call("echo", None));
+    rig.run(3000);
+    assert_eq!([hide, refused].map(|it| rig.calls[it].status), [None, Some(503)]);
+
+    rig.set(&[0], |controller| controller.term = 1);
+    rig.run(200);
+    assert_eq!(rig.calls[hide].status, Some(200));
 }

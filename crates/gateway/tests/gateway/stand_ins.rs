@@ -46,6 +46,7 @@ pub fn map(controllers: &[Address]) -> Map {
     };
     Map {
         version: 1,
+        ballot: Default::default(),
         secret: [7; 32],
         settings: Settings::default(),
         nodes: (1..).zip(controllers.iter().map(node)).collect(),
@@ -64,6 +65,7 @@ pub fn map(controllers: &[Address]) -> Map {
 pub struct Controller {
     pub map: Map,
     pub withholds_map: bool,
+    pub term: u64,
     pub rosters: BTreeMap<&'static str, Vec<Address>>,
     pub floor: Time,
     pub cleared: Time,
@@ -77,6 +79,7 @@ impl Controller {
         Controller {
             map,
             withholds_map: false,
+            term: 0,
             rosters,
             floor: Time::ZERO,
             cleared: Time::ZERO,
@@ -108,10 +111,10 @@ impl Machine for Controller {
                 // No real controller clears a time above the floor that it grants (rule 15).
                 let floor = self.floor.max(self.cleared);
                 let map_version = self.map.version;
-                let last_edit = self.map.recent_edits.last_by(map_version);
+                let (term, era) = (self.term, self.map.ballot.era);
                 io.send(
                     from,
-                    Control::Grant { council, map_version, last_edit, asked, floor, cleared: self.cleared }
+                    Control::Grant { council, term, map_version, era, asked, floor, cleared: self.cleared }
                         .into(),
                 );
             }
@@ -128,7 +131,10 @@ impl Machine for Controller {
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
         if let Some((gateway, _)) = self.awaited.take_if(|(_, time)| *time <= self.cleared) {
-            io.send(gateway, Control::Cleared { council: self.map.council(), time: self.cleared }.into());
+            io.send(
+                gateway,
+                Control::Cleared { council: self.map.council(), term: self.term, time: self.cleared }.into(),
+            );
         }
         Moment::NEVER
     }

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hence_wire::Address;
-use hence_wire::message::admin::{Command, Reply};
+use hence_wire::map::Role;
+use hence_wire::message::admin::{Command, Reply, Status};
+use hence_wire::message::control::Detail;
 
 use super::{Cluster, EtcdMember, ask, in_parallel};
 use crate::terminal::{print, wait};
@@ -45,8 +47,37 @@ impl fmt::Display for WaitingVoter {
     }
 }
 
+/// The controllers that run, and have yet to be admitted. Each also says so in its report.
+fn waiting_controllers(status: &Status) -> Vec<(Address, WaitingVoter)> {
+    let waiting = status.roles.iter().filter(|role| role.up).filter_map(|role| {
+        let Detail::Unadmitted(absent) = role.report.detail.clone() else { return None };
+        let node = &status.map.nodes[&role.node];
+        Some((
+            node.roles[&role.role],
+            WaitingVoter { kind: "the controller", name: node.name.clone(), absent },
+        ))
+    });
+    waiting.collect()
+}
+
+/// Whether some controller waits for a node that is down.
+pub fn awaits_absent_nodes(status: &Status) -> bool {
+    let mut down = status.roles.iter().filter(|role| !role.up).map(|role| &status.map.nodes[&role.node].name);
+    let waiting = waiting_controllers(status);
+    down.any(|name| waiting.iter().any(|(_, voter)| voter.absent.contains(name)))
+        && lack_of_controllers(status).is_some()
+}
+
+/// Says so if no majority of the controllers is up and admitted.
+pub fn lack_of_controllers(status: &Status) -> Option<String> {
+    let controllers = || status.roles.iter().filter(|it| it.role == Role::Controller);
+    let admitted = controllers().filter(|it| it.up).count() - waiting_controllers(status).len();
+    (2 * admitted <= controllers().count())
+        .then(|| "most controllers are down, or have yet to be admitted".into())
+}
+
 impl Cluster {
-    /// It needs neither a controller that serves nor the registry.
+    /// Those that no controller's status shows. It needs neither a controller nor the registry.
     pub fn waiting_voters(&self) -> Vec<WaitingVoter> {
         self.waiting_etcd_members().into_iter().map(|(_, voter)| voter).collect()
     }
@@ -55,7 +86,24 @@ impl Cluster {
     pub fn release_voters(&self) -> Result<bool> {
         let registry = self.registry()?;
         let obstacle = || registry.stored_code().err().map(|error| error.to_string());
-        self.release(|| self.waiting_etcd_members(), obstacle)
+        let is_etcd_released = self.release(|| self.waiting_etcd_members(), obstacle)?;
+        if is_etcd_released {
+            // A controller with an empty disk starts only now. If none does, the next step says so.
+            _ = wait("Listening for the controllers", SERVES_WITHIN, || {
+                Ok(self.status().err().map(|it| it.to_string()))
+            });
+        }
+        let waiting = || self.status().map(|status| waiting_controllers(&status)).unwrap_or_default();
+        let obstacle =
+            || self.status().map_or_else(|error| Some(error.to_string()), |it| lack_of_controllers(&it));
+        Ok(self.release(waiting, obstacle)? | is_etcd_released)
+    }
+
+    /// Returns once every controller that runs has been admitted, so that others can be restarted.
+    pub fn await_controllers(&self) -> Result<()> {
+        wait("Waiting for the controllers to be admitted", SERVES_WITHIN, || {
+            Ok(waiting_controllers(&self.status()?).first().map(|(_, voter)| voter.to_string()))
+        })
     }
 
     /// `Settings::recover_after` by the newest map that a controller has saved, unless that says to wait for ever.
@@ -66,7 +114,7 @@ impl Cluster {
                 _ => None,
             }
         });
-        let newest = maps.into_iter().flatten().max_by_key(|map| map.version)?;
+        let newest = maps.into_iter().flatten().max_by_key(|map| map.rank())?;
         Some(newest.settings.recover_after).filter(|limit| !limit.is_zero())
     }
 

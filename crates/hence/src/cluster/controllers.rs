@@ -32,6 +32,11 @@ impl Cluster {
         }
     }
 
+    /// The newest map that a controller has.
+    pub fn controllers_map(&self) -> Result<Map> {
+        Ok(Arc::unwrap_or_clone(self.reach()?.swap_remove(0).1.map))
+    }
+
     /// Returns once every live gateway has the change.
     pub fn edit(&self, edit: Edit) -> Result<Arc<Map>> {
         let began = Instant::now();
@@ -75,7 +80,7 @@ impl Cluster {
         // One that was cut off a moment ago may have the map already, and still think most nodes down.
         let heard = |status: &Status| status.roles.iter().filter(|role| role.up).count();
         answered.sort_by_cached_key(|(_, status)| {
-            std::cmp::Reverse((status.map.version, !status.is_provisional, heard(status)))
+            std::cmp::Reverse((status.map.rank(), !status.is_provisional, heard(status)))
         });
         let (_, newest) = answered.first().context("no controller answers; start them with `hence join`")?;
         self.remember(&newest.map);

@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::{Cluster, read_json, write_json};
 
 pub(super) const NOTE: &str = "founding.json";
-pub const LOST_MAP: &str = "the registry has lost this cluster's map; restore etcd from a snapshot";
+pub const LOST_MAP: &str = "the registry has lost this cluster's map; start the controllers and storage nodes on their \
+                            folders, which puts it back, or restore etcd from a snapshot";
 
 /// The start of a map's [fingerprint](Founding::fingerprint), which is enough to tell foundings apart.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

@@ -23,7 +23,7 @@ const MEMBERS_HEARD_WITHIN: Duration = Duration::from_secs(10);
 /// An operator's commands for ledgers.
 #[derive(clap::Subcommand)]
 pub enum Ledger {
-    /// Has ledgers and etcd go on without the members that they are waiting for
+    /// Has ledgers, controllers and etcd go on without the members that they are waiting for
     ///
     /// Use it only when `hence status` advises it and those members are gone for good. Whatever only
     /// they held is lost.

@@ -7,7 +7,9 @@ use hence_wire::message::admin;
 use serde::Serialize;
 
 use super::{backup, ledger};
-use crate::cluster::{Cluster, complaints, obstacle_to_serving, obstacle_to_writing, stuck_roles, warnings};
+use crate::cluster::{
+    Cluster, complaints, lack_of_controllers, obstacle_to_serving, obstacle_to_writing, stuck_roles, warnings,
+};
 use crate::local::{Condition, Local, Slot};
 use crate::node::role_name;
 use crate::terminal::{print, table};
@@ -136,8 +138,9 @@ impl From<&admin::Status> for Report {
             functions: app.manifest.functions.keys().cloned().collect(),
             families: app.manifest.families.keys().cloned().collect(),
         });
-        let obstacle =
-            obstacle_to_serving(status, hence_causal::Time::ZERO).or_else(|| obstacle_to_writing(status));
+        let obstacle = lack_of_controllers(status)
+            .or_else(|| obstacle_to_serving(status, hence_causal::Time::ZERO))
+            .or_else(|| obstacle_to_writing(status));
         Report {
             gateways: map.nodes.values().filter_map(|node| node.url.clone()).collect(),
             apps: apps.collect(),

@@ -60,6 +60,7 @@ impl Verify {
             "copies are missing or differ; `hence status` says if a repair is under way"
         );
         shortfall.map_or(Ok(()), |it| it.await_repair(cluster))?;
+        cluster.await_controllers()?;
 
         let (keys, ranges, ledgers) = (findings.keys, findings.ranges, map.ledgers.len());
         print(match self.quick {

@@ -43,12 +43,14 @@ fn commands_for_a_cluster_that_is_down_do_not_reach_another_on_its_port() {
     assert_eq!(client.read(json!([["counter.get", "a"]])), json!([1]));
 }
 
-/// Starts a controller, and three machines that do all else. It then loses the first, and etcd's data.
+/// Starts a controller, and three machines that do all else. It then loses the first, and etcd's data. The other
+/// nodes are frozen, so that they do not put the map back.
 fn lose_the_map(fleet: &Fleet) -> Vec<Foreground> {
     let (etcd, controller) = (fleet.start("etcd", 0), fleet.join(0, "controller"));
     let roles = EVERYTHING.trim_start_matches("controller,");
     let mut running: Vec<_> = (1..4).map(|machine| fleet.join(machine, roles)).collect();
     fleet.wait_until_serving(4);
+    running.iter().for_each(|node| node.signal(libc::SIGSTOP));
     drop((etcd, controller));
     fleet.wipe("etcd-0");
     fleet.wipe("join-0");
@@ -59,7 +61,7 @@ fn lose_the_map(fleet: &Fleet) -> Vec<Foreground> {
 #[test]
 fn a_folder_that_has_met_its_cluster_founds_no_other() {
     let fleet = Fleet::init("etcds", 1);
-    let _running = lose_the_map(&fleet);
+    let running = lose_the_map(&fleet);
     std::fs::remove_file(fleet.cluster.scratch.path().join("join-0.log")).unwrap();
     let _controller = fleet.join(0, "controller");
     let log = eventually("the controller waits, or starts", || {
@@ -67,6 +69,9 @@ fn a_folder_that_has_met_its_cluster_founds_no_other() {
     });
     assert!(!log.contains("is node"), "{log}");
     eventually("status says so", || fleet.cluster.refuses("status").contains("has lost").then_some(()));
+
+    running.iter().for_each(|node| node.signal(libc::SIGCONT));
+    fleet.wait_until_serving(4);
 }
 
 #[test]
@@ -74,7 +79,7 @@ fn running_nodes_do_not_follow_a_cluster_that_an_unused_copy_of_the_folder_found
     let fleet = Fleet::init("etcds", 1);
     let (scratch, port) = (fleet.cluster.scratch.path(), fleet.cluster.ports.first);
     copy(&fleet.cluster.dir(), &scratch.join("unused"));
-    let _running = lose_the_map(&fleet);
+    let running = lose_the_map(&fleet);
     let unused = |words: &str| {
         let mut command = hence();
         command.current_dir(scratch).args(words.split(' ')).args(["--dir", "unused"]);
@@ -83,6 +88,8 @@ fn running_nodes_do_not_follow_a_cluster_that_an_unused_copy_of_the_folder_found
     let words =
         format!("join --zone z0 --roles controller --data join-0 --port {port} --address {}", host(0));
     let _controller = Foreground::start(&mut unused(&words), &scratch.join("founder.log"));
+    eventually("it founds a cluster", || scratch.join("join-0/owner.json").exists().then_some(()));
+    running.iter().for_each(|node| node.signal(libc::SIGCONT));
 
     for machine in 1..4 {
         let refuses = || fleet.log(&format!("join-{machine}")).contains("founded separately");
@@ -101,18 +108,19 @@ fn running_nodes_do_not_follow_a_cluster_that_an_unused_copy_of_the_folder_found
 }
 
 #[test]
-fn a_controller_says_that_the_registry_has_lost_the_map_and_takes_no_other() {
+fn controllers_refill_an_empty_registry_and_take_no_other_clusters_map() {
     let cluster = Cluster::unstarted();
     cluster.up("--storage 3 --serving 1");
     let path = cluster.dir().join("registry");
-    let mut map =
-        hence_registry::open(&hence_registry::Location::File(path.clone())).unwrap().read().unwrap().unwrap();
+    let registry = hence_registry::open(&hence_registry::Location::File(path.clone())).unwrap();
     std::fs::remove_file(path.join("map")).unwrap();
-    eventually("status says so", || cluster.run("status").contains("has lost").then_some(()));
+    let mut map = eventually("the map is back", || registry.read().unwrap());
 
     (map.secret, map.version) = ([7; 32], 1 << 20);
     map.nodes.values_mut().for_each(|node| node.name = format!("impostor-{}", node.name));
-    assert!(hence_registry::open(&hence_registry::Location::File(path)).unwrap().create(&map).unwrap());
+    eventually("another takes its place", || {
+        registry.replace(registry.read().unwrap()?.version, &map, None, None).unwrap().then_some(())
+    });
     // A change makes a controller read the registry first.
     assert!(cluster.refuses("settings --cache-mb 7").contains("has lost"));
     assert!(!cluster.run("status").contains("impostor"));

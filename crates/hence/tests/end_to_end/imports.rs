@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::full_disks::BRISK;
 use crate::harness::{Client, Cluster, eventually, fails};
 use crate::identity::copy;
-use crate::registry::recover;
+use crate::registry::start_every_node;
 
 /// The lines of [`numbered`] make four batches.
 const KEYS: usize = 12_000;
@@ -232,10 +232,7 @@ fn a_registry_that_is_restored_to_the_middle_of_an_import_learns_that_it_is_over
         cluster.run("down");
         std::fs::remove_dir_all(&registry).unwrap();
         std::fs::rename(&snapshot, &registry).unwrap();
-        for node in cluster.status().nodes {
-            cluster.run(&format!("node start {}", node.id));
-        }
-        recover(&cluster);
+        start_every_node(&cluster);
         eventually("no import is under way", || (!cluster.run("status").contains("an import")).then_some(()));
         assert_eq!(common_value(&mut client), u64::from(last));
         write_file(&cluster, "lines", &numbered(3));
@@ -254,17 +251,14 @@ fn forget(cluster: &Cluster, what: impl FnOnce()) {
     cluster.run("down");
     std::fs::remove_dir_all(&registry).unwrap();
     std::fs::rename(&snapshot, &registry).unwrap();
-    for node in cluster.status().nodes {
-        cluster.run(&format!("node start {}", node.id));
-    }
-    recover(cluster);
+    start_every_node(cluster);
 }
 
 #[test]
 fn an_unfinished_import_that_a_restored_registry_has_forgotten_is_named_and_can_be_aborted() {
     let (cluster, mut client) = Cluster::serving_with("--storage 3 --serving 1");
     forget(&cluster, || end(begin(&cluster, &numbered(1))));
-    eventually("status warns", || cluster.run("status").contains("has forgotten").then_some(()));
+    eventually("status warns", || cluster.run("status").contains("an import into").then_some(()));
     assert_eq!(common_value(&mut client), 0);
     cluster.run("import contract --abort");
     eventually("nothing is staged", || (staged_bytes(&cluster) == [0.0; 3]).then_some(()));
@@ -273,8 +267,7 @@ fn an_unfinished_import_that_a_restored_registry_has_forgotten_is_named_and_can_
 }
 
 #[test]
-#[should_panic(expected = "it is imported again")]
-fn known_issue_a_restored_registry_forgets_an_imports_name() {
+fn an_imports_name_outlasts_a_restore_of_the_registry() {
     let (cluster, _) = Cluster::serving_with("--storage 3 --serving 1");
     write_file(&cluster, "lines", &line("counter", "a", 1.into()));
     let import = || cluster.run("import contract lines --name once");

@@ -21,6 +21,10 @@ impl Foreground {
         Foreground(command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap())
     }
 
+    pub fn id(&self) -> u32 {
+        self.0.id()
+    }
+
     pub fn signal(&self, signal: i32) {
         // SAFETY: `kill` takes no pointers.
         unsafe { libc::kill(self.0.id() as i32, signal) };

@@ -287,14 +287,21 @@ fn orders(keep: u32) -> String {
     )
 }
 
-/// Waits until it serves, and recovers the ledgers that ask for it, as the guide says.
-pub fn recover(cluster: &Cluster) {
-    eventually("it serves again", || {
+/// Starts a local cluster without `hence up`, which would mend the registry itself. It must serve with no other help.
+pub fn start_every_node(cluster: &Cluster) {
+    cluster.status().nodes.iter().for_each(|node| drop(cluster.run(&format!("node start {}", node.id))));
+    eventually("it serves again", || cluster.run("status").contains("Serving at").then_some(()));
+}
+
+/// Returns once `hence status` says that the controllers wait for this. Nothing may be served meanwhile.
+fn expect_to_wait_for(cluster: &Cluster, absent: &str) {
+    eventually("the controllers wait", || {
         let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
-        if status.contains("`hence ledger recover`") {
-            _ = cluster.command("ledger recover").output();
-        }
-        status.contains("Serving at").then_some(())
+        assert!(!status.contains("Serving at"), "{status}");
+        status
+            .lines()
+            .any(|it| it.split_once("restarted, and waits for").is_some_and(|it| it.1.contains(absent)))
+            .then_some(())
     });
 }
 
@@ -350,21 +357,16 @@ fn a_restored_snapshot_whose_members_have_all_left_loses_no_write() {
     restore_snapshot(&fleet);
     // The only copies are on the machines that the snapshot does not know, and those are late.
     let _first = start_first_machines();
-    let status = eventually("the ledgers wait, or go on", || {
-        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
-        (status.contains("restored from an old copy") || status.contains("Serving at")).then_some(status)
-    });
-    assert!(!status.contains("Serving at"), "{status}");
+    expect_to_wait_for(cluster, &host(3));
     let _later = start_later_machines();
-    eventually("they have joined again", || (cluster.nodes("ledger").len() == 6).then_some(()));
-    recover(cluster);
+    fleet.wait_until_serving(6);
 
     client.send("write", "order 0", add).ok();
     assert_eq!(client.read(json!([["counter.get", "orders"]])), json!([20]));
     cluster.wait_until_whole();
 }
 
-/// Replaces so many of three controllers' machines after a snapshot, restores that, and follows the advice.
+/// Replaces so many of three controllers' machines after a snapshot, and restores that.
 fn restore_from_before_controllers_were_replaced(replaced: usize) {
     let fleet = Fleet::init("etcds", 3);
     let (cluster, roles) = (&fleet.cluster, "controller,storage");
@@ -374,9 +376,6 @@ fn restore_from_before_controllers_were_replaced(replaced: usize) {
     };
     let start_etcd = || Vec::from_iter((0..3).map(|machine| fleet.start("etcd", machine)));
     let name = |machine| format!("{}:{}", host(machine), cluster.ports.first);
-    let drain_the_first = || {
-        (0..replaced).for_each(|machine| drop(cluster.run(&format!("storage drain {}", name(machine)))));
-    };
     let first = (start_etcd(), start(0..3));
     fleet.wait_until_serving(4);
     let mut client = fleet.client();
@@ -386,45 +385,23 @@ fn restore_from_before_controllers_were_replaced(replaced: usize) {
 
     let later = Vec::from_iter((3..3 + replaced).map(|machine| fleet.join(machine, roles)));
     fleet.wait_until_serving(4 + replaced);
-    drain_the_first();
+    (0..replaced).for_each(|machine| drop(cluster.run(&format!("storage drain {}", name(machine)))));
     client.write(json!([["counter.add", "orders", 1]]));
     drop((first, later));
     restore_snapshot(&fleet);
     let _running = (start_etcd(), start(replaced..3 + replaced));
-    eventually("the operator is told what to do", || {
-        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
-        let advice = if replaced < 3 { status } else { fleet.log("join-3") };
-        advice.contains("--name, --zone and --roles, an empty folder and --take-over").then_some(())
-    });
-
-    let stand_in = |machine| {
-        let (name, port) = (name(machine), cluster.ports.first);
-        let words =
-            format!("join --https --name {name} --zone z{machine} --roles {roles} --port {port} --take-over");
-        fleet.start(&words, 6 + machine)
-    };
-    let stand_ins = Vec::from_iter((0..replaced).map(stand_in));
-    eventually("all have joined", || {
-        let status: Value =
-            serde_json::from_slice(&cluster.command("status --json").output().unwrap().stdout).ok()?;
-        let up =
-            status["nodes"].as_array()?.iter().filter(|node| node["up"] == true && node["app"].is_null());
-        (up.count() == 4 + replaced).then_some(())
-    });
-    recover(cluster);
-    drain_the_first();
-    drop(stand_ins);
+    fleet.wait_until_serving(4);
     assert_eq!(client.read(json!([["counter.get", "orders"]])), json!([2]));
     cluster.wait_until_whole();
 }
 
 #[test]
-fn stand_ins_bring_back_a_restored_cluster_whose_controllers_have_mostly_been_replaced() {
+fn a_restore_needs_no_operator_though_most_controllers_have_been_replaced_since() {
     restore_from_before_controllers_were_replaced(2);
 }
 
 #[test]
-fn stand_ins_bring_back_a_restored_cluster_whose_controllers_have_all_been_replaced() {
+fn a_restore_needs_no_operator_though_all_controllers_have_been_replaced_since() {
     restore_from_before_controllers_were_replaced(3);
 }
 
@@ -452,17 +429,10 @@ fn a_restored_snapshot_destroys_no_entry_of_a_feed() {
     (0..3).for_each(|machine| fleet.wipe(&format!("join-{machine}")));
     restore_snapshot(&fleet);
     let _running = start();
-    recover(cluster);
+    fleet.wait_until_serving(6);
 
-    let refused = eventually("an append is settled, or held", || {
-        let answer = client.post("add", Some("after the restore"), b"1").ok()?;
-        (answer.status == 200 || answer.body["code"] == "held").then_some(answer.status)
-    });
-    assert_eq!((refused, client.call("size", json!({})).ok()), (503, json!(50)));
-    assert!(cluster.run("status").contains("--allow-loss orders"));
     cluster.write_app("shop", &orders(5));
     assert!(cluster.refuses("deploy shop").contains("from 1000 to 5"));
-    cluster.deploy(&cluster.write_app("shop", &orders(1000)));
     client.send("add", "after the restore", json!(1)).ok();
     assert_eq!(client.call("size", json!({})).ok(), json!(51));
     cluster.wait_until_whole();
@@ -482,10 +452,7 @@ fn a_feed_that_an_operator_has_lowered_is_not_held_by_a_node_that_was_away() {
     cluster.run("down");
     std::fs::remove_dir_all(&registry).unwrap();
     copy(&snapshot, &registry);
-    for node in cluster.status().nodes {
-        cluster.run(&format!("node start {}", node.id));
-    }
-    recover(&cluster);
+    start_every_node(&cluster);
     cluster.wait_until_whole();
 
     let away = &cluster.nodes("store")[0];
@@ -500,12 +467,12 @@ fn a_feed_that_an_operator_has_lowered_is_not_held_by_a_node_that_was_away() {
 
 /// The machines that hold the ledgers joined since the snapshot, and three new ones join before them.
 #[test]
-fn rule_100_empty_nodes_do_not_found_the_ledgers_again_after_a_restore() {
+fn empty_nodes_do_not_found_the_ledgers_again_after_a_restore() {
     restore_from_before_the_founding(false);
 }
 
 #[test]
-fn rule_132_empty_nodes_do_not_found_the_ledgers_again_though_the_controllers_disks_are_empty_too() {
+fn empty_nodes_do_not_found_the_ledgers_again_though_the_controllers_disks_are_empty_too() {
     restore_from_before_the_founding(true);
 }
 
@@ -530,26 +497,14 @@ fn restore_from_before_the_founding(empties_controllers: bool) {
     let add = json!({"steps": [["counter.add", "orders", 1]]});
     fleet.client().send("write", "order", add.clone()).ok();
 
-    eventually("a controller has noted the epochs", || {
-        let note = std::fs::read(cluster.scratch.path().join("join-0/epochs.json")).ok()?;
-        let epochs: Vec<Value> = serde_json::from_slice(&note).unwrap();
-        epochs.iter().all(|epoch| epoch["number"] != 0).then_some(())
-    });
     drop((controllers, storage));
     restore_snapshot(&fleet);
     (0..3).filter(|_| empties_controllers).for_each(|machine| fleet.wipe(&format!("join-{machine}")));
     let _running = (start_controllers(), start_storage(6));
-    let status = eventually("the ledgers wait, or go on", || {
-        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
-        (status.contains("restored from an old copy") || status.contains("Serving at")).then_some(status)
-    });
-    assert!(!status.contains("Serving at"), "{status}");
-    let refusal = cluster.command("ledger recover").output().unwrap();
-    assert!(String::from_utf8_lossy(&refusal.stderr).contains("--without-latest-members"), "{refusal:?}");
+    expect_to_wait_for(cluster, &if empties_controllers { "any storage node".into() } else { host(3) });
 
     let _storage = start_storage(3);
-    eventually("they have joined again", || (cluster.nodes("ledger").len() == 6).then_some(()));
-    recover(cluster);
+    fleet.wait_until_serving(9);
     let mut client = fleet.client();
     client.send("write", "order", add).ok();
     assert_eq!(client.read(json!([["counter.get", "orders"]])), json!([1]));
@@ -560,17 +515,15 @@ fn an_operator_founds_a_new_cluster_whose_controller_has_lost_its_disk() {
     let fleet = Fleet::init("etcds", 3);
     let cluster = &fleet.cluster;
     let _etcd = Vec::from_iter((0..3).map(|machine| fleet.start("etcd", machine)));
-    let first = fleet.join(0, EVERYTHING);
+    let first = fleet.join(0, "controller");
     eventually("it has joined", || cluster.scratch.path().join("join-0/owner.json").exists().then_some(()));
     drop(first);
     fleet.wipe("join-0");
-    let _nodes = Vec::from_iter((0..3).map(|machine| fleet.join(machine, EVERYTHING)));
-    eventually("it says what to do", || {
-        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
-        (status.contains("If the cluster is new") && cluster.nodes("ledger").len() == 3).then_some(())
-    });
-    succeeds(&mut cluster.command("ledger recover --without-latest-members"));
-    fleet.wait_until_serving(3);
+    let _first = fleet.join(0, "controller");
+    let _others = Vec::from_iter((1..4).map(|machine| fleet.join(machine, "storage,gateway,executor")));
+    expect_to_wait_for(cluster, "any storage node");
+    cluster.run("ledger recover");
+    fleet.wait_until_serving(4);
     let mut client = fleet.client();
     client.write(json!([["counter.add", "orders", 1]]));
     assert_eq!(client.read(json!([["counter.get", "orders"]])), json!([1]));
@@ -578,7 +531,7 @@ fn an_operator_founds_a_new_cluster_whose_controller_has_lost_its_disk() {
 }
 
 #[test]
-fn up_does_not_wait_for_a_node_that_only_a_restored_registry_lists() {
+fn up_brings_back_no_node_that_only_a_restored_registry_lists() {
     let cluster = Cluster::unstarted();
     let (registry, snapshot) = (cluster.dir().join("registry"), cluster.scratch.path().join("snapshot"));
     cluster.up("--storage 3 --serving 1 --gateways 2");
@@ -589,9 +542,6 @@ fn up_does_not_wait_for_a_node_that_only_a_restored_registry_lists() {
     cluster.run("down");
     std::fs::remove_dir_all(&registry).unwrap();
     std::fs::rename(&snapshot, &registry).unwrap();
-    let mut up = cluster.command("up --detach").stdout(Stdio::null()).spawn().unwrap();
-    recover(&cluster);
-    assert!(up.wait().unwrap().success(), "it serves, but `hence up` went on waiting");
-    assert!(cluster.status().nodes.iter().any(|node| node.id == "gateway-2" && !node.up));
-    cluster.run_until_it_succeeds("node remove gateway-2");
+    cluster.up("");
+    assert!(cluster.status().nodes.iter().all(|node| node.id != "gateway-2"));
 }

@@ -133,6 +133,7 @@ impl Cluster {
         let controller = world.add_host("controller");
         let map = Map {
             version: 1,
+            ballot: Default::default(),
             secret: [7; 32],
             settings: Settings::default(),
             nodes: [(NodeId::MAX, node("controller", 0, Role::Controller, controller))].into(),

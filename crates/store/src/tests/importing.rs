@@ -123,7 +123,8 @@ fn map_with(controller: Address) -> Map {
 fn hear(importer: &mut Importer<Slow>, map: Map) {
     let (id, council) = (map.import.as_ref().unwrap().id, map.council());
     let (_, controller) = map.with_role(Role::Controller).next().unwrap();
-    let status = Reply::Map { newer: None, frontier: id, cleared: Time::MAX, council, taken: Moment(0) };
+    let status =
+        Reply::Map { newer: None, frontier: id, cleared: Time::MAX, council, term: 0, taken: Moment(0) };
     for reply in [status, Reply::Done(Arc::new(map))] {
         let (answer, mut io) = (Admin::Answer { id: id.0, reply: Ok(reply) }, Outbox::default());
         importer.receive(Peer::At(controller), answer.into(), &mut io);
@@ -143,8 +144,14 @@ fn an_edit_quotes_its_controllers_clock_so_that_it_is_not_made_late() {
     );
     world.run_for(Duration::from_millis(50));
     let (importer, _) = world.received(controller).pop().unwrap();
-    let status =
-        Reply::Map { newer: None, frontier: Time(1), cleared: Time::ZERO, council: 0, taken: Moment(77) };
+    let status = Reply::Map {
+        newer: None,
+        frontier: Time(1),
+        cleared: Time::ZERO,
+        council: 0,
+        term: 0,
+        taken: Moment(77),
+    };
     world.send(controller, importer, Admin::Answer { id: 0, reply: Ok(status) });
     world.run_for(Duration::from_millis(50));
     assert!(world.received(controller).iter().any(|(_, message)| {

@@ -126,6 +126,8 @@ pub enum Reply {
         cleared: Time,
         /// The [`Map::council`] that `cleared` counts towards.
         council: u64,
+        /// It counts only together with the answers of the same term.
+        term: u64,
         /// As [`Status::taken`].
         taken: Moment,
     },

@@ -8,6 +8,8 @@ use hence_causal::{LedgerId, Time};
 use hence_lattice::{Span, Text};
 use serde::{Deserialize, Serialize};
 
+use super::council::{CopyState, Gossip};
+use crate::ballot::Rank;
 use crate::keeps::Keeps;
 use crate::map::{Epoch, Map, Milestone, NodeId, Role};
 use crate::{Moment, Room, Space};
@@ -19,7 +21,22 @@ pub enum Control {
     /// if it has one newer than `map_version` in a way that concerns the role.
     Heartbeat(Heartbeat),
     Pulse(Pulse),
+    /// One that most controllers have voted for.
     Map(Arc<Map>),
+
+    Gossip(Box<Gossip>),
+    /// A controller asks another, or a storage node, what it has. With a rank, it asks for any map above that.
+    AskCopy {
+        above: Option<Rank>,
+    },
+    /// A storage node's answer, which it also sends when it has saved a change to the apps.
+    Copy {
+        node: NodeId,
+        copy: CopyState,
+        map: Option<Arc<Map>>,
+    },
+    /// A controller's answer, which a proposer also sends unasked. The map may never be chosen.
+    Draft(Arc<Map>),
 
     /// Asks for an amendment. There is no reply but the next map; ask again until one settles it.
     Propose(Amendment),
@@ -38,11 +55,13 @@ pub enum Control {
     /// The gateway may use this lease once it has raised its floor to `floor`. No gateway with a
     /// lease from this controller will start a request below `cleared`.
     /// It counts only while `council` is that of the gateway's map. It ends a lapse only if that map is
-    /// at `map_version`, the last to change apps or settings (rule 86), and had the same `last_edit` then (rule 152).
+    /// at `map_version`, the last to change apps or settings (rule 86), and of this `era`.
+    /// Grants make a majority only if they have one `term`, which names the controllers' processes.
     Grant {
         council: u64,
+        term: u64,
         map_version: u64,
-        last_edit: u64,
+        era: u64,
         asked: Moment,
         floor: Time,
         cleared: Time,
@@ -63,6 +82,7 @@ pub enum Control {
     /// The answer to `AwaitClearing`. It says what a grant's `cleared` does, and is no lease.
     Cleared {
         council: u64,
+        term: u64,
         time: Time,
     },
 
@@ -79,8 +99,8 @@ pub struct Heartbeat {
     pub role: Role,
     pub pid: u32,
     pub map_version: u64,
-    /// The [last edit](crate::map::RecentEdits::last_by) in that map. After a restore, two maps can have one version.
-    pub last_edit: u64,
+    /// That map's [era](crate::ballot::Ballot::era). Versions can be compared only within one.
+    pub era: u64,
     pub wall: Time,
     /// When it was sent, by the sender's clock. The pulse that answers it says this back.
     pub sent: crate::Moment,
@@ -245,8 +265,8 @@ pub enum Detail {
     /// A store does nothing under a map whose version is below this. A cache server asks for any map from this on,
     /// even one that only moves ranges.
     AwaitsMap(u64),
-    /// A controller cannot have forgotten a later council than its map's by restarting.
-    KnowsCouncil,
+    /// A controller has yet to be admitted, and waits for the nodes with these names.
+    Unadmitted(Vec<String>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ pub mod admin;
 pub mod append;
 pub mod archive;
 pub mod control;
+pub mod council;
 pub mod fleet;
 pub mod import;
 pub mod invoke;

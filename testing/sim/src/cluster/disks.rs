@@ -3,6 +3,7 @@ use std::rc::Rc;
 
 use hence_disk::Volume;
 use hence_ledger::{Damage, Disk};
+use hence_registry::Memory;
 use hence_simnet::Random;
 
 /// A storage node's disks. Clones are handles on the same ones.
@@ -12,6 +13,8 @@ pub struct Disks {
     pub volume: Volume,
     pub ledger: hence_ledger::MemoryDisk,
     pub store: hence_store::MemoryDisk,
+    /// The node's copy of the map.
+    pub map: Memory,
     failing: Rc<Cell<bool>>,
     failing_reads: Rc<Cell<bool>>,
     damaged: Rc<Cell<bool>>,
@@ -19,7 +22,7 @@ pub struct Disks {
 }
 
 #[derive(Clone)]
-pub struct DisksImage(hence_ledger::Image, hence_store::DiskImage);
+pub struct DisksImage(hence_ledger::Image, hence_store::DiskImage, Memory);
 
 /// Which of the ledgers' files may be harmed. Harm to both a log's end and its watermark leaves no trace.
 #[derive(Clone, Copy)]
@@ -45,6 +48,7 @@ impl Default for Disks {
         Disks {
             ledger: hence_ledger::MemoryDisk::on(volume.clone()),
             store: hence_store::MemoryDisk::on(volume.clone()),
+            map: Memory::default(),
             volume,
             failing: Rc::default(),
             failing_reads: Rc::default(),
@@ -143,6 +147,7 @@ impl Disks {
     pub fn wipe(&self) {
         self.ledger.wipe();
         self.store.wipe();
+        self.map.restore(&Memory::default());
     }
 
     /// Flips a bit in one of the ledgers' files, and damages the store's.
@@ -167,11 +172,12 @@ impl Disks {
     }
 
     pub fn image(&self) -> DisksImage {
-        DisksImage(self.ledger.image(), self.store.image())
+        DisksImage(self.ledger.image(), self.store.image(), self.map.snapshot())
     }
 
     pub fn restore(&self, image: DisksImage) {
         self.ledger.restore(image.0);
         self.store.restore(image.1);
+        self.map.restore(&image.2);
     }
 }

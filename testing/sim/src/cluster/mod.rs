@@ -3,6 +3,7 @@
 //! This stands where the `hence` program stands in production: it starts roles and does nothing for
 //! them. Computer `n` is in zone `n % ZONES`.
 
+mod admissions;
 mod backups;
 mod clocks;
 mod disks;
@@ -20,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
+use hence_control::{MapCopy, MapKeeper};
 use hence_follow::Identity;
 use hence_simnet::{Fate, Host, Random, World};
 use hence_wire::flow::Overloaded;
@@ -55,6 +57,8 @@ pub struct Node {
     pub host: Host,
     pub roles: BTreeMap<Role, Address>,
     pub disks: Option<Disks>,
+    /// A controller's copy of the map.
+    pub controllers_disk: hence_registry::Memory,
     pub registry_lag: Lag,
     pub destroyed: bool,
     pid: u32,
@@ -170,13 +174,12 @@ impl Cluster {
     pub fn start(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         if node.invited && node.id.is_none() {
-            node.id = self
-                .registry
-                .map()
-                .nodes
+            let map = self.registry.map();
+            node.id = map.nodes.iter().find(|(_, known)| known.name == node.name).map(|(&id, _)| id);
+            // A controller saves the map that has let it in.
+            node.id
                 .iter()
-                .find(|(_, known)| known.name == node.name)
-                .map(|(&id, _)| id);
+                .for_each(|_| node.controllers_disk.restore(&hence_registry::Memory::new(map.clone())));
         }
         let (Some(id), false, false) = (node.id, node.destroyed, self.world.is_up(node.host)) else { return };
         self.last_pid += 1;
@@ -202,7 +205,8 @@ impl Cluster {
                     let exempt = health::inspectors_flow();
                     let charge = move |flow| meter.spend(key_cost * u32::from(flow != exempt));
                     let store = hence_store::Store::simulated(identity, disks().store);
-                    world.start(host, address, store.charging(charge));
+                    let copy = MapCopy::in_memory(&disks().map);
+                    world.start(host, address, MapKeeper::new(store.charging(charge), id, copy));
                 }
                 Role::Relay => world.start(host, address, hence_relay::Relay::new(identity, seed)),
                 Role::Cache => world.start(host, address, self.executors.cache_server(index, identity)),
@@ -213,7 +217,8 @@ impl Cluster {
                     hence_control::Controller::new(
                         identity,
                         node.registry_lag.before(self.registry.client()),
-                    ),
+                    )
+                    .keeping(MapCopy::in_memory(&node.controllers_disk)),
                 ),
                 Role::Agent => world.start(host, address, self.executors.agent(index, identity, address)),
             }
@@ -383,6 +388,7 @@ fn lay_out(plan: &Plan, world: &mut World) -> Vec<Node> {
                 host,
                 roles,
                 disks,
+                controllers_disk: Default::default(),
                 registry_lag,
                 destroyed,
                 pid: 0,

@@ -164,7 +164,12 @@ fn recover_after_a_cached_write(deaf: &[Role], recovery: impl Fn(&mut Epoch, Tim
     let mut map = cluster.registry.map();
     recovery(&mut map.ledgers[0], written);
     map.version += 1;
-    let swap = hence_registry::Request::Swap { map: Arc::new(map), new_code: None, deadline: None };
+    let swap = hence_registry::Request::Swap {
+        expected: map.version - 1,
+        map: Arc::new(map),
+        new_code: None,
+        deadline: None,
+    };
     let mut client = cluster.registry.client();
     client.submit(swap, hence_wire::Moment(0));
     assert!(matches!(client.next(client.due()), Some(hence_registry::Response::Swap(_, Ok(true)))));

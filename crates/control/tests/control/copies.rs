@@ -1,0 +1,143 @@
+//! The nodes' copies of the map outlast whatever becomes of the registry.
+
+use hence_control::MapCopy;
+use hence_registry::{Backend, Memory, Registry, Request, Response};
+use hence_wire::Moment;
+use hence_wire::map::Map;
+use hence_wire::message::admin::Edit;
+use hence_wire::message::append::Verdict;
+
+use crate::cluster::ms;
+use crate::machines::Machines;
+
+/// Six machines, of which three have controllers. Since the snapshot there have been two deploys and a failover.
+fn with_a_snapshot() -> (Machines, Memory, Map) {
+    let mut machines = Machines::start(6, 3, 1);
+    let (snapshot, leader) = (machines.registry.snapshot(), machines.members()[0]);
+    machines.stop([leader]);
+    machines.world.run_for(ms(2000));
+    machines.boot([leader]);
+    assert!(matches!(machines.write(0, 1), Some(Verdict::Saved(_))));
+    ["second", "third"].into_iter().for_each(|code| machines.deploy(0, code).unwrap());
+    let latest = machines.registry.map();
+    (machines, snapshot, latest)
+}
+
+#[track_caller]
+fn expect_nothing_undone(machines: &mut Machines, latest: &Map) {
+    machines.expect_apps_of(latest, 0..3);
+    assert!(matches!(machines.write(0, 1), Some(Verdict::Earlier { .. })));
+}
+
+#[test]
+fn a_registry_that_is_restored_or_emptied_is_refilled_whether_or_not_the_nodes_stop() {
+    for (is_emptied, stopped) in [(false, 0), (false, 6), (true, 0), (true, 6)] {
+        let (mut machines, snapshot, latest) = with_a_snapshot();
+        machines.stop(0..stopped);
+        machines.registry.restore(&if is_emptied { Memory::default() } else { snapshot });
+        machines.boot(0..stopped);
+        expect_nothing_undone(&mut machines, &latest);
+    }
+}
+
+/// As nodes do that join it before any controller has looked.
+#[test]
+fn a_restored_map_that_has_been_edited_past_the_newest_version_does_not_win() {
+    for beyond in [0, 1, 50] {
+        let (mut machines, snapshot, latest) = with_a_snapshot();
+        machines.stop(0..6);
+        machines.registry.restore(&Memory::new(Map { version: latest.version + beyond, ..snapshot.map() }));
+        machines.boot(0..6);
+        expect_nothing_undone(&mut machines, &latest);
+    }
+}
+
+#[test]
+fn controllers_that_replaced_most_of_a_snapshots_go_on_by_themselves() {
+    let (mut machines, snapshot, latest) = with_a_snapshot();
+    (0..2).for_each(|_| machines.add_controller(2));
+    machines.stop([0, 1]);
+    machines.world.run_for(ms(3000));
+    [1, 2].into_iter().for_each(|node| machines.edit(2, Edit::Remove { node }).unwrap());
+    machines.world.run_for(ms(100));
+    machines.stop(2..6);
+    machines.registry.restore(&snapshot);
+    machines.boot(2..6);
+    machines.expect_apps_of(&latest, 2..5);
+    assert!(matches!(machines.write(2, 1), Some(Verdict::Earlier { .. })));
+}
+
+/// The one storage node that has the newest map starts last.
+#[test]
+fn rule_513_controllers_that_have_lost_their_copies_wait_for_every_storage_node() {
+    let (mut machines, snapshot, latest) = with_a_snapshot();
+    machines.world.run_for(ms(100));
+    machines.stop(0..6);
+    machines.registry.restore(&snapshot);
+    machines.all.iter().for_each(|it| it.controllers_copy.restore(&Memory::default()));
+    machines.all[..5].iter().for_each(|it| it.storage_copy.restore(&snapshot));
+    machines.boot(0..5);
+    assert_eq!(machines.registry.map(), snapshot.map());
+    assert_eq!((machines.waits_for(0), machines.map(0)), (Some("m5".into()), None));
+    machines.boot([5]);
+    machines.world.run_for(ms(10_000));
+    expect_nothing_undone(&mut machines, &latest);
+}
+
+/// Nothing shows the controllers that they have gone back, since the registry has too.
+#[test]
+fn rule_513_controllers_that_return_from_images_with_the_registry_take_the_map_of_the_storage_nodes() {
+    let (mut machines, snapshot, latest) = with_a_snapshot();
+    machines.world.run_for(ms(100));
+    machines.stop(0..6);
+    machines.registry.restore(&snapshot);
+    for machine in &machines.all[..3] {
+        [&machine.controllers_copy, &machine.storage_copy].iter().for_each(|copy| copy.restore(&snapshot));
+    }
+    (0..3).for_each(|index| machines.boot_with(index, MapCopy::in_memory));
+    machines.world.run_for(ms(1000));
+    machines.boot(3..6);
+    expect_nothing_undone(&mut machines, &latest);
+}
+
+/// A disk whose writes never end.
+struct Hung;
+
+impl Registry for Hung {
+    fn submit(&mut self, _: Request, _: Moment) {}
+
+    fn next(&mut self, _: Moment) -> Option<Response> {
+        None
+    }
+}
+
+#[test]
+fn rule_515_no_node_hears_of_a_deploy_until_most_controllers_have_synced_it() {
+    let mut machines = Machines::start(6, 3, 1);
+    let before = machines.registry.map();
+    for index in [0, 1] {
+        machines.stop([index]);
+        machines.boot_with(index, |disk| MapCopy::open(Box::new(disk.clone()), |_| Box::new(Hung)));
+        machines.world.run_for(ms(3000));
+    }
+    assert!(matches!(machines.write(2, 1), Some(Verdict::Saved(_))), "a failover has waited for a disk");
+    assert!(machines.deploy(2, "second").is_err());
+    assert!(machines.all.iter().all(|it| it.storage_copy.map().apps == before.apps));
+}
+
+#[test]
+fn controllers_whose_disks_fail_go_on_but_call_no_deploy_done() {
+    let mut machines = Machines::start(6, 3, 1);
+    machines.all[..2].iter().for_each(|it| it.controllers_copy.set_down(true));
+    assert!(machines.deploy(0, "second").unwrap_err().to_string().contains("too few nodes have saved it"));
+    let leader = machines.members()[0];
+    machines.stop([leader]);
+    machines.world.run_for(ms(2000));
+    assert!(matches!(machines.write((leader + 1) % 3, 1), Some(Verdict::Saved(_))));
+
+    machines.all[..2].iter().for_each(|it| it.controllers_copy.set_down(false));
+    machines.boot([leader]);
+    machines.deploy(0, "second").unwrap();
+    let code = machines.registry.map().named_code();
+    assert!(machines.all[..3].iter().all(|it| it.controllers_copy.stored_code().unwrap() == code));
+}

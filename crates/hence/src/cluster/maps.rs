@@ -1,0 +1,61 @@
+//! Changing the map without a controller, in a registry that may have gone back in time.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use hence_registry::Backend;
+use hence_wire::map::{Map, Node};
+
+/// The copy of the map, and of its code, in a node's folder.
+pub fn map_copy(node: &Node, role: &str) -> Box<dyn Backend> {
+    hence_registry::open_copy(Path::new(&node.dir).join(format!("{role}-map")))
+}
+
+/// The folders are apart because a node may have both roles, and each copy has one writer.
+pub const CONTROLLERS_COPY: &str = "controller";
+pub const STORAGE_COPY: &str = "storage";
+
+/// The newest map that can be read in these nodes' folders.
+pub fn saved_map<'a>(nodes: impl IntoIterator<Item = &'a Node>) -> Option<Map> {
+    let copies =
+        nodes.into_iter().flat_map(|node| [CONTROLLERS_COPY, STORAGE_COPY].map(|it| map_copy(node, it)));
+    copies.filter_map(|copy| copy.read().ok()?).max_by_key(Map::rank)
+}
+
+/// Whether a node's `saved` map is to be used in place of the registry's. Another cluster's map is never replaced.
+pub fn supersedes(saved: &Map, stored: Option<&Map>) -> bool {
+    stored.is_none_or(|stored| stored.secret == saved.secret && saved.rank() > stored.rank())
+}
+
+/// Stores a node's saved map, if the registry has lost it. Controllers do that too, but one that has lost its disk as
+/// well needs a map in order to start.
+pub fn put_back(registry: &dyn Backend, node: &Node) -> std::io::Result<()> {
+    let Some(saved) = saved_map([node]).filter(|saved| registry.newer_than(saved.version).is_err()) else {
+        return Ok(());
+    };
+    let stored = registry.read()?;
+    if supersedes(&saved, stored.as_ref())
+        && registry.replace(stored.map_or(0, |it| it.version), &saved, None, None)?
+    {
+        tracing::warn!(saved.version, "put this node's copy of the map back in the registry");
+    }
+    Ok(())
+}
+
+/// Stores a changed map under the next version, unless the registry has a later one than it was made from. The change
+/// takes effect when the controllers vote on it, and is dropped if they have a later map than that.
+pub fn try_swap_in(registry: &dyn Backend, map: &mut Map) -> std::io::Result<bool> {
+    let stored = registry.read()?;
+    if stored.as_ref().is_some_and(|stored| stored.secret != map.secret || stored.rank() > map.rank()) {
+        return Ok(false);
+    }
+    let expected = stored.map_or(0, |stored| stored.version);
+    map.version = map.version.max(expected) + 1;
+    registry.replace(expected, map, None, None)
+}
+
+/// As [`try_swap_in`], but to lose is an error.
+pub fn swap_in(registry: &dyn Backend, map: &mut Map) -> Result<()> {
+    ensure!(try_swap_in(registry, map)?, "the map changed meanwhile");
+    Ok(())
+}
