@@ -34,7 +34,7 @@ pub enum Flaw {
     Foreign,
     #[error("is damaged, or was written by a later version of hence")]
     UnknownFormat,
-    #[error("cannot be read: {0}")]
+    #[error("cannot be used: {0}")]
     Unreadable(io::Error),
 }
 

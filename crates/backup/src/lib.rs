@@ -5,6 +5,7 @@
 //!
 //! [`format`] says what is stored, and [`storage`] where. [`Writer`] writes it, and [`Backup`] reads it.
 
+mod audit;
 mod error;
 pub mod format;
 mod plan;

@@ -4,12 +4,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use hence_causal::{LedgerId, Time};
 use hence_lattice::Record;
 use hence_lattice::spans::Spans;
-use hence_wire::Dates;
 use hence_wire::map::{CodeId, Map};
 use hence_wire::message::invoke::Bundle;
 use hence_wire::message::replicate::{Entry, Horizon, Receipt, Stretch};
@@ -50,10 +48,8 @@ impl Plan {
         let usable = imports.fold(base.images_from.max(commit.log_start), Time::max)..=cut;
         let images = all.images.iter().filter(|image| usable.contains(&image.snapshot));
         let images = Vec::from_iter(images.flat_map(|image| image.within(spans)));
-        let has_receipts =
-            commit.receipts.is_some() || commit.ledgers.iter().all(|it| it.forgotten >= commit.log_start);
         if cut < commit.after
-            || !has_receipts
+            || commit.receipts.is_none()
             || !needed.difference(&images.iter().map(|it| it.span).collect()).is_empty()
         {
             let earlier = commit.previous.as_ref().map(|it| objects.get::<Commit>(it)).transpose()?;
@@ -65,7 +61,7 @@ impl Plan {
         let map = commit.maps.iter().rfind(|(from, _)| *from <= cut);
         let (_, map) = map.ok_or_else(|| Flaw::Damaged.of(&Commit::name(commit.number)))?;
         let SavedMap { map, code } = objects.get(map)?;
-        let early_receipts = objects.get_or_default(commit.receipts.as_ref())?;
+        let early_receipts = objects.get_or_default(backup.early_receipts(&commit))?;
         Ok(Plan { cut, map, images, backup, commit, code, early_receipts })
     }
 
@@ -100,10 +96,8 @@ impl Plan {
 
     /// What a restored ledger need not hold: any record, and the receipts that had had their life.
     pub fn horizon(&self, ledger: LedgerId) -> Horizon {
-        let part = &self.commit.ledgers[usize::from(ledger)];
-        let dates = part.forgotten_dates.iter().map(|&(after, through)| Stretch { after, through });
-        let dates = Dates::covering(dates, Duration::ZERO, Time::ZERO);
-        Horizon { trimmed: self.cut, forgotten: part.forgotten.min(self.cut), dates }
+        let horizon = self.commit.ledgers[usize::from(ledger)].horizon();
+        Horizon { trimmed: self.cut, forgotten: horizon.forgotten.min(self.cut), ..horizon }
     }
 
     /// All of a ledger's receipts from its [horizon](Plan::horizon) to the cut, oldest first.

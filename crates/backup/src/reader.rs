@@ -72,7 +72,10 @@ impl Backup {
             return Ok(latest.time);
         }
         let commit = self.first_commit(|commit| commit.end.date_ms >= date_ms)?;
-        let cut = commit.end.time - Duration::from_millis(commit.end.date_ms - date_ms);
+        // Dates and the cluster's time drift apart, so it counts back from the nearest point.
+        let written = Some(self.stored(commit.number)?.end).filter(|end| end.date_ms >= date_ms);
+        let end = written.unwrap_or(commit.end);
+        let cut = end.time - Duration::from_millis(end.date_ms.saturating_sub(date_ms));
         Ok(cut.max(commit.after).clamp(earliest.time, latest.time))
     }
 
@@ -101,6 +104,16 @@ impl Backup {
             return Ok((Commit::clone(&self.last), self.last_link.clone()));
         }
         self.objects.named(&Commit::name(number))
+    }
+
+    /// A commit as it was written, without what a head has added.
+    pub(crate) fn stored(&self, number: u64) -> Result<Commit> {
+        Ok(self.objects.named(&Commit::name(number))?.0)
+    }
+
+    /// The receipts from before a commit's log, unless all had had their life by the start of the window.
+    pub(crate) fn early_receipts<'a>(&self, commit: &'a Commit) -> Option<&'a Link> {
+        commit.receipts.as_ref().filter(|_| commit.log_start >= self.last.expired)
     }
 
     /// The first commit that passes a test which all later ones pass too, or else the last.

@@ -16,6 +16,8 @@ pub struct Target {
     pub to: String,
     /// The id in that folder's label. Nothing is written to a folder that lacks it.
     pub label: u64,
+    /// Any moment this long before the latest can be restored. What only earlier ones need is removed.
+    pub keep: Duration,
     /// Each span gets a new image this often.
     pub renew_after: Duration,
     /// The most log that a ledger holds for a backup that is behind.

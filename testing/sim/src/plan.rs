@@ -160,6 +160,7 @@ impl Plan {
             id: 0,
             to: "backup".into(),
             label: random.bits(),
+            keep: millis(random.pick(&[500, 4000, 86_400_000])),
             renew_after: millis(random.pick(&[1000, 5000, 86_400_000])),
             hold_bytes: random.pick(&[0, 1 << 30, 1 << 30]),
         };

@@ -1,12 +1,15 @@
 //! The objects that say what a backup holds.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hence_causal::Time;
 use hence_lattice::Span;
 use hence_lattice::spans::Spans;
+use hence_wire::Dates;
 use hence_wire::map::{CodeId, Map};
 use hence_wire::message::invoke::Bundle;
+use hence_wire::message::replicate::{Horizon, Stretch};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -80,6 +83,9 @@ pub struct Commit {
     pub previous: Option<Link>,
     /// The commits before this one have expired.
     pub oldest: u64,
+    /// So have the objects that are named for a time before this, but for the maps and code of the window's cuts.
+    #[serde(default)]
+    pub expired: Time,
     /// The log has no gap after this time.
     pub log_start: Time,
     /// The previous commit's end, or else `log_start`.
@@ -93,7 +99,7 @@ pub struct Commit {
     pub images_from: Time,
     /// An [`ImageIndex`], with no snapshot above `end`.
     pub images: Option<Link>,
-    /// A [`ReceiptIndex`], once there is one, and until all its receipts have had their life.
+    /// A [`ReceiptIndex`], once there is one. It expires with the start of the log.
     pub receipts: Option<Link>,
     /// [`SavedMap`]s, in order, each with the time from which it holds. The first holds from `after` or before.
     pub maps: Vec<(Time, Link)>,
@@ -141,6 +147,15 @@ pub struct LedgerPart {
     pub forgotten: Time,
     /// Covers the dates in those receipts' keys. Each pair stands for `first < date <= second`.
     pub forgotten_dates: Vec<(Time, Time)>,
+}
+
+impl LedgerPart {
+    /// Its `forgotten` and `forgotten_dates`, as a ledger has them.
+    pub fn horizon(&self) -> Horizon {
+        let dates = self.forgotten_dates.iter().map(|&(after, through)| Stretch { after, through });
+        let dates = Dates::covering(dates, Duration::ZERO, Time::ZERO);
+        Horizon { trimmed: Time::ZERO, forgotten: self.forgotten, dates }
+    }
 }
 
 /// The receipts that the ledgers held when the log began.

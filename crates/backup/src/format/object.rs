@@ -46,8 +46,12 @@ pub trait Object: Serialize + DeserializeOwned {
 
     /// Encodes it under a new name, which is made of the cluster's `time` and `random` bits.
     fn seal(&self, backup: BackupId, time: Time, random: u64) -> Sealed {
-        let hour = time.0 / FOLDER_MICROS;
-        self.seal_as(backup, format!("{}/{hour:07}/{:016}-{random:016x}", Self::FOLDER, time.0))
+        self.seal_as(backup, format!("{}-{random:016x}", Self::names_from(time)))
+    }
+
+    /// Sorts before the names of this kind that are made from `time` on, and after all earlier ones.
+    fn names_from(time: Time) -> String {
+        format!("{}/{:07}/{:016}", Self::FOLDER, time.0 / FOLDER_MICROS, time.0)
     }
 
     /// Encodes it under the given name.

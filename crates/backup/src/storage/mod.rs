@@ -19,6 +19,6 @@ pub trait Storage: Send + Sync {
     /// The full names of the objects and folders directly in `folder`, in order. The top one's name is empty.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;
 
-    /// Removes an object, if it is there.
+    /// Removes an object or an empty folder, if it is there.
     fn remove(&self, name: &str) -> io::Result<()>;
 }

@@ -12,7 +12,7 @@ use super::Failure;
 use crate::format::{Commit, Head, Label, LedgerPart, Link, Object, Point, Sealed};
 use crate::reader::{Objects, unless_missing};
 use crate::storage::Storage;
-use crate::{Flaw, Result};
+use crate::{Backup, Flaw, Result};
 
 pub struct Catalog {
     pub objects: Objects,
@@ -64,6 +64,16 @@ impl Catalog {
     /// The last commit, extended to the head's end.
     pub fn last(&self) -> Option<&Commit> {
         self.tip.as_ref().map(|tip| &tip.commit)
+    }
+
+    /// A reader of all that has been committed.
+    pub fn backup(&self) -> Option<Backup> {
+        let Tip { commit, link, .. } = self.tip.as_ref()?;
+        Some(Backup {
+            objects: self.objects.clone(),
+            last: Arc::new(commit.clone()),
+            last_link: link.clone(),
+        })
     }
 
     /// A next commit that adds nothing.
@@ -136,7 +146,7 @@ impl Catalog {
         heads.iter().take_while(|&name| *name < head.name()).try_for_each(|name| self.remove(name))
     }
 
-    pub fn remove(&self, name: &str) -> Result<(), Failure> {
+    fn remove(&self, name: &str) -> Result<(), Failure> {
         self.objects.storage.remove(name).map_err(|error| Failure::Unwritable(name.into(), error))
     }
 
@@ -149,7 +159,7 @@ impl Catalog {
     }
 
     /// A volume may be unmounted at any time, and another put in its place.
-    pub fn check_label(&self) -> Result<(), Failure> {
+    fn check_label(&self) -> Result<(), Failure> {
         match unless_missing(Objects::open(self.objects.storage.clone()))? {
             Some(found) if found.label == self.objects.label => Ok(()),
             _ => Err(Failure::OtherFolder),

@@ -1,6 +1,6 @@
 //! Saves each map that changes what a restore needs, with the code that it names.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use hence_causal::Time;
@@ -104,10 +104,11 @@ impl Maps {
             let saved = SavedMap { map, code };
             links.push((from, catalog.put(&saved, io)?));
             self.saved = Some(saved.map);
-            if self.unsaved.is_empty() {
-                self.code = saved.code;
-            }
         }
+        // Code that no map names any longer may expire, and must be put again if it comes back.
+        let maps = self.saved.iter().chain(self.unsaved.iter().map(|(_, map)| map));
+        let named = BTreeSet::from_iter(maps.flat_map(Map::named_code));
+        self.code.retain(|id, _| named.contains(id));
         Ok(links)
     }
 }

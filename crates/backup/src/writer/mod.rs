@@ -8,6 +8,7 @@
 
 mod catalog;
 mod controllers;
+mod expiry;
 mod images;
 mod maps;
 mod session;

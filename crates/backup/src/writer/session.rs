@@ -15,6 +15,7 @@ use hence_wire::{Io, Message, Moment, Peer};
 
 use super::catalog::Catalog;
 use super::controllers::Controllers;
+use super::expiry::Expiry;
 use super::images::Images;
 use super::maps::Maps;
 use super::tail::Tail;
@@ -34,6 +35,7 @@ pub struct Session {
     tails: Vec<Tail>,
     images: Images,
     maps: Maps,
+    expiry: Expiry,
     /// The end of the next commit, once that has been chosen, and when it is to be.
     cut: Option<Point>,
     cut_due: Moment,
@@ -68,6 +70,7 @@ impl Session {
             tails: (0..).zip(&last.ledgers).map(tail).collect(),
             images: Images::new(index, tuning.object_bytes, target.renew_after, now),
             maps: saved.map(Maps::from).unwrap_or_default(),
+            expiry: Expiry::default(),
             cut: None,
             cut_due: now,
             moved: now,
@@ -210,8 +213,13 @@ impl Session {
         };
         let Some(end) = self.cut.take_if(is_ready) else { return Ok(None) };
         let draft = self.catalog.draft();
-        let commit = self.complete(Commit { end, ..draft.clone() }, io)?;
+        let mut commit = self.complete(Commit { end, ..draft.clone() }, io)?;
+        let window = commit.window;
+        // A backup that cannot drop its old end must still go on.
+        let warn = |error| tracing::warn!("old parts of the backup do not expire: {error}");
+        self.expiry.shorten(&mut commit, self.target.keep, || self.catalog.backup()).unwrap_or_else(warn);
         let is_idle = commit.ledgers.iter().all(|part| part.log.is_empty())
+            && commit.window == window
             && (commit.log_start, &commit.images, &commit.maps)
                 == (draft.log_start, &draft.images, &draft.maps);
         match (draft.is_restorable(), commit.is_restorable()) {
@@ -225,7 +233,9 @@ impl Session {
             latest: commit.window.map_or(Time::ZERO, |it| it.latest.time),
             imaged: self.images.share(),
         };
+        let expired = commit.expired;
         if is_idle { self.catalog.extend_to(end) } else { self.catalog.append(commit) }?;
+        self.expiry.sweep(expired, &self.catalog.objects, || self.catalog.backup()).unwrap_or_else(warn);
         self.moved = io.now();
         Ok(Some(progress))
     }

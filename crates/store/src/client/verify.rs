@@ -27,6 +27,8 @@ pub struct Findings {
     /// The ranges whose replicas are identical as far as they were compared, and the keys that were.
     pub ranges: usize,
     pub keys: u64,
+    /// The wrapping sum of those keys' digests.
+    pub sum: u128,
     pub problems: Vec<String>,
 }
 
@@ -143,6 +145,7 @@ impl Verify {
             } else if digests.len() == range.replicas.len() {
                 findings.ranges += 1;
                 findings.keys += digests[0].1.keys;
+                findings.sum = findings.sum.wrapping_add(digests[0].1.sum);
             }
         }
         findings

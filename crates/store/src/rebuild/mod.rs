@@ -23,13 +23,15 @@ pub use donor::Donor;
 use hence_causal::{Time, rules};
 use hence_lattice::spans::Spans;
 use hence_lattice::{Place, Record, Span};
+use hence_wire::message::survey::Digest;
 
 pub use crate::engine::Fault;
 use crate::engine::{Disk, Engine, FORMAT, Imports, MemoryDisk, RealDisk, Result, Rows, RunWriter, Slice};
-use crate::export::read_page;
+use crate::export::{Export, read_page};
 use crate::fold::Backlog;
 use crate::history::weigh;
 use crate::replica::Replay;
+use crate::survey::add_to_digest;
 
 /// A batch of records takes this part of the memory. Folding it takes a few times as much.
 const BATCH_SHARE: u64 = 16;
@@ -171,6 +173,17 @@ impl Rebuild {
         let batch = Backlog { spans: self.whole.clone(), records: std::mem::take(&mut self.batch) };
         self.batch_bytes = 0;
         self.replay.fold(&self.engine, batch, &mut self.runs, &self.imports)
+    }
+
+    /// What all the rows add up to, as a store would answer a comparison.
+    pub fn digest(&self) -> Result<Digest> {
+        let nothing = Backlog { spans: self.whole.clone(), records: Vec::new() };
+        let (mut export, mut digest) = (Export::new(&self.engine, self.rows(), nothing)?, Digest::default());
+        while export.step_inline(&mut |key, cell| {
+            add_to_digest(&mut digest, key, cell);
+            Ok(())
+        })? {}
+        Ok(digest)
     }
 
     fn rows(&self) -> Rows {

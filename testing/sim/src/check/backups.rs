@@ -15,6 +15,7 @@ type Verdict = Result<(), Box<dyn std::error::Error>>;
 /// Checks the window's ends, and each of the `cuts` that can be restored. `versions` numbers the deploys.
 pub fn check(backup: &Backup, cuts: &[Time], versions: &BTreeMap<CodeId, u32>, history: &History) -> Verdict {
     let window = backup.window()?;
+    backup.audit()?;
     let ends = [window.earliest.time, window.latest.time];
     for &cut in ends.iter().chain(cuts) {
         let plan = match backup.plan(cut, &Span::ALL.into()) {

@@ -1,7 +1,8 @@
 //! Starting and stopping the continuous backup, and saying how far it has come.
 
+mod verify;
+
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,8 +15,9 @@ use hence_wire::message::admin::{Edit, Status};
 use serde::Serialize;
 
 use super::logs::date;
+use super::rebuilt::open_backup;
 use crate::cluster::Cluster;
-use crate::terminal::{print, wait};
+use crate::terminal::{print, spinner, wait};
 
 /// `hence status` warns of a backup that is further behind than this.
 const MAX_LAG: Duration = Duration::from_secs(10);
@@ -37,6 +39,7 @@ pub enum Backup {
         #[arg(long)]
         json: bool,
     },
+    Verify(verify::Verify),
 }
 
 /// Starts a backup, and returns once it can be restored from. It then goes on by itself
@@ -44,6 +47,9 @@ pub enum Backup {
 pub struct Start {
     /// A folder that is new, empty or has this cluster's backup. Controllers must see it at the same path
     to: PathBuf,
+    /// How far back it can be restored. Older files are removed
+    #[arg(long, value_name = "S", default_value_t = 7 * 86_400, value_parser = clap::value_parser!(u32).range(1..))]
+    keep_s: u32,
     /// How often each key is copied anew. A restore replays up to this much of the log
     #[arg(long, value_name = "S", default_value_t = 86_400, value_parser = clap::value_parser!(u32).range(1..))]
     renew_s: u32,
@@ -56,6 +62,7 @@ impl Backup {
     pub fn run(self, dir: &Path) -> Result<()> {
         match self {
             Backup::Start(start) => start.run(&Cluster::open(dir)?),
+            Backup::Verify(verify) => verify.run(dir),
             Backup::Stop => stop(&Cluster::open(dir)?),
             Backup::Status { to, json } => {
                 let (earliest_ms, latest_ms) = match to {
@@ -91,6 +98,7 @@ impl Start {
             id: running.map_or_else(crate::random_seed, |running| running.id),
             to: to.into(),
             label,
+            keep: Duration::from_secs(self.keep_s.into()),
             renew_after: Duration::from_secs(self.renew_s.into()),
             hold_bytes: u64::from(self.hold_mb) << 20,
         };
@@ -120,6 +128,11 @@ fn claim(path: &Path, map: &Map) -> Result<Label> {
         label
     };
     ensure!(label.cluster == Label::cluster_of(map), "it holds the backup of another cluster");
+    // One that cannot be opened is mended or refused by the writer, which reads only the end of the catalog.
+    if let Some(backup) = open_backup(path).ok().filter(|backup| backup.window().is_ok()) {
+        let _spinner = spinner("Checking the backup that is there");
+        backup.audit()?;
+    }
     Ok(label)
 }
 
@@ -169,7 +182,7 @@ fn stop(cluster: &Cluster) -> Result<()> {
 }
 
 fn stored_window(to: &Path) -> Result<(u64, u64)> {
-    let window = hence_backup::Backup::open(Arc::new(Folder::new(to)))?.window()?;
+    let window = open_backup(to)?.window()?;
     Ok((window.earliest.date_ms, window.latest.date_ms))
 }
 

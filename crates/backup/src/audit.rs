@@ -1,0 +1,77 @@
+//! Reading back all that any cut in the window needs.
+
+use std::collections::BTreeSet;
+
+use hence_wire::message::invoke::Bundle;
+
+use crate::format::{
+    Commit, Contents, Entries, ImageIndex, Link, Object, ReceiptIndex, Receipts, Rows, SavedMap,
+};
+use crate::{Backup, Result};
+
+struct Audit<'a> {
+    backup: &'a Backup,
+    /// Those that have been read, of the objects that several commits may lead to.
+    seen: BTreeSet<Link>,
+    objects: u64,
+}
+
+impl Backup {
+    /// Checks that no object is missing or changed, and returns how many there are.
+    pub fn audit(&self) -> Result<u64> {
+        let mut audit = Audit { backup: self, seen: BTreeSet::new(), objects: 0 };
+        let mut commits = self.commits(self.last.oldest..=self.last.number);
+        let Err(error) = commits.try_for_each(|commit| audit.commit(&commit?)) else {
+            return Ok(audit.objects);
+        };
+        // Its writer may have removed what has expired meanwhile.
+        let now = Backup::open(self.objects.storage.clone())?;
+        if now.last.window.map(|it| it.earliest) == self.last.window.map(|it| it.earliest) {
+            return Err(error);
+        }
+        now.audit()
+    }
+}
+
+impl Audit<'_> {
+    fn commit(&mut self, commit: &Commit) -> Result<()> {
+        self.objects += 1;
+        self.each::<Entries>(commit.ledgers.iter().flat_map(|part| &part.log))?;
+        if commit.end.time < self.backup.window()?.earliest.time {
+            return Ok(());
+        }
+        for (_, map) in &commit.maps {
+            self.once(map, |audit, map: SavedMap| {
+                map.code.values().try_for_each(|code| audit.once(code, |_, _: Bundle| Ok(())))
+            })?;
+        }
+        if let Some(index) = self.backup.early_receipts(commit) {
+            self.once(index, |audit, index: ReceiptIndex| {
+                audit.each::<Receipts>(index.ledgers.iter().flatten())
+            })?;
+        }
+        let image = |audit: &mut Self, contents: Contents| audit.each::<Rows>(&contents.rows);
+        commit.images.iter().try_for_each(|index| {
+            self.once(index, |audit, index: ImageIndex| {
+                index.images.iter().try_for_each(|it| audit.once(&it.contents, image))
+            })
+        })
+    }
+
+    fn each<'a, T: Object>(&mut self, links: impl IntoIterator<Item = &'a Link>) -> Result<()> {
+        links.into_iter().try_for_each(|link| self.read::<T>(link).map(drop))
+    }
+
+    /// Reads an object and goes `on` to what it names, unless that has been done.
+    fn once<T: Object>(&mut self, link: &Link, on: impl FnOnce(&mut Self, T) -> Result<()>) -> Result<()> {
+        if !self.seen.insert(link.clone()) {
+            return Ok(());
+        }
+        self.read(link).and_then(|object| on(self, object))
+    }
+
+    fn read<T: Object>(&mut self, link: &Link) -> Result<T> {
+        self.objects += 1;
+        self.backup.objects.get(link)
+    }
+}

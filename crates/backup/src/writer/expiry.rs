@@ -1,0 +1,132 @@
+//! Drops the cuts that are older than the kept window, and removes the objects that only they need.
+//!
+//! A commit first says what has expired, and only then is anything removed. So the window is true whenever a writer stops.
+//!
+//! Each object's name has the time at which it was put, which is no earlier than anything in it. So all that is named
+//! for a time before the oldest needed commit can go, with what crashes have left. Only maps and code can be older,
+//! and still be in use.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hence_causal::{Time, rules};
+use hence_wire::message::invoke::Bundle;
+
+use crate::format::{Commit, Contents, Entries, ImageIndex, Object, Receipts, Rows, SavedMap, Window};
+use crate::reader::Objects;
+use crate::{Backup, Flaw, Result};
+
+/// Cuts expire in steps of one part in this many of the window.
+const STEPS: u32 = 32;
+/// The most calls to the storage between two commits.
+const CALLS_A_SWEEP: usize = 512;
+
+#[derive(Default)]
+pub struct Expiry {
+    /// When to look again, by the cluster's time.
+    due: Time,
+    /// The [`Commit::expired`] that the sweep is for.
+    swept: Time,
+    in_use: BTreeSet<String>,
+    /// What the sweep has yet to do. The last comes first.
+    steps: Vec<Step>,
+}
+
+enum Step {
+    /// Lists a folder whose objects are `depth` levels down, and goes on to all in it whose name is `below` this.
+    List {
+        folder: String,
+        depth: u8,
+        below: String,
+    },
+    Remove(String),
+}
+
+impl Expiry {
+    /// Has the `next` commit of a backup drop what is older than `keep`, if it is time for that. That is counted from
+    /// the latest cut, so a backup that is held up loses nothing.
+    pub fn shorten(
+        &mut self,
+        next: &mut Commit,
+        keep: Duration,
+        backup: impl FnOnce() -> Option<Backup>,
+    ) -> Result<()> {
+        let is_due = |it: &Window| it.latest.time >= self.due.max(it.earliest.time + keep);
+        let Some(window) = next.window.filter(is_due) else { return Ok(()) };
+        let Some(backup) = backup() else { return Ok(()) };
+        self.due = window.latest.time + keep / STEPS;
+        let limit = window.latest.time - keep;
+        let mut base = backup.stored(backup.first_commit(|commit| commit.end.time > limit)?.number)?;
+        if base.end.time > limit && base.number > next.oldest {
+            base = backup.stored(base.number - 1)?;
+        }
+        if !base.is_restorable() || base.end.time > limit || base.end.time <= window.earliest.time {
+            return Ok(());
+        }
+
+        let index: ImageIndex = backup.objects.get_or_default(base.images.as_ref())?;
+        let snapshots = index.images.iter().map(|image| image.snapshot);
+        let remembering = base.ledgers.iter().filter(|part| part.last_entry > Some(part.forgotten));
+        let receipts = remembering.map(|part| part.forgotten.max(base.log_start));
+        let needed = snapshots.chain(receipts).filter(|_| rules::holds(554)).fold(base.after, Time::min);
+        let oldest = backup.first_commit(|commit| commit.end.time > needed)?;
+        next.oldest = oldest.number.min(base.number);
+        next.expired = oldest.after.max(next.expired);
+        next.window = Some(Window { earliest: base.end, ..window });
+        Ok(())
+    }
+
+    /// Removes some of what the last commit of a backup says has `expired`.
+    pub fn sweep(
+        &mut self,
+        expired: Time,
+        objects: &Objects,
+        backup: impl FnOnce() -> Option<Backup>,
+    ) -> Result<()> {
+        if self.steps.is_empty() && expired > self.swept {
+            self.swept = expired;
+            backup().map_or(Ok(()), |backup| self.begin_sweep(&backup))?;
+        }
+        for _ in 0..CALLS_A_SWEEP {
+            match self.steps.pop() {
+                Some(Step::List { folder, depth, below }) => {
+                    self.list(&objects.list(&folder)?, depth, &below)
+                }
+                Some(Step::Remove(name)) => {
+                    objects.storage.remove(&name).map_err(|it| Flaw::from(it).of(&name))?
+                }
+                None => break,
+            }
+        }
+        Ok(())
+    }
+
+    fn begin_sweep(&mut self, backup: &Backup) -> Result<()> {
+        let earliest = backup.window()?.earliest.time;
+        self.in_use.clear();
+        for (_, link) in backup.first_commit(|commit| commit.end.time >= earliest)?.maps {
+            let SavedMap { code, .. } = backup.objects.get(&link)?;
+            self.in_use.extend(code.into_values().chain([link]).map(|link| link.name));
+        }
+        let kinds = [Entries::names_from, Receipts::names_from, Rows::names_from, Contents::names_from];
+        let kinds =
+            kinds.into_iter().chain([ImageIndex::names_from, SavedMap::names_from, Bundle::names_from]);
+        for below in kinds.map(|names_from| names_from(self.swept)).chain([Commit::name(backup.last.oldest)])
+        {
+            let (folder, _) = below.split_once('/').expect("each kind has a folder");
+            self.steps.push(Step::List { folder: folder.into(), depth: 2, below });
+        }
+        Ok(())
+    }
+
+    fn list(&mut self, names: &[String], depth: u8, below: &str) {
+        for name in names.iter().rev().filter(|&name| **name < *below && !self.in_use.contains(name)) {
+            if !below.starts_with(name) {
+                self.steps.push(Step::Remove(name.clone()));
+            }
+            if depth > 1 {
+                self.steps.push(Step::List { folder: name.clone(), depth: depth - 1, below: below.into() });
+            }
+        }
+    }
+}
