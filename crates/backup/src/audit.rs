@@ -1,7 +1,8 @@
-//! Reading back all that any cut in the window needs.
+//! Reading back every object that the catalog leads to, and that has not expired.
 
 use std::collections::BTreeSet;
 
+use hence_causal::Time;
 use hence_wire::message::invoke::Bundle;
 
 use crate::format::{
@@ -37,7 +38,8 @@ impl Audit<'_> {
     fn commit(&mut self, commit: &Commit) -> Result<()> {
         self.objects += 1;
         self.each::<Entries>(commit.ledgers.iter().flat_map(|part| &part.log))?;
-        if commit.end.time < self.backup.window()?.earliest.time {
+        // Once cuts have expired, the commits before the window are kept only for their log.
+        if self.backup.last.expired > Time::ZERO && commit.end.time < self.backup.window()?.earliest.time {
             return Ok(());
         }
         for (_, map) in &commit.maps {

@@ -53,9 +53,9 @@ impl Storage for Folder {
         let path = self.0.join(name);
         let folder = path.parent().unwrap_or(&self.0);
         self.make_within(folder)?;
-        // Such a file is for its owner alone.
-        let mut file = tempfile::Builder::new().prefix(UNFINISHED).tempfile_in(folder)?;
-        file.write_all(bytes)?;
+        // Such a file is for its owner alone. Its random name would only make one error look like many.
+        let file = tempfile::Builder::new().prefix(UNFINISHED).tempfile_in(folder).map_err(|it| it.kind())?;
+        file.as_file().write_all(bytes)?;
         file.as_file().sync_all()?;
         file.persist_noclobber(&path)?;
         sync(folder)

@@ -147,14 +147,14 @@ impl Catalog {
     }
 
     fn remove(&self, name: &str) -> Result<(), Failure> {
-        self.objects.storage.remove(name).map_err(|error| Failure::Unwritable(name.into(), error))
+        self.objects.storage.remove(name).map_err(Failure::Unwritable)
     }
 
     fn create(&self, Sealed { link, bytes }: &Sealed) -> Result<(), Failure> {
         self.check_label()?;
         self.objects.storage.create(&link.name, bytes).map_err(|error| match error.kind() {
             ErrorKind::AlreadyExists => Failure::Overtaken,
-            _ => Failure::Unwritable(link.name.clone(), error),
+            _ => Failure::Unwritable(error),
         })
     }
 

@@ -33,6 +33,10 @@ const STAND_BY: Duration = Duration::from_millis(400);
 /// The others wait for this many of a writer's slowest turns, so that slow storage does not make them take over.
 const SLOW_TURNS: u32 = 4;
 const MAX_SLOW_TURN: Duration = Duration::from_secs(15);
+/// After a write has failed again, it rests for this many times as long as it had worked in vain. So storage that is full
+/// does not have the cluster send the same data over and over.
+const REST_FACTOR: u32 = 30;
+const MAX_REST: Duration = Duration::from_secs(30);
 
 /// Sizes and times that affect cost and never correctness. Simulations shrink them.
 #[derive(Clone, Copy, Debug)]
@@ -54,8 +58,8 @@ impl Default for Tuning {
 enum Failure {
     #[error(transparent)]
     Unreadable(#[from] crate::Error),
-    #[error("cannot write the backup's file {0}: {1}")]
-    Unwritable(String, io::Error),
+    #[error("the folder cannot be written to: {0}")]
+    Unwritable(io::Error),
     #[error("the folder is not there, or is not the one that the backup was started in")]
     OtherFolder,
     #[error("another writer has taken over")]
@@ -87,7 +91,7 @@ pub struct Writer {
     /// When this turn was due, and the most that any has been late. That is mostly time spent in the storage.
     turn_due: Moment,
     slowest_turn: Duration,
-    /// The last that was logged.
+    /// Why its last session ended, unless it has committed since.
     failure: String,
 }
 
@@ -117,18 +121,21 @@ impl Writer {
             session.close();
         }
         let spread = Duration::from_micros(io.random() % (2 * STAND_BY).as_micros() as u64);
-        self.stands_by_until = io.now() + STAND_BY + spread;
+        self.stands_by_until = self.stands_by_until.max(io.now() + STAND_BY + spread);
     }
 
     fn fail(&mut self, failure: Failure, io: &mut dyn Io) {
+        let wasted = self.session.as_ref().map(|session| io.now().since(session.moved)).unwrap_or_default();
         self.stand_by(io);
+        if matches!(failure, Failure::Unwritable(..)) && !self.failure.is_empty() {
+            self.stands_by_until = self.stands_by_until + MAX_REST.min(REST_FACTOR * wasted);
+        }
         let text = failure.to_string();
         if matches!(failure, Failure::Overtaken) {
             return tracing::info!("{text}");
         }
-        // The names of objects differ from one try to the next.
-        let kind = text.replace(|it: char| it.is_ascii_hexdigit(), "");
-        if std::mem::replace(&mut self.failure, kind) != self.failure {
+        if self.failure != text {
+            self.failure.clone_from(&text);
             tracing::warn!("the backup is held up: {text}");
         }
         self.controllers.report_failure(text);

@@ -40,7 +40,7 @@ pub struct Session {
     cut: Option<Point>,
     cut_due: Moment,
     /// When it last opened or committed.
-    moved: Moment,
+    pub moved: Moment,
 }
 
 impl Session {
@@ -142,11 +142,7 @@ impl Session {
         let now = io.now();
         // Until every ledger has answered, this may be a backup of another history.
         let is_checked = self.tails.iter().all(|tail| tail.is_broken || tail.reading.is_some());
-        if is_checked && let Some(tail) = self.tails.iter().find(|tail| tail.is_broken) {
-            tracing::warn!(
-                "ledger {} could not hold its log until the backup had it, so the backup takes new images",
-                tail.ledger
-            );
+        if is_checked && self.tails.iter().any(|tail| tail.is_broken) {
             self.catalog.close_log()?;
             self.start_log(controllers, now);
         }
@@ -223,6 +219,9 @@ impl Session {
             && (commit.log_start, &commit.images, &commit.maps)
                 == (draft.log_start, &draft.images, &draft.maps);
         match (draft.is_restorable(), commit.is_restorable()) {
+            _ if draft.previous.is_some() && commit.log_start != draft.log_start => tracing::warn!(
+                "the ledgers did not hold their log until the backup had it, so the backup takes new images"
+            ),
             (false, true) => tracing::info!("the backup has an image of every span, and is up to date"),
             (true, false) => tracing::info!("the backup needs new images before it can be restored to now"),
             _ => {}

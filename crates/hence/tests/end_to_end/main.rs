@@ -4,6 +4,7 @@
 
 #![allow(clippy::disallowed_methods)]
 
+mod backups;
 mod bad_input;
 mod balancer;
 mod benchmark;

@@ -38,12 +38,12 @@ pub fn read_every_kind(client: &Client) -> Value {
 }
 
 /// Kills every process, and deletes every disk and the registry.
-fn destroy(cluster: &Cluster) {
+pub fn destroy(cluster: &Cluster) {
     cluster.run("down");
     fs::remove_dir_all(cluster.dir()).unwrap();
 }
 
-fn files_in(folder: &Path) -> Vec<PathBuf> {
+pub fn files_in(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let mut files =
         Vec::from_iter(paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }));

@@ -3,6 +3,7 @@
 //! Each archive in `tests/stored` has a stopped local cluster, and the [`Facts`] that its clients had been told.
 //! An archive is never changed. A release that changes a format adds its own, with `recording`.
 
+mod backup;
 mod recording;
 
 use std::path::{Path, PathBuf};
