@@ -37,9 +37,9 @@ impl Backups {
         if report.target == self.target && map.nodes.contains_key(&report.node) {
             if report.progress.map(|it| it.head) > self.progress.map(|it| it.head) {
                 self.progress = report.progress;
-                self.failures.clear();
             }
             self.busy_until.insert(report.node, now + report.busy_for);
+            self.failures.remove(&report.node);
             self.failures.extend(report.failure.map(|failure| (report.node, failure)));
         }
         let is_wanted = map.version > report.map_version && self.target.or(report.target).is_some();

@@ -38,7 +38,8 @@ pub struct Controllers {
     /// The median of the wall clocks, and two moments between which that was so.
     median: Option<(Time, Moment, Moment)>,
     progress: Option<Progress>,
-    failure: Option<String>,
+    /// Why this writer last gave up, until the backup gets further.
+    pub failure: Option<String>,
     due: Moment,
 }
 
@@ -89,14 +90,14 @@ impl Controllers {
         self.due = Moment(0);
     }
 
-    pub fn report_progress(&mut self, progress: Progress) {
-        self.progress = Some(progress);
-        self.hurry();
-    }
-
-    pub fn report_failure(&mut self, failure: String) {
-        self.failure = Some(failure);
-        self.hurry();
+    /// Takes word of a commit, by this writer or another. A longer log is no help while images are lacking.
+    pub fn note_progress(&mut self, progress: Progress) {
+        let before = self.progress.replace(progress).unwrap_or_default();
+        if (progress.latest > before.latest || progress.imaged > before.imaged)
+            && self.failure.take().is_some()
+        {
+            tracing::info!("the backup goes on");
+        }
     }
 
     /// Takes a controller's answer. Returns its map if that is new, with the first time that it may have been used at.
@@ -104,12 +105,15 @@ impl Controllers {
         let newer = news.map.filter(|map| map.version > self.map_version());
         let change = newer.map(|map| (Time(self.confirmed.0 + 1), map));
         if let Some((_, map)) = &change {
-            self.progress = self.progress.filter(|_| self.target().map(|it| it.id) == news.target);
+            if self.target().map(|it| it.id) != news.target {
+                self.progress = None;
+                self.failure = None;
+            }
             self.map = Some(map.clone());
         }
         let is_further = news.progress.map(|it| it.head) > self.progress.map(|it| it.head);
         if is_further && news.target == self.target().map(|it| it.id) {
-            self.progress = news.progress;
+            news.progress.into_iter().for_each(|progress| self.note_progress(progress));
         }
         self.frontier = self.frontier.max(news.frontier);
         if news.date > Time::ZERO {
@@ -145,7 +149,7 @@ impl Controllers {
             target: self.target().map(|it| it.id),
             progress: self.progress,
             busy_for: busy_for.unwrap_or_default(),
-            failure: self.failure.take(),
+            failure: self.failure.clone(),
         };
         for controller in self.addresses() {
             io.send(Peer::At(controller), Archive::Report(report.clone()).into());

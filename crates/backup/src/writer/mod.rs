@@ -36,7 +36,8 @@ const MAX_SLOW_TURN: Duration = Duration::from_secs(15);
 /// After a write has failed again, it rests for this many times as long as it had worked in vain. So storage that is full
 /// does not have the cluster send the same data over and over.
 const REST_FACTOR: u32 = 30;
-const MAX_REST: Duration = Duration::from_secs(30);
+const MAX_REST: Duration = Duration::from_secs(10);
+const BACKLOG_AFTER: Duration = Duration::from_secs(6);
 
 /// Sizes and times that affect cost and never correctness. Simulations shrink them.
 #[derive(Clone, Copy, Debug)]
@@ -91,8 +92,6 @@ pub struct Writer {
     /// When this turn was due, and the most that any has been late. That is mostly time spent in the storage.
     turn_due: Moment,
     slowest_turn: Duration,
-    /// Why its last session ended, unless it has committed since.
-    failure: String,
 }
 
 impl Writer {
@@ -107,7 +106,6 @@ impl Writer {
             stands_by_until: Moment(0),
             turn_due: Moment::NEVER,
             slowest_turn: Duration::ZERO,
-            failure: String::new(),
         }
     }
 
@@ -127,18 +125,18 @@ impl Writer {
     fn fail(&mut self, failure: Failure, io: &mut dyn Io) {
         let wasted = self.session.as_ref().map(|session| io.now().since(session.moved)).unwrap_or_default();
         self.stand_by(io);
-        if matches!(failure, Failure::Unwritable(..)) && !self.failure.is_empty() {
+        if matches!(failure, Failure::Unwritable(..)) && self.controllers.failure.is_some() {
             self.stands_by_until = self.stands_by_until + MAX_REST.min(REST_FACTOR * wasted);
         }
         let text = failure.to_string();
         if matches!(failure, Failure::Overtaken) {
             return tracing::info!("{text}");
         }
-        if self.failure != text {
-            self.failure.clone_from(&text);
+        if self.controllers.failure.as_ref() != Some(&text) {
             tracing::warn!("the backup is held up: {text}");
         }
-        self.controllers.report_failure(text);
+        self.controllers.failure = Some(text);
+        self.controllers.hurry();
     }
 
     fn work(&mut self, target: &Target, io: &mut dyn Io) -> Result<Moment, Failure> {
@@ -152,11 +150,13 @@ impl Writer {
         }
         let Some(session) = &mut self.session else { return Ok(Moment::NEVER) };
         let due = session.poll(&mut self.controllers, SLOW_TURNS * self.slowest_turn, io)?;
+        // It has not timed out, so it is working through a backlog.
+        if io.now().since(session.moved) > BACKLOG_AFTER {
+            self.controllers.failure = None;
+        }
         if let Some(progress) = session.commit(&self.controllers, io)? {
-            if !std::mem::take(&mut self.failure).is_empty() {
-                tracing::info!("the backup goes on");
-            }
-            self.controllers.report_progress(progress);
+            self.controllers.note_progress(progress);
+            self.controllers.hurry();
             self.slowest_turn = self.slowest_turn * 7 / 8;
             return Ok(io.now());
         }

@@ -13,7 +13,6 @@ use crate::full_disks::{BRISK, puts};
 use crate::harness::{Cluster, Tallies, eventually, fails, has_namespace, succeeds};
 use crate::machines::{EVERYTHING, Fleet};
 use crate::restores::{destroy, files_in, read_every_kind, write_every_kind};
-use crate::store_files::{store_folders, wait_until_trimmed};
 
 fn now_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64
@@ -152,9 +151,14 @@ fn past_the_bound_the_ledgers_trim_and_a_backup_that_was_full_takes_new_images()
         await_output(&cluster, "status", "No space left");
         meanwhile = now_ms();
         client.write(json!([["register.put", "victim", "not backed up"]]));
-        // A log is trimmed a file at a time.
-        (4..44).for_each(|batch| drop(client.write(puts(batch))));
-        wait_until_trimmed(&store_folders(&cluster), "not backed up");
+        // Of these 80 MB, a ledger that trims keeps a few files of 8 MB.
+        (0..160).for_each(|batch| drop(client.write(puts(batch % 4))));
+        eventually("the ledgers have trimmed", || {
+            let logs = files_in(&cluster.nodes("ledger")[0].dir.as_ref()?.join("ledger")).into_iter();
+            let logs = logs.filter(|file| file.extension().is_some_and(|it| it == "log"));
+            (logs.flat_map(fs::metadata).map(|it| it.len()).sum::<u64>() < 60 << 20).then_some(())
+        });
+        await_output(&cluster, "status", "No space left");
         mount("remount,size=1g");
     });
     cluster.wait_until_backed_up();

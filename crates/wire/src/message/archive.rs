@@ -45,7 +45,7 @@ pub struct WriterReport {
     pub progress: Option<Progress>,
     /// It is at work, and the others are to stand by for this long.
     pub busy_for: Duration,
-    /// Why it has just given up.
+    /// Why it last gave up, if the backup has got no further since.
     pub failure: Option<String>,
 }
 

@@ -10,7 +10,7 @@ use hence_backup::format::{BackupId, Label, Object};
 use hence_backup::storage::{Folder, Storage};
 use hence_causal::Time;
 use hence_wire::backup::Target;
-use hence_wire::map::Map;
+use hence_wire::map::{Map, Role};
 use hence_wire::message::admin::{Edit, Status};
 use serde::Serialize;
 
@@ -21,7 +21,7 @@ use crate::terminal::{print, spinner, wait};
 
 /// `hence status` warns of a backup that is further behind than this.
 const MAX_LAG: Duration = Duration::from_secs(10);
-/// `start` gives up once writers have been failing for this long, which gives each of them several turns.
+/// `start` gives up once every writer has been failing for this long.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long `status` waits for the first word of the writer of a cluster that has just started.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -150,15 +150,16 @@ fn catch_up(cluster: &Cluster, target: &Target, timeout: Duration) -> Result<Opt
         let progress = status.backup.progress.unwrap_or_default();
         if cuts.last() < Some(&progress.head) {
             cuts.push(progress.head);
-            failing_since = None;
         }
         let is_fresh = |&cut: &Time| progress.latest >= cut;
         if cuts.get(2).is_some_and(is_fresh) {
             return Ok(None);
         }
-        if !status.backup.failures.is_empty()
-            && failing_since.get_or_insert_with(Instant::now).elapsed() > FAILURE_TIMEOUT
-        {
+        let mut writers = status.roles.iter().filter(|role| role.role == Role::Controller && role.up);
+        let failed = Vec::from_iter(status.backup.failures.iter().map(|(node, _)| *node));
+        let all_fail = !failed.is_empty() && writers.all(|writer| failed.contains(&writer.node));
+        failing_since = all_fail.then(|| failing_since.unwrap_or_else(Instant::now));
+        if failing_since.is_some_and(|since| since.elapsed() > FAILURE_TIMEOUT) {
             failure = Some(obstacle(&status));
             return Ok(None);
         }
@@ -173,8 +174,7 @@ fn stop(cluster: &Cluster) -> Result<()> {
         print("No backup is running");
         return Ok(());
     };
-    let is_working = status.backup.failures.is_empty();
-    let has_all = is_working && matches!(catch_up(cluster, target, MAX_LAG), Ok(None));
+    let has_all = matches!(catch_up(cluster, target, MAX_LAG), Ok(None));
     cluster.edit(Edit::Backup(None))?;
     let lack = if has_all { "" } else { "; it was behind, and lacks the latest writes" };
     print(format!("Stopped backing up to {}{lack}", target.to));
