@@ -1,11 +1,12 @@
 // Bringing in old threads from elsewhere, under the ids that they already have.
-import { mutation, type QueryContext } from "hence";
+import { mutation, type FeedFamily, type MutationContext, type QueryContext } from "hence";
 import { timeOf } from "./delivery";
 import { checkNames, checkText } from "./limits";
 import { archivedPosts, findPost, inbox, outbox, reactionCounts, replies, replyCounts } from "./state";
 
 interface OldThread {
   id: string;
+  author: string;
   text: string;
   reactions: number;
   /** Oldest first. */
@@ -16,44 +17,47 @@ interface OldThread {
 const LEAST_AGE_MS = 3_600_000;
 
 /**
- * Saves threads that `user` began, oldest first. Followers are not told. A thread that the user has brought in already
- * is left alone, and any other id that is taken fails the batch.
+ * Saves threads, each author's oldest first. Followers are not told. A thread that its author has already is left alone, and
+ * any other id that is taken fails the batch.
  *
- * Two batches in flight may each find an id free. The first to be saved keeps it, and as this is a barrier, no other can
- * be saved before one that has been answered.
+ * Any two batches may claim the same id, so all share one guard: that of an argument which is never given.
  */
-export const archive = mutation(
-  { barrier: true },
-  async (ctx, { user, threads }: { user: string; threads: OldThread[] }) => {
-    const earlier = await Promise.all(threads.map((thread) => findPost(ctx, thread.id)));
-    const fresh = threads.filter((_, index) => !(earlier[index]?.author === user && earlier[index].parent === null));
-    const all = fresh.flatMap(({ id, text, replies }) => [
-      { id, author: user, text, parent: null },
-      ...replies.map((reply) => ({ ...reply, parent: id })),
-    ]);
-    for (const { id, author, text } of all) {
-      checkNames(id, author);
-      checkText(text);
-    }
-    await mustBeFree(ctx, all.map((post) => post.id));
+export const addOldThreads = mutation({ guard: "all" }, async (ctx, args: { threads: OldThread[]; all?: never }) => {
+  if (args.all !== undefined) throw new TypeError("there is no argument `all`");
+  const earlier = await Promise.all(args.threads.map((thread) => findPost(ctx, thread.id)));
+  const fresh = args.threads.filter(({ author }, index) => !(earlier[index]?.parent === null && earlier[index].author === author));
+  const posts = fresh.flatMap(({ id, author, text, replies }) => [
+    { id, author, text, parent: null },
+    ...replies.map((reply) => ({ ...reply, parent: id })),
+  ]);
+  for (const { id, author, text } of posts) {
+    checkNames(id, author);
+    checkText(text);
+  }
+  await Promise.all([mustBeFree(ctx, posts.map((post) => post.id)), list(ctx, outbox, fresh), list(ctx, inbox, fresh)]);
 
-    for (const { id, author, text, parent } of all) {
-      archivedPosts.append(ctx, id, { author, text, parent });
-      if (parent !== null) replies.append(ctx, parent, id);
+  for (const { id, author, text, parent } of posts) {
+    archivedPosts.append(ctx, id, { author, text, parent });
+    if (parent !== null) replies.append(ctx, parent, id);
+  }
+  for (const thread of fresh) {
+    if (thread.reactions > 0) reactionCounts.add(ctx, thread.id, thread.reactions);
+    if (thread.replies.length > 0) replyCounts.add(ctx, thread.id, thread.replies.length);
+  }
+});
+
+/** A timeline needs its feeds in order of time, so a thread with no time, or behind a later one, stays out of them. */
+async function list(ctx: MutationContext, feed: FeedFamily<string>, threads: OldThread[]) {
+  const authors = [...new Set(threads.map((thread) => thread.author))];
+  const found = await Promise.all(authors.map((author) => feed.newest(ctx, author, 1)));
+  const newest = new Map(authors.map((author, index) => [author, found[index]?.[0]]));
+  for (const { id, author } of threads) {
+    if (timeOf(id) > 0 && id > (newest.get(author) ?? "")) {
+      feed.append(ctx, author, id);
+      newest.set(author, id);
     }
-    // A timeline needs its feeds in order of time, so a thread with no time, or behind a later one, stays out of them.
-    for (const feed of [outbox, inbox]) {
-      let [newest = ""] = await feed.newest(ctx, user, 1);
-      for (const { id } of fresh) {
-        if (timeOf(id) > 0 && id > newest) feed.append(ctx, user, (newest = id));
-      }
-    }
-    for (const thread of fresh) {
-      if (thread.reactions > 0) reactionCounts.add(ctx, thread.id, thread.reactions);
-      if (thread.replies.length > 0) replyCounts.add(ctx, thread.id, thread.replies.length);
-    }
-  },
-);
+  }
+}
 
 async function mustBeFree(ctx: QueryContext, ids: string[]) {
   if (new Set(ids).size < ids.length) throw new Error("two posts have the same id");

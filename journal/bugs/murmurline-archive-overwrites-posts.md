@@ -44,3 +44,6 @@ by a guard, which a running cluster refuses under this name, or by a second requ
 It can be done in two deploys: one without `archive`, and the guarded one twice `--receipt-life-s` later. That worked, and no race was then lost unawares. But `archive` gave 404 in between, which is two hours by default,
 and the earlier Murmurline was refused afterwards. The speed would be a cost to bear. An example that no existing cluster can deploy, or that drops a function which its callers use, is a worse bug than this one, so the attempt was undone.
 A copy of the app that is new, or can spare `archive` for two hours, may add that guard.
+
+**The end of it.** A wrong 200 is worse than a renamed function that only loads data. So `archive` is retired, which any running cluster allows, and `addOldThreads` has the guard.
+It takes many authors' threads in one batch, so that one guard does not bound a load at one user a commit. `of_batches_that_race_for_an_id_only_one_succeeds` races them on a real cluster.

@@ -33,8 +33,9 @@ pub const FOLLOW_TAKES_EFFECT: Duration = Duration::from_millis(1500);
 pub const ALL_LOADED: &str = "loaded";
 /// With this exit code, `hence import` asks for the same lines again.
 const TRY_AGAIN: i32 = 75;
-const BATCH_BYTES: u32 = 128 << 10;
-const BATCH_THREADS: u32 = 32;
+/// Batches of old threads run one at a time, so each has those of many users.
+const BATCH_BYTES: u32 = 512 << 10;
+const BATCH_POSTS: u32 = 500;
 const BATCH_FOLLOWS: usize = 250;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -149,15 +150,16 @@ async fn load_part(args: &Args, part: Part, stage: Stage, bar: &ProgressBar) -> 
         slots_left: Cell::new(slots),
     });
     let mut workers = JoinSet::new();
-    for _ in 0..args.drivers.loaders {
+    for _ in 0..if stage == Stage::Archive { 1 } else { args.drivers.loaders } {
         let (loader, bar) = (loader.clone(), bar.clone());
         workers.spawn_local(async move {
+            let mut batch = Batch::default();
             while let Some(slot) = loader.slots_left.get().checked_sub(1) {
                 loader.slots_left.set(slot);
-                loader.load_user(part.member(scatter(slot, slots)), stage).await?;
+                loader.load_user(part.member(scatter(slot, slots)), stage, &mut batch).await?;
                 bar.inc(1);
             }
-            anyhow::Ok(())
+            loader.send(&mut batch).await
         });
     }
     while let Some(result) = workers.join_next().await {
@@ -172,18 +174,33 @@ struct Loader {
     slots_left: Cell<u32>,
 }
 
+/// Old threads that have yet to be sent.
+#[derive(Default)]
+struct Batch {
+    threads: Vec<Value>,
+    posts: u32,
+}
+
 impl Loader {
-    async fn load_user(&self, number: u32, stage: Stage) -> Result<()> {
+    async fn send(&self, batch: &mut Batch) -> Result<()> {
+        let Batch { threads, .. } = std::mem::take(batch);
+        if !threads.is_empty() {
+            self.client.ask("addOldThreads", &json!({"threads": threads}).to_string()).await?;
+        }
+        Ok(())
+    }
+
+    async fn load_user(&self, number: u32, stage: Stage, batch: &mut Batch) -> Result<()> {
         let (population, user) = (&self.population, self.population.name(number));
         match stage {
             Stage::Archive => {
                 let bytes = population.data.archive_bytes.unwrap_or(population.data.text_bytes);
-                let batch = (BATCH_BYTES / bytes.max(1)).clamp(1, BATCH_THREADS);
-                for batch in archive::threads_of(population, number).chunks(batch as usize) {
-                    let threads: Vec<_> = batch.iter().map(|thread| self.thread(thread)).collect();
-                    self.client
-                        .ask("archive", &json!({"user": user, "threads": threads}).to_string())
-                        .await?;
+                for thread in archive::threads_of(population, number) {
+                    batch.threads.push(self.thread(&thread));
+                    batch.posts += 1 + thread.replies.len() as u32;
+                    if batch.posts >= BATCH_POSTS.min(BATCH_BYTES / bytes.max(1)) {
+                        self.send(batch).await?;
+                    }
                 }
             }
             Stage::Follows => {
@@ -204,6 +221,7 @@ impl Loader {
         let (population, id) = (&self.population, post.id());
         let reply = |reply: &OldPost| json!({"id": reply.id(), "author": population.name(reply.author), "text": reply.text(population, &id)});
         let replies: Vec<_> = replies.iter().map(reply).collect();
-        json!({"id": id, "text": post.text(population, ""), "reactions": reactions, "replies": replies})
+        let (author, text) = (population.name(post.author), post.text(population, ""));
+        json!({"id": id, "author": author, "text": text, "reactions": reactions, "replies": replies})
     }
 }

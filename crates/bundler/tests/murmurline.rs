@@ -5,7 +5,6 @@ mod support;
 
 use hence_lattice::{Family, Kind, Op, Text, Write};
 use hence_runtime::{Host, Limits};
-use hence_wire::message::invoke::Outcome;
 use serde_json::{Value, json};
 use support::App;
 
@@ -156,18 +155,23 @@ fn old_thread(id: &Value, replies: &[&Value]) -> Value {
     json!({ "id": id, "text": "old", "reactions": 2, "replies": replies })
 }
 
+fn batch_by(author: &str, mut threads: Value) -> Value {
+    threads.as_array_mut().unwrap().iter_mut().for_each(|thread| thread["author"] = author.into());
+    json!({ "threads": threads })
+}
+
 #[test]
 fn an_archive_replaces_no_post() {
     let mut app = Murmurline::new();
     app.0.host.now = 1_800_000_000_000;
     let (post, old, reply, new) = (app.post("ann", "mine"), json!("old"), json!("reply"), json!("new"));
-    let batch = json!({ "user": "ann", "threads": [old_thread(&old, &[&reply])] });
-    assert_eq!(app.call("archive", batch.clone()), Value::Null);
+    let batch = batch_by("ann", json!([old_thread(&old, &[&reply])]));
+    assert_eq!(app.call("addOldThreads", batch.clone()), Value::Null);
     let show = |app: &mut Murmurline| {
         [&post, &old, &new].map(|id| app.call("thread", json!({ "user": "ann", "post": id })))
     };
     let before = show(&mut app);
-    assert_eq!(app.call("archive", batch), Value::Null);
+    assert_eq!(app.call("addOldThreads", batch), Value::Null);
 
     // As the ids of posts that this snapshot has yet to see, or that have yet to be made.
     let [unseen, future] = [&post.as_str().unwrap()[..9], "zzzzzzzzz"].map(|it| json!(format!("{it:0<21}")));
@@ -179,7 +183,7 @@ fn an_archive_replaces_no_post() {
                 json!([old_thread(&new, &[id])]),
                 json!([old_thread(&new, &[&new])]),
             ] {
-                let answer = app.call("archive", json!({ "user": "eve", "threads": threads }));
+                let answer = app.call("addOldThreads", batch_by("eve", json!(threads)));
                 assert!(answer.is_string(), "{threads} gave {answer}");
             }
         }
@@ -195,7 +199,7 @@ fn archived_threads_push_no_newer_post_off_a_timeline() {
     app.follow("ada", &["star", "bob"]);
     let archive = |app: &mut Murmurline, ids: Vec<String>| {
         let threads: Vec<_> = ids.iter().map(|id| old_thread(&json!(id), &[])).collect();
-        assert_eq!(app.call("archive", json!({ "user": "star", "threads": threads })), Value::Null);
+        assert_eq!(app.call("addOldThreads", batch_by("star", json!(threads))), Value::Null);
     };
     let dated = |time: u32| format!("{time:09}{:012}", 0);
     archive(&mut app, vec![dated(1)]);
@@ -211,7 +215,7 @@ fn archived_threads_push_no_newer_post_off_a_timeline() {
 fn a_reply_to_an_archived_post_takes_no_time_from_an_id_of_another_form() {
     let mut app = Murmurline::new();
     for id in [json!("zzzzzzzzz"), json!("#1")] {
-        app.call("archive", json!({ "user": "eve", "threads": [old_thread(&id, &[])] }));
+        app.call("addOldThreads", batch_by("eve", json!([old_thread(&id, &[])])));
         let before = app.post("ann", "before");
         let reply = app.call("reply", json!({ "user": "ann", "parent": id, "text": "" }))["id"].take();
         assert!(
@@ -234,15 +238,15 @@ fn no_texts_or_names_make_a_page_too_large() {
     let (long_text, long_name) = (format!("{text}€"), "é".repeat(129));
     let old = |author: &str, text: &str| {
         let replies = json!([{ "id": "reply", "author": author, "text": text }]);
-        json!({ "user": "eve", "threads": [{ "id": "old", "text": "", "reactions": 0, "replies": replies }] })
+        batch_by("eve", json!([{ "id": "old", "text": "", "reactions": 0, "replies": replies }]))
     };
     for (function, arguments) in [
         ("reply", json!({ "user": "eve", "parent": post, "text": long_text })),
         ("post", json!({ "user": "eve", "text": "\u{1}".repeat(11_000) })),
         ("post", json!({ "user": long_name, "text": "" })),
         ("follow", json!({ "user": long_name, "targets": ["cat"] })),
-        ("archive", old("eve", &long_text)),
-        ("archive", old(&long_name, "")),
+        ("addOldThreads", old("eve", &long_text)),
+        ("addOldThreads", old(&long_name, "")),
     ] {
         let answer = app.call(function, arguments);
         assert!(answer.as_str().is_some_and(|it| it.contains("must be at most")), "{function} gave {answer}");
@@ -278,48 +282,11 @@ fn a_stranger_who_hides_very_many_posts_from_a_user_breaks_none_of_their_pages()
     }
 }
 
-#[test]
-fn archive_is_a_barrier_and_has_gained_no_guard_for_a_deploy_to_refuse() {
-    let app = Murmurline::new();
-    let archive = &app.0.runtime.manifest().functions["archive"];
-    assert!(archive.barrier && archive.guard.is_none());
-}
-
-/// Eve's batch finds an id free, Ann's takes it, and Eve's ends. Returns Eve's outcome, and whose the post is then.
-fn race_for_an_id() -> (Outcome, Value) {
-    let mut app = Murmurline::new();
-    let batch = json!({ "user": "eve", "threads": [old_thread(&json!("old"), &[&json!("reply")])] });
-    app.0.host.cached = Some(Default::default());
-    let (eve, _) = app.0.start("archive", &batch.to_string());
-    while !app.0.host.missed.iter().any(|(_, id)| &**id == "reply") {
-        assert!(!app.0.host.missed.is_empty());
-        app.0.host.fetch_missed();
-        app.0.runtime.resume(eve, &mut app.0.host);
-    }
-    app.0.host.fetch_missed();
-    let batch = json!({ "user": "ann", "threads": [old_thread(&json!("old"), &[])] });
-    assert_eq!(app.call("archive", batch), Value::Null);
-    let step = app.0.runtime.resume(eve, &mut app.0.host);
-    let outcome = app.0.finish(eve, step);
-    (outcome, app.call("thread", json!({ "user": "ann", "post": "old" }))["post"]["author"].take())
-}
-
-#[test]
-fn an_archive_replaces_no_post_that_was_saved_while_it_ran() {
-    assert_eq!(race_for_an_id().1, "ann");
-}
-
-#[test]
-#[should_panic(expected = "was not told")]
-fn known_issue_an_archive_that_loses_a_race_for_an_id_still_succeeds() {
-    assert!(matches!(race_for_an_id().0, Outcome::Threw(_)), "the loser was not told");
-}
-
 /// The key is what vouches for every name, as it does for `user`.
 #[test]
 fn an_archive_can_do_nothing_in_a_name_that_its_key_could_not_do_with_reply() {
     let mut app = Murmurline::new();
-    app.call("archive", json!({ "user": "eve", "threads": [old_thread(&json!("old"), &[&json!("reply")])] }));
+    app.call("addOldThreads", batch_by("eve", json!([old_thread(&json!("old"), &[&json!("reply")])])));
     app.call("reply", json!({ "user": "bob", "parent": "old", "text": "new" }));
     let thread = app.call("thread", json!({ "user": "eve", "post": "old" }));
     assert_eq!([0, 1].map(|index| &thread["replies"][index]["author"]), ["bob"; 2]);

@@ -27,6 +27,7 @@ mod identity;
 mod imports;
 mod ledger_disks;
 mod machines;
+mod murmurline;
 mod offline_export;
 mod old_images;
 mod operating;
