@@ -53,3 +53,6 @@ Valgrind, on the audited tests, found one more: the rehearsal read past the end 
 Two guesses were wrong: a private field cannot be added to a frozen value that calls share, and the variables of a suspended generator are sealed with the rest.
 
 `hence dev` ran each recalled memo again to report a difference. Nothing could make one any more, so that went too.
+
+After those fixes, `scripts/test262` ran 39,375 scripts with AddressSanitizer. 38,904 pass, with no seal and with one. With a seal before each statement, 2,855 meet a refusal,
+and there is no stray write and no crash. On 3 cores it takes 8 minutes, or 21 with the sanitizer.

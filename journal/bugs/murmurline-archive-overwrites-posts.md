@@ -46,4 +46,4 @@ and the earlier Murmurline was refused afterwards. The speed would be a cost to 
 A copy of the app that is new, or can spare `archive` for two hours, may add that guard.
 
 **The end of it.** A wrong 200 is worse than a renamed function that only loads data. So `archive` is retired, which any running cluster allows, and `addOldThreads` has the guard.
-It takes many authors' threads in one batch, so that one guard does not bound a load at one user a commit. `of_batches_that_race_for_an_id_only_one_succeeds` races them on a real cluster.
+It takes many authors' threads in one batch, so that one guard does not bound a load at one user a commit: 27,000 posts of 3,000 users took 2.6 s, against 2.4 with `archive` (one run each, a debug build on 3 cores). `of_batches_that_race_for_an_id_only_one_succeeds` races them on a real cluster.

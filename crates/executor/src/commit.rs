@@ -14,20 +14,15 @@ use hence_wire::flow::{Resource, Wait};
 use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
 use hence_wire::message::invoke::{Answer, Invoke, Outcome, Refusal};
 use hence_wire::message::span::Activity;
-use hence_wire::{Address, Io, Moment, Peer, Table, codec};
+use hence_wire::{Io, Moment, Peer};
 
 use crate::job::{JobId, RootKind, Stage};
 use crate::old_tokens;
+use crate::submission::Submission;
 use crate::{Executor, claim};
 
-const SOON: Duration = Duration::from_millis(10);
-/// An attempt goes to a new leader at once. This is only for one lost without a sign.
-const UNANSWERED: Duration = Duration::from_secs(1);
 /// By then it is likelier that this executor is cut off than that the ledger is down.
 const GIVE_UP: Duration = Duration::from_secs(4);
-/// A detour that has worked is taken at once for this long. A guarded mutation that waited for the
-/// leader before every attempt would lose each time to those that can reach it.
-const DETOUR_STANDS: Duration = Duration::from_secs(2);
 /// Attempts wait here and not on a link, which would be dropped with all of them if it held much more.
 const MAX_LINK_BACKLOG: usize = 48 << 20;
 /// An attempt needs this many times its size to be free there, so that large ones leave room for smaller ones.
@@ -36,9 +31,6 @@ const LINK_HEADROOM: usize = 4;
 const SHORT_BACKLOG: usize = 1 << 20;
 /// A call whose attempt has found no room for this long goes back to its gateway's queue.
 const MAX_WAIT_FOR_ROOM: Duration = Duration::from_secs(1);
-
-/// By leader, the backup through which it was last reached, and until when to go that way.
-pub type Detours = Table<Address, (Address, Moment)>;
 
 impl Executor {
     pub(crate) fn commit(&mut self, id: JobId, outcome: Outcome, writes: Vec<Write>, io: &mut dyn Io) {
@@ -74,22 +66,20 @@ impl Executor {
     }
 
     fn begin_attempt(&mut self, id: JobId, attempt: Attempt, io: &mut dyn Io) {
-        let (now, attempt) = (io.now(), Arc::new(attempt));
+        let now = io.now();
         // A new name for each attempt, so that a late verdict on an earlier one is not taken for its.
         let renamed = self.work.new_id();
         let Some(mut job) = self.work.jobs.remove(&id) else { return };
         if let Some(trace) = &mut job.trace {
             trace.open(renamed, None, Activity::Append { writes: attempt.writes.len() }, now);
         }
-        let bytes = codec::size(&attempt);
-        job.stage = Stage::Committing { attempt, bytes, leader: None, sent_to: None, sent: now, again: now };
+        job.stage = Stage::Committing(Submission::new(attempt, now));
         job.since = now;
         self.work.jobs.insert(renamed, job);
         self.submit(renamed, io);
     }
 
-    /// Sends a job's attempt, if it is due or its ledger has a new leader. After no answer it goes by
-    /// way of the next member, in case only the path to the leader is cut.
+    /// Sends a job's attempt, if it is due and there is room.
     pub(crate) fn submit(&mut self, id: JobId, io: &mut dyn Io) {
         let now = io.now();
         let unjudged = self.bytes_ahead(id).unwrap_or(0);
@@ -97,30 +87,16 @@ impl Executor {
         if now.since(job.since) > GIVE_UP {
             return self.refuse(id, Refusal::Unavailable, io);
         }
-        let Stage::Committing { attempt, bytes, leader, sent_to, sent, again } = &mut job.stage else {
-            return;
-        };
+        let Stage::Committing(submission) = &mut job.stage else { return };
         let Some(directory) = self.link.directory() else { return };
-        let ledger = claim::ledger(attempt, directory.ledgers.len());
+        let ledger = claim::ledger(&submission.attempt, directory.ledgers.len());
         let members = &directory.ledgers[usize::from(ledger)];
-        let Some(&first) = members.first() else { return };
-        let same_leader = *leader == Some(first);
-        if (same_leader || leader.is_none()) && now < *again {
-            return;
-        }
-        let mut after_the_silent = members.iter().skip_while(|&&member| Some(member) != *sent_to).skip(1);
-        let attempt = attempt.clone();
-        self.detours.retain(|_, (_, until)| now < *until);
-        let known =
-            self.detours.get(&first).map(|(backup, _)| backup).filter(|backup| members.contains(backup));
-        let (to, message) = match if same_leader { after_the_silent.next() } else { known } {
-            Some(&backup) => (backup, Append::Detour { id, ledger, attempt }),
-            None => (first, Append::Submit { id, ledger, attempt }),
-        };
+        let Some(to) = submission.next_hop(members, &mut self.detours, now) else { return };
+        let leader = members[0];
         let backlog = io.backlog(Peer::At(to)).max(unjudged);
-        if backlog > SHORT_BACKLOG && backlog + LINK_HEADROOM * *bytes > MAX_LINK_BACKLOG {
-            if leader.is_none() {
-                let wait = Wait { node: first, resource: Resource::Commits, time: now.since(job.since) };
+        if backlog > SHORT_BACKLOG && backlog + LINK_HEADROOM * submission.bytes > MAX_LINK_BACKLOG {
+            if submission.leader().is_none() {
+                let wait = Wait { node: leader, resource: Resource::Commits, time: now.since(job.since) };
                 job.run.waited(Some(wait));
                 if wait.time > MAX_WAIT_FOR_ROOM {
                     self.refuse(id, Refusal::Overloaded(wait.cause()), io);
@@ -128,36 +104,37 @@ impl Executor {
             }
             return;
         }
+        let attempt = submission.attempt.clone();
+        let message = match to == leader {
+            true => Append::Submit { id, ledger, attempt },
+            false => Append::Detour { id, ledger, attempt },
+        };
         io.send(Peer::At(to), message.into());
-        job.has_resent |= leader.replace(first).is_some();
-        *sent_to = Some(to);
-        *sent = now;
-        *again = now + UNANSWERED.min(directory.settings.request_limit / 3);
+        job.has_resent |= submission.leader().is_some();
+        submission.sent(leader, to, directory.settings.request_limit, now);
     }
 
     /// For a large attempt that has yet to be sent, the size of those that its ledger has not judged. A leader takes all
     /// from its links at once, so they do not show its queue.
     fn bytes_ahead(&self, id: JobId) -> Option<usize> {
-        let Stage::Committing { attempt, bytes: SHORT_BACKLOG.., leader: None, .. } =
-            &self.work.jobs.get(&id)?.stage
-        else {
-            return None;
-        };
+        let own = self
+            .work
+            .jobs
+            .get(&id)?
+            .submission()
+            .filter(|it| it.bytes >= SHORT_BACKLOG && it.leader().is_none())?;
         let ledgers = &self.link.directory()?.ledgers;
-        let own_leader = *ledgers[usize::from(claim::ledger(attempt, ledgers.len()))].first()?;
-        let sizes = self.work.jobs.values().filter_map(|job| match job.stage {
-            Stage::Committing { bytes, leader, .. } if leader == Some(own_leader) => Some(bytes),
-            _ => None,
-        });
-        Some(sizes.sum())
+        let leader = *ledgers[usize::from(claim::ledger(&own.attempt, ledgers.len()))].first()?;
+        let all = self.work.jobs.values().filter_map(|job| job.submission());
+        Some(all.filter(|it| it.leader() == Some(leader)).map(|it| it.bytes).sum())
     }
 
     pub(crate) fn lost_leader(&mut self, peer: Peer, now: Moment) {
         for job in self.work.jobs.values_mut() {
-            if let Stage::Committing { sent_to, again, .. } = &mut job.stage
-                && sent_to.map(Peer::At) == Some(peer)
+            if let Stage::Committing(submission) = &mut job.stage
+                && submission.awaits(peer)
             {
-                *again = now + SOON;
+                submission.retry_soon(now);
             }
         }
     }
@@ -171,18 +148,19 @@ impl Executor {
         io: &mut dyn Io,
     ) {
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
-        let Stage::Committing { attempt, leader, sent_to, sent, again, .. } = &mut job.stage else { return };
-        if let (Some(leader), Peer::At(member)) = (*leader, from)
+        let Stage::Committing(submission) = &mut job.stage else { return };
+        let attempt = &submission.attempt;
+        if let (Some(leader), Peer::At(member)) = (submission.leader(), from)
             && member != leader
             && !matches!(verdict, Verdict::NotNow)
         {
-            self.detours.entry(leader).or_insert((member, io.now() + DETOUR_STANDS));
+            self.detours.worked(leader, member, io.now());
         }
         if let Some(trace) = &mut job.trace {
             trace.close(id, io.now());
         }
         if let (Peer::At(node), Verdict::Saved(_)) = (from, &verdict) {
-            let time = io.now().since(*sent).saturating_sub(commit_time);
+            let time = io.now().since(submission.last_sent).saturating_sub(commit_time);
             job.run.waited(Some(Wait { node, resource: Resource::Commits, time }));
         }
         let (outcome, token, barrier) = match verdict {
@@ -206,10 +184,11 @@ impl Executor {
                 job.stage = Stage::Running;
                 return self.commit(id, outcome, writes, io);
             }
-            Verdict::NotNow => return (*sent_to, *again) = (None, io.now() + SOON),
-            // The ledger is up and in reach, so there is no cause to give up. That copy is as if never sent (rule 87).
+            Verdict::NotNow => return submission.put_off(io.now()),
+            // The ledger is up and in reach, so there is no cause to give up.
             Verdict::GuardKept => {
-                return (*leader, *sent_to, *again, job.since) = (None, None, io.now() + SOON, io.now());
+                job.since = io.now();
+                return submission.turned_down(io.now());
             }
             Verdict::Held => return self.refuse(id, Refusal::Unavailable, io),
             Verdict::KeyReused | Verdict::NoReceipt => {

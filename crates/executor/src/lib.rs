@@ -39,6 +39,7 @@ mod reruns;
 mod run_queue;
 mod slow_lane;
 mod steps;
+mod submission;
 mod trace;
 mod turns;
 mod write_log;

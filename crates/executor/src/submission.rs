@@ -1,0 +1,106 @@
+//! When to send an attempt to its ledger, and by way of which member.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hence_wire::message::append::Attempt;
+use hence_wire::{Address, Moment, Peer, Table, codec};
+
+const SOON: Duration = Duration::from_millis(10);
+/// An attempt goes to a new leader at once. This is only for one lost without a sign.
+const UNANSWERED: Duration = Duration::from_secs(1);
+/// A detour that has worked is taken at once for this long. A guarded mutation that waited for the
+/// leader before every attempt would lose each time to those that can reach it.
+const DETOUR_STANDS: Duration = Duration::from_secs(2);
+
+pub struct Submission {
+    pub attempt: Arc<Attempt>,
+    /// Its size in a message.
+    pub bytes: usize,
+    pub last_sent: Moment,
+    state: State,
+    next_try: Moment,
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    /// No copy is out, or the last is known to have come to nothing.
+    Unsent,
+    /// The member owes an answer.
+    Awaiting { leader: Address, member: Address },
+    /// No answer will come, though the copy may be saved.
+    Unanswered { leader: Address },
+}
+
+impl Submission {
+    pub fn new(attempt: Attempt, now: Moment) -> Submission {
+        let bytes = codec::size(&attempt);
+        Submission { attempt: Arc::new(attempt), bytes, last_sent: now, state: State::Unsent, next_try: now }
+    }
+
+    /// Who led when it was last sent, if that copy may yet be saved.
+    pub fn leader(&self) -> Option<Address> {
+        match self.state {
+            State::Unsent => None,
+            State::Awaiting { leader, .. } | State::Unanswered { leader } => Some(leader),
+        }
+    }
+
+    /// The member to send it to, if it is due or its ledger has a new leader, who is the first of `members`. After no
+    /// answer it goes by way of the next member, in case only the path to the leader is cut.
+    pub fn next_hop(&self, members: &[Address], detours: &mut Detours, now: Moment) -> Option<Address> {
+        let first = *members.first()?;
+        if now < self.next_try && self.leader().is_none_or(|leader| leader == first) {
+            return None;
+        }
+        let backup = match self.state {
+            State::Awaiting { leader, member } if leader == first => {
+                members.iter().copied().skip_while(|&it| it != member).nth(1)
+            }
+            State::Unanswered { leader } if leader == first => None,
+            _ => detours.to(first, now).filter(|backup| members.contains(backup)),
+        };
+        Some(backup.unwrap_or(first))
+    }
+
+    pub fn sent(&mut self, leader: Address, member: Address, request_limit: Duration, now: Moment) {
+        self.state = State::Awaiting { leader, member };
+        self.last_sent = now;
+        self.next_try = now + UNANSWERED.min(request_limit / 3);
+    }
+
+    pub fn awaits(&self, peer: Peer) -> bool {
+        matches!(self.state, State::Awaiting { member, .. } if Peer::At(member) == peer)
+    }
+
+    pub fn retry_soon(&mut self, now: Moment) {
+        self.next_try = now + SOON;
+    }
+
+    /// The member could not judge it.
+    pub fn put_off(&mut self, now: Moment) {
+        self.state = self.leader().map_or(State::Unsent, |leader| State::Unanswered { leader });
+        self.retry_soon(now);
+    }
+
+    /// The leader has turned that copy down, so it is as if never sent.
+    pub fn turned_down(&mut self, now: Moment) {
+        self.state = State::Unsent;
+        self.retry_soon(now);
+    }
+}
+
+/// By leader, the backup through which it was last reached, and until when to go that way.
+#[derive(Default)]
+pub struct Detours(Table<Address, (Address, Moment)>);
+
+impl Detours {
+    fn to(&mut self, leader: Address, now: Moment) -> Option<Address> {
+        self.0.retain(|_, (_, until)| now < *until);
+        self.0.get(&leader).map(|&(backup, _)| backup)
+    }
+
+    pub fn worked(&mut self, leader: Address, backup: Address, now: Moment) {
+        self.0.entry(leader).or_insert((backup, now + DETOUR_STANDS));
+    }
+}
