@@ -10,3 +10,4 @@ revoked proxy, the error of a buffer's `transfer`, `DOMException` as an error, a
 The others are new features, wording, leaks when memory has run out, or need workers or parts of the C API that Hence does not use.
 
 For patterns, upstream adds two instructions. Here the matcher merges states that differ only by one character, which needs three edits. 6 MB of text had broken the limit of 128 MiB.
+45,000 random patterns, on five texts each, matched exactly as they did before.
