@@ -9,6 +9,7 @@ use hence_causal::{LedgerId, Time};
 use hence_lattice::Record;
 use hence_lattice::spans::Spans;
 use hence_wire::map::{CodeId, Map};
+use hence_wire::message::archive::Held;
 use hence_wire::message::invoke::Bundle;
 use hence_wire::message::replicate::{Entry, Horizon, Receipt, Stretch};
 use itertools::Itertools;
@@ -92,6 +93,12 @@ impl Plan {
         });
         let records = merged.flatten_ok().map(|entry| Ok(entry??.record));
         records.filter_ok(|record| !record.writes.is_empty())
+    }
+
+    /// How the copy of a ledger's log ends. The cut must be the end of a commit, as the backup's head is.
+    pub fn held(&self, ledger: LedgerId) -> Held {
+        assert_eq!(self.cut, self.commit.end.time, "a commit says only how its own log ends");
+        self.commit.ledgers[usize::from(ledger)].held(self.cut)
     }
 
     /// What a restored ledger need not hold: any record, and the receipts that had had their life.

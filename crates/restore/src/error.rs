@@ -1,5 +1,6 @@
 //! Why a restore or a repair stops.
 
+use hence_causal::LedgerId;
 use hence_store::rebuild::Fault;
 
 /// The result of a step of a restore or a repair.
@@ -18,6 +19,12 @@ pub enum Error {
     Unreplayable,
     #[error("it is the backup of another cluster")]
     OtherCluster,
+    #[error(
+        "ledger {0} does not go on from the backup's log, as after its disks have gone back in time; restore the backup instead"
+    )]
+    OtherHistory(LedgerId),
+    #[error("ledger {0} has no leader that has come as far as the backup; see `hence status`")]
+    NoLeader(LedgerId),
     #[error("the ledgers no longer have the writes that came after the backup's end")]
     Trimmed,
 }

@@ -25,6 +25,6 @@ mod supply;
 pub use error::{Error, Result};
 pub use first_map::first_map;
 pub use receipts::check_receipts;
-pub use repair::plan_repair;
+pub use repair::{LogMatch, plan_repair};
 pub use rows::rebuild_rows;
 pub use supply::{Progress, Supply};

@@ -8,6 +8,7 @@ use hence_lattice::Span;
 use hence_lattice::spans::Spans;
 use hence_wire::Dates;
 use hence_wire::map::{CodeId, Map};
+use hence_wire::message::archive::Held;
 use hence_wire::message::invoke::Bundle;
 use hence_wire::message::replicate::{Horizon, Stretch};
 use serde::{Deserialize, Serialize};
@@ -155,6 +156,12 @@ impl LedgerPart {
         let dates = self.forgotten_dates.iter().map(|&(after, through)| Stretch { after, through });
         let dates = Dates::covering(dates, Duration::ZERO, Time::ZERO);
         Horizon { trimmed: Time::ZERO, forgotten: self.forgotten, dates }
+    }
+
+    /// How the copy of the ledger's log ends, if the commit ends at `end`.
+    pub fn held(&self, end: Time) -> Held {
+        let last = self.last_entry.unwrap_or(self.forgotten.min(end));
+        Held { last, is_entry: self.last_entry.is_some(), matched_by: None }
     }
 }
 

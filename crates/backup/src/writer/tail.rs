@@ -63,13 +63,7 @@ impl Tail {
 
     /// Goes on from a ledger's part in a commit that ends at `position`.
     pub fn resuming(self, part: &LedgerPart, position: Time) -> Tail {
-        let last = part.last_entry.unwrap_or(part.forgotten.min(position));
-        Tail {
-            position,
-            horizon: part.horizon(),
-            held: Held { last, is_entry: part.last_entry.is_some(), matched_by: None },
-            ..self
-        }
+        Tail { position, horizon: part.horizon(), held: part.held(position), ..self }
     }
 
     /// Asks for more, up to `limit`, if that is due. A commit that waits for it makes it `urgent`.

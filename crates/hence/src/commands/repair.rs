@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use hence_lattice::Span;
 use hence_lattice::spans::Spans;
-use hence_restore::Supply;
+use hence_restore::{LogMatch, Supply};
 
 use super::rebuilt::{Scratch, open_backup};
 use crate::cluster::Cluster;
@@ -35,6 +35,7 @@ pub fn from_backup(cluster: &Cluster, lost: &Spans, options: &Options) -> Result
         .context("no backup is running; if there is an earlier one, name its folder with --from")?;
     let repair = || {
         let plan = hence_restore::plan_repair(&open_backup(&to)?, &map, lost)?;
+        cluster.run(LogMatch::new(map.clone(), &plan), LogMatch::outcome)??;
         options.scratch.rebuild(&cluster.dir, &plan)?.supply(
             cluster,
             |donor| Supply::repair(map.clone(), donor),

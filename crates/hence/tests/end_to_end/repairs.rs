@@ -5,7 +5,9 @@ use std::path::Path;
 
 use serde_json::json;
 
-use crate::harness::{Client, Cluster, Tallies, fails};
+use crate::harness::{Client, Cluster, Tallies, eventually, fails};
+use crate::identity::copy;
+use crate::machines::Foreground;
 use crate::restores::{read_every_kind, write_every_kind};
 use crate::store_files::{flip, lose_victim, store_folders, wait_until_committed, wait_until_trimmed};
 
@@ -68,4 +70,46 @@ fn a_backup_that_cannot_give_every_write_is_refused() {
     other.back_up();
     assert!(refusal(&other).contains("the backup of another cluster"));
     assert_eq!(cluster.run("storage lost victim"), "victim");
+}
+
+#[test]
+fn a_backup_of_a_history_that_the_cluster_has_lost_is_refused() {
+    let (cluster, mut client) = Cluster::serving_with(BRISK);
+    cluster.back_up();
+    put_trimmed_victim(&cluster, &mut client);
+    let (image, folders) = (cluster.scratch.path().join("image"), store_folders(&cluster));
+    cluster.run("down");
+    copy(&cluster.dir(), &image);
+    cluster.up("");
+    client.write(json!([["counter.add", "victim", 1]]));
+    cluster.wait_until_backed_up();
+
+    cluster.run("down");
+    fs::remove_dir_all(cluster.dir()).unwrap();
+    fs::rename(image, cluster.dir()).unwrap();
+    folders.iter().for_each(|folder| assert!(flip(folder, "value of victim") > 0));
+    cluster.up("");
+    eventually("it is missed", || (cluster.run("storage lost victim") == "victim").then_some(()));
+    assert!(cluster.refuses("storage recover").contains("does not go on from the backup's log"));
+}
+
+#[test]
+fn rows_that_are_lost_before_an_import_has_been_backed_up_are_refused_by_name() {
+    let (cluster, mut client) = Cluster::serving_with(BRISK);
+    client.write(json!([["register.put", "victim", "what the import replaces"]]));
+    cluster.back_up();
+    cluster.run("backup stop");
+    let line = json!({"family": "register", "id": "victim", "value": format!("value of victim{}", ".".repeat(1500))});
+    fs::write(cluster.scratch.path().join("lines"), line.to_string()).unwrap();
+    cluster.run("import contract lines");
+    lose_victim(&cluster, |folder| assert!(flip(folder, "value of victim") > 0));
+    // It never has an image of everything again, so this does not return.
+    let log = cluster.scratch.path().join("backup.log");
+    let _resumed = Foreground::start(cluster.command("backup start").arg(cluster.backup_folder()), &log);
+
+    let lost = cluster.run("storage lost");
+    eventually("the refusal names the span", || {
+        let refusal = fails(cluster.command("storage recover").arg("--from").arg(cluster.backup_folder()));
+        (refusal.contains("nothing was repaired") && refusal.contains(&lost)).then_some(())
+    });
 }

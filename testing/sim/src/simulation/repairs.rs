@@ -2,11 +2,14 @@
 //!
 //! Nothing is excused: every checker judges the run as if the rows had only been out of reach for a while.
 
+use std::time::Duration;
+
 use hence_backup::Backup;
 use hence_lattice::spans::Spans;
-use hence_restore::Supply;
+use hence_restore::{LogMatch, Supply};
 use hence_store::Lost;
 use hence_store::rebuild::Donor;
+use hence_wire::Machine;
 use hence_wire::map::Role;
 
 use super::imports::Importing;
@@ -80,7 +83,7 @@ impl Simulation {
 
     /// Does what `hence storage recover` does, but is killed after `timeout`. It does not wait for stores to read their
     /// disks again, as a repair of rows that are not lost after all must do no harm.
-    fn repair_from(&mut self, backup: &Backup, timeout: std::time::Duration) -> Result<(), String> {
+    fn repair_from(&mut self, backup: &Backup, timeout: Duration) -> Result<(), String> {
         let status = self.status()?;
         let lost = Spans::from_iter(Lost::of(&status).spans());
         if lost.is_empty() {
@@ -88,24 +91,30 @@ impl Simulation {
         }
         self.cluster.world.note(format_args!("the operator repairs {lost:?}"));
         let plan = hence_restore::plan_repair(backup, &status.map, &lost).map_err(|it| it.to_string())?;
+        let deadline = self.now() + timeout;
+        self.run_command(LogMatch::new(status.map.clone(), &plan), LogMatch::outcome, deadline)?;
         let donor = Donor::simulated(rebuild(&plan).map_err(|it| it.to_string())?, plan.cut);
-        let (host, deadline) = (self.cluster.world.add_host("repair"), self.now() + timeout);
-        self.cluster.world.start(host, host.address(1), Supply::repair(status.map, donor));
-        let mut outcome = None;
-        while outcome.is_none() && self.now() < deadline {
-            self.wait(LOOK_EVERY);
-            outcome = self
-                .cluster
-                .world
-                .drive(host.address(1), |supply: &mut Supply, _| supply.outcome())
-                .flatten();
-        }
-        self.cluster.world.kill(host);
-        let repaired = outcome.ok_or("the repair does not end")?.map_err(|it| it.to_string())?;
+        let repaired = self.run_command(Supply::repair(status.map, donor), Supply::outcome, deadline)?;
         if repaired == lost {
             Ok(())
         } else {
             Err(format!("{:?} cannot be repaired", lost.difference(&repaired)))
         }
+    }
+
+    fn run_command<M: Machine + 'static, T>(
+        &mut self,
+        command: M,
+        outcome: fn(&mut M) -> Option<hence_restore::Result<T>>,
+        deadline: Duration,
+    ) -> Result<T, String> {
+        let (host, mut end) = (self.cluster.world.add_host("repair"), None);
+        self.cluster.world.start(host, host.address(1), command);
+        while end.is_none() && self.now() < deadline {
+            self.wait(LOOK_EVERY);
+            end = self.cluster.world.drive(host.address(1), |command, _| outcome(command)).flatten();
+        }
+        self.cluster.world.kill(host);
+        end.ok_or("the repair does not end")?.map_err(|it| it.to_string())
     }
 }
