@@ -25,8 +25,8 @@ const REGISTRY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Makes a new cluster from a backup, with its apps, keys and data
 ///
-/// It is on this machine, unless --dir is a folder that `hence init` has made. In that case start `hence etcd`, run
-/// this, and start `hence join` on every machine once it says so. If it is interrupted, run it again.
+/// It is on this machine, unless --dir is a folder that `hence init --for-restore` has made. Its machines may then be
+/// started before or after this. If it is interrupted, run it again.
 #[derive(clap::Args)]
 pub struct Restore {
     /// The folder that `hence backup start` was given
@@ -48,7 +48,7 @@ impl Restore {
         if cluster.description.local.is_some() {
             return self.up.run_with(dir, |cluster, started| fill(cluster, plan, rows, || started.check()));
         }
-        eprintln!("Start `hence join` on every machine now.");
+        eprintln!("The rows are ready, and are sent once the machines have joined");
         wait("Waiting for a controller", Duration::MAX, || {
             Ok(cluster.status().err().map(|it| it.to_string()))
         })?;
@@ -112,10 +112,7 @@ impl Restore {
         let map = hence_restore::first_map(empty, plan, &rows.rows, restoring);
         let registry = cluster.registry()?;
         code.iter().try_for_each(|(id, bundle)| registry.put_code(*id, bundle))?;
-        ensure!(
-            registry.create(&map)?,
-            "a controller has founded an empty cluster meanwhile: begin again with `hence init`"
-        );
+        ensure!(registry.create(&map)?, "another restore has founded the cluster meanwhile");
         cluster.remember(&map);
         cluster.save()?;
         Ok((cluster, rows))

@@ -54,11 +54,15 @@ pub fn host(machine: usize) -> String {
 
 impl Fleet {
     pub fn init(scheme: &str, members: usize) -> Fleet {
+        Fleet::init_with(scheme, members, "--ledgers 2")
+    }
+
+    pub fn init_with(scheme: &str, members: usize, options: &str) -> Fleet {
         hence_net::tls::install_provider();
         let cluster = Cluster::unstarted();
         let etcd_port = cluster.ports.first + 90;
         let members: Vec<_> = (0..members).map(|machine| format!("{}:{etcd_port}", host(machine))).collect();
-        cluster.run(&format!("init --ledgers 2 --registry {scheme}://{}", members.join(",")));
+        cluster.run(&format!("init {options} --registry {scheme}://{}", members.join(",")));
         Fleet { cluster, etcd_port }
     }
 

@@ -223,7 +223,7 @@ fn an_interrupted_restore_serves_nothing_and_goes_on_when_it_is_run_again() {
 #[test]
 fn a_cluster_on_many_machines_is_restored_though_one_is_wiped_meanwhile() {
     let (old, client, expected) = destroyed();
-    let fleet = Fleet::init("etcds", 1);
+    let fleet = Fleet::init_with("etcds", 1, "--for-restore");
     let _etcd = fleet.start("etcd", 0);
     let restore = |options: &str| {
         let mut command = fleet.cluster.command(&format!("restore {options}"));
@@ -231,11 +231,10 @@ fn a_cluster_on_many_machines_is_restored_though_one_is_wiped_meanwhile() {
         command
     };
     assert!(fails(&mut restore("")).contains("--storage"));
-    let log = fleet.cluster.scratch.path().join("restore.log");
-    let has_said =
-        |words: &str| eventually(words, || fs::read_to_string(&log).unwrap().contains(words).then_some(()));
-    let _command = Foreground::start(&mut restore("--storage 4"), &log);
-    has_said("Start `hence join`");
+    let log = |name: &str| fleet.cluster.scratch.path().join(name);
+    let has_said = |name, words: &str| {
+        eventually(words, || fs::read_to_string(log(name)).unwrap().contains(words).then_some(()))
+    };
 
     let port = fleet.cluster.ports.first;
     let join = |machine: usize| {
@@ -243,12 +242,14 @@ fn a_cluster_on_many_machines_is_restored_though_one_is_wiped_meanwhile() {
         fleet.start(&format!("join --zone z{} --port {port} --roles {roles}", machine % 3), machine)
     };
     let (mut nodes, wiped) = (vec![join(0), join(1)], join(3));
+    has_said("join-0.log", "run `hence restore`");
+    let _command = Foreground::start(&mut restore("--storage 4"), &log("restore.log"));
     let data = fleet.cluster.scratch.path().join("join-3");
     eventually("a ledger has begun there", || data.join("ledger/0.epoch").exists().then_some(()));
     drop(wiped);
     fs::remove_dir_all(data).unwrap();
     nodes.extend([join(2), join(3)]);
-    has_said("Restored");
+    has_said("restore.log", "Restored");
     fleet.wait_until_serving(4);
     assert_restored(fleet.cluster.welcome(&client), &expected);
     fleet.cluster.wait_until_whole();
