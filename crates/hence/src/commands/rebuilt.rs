@@ -102,8 +102,8 @@ impl Rebuilt {
             if reported.elapsed() > REPORT_EVERY {
                 reported = Instant::now();
                 let complaints = supply.status().map(|(status, _)| complaints(status)).unwrap_or_default();
-                spinner
-                    .suspend(|| eprintln!("{}", [vec![spinner.message()], complaints].concat().join("\n  ")));
+                let lines = [vec![describe(supply, all)], complaints].concat();
+                spinner.suspend(|| eprintln!("{}", lines.join("\n  ")));
             }
             check()
         };
