@@ -6,6 +6,7 @@ use rustix::process::Signal;
 use super::aimed::*;
 use super::cluster::{MACHINES, Role::*};
 use super::harms::*;
+use super::images::*;
 use super::imports::*;
 use super::lopsided::*;
 use super::losses::*;
@@ -242,6 +243,25 @@ pub const KINDS: &[Kind] = &[
         .loses_disks(),
     fault("wipe two disks of etcd", wipe_etcd_disks),
     fault("outvote etcd with empty disks", outvote_etcd_with_empty_disks).may_stop_service().loses_disks(),
+    fault("return from an image across a cut", return_across_partition)
+        .needs_namespaces()
+        .may_stop_service()
+        .loses_disks()
+        .short(),
+    fault("return from images as cuts shift", return_under_shifting_partitions)
+        .needs_namespaces()
+        .may_stop_service()
+        .loses_disks(),
+    fault("return from an image, one machine off", return_beside_majority).loses_disks(),
+    fault("restart all, two from images", restart_with_two_images).may_stop_service().loses_disks(),
+    fault("restart all but one, one from an image", release_with_an_image).may_stop_service().loses_disks(),
+    fault("take etcd back to images", |nemesis| lose_registry(nemesis, disks::return_to_image, false)),
+    fault("take etcd back to images, restart all", |nemesis| {
+        lose_registry(nemesis, disks::return_to_image, true)
+    })
+    .may_stop_service(),
+    fault("empty etcd", |nemesis| lose_registry(nemesis, disks::wipe, false)),
+    fault("empty etcd, restart all", |nemesis| lose_registry(nemesis, disks::wipe, true)).may_stop_service(),
     fault("replace a cut-off node by name", replace_by_name).needs_namespaces().loses_disks(),
     fault("wipe machines with two nodes each", wipe_machines_with_two_nodes).may_stop_service().loses_disks(),
     fault("recover without a member", recover_without_member).may_stop_service().loses_disks(),

@@ -206,11 +206,15 @@ impl Cluster {
         })
     }
 
-    pub fn other_keys(&self) -> Result<OtherKeys> {
-        let key = self.hence(&["key", APP, "--new"])?;
+    pub fn revoke(&self, key: &str) -> Result<()> {
         let listed = self.hence(&["key", APP, "--list"])?;
         let label = listed.split_whitespace().find(|word| key.starts_with(word)).context("no such label")?;
-        self.hence(&["key", APP, "--revoke", label])?;
+        self.hence(&["key", APP, "--revoke", label]).map(drop)
+    }
+
+    pub fn other_keys(&self) -> Result<OtherKeys> {
+        let key = self.hence(&["key", APP, "--new"])?;
+        self.revoke(&key)?;
         // A gateway is not promised to hear of that at once.
         std::thread::sleep(Duration::from_secs(1));
         Ok(OtherKeys { neighbour_key: Some(self.hence(&["key", NEIGHBOUR])?), revoked_key: Some(key) })
@@ -270,13 +274,21 @@ impl Cluster {
 
     /// Runs it until it succeeds.
     pub fn etcdctl(&self, arguments: &[&str]) -> Result<String> {
-        self.insist(|cluster| {
-            let mut command = Command::new("etcdctl");
-            command.env("ETCDCTL_API", "3").current_dir(cluster.folder.join("cluster/credentials"));
-            command.args(["--cacert", "authority.pem", "--cert", "member.pem", "--key", "member.key"]);
-            command.args(["--endpoints", &cluster.addresses(Role::Etcd).join(",")]).args(arguments);
-            output_of(&mut command)
-        })
+        self.insist(|cluster| cluster.etcdctl_at(&cluster.addresses(Role::Etcd), arguments))
+    }
+
+    /// Fails unless the members of etcd on these machines all answer for a majority.
+    pub fn require_etcd(&self, machines: &[usize]) -> Result<()> {
+        let endpoint = |&machine: &usize| format!("{}:{}", self.network.address(machine), Role::Etcd.port());
+        let health = ["--dial-timeout=1s", "--command-timeout=1s", "endpoint", "health"];
+        self.etcdctl_at(&Vec::from_iter(machines.iter().map(endpoint)), &health).map(drop)
+    }
+
+    fn etcdctl_at(&self, endpoints: &[String], arguments: &[&str]) -> Result<String> {
+        let mut command = Command::new("etcdctl");
+        command.env("ETCDCTL_API", "3").current_dir(self.folder.join("cluster/credentials"));
+        command.args(["--cacert", "authority.pem", "--cert", "member.pem", "--key", "member.key"]);
+        output_of(command.args(["--endpoints", &endpoints.join(",")]).args(arguments))
     }
 
     pub fn start_the_dead(&mut self) -> Result<()> {

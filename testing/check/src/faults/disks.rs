@@ -32,6 +32,22 @@ pub fn restore(folder: &Path) -> Result<()> {
     Ok(fs::rename(backup_of(folder), folder)?)
 }
 
+/// Keeps a copy for [`return_to_image`], in place of any earlier one.
+pub fn make_image(folder: &Path) -> Result<()> {
+    wipe(&image_of(folder))?;
+    mirror(folder, &image_of(folder))
+}
+
+/// Unlike [`restore`] it keeps the folder's inode, as a disk's image does, so nothing shows that the files are old.
+pub fn return_to_image(folder: &Path) -> Result<()> {
+    output_of(Command::new("find").arg(folder).args(["-mindepth", "1", "-delete"]))?;
+    mirror(&image_of(folder), folder)
+}
+
+fn image_of(folder: &Path) -> PathBuf {
+    folder.with_extension("image")
+}
+
 /// Mounts a file system in memory over the folder, with the same contents and little room for more.
 /// The real disk keeps its files, for [`move_back`].
 pub fn move_to_small_disk(folder: &Path) -> Result<()> {

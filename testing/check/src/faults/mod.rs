@@ -7,6 +7,7 @@ mod cluster;
 mod disks;
 mod hardware;
 mod harms;
+mod images;
 pub mod imports;
 mod lopsided;
 mod losses;
@@ -52,6 +53,8 @@ pub struct Nemesis<'a> {
     frozen_executors: Vec<Pid>,
     /// Of the catalog's last import.
     generation: i64,
+    /// A key of the app that no client uses, for a later fault to revoke.
+    spare_key: Option<String>,
 }
 
 impl<'a> Nemesis<'a> {
@@ -65,6 +68,7 @@ impl<'a> Nemesis<'a> {
             victims: vec![],
             frozen_executors: vec![],
             generation: 0,
+            spare_key: None,
         }
     }
 

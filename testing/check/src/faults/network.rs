@@ -93,11 +93,20 @@ impl Network {
     }
 
     fn drop_packets(&self, from: &[usize], to: &[usize], which: &str) -> Result<()> {
+        shell(&format!("nft '{}'", self.rule(from, to, which)))
+    }
+
+    fn rule(&self, from: &[usize], to: &[usize], which: &str) -> String {
         let [from, to] = [from, to]
             .map(|side| side.iter().map(|&machine| self.address(machine)).collect::<Vec<_>>().join(","));
-        shell(&format!(
-            "nft 'add rule ip cuts forward ip saddr {{ {from} }} ip daddr {{ {to} }} {which} drop'"
-        ))
+        format!("add rule ip cuts forward ip saddr {{ {from} }} ip daddr {{ {to} }} {which} drop")
+    }
+
+    /// Cuts `side` off from the rest of the machines, in place of all earlier cuts. No packet passes in between.
+    pub fn split(&self, side: &[usize], machines: usize) -> Result<()> {
+        let rest = Vec::from_iter((0..machines).filter(|machine| !side.contains(machine)));
+        let (out, back) = (self.rule(side, &rest, ""), self.rule(&rest, side, ""));
+        shell(&format!("nft 'flush chain ip cuts forward; {out}; {back}'"))
     }
 
     pub fn heal(&self) -> Result<()> {

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use rustix::process::Signal;
 
 use super::aimed::{kill_node, on_leader};
 use super::cluster::Role::*;
 use super::harms::kill_everything;
+use super::images::voters_by_ledger;
 use super::{Nemesis, disks};
 
 /// The map goes back to before a ledger changed its leader. `meanwhile` comes after the copy is made.
@@ -82,12 +83,7 @@ pub fn wipe_etcd_disks(nemesis: &mut Nemesis) -> Result<()> {
 /// A ledger goes on without one machine. Then all stop, and the machines of its two fellow members lose their disks.
 /// These three are most of etcd, and start well before those that know better.
 pub fn outvote_etcd_with_empty_disks(nemesis: &mut Nemesis) -> Result<()> {
-    let mut machines = nemesis.machines_with(usize::MAX, Etcd);
-    let members = nemesis.cluster.ledgers()?.into_iter().map(|ledger| ledger.members());
-    let trios = members.map(|members| members.map(|member| nemesis.cluster.nodes[member].machine));
-    let with_etcd = |trio: &[usize; 3]| trio.iter().filter(|machine| machines.contains(machine)).count();
-    let trio = trios.max_by_key(with_etcd).context("there is no ledger")?;
-    machines.sort_by_key(|machine| !trio.contains(machine));
+    let machines = voters_by_ledger(nemesis)?;
     let (stale, emptied, late) = (&machines[..1], &machines[1..3], &machines[3..]);
 
     nemesis.kill(&nemesis.nodes_on(stale));

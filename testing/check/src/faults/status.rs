@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use rustix::process::Pid;
 use serde::Deserialize;
+use serde_json::value::RawValue;
 
-use super::cluster::{APP, Cluster, Node};
+use super::cluster::{APP, Cluster, Node, Role};
 
 /// Its members, by their places in the cluster.
 pub struct Ledger {
@@ -33,6 +34,7 @@ struct Status {
 #[derive(Deserialize)]
 struct Listed {
     id: String,
+    up: bool,
     pid: Option<i32>,
     app: Option<String>,
     ledgers: Vec<usize>,
@@ -43,6 +45,18 @@ struct Map {
     nodes: BTreeMap<u64, Named>,
     ranges: Vec<Range>,
     settings: Settings,
+    apps: BTreeMap<String, App>,
+}
+
+#[derive(Deserialize)]
+struct App {
+    code: Box<RawValue>,
+    keys: Vec<Key>,
+}
+
+#[derive(Deserialize)]
+struct Key {
+    label: String,
 }
 
 #[derive(Deserialize)]
@@ -70,6 +84,25 @@ impl Cluster {
 
     pub fn shards(&self) -> Result<u64> {
         Ok(self.map()?.settings.shards)
+    }
+
+    /// The app's code and its keys, as the registry has them.
+    pub fn code_and_keys(&self) -> Result<String> {
+        let App { code, keys } = self.map()?.apps.remove(APP).context("the registry lacks the app")?;
+        Ok(format!("code {code} and keys {:?}", Vec::from_iter(keys.iter().map(|key| &key.label))))
+    }
+
+    /// Fails unless the members of etcd and the controllers on these machines all count.
+    pub fn require_voters(&self, machines: &[usize]) -> Result<()> {
+        self.require_etcd(machines)?;
+        let Status { nodes, waiting_for, .. } = self.status()?;
+        let controllers = self.nodes.iter().filter(|node| node.role == Role::Controller);
+        for node in controllers.filter(|node| machines.contains(&node.machine)) {
+            let is_up = |listed: &Listed| listed.up && listed.pid.and_then(Pid::from_raw) == node.pid();
+            ensure!(nodes.iter().any(is_up), "{} is not up", node.name);
+        }
+        ensure!(!waiting_for.concat().contains("has restarted, and"), "{waiting_for:?}");
+        Ok(())
     }
 
     /// For each range, the machines that have its replicas.
