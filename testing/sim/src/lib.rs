@@ -60,6 +60,8 @@ pub enum Focus {
     Repairs,
     /// Read errors in the ledgers' files on every node at once, among other faults.
     LedgerReads,
+    /// Whole computers that return from images under shifting partitions, and a registry that goes back or forks.
+    Images,
     /// Data that is lost for good, and the two `recover` commands.
     Losses,
 }

@@ -153,6 +153,19 @@ impl Plan {
         self.settings.recover_after = Duration::ZERO;
     }
 
+    /// Mostly five computers that each have a controller and storage. `recover_after` is for disks that never go back.
+    pub fn focus_on_images(&mut self, random: &mut Random) {
+        self.focus = Focus::Images;
+        self.trial = false;
+        self.disk_bytes = None;
+        self.settings.recover_after = Duration::ZERO;
+        if !random.one_in(4) {
+            self.shared_computers = true;
+            self.controllers = 5;
+            self.storage_nodes = random.pick(&[5, 5, 6]);
+        }
+    }
+
     /// Has the cluster keep a backup, with objects and periods that are as small as all else here.
     pub fn add_backup(&mut self, random: &mut Random) {
         let millis = Duration::from_millis;

@@ -1,5 +1,6 @@
 //! One run: found a cluster, then in each round do harm under load, heal, and demand recovery.
 
+mod admissions;
 mod backups;
 mod commands;
 mod full_disks;
@@ -69,6 +70,7 @@ impl Simulation {
             Focus::Backups => plan.focus_on_backups(&mut random),
             Focus::Restores | Focus::Repairs => plan.focus_on_using_backups(focus, &mut random),
             Focus::LedgerReads => plan.focus = focus,
+            Focus::Images => plan.focus_on_images(&mut random),
             Focus::Caches => plan.focus_on_caches(&mut random),
             Focus::Losses => plan.focus_on_losses(&mut random),
         }
@@ -94,6 +96,9 @@ impl Simulation {
     pub fn run(mut self) -> Result<Summary, Failure> {
         self.cluster.install_app(&mut self.random);
         self.await_until(TO_CONVERGE, Self::is_settled)?;
+        if self.plan.focus == Focus::Images {
+            self.cluster.add_revocable_keys();
+        }
         // Otherwise it is started later, when the ledgers hold receipts already.
         if self.plan.backup.is_some() && !self.random.one_in(3) {
             self.check_backup()?;
@@ -116,6 +121,7 @@ impl Simulation {
             self.fill_every_disk()?;
         }
         match self.plan.focus {
+            Focus::Images => self.try_admission()?,
             Focus::Restores => self.destroy_and_restore()?,
             Focus::Repairs => self.lose_rows_and_repair()?,
             _ => self.try_backup()?,
@@ -149,6 +155,7 @@ impl Simulation {
         self.pass(length);
         let nemesis = self.nemesis.take().expect("it has just been at work");
         self.faults += nemesis.strikes;
+        self.cluster.end_registry_fork(nemesis.strikes.is_multiple_of(2));
         self.cluster.heal();
         let mut healed = self.now();
         self.pass(AFTERMATH);
@@ -178,6 +185,7 @@ impl Simulation {
         } else {
             self.await_until(healed + TO_REPAIR, |this| this.verify(nemesis.may_hide_damage()))?;
         }
+        self.await_until(self.now() + TO_CONVERGE, |this| this.cluster.registry_is_current())?;
         self.cluster.crashes_left_no_damage().map_err(|why| Failure::new("durability", why))?;
         self.await_until(self.now() + TO_CONVERGE, Self::inspect)
     }

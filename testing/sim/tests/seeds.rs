@@ -13,6 +13,13 @@ fn so_do_the_first_that_focus_on_the_backup() {
 }
 
 #[test]
+fn so_do_the_first_that_go_back_in_time_and_they_replay_too() {
+    let run = |seed| hence_sim::run_focused(hence_sim::Focus::Images, seed, false).unwrap();
+    (0..6).for_each(|seed| assert!(run(seed).answers > 0, "seed {seed}"));
+    assert_eq!(run(6), run(6));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     assert_eq!(hence_sim::run(8, false), hence_sim::run(8, false));
 }

@@ -16,7 +16,12 @@ impl Cluster {
         let members = Vec::from_iter(self.nodes_with(Role::Controller).into_iter().filter(listed));
         let present = Vec::from_iter(members.iter().copied().filter(|node| !is_away(node)));
         let serving = present.iter().filter(|&&node| self.is_admitted(node) == Some(true)).count();
-        if present == members || 2 * serving > members.len() || !map.settings.recover_after.is_zero() {
+        // A registry that has gone back is a reason to wait for every storage node too.
+        let lacks_storage = self.registry_has_gone_back && self.nodes_with(Role::Store).iter().any(is_away);
+        if (present == members && !lacks_storage)
+            || 2 * serving > members.len()
+            || !map.settings.recover_after.is_zero()
+        {
             return false;
         }
         let without =

@@ -10,7 +10,9 @@ mod disks;
 mod executors;
 mod front;
 mod health;
+mod images;
 mod lag;
+mod maps;
 mod operations;
 mod operator;
 mod restored;
@@ -39,7 +41,10 @@ pub use clocks::Clocks;
 pub use disks::{Disks, DisksImage, Reach};
 use executors::Executors;
 use front::Front;
+use images::Fork;
+pub use images::Image;
 use lag::Lag;
+use maps::SentMaps;
 use operator::Operator;
 
 pub const ZONES: usize = 3;
@@ -60,6 +65,9 @@ pub struct Node {
     /// A controller's copy of the map.
     pub controllers_disk: hence_registry::Memory,
     pub registry_lag: Lag,
+    registry_fork: Fork,
+    /// How long its copy of the map takes to reach the disk.
+    pub copy_lag: Lag,
     pub destroyed: bool,
     pid: u32,
 }
@@ -80,6 +88,7 @@ pub enum Notice {
 struct Mailbox {
     notices: VecDeque<Notice>,
     heartbeats: BTreeMap<(NodeId, Role), Heartbeat>,
+    maps: SentMaps,
 }
 
 pub struct Cluster {
@@ -92,12 +101,14 @@ pub struct Cluster {
     lagging: Vec<Host>,
     plan: Plan,
     registry: hence_registry::Memory,
+    registry_has_gone_back: bool,
     executors: Executors,
     mailbox: Rc<RefCell<Mailbox>>,
     /// These two are outside the cluster, and no fault touches them.
     operator: Address,
     inspector: Address,
     deploys: u32,
+    key_edits: usize,
     last_pid: u32,
 }
 
@@ -143,11 +154,13 @@ impl Cluster {
             lagging: Vec::new(),
             plan,
             registry,
+            registry_has_gone_back: false,
             executors,
             mailbox,
             operator,
             inspector,
             deploys: 0,
+            key_edits: 0,
             last_pid: 0,
         }
     }
@@ -172,15 +185,11 @@ impl Cluster {
 
     /// Does nothing to a node that is up, destroyed or not yet joined.
     pub fn start(&mut self, index: usize) {
-        let node = &mut self.nodes[index];
-        if node.invited && node.id.is_none() {
-            let map = self.registry.map();
-            node.id = map.nodes.iter().find(|(_, known)| known.name == node.name).map(|(&id, _)| id);
-            // A controller saves the map that has let it in.
-            node.id
-                .iter()
-                .for_each(|_| node.controllers_disk.restore(&hence_registry::Memory::new(map.clone())));
+        if self.nodes[index].invited && self.nodes[index].id.is_none() {
+            let listed = self.map().nodes.into_iter().find(|(_, it)| it.name == self.nodes[index].name);
+            self.nodes[index].id = listed.map(|(id, _)| id);
         }
+        let node = &mut self.nodes[index];
         let (Some(id), false, false) = (node.id, node.destroyed, self.world.is_up(node.host)) else { return };
         self.last_pid += 1;
         node.pid = self.last_pid;
@@ -205,7 +214,7 @@ impl Cluster {
                     let exempt = health::inspectors_flow();
                     let charge = move |flow| meter.spend(key_cost * u32::from(flow != exempt));
                     let store = hence_store::Store::simulated(identity, disks().store);
-                    let copy = MapCopy::in_memory(&disks().map);
+                    let copy = node.open_copy(&disks().map);
                     world.start(host, address, MapKeeper::new(store.charging(charge), id, copy));
                 }
                 Role::Relay => world.start(host, address, hence_relay::Relay::new(identity, seed)),
@@ -216,9 +225,9 @@ impl Cluster {
                     address,
                     hence_control::Controller::new(
                         identity,
-                        node.registry_lag.before(self.registry.client()),
+                        node.registry_lag.before(node.registry_fork.or(&self.registry)),
                     )
-                    .keeping(MapCopy::in_memory(&node.controllers_disk)),
+                    .keeping(node.open_copy(&node.controllers_disk)),
                 ),
                 Role::Agent => world.start(host, address, self.executors.agent(index, identity, address)),
             }
@@ -268,6 +277,8 @@ impl Cluster {
         self.let_clocks_catch_up();
         self.backup_folder.set(Condition::Sound);
         self.restore_registry();
+        self.end_registry_fork(false);
+        self.nodes.iter().for_each(|node| node.copy_lag.set(Duration::ZERO));
         self.disks().for_each(Disks::add_room);
         self.disks().for_each(Disks::mend_reads);
         self.hosts_but(&[]).into_iter().for_each(|host| self.world.resume(host));
@@ -293,8 +304,11 @@ impl Cluster {
         self.heal();
     }
 
+    /// The registry's map, or the newest that has been sent out if faults may make the registry say anything.
     pub fn map(&self) -> Map {
-        self.registry.map()
+        let mailbox = self.mailbox.borrow();
+        let sent = mailbox.maps.newest().filter(|_| self.plan.focus == Focus::Images);
+        sent.cloned().unwrap_or_else(|| self.registry.map())
     }
 
     pub fn node_with_id(&self, id: NodeId) -> Option<usize> {
@@ -345,6 +359,10 @@ impl Cluster {
 }
 
 impl Node {
+    fn open_copy(&self, disk: &hence_registry::Memory) -> MapCopy {
+        MapCopy::open(Box::new(disk.clone()), |_| self.copy_lag.before(disk.client()))
+    }
+
     fn entry(&self) -> map::Node {
         map::Node {
             name: self.name.clone(),
@@ -390,6 +408,8 @@ fn lay_out(plan: &Plan, world: &mut World) -> Vec<Node> {
                 disks,
                 controllers_disk: Default::default(),
                 registry_lag,
+                registry_fork: Fork::default(),
+                copy_lag: Lag::default(),
                 destroyed,
                 pid: 0,
             });
@@ -417,6 +437,9 @@ fn tap(world: &mut World, focus: Focus, history: Rc<RefCell<History>>, mailbox: 
             Message::Control(Control::Propose(_)) => mailbox.borrow_mut().notices.push_back(Notice::Proposal),
             Message::Control(Control::Heartbeat(beat)) if matches!(beat.role, Role::Ledger | Role::Store) => {
                 mailbox.borrow_mut().heartbeats.insert((beat.node, beat.role), beat.clone());
+            }
+            Message::Control(Control::Map(map)) => {
+                history.borrow_mut().complaints.extend(mailbox.borrow_mut().maps.note(map).err());
             }
             message => history.borrow_mut().overhear(envelope.from, envelope.to, message),
         }

@@ -22,7 +22,7 @@ pub const BEARER: &str = "a key for the simulation";
 impl Cluster {
     pub fn install_app(&mut self, random: &mut Random) {
         self.deploy();
-        self.add_key();
+        self.add_key("key", BEARER);
         self.scale(random);
     }
 
@@ -39,7 +39,7 @@ impl Cluster {
             manifest,
             allow_loss: Vec::new(),
         });
-        self.add_key();
+        self.add_key("key", BEARER);
     }
 
     #[cfg(test)]
@@ -47,9 +47,9 @@ impl Cluster {
         self.edit(Edit::Scale { app: APP.into(), min: Some(executors), max: Some(executors), idle: None });
     }
 
-    fn add_key(&mut self) {
+    pub(super) fn add_key(&mut self, label: &str, bearer: &str) {
         let key =
-            AppKey { label: "key".into(), hash: *blake3::hash(BEARER.as_bytes()).as_bytes(), made: GENESIS };
+            AppKey { label: label.into(), hash: *blake3::hash(bearer.as_bytes()).as_bytes(), made: GENESIS };
         self.edit(Edit::AddKey { app: APP.into(), key });
     }
 

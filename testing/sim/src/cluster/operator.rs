@@ -1,8 +1,10 @@
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hence_wire::import::ImportEdit;
-use hence_wire::message::admin::{Admin, Command, Declined, Edit};
+use hence_wire::map::Map;
+use hence_wire::message::admin::{Admin, Command, Declined, Edit, Reply};
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
 const PATIENCE: Duration = Duration::from_millis(400);
@@ -11,6 +13,8 @@ const RETRY: Duration = Duration::from_millis(50);
 /// Makes edits one at a time, asking one controller after another until each is done.
 pub struct Operator {
     pub edits: VecDeque<Edit>,
+    /// The map that came with the last acknowledgement.
+    pub last_result: Option<Arc<Map>>,
     controllers: Vec<Address>,
     /// Numbers the first edit.
     done: u64,
@@ -19,7 +23,7 @@ pub struct Operator {
 
 impl Operator {
     pub fn new(controllers: Vec<Address>) -> Operator {
-        Operator { edits: VecDeque::new(), controllers, done: 0, due: Moment(0) }
+        Operator { edits: VecDeque::new(), last_result: None, controllers, done: 0, due: Moment(0) }
     }
 }
 
@@ -28,18 +32,24 @@ impl Machine for Operator {
         match message {
             Message::Admin(Admin::Answer { id, reply }) if id == self.done => match reply {
                 Err(Declined::NotNow(_)) => self.due = io.now() + RETRY,
-                // These are rightly refused if the node is needed or gone, the import has been committed, or other
-                // settings were ahead in the queue.
+                // These are rightly refused if the node is needed or gone, an earlier try revoked the key, the import has been
+                // committed, or other settings were ahead in the queue.
                 Err(Declined::Invalid(reason))
                     if reason != hence_control::SETTINGS_CHANGED
                         && !matches!(
                             self.edits[0],
-                            Edit::Drain { .. } | Edit::Remove { .. } | Edit::Import(ImportEdit::Abort { .. })
+                            Edit::Drain { .. }
+                                | Edit::Remove { .. }
+                                | Edit::RevokeKey { .. }
+                                | Edit::Import(ImportEdit::Abort { .. })
                         ) =>
                 {
                     io.halt(reason)
                 }
                 _ => {
+                    if let Ok(Reply::Done(map)) = reply {
+                        self.last_result = Some(map);
+                    }
                     self.edits.pop_front();
                     (self.done, self.due) = (id + 1, io.now());
                 }

@@ -7,6 +7,7 @@
 
 mod backups;
 mod clocks;
+mod images;
 mod network;
 mod processes;
 mod reads;
@@ -19,7 +20,7 @@ use std::time::Duration;
 use hence_simnet::{Host, Random};
 
 use crate::Focus;
-use crate::cluster::{Cluster, Condition, Disks, DisksImage};
+use crate::cluster::{Cluster, Condition, Disks, DisksImage, Image};
 use crate::plan::Plan;
 pub use trials::{begin_trial, stop_all_but_some};
 pub use victims::choose as choose_victims;
@@ -90,6 +91,8 @@ enum Action {
     Hasten(Vec<(Host, Host)>),
     Flap { side: Vec<Host>, times: u32 },
     RegistryUp,
+    Return { image: Image, side: Vec<usize> },
+    EndFork,
     MendBackup,
     StartBackup,
     CorrectClocks,
@@ -113,11 +116,15 @@ pub struct Nemesis {
     spares_other_ledgers: bool,
     /// Past states of the victims' disks, by node.
     images: Vec<(usize, DisksImage)>,
+    /// Past states of whole computers and of the registry, if this round goes back to any.
+    past: Option<images::Past>,
     agenda: BTreeMap<(Duration, usize), Action>,
     planned: usize,
     pub strikes: usize,
     /// It strikes no more from then on.
     calm_from: Duration,
+    /// Nor does it before then.
+    rests_until: Duration,
 }
 
 impl Nemesis {
@@ -137,6 +144,10 @@ impl Nemesis {
         if plan.focus == Focus::LedgerReads {
             kinds.truncate(random.pick(&[0, 1, 3, 6]));
             kinds.extend([("ledgers' read errors", Nemesis::fail_ledger_reads as Fault); 2]);
+        }
+        if plan.focus == Focus::Images {
+            kinds.truncate(random.pick(&[0, 0, 1, 3, 6]));
+            kinds.extend(images::kinds(&mut random));
         }
         if plan.backup.is_some() {
             kinds.extend(backups::kinds(&mut random));
@@ -160,10 +171,12 @@ impl Nemesis {
             kinds,
             victims,
             images: Vec::new(),
+            past: (plan.focus == Focus::Images).then(images::Past::default),
             agenda: BTreeMap::new(),
             planned: 0,
             strikes: 0,
             calm_from: Duration::MAX,
+            rests_until: Duration::ZERO,
         };
         if plan.focus == Focus::Caches {
             nemesis.mean_gap /= 5;
@@ -223,6 +236,8 @@ impl Nemesis {
                     .for_each(|(from, to)| cluster.world.set_delay(from, to, self.delay.clone())),
                 Action::Flap { side, times } => self.flap(side, times, cluster),
                 Action::RegistryUp => cluster.restore_registry(),
+                Action::Return { image, side } => self.return_on(&side, image, cluster),
+                Action::EndFork => cluster.end_registry_fork(self.random.one_in(2)),
                 Action::MendBackup => cluster.backup_folder.set(Condition::Sound),
                 Action::StartBackup => _ = cluster.start_backup(),
                 Action::CorrectClocks => cluster.set_all_clocks(0, true),
@@ -234,6 +249,10 @@ impl Nemesis {
         if cluster.world.now() >= self.calm_from {
             return;
         }
+        if cluster.world.now() < self.rests_until {
+            return self.plan(cluster, self.rests_until - cluster.world.now(), Action::Strike);
+        }
+        self.remember_present(cluster);
         if self.has(OLD_DISK) {
             self.take_images(cluster);
         }

@@ -139,7 +139,7 @@ impl Nemesis {
         }
     }
 
-    fn black_out(&mut self, computers: &[usize], cluster: &mut Cluster) {
+    pub(super) fn black_out(&mut self, computers: &[usize], cluster: &mut Cluster) {
         let outage = self.length();
         for node in cluster.nodes_on(computers) {
             cluster.cut_power(node);
