@@ -42,7 +42,7 @@ impl Backups {
             self.failures.remove(&report.node);
             self.failures.extend(report.failure.map(|failure| (report.node, failure)));
         }
-        let is_wanted = map.version > report.map_version && self.target.or(report.target).is_some();
+        let is_wanted = map.rank() > report.map && self.target.or(report.target).is_some();
         let busy = self.busy_until.iter().find(|&(&node, &until)| node != report.node && now < until);
         News {
             asked: report.asked,

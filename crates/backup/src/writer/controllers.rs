@@ -1,8 +1,9 @@
 //! The writer's tie to the controllers: it reports, and learns the map, the frontier and the date.
 //!
-//! A cut must come with code no older than any that wrote to it (rule 552). No request runs under a map that most
-//! controllers know nothing of. So if a time was closed before the writer asked, and most have answered, the newest of
-//! their maps will do for all records up to that time. It is then **confirmed**.
+//! A cut must come with code no older than any that wrote to it (rule 552). No request runs under a map until most
+//! controllers have voted for it, and none answers the writer between its vote and the outcome. So if a time was closed
+//! before the writer asked, and most have answered, the newest of their maps will do for all records up to that time.
+//! It is then **confirmed**.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use std::time::Duration;
 
 use hence_causal::{Time, rules};
 use hence_wire::backup::{Progress, Target};
+use hence_wire::ballot::Rank;
 use hence_wire::map::{Map, NodeId, Role};
 use hence_wire::message::archive::{Archive, News, WriterReport};
 use hence_wire::{Address, Io, Moment, Peer};
@@ -102,7 +104,7 @@ impl Controllers {
 
     /// Takes a controller's answer. Returns its map if that is new, with the first time that it may have been used at.
     pub fn hear(&mut self, from: Peer, news: News, now: Moment) -> Option<(Time, Arc<Map>)> {
-        let newer = news.map.filter(|map| map.version > self.map_version());
+        let newer = news.map.filter(|map| map.rank() > self.rank());
         let change = newer.map(|map| (Time(self.confirmed.0 + 1), map));
         if let Some((_, map)) = &change {
             if self.target().map(|it| it.id) != news.target {
@@ -145,7 +147,7 @@ impl Controllers {
         let report = WriterReport {
             node: self.node,
             asked: now,
-            map_version: self.map_version(),
+            map: self.rank(),
             target: self.target().map(|it| it.id),
             progress: self.progress,
             busy_for: busy_for.unwrap_or_default(),
@@ -165,7 +167,7 @@ impl Controllers {
         }
     }
 
-    fn map_version(&self) -> u64 {
-        self.map.as_ref().map_or(0, |map| map.version)
+    fn rank(&self) -> Rank {
+        self.map.as_ref().map(|map| map.rank()).unwrap_or_default()
     }
 }

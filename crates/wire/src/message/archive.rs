@@ -38,7 +38,7 @@ pub struct WriterReport {
     pub node: NodeId,
     /// When it was sent, by the writer's clock. The answer says this back.
     pub asked: Moment,
-    pub map_version: u64,
+    pub map: crate::ballot::Rank,
     /// The [id](crate::backup::Target::id) of the backup that the rest is about.
     pub target: Option<u64>,
     /// The most that it has made or heard of.
