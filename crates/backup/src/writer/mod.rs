@@ -89,9 +89,10 @@ pub struct Writer {
     controllers: Controllers,
     session: Option<Session>,
     stands_by_until: Moment,
-    /// When this turn was due, and the most that any has been late. That is mostly time spent in the storage.
+    /// When this turn was due, and the most that any has lately been late. That is mostly time spent in the storage.
     turn_due: Moment,
     slowest_turn: Duration,
+    turn_noted: Moment,
 }
 
 impl Writer {
@@ -106,12 +107,20 @@ impl Writer {
             stands_by_until: Moment(0),
             turn_due: Moment::NEVER,
             slowest_turn: Duration::ZERO,
+            turn_noted: Moment(0),
         }
     }
 
     /// Whether it is the one at work.
     pub fn is_writing(&self) -> bool {
         self.session.is_some()
+    }
+
+    /// Notes that it has been held up `since` then. That is forgotten in a few times as long.
+    fn note_turn(&mut self, since: Moment, now: Moment) {
+        let forgotten = now.since(std::mem::replace(&mut self.turn_noted, now)) / SLOW_TURNS;
+        self.slowest_turn =
+            self.slowest_turn.saturating_sub(forgotten).max(now.since(since).min(MAX_SLOW_TURN));
     }
 
     fn stand_by(&mut self, io: &mut dyn Io) {
@@ -157,7 +166,6 @@ impl Writer {
         if let Some(progress) = session.commit(&self.controllers, io)? {
             self.controllers.note_progress(progress);
             self.controllers.hurry();
-            self.slowest_turn = self.slowest_turn * 7 / 8;
             return Ok(io.now());
         }
         Ok(due)
@@ -193,14 +201,14 @@ impl Machine for Writer {
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
-        self.slowest_turn = self.slowest_turn.max(io.now().since(self.turn_due).min(MAX_SLOW_TURN));
         let began = io.now();
+        self.note_turn(self.turn_due, began);
         let worked = self.controllers.target().cloned().map_or(Ok(Moment::NEVER), |it| self.work(&it, io));
         let due = worked.unwrap_or_else(|failure| {
             self.fail(failure, io);
             Moment::NEVER
         });
-        self.slowest_turn = self.slowest_turn.max(io.now().since(began).min(MAX_SLOW_TURN));
+        self.note_turn(began, io.now());
         let busy_for = self.session.as_ref().map(|_| STAND_BY + SLOW_TURNS * self.slowest_turn);
         self.turn_due = due.min(self.controllers.poll(busy_for, io)).max(io.now());
         self.turn_due

@@ -117,12 +117,14 @@ impl Tail {
         };
         let through = match piece {
             Piece::Records(stretch, entries) if stretch.after == self.position => {
-                entries.into_iter().for_each(|entry| self.add_entry(Arc::unwrap_or_clone(entry), stretch));
+                entries
+                    .into_iter()
+                    .try_for_each(|entry| self.add_entry(Arc::unwrap_or_clone(entry), stretch))?;
                 stretch.through
             }
             Piece::Receipts(stretch, mut receipts) if stretch.after == self.position => {
                 receipts.sort_unstable_by_key(|receipt| receipt.time);
-                receipts.iter().for_each(|receipt| self.note(receipt.time, receipt.weight(), stretch));
+                receipts.iter().try_for_each(|receipt| self.note(receipt.time, receipt.weight(), stretch))?;
                 self.receipts.append(&mut receipts);
                 stretch.through
             }
@@ -145,16 +147,21 @@ impl Tail {
         if self.bytes >= self.object_bytes { self.flush(catalog, io) } else { Ok(()) }
     }
 
-    fn add_entry(&mut self, entry: Entry, piece: Stretch) {
-        self.note(entry.time(), entry.weight(), piece);
+    fn add_entry(&mut self, entry: Entry, piece: Stretch) -> Result<(), Failure> {
+        self.note(entry.time(), entry.weight(), piece)?;
         self.imports.extend(entry.record.is_bulk().then(|| entry.time()));
         self.entries.push(entry);
+        Ok(())
     }
 
-    fn note(&mut self, time: Time, weight: usize, piece: Stretch) {
-        assert!(time > self.held.last && piece.contains(time), "{time:?} is out of order in {piece:?}");
+    /// Checks that an entry or a receipt is in order, and counts it.
+    fn note(&mut self, time: Time, weight: usize, piece: Stretch) -> Result<(), Failure> {
+        if time <= self.held.last || !piece.contains(time) {
+            return Err(Failure::Diverged);
+        }
         self.held = Held { last: time, is_entry: true, ..self.held };
         self.bytes += weight;
+        Ok(())
     }
 
     fn flush(&mut self, catalog: &mut Catalog, io: &mut dyn Io) -> Result<(), Failure> {
