@@ -7,7 +7,10 @@ use hence_backup::format::{BackupId, Commit, Object};
 use hence_backup::{Backup, Error};
 use hence_causal::Time;
 use hence_lattice::Span;
+use hence_store::Verify;
+use hence_wire::message::admin::Status;
 
+use super::restores::rebuild;
 use super::{Simulation, TO_CONVERGE, TO_REPAIR};
 use crate::cluster::Condition;
 use crate::{Failure, check};
@@ -55,9 +58,28 @@ impl Simulation {
             .map_err(failure)
     }
 
+    /// Does what `hence backup verify` does. Stores that are on the move, or past the cut, give no verdict.
+    fn compare_backup(&mut self) -> Result<(), Failure> {
+        let Ok(status) = self.status() else { return Ok(()) };
+        let backup = self.open_backup().map_err(failure)?;
+        let cut = backup.window().map_err(failure)?.latest.time;
+        let rows = rebuild(&backup.plan(cut, &Span::ALL.into()).map_err(failure)?).map_err(failure)?;
+        let (rebuilt, ranges) = (rows.digest().map_err(failure)?, status.map.ranges.len());
+        let found = self
+            .consult(Verify::new(Status { frontier: cut, ..status }), Verify::outcome)
+            .map_err(failure)?;
+        if (found.snapshot, found.ranges) == (cut, ranges)
+            && (found.sum, found.keys) != (rebuilt.sum, rebuilt.keys)
+        {
+            return Err(failure(format!("at {cut:?} it gives {rebuilt:?}, and the stores have {found:?}")));
+        }
+        Ok(())
+    }
+
     /// Both need the ledgers to remember more than a few seconds.
     pub(super) fn try_backup(&mut self) -> Result<(), Failure> {
         let Some((target, _)) = self.plan.backup.clone() else { return Ok(()) };
+        self.compare_backup()?;
         if self.plan.habits.keys_expire || target.hold_bytes == 0 {
             return Ok(());
         }
