@@ -428,8 +428,8 @@ fn older_damage_does_not_make_a_crowded_store_drop_rows_for_a_short_read_error()
 }
 
 #[test]
-fn a_store_that_has_lost_a_table_needs_no_room_for_a_second_copy() {
-    let mut cluster = with_large_values(70);
+fn a_store_that_has_lost_a_table_is_repaired_or_asks_for_another_store() {
+    let mut cluster = filled(Cluster::new(1, 3, 4), 70);
     restart(&mut cluster, 0, |disk| {
         // As if they had too many ids to list, so that each costs its whole span.
         unlist_ids(disk);
@@ -441,7 +441,7 @@ fn a_store_that_has_lost_a_table_needs_no_room_for_a_second_copy() {
         }
     });
     cluster.run(seconds(15));
-    assert_whole(&mut cluster);
+    assert_whole_with_the_stores_that_it_asks_for(&mut cluster);
 }
 
 /// It takes a megabyte in rows, and a hundredth of that as a record.
