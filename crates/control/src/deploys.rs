@@ -9,14 +9,14 @@
 //! - Rule 25: a family keeps its kind, and a feed keeps as much, unless the command names it. The
 //!   kind is part of every key, and each append drops the entries beyond its `keep`.
 //! - Rule 311: a higher `keep` is announced in one map, and its code goes live in a later one, once the
-//!   ledger nodes have noted it. Only they would remember it after a restore.
+//!   ledger nodes have noted it. They then keep a request of the old code, which may be held up, from cutting the feed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::replace;
 
 use hence_lattice::{Kind, Text};
 use hence_wire::Moment;
-use hence_wire::map::{App, CodeId, Declaration, Deploy, LastGuard, Manifest, Map, Retired, RetiredMutation};
+use hence_wire::map::{App, CodeId, Declaration, Deploy, Manifest, Map, RetiredMutation};
 
 const MAX_EARLIER_DEPLOYS: usize = 5;
 /// How much of an app's earlier code is kept. The last deploy is kept whatever its size.
@@ -33,16 +33,10 @@ pub fn deploy(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> 
         {
             app.earlier.remove(0);
         }
-    } else if app.is_held() || !app.retired.announced.is_empty() {
+    } else if !app.retired.announced.is_empty() {
         switch(app, new, allow_loss, version)?;
     }
     Ok(())
-}
-
-/// Rule 390: the guards of a new app. They count as no change, since a restore may have undone an app of that name.
-pub fn first_guards(manifest: &Manifest) -> BTreeMap<Text, LastGuard> {
-    let guarded = manifest.functions.iter().filter(|(_, it)| it.mutation && it.guard.is_some());
-    guarded.map(|(name, it)| (name.clone(), LastGuard { changes: 0, guard: it.guard.clone() })).collect()
 }
 
 /// Goes back one deploy, if the app still runs `from`.
@@ -73,28 +67,17 @@ pub fn announce(app: &mut App, new: &Manifest) -> bool {
 
 /// Returns the deploy that was replaced.
 fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Result<Deploy, String> {
-    note_guards(app);
     // Everything is retired, and then what the new code declares is brought back.
     let retired = &mut app.retired;
     for (name, function) in app.manifest.functions.iter().filter(|(_, function)| function.mutation) {
-        // If it is there already, that is the later declaration, and this code came back with a restore.
-        retired
-            .mutations
-            .entry(name.clone())
-            .or_insert(RetiredMutation { guard: function.guard.clone(), version });
+        retired.mutations.insert(name.clone(), RetiredMutation { guard: function.guard.clone(), version });
     }
     for (name, family) in &app.manifest.families {
         retired.families.entry(name.clone()).or_insert_with(|| family.clone());
     }
 
     for (name, function) in &new.manifest.functions {
-        let Some(before) = retired.mutations.remove(name) else {
-            // Rule 390: a map in which the name was free has forgotten something, even if the guard is the same.
-            if let Some(last) = retired.guards.get_mut(name).filter(|_| function.mutation) {
-                *last = LastGuard { changes: last.changes + 1, guard: function.guard.clone() };
-            }
-            continue;
-        };
+        let Some(before) = retired.mutations.remove(name) else { continue };
         let change = if !function.mutation {
             format!("make the mutation {name} a query, so a retry would not get its first outcome")
         } else if function.guard != before.guard {
@@ -135,22 +118,7 @@ fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Resu
         code_bytes: replace(&mut app.code_bytes, new.code_bytes),
         manifest: replace(&mut app.manifest, new.manifest),
     };
-    note_guards(app);
     Ok(replaced)
-}
-
-/// Rule 313: counts each change of the guard under which a name may have receipts, for ledger nodes to remember.
-fn note_guards(app: &mut App) {
-    let Retired { mutations, guards, .. } = &mut app.retired;
-    let live =
-        app.manifest.functions.iter().filter(|(name, it)| it.mutation && !mutations.contains_key(*name));
-    let retired = mutations.iter().map(|(name, it)| (name, &it.guard));
-    for (name, guard) in live.map(|(name, it)| (name, &it.guard)).chain(retired) {
-        let last = guards.get(name).cloned().unwrap_or_default();
-        if last.guard != *guard {
-            guards.insert(name.clone(), LastGuard { changes: last.changes + 1, guard: guard.clone() });
-        }
-    }
 }
 
 /// What a family would lose by being declared as `after`.
@@ -207,7 +175,6 @@ impl Retirements {
         let mut draft = self.first_seen.values().any(is_over).then(|| map.clone())?;
         for app in draft.apps.values_mut() {
             app.retired.mutations.retain(|_, it| !self.first_seen.get(&it.version).is_some_and(is_over));
-            note_guards(app);
         }
         Some(draft)
     }

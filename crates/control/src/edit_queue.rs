@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_lattice::Kind;
 use hence_registry::{Registry, Request};
 use hence_wire::import::ImportEdit;
 use hence_wire::map::{CodeId, Map, NodeId, Role};
@@ -84,22 +83,11 @@ impl Pending {
             return Ok(true);
         }
         if map.recent_edits.forgotten > ticket.after {
-            let reason =
-                "the change may not have been made, and many others have been since: look, then try again";
+            let reason = "outcome unknown: many other changes have been made since this was sent; look, then try again";
             return Err(Declined::Invalid(reason.into()));
         }
         ticket.after = ticket.after.max(map.version);
         Ok(false)
-    }
-
-    /// Whether it may have told a feed to keep more. Earlier code keeps more only where a loss has been allowed since.
-    fn may_raise_a_keep(&self, map: &Map) -> bool {
-        let (Edit::Deploy { app, .. } | Edit::Rollback { app, .. }) = &self.edit else { return false };
-        let Some(app) = map.apps.get(app) else { return false };
-        let mut feeds = app.manifest.families.iter().filter(|(_, family)| family.kind == Kind::Feed);
-        feeds.any(|(name, _)| {
-            matches!(self.edit, Edit::Deploy { .. }) || app.retired.losses.contains_key(name)
-        })
     }
 
     /// Rule 311. The map that the ledger nodes must have before `draft` may follow it, if its code keeps more of a feed.
@@ -307,15 +295,6 @@ impl EditQueue {
                 Stage::Announced(version) if ledgers_have(version) => {
                     pending.stage = Stage::Ready;
                     return true;
-                }
-                // Rule 78.
-                Stage::Spreading(version) if pending.may_raise_a_keep(map) && !ledgers_have(version) => {
-                    if !late {
-                        return true;
-                    }
-                    Err(Declined::NotNow(
-                        "the code is live, but the ledgers have yet to note how much its feeds keep".into(),
-                    ))
                 }
                 Stage::Spreading(version) if pending.must_be_copied() && !is_copied(version) => {
                     if !late {

@@ -198,23 +198,16 @@ impl Committer {
             };
             !map.ranges.is_empty() && map.ranges.iter().all(passes)
         };
-        // A store prepares only once every part has ended, though a restored map may not say so.
+        // A store prepares only once every part has ended.
         let needs_no_votes = !rules::holds(60) && !import.ends.contains(&None);
         let has_voted = |report: &Report, span| {
-            let has_it = report.last_import().is_some_and(|last| last.id == import.id);
-            durable(report, span).is_some()
-                && (has_prepared(report, import.id, span) || has_it || needs_no_votes)
+            durable(report, span).is_some() && (has_prepared(report, import.id, span) || needs_no_votes)
         };
-        let is_passed = |report: &Report, _| report.last_import().is_some_and(|last| last.id >= import.id);
         let has_lost_it =
             |report: &Report, span| report.missing.is_some() && !has_prepared(report, import.id, span);
         let taken_in = reports.values().filter_map(|report| report.last_import());
         let earliest = taken_in.filter(|last| last.id >= import.id).min_by_key(|last| (last.id, last.time));
         let phase = match (import.phase, self.saved) {
-            // Rule 271: the registry has been restored to a moment that the stores have left behind.
-            (Phase::Staging, _) if every_replica(&is_passed) => earliest
-                .filter(|it| it.id == import.id)
-                .map_or(Phase::Aborted, |it| Phase::Committed(it.time)),
             (Phase::Staging, _) if every_replica(&has_voted) => Phase::Committing,
             (Phase::Committing, Some((id, time))) if id == import.id => Phase::Committed(time),
             (Phase::Committing, _) if let Some(last) = earliest => Phase::Committed(last.time),

@@ -30,7 +30,7 @@ mod news;
 mod placement;
 
 pub use agent::{Agent, AgentConfig, Equip, Launch, Launched, Launcher, Processes, Processors};
-pub use controller::Controller;
+pub use controller::{Controller, JOINED_AN_OLD_MAP};
 pub use edits::{SETTINGS_CHANGED, change_folder, code_id, found, join};
 pub use map_copy::{MapCopy, keeper_of};
 pub use map_keeper::MapKeeper;

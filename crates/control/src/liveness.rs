@@ -199,17 +199,10 @@ impl Liveness {
         gateways.filter(move |&node| !self.node_roles.get(&(Role::Gateway, node)).is_some_and(has))
     }
 
-    /// Whether this version has reached every ledger node that is up, and of every ledger that has members, some
-    /// member's disk and its leader, unless that has been stopped. One that seems to be down may only be cut off.
+    /// Whether this version has reached every ledger node that is up, and the leader of every ledger that has
+    /// members, unless that has been stopped. One that seems to be down may only be cut off.
     pub fn ledgers_have(&self, map: &Map, version: u64, now: Moment) -> bool {
         let has = |node| self.map_version(node, Role::Ledger) >= version;
-        let has_saved = |node| {
-            has(node)
-                && self
-                    .node_roles
-                    .get(&(Role::Ledger, node))
-                    .is_none_or(|it| !it.heartbeat.report.has_unsaved_keeps)
-        };
         let has_sealed = |node, ledger: usize, epoch: u64| {
             let detail = self.node_roles.get(&(Role::Ledger, node)).map(|it| &it.heartbeat.report.detail);
             let Some(Detail::Ledger(reports)) = detail else { return false };
@@ -218,9 +211,9 @@ impl Liveness {
         let mut founded = map.ledgers.iter().enumerate().filter(|(_, epoch)| !epoch.members.is_empty());
         map.with_role(Role::Ledger).all(|(node, _)| has(node) || !self.is_up(node, Role::Ledger, now))
             && founded.all(|(ledger, epoch)| {
-                let members = || epoch.members.iter().map(|member| member.node);
-                let is_stopped = members().any(|node| has(node) && has_sealed(node, ledger, epoch.number));
-                (has(epoch.members[0].node) || is_stopped) && members().any(has_saved)
+                let mut members = epoch.members.iter().map(|member| member.node);
+                let is_stopped = members.any(|node| has(node) && has_sealed(node, ledger, epoch.number));
+                has(epoch.members[0].node) || is_stopped
             })
     }
 

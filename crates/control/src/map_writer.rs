@@ -11,7 +11,6 @@ use std::time::Duration;
 use hence_causal::LedgerId;
 use hence_registry::{Registry, Request};
 use hence_wire::ballot::Rank;
-use hence_wire::keeps::Keeps;
 use hence_wire::map::{CodeId, Epoch, Map, Role};
 use hence_wire::message::control::Control;
 use hence_wire::{Io, Moment, Peer};
@@ -20,6 +19,8 @@ use crate::council::Council;
 
 /// Controllers tell each other of new maps. Reading is for when they cannot.
 const READ_EVERY: Duration = Duration::from_millis(500);
+/// Other reads look only at the version, and a registry that has gone back may have another map under the same one.
+const READ_IN_FULL_EVERY: Duration = Duration::from_secs(10);
 const READ_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// Every controller hears a proposal. Each leaves this long to the one before it, which saves most
 /// of the swaps that would lose, and costs little when that one has just died.
@@ -62,6 +63,7 @@ pub struct MapWriter {
     read_against: Rank,
     /// Whether that read asked for any map, and not only a later one.
     reads_in_full: bool,
+    next_full_read: Moment,
     /// The version in a registry that is behind.
     stale_version: u64,
     /// A draft that waits for promises, and the map that it was made from.
@@ -71,10 +73,6 @@ pub struct MapWriter {
     read_due: Moment,
     trouble: Option<String>,
     proposals: BTreeMap<LedgerId, Proposal>,
-    /// What ledger nodes remember of feeds. Every map that this controller writes has it.
-    keeps: Keeps,
-    /// The last version that was found to have all of that.
-    keeps_checked: u64,
     /// Who wants to know whether the registry answers the next request.
     pub knocks: BTreeSet<Peer>,
 }
@@ -115,22 +113,12 @@ impl MapWriter {
         self.proposals.insert(ledger, Proposal { epoch, due, expires: now + PROPOSAL_LIFE });
     }
 
-    pub fn propose_keeps(&mut self, keeps: &Keeps) {
-        if self.keeps.join(keeps) {
-            self.keeps_checked = 0;
-        }
-    }
-
-    /// The map with every proposed epoch whose turn has come, if there is any, or if it has forgotten a feed's `keep`.
+    /// The map with every proposed epoch whose turn has come, if there is any.
     pub fn draft(&mut self, map: &Map, now: Moment) -> Option<Map> {
         let current =
             |ledger: LedgerId| map.ledgers.get(usize::from(ledger)).map_or(u64::MAX, |epoch| epoch.number);
         self.proposals.retain(|&ledger, held| now < held.expires && held.epoch.number > current(ledger));
-        let mut draft =
-            (self.keeps_checked != map.version && self.keeps.is_ahead_of(map)).then(|| map.clone());
-        if draft.is_none() {
-            self.keeps_checked = map.version;
-        }
+        let mut draft = None;
         for (&ledger, Proposal { epoch, due, .. }) in &self.proposals {
             let known = epoch.members.iter().all(|member| map.address(member.node, Role::Ledger).is_some());
             if now >= *due && known {
@@ -141,8 +129,7 @@ impl MapWriter {
     }
 
     /// Asks the controllers to promise a ballot for a draft.
-    pub fn prepare(&mut self, mut draft: Draft, council: &mut Council, io: &mut dyn Io) {
-        self.keeps.mend(&mut draft.map);
+    pub fn prepare(&mut self, draft: Draft, council: &mut Council, io: &mut dyn Io) {
         self.prepared = Some((draft, council.own().newest));
         council.propose(io);
     }
@@ -175,6 +162,8 @@ impl MapWriter {
         map.ballot = ballot;
         map.version = map.version.max(expected) + 1;
         self.busy = true;
+        // This write may land late, on a registry that has been restored meanwhile.
+        self.next_full_read = now;
         registry.submit(Request::Swap { expected, map: Arc::new(map), new_code, deadline }, now);
     }
 
@@ -193,7 +182,10 @@ impl MapWriter {
         if reads {
             self.busy = true;
             self.read_against = newest;
-            self.reads_in_full = self.state != RegistryState::Current;
+            self.reads_in_full = self.state != RegistryState::Current || now >= self.next_full_read;
+            if self.reads_in_full {
+                self.next_full_read = now + READ_IN_FULL_EVERY;
+            }
             let newer_than = if self.reads_in_full { 0 } else { newest.version };
             registry.submit(Request::Read { newer_than }, now);
         }

@@ -13,7 +13,7 @@ pub struct News {
     pub of_serving: u64,
     /// Those, any node, or the records that ledgers have lost.
     pub of_nodes: u64,
-    /// How much a feed keeps: what ledger nodes must have before a deploy is done.
+    /// How much a feed keeps: what ledger nodes must have before code that keeps more goes live.
     pub of_keeps: u64,
 }
 
@@ -25,7 +25,7 @@ impl News {
     pub fn after(self, old: &Map, new: &Map) -> News {
         // A version that was skipped may have reached some nodes, and been undone since.
         let skipped = new.version != old.version + 1 || new.ballot.era != old.ballot.era;
-        if skipped || (old.apps != new.apps && !Keeps::of(old).has_feeds_of(&Keeps::of(new))) {
+        if skipped || (old.apps != new.apps && Keeps::of(old) != Keeps::of(new)) {
             News::of(new)
         } else if (&old.apps, &old.settings, old.council()) != (&new.apps, &new.settings, new.council()) {
             News { of_keeps: self.of_keeps, ..News::of(new) }

@@ -190,7 +190,6 @@ impl Executor {
                 job.since = io.now();
                 return submission.turned_down(io.now());
             }
-            Verdict::Held => return self.refuse(id, Refusal::Unavailable, io),
             Verdict::KeyReused | Verdict::NoReceipt => {
                 let fingerprint = claim::fingerprint_as_spelt(&job.root.function, &job.root.arguments);
                 let refusal = match (verdict, attempt.claim.fingerprint == fingerprint) {

@@ -4,8 +4,6 @@
 mod date;
 mod follower;
 mod uplink;
-mod witness;
 
 pub use follower::{Advance, Follower};
 pub use uplink::{Identity, Uplink};
-pub use witness::{SaveKeeps, Witness};

@@ -78,8 +78,6 @@ pub(crate) struct Directory {
     pub map: Arc<Map>,
     pub signer: Signer,
     pub keys: Arc<Keys>,
-    /// The apps whose code would destroy entries of a feed (rule 77).
-    held: Vec<Text>,
 }
 
 /// All apps' keys.
@@ -100,10 +98,8 @@ impl Directory {
     pub fn new(map: Arc<Map>) -> Directory {
         let keys =
             map.apps.iter().flat_map(|(name, app)| app.keys.iter().map(|key| (key.hash, name.clone())));
-        let held = map.apps.iter().filter(|(_, app)| app.is_held());
-        let held = held.map(|(name, _)| name.clone()).collect();
         let keys = Arc::new(Keys { map_version: map.version, apps: keys.collect() });
-        Directory { signer: Signer::new(&map.secret), held, keys, map }
+        Directory { signer: Signer::new(&map.secret), keys, map }
     }
 
     /// The app that a call is for, and its name, if the call has a key of that app.
@@ -154,9 +150,6 @@ impl Directory {
             time_left: self.map.settings.request_limit.min(call.timeout.unwrap_or(Duration::MAX)),
             traced: false,
         };
-        if is_mutation && self.held.contains(name) {
-            return Err(Problem::Held);
-        }
         if app.scale.max == 0 { Err(Problem::Stopped) } else { Ok(request) }
     }
 }

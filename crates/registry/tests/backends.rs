@@ -146,17 +146,23 @@ fn a_writer_that_froze_with_a_folders_lock_makes_no_edit_on_waking() {
     makes_no_edit_late(&*backend, || assert!(backend.swap(&Map { version: 2, ..first_map() }).is_err()));
 }
 
-/// The holder of the folder's lock stands for all of etcd: it is frozen with the write in hand, and nobody can fence it.
+/// The holder of the folder's lock stands for all of etcd: it is frozen with the write in hand, past its deadline.
 #[test]
-#[should_panic(expected = "it was made late")]
-fn known_issue_an_edit_is_made_late_if_the_registry_itself_freezes_while_writing_it() {
-    let folder = tempfile::tempdir().unwrap();
-    let backend = open(&Location::File(folder.path().join("registry"))).unwrap();
-    assert!(backend.create(&first_map()).unwrap());
-    let has_timed_out = std::cell::Cell::new(false);
-    let freezes_after_looking = || has_timed_out.replace(true);
-    _ = backend.replace(1, &Map { version: 2, ..first_map() }, None, Some(&freezes_after_looking));
-    assert_eq!(backend.read().unwrap(), Some(first_map()), "it was made late");
+fn an_edit_that_the_registry_froze_in_is_made_late_only_if_no_other_has_been() {
+    for has_successor in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let backend = open(&Location::File(folder.path().join("registry"))).unwrap();
+        assert!(backend.create(&first_map()).unwrap());
+        let [late, later] = [1, 2].map(|mark| Map { version: 2, secret: [mark; 32], ..first_map() });
+        let freezes_after_looking = || {
+            // The later edit cannot be made while the registry is frozen, but it fences this one.
+            assert!(!has_successor || backend.swap(&later).is_err());
+            false
+        };
+        _ = backend.replace(1, &late, None, Some(&freezes_after_looking));
+        assert!(!has_successor || backend.swap(&later).unwrap());
+        assert_eq!(backend.read().unwrap(), Some(if has_successor { later } else { late }));
+    }
 }
 
 struct Etcd {

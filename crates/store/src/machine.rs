@@ -302,7 +302,6 @@ impl Store {
             needed: replica.needed(),
             held: replica.held(),
             frontier: replica.history().map(History::frontier),
-            present: if replica.may_stall() { Time::ZERO } else { io.wall() },
             is_full,
         };
         let next = next.min(self.stager.poll(situation, engine, &mut self.workers, now));

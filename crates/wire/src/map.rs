@@ -464,28 +464,6 @@ pub struct App {
     pub scale: Scale,
 }
 
-impl App {
-    /// The feeds that were last told to keep more than its code says, by a deploy that a restore of the registry has undone.
-    /// While there are any, it is held: its mutations are refused until the next deploy (rule 77).
-    pub fn outdated_feeds(&self) -> impl Iterator<Item = (&Text, &Declaration)> {
-        let Retired { families, announced, .. } = &self.retired;
-        families
-            .iter()
-            .filter(|(name, _)| self.manifest.families.contains_key(*name) && !announced.contains(*name))
-    }
-
-    /// The mutations whose requests may be retried from under another guard, of a deploy that a restore has undone (rule 313).
-    pub fn outdated_guards(&self) -> impl Iterator<Item = &Text> {
-        let is_live = |name: &&Text| self.manifest.functions.get(*name).is_some_and(|it| it.mutation);
-        self.retired.mutations.keys().filter(is_live)
-    }
-
-    /// Whether its mutations are refused until the next deploy.
-    pub fn is_held(&self) -> bool {
-        self.outdated_feeds().next().is_some() || self.outdated_guards().next().is_some()
-    }
-}
-
 /// One version of an app's code.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Deploy {
@@ -498,9 +476,9 @@ pub struct Deploy {
 /// What earlier code declared and the current code does not. Later code must agree with it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Retired {
-    /// Each is kept until no request to it can be retried. One that the current code has too is [outdated](App::outdated_guards).
+    /// Each is kept until no request to it can be retried.
     pub mutations: BTreeMap<Text, RetiredMutation>,
-    /// These are kept for good, as their data is. One that the current code declares too is [outdated](App::outdated_feeds).
+    /// These are kept for good, as their data is.
     pub families: BTreeMap<Text, Declaration>,
     /// How often an operator has let each family lose data.
     #[serde(default)]
@@ -508,17 +486,6 @@ pub struct Retired {
     /// The feeds among `families` that are declared there for code which is yet to go live (rule 311).
     #[serde(default)]
     pub announced: BTreeSet<Text>,
-    /// The last guard of each name that has ever had one (rule 313).
-    #[serde(default)]
-    pub guards: BTreeMap<Text, LastGuard>,
-}
-
-/// The greater is the later.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LastGuard {
-    /// How often the name has gained, lost or changed its guard, or come back, since the app's first deploy.
-    pub changes: u64,
-    pub guard: Option<Text>,
 }
 
 /// A mutation that is no longer exported, but whose receipts may still be asked for.

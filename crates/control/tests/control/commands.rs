@@ -215,16 +215,23 @@ fn an_edit_that_comes_late_or_again_does_not_undo_a_later_one() {
     assert!(send(&mut cluster, &add, again).is_err() && keys(&cluster) == 0, "a try after it was forgotten");
 }
 
-/// Holds each swap up for a minute, as if the controller had frozen just after drafting it.
+/// Holds its first swap up for a minute, as if the controller had frozen just after drafting it.
 struct SlowToSwap {
     registry: Box<dyn Registry>,
     held: Option<(Moment, Request)>,
+    /// Or as if the whole registry had, after the last look at the deadline.
+    is_past_fencing: bool,
+    has_frozen: bool,
 }
 
 impl Registry for SlowToSwap {
     fn submit(&mut self, request: Request, now: Moment) {
         match request {
-            Request::Swap { .. } => self.held = Some((now + ms(60_000), request)),
+            Request::Swap { expected, map, new_code, deadline } if !self.has_frozen => {
+                self.has_frozen = true;
+                let deadline = deadline.filter(|_| !self.is_past_fencing);
+                self.held = Some((now + ms(60_000), Request::Swap { expected, map, new_code, deadline }));
+            }
             _ => self.registry.submit(request, now),
         }
     }
@@ -241,19 +248,54 @@ impl Registry for SlowToSwap {
     }
 }
 
-#[test]
-fn an_edit_that_is_held_up_after_it_was_drafted_is_never_made() {
+/// The first controller has given up on adding a key, and its swap is still held up.
+fn with_an_edit_held_up(is_past_fencing: bool) -> Cluster {
     let mut cluster = Cluster::start();
     cluster.edit(0, deploy("one", Manifest::default())).unwrap();
     cluster.world.kill(cluster.controllers[0]);
-    let registry = Box::new(SlowToSwap { registry: cluster.registry.client(), held: None });
+    let registry = Box::new(SlowToSwap {
+        registry: cluster.registry.client(),
+        held: None,
+        is_past_fencing,
+        has_frozen: false,
+    });
     let controller = Controller::new(cluster.identity(1), registry);
     cluster.world.start(cluster.controllers[0], cluster.controller(0), controller);
     cluster.world.run_for(ms(1000));
     let key = AppKey { label: "k".into(), hash: [1; 32], made: Time::ZERO };
     assert!(matches!(cluster.edit(0, Edit::AddKey { app: "app".into(), key }), Err(Declined::NotNow(_))));
+    cluster
+}
+
+#[test]
+fn an_edit_that_is_held_up_after_it_was_drafted_is_never_made() {
+    let mut cluster = with_an_edit_held_up(false);
     cluster.world.run_for(ms(60_000));
     assert_eq!(cluster.registry.map().apps["app"].keys, []);
+}
+
+/// In the last case the registry is also restored to the version that the late write expects.
+#[test]
+fn an_edit_that_a_frozen_registry_makes_late_undoes_no_later_one() {
+    for (has_successor, is_restored) in [(false, false), (true, false), (true, true)] {
+        let mut cluster = with_an_edit_held_up(true);
+        let (snapshot, lands) = (cluster.registry.snapshot(), cluster.world.now() + ms(52_000));
+        let code = if has_successor { "two" } else { "one" };
+        cluster.edit(1, deploy(code, Manifest::default())).unwrap();
+        let latest = cluster.registry.map().apps["app"].code;
+        cluster.world.run_for(lands - ms(1000) - cluster.world.now());
+        cluster.controllers[1..].iter().for_each(|&host| cluster.world.pause(host));
+        if is_restored {
+            cluster.registry.restore(&snapshot);
+        }
+        cluster.world.run_for(ms(2000));
+        assert_eq!(cluster.registry.map().apps["app"].keys.is_empty(), has_successor && !is_restored);
+        cluster.controllers[1..].iter().for_each(|&host| cluster.world.resume(host));
+        cluster.world.run_for(ms(3000));
+        for map in [&cluster.registry.map(), cluster.gateway(0).uplink.map().unwrap()] {
+            assert_eq!((map.apps["app"].code, map.apps["app"].keys.is_empty()), (latest, has_successor));
+        }
+    }
 }
 
 #[test]

@@ -2,12 +2,13 @@
 
 use hence_control::MapCopy;
 use hence_registry::{Backend, Memory, Registry, Request, Response};
-use hence_wire::Moment;
-use hence_wire::map::Map;
+use hence_wire::map::{Manifest, Map};
 use hence_wire::message::admin::Edit;
 use hence_wire::message::append::Verdict;
+use hence_wire::{Moment, Settings};
 
-use crate::cluster::ms;
+use crate::cluster::{deploy, ms};
+use crate::deploys::{is_refused, mutation};
 use crate::machines::Machines;
 
 /// Six machines, of which three have controllers. Since the snapshot there have been two deploys and a failover.
@@ -37,6 +38,38 @@ fn a_registry_that_is_restored_or_emptied_is_refilled_whether_or_not_the_nodes_s
         machines.registry.restore(&if is_emptied { Memory::default() } else { snapshot });
         machines.boot(0..stopped);
         expect_nothing_undone(&mut machines, &latest);
+    }
+}
+
+/// A retry under another guard would miss its receipt. In the snapshot the name is free, a query's, or has any guard.
+#[test]
+fn no_restore_lets_a_mutation_change_its_guard() {
+    let mut query = mutation(None);
+    query.functions.values_mut().for_each(|function| function.mutation = false);
+    let guards = [None, Some("a"), Some("b")];
+    for before in [Manifest::default(), query.clone()].into_iter().chain(guards.map(mutation)) {
+        for guard in &guards[..2] {
+            let mut machines = Machines::start(3, 3, 1);
+            let to = Box::new(Settings { receipt_life: ms(10_000), ..Settings::default() });
+            machines.edit(0, Edit::Settings { from: Box::default(), to }).unwrap();
+            machines.edit(0, deploy("before", before.clone())).unwrap();
+            let snapshot = machines.registry.snapshot();
+            machines.deploy(0, "empty").unwrap();
+            machines.world.run_for(ms(55_000));
+            machines.edit(0, deploy("after", mutation(*guard))).unwrap();
+            let latest = machines.registry.map();
+
+            machines.stop(0..3);
+            machines.registry.restore(&snapshot);
+            (0..3).for_each(|index| machines.boot_with(index, MapCopy::in_memory));
+            // The first of these comes before the controllers have been admitted.
+            for other in guards.map(mutation).into_iter().chain([query.clone()]) {
+                let is_other = other != mutation(*guard);
+                assert!(!is_other || is_refused(machines.edit(0, deploy("other", other))));
+            }
+            machines.world.run_for(ms(3000));
+            machines.expect_apps_of(&latest, 0..3);
+        }
     }
 }
 

@@ -1,11 +1,9 @@
 //! Deploys and rollbacks, in every order and racing each other.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::time::Duration;
 
 use hence_control::code_id;
-use hence_follow::{Uplink, Witness};
+use hence_follow::Uplink;
 use hence_lattice::Kind;
 use hence_registry::Backend;
 use hence_simnet::Host;
@@ -18,7 +16,7 @@ use hence_wire::{Message, Peer, Settings};
 use crate::cluster::{Cluster, deploy, ms, node};
 use crate::stand_ins::Listener;
 
-fn mutation(guard: Option<&str>) -> Manifest {
+pub fn mutation(guard: Option<&str>) -> Manifest {
     let function = Function { mutation: true, barrier: false, guard: guard.map(Into::into) };
     Manifest { functions: [("f".into(), function)].into(), ..Manifest::default() }
 }
@@ -33,7 +31,7 @@ fn roll_back(cluster: &mut Cluster) -> Result<(), Declined> {
     cluster.edit(0, Edit::Rollback { app: "app".into(), from, allow_loss: Vec::new() }).map(drop)
 }
 
-fn is_refused<T>(result: Result<T, Declined>) -> bool {
+pub fn is_refused<T>(result: Result<T, Declined>) -> bool {
     matches!(result, Err(Declined::Invalid(_)))
 }
 
@@ -45,7 +43,7 @@ fn start_ledger_node(cluster: &mut Cluster) -> Host {
 }
 
 #[test]
-fn rule_78_a_deploy_that_raises_a_keep_is_not_done_until_the_ledgers_have_heard() {
+fn rule_311_a_deploy_that_raises_a_keep_is_not_done_until_the_ledgers_have_heard() {
     let mut cluster = Cluster::start();
     let member = start_ledger_node(&mut cluster);
     cluster.edit(0, deploy("few", family(Kind::Feed, 5))).unwrap();
@@ -61,23 +59,7 @@ fn rule_78_a_deploy_that_raises_a_keep_is_not_done_until_the_ledgers_have_heard(
     cluster.edit(0, deploy("many", family(Kind::Feed, 1000))).unwrap();
 }
 
-#[test]
-fn rule_78_a_deploy_is_not_done_until_a_member_has_its_keeps_on_its_disk() {
-    let mut cluster = Cluster::start();
-    let (host, uplink) = (cluster.world.add_host("member"), Uplink::new(cluster.identity(7), Role::Ledger));
-    let member = Listener { uplink, rosters: Vec::new() };
-    let has_room = Rc::new(Cell::new(false));
-    let can_save = has_room.clone();
-    let witness = Witness::new(member, Keeps::default(), Box::new(move |_| can_save.get()));
-    cluster.world.start(host, host.address(1), witness);
-    cluster.world.run_for(ms(1000));
-    let outcome = cluster.edit(0, deploy("many", family(Kind::Feed, 1000)));
-    assert!(outcome.is_err(), "no disk has noted the deploy");
-    has_room.set(true);
-    cluster.edit(0, deploy("many", family(Kind::Feed, 1000))).unwrap();
-}
-
-/// A restore would bring back the old code, and no ledger node could say that the feed had since been given more to keep.
+/// A leader that had not heard would let a request of the old code, which was held up, cut what the new code has added.
 #[test]
 fn rule_311_code_that_keeps_more_is_not_live_until_the_ledgers_have_noted_that() {
     let with_consent = |code, manifest| {
@@ -88,27 +70,20 @@ fn rule_311_code_that_keeps_more_is_not_live_until_the_ledgers_have_noted_that()
         (deploy("nothing", Manifest::default()), with_consent("set", family(Kind::Set, u64::MAX)));
     for between in [None, Some(nothing), Some(set)] {
         let mut cluster = Cluster::start();
-        let (host, uplink) =
-            (cluster.world.add_host("member"), Uplink::new(cluster.identity(7), Role::Ledger));
-        let has_room = Rc::new(Cell::new(true));
-        let (member, can_save) = (Listener { uplink, rosters: Vec::new() }, has_room.clone());
-        let witness = Witness::new(member, Keeps::default(), Box::new(move |_| can_save.get()));
-        cluster.world.start(host, host.address(1), witness);
+        let member = start_ledger_node(&mut cluster);
         cluster.edit(0, deploy("few", family(Kind::Feed, 5))).unwrap();
         between.into_iter().for_each(|edit| drop(cluster.edit(0, edit).unwrap()));
         let old = cluster.registry.map().apps["app"].code;
 
-        has_room.set(false);
+        cluster.world.pause(member);
         for controller in 0..2 {
             let outcome = cluster.edit(controller, with_consent("many", family(Kind::Feed, 1000)));
             assert!(matches!(outcome, Err(Declined::NotNow(_))), "{:?}", outcome.map(drop));
             let app = &cluster.registry.map().apps["app"];
             assert_eq!(app.code, old, "the new code is live");
-            assert_eq!(app.outdated_feeds().count(), 0, "the old code is held");
         }
-        // This map may be a snapshot, from just before the new code went live.
         assert!(is_refused(cluster.edit(0, deploy("few", family(Kind::Feed, 5)))));
-        has_room.set(true);
+        cluster.world.resume(member);
         let map = cluster.edit(0, deploy("many", family(Kind::Feed, 1000))).unwrap();
         assert_eq!(map.apps["app"].manifest, family(Kind::Feed, 1000));
         assert!(map.apps["app"].retired.families.is_empty() && map.apps["app"].retired.announced.is_empty());
@@ -146,7 +121,7 @@ fn an_operator_can_take_back_a_keep_that_was_only_announced() {
 
 /// A leader that hears no controller goes on for some seconds, and would let old code cut the feed meanwhile.
 #[test]
-fn rule_78_a_deploy_that_raises_a_keep_waits_for_a_leader_that_seems_to_be_down() {
+fn rule_311_a_deploy_that_raises_a_keep_waits_for_a_leader_that_seems_to_be_down() {
     let mut cluster = Cluster::start();
     let (leader, backup) = (start_ledger_node(&mut cluster), cluster.world.add_host("backup"));
     let mut map = Map::clone(
@@ -234,144 +209,6 @@ fn a_dropped_mutations_name_is_free_after_its_receipts_whatever_the_wall_clocks_
     assert!(is_refused(roll_back(&mut cluster)), "the guarded one may now be retried");
 }
 
-/// Its ledger node remembers guards, and a dropped name is free within 55 s.
-fn cluster_with_a_witness() -> Cluster {
-    let mut cluster = Cluster::start();
-    let (host, uplink) = (cluster.world.add_host("member"), Uplink::new(cluster.identity(7), Role::Ledger));
-    let member = Listener { uplink, rosters: Vec::new() };
-    cluster.world.start(host, host.address(1), Witness::new(member, Keeps::default(), Box::new(|_| true)));
-    let settings = Settings { receipt_life: Duration::from_secs(10), ..Settings::default() };
-    cluster.edit(0, Edit::Settings { from: Box::default(), to: settings.into() }).unwrap();
-    cluster
-}
-
-/// Deploys `after`. Then the apps go back to those of `snapshot`, as by a restore.
-fn deploy_and_restore(cluster: &mut Cluster, after: Manifest, snapshot: Map) {
-    cluster.edit(0, deploy("after", after)).unwrap();
-    cluster.world.run_for(ms(1000));
-    let map = cluster.registry.map();
-    assert!(!map.apps["app"].is_held());
-    assert!(cluster.registry.swap(&Map { apps: snapshot.apps, version: map.version + 1, ..map }).unwrap());
-    cluster.world.run_for(ms(3000));
-}
-
-/// Deploys `before` and `after`, with the name `f` set free between them. Then the app goes back to `before`.
-fn restored_over_a_change(before: Manifest, after: Manifest) -> Cluster {
-    let mut cluster = cluster_with_a_witness();
-    cluster.edit(0, deploy("before", before)).unwrap();
-    let snapshot = cluster.registry.map();
-    cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
-    cluster.world.run_for(ms(55_000));
-    deploy_and_restore(&mut cluster, after, snapshot);
-    cluster
-}
-
-#[test]
-fn rule_313_code_with_an_earlier_guard_is_held_after_a_restore() {
-    let is_held = |cluster: &Cluster| cluster.registry.map().apps["app"].is_held();
-    for (before, after) in [(None, Some("a")), (Some("a"), None), (Some("b"), Some("a"))] {
-        let mut cluster = restored_over_a_change(mutation(before), mutation(after));
-        assert!(is_held(&cluster), "a retry would miss its receipt");
-        assert!(is_refused(cluster.edit(0, deploy("before", mutation(before)))));
-        cluster.edit(0, deploy("after", mutation(after))).unwrap();
-        cluster.world.run_for(ms(3000));
-        assert!(!is_held(&cluster));
-
-        let mut cluster = restored_over_a_change(mutation(before), mutation(after));
-        cluster.world.run_for(ms(55_000));
-        assert!(!is_held(&cluster), "no request can be retried any more");
-        assert!(is_refused(cluster.edit(0, deploy("after", mutation(after)))));
-    }
-    for guard in [None, Some("a")] {
-        assert!(!is_held(&restored_over_a_change(mutation(guard), mutation(guard))));
-    }
-    let mut cluster = restored_over_a_change(Manifest::default(), mutation(Some("a")));
-    assert!(!is_held(&cluster) && is_refused(cluster.edit(0, deploy("plain", mutation(None)))));
-}
-
-#[test]
-fn rule_390_the_guards_of_a_first_deploy_outlast_a_restore() {
-    for (is_first, guard) in [true, false]
-        .into_iter()
-        .flat_map(|it| [None, Some("a"), Some("b"), Some("c")].map(|guard| (it, guard)))
-    {
-        let mut cluster = cluster_with_a_witness();
-        let snapshot = cluster.registry.map();
-        if !is_first {
-            cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
-        }
-        deploy_and_restore(&mut cluster, mutation(Some("b")), snapshot);
-        for index in 0..cluster.controllers.len() {
-            cluster.world.kill(cluster.controllers[index]);
-            cluster.start_controller(index);
-        }
-        cluster.world.run_for(ms(5000));
-        cluster.edit(0, deploy("other", mutation(guard))).unwrap();
-        for _ in 0..2 {
-            assert_eq!(
-                cluster.registry.map().apps["app"].is_held(),
-                guard != Some("b"),
-                "{is_first} {guard:?}"
-            );
-            cluster.world.run_for(ms(3000));
-        }
-        cluster.edit(0, deploy("after", mutation(Some("b")))).unwrap();
-        cluster.world.run_for(ms(3000));
-        assert!(!cluster.registry.map().apps["app"].is_held());
-    }
-}
-
-#[test]
-fn rule_390_a_guard_outlasts_a_restore_to_when_its_name_was_a_querys() {
-    let mut query = mutation(None);
-    query.functions.values_mut().for_each(|function| function.mutation = false);
-    let mut cluster = restored_over_a_change(query, mutation(Some("a")));
-    assert!(!cluster.registry.map().apps["app"].is_held());
-    assert!(is_refused(cluster.edit(0, deploy("plain", mutation(None)))), "a retry would miss its receipt");
-    cluster.edit(0, deploy("after", mutation(Some("a")))).unwrap();
-}
-
-#[test]
-fn rule_390_a_guard_that_has_come_back_outlasts_a_restore_to_when_its_name_was_free() {
-    let mut cluster = cluster_with_a_witness();
-    cluster.edit(0, deploy("before", mutation(Some("a")))).unwrap();
-    cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
-    cluster.world.run_for(ms(55_000));
-    let snapshot = cluster.registry.map();
-    deploy_and_restore(&mut cluster, mutation(Some("a")), snapshot);
-    assert!(is_refused(cluster.edit(0, deploy("plain", mutation(None)))), "a retry would miss its receipt");
-    cluster.edit(0, deploy("after", mutation(Some("a")))).unwrap();
-}
-
-/// Only the names that have had a guard are remembered.
-#[test]
-#[should_panic(expected = "a retry would miss its receipt")]
-fn known_issue_a_mutation_that_a_restore_has_undone_can_come_back_with_a_guard() {
-    let mut cluster = restored_over_a_change(Manifest::default(), mutation(None));
-    assert!(
-        is_refused(cluster.edit(0, deploy("guarded", mutation(Some("a"))))),
-        "a retry would miss its receipt"
-    );
-}
-
-#[test]
-#[should_panic(expected = "a retry would miss its receipt")]
-fn known_issue_a_mutation_that_a_restore_has_undone_loses_its_guard_to_an_early_first_deploy() {
-    let first_deploy = |guard| {
-        let mut cluster = Cluster::start();
-        cluster.edit(0, deploy(guard, mutation(Some(guard)))).unwrap();
-        cluster
-    };
-    let remembered = Keeps::of(&first_deploy("g").registry.map());
-    // The ledger node comes back only after the restored cluster has had its own first deploy.
-    let mut cluster = first_deploy("z");
-    let (host, uplink) = (cluster.world.add_host("member"), Uplink::new(cluster.identity(7), Role::Ledger));
-    let member = Listener { uplink, rosters: Vec::new() };
-    cluster.world.start(host, host.address(1), Witness::new(member, remembered, Box::new(|_| true)));
-    cluster.world.run_for(ms(5000));
-    assert!(cluster.registry.map().apps["app"].is_held(), "a retry would miss its receipt");
-}
-
 #[test]
 fn only_the_code_that_a_rollback_may_need_is_kept_by_count_and_by_bytes() {
     let mut cluster = Cluster::start();
@@ -430,14 +267,14 @@ fn no_change_of_settings_moves_the_age_at_which_inserts_collapse() {
 }
 
 #[test]
-fn rule_78_a_rollback_waits_for_the_ledgers_only_if_it_may_raise_a_keep() {
+fn rule_311_a_rollback_waits_for_the_ledgers_only_if_it_may_raise_a_keep() {
     let mut cluster = Cluster::start();
     let member = start_ledger_node(&mut cluster);
     cluster.edit(0, deploy("many", family(Kind::Feed, 1000))).unwrap();
     cluster.world.pause(member);
     let mut more = family(Kind::Feed, 1000);
     more.families.insert("y".into(), more.families["x"].clone());
-    assert!(matches!(cluster.edit(0, deploy("more", more)), Err(Declined::NotNow(_))));
+    cluster.edit(0, deploy("more", more)).unwrap();
     roll_back(&mut cluster).unwrap();
 
     cluster.world.resume(member);

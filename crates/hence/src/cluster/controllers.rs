@@ -18,6 +18,8 @@ const SECOND_OPINIONS: Duration = Duration::from_millis(50);
 const ROLL_CALL: Duration = Duration::from_secs(10);
 const EDIT_PATIENCE: Duration = Duration::from_secs(10);
 const GIVE_UP: Duration = Duration::from_secs(30);
+/// A registry that freezes while it writes makes the change on waking. It is never made after a later one.
+const OUTCOME_UNKNOWN: &str = "outcome unknown: the change may have been made, or may yet be";
 
 impl Cluster {
     /// The cluster as a controller sees it that has had the time to hear every node.
@@ -42,7 +44,10 @@ impl Cluster {
         let began = Instant::now();
         let (mut attempt, id, mut first_version) = (0, crate::random_seed(), None);
         loop {
-            let mut answered = self.reach()?;
+            let mut answered = match self.reach() {
+                Err(error) if attempt > 0 => return Err(error.context(OUTCOME_UNKNOWN)),
+                answered => answered?,
+            };
             let after = *first_version.get_or_insert(answered[0].1.map.version);
             let (mut client, status) = answered.swap_remove(attempt % answered.len());
             let ticket = Ticket { id, after, sent_after: status.taken };
@@ -55,7 +60,7 @@ impl Cluster {
                 Err(error) => error,
             };
             if began.elapsed() > time_for(&edit, &status.map.settings) {
-                bail!("the change may not have been made ({error:#}); see `hence status`, then try again");
+                bail!("{OUTCOME_UNKNOWN} ({error:#}); see `hence status`, then try again");
             }
             attempt += 1;
             std::thread::sleep(Duration::from_millis(100));

@@ -73,27 +73,6 @@ pub fn warnings(status: &Status) -> Vec<String> {
         warnings.extend(role.report.warnings.iter().map(|what| format!("{name}: {what}")));
     }
     warnings.extend(unfinished_import(&status.map));
-    warnings.extend(forgotten_import(status).map(|_| {
-        "stores keep lines of an import that the registry has forgotten, as after a restore: `hence import APP \
-         --abort`, with any app, deletes them"
-            .into()
-    }));
-    for (name, app) in &status.map.apps {
-        warnings.extend(app.outdated_feeds().map(|(feed, _)| {
-            format!(
-                "{name} takes no mutations: a restore of the registry has brought back code that keeps less of {feed} \
-                 than a later deploy did. Deploy that code again, or give up the older entries with `hence deploy \
-                 --allow-loss {feed}`"
-            )
-        }));
-        warnings.extend(app.outdated_guards().map(|mutation| {
-            format!(
-                "{name} takes no mutations: a restore of the registry has brought back code in which {mutation} has \
-                 another guard than in a later deploy, so a retry could be applied twice. Deploy that code again, or \
-                 code without {mutation}, or wait for twice --receipt-life-s"
-            )
-        }));
-    }
     warnings
         .extend(lost_keys(status, &Lost::of(status)).map(|lost| format!("{lost}; see `hence storage lost`")));
     warnings
@@ -128,12 +107,6 @@ pub fn lost_keys(status: &Status, lost: &Lost) -> Option<String> {
         );
     }
     (!lost.is_empty() && status.map.restoring.is_none()).then_some(text)
-}
-
-/// The id of an import that a store has staged, and that began after the map's last one was over.
-pub fn forgotten_import(status: &Status) -> Option<Time> {
-    let staged = status.roles.iter().filter_map(|role| Some(role.report.prepared.as_ref()?.import)).max()?;
-    status.map.import.as_ref().is_none_or(|last| last.is_over() && last.id < staged).then_some(staged)
 }
 
 fn unfinished_import(map: &hence_wire::map::Map) -> Option<String> {

@@ -12,22 +12,20 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use hence_causal::Time;
 use hence_store::import::{
-    BadLine, Batch, ImportError, ImportRequest, Imported, Importer, Input, MAX_LINE_BYTES, Next,
-    RecordSearch, Schema,
+    BadLine, Batch, ImportError, ImportRequest, Imported, Importer, Input, MAX_LINE_BYTES, Next, Schema,
 };
-use hence_wire::import::{ImportEdit, Phase};
+use hence_wire::import::ImportEdit;
 use hence_wire::message::admin::Edit;
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 
 use super::export_date::ExportDate;
-use crate::cluster::{Cluster, app_named, forgotten_import};
+use crate::cluster::{Cluster, app_named};
 use crate::terminal::{print, spinner};
 
 /// A batch ends with the line that brings it to this size. Changing it makes a resumed input look like another.
 const BATCH_BYTES: usize = 4 << 20;
 /// `EX_TEMPFAIL`: the same command, given the same input, will carry on.
 const TRY_AGAIN: i32 = 75;
-const ABORT_PATIENCE: Duration = Duration::from_secs(10);
 /// Where there is no terminal, progress is printed this often.
 const LOG_EVERY: Duration = Duration::from_secs(10);
 
@@ -56,12 +54,6 @@ pub struct Import {
     /// Gives up the app's unfinished import, so that the stores delete what they have of it
     #[arg(long, conflicts_with = "files")]
     abort: bool,
-    // Off by default, as after a restore the import may have been committed, and would then show. It lets an abort go
-    // ahead in an outage, so give it if there has been no restore. No gain was measured. See
-    // journal/bugs/abort-after-a-restore-spoils-every-range.md.
-    /// Aborts it though ledgers or stores are down. Only if the registry has not been restored since it began
-    #[arg(long, requires = "abort")]
-    not_restored: bool,
 }
 
 fn part(text: &str) -> Result<(u32, u32), &'static str> {
@@ -74,13 +66,10 @@ impl Import {
         let status = cluster.status()?;
         let (map, app) = (status.map.clone(), self.app);
         app_named(&map, &app)?;
-        if let Some(forgotten) = forgotten_import(&status).filter(|_| self.abort) {
-            return displace(cluster, &app, forgotten, status.frontier);
-        }
         if self.abort {
             let import = map.import.as_ref().filter(|import| import.app == app && !import.is_over());
             let import = import.with_context(|| format!("no import into {app} is under way"))?;
-            abort(cluster, import.id, self.not_restored)?;
+            abort(cluster, import.id)?;
             print(format!("Aborted the import into {app}; nothing of it was applied"));
             return Ok(());
         }
@@ -130,7 +119,7 @@ impl Import {
                 let seconds = began.elapsed().as_secs_f64();
                 print(format!("Imported {lines} lines ({bytes}) into {app} in {seconds:.1} s"));
             }
-            (Err(ImportError::Input(why)), Some(id)) if abort(cluster, id, false).is_ok() => {
+            (Err(ImportError::Input(why)), Some(id)) if abort(cluster, id).is_ok() => {
                 bail!("{why}; nothing was imported")
             }
             (Err(ImportError::Input(why)), _) => bail!(
@@ -146,44 +135,9 @@ impl Import {
     }
 }
 
-/// Aborts the import `id` once the stores show that it has no record (rule 280), or on the operator's word.
-fn abort(cluster: &Cluster, id: Time, is_not_restored: bool) -> Result<()> {
-    let (began, mut search) = (Instant::now(), RecordSearch::new(id));
-    loop {
-        let status = cluster.status()?;
-        let is_staging = status.map.import.as_ref().is_some_and(|import| import.phase == Phase::Staging);
-        let has_record = search.look(&status);
-        ensure!(
-            has_record != Some(true),
-            "it is too late to abort the import: it or a later one has been committed"
-        );
-        if has_record.is_some() || is_not_restored || !is_staging {
-            return cluster.edit(Edit::Import(ImportEdit::Abort { id })).map(drop);
-        }
-        ensure!(
-            began.elapsed() < ABORT_PATIENCE,
-            "no store can show that the import has not been committed: bring back the ledgers and stores that \
-             are down or stuck (see `hence status`). If the registry has not been restored since the import \
-             began, `--abort --not-restored` goes ahead without them"
-        );
-        std::thread::sleep(Duration::from_millis(50));
-    }
-}
-
-/// Begins the import `id` and aborts it. Stores then delete what they staged for the one that the map has forgotten,
-/// once they are past any record that it may have. `id` must be a frontier, which a restarted controller has only once
-/// every ledger has moved, so that it is above such a record.
-fn displace(cluster: &Cluster, app: &str, forgotten: Time, id: Time) -> Result<()> {
-    ensure!(
-        forgotten.as_millis() < id.as_millis(),
-        "the ledgers have not moved since the registry was restored: see `hence status`"
-    );
-    // The name keeps other commands from joining it.
-    let begin = ImportEdit::Begin { id, app: app.into(), name: format!("abort-{}", id.0).into(), parts: 1 };
-    cluster.edit(Edit::Import(begin))?;
-    cluster.edit(Edit::Import(ImportEdit::Abort { id }))?;
-    print("Gave up an import that the registry had forgotten. If it had been committed, it stays so");
-    Ok(())
+/// Aborts the import `id`, unless it has been committed.
+fn abort(cluster: &Cluster, id: Time) -> Result<()> {
+    cluster.edit(Edit::Import(ImportEdit::Abort { id })).map(drop)
 }
 
 /// The size of all the files, or `None` if one is a stream and so can be read only once.

@@ -122,6 +122,7 @@ fn controllers_refill_an_empty_registry_and_take_no_other_clusters_map() {
         registry.replace(registry.read().unwrap()?.version, &map, None, None).unwrap().then_some(())
     });
     // A change makes a controller read the registry first.
-    assert!(cluster.refuses("settings --cache-mb 7").contains("has lost"));
+    let refusal = cluster.refuses("settings --cache-mb 7");
+    assert!(refusal.contains("outcome unknown") && refusal.contains("has lost"), "{refusal}");
     assert!(!cluster.run("status").contains("impostor"));
 }

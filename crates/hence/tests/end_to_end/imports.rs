@@ -233,6 +233,7 @@ fn a_registry_that_is_restored_to_the_middle_of_an_import_learns_that_it_is_over
         std::fs::remove_dir_all(&registry).unwrap();
         std::fs::rename(&snapshot, &registry).unwrap();
         start_every_node(&cluster);
+        assert!(cluster.refuses("import contract --abort").contains("no import into contract is under way"));
         eventually("no import is under way", || (!cluster.run("status").contains("an import")).then_some(()));
         assert_eq!(common_value(&mut client), u64::from(last));
         write_file(&cluster, "lines", &numbered(3));
@@ -255,7 +256,7 @@ fn forget(cluster: &Cluster, what: impl FnOnce()) {
 }
 
 #[test]
-fn an_unfinished_import_that_a_restored_registry_has_forgotten_is_named_and_can_be_aborted() {
+fn an_unfinished_import_outlasts_a_restore_of_the_registry_and_can_be_aborted() {
     let (cluster, mut client) = Cluster::serving_with("--storage 3 --serving 1");
     forget(&cluster, || end(begin(&cluster, &numbered(1))));
     eventually("status warns", || cluster.run("status").contains("an import into").then_some(()));
@@ -343,15 +344,13 @@ fn an_import_that_has_filled_the_disks_ends_once_stores_are_added() {
     }
 }
 
-/// No store can tell this from a restore to the middle of an import that was then committed.
 #[test]
-fn while_the_ledgers_are_down_it_takes_the_operators_word_to_abort_an_import() {
+fn an_import_can_be_aborted_while_the_ledgers_are_down() {
     let (cluster, _) = Cluster::serving_with("--storage 3 --serving 1");
     end(begin(&cluster, &numbered(1)));
     cluster.nodes("store").iter().for_each(|node| node.kill());
     eventually("the stores are down", || cluster.nodes("store").is_empty().then_some(()));
-    assert!(cluster.refuses("import contract --abort").contains("--not-restored"));
-    cluster.run("import contract --abort --not-restored");
+    cluster.run("import contract --abort");
     assert!(!cluster.run("status").contains("import into contract"));
 }
 

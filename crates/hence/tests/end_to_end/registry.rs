@@ -405,6 +405,34 @@ fn a_restore_needs_no_operator_though_all_controllers_have_been_replaced_since()
     restore_from_before_controllers_were_replaced(3);
 }
 
+/// Its name had gone to an empty folder meanwhile, which neither its old folder nor the snapshot shows.
+#[test]
+fn a_controller_that_returns_with_the_snapshot_on_a_replaced_folder_joins_again() {
+    let fleet = Fleet::init("etcds", 3);
+    let path = |name| fleet.cluster.scratch.path().join(name);
+    let start = || {
+        let roles = |machine| if machine == 0 { "controller" } else { "storage,gateway,executor" };
+        let nodes = (0..4).map(|machine| fleet.join(machine, roles(machine)));
+        let running = Vec::from_iter((0..3).map(|machine| fleet.start("etcd", machine)).chain(nodes));
+        fleet.wait_until_serving(4);
+        running
+    };
+    let running = start();
+    fleet.ask_etcd(0, "snapshot save snapshot");
+    drop(running);
+    std::fs::rename(path("join-0"), path("old")).unwrap();
+    let running = start();
+    let mut client = fleet.client();
+    client.write(json!([["counter.add", "orders", 1]]));
+
+    drop(running);
+    fleet.wipe("join-0");
+    std::fs::rename(path("old"), path("join-0")).unwrap();
+    restore_snapshot(&fleet);
+    let _running = start();
+    assert_eq!(client.read(json!([["counter.get", "orders"]])), json!([1]));
+}
+
 /// By the guide's steps. The controllers' machines lose their disks, as they are etcd's too.
 #[test]
 fn a_restored_snapshot_destroys_no_entry_of_a_feed() {

@@ -8,7 +8,7 @@ use hence_lattice::{Family, Kind, Op, Place, Span, Write};
 use hence_ledger::Tuning;
 use hence_simnet::Fate;
 use hence_wire::Message;
-use hence_wire::map::{App, CodeId, Declaration, Function, Manifest, RetiredMutation, Scale};
+use hence_wire::map::{App, CodeId, Declaration, Manifest, Scale};
 use hence_wire::message::append::{Attempt, Claim, Issued, Verdict};
 use hence_wire::message::control::Control;
 use hence_wire::message::invoke::Outcome;
@@ -451,25 +451,6 @@ fn rule_260_old_code_does_not_cut_a_feed_that_now_keeps_more() {
     deploy_a_feed(&mut script, 5);
     stamp_of(append(&mut script, 3, 1000));
     stamp_of(append(&mut script, 4, 5));
-}
-
-/// A gateway may have taken the call before any ledger node had told the controllers what the map had forgotten.
-#[test]
-fn rule_313_no_write_is_saved_for_code_that_has_an_earlier_guard() {
-    let mut script = Script::new(3, Tuning::default());
-    deploy_a_feed(&mut script, 5);
-    stamp_of(append(&mut script, 1, 5));
-    script.edit(|map| {
-        let (app, function) =
-            (map.apps.get_mut("app").unwrap(), Function { mutation: true, ..Function::default() });
-        app.manifest.functions.insert("f".into(), function);
-        app.retired.mutations.insert("f".into(), RetiredMutation { guard: Some("a".into()), version: 1 });
-    });
-    script.wait(seconds(1));
-    assert!(matches!(append(&mut script, 1, 5), Verdict::Earlier { .. }));
-    assert!(matches!(append(&mut script, 2, 5), Verdict::Held));
-    deploy_a_feed(&mut script, 5);
-    stamp_of(append(&mut script, 2, 5));
 }
 
 /// A deploy does not wait for a leader whose epoch is sealed, and that one may come back without having heard of it.

@@ -14,7 +14,6 @@
 //! rows are named after the lines that they come from. So their runs merge in any order, and a store's
 //! prepared rows depend on the input alone.
 
-mod abort;
 mod batch;
 mod canonical;
 mod command;
@@ -27,7 +26,6 @@ mod sender;
 mod staged;
 mod stager;
 
-pub use abort::RecordSearch;
 pub use batch::{BadLine, Batch};
 pub use command::{ImportError, ImportRequest, Imported, Importer, Input, Next};
 pub use json::{MAX_LINE_BYTES, Schema};

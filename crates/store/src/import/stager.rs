@@ -49,8 +49,6 @@ pub struct Situation<'a> {
     pub held: &'a Spans,
     /// `None` if it has no rows that records could bring up to date.
     pub frontier: Option<Time>,
-    /// A time that no saved record is later than, or zero if it cannot wait for its frontier to get there.
-    pub present: Time,
     pub is_full: bool,
 }
 
@@ -87,8 +85,6 @@ pub struct Stager {
     forgetting: Spans,
     /// Why the last job failed, and when to go on.
     setback: Option<(String, Moment)>,
-    /// The import that was last found aborted, and when.
-    aborted: Option<(Time, Time)>,
 }
 
 impl Stager {
@@ -198,7 +194,6 @@ impl Stager {
         }
         // Rows that are set aside may yet be read again, and would then need the import laid over them.
         let is_kept = matches!(import.phase, Phase::Committed(_)) && !version.set_aside.is_empty();
-        let is_kept = is_kept || self.may_have_record(import, staging, &store);
         match staging {
             Some(staging) if staging.import == import.id && is_wanted => {
                 let (id, unheld) = (import.id, staging.occupied().difference(store.held));
@@ -242,18 +237,6 @@ impl Stager {
             _ => {}
         }
         Moment::NEVER
-    }
-
-    /// Rule 272: an import that was aborted in a restored map may have been committed before, if the store has voted.
-    fn may_have_record(&mut self, import: &Import, staging: Option<&Staging>, store: &Situation) -> bool {
-        let has_voted = staging.is_some_and(|it| it.import == import.id && !it.prepared_spans.is_empty());
-        if !has_voted || import.phase != Phase::Aborted {
-            return false;
-        }
-        let found = self.aborted.filter(|&(id, _)| id == import.id);
-        let aborted_at = found.map_or(store.present, |(_, time)| time.min(store.present));
-        self.aborted = Some((import.id, aborted_at));
-        store.frontier.is_some_and(|frontier| frontier < aborted_at)
     }
 
     fn close(&mut self) {
@@ -343,7 +326,7 @@ impl Stager {
 }
 
 /// Whether no record can come any more that needs what was staged for the import `staged`. A map that names
-/// an earlier import is a restored one, and settles nothing.
+/// an earlier import is out of date, and settles nothing.
 fn is_obsolete(staged: Time, latest: &Import, frontier: Option<Time>) -> bool {
     let has_passed = |time| frontier.is_none_or(|frontier| frontier >= time) || !rules::holds(60);
     match latest.phase {

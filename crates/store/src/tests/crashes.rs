@@ -165,7 +165,6 @@ fn what_an_import_has_staged_and_prepared_outlasts_a_crash_at_any_operation() {
             needed: &held,
             held: &held,
             frontier: None,
-            present: Time::ZERO,
             is_full,
         };
         stager.poll(store, &engine, &mut workers, io.0);

@@ -6,20 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::Time;
-use hence_lattice::{Kind, Write};
+use hence_lattice::Kind;
 use hence_simnet::Fate;
 use hence_wire::import::{Import, Phase, Position};
 use hence_wire::map::{App, CodeId, Declaration, Map, Node, Role, Scale};
-use hence_wire::message::admin::{Admin, Command, Reply, Status};
+use hence_wire::message::admin::{Admin, Command, Reply};
 use hence_wire::message::import::Stage;
 use hence_wire::{Address, Machine, Message, Moment, Peer, Settings};
 
 use super::cluster::Cluster;
-use super::damage::{prepare_deletion, restart, seconds};
+use super::damage::seconds;
 use super::serving::Outbox;
-use crate::import::{
-    Batch, ImportError, ImportRequest, Imported, Importer, Input, Next, RecordSearch, Schema,
-};
+use crate::import::{Batch, ImportError, ImportRequest, Imported, Importer, Input, Next, Schema};
 
 /// An input of no lines, whose end comes when the test says.
 struct Slow(Rc<Cell<bool>>);
@@ -217,7 +215,6 @@ fn rule_360_a_command_learns_how_its_import_ended_though_others_have_begun() {
         assert_eq!(outcome_after(aborted, successors, is_slow), Some(Err(ImportError::Aborted)));
     }
     assert_eq!(outcome_after(done(0), 33, false), Some(Err(ImportError::Superseded)));
-    assert!(ImportError::Aborted.to_string().contains("unless the registry has been restored"));
 }
 
 #[test]
@@ -312,108 +309,4 @@ fn a_longer_input_for_a_part_that_has_ended_does_not_spoil_the_import() {
     assert!(matches!(send(0, 3), Some(Err(ImportError::OtherInput))));
     send(1, 0);
     assert_ne!(cluster.map().import.unwrap().phase, Phase::Staging, "the stores never prepare");
-}
-
-#[test]
-fn no_input_passes_for_that_of_an_import_whose_end_a_restore_has_lost() {
-    let controller = Address::from(([127, 0, 0, 1], 1));
-    let request = ImportRequest { app: "test".into(), name: "".into(), part: 0, parts: 1, window_bytes: 1 };
-    let mut importer = Importer::new(map_with(controller).into(), request, Slow(Rc::new(true.into())));
-    let id = Time(1000);
-    for (version, phase) in [(2, Phase::Committed(id)), (3, Phase::Done(id))] {
-        hear(&mut importer, Map { version, import: Some(import(id, None, phase)), ..map_with(controller) });
-    }
-    assert_eq!(importer.outcome(), Some(Err(ImportError::Superseded)));
-}
-
-/// A cluster whose ledger stands still, and whose stores have prepared an import of which the map knows little.
-fn restored_to(phase: Phase) -> (Cluster, Time) {
-    let mut cluster = Cluster::new(1, 3, 3);
-    cluster.run(seconds(1));
-    cluster.with_ledger(|ledger| ledger.stalled = true);
-    cluster.world.run_for(seconds(1));
-    let (map, id) = (cluster.map(), cluster.ledger().closed);
-    (0..3).for_each(|store| restart(&mut cluster, store, |disk| prepare_deletion(disk, id)));
-    cluster.restore_registry(Map { import: Some(import(id, None, phase)), ..map }, 3);
-    cluster.world.run_for(seconds(4));
-    (cluster, id)
-}
-
-#[test]
-fn votes_commit_an_import_whose_end_a_restore_has_lost() {
-    let (cluster, _) = restored_to(Phase::Staging);
-    assert_eq!(cluster.map().import.unwrap().phase, Phase::Committing);
-}
-
-#[test]
-fn a_store_keeps_an_aborted_import_until_no_record_of_it_can_come() {
-    for has_record in [true, false] {
-        let (mut cluster, id) = restored_to(Phase::Aborted);
-        let votes = |cluster: &mut Cluster| {
-            cluster.status().roles.iter().filter(|role| role.report.prepared.is_some()).count()
-        };
-        assert_eq!(votes(&mut cluster), 3);
-        cluster.with_ledger(|ledger| {
-            ledger.extra_writes.extend(has_record.then(|| Write::import(id)));
-            ledger.stalled = false;
-        });
-        cluster.run(seconds(6));
-        assert_eq!(votes(&mut cluster), 0);
-        assert_eq!(cluster.problems(), [""; 0]);
-    }
-}
-
-/// What `hence import --abort` learns of the import's record in 2 s. It goes ahead only if there is none.
-fn search(cluster: &mut Cluster, id: Time) -> Option<bool> {
-    let mut search = RecordSearch::new(id);
-    (0..40).find_map(|_| search.look(&cluster.status()))
-}
-
-/// A map that was restored to the middle of an import. The only store that has its rows is down, and the other two
-/// have been wiped since or were away. The ledger stands still.
-fn with_one_voter_down(are_wiped: bool) -> (Cluster, Time) {
-    let mut cluster = Cluster::new(1, 3, 3);
-    cluster.with_ledger(|ledger| (ledger.stalled, ledger.trims) = (true, false));
-    cluster.world.run_for(seconds(1));
-    let (map, id) = (cluster.map(), cluster.ledger().closed);
-    cluster.stores.iter().for_each(|&(host, _)| cluster.world.kill(host));
-    prepare_deletion(&cluster.stores[2].1, id);
-    cluster.stores[..2].iter().filter(|_| are_wiped).for_each(|(_, disk)| disk.wipe());
-    cluster.restore_registry(Map { import: Some(import(id, None, Phase::Staging)), ..map }, 2);
-    cluster.world.run_for(seconds(1));
-    (cluster, id)
-}
-
-#[test]
-fn rule_280_stores_that_had_no_part_in_a_commit_cannot_have_the_import_aborted() {
-    for are_wiped in [false, true] {
-        let (mut cluster, id) = with_one_voter_down(are_wiped);
-        assert_eq!(search(&mut cluster, id), None, "the ledger may have the record");
-        cluster
-            .with_ledger(|ledger| (ledger.stalled, ledger.extra_writes) = (false, vec![Write::import(id)]));
-        assert_ne!(search(&mut cluster, id), Some(false));
-        cluster.start(2);
-        assert_eq!(search(&mut cluster, id), Some(true));
-    }
-}
-
-#[test]
-fn rule_280_it_takes_a_store_with_rows_to_show_that_an_import_has_no_record() {
-    for are_wiped in [false, true] {
-        let (mut cluster, id) = with_one_voter_down(are_wiped);
-        cluster.with_ledger(|ledger| ledger.stalled = false);
-        assert_eq!(search(&mut cluster, id), (!are_wiped).then_some(false));
-        cluster.start(2);
-        assert_eq!(search(&mut cluster, id), Some(false));
-    }
-}
-
-#[test]
-fn rule_280_a_store_that_has_yet_to_come_to_the_present_shows_nothing() {
-    let (mut cluster, id) = with_one_voter_down(false);
-    let (behind, mut search) = (cluster.status(), RecordSearch::new(id));
-    for ahead in 0..3 {
-        let frontier = behind.frontier + seconds(ahead);
-        assert_eq!(search.look(&Status { frontier, ..behind.clone() }), None);
-    }
 }

@@ -114,6 +114,4 @@ pub enum Verdict {
     NotNow,
     /// The guard is kept for another request, which may take long. Nothing was saved. Send it again.
     GuardKept,
-    /// Its app's code has come back with a restore of the registry, and has an earlier guard (rule 313).
-    Held,
 }

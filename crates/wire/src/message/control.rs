@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use super::council::{CopyState, Gossip};
 use crate::ballot::Rank;
-use crate::keeps::Keeps;
 use crate::map::{Epoch, Map, Milestone, NodeId, Role};
 use crate::{Moment, Room, Space};
 
@@ -129,8 +128,6 @@ pub struct Report {
     pub effort: Option<Effort>,
     /// Whether a cache server finds itself slow, so that its machine's executors are better off elsewhere.
     pub is_slow: bool,
-    /// Whether a ledger node has failed to put its map's [`Keeps`] on its disk.
-    pub has_unsaved_keeps: bool,
     /// The bytes of rows that its ledgers have lately saved in fan-outs, or are about to.
     pub claims: Vec<(LedgerId, u64)>,
     /// What a store has ready for an import's record.
@@ -374,6 +371,4 @@ pub enum Amendment {
     /// Takes effect if the ledger's current epoch is an earlier one. That is the one just before,
     /// unless the registry has been restored from an old copy.
     NextEpoch { ledger: LedgerId, epoch: Epoch },
-    /// Takes effect whenever the map has forgotten any of these. It is sent once on each connection.
-    Keeps(Keeps),
 }
