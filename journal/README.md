@@ -38,6 +38,7 @@ Begin with the first two.
 | [one-background-budget](one-background-budget.md) | Folds, merges, copies and scrubs that give way, and the huge pages that stopped reads |
 | [a-cold-key](a-cold-key.md) | Searching all runs at once, and not asking the kernel twice |
 | [bulk-import](bulk-import.md) | Going round the ledgers, and keeping what they are for |
+| [writing-a-backup](writing-a-backup.md) | A catalog of commits, a writer with no state, and what it costs |
 | [offline-export](offline-export.md) | A way on after a lost ledger, with no backup |
 | [quicker-loading](quicker-loading.md) | Sorting on all cores, and even ranges before the data comes |
 | [copying-and-verifying](copying-and-verifying.md) | Why no files move, copies in installments, and one snapshot at any size |
