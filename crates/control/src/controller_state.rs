@@ -273,8 +273,7 @@ impl ControllerState {
         self.pulse.synced_once = placement::synced_on(1, map, &stores);
         let heartbeats = self.liveness.present(Role::Store, now).map(|store| &store.heartbeat);
         self.pulse.settling = heartbeats.filter(|it| it.report.is_settling()).map(|it| it.node).collect();
-        self.pulse.closed =
-            self.pulse.closed.max(self.liveness.highest_closed()).max(self.follower.highest_closed());
+        self.pulse.closed = self.pulse.closed.max(self.liveness.highest_closed()).max(self.leases.frontier());
         self.pulse.headroom = placement::headroom(map, &stores);
         let ledgers = self.liveness.present(Role::Ledger, now);
         self.pulse.claims = Report::greatest_claims(ledgers.map(|it| &it.heartbeat.report));

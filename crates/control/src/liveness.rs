@@ -124,7 +124,7 @@ impl Liveness {
         self.node_roles.values_mut()
     }
 
-    /// The highest time that any store or controller has said is closed, even one that has gone down since.
+    /// The highest time that any store or controller has said that all ledgers have closed, even one that has gone down since.
     pub fn highest_closed(&self) -> Time {
         self.node_roles.values().map(|it| it.heartbeat.report.closed).max().unwrap_or_default()
     }

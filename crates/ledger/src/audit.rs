@@ -76,29 +76,20 @@ impl Digest {
                 Progress::Began(_) | Progress::Reading => Ok(None),
             };
         };
-        // A node that was down may have what the others have given up.
-        let losses = replica.entered.losses.iter().filter(|loss| loss.lacks(*part));
-        let lost = Vec::from_iter(losses.map(|loss| loss.stretch));
         if *part == Part::Receipts && rules::holds(193) {
             for table in replica.receipts.after(left.after) {
                 let held = table.summary.stretch;
                 let is_next = held.after == left.after && held.through <= left.through;
-                let counts = lost.iter().all(|lost| lost.within(held).is_empty());
-                let Some(sums) = table.sums.filter(|_| is_next && counts) else { break };
+                let Some(sums) = table.sums.filter(|_| is_next) else { break };
                 (left.after, self.sum) = (held.through, self.sum.wrapping_add(sums.receipts));
             }
             if left.is_empty() {
                 return Ok(None);
             }
         }
-        let counts = |time| !lost.iter().any(|lost| lost.contains(time));
         let (read, sum) = match replica.oldest_piece(*part, *left, cx)? {
-            Some(Piece::Records(read, entries)) => {
-                (read, sum_of_hashes(entries.iter().filter(|entry| counts(entry.time()))))
-            }
-            Some(Piece::Receipts(read, receipts)) => {
-                (read, sum_of_hashes(receipts.iter().filter(|receipt| counts(receipt.time))))
-            }
+            Some(Piece::Records(read, entries)) => (read, sum_of_hashes(entries)),
+            Some(Piece::Receipts(read, receipts)) => (read, sum_of_hashes(receipts)),
             Some(Piece::Table(_)) | None => return answer(None),
         };
         (left.after, self.sum) = (read.through, self.sum.wrapping_add(sum));
@@ -207,7 +198,7 @@ impl Machine for Auditor {
             Oversee::Described { description, .. }
                 if description.whole && description.epoch == audit.epoch =>
             {
-                audit.descriptions.insert(node, description);
+                audit.descriptions.insert(node, *description);
             }
             Oversee::Digested { horizon, through, digest, .. } if audit.asked == Some((horizon, through)) => {
                 match digest {

@@ -98,11 +98,6 @@ impl Clock {
         self.date.map(|date| date.aged(now))
     }
 
-    /// The best guess at how far cluster time has come on nodes that cannot be asked.
-    pub fn upper_guess(&self, now: Moment) -> Time {
-        self.read(now).max(self.date(now).filter(|&date| date < MAX_DATE).unwrap_or_default())
-    }
-
     /// A date that has surely come, even if the wall clocks have jumped ahead. Only a leader may ask,
     /// as it takes cluster time into account.
     pub fn earliest_date(&mut self, now: Moment) -> Option<Time> {

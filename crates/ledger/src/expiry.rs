@@ -22,7 +22,6 @@
 use std::time::Duration;
 
 use hence_causal::{Time, rules};
-use hence_wire::loss::Loss;
 use hence_wire::message::append::{Issued, Verdict};
 use hence_wire::message::invoke::UNNOTICED_WAIT;
 use hence_wire::message::replicate::{Horizon, Part, Stretch};
@@ -78,7 +77,9 @@ pub fn may_be_forgotten(issued: Issued, horizon: &Horizon, retention: &Retention
             Issued::Unknown => false,
             Issued::After(floor) => floor < horizon.forgotten,
             Issued::Dated(date) => {
-                horizon.dates.contains(date) || Some(date) <= cx.map.settings.keys_expired_through
+                horizon.dates.contains(date)
+                    || Some(date) <= cx.map.settings.keys_expired_through
+                    || may_be_lost(date, cx)
             }
             Issued::Undated { sent } => {
                 let delay = retention.allowed_delay(sent, horizon, cx);
@@ -88,37 +89,16 @@ pub fn may_be_forgotten(issued: Issued, horizon: &Horizon, retention: &Retention
         }
 }
 
-/// What to tell a key that has no receipt, if it may have had one that an operator has given up (rule 93).
-///
-/// The end of a log is lost with its records. If the stores have kept none of those either, as when nothing was missing
-/// after all, it is as if no such attempt had been made (rule 111).
-pub fn objection_to_lost(issued: Issued, replica: &Replica, cx: &Context) -> Option<Verdict> {
-    // A settlement leaves the map once the stores are past it. An idle log is not trimmed that far.
-    let passed = replica.marks().horizon.trimmed.max(cx.uplink.pulse().trim);
-    let mut losses = replica.entered.losses.iter().filter(|loss| may_have_had(loss, issued, cx));
-    losses.find_map(|loss| match cx.map.settlement(cx.ledger, loss.stretch) {
-        _ if loss.part.is_some() => Some(Verdict::KeyExpired),
-        Some(settlement) if settlement.keeps_nothing() => None,
-        None if passed < loss.stretch.through => Some(Verdict::DateUnchecked),
-        _ => Some(Verdict::KeyExpired),
+/// Whether a key of that date may have had a receipt among those that an earlier release gave up.
+fn may_be_lost(date: Time, cx: &Context) -> bool {
+    cx.recorded_epoch().losses.iter().filter(|loss| loss.lacks(Part::Receipts)).any(|loss| {
+        // The clocks may have been far ahead then. The dates that they had skipped are those of new keys.
+        let by_todays_clocks = cx.date() - cx.time().since(loss.stretch.through);
+        let is_older = date <= loss.date
+            && (date <= by_todays_clocks || loss.date < date + cx.map.settings.receipt_life);
+        // The date of a client whose clock is fast does not say that its key is new.
+        is_older || (date > cx.date() + FAST_CLOCK && date <= current(by_todays_clocks, cx).through)
     })
-}
-
-fn may_have_had(loss: &Loss, issued: Issued, cx: &Context) -> bool {
-    loss.lacks(Part::Receipts)
-        && match issued {
-            Issued::Dated(date) => {
-                // The clocks may have been far ahead then. The dates that they had skipped are those of new keys.
-                let by_todays_clocks = cx.date() - cx.time().since(loss.stretch.through);
-                let is_older = date <= loss.date
-                    && (date <= by_todays_clocks || loss.date < date + cx.map.settings.receipt_life);
-                // Rule 134. The date of a client whose clock is fast does not say that its key is new.
-                let is_ahead = date > cx.date() + FAST_CLOCK && date <= current(by_todays_clocks, cx).through;
-                is_older || (is_ahead && rules::holds(134))
-            }
-            Issued::After(time) | Issued::Undated { sent: time } => time < loss.stretch.through,
-            Issued::Unknown => false,
-        }
 }
 
 /// How long a call whose key has no date may take to reach the leader. That is far longer than a request

@@ -248,14 +248,11 @@ impl LedgerNode {
     fn oversee(&mut self, from: Peer, message: Oversee, io: &mut dyn Io) {
         match message {
             Oversee::Recover { ledger, epoch } => {
-                self.with_participant(ledger, io, |participant, cx| participant.force(epoch, false, cx));
-            }
-            Oversee::RecoverWithoutLatestMembers { ledger, epoch } => {
-                self.with_participant(ledger, io, |participant, cx| participant.force(epoch, true, cx));
+                self.with_participant(ledger, io, |participant, cx| participant.force(epoch, cx));
             }
             Oversee::Describe(ledger) => {
-                if let Some(description) =
-                    self.with_participant(ledger, io, |participant, cx| Ok(participant.describe(cx)))
+                if let Some(description) = self
+                    .with_participant(ledger, io, |participant, cx| Ok(Box::new(participant.describe(cx))))
                 {
                     io.send(from, Oversee::Described { ledger, description }.into());
                 }

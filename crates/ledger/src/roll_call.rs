@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use hence_causal::{Time, rules};
 use hence_wire::Moment;
-use hence_wire::map::{Branch, Epoch, Member, NodeId, Role};
+use hence_wire::map::{Epoch, Member, NodeId, Role};
 use hence_wire::message::replicate::{Standing, Step};
 
 use crate::context::Context;
@@ -80,8 +80,8 @@ pub struct RollCall {
     pub is_behind_a_controller: bool,
     /// The last node to say that it has a later epoch, and when.
     later: Option<(NodeId, Moment)>,
-    /// The nodes whose epochs are on another branch, and which that is. A node's store has its own.
-    diverged: BTreeSet<(NodeId, Branch)>,
+    /// The first node to say that its ledger or its store is on another branch.
+    diverged: Option<NodeId>,
 }
 
 impl RollCall {
@@ -97,21 +97,13 @@ impl RollCall {
         self.later = Some((node, now));
     }
 
-    pub fn heard_of_another_branch(&mut self, node: NodeId, theirs: &Epoch) {
-        self.diverged.extend(theirs.branches.last().map(|&branch| (node, branch)));
-    }
-
-    pub fn other_branches(&self) -> impl Iterator<Item = Branch> {
-        self.diverged.iter().map(|&(_, branch)| branch)
+    pub fn heard_of_another_branch(&mut self, node: NodeId) {
+        self.diverged.get_or_insert(node);
     }
 
     /// A node that has shown that the registry has gone back. Only an operator can then end the recovery.
     pub fn objector(&self) -> Option<NodeId> {
-        self.diverged
-            .first()
-            .map(|&(node, _)| node)
-            .or(self.later.map(|(node, _)| node))
-            .filter(|_| rules::holds(70))
+        self.diverged.or(self.later.map(|(node, _)| node)).filter(|_| rules::holds(70))
     }
 
     /// Whether a node has had a later epoch within `span`. It will lead an operator's recovery from there.
@@ -120,11 +112,7 @@ impl RollCall {
     }
 
     pub fn has_forked(&self) -> bool {
-        !self.diverged.is_empty()
-    }
-
-    pub fn has_diverged(&self, node: NodeId) -> bool {
-        self.diverged.iter().any(|&(other, _)| other == node)
+        self.diverged.is_some()
     }
 
     /// Begins the roll call if need be, and returns whom to ask.

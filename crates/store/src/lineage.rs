@@ -36,7 +36,9 @@ impl Lineage {
     /// Its epochs that are on other branches than the map's, as far as it knows them. They have stamped up to `base`.
     pub fn forks(&self, map: &Map, base: Time) -> Vec<(LedgerId, Epoch)> {
         let pairs = (0..).zip(self.epochs(base).zip(&map.ledgers));
-        let forks = pairs.filter(|(_, (own, recorded))| own.has_diverged_from(recorded) && rules::holds(72));
+        let forks = pairs.filter(|(_, (own, recorded))| {
+            (own.has_diverged_from(recorded) && rules::holds(72)) || recorded.has_left_out(own.number, base)
+        });
         forks.map(|(ledger, (own, _))| (ledger, own)).collect()
     }
 

@@ -421,7 +421,7 @@ impl Machine for Store {
             self.space.report(&mut report, has_two_whole);
             report.effort = effort;
             report.remnants = self.replica.as_ref().map(|replica| replica.remnants(trim)).unwrap_or_default();
-            report.closed = self.replica.as_ref().map_or(Time::ZERO, Replica::highest_closed);
+            report.closed = self.replica.as_ref().and_then(Replica::history).map_or(Time::ZERO, |it| it.frontier());
             report.prepared = self.engine.as_deref().and_then(|engine| self.stager.vote(engine));
             report.gauges.extend(effort.map(|effort| ("busy_ratio".into(), effort.busy)));
             report.gauges.push(("damages".into(), self.damages.into()));

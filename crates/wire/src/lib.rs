@@ -3,6 +3,7 @@
 //! Each role is a [`Machine`]: messages and the time go in, messages come out. It has no sockets,
 //! threads or clock of its own, so the same code runs under the real driver and the simulator.
 
+pub mod advice;
 pub mod backup;
 pub mod ballot;
 pub mod cadence;

@@ -285,10 +285,14 @@ pub struct Epoch {
     pub start: Time,
     /// How each of the last few epochs ended, the newest first. None is dropped until the members are whole.
     pub ends: Vec<End>,
-    /// The number and end of every epoch that an operator ended. These are kept for good, as only
-    /// they can void what a member that is long away knows to be saved.
+    /// The number and last entry of every epoch that an operator ended. These are kept for good, so that a member
+    /// which is long away can tell whether it had saved more.
     #[serde(default)]
     pub forced: Vec<(u64, Time)>,
+    /// The number of every epoch that was ended from disks that may have been old ones, and their highest reservation.
+    /// These too are kept for good: see [`Epoch::has_left_out`].
+    #[serde(default)]
+    pub ceilings: Vec<(u64, Time)>,
     /// The last few points at which its history could have forked, the oldest first. None is dropped while a node is away.
     #[serde(default)]
     pub branches: Vec<Branch>,
@@ -343,7 +347,12 @@ impl Epoch {
     /// Rises whenever an operator may have given up records that were published. To end a fork does that too, though
     /// the log that goes on lacks nothing (rule 261).
     pub fn rewrites(&self) -> usize {
-        self.forced.len() + self.lost_records().count()
+        self.forced.len() + self.ceilings.len() + self.lost_records().count()
+    }
+
+    /// Whether a follower that had come to `time` by the epoch `number` has more than this one went on from.
+    pub fn has_left_out(&self, number: u64, time: Time) -> bool {
+        self.ceilings.iter().any(|&(ended, ceiling)| number <= ended && ceiling < time)
     }
 
     /// Whether neither of the two is the other, or has come from it.

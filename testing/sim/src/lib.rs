@@ -58,6 +58,8 @@ pub enum Focus {
     Restores,
     /// Rows that are lost on every store, and repaired from the backup.
     Repairs,
+    /// A ledger that loses more than is promised, an operator who insists, and a restore if the ledger refuses.
+    LostLedgers,
     /// Read errors in the ledgers' files on every node at once, among other faults.
     LedgerReads,
     /// Whole computers that return from images under shifting partitions, and a registry that goes back or forks.

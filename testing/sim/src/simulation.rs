@@ -6,6 +6,7 @@ mod commands;
 mod full_disks;
 mod imports;
 mod losses;
+mod lost_ledgers;
 mod repairs;
 mod restores;
 
@@ -68,7 +69,9 @@ impl Simulation {
             Focus::All if seed % 4 == 1 => plan.add_backup(&mut random),
             Focus::All => {}
             Focus::Backups => plan.focus_on_backups(&mut random),
-            Focus::Restores | Focus::Repairs => plan.focus_on_using_backups(focus, &mut random),
+            Focus::Restores | Focus::Repairs | Focus::LostLedgers => {
+                plan.focus_on_using_backups(focus, &mut random)
+            }
             Focus::LedgerReads => plan.focus = focus,
             Focus::Images => plan.focus_on_images(&mut random),
             Focus::Caches => plan.focus_on_caches(&mut random),
@@ -124,6 +127,7 @@ impl Simulation {
             Focus::Images => self.try_admission()?,
             Focus::Restores => self.destroy_and_restore()?,
             Focus::Repairs => self.lose_rows_and_repair()?,
+            Focus::LostLedgers => self.lose_a_ledger()?,
             _ => self.try_backup()?,
         }
         check::all(&self.cluster.history.borrow())?;

@@ -8,6 +8,11 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
+fn so_do_the_first_in_which_a_ledger_is_lost() {
+    (0..6).for_each(|seed| _ = hence_sim::run_focused(hence_sim::Focus::LostLedgers, seed, false).unwrap());
+}
+
+#[test]
 fn so_do_the_first_that_focus_on_the_backup() {
     (0..6).for_each(|seed| _ = hence_sim::run_focused(hence_sim::Focus::Backups, seed, false).unwrap());
 }
@@ -34,11 +39,6 @@ fn so_do_the_first_that_focus_on_caches_and_they_replay_too() {
     let run = |seed| hence_sim::run_focused(hence_sim::Focus::Caches, seed, false).unwrap();
     (0..3).for_each(|seed| assert!(run(seed).answers > 0, "seed {seed}"));
     assert_eq!(run(3), run(3));
-}
-
-#[test]
-fn the_first_seeds_that_lose_data_give_up_no_more_than_they_must() {
-    (0..6).for_each(|seed| _ = hence_sim::run_focused(hence_sim::Focus::Losses, seed, false).unwrap());
 }
 
 #[test]

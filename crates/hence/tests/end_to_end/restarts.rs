@@ -18,11 +18,6 @@ fn serving(options: &str) -> (Cluster, Client) {
 
 /// Returns the node that stays down.
 fn restart_all_but_one(cluster: &Cluster) -> String {
-    restart_all_but_one_after(cluster, || {})
-}
-
-/// The same, with something to do while all are down.
-fn restart_all_but_one_after(cluster: &Cluster, meanwhile: impl FnOnce()) -> String {
     let status: Value = serde_json::from_str(&cluster.run("status --json")).unwrap();
     let memberships = |node: &&Value| node["ledgers"].as_array().unwrap().len();
     let busiest = status["nodes"].as_array().unwrap().iter().max_by_key(memberships).unwrap();
@@ -31,7 +26,6 @@ fn restart_all_but_one_after(cluster: &Cluster, meanwhile: impl FnOnce()) -> Str
     // They are frozen first, so that no survivor has time to replace another.
     nodes.iter().for_each(|node| node.signal(libc::SIGSTOP));
     cluster.run("down");
-    meanwhile();
     for node in nodes.iter().filter(|node| node.dir.is_some() && node.id != absent) {
         cluster.run(&format!("node start {}", node.id));
     }
@@ -66,45 +60,6 @@ fn a_recovery_that_loses_nothing_refuses_no_call_that_waited_for_it() {
         client.send("write", &key, json!({"steps": [["counter.add", "waited", 1]]})).ok();
     }
     assert_eq!(client.read(json!([["counter.get", "waited"]])), json!([10]));
-}
-
-/// The notes are put an hour ahead, which is how they look once the clocks have been set back.
-#[test]
-fn rule_300_a_recovery_goes_on_above_the_time_that_the_controllers_have_noted() {
-    let (cluster, mut client) = serving("");
-    let controllers = cluster.nodes("controller");
-    let notes = Vec::from_iter(controllers.iter().map(|node| node.dir.as_ref().unwrap().join("closed")));
-    let noted = || Some(u64::from_le_bytes(*std::fs::read(&notes[0]).ok()?.first_chunk()?));
-    let ahead = eventually("a time is noted", noted) + 3_600_000_000;
-    let absent = restart_all_but_one_after(&cluster, || {
-        let note = [ahead, !ahead].map(u64::to_le_bytes);
-        notes.iter().for_each(|path| std::fs::write(path, note.as_flattened()).unwrap());
-    });
-    eventually("they wait", || cluster.run("status").contains("ledgers 0, 1, 2 wait").then_some(()));
-    cluster.run("ledger recover");
-    eventually("cluster time is above the note", || noted().filter(|&time| time > ahead));
-    cluster.run(&format!("node start {absent}"));
-    add_everywhere(&mut client);
-    assert_everywhere(&mut client, 2);
-}
-
-#[test]
-fn rule_302_a_recovery_is_refused_while_a_range_has_only_empty_and_unheard_replicas() {
-    let (cluster, mut client) = Cluster::serving_with("--storage 3");
-    add_everywhere(&mut client);
-    let (nodes, stores) = (cluster.status().nodes, cluster.nodes("store"));
-    cluster.run("down");
-    std::fs::remove_dir_all(stores[0].dir.as_ref().unwrap().join("store")).unwrap();
-    let start = |id: &str| _ = cluster.run(&format!("node start {id}"));
-    let is_absent = |id: &str| stores[1..].iter().any(|store| store.id == id);
-    nodes.iter().filter(|node| node.dir.is_some() && !is_absent(&node.id)).for_each(|node| start(&node.id));
-    eventually("it is advised", || cluster.run("status").contains("`hence ledger recover`").then_some(()));
-    let refusal = cluster.refuses("ledger recover");
-    for words in ["nothing was recovered", &stores[1].id, &stores[2].id, "--without-down-stores"] {
-        assert!(refusal.contains(words), "{words} is not in {refusal}");
-    }
-    stores[1..].iter().for_each(|store| start(&store.id));
-    assert_everywhere(&mut client, 1);
 }
 
 #[test]

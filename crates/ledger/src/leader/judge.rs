@@ -6,12 +6,12 @@
 use std::io;
 use std::sync::Arc;
 
-use hence_causal::{Stamp, Time, View, assert_rule, rules};
+use hence_causal::{Stamp, View, assert_rule, rules};
 use hence_lattice::{Op, Origin, Record};
 use hence_wire::SecretTable;
 use hence_wire::message::append::{Attempt, Claim, Issued, Verdict};
 use hence_wire::message::invoke::Outcome;
-use hence_wire::message::replicate::{Entry, Part, Receipt};
+use hence_wire::message::replicate::{Entry, Receipt};
 
 use crate::context::Context;
 use crate::expiry::{self, MisdatedKeys, Retention};
@@ -72,9 +72,6 @@ impl PendingBatch {
             return Ok(Decision::Now(repeat(claim, receipt)));
         }
         let horizon = replica.marks().horizon;
-        if let Some(verdict) = expiry::objection_to_lost(claim.issued, replica, cx) {
-            return Ok(Decision::Now(verdict));
-        }
         if expiry::may_be_forgotten(claim.issued, &horizon, retention, cx) {
             let is_undated = matches!(claim.issued, Issued::Undated { .. });
             return Ok(Decision::Now(if is_undated {
@@ -122,9 +119,8 @@ impl PendingBatch {
         if let Some(&index) = self.guards.get(&guard) {
             return Ok(Decision::OnceSaved(Verdict::Behind(self.entries[index].record.origin.token())));
         }
-        // Rule 262: the stores may have a write whose receipt has been forgotten, or given up.
-        let losses = replica.entered.losses.iter().filter(|loss| loss.lacks(Part::Receipts));
-        let unknown = losses.map(|loss| loss.stretch.through).fold(horizon.forgotten, Time::max);
+        // The stores may have a write whose receipt has been forgotten.
+        let unknown = horizon.forgotten;
         Ok(match replica.receipts.of_guard(guard, view.snapshot(), cx.files)? {
             Some(last) if !view.contains(Stamp::new(last.time, cx.ledger)) => {
                 Decision::Now(Verdict::Behind(last.token))

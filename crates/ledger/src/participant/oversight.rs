@@ -1,9 +1,9 @@
 //! What a participant tells operators and controllers, and the one command that it takes from them.
 
 use std::io;
-use std::time::Duration;
 
 use hence_causal::Time;
+use hence_wire::advice::{END_A_FORK, WAYS_ON};
 use hence_wire::map::Epoch;
 use hence_wire::message::control::{LedgerReport, Report};
 use hence_wire::message::oversee::Description;
@@ -14,34 +14,20 @@ use crate::expiry;
 use crate::recovery::Recovery;
 
 impl Participant {
-    /// An operator says that what this epoch is waiting for will never come.
-    pub fn force(&mut self, number: u64, without_latest_members: bool, cx: &mut Context) -> io::Result<()> {
+    /// An operator says that the nodes which this epoch waits for will never come.
+    pub fn force(&mut self, number: u64, cx: &mut Context) -> io::Result<()> {
         if self.epoch.is_none() && !self.has_diverged(cx) {
             // A registry that was restored from an old copy may have given the members' ids to other nodes.
             self.learn(&Epoch { members: Vec::new(), ..self.replica.entered.clone() }, cx)?;
         }
         let is_meant = |epoch: &Epoch| epoch.number == number || epoch.members.is_empty();
         let Some(epoch) = self.epoch.clone().filter(is_meant) else { return Ok(()) };
-        let all_gone = epoch
-            .members
-            .iter()
-            .all(|member| cx.uplink.pulse().down.contains(&member.node) || cx.peer(member.node).is_none());
-        if all_gone && !matches!(self.duty, Duty::Sealed(_)) && !self.is_at_work() {
+        if epoch.members.is_empty() && !matches!(self.duty, Duty::Sealed(_)) {
             self.duty = Duty::Sealed(Box::new(Recovery::new(&epoch, cx.now(), Vec::new())));
         }
-        match &mut self.duty {
-            Duty::Sealed(recovery) => {
-                self.promises.sealed_for_good = true;
-                recovery.force(without_latest_members, cx.now());
-            }
-            Duty::Leading(_) if self.backfill.is_stuck() => {
-                self.seal("an operator gave up some history", Duration::ZERO, Vec::new(), cx);
-                if let Duty::Sealed(recovery) = &mut self.duty {
-                    tracing::warn!(ledger = cx.ledger, holes = ?self.backfill.holes(), "giving up");
-                    recovery.holes = self.backfill.holes().into();
-                }
-            }
-            _ => {}
+        if let Duty::Sealed(recovery) = &mut self.duty {
+            self.promises.sealed_for_good = true;
+            recovery.force(cx.now());
         }
         Ok(())
     }
@@ -71,9 +57,8 @@ impl Participant {
         }));
         match &self.duty {
             Duty::Aside { .. } if self.has_diverged(cx) => report.waiting_for.push(format!(
-                "ledger {ledger} has forked, and is stopped: the registry went back in time, and the ledger went \
-                 on without writes that this disk knows of. Copy this node's folder; `hence ledger recover {ledger}` \
-                 then goes on without those writes"
+                "ledger {ledger} has forked, and is stopped: it went on without writes that this disk knows of. \
+                 {END_A_FORK}"
             )),
             Duty::Aside { .. } if self.epoch.is_none() => report.waiting_for.push(format!(
                 "ledger {ledger} is at epoch {} on this disk, which the registry has not reached; if \
@@ -93,7 +78,7 @@ impl Participant {
                 report.waiting_for.extend(self.backfill.is_stuck().then(|| {
                     format!(
                         "ledger {ledger} needs records or receipts that no running node has; start its \
-                         former members, or give those up with `hence ledger recover {ledger}`"
+                         former members. If this lasts and no disk can read them, the ledger is lost: {WAYS_ON}"
                     )
                 }));
             }

@@ -203,7 +203,7 @@ impl Log {
 
     /// Where its own epoch ended, if `epoch` is a later one. It is `Time::MAX` if the log has only been handed over since.
     pub fn end_before(&self, epoch: &Epoch) -> Option<Time> {
-        let ends = epoch.ends.get(..(epoch.number - self.epoch) as usize);
+        let ends = epoch.ends.get(..epoch.number.checked_sub(self.epoch)? as usize);
         let end = ends
             .map_or(Some(self.marks.saved), |ends| (!ends.is_empty()).then(|| End::cut(ends, self.last)))?;
         let forced = epoch.forced.iter().filter(|(number, _)| *number >= self.epoch);

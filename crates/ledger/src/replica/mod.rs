@@ -20,7 +20,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use files::{Entered, Ticket};
-pub use files::{Files, NEWCOMERS_NOTE, folder_format};
+pub use files::{Files, NEWCOMERS_NOTE, folder_format, given_up_through};
 pub use frames::{FRAME_HEADER, Name};
 use hence_causal::{Time, assert_rule, rules};
 use hence_wire::Moment;
@@ -60,18 +60,7 @@ impl Replica {
         let Marks { saved, horizon, .. } = log.marks;
         let mut replica = Replica { receipts: Receipts::load(names, &log, cx)?, log, ..Replica::default() };
         let needed = Stretch { after: horizon.forgotten, through: saved };
-        // Rule 206: a hole in the records has been filled with nothing, and other nodes may have its receipts.
-        let listed = &cx.map.ledgers[cx.ledger as usize];
-        let losses = entered.iter().flat_map(|entered| &entered.epoch.losses).chain(&listed.losses);
-        let holes = losses.filter(|loss| loss.part == Some(Part::Records));
-        let holes = holes.map(|loss| loss.stretch.within(needed)).filter(|hole| !hole.is_empty());
-        let mut skipped = Vec::from_iter(replica.receipts.held(needed).chain(holes));
-        if entered.is_none() && listed.number < replica.log.epoch {
-            // Any of the log may be such a hole.
-            skipped.push(needed);
-        }
-        skipped.sort_unstable_by_key(|stretch| stretch.after);
-        for gap in gaps(needed, skipped.into_iter()) {
+        for gap in gaps(needed, replica.receipts.held(needed)) {
             replica.take_receipts(gap, cx)?;
         }
         replica.receipts.skip_to(saved, cx);
@@ -79,8 +68,9 @@ impl Replica {
         replica.entered = epoch;
         if replica.entered.number < replica.log.epoch {
             // All that is known of the log's epoch is its number, and what it must have come from.
-            let Epoch { start, forced, losses, .. } = replica.entered;
-            replica.entered = Epoch { number: replica.log.epoch, start, forced, losses, ..Epoch::default() };
+            let Epoch { start, forced, ceilings, .. } = replica.entered;
+            replica.entered =
+                Epoch { number: replica.log.epoch, start, forced, ceilings, ..Epoch::default() };
         }
         replica.is_blank = replica.entered.number == 0 || (is_blank && rules::holds(130));
         if disk.is_some_and(|disk| disk != cx.files.labelled_disk_id(cx.ledger)) {
@@ -186,6 +176,11 @@ impl Replica {
         }
     }
 
+    /// Whether the ledger has come to `epoch` without entries that this log knows to be saved.
+    pub fn is_left_out_by(&self, epoch: &Epoch) -> bool {
+        self.log.end_before(epoch).is_some_and(|end| end < self.marks().saved)
+    }
+
     /// Cuts the log where its own epoch ended. What remains is a prefix of `epoch`'s, and was saved
     /// unless the log has only been handed over since.
     fn cut_for(&mut self, epoch: &Epoch, cx: &mut Context) -> io::Result<()> {
@@ -194,7 +189,7 @@ impl Replica {
         let may_go_further = epoch.forced.len() > self.entered.forced.len()
             && !self.is_named(cx)
             && !cx.files.kept_of(cx.ledger).is_empty();
-        if end < self.marks().saved || may_go_further {
+        if may_go_further {
             tracing::warn!("ledger {} was recovered without this node's copy, which is set aside", cx.ledger);
             self.set_aside(cx)?;
         }

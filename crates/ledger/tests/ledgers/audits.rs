@@ -80,7 +80,7 @@ fn a_former_members_late_sum_does_not_stand_in_for_its_successors() {
     };
     let (horizon, through) = Default::default();
     let description = Description { epoch, whole: true, saved: through, horizon };
-    let described = Oversee::Described { ledger: 0, description };
+    let described = Oversee::Described { ledger: 0, description: Box::new(description) };
     let digested = Oversee::Digested { ledger: 0, horizon, through, digest: Some(7) };
     answer(&[first], &described);
     answer(&[first, second, successor], &described);

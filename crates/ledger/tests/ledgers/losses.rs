@@ -1,270 +1,185 @@
-//! What is left after an operator has given up some of a ledger's history.
+//! A ledger that has lost some of its history never goes on, whatever an operator says.
 
 use hence_causal::{Time, View};
-use hence_lattice::Span;
-use hence_ledger::{Disk, Tuning};
-use hence_simnet::Fate;
-use hence_wire::loss::{Kept, Prefix, Settlement};
-use hence_wire::map::NodeId;
+use hence_ledger::{Damage, Disk, Image, Tuning};
+use hence_wire::Settings;
+use hence_wire::map::{Epoch, NodeId};
 use hence_wire::message::append::{Issued, Verdict};
-use hence_wire::message::control::Control;
-use hence_wire::message::publish::Publish;
-use hence_wire::{Message, Settings};
+use hence_wire::message::replicate::{Replicate, Step};
 
 use crate::clocks::{DAY, set_clocks};
 use crate::cluster::{millis, seconds};
-use crate::script::{Published, Script, small, stamp_of};
+use crate::script::{Script, small, stamp_of};
 use crate::service::guarded;
 
+const NO_DISK: &str = "no running node has a member's disk";
+const A_HOLE: &str = "that no running node has";
+/// The request whose text [`rot`] changes.
+const VICTIM: u64 = 123_456_789;
+
 pub fn dated(script: &mut Script, key: u64, date: Time) -> Verdict {
+    issued(script, key, Issued::Dated(date))
+}
+
+fn issued(script: &mut Script, key: u64, issued: Issued) -> Verdict {
     let mut attempt = script.attempt(key);
-    attempt.claim.issued = Issued::Dated(date);
+    attempt.claim.issued = issued;
     script.ask(attempt)
 }
 
-fn replay_after(script: &mut Script, after: Time) -> Published {
-    let follow = Publish::Follow {
-        ledger: 0,
-        stream: 0,
-        after: Some(after),
-        spans: vec![Span::ALL],
-        losses: usize::MAX,
-    };
-    script.tell(script.members()[0], follow);
-    script.wait(millis(100));
-    script.published()
+/// An operator's command changes nothing, and the ledger says why and what else can be done.
+#[track_caller]
+pub fn expect_refusal(script: &mut Script, reason: &str) {
+    let epoch = script.epoch().number;
+    script.order_recovery();
+    script.wait(seconds(20));
+    assert!(matches!(script.request(99), Verdict::NotNow));
+    assert_eq!(script.epoch().number, epoch);
+    let waiting_for = script.waiting_for();
+    let says_why = |it: &String| it.contains(reason) && it.contains("`hence restore`");
+    assert!(waiting_for.iter().any(says_why), "{waiting_for:?}");
 }
 
-/// Has every disk of the ledger lost, and then the ledger recovered.
-fn lose_everything(script: &mut Script) {
-    script.members().into_iter().for_each(|node| script.destroy(node));
+/// Starts a node on a disk that was thought to be lost.
+fn bring_back(script: &mut Script, node: NodeId, image: Image) {
+    script.kill(node);
+    script.disk(node).restore(image);
+    script.start(node);
     script.wait(seconds(2));
-    script.recover();
 }
 
-/// Settles the end of the log, as if the stores had records of it until `newest`.
-fn settle(script: &mut Script, newest: Time) {
-    let loss = script.epoch().losses[0].stretch;
-    script.edit(|map| {
-        let prefix = Prefix { frontier: newest, newest };
-        let kept = vec![Kept { spans: vec![Span::ALL], prefix, version: map.version }];
-        map.settlements.push(Settlement { ledger: 0, loss, floor: Time::ZERO, changed: newest, kept });
-    });
-}
-
-/// A gateway tries a call again for as long as its time lasts, which may be until after a prompt recovery.
 #[test]
-fn rule_93_a_call_that_outlasts_the_loss_of_its_receipt_is_not_applied_again() {
-    for issued in [Issued::After, |sent| Issued::Undated { sent }] {
+fn no_retry_is_applied_again_after_every_disk_is_lost_whatever_its_key_and_the_clocks() {
+    let kinds: [fn(Time) -> Issued; 4] = [
+        Issued::After,
+        |sent| Issued::Undated { sent },
+        Issued::Dated,
+        |now| Issued::Dated(now + seconds(60)),
+    ];
+    for (kind, clocks) in kinds.into_iter().flat_map(|kind| [0, -DAY, 7 * DAY].map(|clocks| (kind, clocks))) {
         let mut script = Script::new(6, Tuning::default());
-        let call = |script: &mut Script, key, floor| {
-            let mut attempt = script.attempt(key);
-            attempt.claim.issued = issued(floor);
-            script.ask(attempt)
-        };
-        let floor = script.write(0).time();
-        let stamp = stamp_of(call(&mut script, 1, floor));
-        lose_everything(&mut script);
-        settle(&mut script, stamp.time());
-        assert!(matches!(call(&mut script, 1, floor), Verdict::KeyExpired));
-        let floor = script.write(2).time();
-        stamp_of(call(&mut script, 3, floor));
+        let key = kind(stamp_of(guarded(&mut script, 0, View::default())).time());
+        let stamp = stamp_of(issued(&mut script, 1, key));
+        set_clocks(&mut script, clocks);
+        let members = script.members();
+        let last = script.disk(members[0]).image();
+        members.into_iter().for_each(|node| script.destroy(node));
+        members.into_iter().for_each(|node| script.start(node));
+        script.wait(seconds(2));
+        // The last of these is after the latest key's date.
+        for _ in 0..3 {
+            expect_refusal(&mut script, NO_DISK);
+            assert!(matches!(issued(&mut script, 1, key), Verdict::NotNow));
+            assert!(matches!(guarded(&mut script, 2, View::default()), Verdict::NotNow));
+            assert_eq!(script.replay().closed, Time::ZERO);
+        }
+
+        bring_back(&mut script, members[0], last);
+        assert_eq!(stamp_of(issued(&mut script, 1, key)), stamp);
+        assert_eq!(script.replay().keys, [0, 1]);
     }
 }
 
-#[test]
-fn a_log_that_begins_afresh_does_not_pass_for_the_whole_history_or_take_an_old_key_as_new() {
-    let mut script = Script::new(6, Tuning::default());
-    let date = script.wall();
-    let stamp = stamp_of(dated(&mut script, 1, date));
-    lose_everything(&mut script);
-    assert!(matches!(dated(&mut script, 1, date), Verdict::NotNow), "it waits for the stores");
-    settle(&mut script, stamp.time());
-    assert!(matches!(dated(&mut script, 1, date), Verdict::KeyExpired));
-    let date = script.wall();
-    assert!(matches!(dated(&mut script, 2, date), Verdict::Saved(_)));
-
-    let loss = script.replay().lost.expect("a follower is told");
-    assert_eq!((loss.after, replay_after(&mut script, loss.through).keys), (Time::ZERO, vec![2]));
-}
-
-/// Cluster time is a day ahead of the date, and no ledger node that is left knows that.
-#[test]
-fn rule_175_a_recovered_ledger_goes_on_above_what_followers_have_passed() {
+/// Two members are away, and the third is back from an old image. Returns the time of a write that it lacks.
+fn one_old_disk_is_left() -> (Script, Time) {
     let mut script = Script::new(6, Tuning::default());
     script.write(0);
-    set_clocks(&mut script, -DAY);
-    let passed = script.write(1).time();
-    script.registry.borrow_mut().closed = passed;
-    (0..6).for_each(|node| script.destroy(node));
+    let members = script.members();
+    let old = script.disk(members[0]).image();
+    script.wait(seconds(1));
+    let lacked = script.write(1).time();
+    members.into_iter().for_each(|node| script.kill(node));
+    bring_back(&mut script, members[0], old);
+    (script, lacked)
+}
+
+#[test]
+fn an_operator_cannot_go_on_from_a_disk_that_a_store_has_passed() {
+    let (mut script, lacked) = one_old_disk_is_left();
+    script.registry.borrow_mut().closed = lacked;
+    expect_refusal(&mut script, "it had gone further than the disks");
+
+    // Controllers forget that when they restart.
+    script.registry.borrow_mut().closed = Time::ZERO;
+    expect_refusal(&mut script, "it had gone further than the disks");
     (0..6).for_each(|node| script.start(node));
     script.wait(seconds(2));
-    script.recover();
-    assert!(script.epoch().losses[0].stretch.through >= passed, "the loss leaves out a record");
-    assert!(script.write(2).time() > passed);
+    assert_eq!(script.replay().keys, [0, 1]);
 }
 
-/// Otherwise a store that has yet to fold anything could not be told from an emptied one, and its ranges would wait.
 #[test]
-fn rule_122_a_log_that_has_had_no_record_is_not_one_that_begins_afresh() {
-    let mut script = Script::new(6, Tuning::default());
+fn nor_do_three_members_go_on_by_themselves_from_such_disks() {
+    let (mut script, lacked) = one_old_disk_is_left();
+    script.registry.borrow_mut().closed = lacked;
     script.wait(seconds(1));
-    let members = script.members();
-    members.into_iter().for_each(|node| script.kill(node));
-    script.start(members[2]);
-    script.wait(seconds(2));
+    script.members()[1..].iter().for_each(|&node| bring_back(&mut script, node, Image::default()));
+    expect_refusal(&mut script, "it had gone further than the disks");
+}
+
+#[test]
+fn an_order_that_was_refused_is_not_carried_out_on_the_next_disk_to_come() {
+    let (mut script, _) = one_old_disk_is_left();
+    let [node, ..] = script.members();
+    let old = script.disk(node).image();
+    bring_back(&mut script, node, Image::default());
+    expect_refusal(&mut script, NO_DISK);
+    let [_, other, _] = script.members();
+    bring_back(&mut script, other, old);
+    script.wait(seconds(10));
+    assert_eq!(script.epoch().number, 1);
+}
+
+#[test]
+fn an_old_disk_does_not_vouch_for_a_longer_log_that_has_lost_its_end() {
+    let (mut script, _) = one_old_disk_is_left();
+    let [_, damaged, emptied] = script.members();
+    let names = script.disk(damaged).clone().list().unwrap();
+    script.disk(damaged).damage(names.iter().rfind(|it| it.ends_with(".log")).unwrap(), Damage::Truncated, 0);
+    script.start(damaged);
+    bring_back(&mut script, emptied, Image::default());
+    expect_refusal(&mut script, NO_DISK);
+}
+
+#[test]
+fn a_store_that_returns_from_past_a_recovery_stops_the_ledger() {
+    let (mut script, lacked) = one_old_disk_is_left();
+    let first = script.epoch();
     script.recover();
-    script.write(0);
-    let loss = script.replay().lost.expect("the other two may have had more");
-    assert!(loss.after > Time::ZERO);
-    assert_eq!(replay_after(&mut script, loss.through).keys, [0]);
-}
-
-/// The settlement leaves the map once the stores are past it. No record has been saved, so the log is not trimmed.
-#[test]
-fn an_old_key_does_not_wait_for_a_settlement_that_has_come_and_gone() {
-    let mut script = Script::new(6, Tuning::default());
-    let date = script.wall();
-    stamp_of(dated(&mut script, 1, date));
-    lose_everything(&mut script);
-    script.registry.borrow_mut().trim = script.epoch().start + seconds(1);
-    script.wait(seconds(5));
-    assert!(matches!(dated(&mut script, 1, date), Verdict::KeyExpired));
-}
-
-#[test]
-fn an_old_key_is_taken_if_the_stores_have_kept_nothing_of_what_was_lost() {
-    let mut script = Script::new(6, Tuning::default());
-    let date = script.wall();
-    lose_everything(&mut script);
-    settle(&mut script, Time::ZERO);
-    stamp_of(dated(&mut script, 1, date));
-}
-
-#[test]
-fn clocks_that_were_far_ahead_at_a_recovery_cost_no_new_key_once_they_are_right() {
-    let mut script = Script::new(6, Tuning::default());
-    let before = script.wall();
-    let stamp = stamp_of(dated(&mut script, 1, before));
-    set_clocks(&mut script, 7 * DAY);
-    script.wait(seconds(2));
-    let during = before + seconds(7 * 86_400);
-    stamp_of(dated(&mut script, 2, during));
-    lose_everything(&mut script);
-    settle(&mut script, stamp.time());
-    set_clocks(&mut script, 0);
-    script.wait(seconds(5));
-    let date = script.wall();
-    stamp_of(dated(&mut script, 3, date));
-    assert!(matches!(dated(&mut script, 1, before), Verdict::KeyExpired));
-    assert!(matches!(dated(&mut script, 2, during), Verdict::KeyExpired));
-}
-
-#[test]
-fn rule_134_a_key_that_is_ahead_of_its_date_is_not_applied_again_if_its_receipt_was_lost() {
-    let mut script = Script::new(6, Tuning::default());
-    script.edit(|map| map.settings.receipt_life = seconds(200));
-    let ahead = |script: &Script| script.wall() + seconds(60);
-    let date = ahead(&script);
-    let stamp = stamp_of(dated(&mut script, 1, date));
-    lose_everything(&mut script);
-    settle(&mut script, stamp.time());
-    assert!(matches!(dated(&mut script, 1, date), Verdict::KeyExpired));
-
-    // Right clocks are served at once, and this one when its dates are later than any that was taken.
-    let date = script.wall() + seconds(1);
-    stamp_of(dated(&mut script, 2, date));
-    script.wait(seconds(45));
-    let date = ahead(&script);
-    stamp_of(dated(&mut script, 3, date));
-}
-
-/// Once its date has come, nothing that is left tells such a key from a new one.
-#[test]
-#[should_panic(expected = "it is applied again")]
-fn known_issue_a_key_dated_after_a_recovery_is_applied_again_if_its_receipt_was_lost() {
-    let mut script = Script::new(6, Tuning::default());
-    let date = script.wall() + seconds(60);
-    let stamp = stamp_of(dated(&mut script, 1, date));
-    lose_everything(&mut script);
-    settle(&mut script, stamp.time());
-    script.wait(seconds(60));
-    assert!(!matches!(dated(&mut script, 1, date), Verdict::Saved(_)), "it is applied again");
-}
-
-#[test]
-fn a_hole_costs_only_what_lay_in_it_whichever_member_leads() {
-    for survivor in 0..3 {
-        let mut script = Script::new(3, Tuning { table_bytes: 1 << 20, ..small() });
-        let stamps = Vec::from_iter((0..9).map(|key| {
-            script.wait(millis(500));
-            script.write(if key == 4 { 123_456_789 } else { key })
-        }));
-        script.wait(millis(200));
-        (0..3).for_each(|node| script.kill(node));
-        (0..3).filter(|&node| node != survivor).for_each(|node| script.destroy(node));
-        rot(&script, survivor, |_| true);
-        (0..3).for_each(|node| script.start(node));
-        script.wait(seconds(4));
-        assert!(script.waiting_for()[0].contains("no running node has"), "{:?}", script.waiting_for());
-        script.recover();
-
-        for _ in 0..2 {
-            (0..9).filter(|&key| key != 4).for_each(|key| script.expect_receipt(key, stamps[key as usize]));
-            assert!(matches!(dated(&mut script, 123_456_789, stamps[4].time()), Verdict::KeyExpired));
-            let Published { keys, lost, .. } = script.replay();
-            assert_eq!(keys, [0, 1, 2, 3]);
-            assert_eq!(replay_after(&mut script, lost.unwrap().through).keys, [5, 6, 7, 8]);
-            assert!(script.audit().is_empty());
-            (0..3).for_each(|node| script.kill(node));
-            (0..3).for_each(|node| script.start(node));
+    let object = |script: &mut Script, start| {
+        for node in script.members() {
+            let step = Step::Objection(Epoch { start, ..first.clone() });
+            script.tell(node, Replicate { ledger: 0, from: 5, step });
         }
+        script.wait(millis(100));
+    };
+    let reservation = script.epoch().start;
+    assert!(reservation < lacked, "it has not started at the disk's reservation");
+    object(&mut script, reservation);
+    script.write(2);
+    object(&mut script, lacked);
+    expect_refusal(&mut script, "has forked");
+}
+
+#[test]
+fn one_members_disk_is_enough_for_an_operator_and_costs_no_key() {
+    for writes in [0, 3] {
+        let mut script = Script::new(6, Tuning::default());
+        let date = script.wall();
+        (0..writes).for_each(|key| _ = script.write(key));
+        set_clocks(&mut script, -DAY);
+        script.wait(seconds(1));
+        let (members, closed) = (script.members(), script.replay().closed);
+        script.registry.borrow_mut().closed = closed;
+        members.into_iter().for_each(|node| script.kill(node));
+        script.start(members[2]);
+        script.wait(seconds(2));
+        script.recover();
+        assert!(stamp_of(dated(&mut script, writes, date)).time() > closed);
+        assert_eq!(script.replay().keys, Vec::from_iter(0..=writes));
     }
 }
 
-/// Nine writes come with no pause, so only the fifth batch says that the fourth was saved. It rots on the last disk.
-fn lose_one_batch(find_damage: impl FnOnce(&mut Script, NodeId)) {
-    let mut script = Script::new(3, Tuning { table_bytes: 1 << 20, segment_bytes: 1 << 20, ..small() });
-    script.wait(millis(500));
-    (0..9).for_each(|key| _ = script.write(if key == 4 { 123_456_789 } else { key }));
-    script.wait(seconds(1));
-    script.write(9);
-    let [survivor, lost @ ..] = script.members();
-    lost.into_iter().for_each(|node| script.destroy(node));
-    rot(&script, survivor, |_| true);
-    find_damage(&mut script, survivor);
-    lost.into_iter().for_each(|node| script.start(node));
-    script.wait(seconds(4));
-    script.recover();
-    script.wait(seconds(1));
-    let Published { keys, lost, .. } = script.replay();
-    assert_eq!(keys, [0, 1, 2, 3]);
-    assert_eq!(replay_after(&mut script, lost.unwrap().through).keys, [5, 6, 7, 8, 9]);
-    assert!(script.audit().is_empty());
-}
-
-#[test]
-fn rule_320_a_restart_keeps_the_batch_that_only_a_damaged_one_said_was_saved() {
-    lose_one_batch(|script, node| {
-        script.kill(node);
-        script.start(node);
-    });
-}
-
-#[test]
-fn a_read_that_finds_a_damaged_batch_keeps_its_neighbours() {
-    lose_one_batch(|_, _| {});
-}
-
-#[test]
-fn a_scrub_that_finds_a_damaged_batch_keeps_its_neighbours() {
-    lose_one_batch(|script, node| {
-        script.wait(Settings::default().scrub_rest + seconds(1));
-        assert!(script.disk(node).clone().list().unwrap().iter().any(|file| file.ends_with(".copy")));
-    });
-}
-
-/// Changes the text `123456789` in these of a node's files.
+/// Changes the text of [`VICTIM`] in these of a node's files.
 fn rot(script: &Script, node: NodeId, is_wanted: impl Fn(&String) -> bool) {
     let mut disk = script.disk(node).clone();
     for file in disk.list().unwrap().into_iter().filter(is_wanted) {
@@ -273,75 +188,70 @@ fn rot(script: &Script, node: NodeId, is_wanted: impl Fn(&String) -> bool) {
     }
 }
 
-/// The log is filled with nothing there, so receipts that were made from it would pass for all.
+/// One batch rots on the last disk. It is found by a restart, by a read or by a scrub.
 #[test]
-fn rule_206_receipts_are_not_made_afresh_from_a_hole_in_the_records() {
-    lose_files_after_a_hole(&[".receipts"], false);
-}
-
-#[test]
-fn rule_206_a_member_that_has_lost_its_epoch_too_knows_the_holes_from_the_map() {
-    lose_files_after_a_hole(&[".receipts", ".epoch"], false);
-}
-
-/// A controller that is cut off from the registry may be the first to answer.
-#[test]
-fn rule_206_a_member_that_cannot_know_the_holes_makes_no_receipts() {
-    lose_files_after_a_hole(&[".receipts", ".epoch"], true);
-}
-
-/// A record is given up whose receipt is sound. One member's files with these endings are then zeroed.
-fn lose_files_after_a_hole(endings: &[&str], starts_with_an_old_map: bool) {
-    let mut script = Script::new(3, Tuning { table_bytes: 1, ..small() });
-    let stamps = Vec::from_iter((0..9).map(|key| {
+fn nothing_is_published_past_a_hole_until_another_disk_fills_it() {
+    let keys = [0, 1, 2, 3, VICTIM, 5, 6, 7, 8, 9];
+    for (place, finder) in (0..3).flat_map(|place| ["restart", "read", "scrub"].map(|it| (place, it))) {
+        let mut script = Script::new(3, Tuning { table_bytes: 1 << 20, segment_bytes: 1 << 20, ..small() });
         script.wait(millis(500));
-        script.write(if key == 4 { 123_456_789 } else { key })
-    }));
-    script.wait(millis(200));
-    let is_table = |file: &String| file.ends_with(".receipts");
-    for node in 0..3 {
-        script.kill(node);
-        rot(&script, node, |file| !is_table(file));
-    }
-    (0..3).for_each(|node| script.start(node));
-    script.wait(seconds(4));
-    let old = script.map();
-    script.recover();
-    script.wait(seconds(2));
+        // With no pause, only the batch that rots says that the one before it was saved (rule 320).
+        let mut stamps = Vec::from_iter(keys[..9].iter().map(|&key| script.write(key)));
+        script.wait(seconds(1));
+        stamps.push(script.write(9));
+        // By now no member has the batch in memory.
+        script.wait(millis(300));
+        let survivor = script.members()[place];
+        let lost = [1, 2].map(|other| (survivor + other) % 3);
+        let sound = script.disk(lost[0]).image();
+        lost.into_iter().for_each(|node| script.destroy(node));
+        rot(&script, survivor, |_| true);
+        match finder {
+            "restart" => script.kill(survivor),
+            "scrub" => script.wait(Settings::default().scrub_rest + seconds(1)),
+            _ => {}
+        }
+        (0..3).for_each(|node| script.start(node));
+        script.wait(seconds(4));
+        script.order_recovery();
+        script.wait(seconds(10));
+        assert!(script.waiting_for()[0].contains(A_HOLE), "{:?}", script.waiting_for());
+        let published = script.replay();
+        assert!(published.keys == keys[..4] && published.closed < stamps[4].time(), "{published:?}");
+        assert!(!matches!(script.request(VICTIM), Verdict::Saved(_)));
 
-    script.kill(0);
-    let mut disk = script.disk(0).clone();
-    for file in disk.list().unwrap().into_iter().filter(|file| endings.iter().any(|it| file.ends_with(it))) {
-        let length = disk.read(&file, 0, usize::MAX).unwrap().len();
-        disk.commit(&file, 0, &vec![0; length]).unwrap();
+        bring_back(&mut script, lost[0], sound);
+        keys.into_iter().zip(stamps).for_each(|(key, stamp)| script.expect_receipt(key, stamp));
+        assert_eq!((script.replay().keys, script.audit()), (keys.into(), Vec::new()));
     }
-    script.start(0);
-    if starts_with_an_old_map {
-        let (registry, to) = (script.registry.clone(), script.address(0));
-        let latest = std::mem::replace(&mut registry.borrow_mut().map, old);
-        script.world.set_filter(move |it| match it.message {
-            Message::Control(Control::Propose(_)) => Fate::Break,
-            Message::Control(Control::Map(_)) if it.to != to => Fate::Break,
-            _ => Fate::Deliver,
-        });
-        script.wait(millis(100));
-        registry.borrow_mut().map = latest;
-        script.release();
-    }
-    script.wait(seconds(4));
-    assert_eq!(script.audit(), [""; 0]);
-    script.expect_receipt(123_456_789, stamps[4]);
 }
 
-/// The stores may have kept the guard's last write, which the ledger can no longer name.
+/// A record rots on every disk, though its receipt is sound. One member's files with these endings are then zeroed.
 #[test]
-fn rule_262_a_guarded_attempt_from_before_a_loss_must_run_again() {
-    let mut script = Script::new(6, Tuning::default());
-    let first = stamp_of(guarded(&mut script, 1, View::default()));
-    lose_everything(&mut script);
-    settle(&mut script, first.time());
-    let verdict = guarded(&mut script, 2, View::default());
-    let Verdict::Behind(view) = verdict else { panic!("it has not seen the first: {verdict:?}") };
-    assert!(view.contains(first));
-    stamp_of(guarded(&mut script, 2, view));
+fn a_hole_in_the_records_costs_no_receipt() {
+    for endings in [&[".receipts"][..], &[".receipts", ".epoch"]] {
+        let mut script = Script::new(3, Tuning { table_bytes: 1, ..small() });
+        let stamps = Vec::from_iter((0..9).map(|key| {
+            script.wait(millis(500));
+            script.write(if key == 4 { VICTIM } else { key })
+        }));
+        script.wait(millis(200));
+        for node in 0..3 {
+            script.kill(node);
+            rot(&script, node, |file| !file.ends_with(".receipts"));
+        }
+        let mut disk = script.disk(0).clone();
+        for file in disk.list().unwrap().iter().filter(|file| endings.iter().any(|it| file.ends_with(it))) {
+            let length = disk.read(file, 0, usize::MAX).unwrap().len();
+            disk.commit(file, 0, &vec![0; length]).unwrap();
+        }
+        (0..3).for_each(|node| script.start(node));
+        script.wait(seconds(4));
+        script.order_recovery();
+        script.wait(seconds(4));
+        assert!(script.waiting_for()[0].contains(A_HOLE), "{:?}", script.waiting_for());
+        [1, 2].into_iter().for_each(|node| bring_back(&mut script, node, Image::default()));
+        script.wait(seconds(4));
+        script.expect_receipt(VICTIM, stamps[4]);
+    }
 }

@@ -4,12 +4,11 @@ use hence_ledger::{Disk, Tuning};
 use hence_wire::map::{Epoch, Map, Node, NodeId, Role};
 use hence_wire::message::append::Verdict;
 use hence_wire::message::control::Report;
-use hence_wire::message::oversee::Oversee;
 use hence_wire::message::replicate::Step;
 
 use crate::cluster::{millis, seconds};
-use crate::losses::dated;
-use crate::script::Script;
+use crate::losses::{dated, expect_refusal};
+use crate::script::{Script, stamp_of};
 
 fn nodes(script: &Script) -> std::ops::Range<NodeId> {
     0..script.hosts.len() as NodeId
@@ -53,6 +52,14 @@ fn expect_to_wait(script: &mut Script, reason: &str) {
     assert!(waiting_for.iter().any(says_why), "{waiting_for:?}");
 }
 
+/// Does as a ledger that has forked advises.
+pub fn end_fork(script: &mut Script, knowing: &[NodeId]) {
+    nodes(script).for_each(|node| script.kill(node));
+    knowing.iter().for_each(|&node| script.disk(node).wipe());
+    nodes(script).for_each(|node| script.start(node));
+    script.wait(seconds(2));
+}
+
 #[test]
 fn rule_71_members_that_have_dropped_their_copies_do_not_go_on_from_nothing() {
     let mut script = Script::new(6, Tuning::default());
@@ -68,7 +75,7 @@ fn rule_71_members_that_have_dropped_their_copies_do_not_go_on_from_nothing() {
     script.recover();
     script.expect_receipt(1, stamp);
     assert_eq!(script.replay().keys, [1]);
-    assert_eq!(script.epoch().losses, [], "all three members were there, so no key need be refused");
+    stamp_of(dated(&mut script, 2, stamp.time()));
 }
 
 #[test]
@@ -312,39 +319,21 @@ fn rule_72_a_node_from_another_branch_stops_the_ledger_and_keeps_its_files() {
         assert!(!before.is_empty());
         start(&mut script, &knowing);
         script.wait(millis(500));
-        expect_to_wait(&mut script, "has forked");
+        expect_refusal(&mut script, "has forked");
         assert_eq!(logs(&script, ".log"), before);
         assert!(script.registry.borrow().reports.values().all(Report::has_forked));
 
-        script.recover();
-        script.wait(seconds(2));
+        end_fork(&mut script, &knowing);
         assert_eq!(script.waiting_for(), [""; 0]);
         assert!(!script.registry.borrow().reports.values().any(Report::has_forked));
         script.expect_receipt(2, stamp);
         assert_eq!(script.replay().keys, [0, 2]);
-        assert_eq!(logs(&script, ".log.damaged"), before);
 
         // They can be members again.
         script.members()[1..].iter().for_each(|&node| script.destroy(node));
         script.write(3);
         assert_eq!(script.audit(), [""; 0]);
     }
-}
-
-/// A range whose replicas all knew the other branch goes on from their rows, which may have that key's writes.
-#[test]
-fn rule_264_a_key_from_before_the_end_of_a_fork_is_not_taken_as_new() {
-    let (mut script, knowing, stamp) = fork(0, 0);
-    let date = script.wall() - seconds(7);
-    start(&mut script, &knowing);
-    script.wait(seconds(1));
-    script.recover();
-    script.wait(seconds(1));
-    let verdict = dated(&mut script, 1, date);
-    assert!(matches!(verdict, Verdict::KeyExpired), "{verdict:?}");
-    script.expect_receipt(2, stamp);
-    let date = script.wall();
-    assert!(matches!(dated(&mut script, 3, date), Verdict::Saved(_)));
 }
 
 #[test]
@@ -362,7 +351,7 @@ fn rule_72_a_ledger_that_was_founded_twice_stops_when_a_first_member_joins_again
     script.edit(|map| map.nodes = all);
     script.start(members[0]);
     script.wait(millis(500));
-    expect_to_wait(&mut script, "has forked");
+    expect_refusal(&mut script, "has forked");
 }
 
 #[test]
@@ -386,26 +375,21 @@ fn an_epoch_that_has_rotted_is_written_again_before_it_is_needed() {
 }
 
 #[test]
-fn members_that_an_operator_did_not_wait_for_keep_their_files() {
+fn an_operator_cannot_go_on_without_the_members_of_an_epoch_that_the_registry_has_lost() {
     let mut script = Script::new(6, Tuning::default());
     let (snapshot, first) = (script.map(), script.members());
     drain(&mut script, &first);
-    script.write(0);
+    let stamp = script.write(0);
     script.wait(seconds(1));
     let members = script.members();
     restore(&mut script, snapshot);
     start(&mut script, &first);
     script.wait(seconds(2));
-    let epoch = script.epoch().number;
-    first
-        .iter()
-        .for_each(|&node| script.tell(node, Oversee::RecoverWithoutLatestMembers { ledger: 0, epoch }));
-    script.await_next_epoch();
+    expect_refusal(&mut script, "no running node has a member's disk");
     start(&mut script, &members);
     script.wait(seconds(1));
-    for node in members {
-        assert!(files(&script, node).iter().any(|name| name.ends_with(".log.damaged")));
-    }
+    script.recover();
+    script.expect_receipt(0, stamp);
 }
 
 #[test]
@@ -414,10 +398,9 @@ fn rule_102_a_fork_is_found_however_often_the_cluster_has_restarted_since() {
     (0..20).for_each(|_| restart_every_node_that_is_up(&mut script));
     start(&mut script, &knowing);
     script.wait(millis(500));
-    expect_to_wait(&mut script, "has forked");
+    expect_refusal(&mut script, "has forked");
 
-    script.recover();
-    script.wait(seconds(2));
+    end_fork(&mut script, &knowing);
     restart_every_node_that_is_up(&mut script);
     assert_eq!(script.epoch().branches.len(), 16, "the map keeps no more once every node has been heard");
 }
@@ -435,7 +418,7 @@ fn rule_72_a_recovery_for_another_reason_does_not_settle_a_fork() {
 
     start(&mut script, &knowing);
     script.wait(millis(500));
-    expect_to_wait(&mut script, "has forked");
+    expect_refusal(&mut script, "has forked");
 }
 
 /// Two members die, and the third goes on with the two other nodes. Then it and one of those lose their disks.
@@ -544,12 +527,12 @@ fn rule_101_an_operator_gives_up_no_members_that_the_registry_cannot_show_to_be_
     restore(&mut script, snapshot);
     start(&mut script, &first);
     script.wait(seconds(2));
-    script.order_recovery();
-    expect_to_wait(&mut script, "--without-latest-members");
+    expect_refusal(&mut script, "no running node has a member's disk");
 
     script.edit(|map| map.nodes = all);
     nodes(&script).for_each(|node| script.start(node));
-    script.wait(seconds(3));
+    script.wait(seconds(1));
+    script.recover();
     script.expect_receipt(0, stamp);
 }
 
@@ -583,7 +566,7 @@ fn members_that_were_left_running_record_their_ledger_again() {
     script.expect_receipt(0, stamp);
     script.write(1);
     assert_eq!(script.replay().keys, [0, 1]);
-    assert_eq!((script.waiting_for(), script.epoch().losses), (Vec::new(), Vec::new()));
+    assert_eq!(script.waiting_for(), [""; 0]);
 }
 
 #[test]
@@ -673,18 +656,26 @@ fn expect_to_keep_a_write(script: &mut Script, knowing: &[NodeId], key: u64) {
 
 /// The scripted controller keeps no epochs, like one that is back from an image of the time before the founding.
 #[test]
-#[should_panic(expected = "an acknowledged write is lost")]
-fn known_issue_a_ledger_is_founded_again_if_the_controllers_have_gone_back_too() {
-    let mut script = Script::new(6, Tuning::default());
-    script.write(0);
-    let (members, all) = (script.members(), script.map().nodes);
-    let strangers = restore_from_before_the_founding(&mut script);
-    script.edit(|map| map.nodes.retain(|node, _| !members.contains(node)));
-    strangers.iter().for_each(|&node| script.disk(node).wipe());
-    start(&mut script, &strangers);
-    script.wait(seconds(20));
-    script.edit(|map| map.nodes = all);
-    expect_to_keep_a_write(&mut script, &members, 0);
+fn a_ledger_is_founded_again_only_if_no_store_has_followed_it_and_then_stops() {
+    for is_followed in [true, false] {
+        let mut script = Script::new(6, Tuning::default());
+        let stamp = script.write(0);
+        let (members, all) = (script.members(), script.map().nodes);
+        let strangers = restore_from_before_the_founding(&mut script);
+        script.registry.borrow_mut().closed = if is_followed { stamp.time() } else { Default::default() };
+        script.edit(|map| map.nodes.retain(|node, _| !members.contains(node)));
+        strangers.iter().for_each(|&node| script.disk(node).wipe());
+        start(&mut script, &strangers);
+        script.wait(seconds(20));
+        script.edit(|map| map.nodes = all);
+        if is_followed {
+            expect_to_keep_a_write(&mut script, &members, 0);
+        } else {
+            start(&mut script, &members);
+            script.wait(seconds(1));
+            expect_refusal(&mut script, "has forked");
+        }
+    }
 }
 
 /// As for rule 103, but the emptied node writes the restored registry's epoch to its disk, and restarts.

@@ -6,7 +6,9 @@ use hence_wire::message::append::Verdict;
 use hence_wire::message::invoke::Outcome;
 
 use crate::cluster::{millis, seconds};
+use crate::losses::expect_refusal;
 use crate::moves::begin_a_move;
+use crate::restores::end_fork;
 use crate::script::{Script, small};
 
 const NO_PROBLEMS: [&str; 0] = [];
@@ -120,7 +122,7 @@ fn a_log_does_not_claim_an_unsaved_entry_that_has_rotted() {
     assert_eq!(script.audit(), NO_PROBLEMS);
 }
 
-/// Has an operator give up request `VOID`, whose only copy is on the node that is returned.
+/// Has an operator go on from two old disks, without request `VOID`. Its only copy is on the node that is returned.
 fn recover_without_a_copy() -> (Script, NodeId) {
     let mut script = Script::new(5, small());
     script.write(0);
@@ -140,10 +142,13 @@ fn recover_without_a_copy() -> (Script, NodeId) {
     (script, node)
 }
 
-/// Brings `node` back as a member, and checks that it holds what the others do.
+/// Starts `node`, which stops the ledger. Once it is emptied, makes it a member and checks that it holds what the others do.
 fn readmit(script: &mut Script, node: NodeId) {
     script.start(node);
     script.wait(seconds(1));
+    expect_refusal(script, "has forked");
+    assert!(script.disk(node).clone().list().unwrap().iter().all(|name| !name.ends_with(".damaged")));
+    end_fork(script, &[node]);
     let kept: Vec<_> = script.members().into_iter().filter(|member| *member != node).take(2).collect();
     (0..5).filter(|other| *other != node && !kept.contains(other)).for_each(|other| script.kill(other));
     script.wait(seconds(3));
@@ -152,7 +157,7 @@ fn readmit(script: &mut Script, node: NodeId) {
 }
 
 #[test]
-fn a_copy_that_an_operator_gave_up_stays_void_though_its_removal_is_cut_short() {
+fn a_copy_that_an_operator_left_out_stops_the_ledger_though_its_first_start_is_cut_short() {
     for moment in 0..40 {
         let (mut script, node) = recover_without_a_copy();
         let members = script.members();
@@ -166,7 +171,7 @@ fn a_copy_that_an_operator_gave_up_stays_void_though_its_removal_is_cut_short() 
 }
 
 #[test]
-fn a_copy_that_an_operator_gave_up_stays_void_however_many_epochs_it_misses() {
+fn a_copy_that_an_operator_left_out_stops_the_ledger_however_many_epochs_it_misses() {
     let (mut script, node) = recover_without_a_copy();
     for _ in 0..12 {
         let member = script.members()[2];

@@ -28,12 +28,6 @@ impl Replica {
         Prefix { frontier: frontier.max(loss.after), newest }
     }
 
-    /// The highest time that it knows some ledger to have closed. A recovered ledger must go on above that (rule 175).
-    pub fn highest_closed(&self) -> Time {
-        let heard = self.follower.as_ref().map(|follower| follower.highest_closed());
-        heard.max(self.history.as_ref().map(History::frontier)).unwrap_or_default()
-    }
-
     /// The losses that its frontier stands in, and cannot leave.
     fn stopping_losses(&self) -> Vec<(LedgerId, Stretch)> {
         let follower = self.follower.as_ref().filter(|_| self.bulk.is_none());

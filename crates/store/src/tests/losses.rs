@@ -742,11 +742,6 @@ fn a_store_that_was_down_and_ahead_of_a_recovered_ledger_copies_what_it_would_sk
 }
 
 #[test]
-fn rule_300_a_restarted_controller_has_a_recovery_go_on_above_replicas_that_are_all_down() {
-    assert!(takes_a_write_after_a_recovery_without(0..3, false), "the write is never taken in");
-}
-
-#[test]
 #[should_panic(expected = "the write is never taken in")]
 fn known_issue_a_write_is_skipped_if_every_replica_outlasted_the_controllers_and_is_ahead_of_a_recovery() {
     assert!(takes_a_write_after_a_recovery_without(0..3, true), "the write is never taken in");

@@ -136,7 +136,7 @@ pub struct Report {
     pub missing: Option<Box<Missing>>,
     /// What a store has of records that ledgers have lately lost.
     pub remnants: Vec<crate::loss::Remnant>,
-    /// The highest time that a store or a controller knows some ledger to have closed.
+    /// A time that a store or a controller knows every ledger to have closed.
     pub closed: Time,
     pub detail: Detail,
 }
@@ -343,7 +343,7 @@ pub struct Pulse {
     pub synced_once: Time,
     /// The stores that are up and [are settling](Report::is_settling).
     pub settling: Vec<NodeId>,
-    /// The highest time that the controller, or any store or controller that it has heard, has known some ledger to close.
+    /// The highest time that the controller, or any store or controller that it has heard, has known all ledgers to close.
     pub closed: Time,
     /// The ledgers that this controller remembers to have got further than its map says.
     pub forgotten: Vec<(LedgerId, Milestone)>,

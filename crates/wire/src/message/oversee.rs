@@ -9,13 +9,8 @@ use crate::map::Epoch;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Oversee {
     /// To every ledger node; there is no reply but the ledger going on. The nodes that this epoch
-    /// is waiting for are gone for good: do without them, and without whatever only they held.
+    /// is waiting for are gone for good: go on from the members' disks that are left.
     Recover {
-        ledger: LedgerId,
-        epoch: u64,
-    },
-    /// The same, even if the registry has gone back in time and no member of the latest epoch is there.
-    RecoverWithoutLatestMembers {
         ledger: LedgerId,
         epoch: u64,
     },
@@ -23,7 +18,7 @@ pub enum Oversee {
     Describe(LedgerId),
     Described {
         ledger: LedgerId,
-        description: Description,
+        description: Box<Description>,
     },
 
     /// Asks a member to read back its records and receipts from `horizon` up to `through`.

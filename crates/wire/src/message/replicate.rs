@@ -29,6 +29,8 @@ pub enum Step {
     Epoch(Epoch),
     /// The sender's disk has this epoch, which its map neither has nor has come from.
     Objection(Epoch),
+    /// The sender's log has saved entries that its map's epoch has gone on without.
+    LeftOut,
     /// A new leader's clock, for the other ledgers to keep up with.
     Clock(Time),
 
@@ -281,8 +283,9 @@ pub struct Standing {
     pub is_new: bool,
     /// It may be counted on for the next epoch. If it is a member, it has stopped acknowledging.
     pub sealed: bool,
-    /// Its log's last entry.
+    /// Its log's last entry, and the last that it knows to be saved.
     pub last: Time,
+    pub saved: Time,
     pub reserved: Time,
     /// The reservation before that, which all three members had synced.
     pub confirmed: Time,

@@ -129,6 +129,11 @@ impl Cluster {
         })
     }
 
+    /// Orders every ledger to go on, whatever it says.
+    pub fn recover_all(&mut self) {
+        self.recover(|_, _| true);
+    }
+
     /// Returns whether there was any such ledger.
     fn recover(&mut self, is_wanted: impl Fn(LedgerId, &Epoch) -> bool) -> bool {
         let map = self.map();

@@ -1,0 +1,9 @@
+//! What an operator can do once a cluster cannot go on. Several roles and commands say these.
+
+/// Follows the reason why a ledger is lost.
+pub const WAYS_ON: &str = "go on in a new cluster, with `hence restore` from a backup, or else with `hence export \
+                           --offline` from the folders that are left";
+
+/// Follows the name of a node that is on another branch than the map.
+pub const END_A_FORK: &str = "To go on without them, stop every node, move away the folders of those that know of \
+                              them, and start all again. Or use `hence restore`";
