@@ -23,6 +23,7 @@ Begin with the first two.
 | [rot](rot.md) | What damage can and cannot bring back, and scrubbing |
 | [unreadable-files](unreadable-files.md) | Telling a torn write from damage, and marking formats |
 | [reading-a-ledger-again](reading-a-ledger-again.md) | Making a ledger's read errors reversible |
+| [no-holes-in-stores](no-holes-in-stores.md) | Why settlements, discards, salvages and loans gave way to repair and deletion |
 | [ledgers-without-holes](ledgers-without-holes.md) | Why a ledger that has lost history is refused, and how an old disk is told |
 | [damage-and-lost-keys](damage-and-lost-keys.md) | Read errors that pass, bad sectors, and giving up what has no good copy |
 | [other-builds](other-builds.md) | A fingerprint of the messages, which nobody has to remember |

@@ -36,3 +36,5 @@ put those that lay in a loss into its replay. It was built and run, and none of 
 - While any span is damaged, it hashes every id that the store is sent, also in the usual case that a peer has a copy.
 
 The simulation now fails if a key lacks a record that any disk could still read, which [found another bug](salvage-picks-the-worse-store.md).
+
+**Ended** with the mechanism: [stores never go on with holes](../no-holes-in-stores.md).

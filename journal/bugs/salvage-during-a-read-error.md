@@ -19,3 +19,5 @@ An independent check found that the command waited for such a store even when no
 
 **Still open.** A sector that fails in both readings, on a disk that reads other files, counts as damaged: `known_issue_a_block_that_fails_throughout_a_salvage_is_given_up`.
 Take that run, and one in which the sector is never read again. They are the same until the salvage ends, and in the second it must end. More readings would only move the moment.
+
+**Ended** with the mechanism: [stores never go on with holes](../no-holes-in-stores.md).

@@ -26,7 +26,6 @@ use crate::fleet::Fleet;
 use crate::imports::{self, Committer};
 use crate::leases::Leases;
 use crate::liveness::Liveness;
-use crate::losses;
 use crate::map_copy::MapCopy;
 use crate::news::News;
 use crate::placement;
@@ -177,7 +176,7 @@ impl ControllerState {
         }
         // Rule 330: stores that were whole before a pause may have lost their disks during it.
         if self.has_been_paused(now) || now < self.doubts_until {
-            (pulse.synced, pulse.synced_twice, pulse.synced_once) = (Time::ZERO, Time::ZERO, Time::ZERO);
+            (pulse.synced, pulse.synced_twice) = (Time::ZERO, Time::ZERO);
         }
         io.send(from, Control::Pulse(pulse).into());
         if role != Role::Gateway || guide != own_address {
@@ -269,10 +268,7 @@ impl ControllerState {
         self.pulse.trim = placement::trim(map, &stores);
         self.pulse.backed_up = self.backups.head(map);
         self.pulse.synced = placement::synced(map, &stores);
-        self.pulse.synced_twice = placement::synced_on(2, map, &stores);
-        self.pulse.synced_once = placement::synced_on(1, map, &stores);
-        let heartbeats = self.liveness.present(Role::Store, now).map(|store| &store.heartbeat);
-        self.pulse.settling = heartbeats.filter(|it| it.report.is_settling()).map(|it| it.node).collect();
+        self.pulse.synced_twice = placement::synced_twice(map, &stores);
         self.pulse.closed = self.pulse.closed.max(self.liveness.highest_closed()).max(self.leases.frontier());
         self.pulse.headroom = placement::headroom(map, &stores);
         let ledgers = self.liveness.present(Role::Ledger, now);
@@ -326,13 +322,6 @@ impl ControllerState {
     /// The map without the retired mutations that can no longer be retried, if there are any.
     pub fn expire_retired(&self, now: Moment) -> Option<Map> {
         self.retirements.expire(&self.map, now)
-    }
-
-    /// The map with what the stores keep of a ledger's lost records, if this controller leads and they wait for that.
-    pub fn settle_losses(&self, now: Moment) -> Option<Map> {
-        let (is_due, times) =
-            (self.placement_due && self.leads(now), (self.pulse.trim, self.follower.highest_closed()));
-        is_due.then(|| losses::draft(&self.map, &self.liveness, times, now))?
     }
 
     /// The map with its import a phase further, if this controller leads and that phase has been reached.

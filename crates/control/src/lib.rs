@@ -21,7 +21,6 @@ mod fleet;
 mod imports;
 mod leases;
 mod liveness;
-mod losses;
 mod map_copy;
 mod map_keeper;
 mod map_writer;

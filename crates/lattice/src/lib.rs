@@ -37,7 +37,7 @@ pub use limits::{MAX_JSON_DEPTH, MAX_NAME_BYTES, MAX_WRITE_BYTES, max_value_byte
 pub use packed_map::PackedMap;
 pub use part::{Items, Part};
 pub use prefetch::prefetch;
-pub use record::{Discard, Op, Origin, Record, Salvage, Write};
+pub use record::{Op, Origin, Record, Salvage, Write};
 pub use set::Adds;
 pub use value::{Selector, Value};
 pub use versions::Versions;

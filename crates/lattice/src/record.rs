@@ -2,6 +2,7 @@ use hence_causal::{Stamp, Time, View};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::spans::Spans;
 use crate::{Count, Family, Json, Span, Text};
 
 /// One change to one key.
@@ -22,45 +23,36 @@ pub enum Op {
     /// Map: a put, or with `None` a delete.
     AssignField(Text, Option<Json>),
     /// Feed: afterwards it holds at most `keep` entries.
-    Append { entry: Json, keep: u64 },
+    Append {
+        entry: Json,
+        keep: u64,
+    },
     /// Versions: replaces only those in this part of the writer's view, which its client had seen.
     ReviseSeen(Json, Box<View>),
     /// Set: cancels only the inserts in this part of the writer's view, which its client had seen.
     RemoveSeen(Text, Box<View>),
     /// The import with this id takes effect. It names no key, and may change any: see [`Record::is_bulk`].
     Import(Time),
-    /// An operator gives up every key in these spans, which are in order. They are as if never written.
-    Discard(Box<[Span]>),
-    /// The same, but only what was written up to this earlier time is given up. Ledgers have the later records.
+    /// An operator deletes every key in these spans, of every app and family.
+    #[serde(rename = "Discard")]
+    DeleteSpans(Box<[Span]>),
+    /// This and the next two [are retired](Record::retired_spans). They keep their places, so that old logs decode.
     DiscardThrough(Time, Box<[Span]>),
-    /// An operator makes some spans go on from rows that stores have set aside. No two overlap.
     Salvage(Box<[Salvage]>),
-    /// A [`Op::DiscardThrough`] by whose time `import` had taken effect. Any later record of that or of an earlier
-    /// import is a repeat.
-    DiscardAfterImport { import: Time, through: Time, spans: Box<[Span]> },
+    DiscardAfterImport {
+        import: Time,
+        through: Time,
+        spans: Box<[Span]>,
+    },
 }
 
-/// What a record gives up: all that was written to some spans until a time.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Discard<'a> {
-    pub spans: &'a [Span],
-    pub through: Time,
-    /// The id of the last import that is known to have taken effect by then.
-    pub last_import: Option<Time>,
-}
-
-/// One store's rows take the place of whatever any other has in some spans. Ledgers have the later records.
-///
-/// Where several in one record cover a place, the first is the one that is chosen, and the others lend it their sound keys.
+/// A part of the retired [`Op::Salvage`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Salvage {
-    /// The number of its node.
-    pub store: u32,
-    /// The time of the rows.
-    pub base: Time,
-    /// If the rows are damaged, each key that cannot be read gives up what was written up to this time.
-    pub discard_through: Option<Time>,
-    pub spans: Box<[Span]>,
+    store: u32,
+    base: Time,
+    discard_through: Option<Time>,
+    spans: Box<[Span]>,
 }
 
 impl Op {
@@ -119,7 +111,7 @@ impl Op {
             | Op::ReviseSeen(json, _)
             | Op::AssignField(_, Some(json)) => json.len(),
             Op::Append { entry, .. } => entry.len(),
-            Op::Discard(spans) | Op::DiscardThrough(_, spans) | Op::DiscardAfterImport { spans, .. } => {
+            Op::DeleteSpans(spans) | Op::DiscardThrough(_, spans) | Op::DiscardAfterImport { spans, .. } => {
                 size_of_val(&**spans)
             }
             Op::Salvage(salvages) => salvages.iter().map(|it| 24 + size_of_val(&*it.spans)).sum(),
@@ -144,28 +136,9 @@ impl Write {
         Write { family: Family(0), op: Op::Import(id), ids: SmallVec::new() }
     }
 
-    /// The one write of a record that gives up all the keys in some spans.
-    pub fn discard(spans: Box<[Span]>) -> Write {
-        Write { family: Family(0), op: Op::Discard(spans), ids: SmallVec::new() }
-    }
-
-    /// The one write of a record that gives up what was written to some spans until `through`.
-    pub fn discard_through(through: Time, spans: Box<[Span]>) -> Write {
-        Write { family: Family(0), op: Op::DiscardThrough(through, spans), ids: SmallVec::new() }
-    }
-
-    /// The same, if `import` is the id of the last import that had taken effect by then.
-    pub fn discard_after_import(import: Time, through: Time, spans: Box<[Span]>) -> Write {
-        Write {
-            family: Family(0),
-            op: Op::DiscardAfterImport { import, through, spans },
-            ids: SmallVec::new(),
-        }
-    }
-
-    /// The one write of a record that makes some spans go on from rows that are set aside.
-    pub fn salvage(salvages: Box<[Salvage]>) -> Write {
-        Write { family: Family(0), op: Op::Salvage(salvages), ids: SmallVec::new() }
+    /// The one write of a record that deletes all the keys in some spans.
+    pub fn delete_spans(spans: Box<[Span]>) -> Write {
+        Write { family: Family(0), op: Op::DeleteSpans(spans), ids: SmallVec::new() }
     }
 
     /// How much larger than its weight it is once each key has its own copy of the op, as in a store's rows.
@@ -225,31 +198,28 @@ impl Record {
         }
     }
 
-    /// What this record gives up, if it is such a record.
-    pub fn discarded(&self) -> Option<Discard<'_>> {
-        let (spans, through, last_import) = match &self.writes[..] {
-            [Write { op: Op::Discard(spans), .. }] => (spans, Time::MAX, None),
-            [Write { op: Op::DiscardThrough(through, spans), .. }] => (spans, *through, None),
-            [Write { op: Op::DiscardAfterImport { import, through, spans }, .. }] => {
-                (spans, *through, Some(*import))
-            }
-            _ => return None,
-        };
-        Some(Discard { spans, through: through.min(self.stamp().time()), last_import })
+    /// The spans that this record deletes, if it is such a record.
+    pub fn deleted_spans(&self) -> Option<Spans> {
+        let [Write { op: Op::DeleteSpans(spans), .. }] = &self.writes[..] else { return None };
+        Some(well_formed(spans))
     }
 
-    /// The rows that this record salvages, if it is such a record.
-    pub fn salvaged(&self) -> Option<&[Salvage]> {
-        match &self.writes[..] {
-            [Write { op: Op::Salvage(salvages), .. }] => Some(salvages),
+    /// Where an earlier release went on with a part of some lost rows, if it is such a record. Rows from before it
+    /// cannot be brought up to date there.
+    pub fn retired_spans(&self) -> Option<Spans> {
+        let [Write { op, .. }] = &self.writes[..] else { return None };
+        match op {
+            Op::DiscardThrough(_, spans) | Op::DiscardAfterImport { spans, .. } => Some(well_formed(spans)),
+            Op::Salvage(salvages) => Some(well_formed(salvages.iter().flat_map(|it| &it.spans))),
             _ => None,
         }
     }
 
-    /// Whether it changes keys that it does not name, as an import, a discard and a salvage do. Every follower of any
+    /// Whether it changes keys that it does not name, as an import and a deletion of spans do. Every follower of any
     /// span is sent such a record, and to all but stores it is a gap in the changes.
     pub fn is_bulk(&self) -> bool {
-        self.import().is_some() || self.discarded().is_some() || self.salvaged().is_some()
+        matches!(self.writes[..], [Write { op: Op::Import(_) | Op::DeleteSpans(_), .. }])
+            || self.retired_spans().is_some()
     }
 
     /// The part that touches the wanted keys, if there is any.
@@ -263,4 +233,9 @@ impl Record {
         }
         (!writes.is_empty()).then(|| Record { origin: self.origin.clone(), writes })
     }
+}
+
+/// The spans that a record lists. One that is malformed must not stop every replica at once.
+fn well_formed<'a>(spans: impl IntoIterator<Item = &'a Span>) -> Spans {
+    spans.into_iter().copied().filter(|span| span.first <= span.last).collect()
 }

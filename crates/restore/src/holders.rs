@@ -49,13 +49,7 @@ impl Holders {
         for (store, spans) in unknown.into_iter().filter(|(_, spans)| !spans.is_empty()) {
             let Some(peer) = status.map.address(store, Role::Store).map(Peer::At) else { continue };
             let (id, purpose) = (io.random(), Purpose::Compare(Sample::new(0.0, 0)));
-            let begin = Survey::Begin {
-                id,
-                spans: spans.clone(),
-                snapshot: status.frontier,
-                purpose,
-                keys: Vec::new(),
-            };
+            let begin = Survey::Begin { id, spans: spans.clone(), snapshot: status.frontier, purpose };
             io.send(peer, begin.into());
             self.asked.insert(id, Question { store, peer, spans, round: self.round });
         }

@@ -2,8 +2,7 @@
 //!
 //! If a ledger has forked, these rows may be the last copy of what the other branch saved. Folding the registry's
 //! branch into them would spoil that, and a copy from a peer would replace it. So the store stays closed and tells the
-//! ledger's members, who stop. Once an operator has given its branch up, it begins again in an empty folder.
-//! If some range has no other copy, it sets its rows aside instead, for the operator to choose from (rule 140).
+//! ledger's members, who stop. It stays so until an operator empties its folder, or those of the other branch.
 
 use hence_causal::{LedgerId, Time, rules};
 use hence_wire::map::{Branch, Epoch, Map};

@@ -1,9 +1,9 @@
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use hence_causal::{LedgerId, Time};
 use hence_follow::{Identity, Uplink};
+use hence_wire::advice::END_A_FORK;
 use hence_wire::flow::Flow;
 use hence_wire::map::{Epoch, Map, Role};
 use hence_wire::message::control::{Detail, Effort, Report};
@@ -14,7 +14,7 @@ use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::busy;
 use crate::compaction::{Compactor, Limits};
-use crate::engine::{Disk, Engine, Fault, MemoryDisk, RealDisk, Result, Sizes, Version};
+use crate::engine::{Disk, Engine, Fault, MemoryDisk, RealDisk, Result, Sizes};
 use crate::history::History;
 use crate::import::{Situation, Stager};
 use crate::replica::{Pressure, REREAD_PAUSE, Replica, Written};
@@ -23,9 +23,6 @@ use crate::serve::{Get, Server};
 use crate::space::{DiskSpace, RETRY_WHEN_FULL};
 use crate::survey::Surveys;
 use crate::workers::{Done, Lane, Workers};
-
-/// After this long, a controller's pulse no longer rests on what a store reported before it closed.
-const REPORTS_LAPSE: Duration = Duration::from_secs(1);
 
 /// The state machine of the store role.
 pub struct Store {
@@ -41,10 +38,8 @@ pub struct Store {
     disk_version: u64,
     /// The replica has followed another branch than the map's. It hears nothing more, and closes after its write.
     is_closing: bool,
-    /// The epochs that the rows are of, where a ledger has forked and no operator has chosen yet.
+    /// The epochs that the rows are of, where a ledger has forked.
     forks: Vec<(LedgerId, Epoch)>,
-    /// When it found that an operator has given up the rows' branch.
-    overruled: Option<Moment>,
     server: Server,
     surveys: Surveys,
     stager: Stager,
@@ -100,7 +95,6 @@ impl Store {
             disk_version: 0,
             is_closing: false,
             forks: Vec::new(),
-            overruled: None,
             server: Server::default(),
             surveys: Surveys::default(),
             stager: Stager::default(),
@@ -133,7 +127,7 @@ impl Store {
         }
     }
 
-    fn open(&mut self, now: Moment) -> Result<()> {
+    fn open(&mut self) -> Result<()> {
         let Some(map) = self.uplink.map() else { return Ok(()) };
         let engine = match &self.engine {
             Some(engine) => engine,
@@ -162,26 +156,8 @@ impl Store {
             engine.version().checkpoint.iter().flat_map(|it| it.lineage.forks(map, it.base)).collect();
         if !self.forks.is_empty() {
             self.replica = None;
-            self.forks.retain(|(ledger, own)| !map.ledgers[usize::from(*ledger)].overrules(own));
-            if !self.forks.is_empty() {
-                return Ok(());
-            }
-            let (since, pulse) = (*self.overruled.get_or_insert(now), self.uplink.pulse());
-            let is_replaceable = pulse.asked > since + REPORTS_LAPSE && pulse.synced_once > Time::ZERO;
-            // No job may be left that writes to the old folder.
-            if is_replaceable && Arc::strong_count(engine) == 1 {
-                return self.begin_again(now);
-            }
-            if now.since(since) < REPORTS_LAPSE + map.settings.repair_after {
-                self.reopen = now + REPORTS_LAPSE / 4;
-                return Ok(());
-            }
-            tracing::warn!(
-                "its rows are of a branch that was given up, but may be the last; they are set aside"
-            );
-            engine.commit(Version::dispute_branch)?;
+            return Ok(());
         }
-        self.overruled = None;
         let earlier = self.replica.take();
         self.replica = Replica::open(self.uplink.node(), map, engine.clone(), self.default_memory)?;
         self.replica
@@ -189,17 +165,6 @@ impl Store {
             .zip(earlier)
             .for_each(|(replica, earlier)| replica.count_rereads_of(&earlier));
         Ok(())
-    }
-
-    fn begin_again(&mut self, now: Moment) -> Result<()> {
-        tracing::warn!(
-            "an operator has given up the branch of its rows; they are set aside, and copied afresh"
-        );
-        self.engine = None;
-        (self.stager, self.scrub, self.compactor) = Default::default();
-        (self.first_frontier, self.has_removed_set_aside) = (None, false);
-        self.disk.set_aside()?;
-        self.open(now)
     }
 
     /// Tells the members of each ledger that has forked.
@@ -273,7 +238,7 @@ impl Store {
         if std::mem::take(&mut self.may_open)
             || self.replica.as_ref().is_some_and(|replica| replica.is_stranded(now))
         {
-            self.open(now)?;
+            self.open()?;
         }
         self.surveys.poll(self.frontier(), &mut self.workers, io);
         let Some(engine) = &self.engine else { return Ok(self.reopen) };
@@ -402,25 +367,22 @@ impl Machine for Store {
             self.effort = self.measure_effort(now);
             self.object(io);
         }
-        let (effort, trim) = (self.effort, self.uplink.pulse().trim);
+        let effort = self.effort;
         let has_two_whole = self.uplink.pulse().synced_twice > Time::ZERO;
         let heartbeat = self.uplink.poll(io, || {
             let mut report =
                 self.replica.as_mut().map_or_else(Report::default, |replica| replica.report(now));
             if self.replica.is_none() {
-                report.waiting_for.push(match (self.forks.first(), self.overruled) {
-                    (Some((ledger, _)), _) => format!(
-                        "ledger {ledger} has forked, and this store keeps rows of the other branch. Copy this node's \
-                         folder; `hence ledger recover {ledger}` then gives those up"
+                report.waiting_for.push(match self.forks.first() {
+                    Some((ledger, _)) => format!(
+                        "ledger {ledger} has forked, and this store has writes that the others lack. {END_A_FORK}"
                     ),
-                    (None, Some(_)) => "other stores to have every range, before it gives up its rows of a fork".into(),
-                    (None, None) => "a map that has ranges, and is no older than its disk".into(),
+                    None => "a map that has ranges, and is no older than its disk".into(),
                 });
                 report.detail = Detail::AwaitsMap(self.disk_version);
             }
             self.space.report(&mut report, has_two_whole);
             report.effort = effort;
-            report.remnants = self.replica.as_ref().map(|replica| replica.remnants(trim)).unwrap_or_default();
             report.closed = self.replica.as_ref().and_then(Replica::history).map_or(Time::ZERO, |it| it.frontier());
             report.prepared = self.engine.as_deref().and_then(|engine| self.stager.vote(engine));
             report.gauges.extend(effort.map(|effort| ("busy_ratio".into(), effort.busy)));

@@ -216,7 +216,7 @@ impl<'a> Updated<'a> {
                     self.spans.difference(&staging.prepared_spans).is_empty()
                 })
             }
-            Op::Discard(ref deleted) => {
+            Op::DeleteSpans(ref deleted) => {
                 let kept = Spans::from_iter(deleted.iter().copied()).complement();
                 self.runs.iter_mut().for_each(|run| *run = Run::new(0, std::mem::take(run)).within(&kept));
                 true

@@ -4,9 +4,7 @@
 //! Each reports its [`Remnant`], a controller picks the longest for every span, and the map records that as a
 //! [`Settlement`]. A replica that holds just what was picked goes on, and any other copies from one that does.
 
-use std::collections::BTreeMap;
-
-use hence_causal::{LedgerId, Stamp, Time};
+use hence_causal::{LedgerId, Time};
 use hence_lattice::Span;
 use hence_lattice::spans::Spans;
 use serde::{Deserialize, Serialize};
@@ -29,46 +27,6 @@ impl Loss {
     }
 }
 
-/// For each ledger, a time after which some rows have none of its records. It goes wherever the rows go (rule 123).
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Newest {
-    /// That of any ledger which is not listed. Nothing more is known of rows that an earlier build wrote.
-    others: Time,
-    ledgers: BTreeMap<LedgerId, Time>,
-}
-
-impl Newest {
-    /// That of rows which may have any record up to `time`.
-    pub fn all(time: Time) -> Newest {
-        Newest { others: time, ledgers: BTreeMap::new() }
-    }
-
-    pub fn of(&self, ledger: LedgerId) -> Time {
-        self.ledgers.get(&ledger).map_or(self.others, |time| self.others.max(*time))
-    }
-
-    /// Takes in a record.
-    pub fn note(&mut self, stamp: Stamp) {
-        self.raise(stamp.ledger(), stamp.time());
-    }
-
-    /// Takes in other rows.
-    pub fn join(&mut self, other: &Newest) {
-        self.others = self.others.max(other.others);
-        other.ledgers.iter().for_each(|(&ledger, &time)| self.raise(ledger, time));
-    }
-
-    /// Forgets what is above the rows' own time. A copy's source may have had more than it sent.
-    pub fn limit(&mut self, time: Time) {
-        self.ledgers.values_mut().chain([&mut self.others]).for_each(|newest| *newest = time.min(*newest));
-    }
-
-    fn raise(&mut self, ledger: LedgerId, time: Time) {
-        let newest = self.ledgers.entry(ledger).or_default();
-        *newest = time.max(*newest);
-    }
-}
-
 /// How much of a loss a store has.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Prefix {
@@ -88,24 +46,6 @@ impl Prefix {
     pub fn equals(self, other: Prefix) -> bool {
         self.newest <= other.frontier && other.newest <= self.frontier
     }
-}
-
-/// What a store has of a loss, and will still have after a restart.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Remnant {
-    pub ledger: LedgerId,
-    pub loss: Stretch,
-    pub prefix: Prefix,
-    /// The spans that are whole.
-    pub spans: Vec<Span>,
-    /// Those whose rows are being read again, and have none of the lost records.
-    pub set_aside: Vec<Span>,
-    /// Those whose rows have been read again, have none of them, and wait for the settlement to list them.
-    pub waiting: Vec<Span>,
-    /// Those whose rows are damaged and have some of them, though they may have sound keys.
-    pub damaged: Vec<(Prefix, Vec<Span>)>,
-    /// They agree with every settlement in this version of the map.
-    pub map_version: u64,
 }
 
 /// How much of a loss is kept. It leaves the map once the ledgers have trimmed past it, unless it shows that the end of

@@ -31,8 +31,10 @@ impl Space {
     pub const COPY_LIMIT: f64 = 0.7;
     /// The share at which a store must grow no more.
     pub const FULL: f64 = 0.75;
-    /// Fan-outs that come between two heartbeats, and repairs, may take a store up to this share.
+    /// Fan-outs that come between two heartbeats, and repairs beside rows that are set aside, may take a store up to this share.
     pub const BURST_LIMIT: f64 = 0.9;
+    /// Other repairs may take it up to this, as no room is needed to read rows again. A copy is a little larger than its source.
+    pub const REPAIR_LIMIT: f64 = 0.95;
 
     /// The share of its capacity that is used. With no capacity, it is one.
     pub fn share(self) -> f64 {
@@ -67,20 +69,8 @@ impl Room {
             Room::Ample => true,
             // Its data is on the stores' disks already, and ranges cannot move until it is saved.
             _ if matches!(writes, [Write { op: Op::Import(_), .. }]) => true,
-            // Ledgers do not trim until what is lost has been given up.
-            _ if matches!(
-                writes,
-                [Write {
-                    op: Op::Discard(_)
-                        | Op::DiscardThrough(..)
-                        | Op::DiscardAfterImport { .. }
-                        | Op::Salvage(_),
-                    ..
-                }]
-            ) =>
-            {
-                true
-            }
+            // Ledgers do not trim while ids are lost.
+            _ if matches!(writes, [Write { op: Op::DeleteSpans(_), .. }]) => true,
             Room::ForDeletes => {
                 writes.is_empty() || (ops().any(Op::deletes) && ops().all(|op| op.deletes() || is_number(op)))
             }

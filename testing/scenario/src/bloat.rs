@@ -104,13 +104,7 @@ async fn metadata(cluster: &Cluster, id: &str) -> Result<Option<usize>> {
     let mut store = cluster.connect(replica.context("the key has no store")?)?;
     // A store may be a little behind the controller.
     let (span, snapshot) = (Span { first: place, last: place }, status.frontier - Duration::from_secs(1));
-    store.send(Survey::Begin {
-        id: 0,
-        spans: vec![span],
-        snapshot,
-        purpose: Purpose::Copy,
-        keys: Vec::new(),
-    });
+    store.send(Survey::Begin { id: 0, spans: vec![span], snapshot, purpose: Purpose::Copy });
     let (mut most, payload) = (None, if id.ends_with("/register") { PAYLOAD } else { 0 });
     let survey = move || loop {
         let (frame, last) = match store.receive(Duration::from_secs(20))? {

@@ -4,7 +4,6 @@
 //! stamp under which it published each record. None is taken on trust. Every read is worked out
 //! again from its view, and every view is held against what its client had been shown.
 
-mod losses;
 mod newcomers;
 mod restored;
 #[cfg(test)]
@@ -27,7 +26,6 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use crate::workload::program::{Family, Program};
-pub use losses::{Losses, Portion};
 pub use newcomers::Described;
 
 /// An import comes after all other records of its time, so its stamp here names this ledger. The first one saves it.
@@ -51,7 +49,8 @@ pub struct History {
     pub inspections: Vec<Inspection>,
     /// In order.
     pub imports: Vec<Imported>,
-    pub losses: Losses,
+    /// The spans that an operator has deleted, by the time of that.
+    pub deletions: BTreeMap<Time, hence_lattice::spans::Spans>,
     pub described: Described,
     /// What was wrong on sight.
     pub complaints: Vec<String>,
@@ -186,7 +185,7 @@ impl History {
             stretches: BTreeMap::new(),
             inspections: Vec::new(),
             imports: Vec::new(),
-            losses: Losses::default(),
+            deletions: BTreeMap::new(),
             described: Described::default(),
             complaints: Vec::new(),
             stamped: BTreeMap::new(),
@@ -318,7 +317,6 @@ impl History {
 
     /// An import counts from its first record, and comes after all other records of that time.
     fn note_import(&mut self, id: Time, time: Time) {
-        self.losses.imports.entry(id).or_default().insert(time);
         let import = self.imports.iter().find(|import| import.id.is_none_or(|own| own == id));
         let Some(run) = import.map(|import| import.run) else {
             return self.complaints.push(format!("the import {id:?} has a record, though nobody sent it"));
@@ -339,11 +337,9 @@ impl History {
         if let Some(id) = record.import() {
             return self.note_import(id, record.stamp().time());
         }
-        if let Some(hence_lattice::Discard { spans, through, .. }) = record.discarded() {
-            return self.losses.note_discard(spans, through, record.stamp().time());
-        }
-        if let Some(salvages) = record.salvaged() {
-            return self.losses.note_salvages(salvages);
+        if let Some(spans) = record.deleted_spans() {
+            self.deletions.insert(record.stamp().time(), spans);
+            return;
         }
         let Some(run) = self.mark(record).or(self.stamped.get(&record.stamp()).copied()) else { return };
         if let Some(other) = self.records.insert(record.stamp(), run).filter(|&other| other != run) {

@@ -64,8 +64,8 @@ pub enum Focus {
     LedgerReads,
     /// Whole computers that return from images under shifting partitions, and a registry that goes back or forks.
     Images,
-    /// Data that is lost for good, and the two `recover` commands.
-    Losses,
+    /// Rows that are lost with no backup, and `hence storage delete`.
+    Deletions,
 }
 
 /// Runs one seed. With `trace` it prints every message and fault, which changes nothing else.

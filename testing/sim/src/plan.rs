@@ -143,8 +143,8 @@ impl Plan {
     }
 
     /// Leaves out what would only take time before the loss. Two members may not go on alone, as both may be harmed.
-    pub fn focus_on_losses(&mut self, random: &mut Random) {
-        self.focus = Focus::Losses;
+    pub fn focus_on_deletions(&mut self, random: &mut Random) {
+        self.focus = Focus::Deletions;
         self.slow_motion = 1;
         self.trial = false;
         self.unattended = false;

@@ -3,9 +3,9 @@
 mod admissions;
 mod backups;
 mod commands;
+mod deletions;
 mod full_disks;
 mod imports;
-mod losses;
 mod lost_ledgers;
 mod repairs;
 mod restores;
@@ -75,7 +75,7 @@ impl Simulation {
             Focus::LedgerReads => plan.focus = focus,
             Focus::Images => plan.focus_on_images(&mut random),
             Focus::Caches => plan.focus_on_caches(&mut random),
-            Focus::Losses => plan.focus_on_losses(&mut random),
+            Focus::Deletions => plan.focus_on_deletions(&mut random),
         }
         let cluster = Cluster::found(&plan, &mut random);
         cluster.world.note(format_args!("{plan:?}"));
@@ -131,8 +131,8 @@ impl Simulation {
             _ => self.try_backup()?,
         }
         check::all(&self.cluster.history.borrow())?;
-        if self.plan.focus == Focus::Losses {
-            self.lose_data()?;
+        if self.plan.focus == Focus::Deletions {
+            self.lose_rows_and_delete_them()?;
         }
         let history = self.cluster.history.borrow();
         Ok(Summary {
@@ -446,9 +446,6 @@ impl Simulation {
     }
 
     fn pass(&mut self, span: Duration) {
-        if self.workload.receipts_lost.is_some() {
-            self.cluster.history.borrow_mut().losses.note_settlements(&self.cluster.map());
-        }
         let end = self.now() + span;
         while self.now() < end {
             self.nemesis.iter_mut().for_each(|nemesis| nemesis.act(&mut self.cluster));

@@ -42,6 +42,11 @@ fn so_do_the_first_that_focus_on_caches_and_they_replay_too() {
 }
 
 #[test]
+fn the_first_seeds_that_lose_rows_with_no_backup_delete_just_those() {
+    (0..6).for_each(|seed| _ = hence_sim::run_focused(hence_sim::Focus::Deletions, seed, false).unwrap());
+}
+
+#[test]
 fn the_first_seeds_that_restore_a_cluster_or_repair_its_rows_keep_every_promise() {
     for focus in [hence_sim::Focus::Restores, hence_sim::Focus::Repairs] {
         let run = |seed| hence_sim::run_focused(focus, seed, false).unwrap();

@@ -126,8 +126,7 @@ impl Images {
         };
         let span = Span { last: wanted.last.min(range.span.last), ..wanted };
         let (id, snapshot) = (io.random(), self.awaited.take().unwrap_or(frontier));
-        let begin =
-            Survey::Begin { id, spans: vec![span], snapshot, purpose: Purpose::Copy, keys: Vec::new() };
+        let begin = Survey::Begin { id, spans: vec![span], snapshot, purpose: Purpose::Copy };
         io.send(Peer::At(store), begin.into());
         let contents = Contents { span, store_format: 0, imports: Vec::new(), rows: Vec::new(), bytes: 0 };
         self.transfer =

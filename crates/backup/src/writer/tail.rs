@@ -149,7 +149,9 @@ impl Tail {
 
     fn add_entry(&mut self, entry: Entry, piece: Stretch) -> Result<(), Failure> {
         self.note(entry.time(), entry.weight(), piece)?;
-        self.imports.extend(entry.record.is_bulk().then(|| entry.time()));
+        // A deletion of spans can be replayed, so the images from before it still serve.
+        let is_import = entry.record.is_bulk() && entry.record.deleted_spans().is_none();
+        self.imports.extend(is_import.then(|| entry.time()));
         self.entries.push(entry);
         Ok(())
     }

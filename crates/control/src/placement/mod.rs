@@ -116,13 +116,13 @@ pub fn synced(map: &Map, stores: &Stores) -> Time {
     lowest(map, stores, |seen, node, range| seen.durable(node, range))
 }
 
-/// A time up to which so many replicas of every range are whole and synced, or zero.
-pub fn synced_on(count: usize, map: &Map, stores: &Stores) -> Time {
+/// A time up to which two replicas of every range are whole and synced, or zero.
+pub fn synced_twice(map: &Map, stores: &Stores) -> Time {
     let seen = Sightings::new(map, stores);
     let of_range = |range: &Range| {
         let mut times = Vec::from_iter(range.replicas.iter().filter_map(|&node| seen.durable(node, range)));
         times.sort_unstable();
-        times.iter().rev().nth(count - 1).copied()
+        times.iter().rev().nth(1).copied()
     };
     map.ranges.iter().map(of_range).min().flatten().unwrap_or_default()
 }

@@ -1,6 +1,5 @@
 //! Finishing and calling off moves.
 
-use hence_causal::Time;
 use hence_wire::Space;
 use hence_wire::map::{MIN_ZONES, Map, NodeId, Range};
 
@@ -25,10 +24,8 @@ pub fn settle(range: &mut Range, seen: &Sightings) {
             _ => range.joining.push(joining),
         }
     }
-    // Rule 179: one that is leaving may have the most of a loss, and the others must then copy from it.
-    let losses = seen.map.lost_records().map(|(_, loss)| loss.through);
-    let awaited = losses.chain(imports::unsynced_record(seen.map));
-    let outstayed = Some(awaited.fold(range.handover + seen.map.settings.request_limit, Time::max));
+    let outstayed =
+        Some(range.handover + seen.map.settings.request_limit).max(imports::unsynced_record(seen.map));
     if range.replicas.iter().all(|&node| seen.durable(node, range) >= outstayed) {
         range.leaving.clear();
     }

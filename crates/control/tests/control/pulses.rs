@@ -68,7 +68,7 @@ fn rule_330_a_controller_that_thaws_does_not_vouch_for_stores_that_were_lost_mea
     let noted = synced.clone();
     cluster.world.set_filter(move |envelope| {
         if let Message::Control(Control::Pulse(pulse)) = envelope.message {
-            noted.update(|time| time.max(pulse.synced).max(pulse.synced_twice).max(pulse.synced_once));
+            noted.update(|time| time.max(pulse.synced).max(pulse.synced_twice));
         }
         Fate::Deliver
     });

@@ -97,14 +97,6 @@ pub fn lost_keys(status: &Status, lost: &Lost) -> Option<String> {
              have sound rows in other files",
             lost.files.len()
         );
-    } else if lost.has_disputed_rows() {
-        text += ". Stores have rows there from before a ledger's recovery, which `hence storage recover` goes back to";
-    } else if let Some(node) = lost.unusable.first() {
-        let name = status.map.nodes.get(node).map_or("a store", |node| &node.name);
-        text += &format!(
-            ". {name} has rows there that may be sound, but share an id with damaged ones, are out of date or have lost \
-             their manifest"
-        );
     }
     (!lost.is_empty() && status.map.restoring.is_none()).then_some(text)
 }

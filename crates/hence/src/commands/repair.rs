@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use hence_lattice::Span;
 use hence_lattice::spans::Spans;
 use hence_restore::{LogMatch, Supply};
 
@@ -47,12 +46,11 @@ pub fn from_backup(cluster: &Cluster, lost: &Spans, options: &Options) -> Result
     if left.is_empty() {
         return Ok(());
     }
-    let name = |Span { first, last }: &Span| format!("{:016x}-{:016x}", first.0, last.0);
     bail!(
         "{} was repaired. The backup has no image of {} spans ({}) from which its log goes on: they were lost before \
          it could copy them, after it began or after an import",
         if repaired.is_empty() { "nothing" } else { "only a part" },
         left.len(),
-        Vec::from_iter(left.iter().take(MAX_NAMED).map(name)).join(", "),
+        Vec::from_iter(left.iter().copied().take(MAX_NAMED).map(super::lost::span_name)).join(", "),
     )
 }

@@ -35,24 +35,21 @@ pub enum Storage {
         #[arg(value_name = "KEY_ID")]
         ids: Vec<String>,
     },
-    /// Gives up the ids that no store can read, so that the cluster can go on without them
+    /// Deletes ids that no store can read, so that a cluster with no backup can go on without them
     ///
-    /// Every key with such an id, in every app and family, keeps only the writes that the ledgers still have, unless
-    /// a store has older rows of it. This cannot be undone. If a disk is failing its reads, mend it first: its rows then come
-    /// back by themselves.
+    /// Every key with such an id is deleted, in every app and family, with whatever has been written to it since it was
+    /// lost. That cannot be undone, though the stores keep the files. To delete all that is lost:
+    /// `hence storage lost | hence storage delete --spans -`
+    Delete {
+        /// The ids; `-` reads them from standard input, one a line
+        #[arg(required = true, value_name = "KEY_ID")]
+        names: Vec<String>,
+        /// They are spans, as `hence storage lost` prints them
+        #[arg(long)]
+        spans: bool,
+    },
+    /// Repairs from the backup the ids that no store can read, with every write
     Recover {
-        // Off by default, as a store that is down may have the only good copy. It lets the cluster go on without
-        // waiting, so give it once those stores are gone for good. No gain was measured. See
-        // journal/bugs/stalls-around-losses.md.
-        /// Go on although stores are down, and so give up whatever only they can read
-        #[arg(long)]
-        without_down_stores: bool,
-        // Off by default, as it erases sound rows: unguarded, the command once emptied 98 of 100 keys. It ends a loss
-        // that nothing else can, so give it once the files cannot be put back. No gain was measured. See
-        // journal/bugs/recover-erases-sound-rows.md.
-        /// Go on although the lost spans hold sound rows too, and so erase each key in them that the best store for its id cannot read whole, which may be all keys
-        #[arg(long)]
-        without_missing_files: bool,
         #[command(flatten)]
         repair: super::repair::Options,
     },
@@ -68,9 +65,8 @@ impl Storage {
                 if keep { Ok(()) } else { nodes.iter().try_for_each(|name| super::up::remove(dir, name)) }
             }
             Storage::Lost { ids } => super::lost::list(&cluster, ids),
-            Storage::Recover { without_down_stores, without_missing_files, repair } => {
-                super::lost::give_up(&cluster, without_down_stores, without_missing_files, &repair)
-            }
+            Storage::Delete { names, spans } => super::lost::delete(&cluster, names, spans),
+            Storage::Recover { repair } => super::lost::recover(&cluster, &repair),
             Storage::Fill { id } => {
                 let node = node_named(&cluster.status()?.map, &id)?;
                 cluster.edit(Edit::Drain { node, draining: false }).map(drop)

@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 use serde_json::{Value, json};
 
 use crate::harness::{Client, Cluster, eventually, has_namespace, succeeds, uuid_v7};
+use crate::store_files::{flip, lose_victim, store_folders, wait_until_committed};
 
 /// Short, so that folds, trims and repairs come within seconds.
 pub const BRISK: &str =
@@ -188,4 +189,45 @@ fn a_lost_store_is_not_made_up_for_on_disks_that_have_no_room() {
     disks.cluster.wait_until_whole();
     assert_readable(&mut client, 0..81);
     disks.assert_up(5);
+}
+
+#[test]
+fn other_keys_are_read_while_lost_ids_are_repaired_or_deleted_on_full_disks() {
+    let name = "full_disks::other_keys_are_read_while_lost_ids_are_repaired_or_deleted_on_full_disks";
+    if !has_namespace("--mount", name) {
+        return;
+    }
+    let (disks, mut client) = SmallDisks::serving(3);
+    let (cluster, large) = (&disks.cluster, |id| format!("value of {id}{}", ".".repeat(42_000)));
+    cluster.back_up();
+    (0..10).for_each(|batch| drop(client.write(puts(batch))));
+    client.write(json!(["victim", "doomed"].map(|id| json!(["register.put", id, large(id)]))));
+    wait_until_committed(&mut client, &store_folders(cluster), "value of victim");
+    lose_victim(cluster, |it| assert!(flip(it, "value of victim") > 0 && flip(it, "value of doomed") > 0));
+    eventually("both are missed", || (cluster.run("storage lost doomed") == "doomed").then_some(()));
+    disks.fill();
+    // A full cluster still saves deletes, and their fold needs room.
+    client.write((0..5000).map(|id| json!(["register.delete", format!("gone {id}")])).collect());
+    await_status(cluster, "storage is full");
+    let start = |words| cluster.command(words).spawn().unwrap();
+    let keep_full = || {
+        for _ in 0..20 {
+            disks.fill();
+            std::thread::sleep(Duration::from_millis(500));
+        }
+    };
+    let deletion = start("storage delete doomed");
+    keep_full();
+    assert_readable(&mut client, 0..5);
+    let repair = start("storage recover");
+    keep_full();
+    assert_readable(&mut client, 5..10);
+
+    disks.folders.iter().for_each(|folder| fs::remove_file(folder.join("filler")).unwrap());
+    assert_eq!([deletion, repair].map(|mut command| command.wait().unwrap().success()), [true; 2]);
+    let read = client.read(json!([["register.get", "victim"], ["register.get", "doomed"]]));
+    assert!(read == json!([large("victim"), "undefined"]));
+    cluster.wait_until_whole();
+    cluster.wait_until_backed_up();
+    succeeds(cluster.command("backup verify").arg(cluster.backup_folder()));
 }

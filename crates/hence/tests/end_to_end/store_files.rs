@@ -9,12 +9,12 @@ use serde_json::json;
 use crate::harness::{Client, Cluster, eventually};
 
 /// Short, so that folds and trims come within seconds.
-const BRISK: &str = "--storage 3 --request-limit-s 2 --history-s 3";
+pub const BRISK: &str = "--storage 3 --request-limit-s 2 --history-s 3";
 /// Short, so that trimmed records soon leave the disk.
-const PURGING: &str = "--purge-after-s 20";
+pub const PURGING: &str = "--purge-after-s 20";
 
 /// Each file under `folder` that holds `text`, and where.
-fn find(folder: &Path, text: &str) -> Vec<(PathBuf, usize)> {
+pub fn find(folder: &Path, text: &str) -> Vec<(PathBuf, usize)> {
     let within = |path: PathBuf| match fs::read(&path) {
         Ok(bytes) => {
             let at = bytes.windows(text.len()).position(|window| window == text.as_bytes());
@@ -49,7 +49,7 @@ pub fn wait_until_committed(client: &mut Client, folders: &[PathBuf], text: &str
 }
 
 /// A cluster whose stores have the register `victim` in their files, in a block of its own.
-fn with_victim() -> (Cluster, Client, Vec<PathBuf>) {
+pub fn with_victim() -> (Cluster, Client, Vec<PathBuf>) {
     with_victim_and("")
 }
 
@@ -72,7 +72,7 @@ pub fn wait_until_trimmed(folders: &[PathBuf], text: &str) {
 }
 
 /// Like [`with_victim`], but only the stores have it.
-fn with_trimmed_victim() -> (Cluster, Client, Vec<PathBuf>) {
+pub fn with_trimmed_victim() -> (Cluster, Client, Vec<PathBuf>) {
     let (cluster, client, folders) = with_victim_and(PURGING);
     wait_until_trimmed(&folders, "value of victim");
     (cluster, client, folders)
@@ -95,106 +95,6 @@ fn rows_that_no_store_could_read_for_a_while_come_back_with_the_writes_since() {
     assert!(read[0] == 7 && read[1].as_str().unwrap().starts_with("value of victim"));
 }
 
-#[test]
-fn an_operator_sees_what_is_lost_gives_it_up_and_goes_on() {
-    let (cluster, mut client, folders) = with_trimmed_victim();
-    assert!(cluster.run("storage recover").contains("nothing was given up"));
-    let read = json!([["register.get", "victim"], ["register.get", "sound"]]);
-    let before = client.read(read.clone());
-    assert!(before[0] != "undefined" && before[1] != "undefined");
-    (0..10).for_each(|_| assert!(client.read(read.clone()) == before));
-    folders.iter().for_each(|folder| assert!(flip(folder, "value of victim") > 0));
-    eventually("it is missed", || (cluster.run("storage lost victim sound") == "victim").then_some(()));
-    assert!(cluster.run("status").contains("have no good copy"));
-    assert!(client.read(read.clone()) == before, "a cache still has it");
-
-    let down = cluster.nodes("store").remove(0);
-    down.kill();
-    eventually("it is down", || cluster.run("status").contains("there may be one on").then_some(()));
-    assert!(cluster.refuses("storage recover").contains(&down.id));
-    cluster.run(&format!("node start {}", down.id));
-    eventually("it is up", || (!cluster.run("status").contains("there may be one on")).then_some(()));
-
-    let listed = cluster.run("storage lost");
-    assert_eq!(cluster.run("storage recover"), listed);
-    for _ in 0..10 {
-        let values = client.stranger().read(read.clone());
-        assert!(values[0] == "undefined" && values[1] == before[1], "{values}");
-    }
-    cluster.wait_until_whole();
-    let line = json!({"family": "counter", "id": "victim", "value": 3});
-    fs::write(cluster.scratch.path().join("lines"), line.to_string()).unwrap();
-    cluster.run("import contract lines");
-    assert_eq!(client.read(json!([["counter.get", "victim"]])), json!([3]));
-}
-
-#[test]
-fn writes_since_the_damage_outlast_giving_up_their_id() {
-    let (cluster, mut client, _) = with_victim();
-    lose_victim(&cluster, |folder| assert!(flip(folder, "value of victim") > 0));
-    client.write(json!([["register.put", "victim", "new"], ["counter.add", "victim", 7]]));
-    cluster.run("storage recover");
-    assert_eq!(
-        client.read(json!([["register.get", "victim"], ["counter.get", "victim"]])),
-        json!(["new", 7])
-    );
-    cluster.wait_until_whole();
-}
-
-#[test]
-fn what_only_a_down_store_can_read_is_given_up_if_asked_and_leaves_memos_and_that_store() {
-    // A ledger needs three nodes to go on.
-    let options = BRISK.replace("--storage 3", "--storage 4");
-    let (cluster, _) = Cluster::serving_with(&format!("{options} --scrub-rest-s 1 {PURGING}"));
-    let source = "import { memo, mutation, query, register } from 'hence';
-        const notes = register<string>('notes');
-        const length = memo<string, number>(async (ctx, id) => ((await notes.get(ctx, id)) ?? '').length);
-        export const put = mutation(async (ctx, { id, text }: { id: string; text: string }) => notes.put(ctx, id, text));
-        export const measure = query(async (ctx, { id }: { id: string }) => length.get(ctx, id));";
-    let mut client = cluster.deploy(&cluster.write_app("notes", source));
-    client.call("put", json!({"id": "note", "text": format!("a long note{}", ".".repeat(1489))})).ok();
-    let mut replicas = eventually("the stores have it", || {
-        let mut stores = Vec::from_iter(cluster.nodes("store").into_iter().zip(store_folders(&cluster)));
-        stores.retain(|(_, folder)| !find(folder, "a long note").is_empty());
-        (stores.len() == 3).then_some(stores)
-    });
-    wait_until_trimmed(&store_folders(&cluster), "a long note");
-    let measure = || client.stranger().call("measure", json!({"id": "note"})).ok();
-    (0..10).for_each(|_| assert_eq!(measure(), 1500));
-
-    let (down, _) = replicas.remove(0);
-    down.kill();
-    replicas.iter().for_each(|(_, folder)| assert!(flip(folder, "a long note") > 0));
-    eventually("it is missed", || (cluster.run("storage lost note") == "note").then_some(()));
-    assert!(cluster.refuses("storage recover").contains("--without-down-stores"));
-    cluster.run("storage recover --without-down-stores");
-    (0..10).for_each(|_| assert_eq!(measure(), 0));
-
-    cluster.run(&format!("node start {}", down.id));
-    (0..10).for_each(|_| assert_eq!(measure(), 0));
-    cluster.wait_until_whole();
-    cluster.run("verify");
-}
-
-#[test]
-fn the_spans_of_files_that_do_not_open_are_not_given_up_unasked() {
-    let (cluster, mut client, folders) = with_victim();
-    // A store that is running would write the rows afresh from the file that it has open.
-    let stores = cluster.nodes("store");
-    stores.iter().for_each(|node| node.kill());
-    let tables = Vec::from_iter(folders.iter().flat_map(|it| find(it, "value of victim")).map(|it| it.0));
-    tables.iter().for_each(|path| fs::rename(path, path.with_extension("gone")).unwrap());
-    stores.iter().for_each(|node| _ = cluster.run(&format!("node start {}", node.id)));
-    eventually("it is missed", || (cluster.run("storage lost victim") == "victim").then_some(()));
-    let refusal = cluster.refuses("storage recover");
-    assert!(refusal.contains(tables[0].file_name().unwrap().to_str().unwrap()), "{refusal}");
-
-    let mut own = tables.iter().filter(|path| path.starts_with(&folders[0]));
-    own.try_for_each(|path| fs::rename(path.with_extension("gone"), path)).unwrap();
-    cluster.wait_until_whole();
-    assert_ne!(client.read(json!([["register.get", "victim"]]))[0], "undefined");
-}
-
 /// Has `harm` done to each store's folder while it is stopped, and waits until the register `victim` is listed as lost.
 pub fn lose_victim(cluster: &Cluster, harm: impl Fn(&Path)) {
     let (stores, folders) = (cluster.nodes("store"), store_folders(cluster));
@@ -202,61 +102,6 @@ pub fn lose_victim(cluster: &Cluster, harm: impl Fn(&Path)) {
     folders.iter().for_each(|folder| harm(folder));
     stores.iter().for_each(|node| _ = cluster.run(&format!("node start {}", node.id)));
     eventually("it is missed", || (cluster.run("storage lost victim") == "victim").then_some(()));
-}
-
-#[test]
-fn the_span_of_a_lost_piece_of_index_is_given_up_only_if_asked() {
-    let (cluster, mut client, _) = with_trimmed_victim();
-    lose_victim(&cluster, |folder| {
-        for (path, _) in find(folder, "value of victim") {
-            // All but the second copy of the footer.
-            let file = fs::OpenOptions::new().write(true).open(path).unwrap();
-            file.write_all_at(&vec![0; file.metadata().unwrap().len() as usize / 4096 * 4096], 0).unwrap();
-        }
-    });
-    let refusal = cluster.refuses("storage recover");
-    assert!(refusal.contains("--without-missing-files"), "{refusal}");
-    cluster.run("storage recover --without-missing-files");
-    assert_eq!(client.read(json!([["register.get", "victim"]]))[0], "undefined");
-}
-
-#[test]
-fn the_sound_rows_of_a_lost_id_are_given_up_only_if_asked() {
-    let (cluster, mut client) = Cluster::serving_with(&format!("{BRISK} --scrub-rest-s 1"));
-    // The large value lies apart from the block that has the counter.
-    let large = format!("value of victim{}", ".".repeat(42_000));
-    client.write(json!([["register.put", "victim", large], ["counter.add", "victim", 7]]));
-    wait_until_committed(&mut client, &store_folders(&cluster), "value of victim");
-    lose_victim(&cluster, |folder| assert!(flip(folder, "value of victim") > 0));
-    let refusal = cluster.refuses("storage recover");
-    assert!(refusal.contains("--without-missing-files"), "{refusal}");
-    cluster.run("storage recover --without-missing-files");
-    assert_eq!(client.read(json!([["counter.get", "victim"]]))[0], 7);
-    cluster.wait_until_whole();
-}
-
-#[test]
-fn a_lost_id_keeps_keys_that_are_sound_on_different_stores() {
-    let (cluster, mut client) = Cluster::serving_with(&format!("{BRISK} --scrub-rest-s 1"));
-    let [register, field] = ["register", "field"].map(|it| format!("value of {it}{}", ".".repeat(42_000)));
-    client.write(json!([["register.put", "victim", register], ["map.put", "victim", "f", field]]));
-    let folders = store_folders(&cluster);
-    wait_until_committed(&mut client, &folders, "value of register");
-    lose_victim(&cluster, |folder| {
-        assert!(flip(folder, if folder == folders[0] { "value of register" } else { "value of field" }) > 0)
-    });
-    cluster.run("storage recover --without-missing-files");
-    let kept = client.read(json!([["register.get", "victim"], ["map.get", "victim", "f"]]));
-    assert!(kept == json!([register, field]), "a key that one store could read is gone");
-    cluster.wait_until_whole();
-}
-
-#[test]
-fn rows_whose_manifests_are_lost_are_not_given_up_unasked() {
-    let (cluster, ..) = with_trimmed_victim();
-    lose_victim(&cluster, |folder| fs::remove_file(folder.join("rows-1/manifest")).unwrap());
-    let refusal = cluster.refuses("storage recover");
-    assert!(refusal.contains("--without-missing-files"), "{refusal}");
 }
 
 #[test]

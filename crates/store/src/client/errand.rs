@@ -46,7 +46,7 @@ impl Errand {
         io: &mut dyn Io,
     ) -> Errand {
         let (id, now) = (io.random(), io.now());
-        let begin = Survey::Begin { id, spans, snapshot, purpose, keys: Vec::new() };
+        let begin = Survey::Begin { id, spans, snapshot, purpose };
         Errand { store: Peer::At(store), id, begin, begun: now, asked: false, due: now, end: None }
     }
 

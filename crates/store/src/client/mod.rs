@@ -8,5 +8,5 @@ mod verify;
 
 pub use list::List;
 pub use lookup::Lookup;
-pub use lost::{Lost, Remedy};
+pub use lost::Lost;
 pub use verify::{Findings, Verify};

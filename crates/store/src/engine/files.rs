@@ -63,6 +63,10 @@ pub trait Folder: Send + Sync {
 
     /// Removes the folders that [`Disk::set_aside`] kept.
     fn remove_set_aside(&self);
+
+    /// Keeps for an operator, under this number, those of these files that exist, and any folder that was set aside.
+    /// They outlast their removal from here. It copies nothing, and may be repeated.
+    fn keep(&self, names: &[String], number: u64) -> Result<()>;
 }
 
 impl dyn Folder {
@@ -70,6 +74,16 @@ impl dyn Folder {
     pub fn remove_data(&self, number: u64) {
         self.remove(&file_name(number));
         self.remove(&roster_name(number));
+    }
+
+    /// Tries a small write again for as long as the disk is full and some ballast is left.
+    pub fn with_ballast(&self, write: impl Fn() -> Result<()>) -> Result<()> {
+        loop {
+            match write() {
+                Err(Fault::Full(_)) if self.shrink_ballast() => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Gives a file new contents atomically, and makes them and all names durable. If it returns
@@ -84,11 +98,7 @@ impl dyn Folder {
             self.sync()?;
             self.rename(&draft, name)
         };
-        while let Err(fault) = write() {
-            if !(matches!(fault, Fault::Full(_)) && self.shrink_ballast()) {
-                return Err(fault);
-            }
-        }
+        self.with_ballast(write)?;
         self.sync().map_err(|fault| if let Fault::Full(what) = fault { Fault::Failed(what) } else { fault })
     }
 }

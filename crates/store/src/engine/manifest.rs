@@ -7,7 +7,6 @@ use std::sync::Arc;
 use hence_causal::Time;
 use hence_lattice::Span;
 use hence_lattice::spans::Spans;
-use hence_wire::loss::Newest;
 use hence_wire::map::Branch;
 use hence_wire::message::control::MissingFile;
 use serde::de::DeserializeOwned;
@@ -15,8 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use super::files::{Claim, DataFile, file_name, file_number};
 use super::pack::{put_twice, sound_copy, take_either};
+use super::retired::{Newest, Standing, ThirdAppendix};
 use super::roster::Roster;
-use super::set_aside::{ClosedRun, Lender, SetAside, Standing, TableAddress};
+use super::set_aside::{ClosedRun, SetAside, TableAddress};
 use super::staging::{Imports, Staging};
 use super::table::{Footer, Table};
 use super::version::{Checkpoint, Merge, Purge, Run, Slice, Version};
@@ -24,7 +24,7 @@ use super::{Damage, FORMAT, Fault, Result, Shared, lock};
 use crate::import::Progress;
 use crate::lineage::Lineage;
 
-const NAME: &str = "manifest";
+pub const NAME: &str = "manifest";
 /// The most ids in all of a manifest's rosters, as every commit writes them.
 const MAX_ROSTER_IDS: usize = 8192;
 
@@ -53,33 +53,26 @@ impl Manifest {
 /// It follows the manifest, unless an earlier build of the same format wrote that.
 #[derive(Default, Serialize, Deserialize)]
 struct Appendix {
-    /// For each entry of `set_aside`.
+    /// Retired. For each entry of `set_aside`, the time of a discard that it has yet to finish.
     given_up: Vec<Option<Time>>,
+    /// Retired.
     newest: Option<Newest>,
     lineage: Lineage,
     /// Those of the newest tables, by number.
     rosters: BTreeMap<u64, Roster>,
-    /// For each entry of `set_aside`.
+    /// Retired.
     newest_set_aside: Vec<Newest>,
 }
 
 /// It follows the appendix in the same way.
 #[derive(Default, Serialize, Deserialize)]
 struct SecondAppendix {
-    /// For each entry of `set_aside`.
+    /// Retired. For each entry of `set_aside`.
     standings: Vec<Standing>,
     /// See [`Lineage::unproven`].
     unproven: Vec<Vec<Branch>>,
     /// By the number of the table.
     roster_checksums: BTreeMap<u64, u64>,
-}
-
-/// It follows the second in the same way.
-#[derive(Default, Serialize, Deserialize)]
-struct ThirdAppendix {
-    /// For each entry of `set_aside`.
-    last_imports: Vec<Option<Time>>,
-    lenders: Vec<BTreeSet<Lender>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -141,26 +134,20 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
         imports: version.imports.clone(),
     };
     let appendix = Appendix {
-        given_up: version.set_aside.iter().map(|kept| kept.given_up).collect(),
-        newest: Some(version.newest.clone()),
         lineage: version.checkpoint.as_ref().map(|saved| saved.lineage.clone()).unwrap_or_default(),
         rosters: rosters(version),
-        newest_set_aside: version.set_aside.iter().map(|kept| kept.newest.clone()).collect(),
+        ..Appendix::default()
     };
     let second = SecondAppendix {
-        standings: version.set_aside.iter().map(|kept| kept.standing).collect(),
+        standings: Vec::new(),
         unproven: appendix.lineage.unproven.clone(),
         roster_checksums: manifest
             .addresses()
             .filter_map(|it| Some((it.number, it.roster_checksum?)))
             .collect(),
     };
-    let third = ThirdAppendix {
-        last_imports: version.set_aside.iter().map(|kept| kept.last_import).collect(),
-        lenders: version.set_aside.iter().map(|kept| kept.lenders.clone()).collect(),
-    };
     let mut bytes = Vec::new();
-    put_twice(&mut bytes, &(FORMAT, manifest, appendix, second, third), 0, shared.sector);
+    put_twice(&mut bytes, &(FORMAT, manifest, appendix, second), 0, shared.sector);
     shared.folder.replace(NAME, &bytes)
 }
 
@@ -204,10 +191,7 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         bytes => (bytes?, Fault::Unreadable("both copies of its manifest are damaged".into())),
     };
     let (body, is_sound) = sound_copy(bytes).ok_or(failure)?;
-    // Its checksum holds, so this is no damage, and the folder must not be set aside as if it were.
-    let foreign = || Fault::Failed("another version of hence wrote it: run that one".into());
-    let (mut manifest, mut appendix, SecondAppendix { standings, unproven, roster_checksums }, third) =
-        decode(&body).ok_or_else(foreign)?;
+    let (mut manifest, mut appendix, SecondAppendix { unproven, roster_checksums, .. }) = accept(&body)?;
     appendix.lineage.unproven = unproven;
     manifest.addresses().for_each(|it| it.roster_checksum = roster_checksums.get(&it.number).copied());
     if !is_sound {
@@ -230,9 +214,7 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         };
         tables.extend(table.map(|table| (address.number, Arc::new(table))));
     }
-    let base = manifest.checkpoint.as_ref().map_or(Time::ZERO, |checkpoint| checkpoint.base);
     let mut version = Version {
-        newest: appendix.newest.unwrap_or_else(|| Newest::all(base)),
         checkpoint: manifest.checkpoint.map(|saved| Checkpoint { lineage: appendix.lineage, ..saved }),
         folds: manifest.folds,
         merges: manifest.merges,
@@ -240,24 +222,9 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         imports: manifest.imports,
         ..Version::default()
     };
-    for (index, ListedSetAside { spans, base, runs, files }) in manifest.set_aside.into_iter().enumerate() {
-        let given_up = appendix.given_up.get(index).copied().flatten();
+    for ListedSetAside { spans, base, runs, files } in manifest.set_aside {
         let files = files.into_iter().map(|number| opener.claim(number)).collect();
-        let newest = appendix.newest_set_aside.get(index).cloned();
-        let newest = newest.unwrap_or_else(|| Newest::all(base.unwrap_or_default()));
-        let standing = standings.get(index).copied().unwrap_or_default();
-        let last_import = third.last_imports.get(index).copied().flatten();
-        version.set_aside.push(SetAside {
-            spans,
-            base,
-            given_up,
-            last_import,
-            standing,
-            lenders: third.lenders.get(index).cloned().unwrap_or_default(),
-            newest,
-            runs,
-            files,
-        });
+        version.set_aside.push(SetAside { spans, base, runs, files });
     }
     let addresses = BTreeMap::from_iter(manifest.tables.iter().map(|address| (address.number, *address)));
     let close = |run: &ListedRun| -> ClosedRun {
@@ -281,8 +248,7 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         let spans: Spans = lost.iter().map(|(_, span)| *span).collect();
         // Without a table's footer it is not known which files are its blobs, so all are kept.
         let files = numbers.iter().map(|&number| opener.claim(number)).collect();
-        let newest = version.newest.clone();
-        let mut kept = SetAside { newest, runs, files, ..SetAside::new(spans.clone(), None, &[]) };
+        let mut kept = SetAside { spans: spans.clone(), base: None, runs, files };
         if let Some(Checkpoint { base, whole, .. }) = &version.checkpoint {
             kept.base = Some(*base);
             kept.remove(&whole.complement());
@@ -302,6 +268,24 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         .filter(|number| !needed.contains_key(number))
         .for_each(|&number| folder.remove_data(number));
     Ok((version, damage))
+}
+
+/// Fails if [`load`] would refuse a manifest with this body.
+pub fn check(body: &[u8]) -> Result<()> {
+    accept(body).map(drop)
+}
+
+/// The body has passed its checksum. So what is refused is no damage, and the folder must not be set aside as if it were.
+fn accept(body: &[u8]) -> Result<(Manifest, Appendix, SecondAppendix)> {
+    let (manifest, first, second, _) = decode(body)
+        .ok_or_else(|| Fault::Failed("another version of hence wrote it: run that one".into()))?;
+    if first.given_up.iter().any(Option::is_some) || second.standings.iter().any(|it| *it != Standing::Agreed)
+    {
+        let advice = "an earlier version of hence has not finished a recovery on it, and nothing in it has been changed. \
+                      Run that version until `hence verify` passes; or, if the other stores are whole, empty this folder";
+        return Err(Fault::Failed(advice.into()));
+    }
+    Ok((manifest, first, second))
 }
 
 /// `None` unless every byte is understood. An appendix is absent only if the body ends where it would begin.
@@ -478,19 +462,34 @@ mod tests {
     fn a_manifest_that_ends_with_its_first_appendix_is_read_in_full() {
         let (disk, all) = (MemoryDisk::default(), Spans::from(Span::ALL));
         let engine = Engine::open(&disk, 0).unwrap();
-        engine.commit(|version| version.give_up(&all, &all, Time(1), None, Time(2))).unwrap();
+        engine
+            .commit(|version| {
+                version.add_fold(
+                    Vec::new(),
+                    Checkpoint {
+                        cluster: 0,
+                        map_version: 0,
+                        base: Time(1),
+                        whole: all,
+                        lineage: Lineage::default(),
+                    },
+                )
+            })
+            .unwrap();
         let folder = &engine.shared.folder;
         let file = folder.open(NAME).unwrap().unwrap();
         let (start, _) = take_either::<(u8, Manifest)>(file.read(0..file.length()).unwrap()).unwrap();
         let lineage = vec![(3u64, vec![Branch { first: 1, run: 7 }]); 2];
-        let (newest, rosters) = (Newest::all(Time(1)), BTreeMap::<u64, Roster>::new());
-        let appendix = (vec![Some(Time(2))], Some(&newest), lineage, rosters, vec![&newest]);
+        let (newest, rosters) =
+            ((Time(1), BTreeMap::from([(0u16, Time(1))])), BTreeMap::<u64, Roster>::new());
+        let appendix = (vec![None::<Time>], Some(&newest), &lineage, rosters, vec![&newest]);
         let mut bytes = Vec::new();
         put_twice(&mut bytes, &(start, appendix), 0, engine.sizes.sector);
         folder.replace(NAME, &bytes).unwrap();
 
         let version = Engine::open(&disk, 0).unwrap().version();
-        assert_eq!((version.set_aside[0].given_up, version.newest.of(0)), (Some(Time(2)), Time(1)));
+        let read = &version.checkpoint.as_ref().unwrap().lineage;
+        assert_eq!(postcard::to_stdvec(read), postcard::to_stdvec(&lineage));
     }
 
     #[test]
@@ -512,8 +511,24 @@ mod tests {
             assert_eq!(read(), bytes);
             outcome.is_ok()
         };
-        // It may end after the manifest itself, or after any of the three appendices.
-        assert_eq!((0..=body.len()).filter(opens).count(), 4);
+        // It may end after the manifest itself, or after either appendix.
+        assert_eq!((0..=body.len()).filter(opens).count(), 3);
+    }
+
+    #[test]
+    fn a_recovery_that_an_earlier_release_has_not_finished_is_refused() {
+        let engine = Engine::open(&MemoryDisk::default(), 0).unwrap();
+        let bytes = engine.shared.folder.read_exactly(NAME, 0..1 << 20).unwrap();
+        let (start, _) = take_either::<(u8, Manifest)>(bytes).unwrap();
+        let is_refused = |given_up, standing| {
+            let first = Appendix { given_up: vec![given_up], ..Appendix::default() };
+            let second = SecondAppendix { standings: vec![standing], ..SecondAppendix::default() };
+            let third: ThirdAppendix = (vec![Some(Time(1))], vec![vec![(Time(2), 3)]]);
+            let body = postcard::to_stdvec(&(&start, first, second, third)).unwrap();
+            check(&body).inspect_err(|fault| assert!(fault.to_string().contains("not finished"))).is_err()
+        };
+        assert!(!is_refused(None, Standing::Agreed) && is_refused(Some(Time(1)), Standing::Agreed));
+        assert!(is_refused(None, Standing::Disputed(1)) && is_refused(None, Standing::Chosen(Time(1), None)));
     }
 
     /// Replicas number their files alike, so an operator may well put one's in the place of another's.

@@ -104,6 +104,8 @@ struct Device {
     is_only_cached: bool,
     /// Whether a real disk would have an old folder.
     has_set_aside: bool,
+    /// The files that are kept for an operator. Their room is not counted.
+    kept: Vec<Inode>,
     cache_probes: u64,
     hook: Option<Hook>,
 }
@@ -278,6 +280,12 @@ impl MemoryDisk {
         !self.sectors_with(text).is_empty()
     }
 
+    /// Whether `text` is in a file that has been kept for an operator.
+    pub fn has_kept(&self, text: &[u8]) -> bool {
+        let kept = lock(&self.folder().device).kept.clone();
+        kept.iter().any(|file| memchr::memmem::find(&lock(file).bytes, text).is_some())
+    }
+
     /// The size of its files, leaving out the manifest.
     pub fn bytes(&self) -> u64 {
         self.folder().bytes()
@@ -422,6 +430,15 @@ impl Folder for MemoryFolder {
 
     fn has_set_aside(&self) -> bool {
         lock(&self.device).has_set_aside
+    }
+
+    fn keep(&self, names: &[String], _: u64) -> Result<()> {
+        self.begin(Operation::SyncDisk, "")?;
+        let files = lock(&self.directory).names().clone();
+        let mut device = lock(&self.device);
+        device.kept.extend(names.iter().filter_map(|name| files.get(name).cloned()));
+        device.has_set_aside = false;
+        Ok(())
     }
 
     fn remove_set_aside(&self) {

@@ -28,6 +28,7 @@ mod memory;
 pub mod pack;
 mod reader;
 mod real;
+mod retired;
 mod roster;
 mod row;
 mod scrub;
@@ -45,16 +46,17 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 pub use cursor::{Cursor, RunCursor};
 pub use files::Disk;
-use files::{Claim, Folder, file_name};
+use files::{Claim, Folder, file_name, roster_name};
+use hence_causal::Time;
 use hence_lattice::{Place, Span};
 use hence_wire::message::control::MissingFile;
 use index_cache::IndexCache;
 pub use memory::{DiskCounts, DiskImage, MemoryDisk, Operation, Sector, SectorFault};
 pub use reader::{FETCH_ROUNDS, Mode, Reader};
-pub use real::RealDisk;
+pub use real::{RealDisk, check_folder};
 pub use row::{BlockDecoder, BlockEncoder, Cell, RowKey, RowKeyBuf, Sink};
 pub use scrub::Pass;
-pub use set_aside::{Lender, SetAside, Standing};
+pub use set_aside::SetAside;
 pub use staging::{Imports, Staging};
 pub use version::{Checkpoint, Merge, Rows, Run, Slice, Sweep, Version};
 pub use writer::RunWriter;
@@ -277,6 +279,23 @@ impl Engine {
         suspects: &BTreeSet<String>,
     ) -> Result<(Vec<Run>, manifest::Unopened)> {
         manifest::reopen(kept, suspects, &self.shared)
+    }
+
+    /// Drops all that it has in `spans`, for a record at `time`. The files that may have rows there are first kept for
+    /// an operator, as they may yet be read. In the part that is `held`, it sets aside no rows as those of that moment,
+    /// which are then brought up to date like any others.
+    pub fn delete(&self, spans: &Spans, held: &Spans, time: Time) -> Result<()> {
+        let version = self.version();
+        let files = version.files_with_rows_in(spans);
+        if !files.is_empty() || self.has_set_aside() {
+            let names = files.iter().flat_map(|&number| [file_name(number), roster_name(number)]);
+            let (names, folder) = (Vec::from_iter(names.chain([manifest::NAME.into()])), &self.shared.folder);
+            folder.with_ballast(|| folder.keep(&names, time.0))?;
+        }
+        self.commit(|version| {
+            version.remove(spans);
+            version.set_aside.push(SetAside::new(spans.intersection(held), Some(time), &[]));
+        })
     }
 
     /// Whether the device gives back a new file. If not, a failure to read the others says nothing about them.

@@ -10,9 +10,6 @@ use std::sync::Arc;
 use hence_causal::Time;
 use hence_lattice::Span;
 use hence_lattice::spans::Spans;
-use hence_wire::loss::Newest;
-use hence_wire::map::NodeId;
-use hence_wire::message::control::Flaw;
 use serde::{Deserialize, Serialize};
 
 use super::files::Claim;
@@ -46,57 +43,13 @@ impl TableAddress {
 /// The slices of a run, with their tables closed.
 pub type ClosedRun = Vec<(TableAddress, Span)>;
 
-/// Whether a store may go on from rows that it has set aside (rule 140).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub enum Standing {
-    /// They are what any replica had at their time.
-    #[default]
-    Agreed,
-    /// Only once an operator has chosen them.
-    Disputed(Flaw),
-    /// An operator has, by a [`hence_lattice::Salvage`] at this time.
-    Chosen { time: Time, discard_through: Option<Time> },
-}
-
-impl Standing {
-    pub fn is_disputed(self) -> bool {
-        matches!(self, Standing::Disputed(_))
-    }
-
-    /// The time of the record that chose them.
-    pub fn chosen(self) -> Option<Time> {
-        if let Standing::Chosen { time, .. } = self { Some(time) } else { None }
-    }
-
-    /// The time up to which their damaged keys are given up, if they are.
-    pub fn discard_through(self) -> Option<Time> {
-        if let Standing::Chosen { discard_through, .. } = self { discard_through } else { None }
-    }
-}
-
-/// A store that has set aside damaged rows of the same ids as those that are chosen, and may read other keys there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Lender {
-    /// The time of its rows.
-    pub base: Time,
-    pub store: NodeId,
-}
-
 /// The rows of some spans, as they were when they stopped being whole. They are kept until the spans are whole
-/// again, or have been given up.
+/// again, or have left this store, or an operator has deleted them.
 #[derive(Clone)]
 pub struct SetAside {
     pub spans: Spans,
     /// The rows are the fold of every record up to this. It is `None` if the spans were not whole.
     pub base: Option<Time>,
-    /// The time of the record that gave up all until `base`, if that is why there are no rows.
-    pub given_up: Option<Time>,
-    /// That record's [`hence_lattice::Discard::last_import`].
-    pub last_import: Option<Time>,
-    pub standing: Standing,
-    /// If they are chosen, these add their sound keys (rule 215). The oldest come first.
-    pub lenders: BTreeSet<Lender>,
-    pub newest: Newest,
     /// Newest first. Only what lies in `spans` counts.
     pub(super) runs: Vec<ClosedRun>,
     pub(super) files: Vec<Arc<Claim>>,
@@ -113,15 +66,7 @@ impl SetAside {
             run.slices.iter().filter(is_needed).map(|it| (TableAddress::of(&it.table), it.span)).collect()
         };
         let runs = runs.iter().map(close).filter(|run: &ClosedRun| !run.is_empty()).collect();
-        let newest = Newest::all(base.unwrap_or_default());
-        let (standing, files) = (Standing::Agreed, files.into_values().collect());
-        let lenders = BTreeSet::new();
-        SetAside { spans, base, given_up: None, last_import: None, standing, lenders, newest, runs, files }
-    }
-
-    /// The time after which it needs the ledgers' records, if it can be brought up to date.
-    pub fn replayed_after(&self) -> Option<Time> {
-        self.standing.discard_through().or(self.base)
+        SetAside { spans, base, runs, files: files.into_values().collect() }
     }
 
     /// Lets go of `spans`, and of the tables that only they needed.
@@ -131,10 +76,6 @@ impl SetAside {
         self.runs.iter_mut().for_each(|run| run.retain(|&(_, span)| self.spans.overlaps(span)));
         let unneeded = &before - &self.tables();
         self.files.retain(|file| !unneeded.contains(&file.number));
-    }
-
-    pub(super) fn has_disputed_files_from_before(&self, time: Time) -> bool {
-        self.standing.is_disputed() && !self.files.is_empty() && self.base.unwrap_or_default() < time
     }
 
     fn tables(&self) -> BTreeSet<u64> {

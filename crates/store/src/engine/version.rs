@@ -5,12 +5,10 @@ use std::sync::Arc;
 
 use hence_causal::Time;
 use hence_lattice::spans::{Spans, overlap};
-use hence_lattice::{Place, Salvage, Span};
-use hence_wire::loss::Newest;
-use hence_wire::message::control::Flaw;
+use hence_lattice::{Place, Span};
 use serde::{Deserialize, Serialize};
 
-use super::set_aside::{Lender, SetAside, Standing};
+use super::set_aside::SetAside;
 use super::staging::{Imports, Staging};
 use super::table::Table;
 use crate::lineage::Lineage;
@@ -160,7 +158,6 @@ pub struct Version {
     pub set_aside: Vec<SetAside>,
     pub staging: Option<Staging>,
     pub imports: Imports,
-    pub newest: Newest,
     /// The size of all the files that its runs use, staged ones included.
     pub file_bytes: u64,
     /// The memory that its tables take while they are open.
@@ -245,15 +242,6 @@ impl Version {
         self.set_aside.iter().flat_map(|kept| kept.spans.iter()).collect()
     }
 
-    /// The places in which it may have rows, in use or set aside.
-    pub fn with_rows(&self) -> Spans {
-        let set_aside = self
-            .set_aside
-            .iter()
-            .flat_map(|kept| kept.runs.iter().flatten().flat_map(|&(_, span)| kept.spans.within(span)));
-        self.slices().map(|slice| slice.span).chain(set_aside).collect()
-    }
-
     /// The part of what is set aside that was whole, and so can be brought up to date if it is read again.
     pub fn recoverable(&self) -> Spans {
         self.set_aside.iter().filter(|kept| kept.base.is_some()).flat_map(|kept| kept.spans.iter()).collect()
@@ -266,58 +254,14 @@ impl Version {
     }
 
     /// Stops using the rows in `spans`, but keeps them on the disk.
-    pub fn set_aside(&mut self, spans: &Spans, standing: Standing) {
+    pub fn set_aside(&mut self, spans: &Spans) {
         let mut others = spans.difference(&self.damaged());
         if let Some(Checkpoint { base, whole, .. }) = &self.checkpoint {
-            let kept = SetAside::new(spans.intersection(whole), Some(*base), &self.runs);
-            self.set_aside.push(SetAside { newest: self.newest.clone(), standing, ..kept });
+            self.set_aside.push(SetAside::new(spans.intersection(whole), Some(*base), &self.runs));
             others = others.difference(whole);
         }
         self.set_aside.push(SetAside::new(others, None, &self.runs));
         self.cut(spans);
-    }
-
-    /// Drops all that it has in `spans`, for a record at `time` that gives up what was written until `through`. In the
-    /// part that is `held`, it sets aside no rows as those of that moment. They are brought up to date like any others.
-    pub fn give_up(
-        &mut self,
-        spans: &Spans,
-        held: &Spans,
-        through: Time,
-        last_import: Option<Time>,
-        time: Time,
-    ) {
-        self.remove(spans);
-        let empty = SetAside::new(spans.intersection(held), Some(through), &[]);
-        self.set_aside.push(SetAside { given_up: Some(time), last_import, ..empty });
-    }
-
-    /// Sets aside all its rows, as a branch of a ledger that they follow has been given up.
-    pub fn dispute_branch(&mut self) {
-        self.set_aside(&self.occupied(), Standing::Agreed);
-        for kept in self.set_aside.iter_mut().filter(|kept| kept.standing.chosen().is_none()) {
-            kept.standing = Standing::Disputed(Flaw::Forked);
-        }
-    }
-
-    /// Notes that a record at `time` has chosen some of the rows that are set aside here.
-    pub fn choose(&mut self, salvage: &Salvage, spans: &Spans, mut lenders: BTreeSet<Lender>, time: Time) {
-        // What an import replaced must not come back.
-        let imports =
-            self.imports.to_vec().into_iter().map(|(_, time)| time).filter(|&it| it <= salvage.base);
-        let discard_through = salvage.discard_through.map(|it| imports.fold(it.min(salvage.base), Time::max));
-        lenders.retain(|lender| Some(lender.base) >= discard_through);
-        let (standing, mut chosen) = (Standing::Chosen { time, discard_through }, Vec::new());
-        let is_chosen = |kept: &&mut SetAside| {
-            kept.base == Some(salvage.base) && !kept.spans.intersection(spans).is_empty()
-        };
-        for kept in self.set_aside.iter_mut().filter(is_chosen) {
-            let mut part = SetAside { standing, lenders: lenders.clone(), ..kept.clone() };
-            part.remove(&spans.complement());
-            kept.remove(spans);
-            chosen.push(part);
-        }
-        self.set_aside.extend(chosen);
     }
 
     /// The numbers of the files that it keeps for rows that are set aside.
@@ -325,17 +269,12 @@ impl Version {
         self.set_aside.iter().flat_map(|kept| &kept.files).map(|file| file.number).collect()
     }
 
-    /// Whether it keeps files for disputed rows from before this time.
-    pub fn has_set_aside_files(&self, replaceable: Time) -> bool {
-        self.set_aside.iter().any(|kept| kept.has_disputed_files_from_before(replaceable))
-    }
-
-    /// Lets go of those files. The spans are still known to be damaged, and only a peer's copy can make them whole.
-    pub fn drop_set_aside_files(&mut self, replaceable: Time) {
-        for kept in self.set_aside.iter_mut().filter(|kept| kept.has_disputed_files_from_before(replaceable))
-        {
-            *kept = SetAside { standing: kept.standing, ..SetAside::new(kept.spans.clone(), None, &[]) };
-        }
+    /// The numbers of the files that may have rows in `spans`, in use or set aside.
+    pub(super) fn files_with_rows_in(&self, spans: &Spans) -> BTreeSet<u64> {
+        let in_use = SetAside::new(spans.clone(), None, &self.runs);
+        let set_aside =
+            self.set_aside.iter().filter(|kept| kept.spans.iter().any(|span| spans.overlaps(span)));
+        set_aside.chain([&in_use]).flat_map(|kept| &kept.files).map(|file| file.number).collect()
     }
 
     pub(super) fn cut(&mut self, spans: &Spans) {
@@ -478,29 +417,5 @@ impl Rows {
     /// What each run has in `spans`, newest first.
     pub fn within(&self, spans: &Spans) -> Vec<Vec<Slice>> {
         self.runs.iter().map(|run| run.within(spans)).collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_salvage_of_many_ids_copies_only_what_is_set_aside_for_each() {
-        let ids = Vec::from_iter((0..16).map(|id| Span { first: Place(2 * id), last: Place(2 * id) }));
-        let (base, mut version) = (Time(1), Version::default());
-        version
-            .set_aside
-            .extend(ids.iter().map(|&id| SetAside::new(Spans::from_iter([id]), Some(base), &[])));
-        for &id in &ids {
-            let salvage = Salvage { store: 1, base, discard_through: None, spans: [id].into() };
-            version.choose(&salvage, &Spans::from_iter([id]), BTreeSet::new(), Time(2));
-        }
-        assert!(version.set_aside.len() <= 2 * ids.len(), "{} copies", version.set_aside.len());
-        version.tidy();
-        assert_eq!(
-            version.set_aside.iter().filter(|kept| kept.standing.chosen().is_some()).count(),
-            ids.len()
-        );
     }
 }

@@ -52,7 +52,7 @@ pub fn counts(write: &Write) -> bool {
         // The write of a bulk record has no ids.
         Op::Append { .. }
         | Op::Import(_)
-        | Op::Discard(_)
+        | Op::DeleteSpans(_)
         | Op::DiscardThrough(..)
         | Op::DiscardAfterImport { .. }
         | Op::Salvage(_) => Kind::Feed,

@@ -26,7 +26,9 @@ use hence_lattice::{Place, Record, Span};
 use hence_wire::message::survey::Digest;
 
 pub use crate::engine::Fault;
-use crate::engine::{Disk, Engine, FORMAT, Imports, MemoryDisk, RealDisk, Result, Rows, RunWriter, Slice};
+use crate::engine::{
+    Disk, Engine, FORMAT, Imports, MemoryDisk, RealDisk, Result, Rows, Run, RunWriter, Slice,
+};
 use crate::export::{Export, read_page};
 use crate::fold::Backlog;
 use crate::history::weigh;
@@ -50,6 +52,8 @@ pub struct Rebuild {
     /// The records that have yet to be folded, and their weight.
     batch: Vec<Arc<Record>>,
     batch_bytes: usize,
+    /// The time of the last record that deleted spans, and those spans. It comes after the others of its time.
+    deleted: (Time, Spans),
 }
 
 /// An image that is being written to the scratch folder. Each may be on a thread of its own.
@@ -100,6 +104,7 @@ impl Rebuild {
             runs: vec![Vec::new()],
             batch: Vec::new(),
             batch_bytes: 0,
+            deleted: Default::default(),
         })
     }
 
@@ -129,6 +134,9 @@ impl Rebuild {
     /// Takes the next record in the order of stamps.
     pub fn add_record(&mut self, record: &Record) -> Result<()> {
         let time = record.stamp().time();
+        if let Some(spans) = record.deleted_spans() {
+            return self.delete(spans, time);
+        }
         if record.is_bulk() {
             self.add_bulk_record(record);
             return Ok(());
@@ -155,7 +163,7 @@ impl Rebuild {
         let image = self.snapshots.range(..=place).next_back();
         image.is_some_and(|(_, &(span, snapshot))| {
             span.contains(place) && (snapshot < time || !rules::holds(562))
-        })
+        }) && !(time == self.deleted.0 && self.deleted.1.contains(place))
     }
 
     fn add_bulk_record(&mut self, record: &Record) {
@@ -163,9 +171,20 @@ impl Rebuild {
         // Only the first record of an import counts.
         let is_repeat = record.import().and_then(|id| self.import_time(id)).is_some_and(|first| first < time);
         if !is_repeat && rules::holds(563) {
-            let earlier = self.snapshots.values().filter(|(_, snapshot)| *snapshot < time);
-            self.whole = self.whole.difference(&earlier.map(|(span, _)| *span).collect());
+            self.whole = self.whole.difference(&self.imaged_before(time));
         }
+    }
+
+    fn delete(&mut self, spans: Spans, time: Time) -> Result<()> {
+        self.fold()?;
+        let rest = spans.intersection(&self.imaged_before(time)).complement();
+        self.runs.iter_mut().for_each(|run| *run = Run::new(0, std::mem::take(run)).within(&rest));
+        self.deleted = (time, spans);
+        Ok(())
+    }
+
+    fn imaged_before(&self, time: Time) -> Spans {
+        self.snapshots.values().filter(|(_, snapshot)| *snapshot < time).map(|(span, _)| *span).collect()
     }
 
     /// Folds the records that are still in memory. This must follow the last.

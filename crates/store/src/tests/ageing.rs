@@ -173,6 +173,7 @@ impl Life {
                 each_second(workload);
                 cluster.with_ledger(|ledger| ledger.extra_writes.extend(workload.writes.drain(..).rev()));
                 cluster.world.run_for(Duration::from_secs(1));
+                cluster.with_ledger(|ledger| ledger.archive = Vec::new());
                 // A simulated disk keeps a removed file in memory until its folder is synced.
                 disks.iter().for_each(|disk| disk.open().unwrap().0.sync().unwrap());
             });

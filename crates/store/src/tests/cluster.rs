@@ -6,16 +6,15 @@ use std::time::Duration;
 
 use hence_causal::{Stamp, Time, View};
 use hence_follow::{Identity, Uplink};
-use hence_lattice::{Discard, Origin, Place, Record, Span, Write};
+use hence_lattice::{Origin, Place, Record, Span, Write};
 use hence_simnet::{Host, World};
-use hence_wire::loss::Loss;
 use hence_wire::map::{Epoch, Map, Member, Node, NodeId, Role};
 use hence_wire::message::admin::{Admin, Command, Edit, Reply, Status};
 use hence_wire::message::append::{Append, Issued, Verdict};
-use hence_wire::message::control::{Amendment, Detail, LedgerReport, Report};
+use hence_wire::message::control::{Detail, LedgerReport, Report};
 use hence_wire::message::publish::Publish;
 use hence_wire::message::read::{Query, Read, Want};
-use hence_wire::message::replicate::{Part, Replicate, Step, Stretch};
+use hence_wire::message::replicate::{Replicate, Step, Stretch};
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 
 use super::model::Model;
@@ -32,14 +31,14 @@ pub struct Ledger {
     pub stalled: bool,
     /// It closes times, but makes up no records.
     pub is_idle: bool,
-    /// Each is published in a record of its own, which has seen no other. The model knows only of discards.
+    /// Each is published in a record of its own, which has seen no other. The model knows only of deleted spans.
     pub extra_writes: Vec<Write>,
     /// If it is set, an import's record is saved when a controller sends it. Receipts are forgotten up to this time.
     pub forgotten: Option<Time>,
     /// How often a store has said that its rows are of another branch.
     pub objections: usize,
-    /// It proposes an epoch for any that the map lacks.
-    losses: Vec<Loss>,
+    /// Every record that it has had.
+    pub archive: Vec<Arc<Record>>,
     records: VecDeque<Arc<Record>>,
     /// By the follower, and whether it is a replay.
     streams: BTreeMap<(Peer, bool), (u64, Time, Vec<Span>)>,
@@ -47,21 +46,10 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    /// Loses its records in a stretch, as `hence ledger recover` may. One that ends later is the end of its log.
-    pub fn lose(&mut self, stretch: Stretch) {
-        self.records.retain(|record| !stretch.contains(record.stamp().time()));
-        self.losses.push(Loss { part: Some(Part::Records), stretch, date: Time::ZERO });
-        self.closed = self.closed.max(stretch.through);
-    }
-
-    /// The highest time that its controller knows to have been closed.
-    pub fn followed(&self) -> Time {
-        self.uplink.pulse().closed
-    }
-
     /// Goes on as if it had never had its records after this time.
     pub fn fork_at(&mut self, time: Time) {
         self.records.retain(|record| record.stamp().time() <= time);
+        self.archive.retain(|record| record.stamp().time() <= time);
     }
 }
 
@@ -100,6 +88,7 @@ impl Machine for Ledger {
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
         if io.now() >= self.next_tick {
             self.next_tick = io.now() + TICK;
+            let earlier = self.records.len();
             if !self.stalled {
                 let time = Time(self.closed.0 + 1 + io.random() % 9999);
                 self.records.extend((!self.is_idle).then(|| self.model.record(time)));
@@ -107,21 +96,14 @@ impl Machine for Ledger {
                 self.records.extend(self.extra_writes.pop().map(|write| {
                     let origin = Origin { stamp: Stamp::new(self.closed, 0), view: View::default() };
                     let record = Record { origin, writes: vec![write] };
-                    let Discard { spans, through, .. } = record.discarded().unwrap_or_default();
-                    self.model.discards.extend(spans.iter().map(|&span| (self.closed, through, span)));
+                    let deleted = record.deleted_spans().unwrap_or_default();
+                    self.model.deletions.extend(deleted.iter().map(|span| (self.closed, span)));
                     Arc::new(record)
                 }));
             }
-            if let Some(last) =
-                self.uplink.map().map(|map| &map.ledgers[0]).filter(|it| it.losses != self.losses)
-            {
-                let epoch = Epoch { number: last.number + 1, losses: self.losses.clone(), ..last.clone() };
-                self.uplink.propose(Amendment::NextEpoch { ledger: 0, epoch }, io);
-            }
-            // A log that has been lost forgets how far it was trimmed, and an old pulse must not remind it.
-            let trim = self.uplink.pulse().trim;
-            if self.trims && !self.losses.iter().any(|loss| loss.stretch.contains(trim)) {
-                self.trimmed = self.trimmed.max(trim);
+            self.archive.extend(self.records.range(earlier..).cloned());
+            if self.trims {
+                self.trimmed = self.trimmed.max(self.uplink.pulse().trim);
             }
             self.records.retain(|record| record.stamp().time() > self.trimmed);
             for (&(peer, _), (stream, after, spans)) in &mut self.streams {
@@ -130,13 +112,6 @@ impl Machine for Ledger {
                     io.send(peer, Publish::Trimmed { ledger, stream }.into());
                     continue;
                 }
-                let mut losses = self.losses.iter().map(|loss| loss.stretch).filter(|_| !spans.is_empty());
-                let loss = losses.find(|loss| *after < loss.through);
-                if let Some(loss) = loss.filter(|loss| loss.after <= *after) {
-                    io.send(peer, Publish::Lost { ledger, stream, loss }.into());
-                    continue;
-                }
-                let through = loss.map_or(through, |loss| loss.after);
                 let wanted = Stretch { after: *after, through };
                 let new = self.records.iter().filter(|record| wanted.contains(record.stamp().time()));
                 let wanted = |_, id: &str| spans.iter().any(|span| span.contains(Place::of(id)));
@@ -238,7 +213,7 @@ impl Cluster {
             extra_writes: Vec::new(),
             forgotten: None,
             objections: 0,
-            losses: Vec::new(),
+            archive: Vec::new(),
             records: VecDeque::new(),
             streams: BTreeMap::new(),
             next_tick: Moment(0),

@@ -1,12 +1,12 @@
 //! A ledger has forked, and a store has folded a write of the other branch (rule 72).
 
-use hence_wire::loss::Loss;
 use hence_wire::map::{Branch, Epoch};
-use hence_wire::message::replicate::Stretch;
 
+use super::backup::repair;
 use super::cluster::Cluster;
-use super::damage::{assert_whole, has_value, put_extra, recover, seconds, start_all};
+use super::damage::{assert_whole, has_value, put_extra, restart, seconds, start_all};
 use super::rows::open;
+use crate::MemoryDisk;
 
 const FOUNDING: Branch = Branch { first: 1, run: 1 };
 const KNOWING: usize = 2;
@@ -47,7 +47,7 @@ fn fork(restarted: usize, all_know: bool) -> Cluster {
 }
 
 #[test]
-fn rule_72_a_store_from_another_branch_objects_and_keeps_its_rows_until_an_operator_has_chosen() {
+fn rule_72_a_store_from_another_branch_objects_and_keeps_its_rows_until_an_operator_empties_its_folder() {
     for restarted in [2, 3] {
         let mut cluster = fork(restarted, false);
         let checkpoint =
@@ -57,22 +57,23 @@ fn rule_72_a_store_from_another_branch_objects_and_keeps_its_rows_until_an_opera
         assert_eq!(checkpoint(&cluster), before);
         assert!(cluster.ledger().objections > 0);
 
-        change_epoch(&mut cluster, 0, |epoch| epoch.overruled.push(FOUNDING));
+        restart(&mut cluster, KNOWING, MemoryDisk::wipe);
         cluster.run(seconds(15));
         assert_whole(&mut cluster);
         assert_eq!(has_value(&mut cluster, "doomed"), Some(false));
     }
 }
 
-/// No store has a copy from the registry's branch, so all keep their rows, and the command picks from them.
+/// No store has a copy from the registry's branch, so all are emptied, and then repaired from its backup.
 #[test]
-fn replicas_that_all_knew_the_other_branch_are_alike_after_a_recovery() {
+fn replicas_that_all_knew_the_other_branch_are_alike_after_a_repair() {
     let mut cluster = fork(3, true);
-    change_epoch(&mut cluster, 0, |epoch| epoch.overruled.push(FOUNDING));
+    assert_eq!(has_value(&mut cluster, "doomed"), None);
+    (0..3).for_each(|store| restart(&mut cluster, store, MemoryDisk::wipe));
     cluster.run(seconds(7));
-    assert!(!recover(&mut cluster), "no flag is needed");
+    repair(&mut cluster);
     cluster.run(seconds(8));
-    assert_eq!(cluster.run(seconds(1)), 0, "no row is given up");
+    assert_eq!(cluster.run(seconds(1)), 0);
     assert!(cluster.problems().is_empty(), "the replicas differ");
     assert_eq!(has_value(&mut cluster, "doomed"), Some(false));
     assert_whole(&mut cluster);
@@ -81,7 +82,7 @@ fn replicas_that_all_knew_the_other_branch_are_alike_after_a_recovery() {
 /// Stores are at work under the restored map, and may restart, before its ledger begins the epoch that shows the fork.
 #[test]
 fn rule_143_a_store_does_not_forget_its_branch_under_a_map_from_before_it() {
-    for (restarted, has_loss) in [(0, false), (3, false), (3, true)] {
+    for restarted in [0, 3] {
         let mut cluster = Cluster::new(1, 3, 3);
         let begin = |cluster: &mut Cluster, restarted, branches: &[Branch]| {
             let number = branches.len() as u64;
@@ -93,14 +94,11 @@ fn rule_143_a_store_does_not_forget_its_branch_under_a_map_from_before_it() {
         begin(&mut cluster, 0, &[FOUNDING, Branch { first: 2, run: 2 }]);
         (0..2).for_each(|_| begin(&mut cluster, restarted, &[FOUNDING]));
         assert_eq!(cluster.ledger().objections, 0);
-        let closed = cluster.ledger().closed;
-        let stretch = Stretch { after: closed, through: closed + seconds(1) };
         change_epoch(&mut cluster, 0, |epoch| {
             epoch.number = 2;
             epoch.branches.push(Branch { first: 2, run: 3 });
-            epoch.losses.extend(has_loss.then_some(Loss { part: None, stretch, date: closed }));
         });
         cluster.world.run_for(seconds(1));
-        assert_eq!(cluster.ledger().objections == 0, has_loss);
+        assert!(cluster.ledger().objections > 0);
     }
 }

@@ -50,9 +50,7 @@ impl Job {
                     .unwrap();
             }
             Job::Drop(spans) => engine.commit(|version| version.remove(spans)).unwrap(),
-            Job::SetAside(spans) => {
-                engine.commit(|version| version.set_aside(spans, Default::default())).unwrap()
-            }
+            Job::SetAside(spans) => engine.commit(|version| version.set_aside(spans)).unwrap(),
             Job::Compact(limits) => _ = compaction::step(engine, *limits, &mut Collector::default()).unwrap(),
         }
     }

@@ -6,9 +6,10 @@ use hence_lattice::{Place, Span};
 use hence_wire::Settings;
 use hence_wire::map::NodeId;
 
+use super::backup::repair;
 use super::cluster::Cluster;
 use super::damage::{
-    assert_whole, family, has_value, put_extra, recover, restart, seconds, start_all, unlist_ids,
+    assert_whole, delete_lost, family, has_value, put_extra, restart, seconds, start_all, unlist_ids,
 };
 use super::rows::open;
 use crate::engine::{Cell, Disk, RowKey};
@@ -127,19 +128,28 @@ fn stores_that_each_lack_more_ids_than_are_told_apart_at_once_repair_each_other(
 }
 
 #[test]
-#[should_panic(expected = "a sound key cannot be read")]
-fn known_issue_a_large_table_that_every_store_lacks_keeps_other_ids_from_being_read() {
+fn the_ids_beside_a_large_table_that_every_store_lacks_are_refused_and_then_repaired() {
     let mut cluster = with_harmed_tables(|_| 0..9000, (true, true), remove_file);
-    let is_read = |id: u32| has_value(&mut cluster, &format!("other/{id}")).is_some();
-    assert!((0..20).all(is_read), "a sound key cannot be read");
+    let reads_all =
+        |cluster: &mut Cluster| (0..20).all(|id| has_value(cluster, &format!("other/{id}")).is_some());
+    assert!(!reads_all(&mut cluster));
+    assert_repaired(&mut cluster);
+    assert!(reads_all(&mut cluster));
+}
+
+fn assert_repaired(cluster: &mut Cluster) {
+    repair(cluster);
+    cluster.run(seconds(6));
+    assert_eq!(has_value(cluster, "old"), Some(true));
+    assert_whole(cluster);
 }
 
 #[test]
-fn rule_147_giving_up_a_large_table_that_every_store_lacks_erases_no_other_id() {
+fn rule_147_deleting_a_large_table_that_every_store_lacks_erases_no_other_id() {
     let mut cluster = with_harmed_tables(|_| 0..9000, (true, true), remove_file);
     assert!(Lost::of(&cluster.status()).has_untold());
     for _ in 0..5 {
-        assert!(recover(&mut cluster));
+        delete_lost(&mut cluster);
         cluster.run(seconds(5));
     }
     assert_eq!(has_value(&mut cluster, "old"), Some(true), "a sound key is gone");
@@ -147,7 +157,9 @@ fn rule_147_giving_up_a_large_table_that_every_store_lacks_erases_no_other_id() 
 }
 
 #[test]
-#[should_panic(expected = "a sound key cannot be read")]
-fn known_issue_stores_that_each_lack_a_large_table_and_its_roster_cannot_read_the_overlap() {
-    assert!(outlasts_different_missing_tables(5000, false), "a sound key cannot be read");
+fn the_overlap_of_lost_tables_with_no_rosters_is_refused_and_then_repaired() {
+    let mut cluster =
+        with_harmed_tables(|store| store * 5000..(store + 1) * 5000, (false, false), remove_file);
+    assert_eq!(has_value(&mut cluster, "old"), None);
+    assert_repaired(&mut cluster);
 }

@@ -1,6 +1,7 @@
 //! Stores are judged against `model`, which keeps every op and folds them all for each read.
 
 mod ageing;
+mod backup;
 mod cluster;
 mod crashes;
 mod damage;
@@ -9,15 +10,15 @@ mod disk;
 mod faults;
 mod forks;
 mod garbage;
+mod import_records;
 mod importing;
 mod jobs;
-mod losses;
 mod lost_tables;
 mod model;
 mod races;
 mod reads;
+mod repairs;
 mod restore;
 mod room;
 mod rows;
-mod salvage;
 mod serving;

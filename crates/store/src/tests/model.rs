@@ -16,8 +16,8 @@ pub struct Model {
     ids: usize,
     ops: BTreeMap<Key, Vec<(Op, Origin)>>,
     stamps: Vec<Stamp>,
-    /// The spans that were given up, each after the time of that and the time up to which it was.
-    pub discards: Vec<(Time, Time, Span)>,
+    /// The spans that an operator has deleted, each after the time of that.
+    pub deletions: Vec<(Time, Span)>,
 }
 
 /// Some are empty, hold a NUL or begin with another; enough are long to overflow a head.
@@ -35,7 +35,7 @@ pub fn family(kind: Kind) -> Family {
 
 impl Model {
     pub fn new(random: Random, ids: usize) -> Model {
-        Model { random, ids, ops: BTreeMap::new(), stamps: Vec::new(), discards: Vec::new() }
+        Model { random, ids, ops: BTreeMap::new(), stamps: Vec::new(), deletions: Vec::new() }
     }
 
     fn id(&mut self) -> Text {
@@ -94,13 +94,6 @@ impl Model {
         Arc::new(Record { origin, writes })
     }
 
-    /// Forgets each op for which `is_lost` holds, given its key's place and its time.
-    pub fn forget(&mut self, is_lost: impl Fn(Place, Time) -> bool) {
-        for (key, ops) in &mut self.ops {
-            ops.retain(|(_, origin)| !is_lost(Place::of(&key.id), origin.stamp.time()));
-        }
-    }
-
     pub fn want(&mut self) -> Want {
         let kind = self.random.pick(&Kind::ALL);
         let (limit, element) = (self.random.pick(&[0, 1, 5, 40, u32::MAX]), name(self.random.below(NAMES)));
@@ -121,9 +114,8 @@ impl Model {
         if let Value::Feed(feed) = &mut value {
             feed.widen(u32::MAX);
         }
-        let applies =
-            |(time, _, span): &&(Time, Time, Span)| *time <= snapshot && span.contains(Place::of(&key.id));
-        let emptied = self.discards.iter().rfind(applies).map_or(Time::ZERO, |(_, through, _)| *through);
+        let applies = |(time, span): &&(Time, Span)| *time <= snapshot && span.contains(Place::of(&key.id));
+        let emptied = self.deletions.iter().rfind(applies).map_or(Time::ZERO, |(time, _)| *time);
         let ops = self.ops.get(key).into_iter().flatten().skip_while(|(_, it)| it.stamp.time() <= emptied);
         ops.take_while(|(_, origin)| origin.stamp.time() <= snapshot)
             .for_each(|(op, origin)| value.apply(op, origin));

@@ -9,15 +9,16 @@ use hence_disk::Volume;
 use hence_lattice::{Kind, Op, Origin, Record, Span, Value, Write};
 use hence_simnet::Fate;
 use hence_wire::message::control::Control;
-use hence_wire::message::replicate::Stretch;
 use hence_wire::{Message, Settings, Space};
 
+use super::backup::repair;
 use super::cluster::Cluster;
 use super::damage::{
-    assert_whole, corrupt, fail_data_reads, has_value, put_extra, recover, restart, seconds, start_all,
-    unlist_ids, value,
+    assert_whole, corrupt, fail_data_reads, has_value, put_extra, restart, seconds, start_all, unlist_ids,
+    value,
 };
 use super::model::family;
+use super::repairs::trim_to_the_first_store;
 use super::rows::open;
 use crate::MemoryDisk;
 use crate::engine::{Disk, Run};
@@ -480,13 +481,12 @@ fn an_export_does_not_hold_the_rows_of_a_fan_out_in_memory() {
 /// Only the first store has the last write, so that the others must copy everything from it.
 fn after_a_loss(mut cluster: Cluster) -> Cluster {
     (1..3).for_each(|store| cluster.world.kill(cluster.stores[store].0));
-    let after = cluster.ledger().closed;
     let family = hence_lattice::Family::new("test", "extra", Kind::Register);
     let write = Write { family, op: Op::Assign(Some("1".into())), ids: ["new".into()].into() };
     cluster.with_ledger(|ledger| ledger.extra_writes = vec![write]);
     cluster.world.run_for(seconds(1));
     cluster.world.kill(cluster.stores[0].0);
-    cluster.with_ledger(|ledger| ledger.lose(Stretch { after, through: ledger.closed }));
+    trim_to_the_first_store(&mut cluster);
     cluster.world.run_for(seconds(2));
     start_all(&mut cluster);
     cluster
@@ -504,37 +504,31 @@ fn stores_that_give_way_after_a_loss_need_no_room_for_a_second_copy() {
 fn lose_the_source_of_the_copies(mut cluster: Cluster, tenths: u32) {
     cluster.limit_copies(200_000);
     let mut cluster = after_a_loss(cluster);
-    let has_dropped = |(_, disk): &(_, MemoryDisk)| {
-        let version = open(&disk.fork()).version();
-        version.set_aside.iter().any(|it| it.standing.is_disputed() && it.base.is_none())
-    };
-    for _ in 0..tenths {
-        if !cluster.stores[1..].iter().all(has_dropped) {
-            cluster.world.run_for(Duration::from_millis(100));
-        }
-    }
+    cluster.world.run_for(tenths * Duration::from_millis(100));
     restart(&mut cluster, 0, MemoryDisk::wipe);
     cluster.world.run_for(seconds(8));
-    recover(&mut cluster);
-    cluster.world.run_for(seconds(4));
+    cluster.limit_copies(0);
+    if !reads_large_values(&mut cluster) {
+        repair(&mut cluster);
+    }
+    cluster.world.run_for(seconds(15));
     let family = hence_lattice::Family::new("test", "large", Kind::Register);
     let is_kept =
         |id: u32| matches!(value(&mut cluster, family, &id.to_string()), Some(Value::Register(Some(_))));
     assert!((0..100).all(is_kept), "a key that two disks had is gone after {tenths}");
-    cluster.limit_copies(0);
-    cluster.run(seconds(15));
+    assert_eq!(has_value(&mut cluster, "new"), Some(true));
     assert_whole(&mut cluster);
 }
 
 #[test]
-fn rule_144_full_stores_take_turns_to_drop_their_older_rows() {
+fn full_stores_whose_only_source_is_lost_are_repaired() {
     for tenths in [20, 50, 100, 150] {
         lose_the_source_of_the_copies(with_large_values(85), tenths);
     }
 }
 
 #[test]
-fn rule_221_a_store_that_waits_for_its_turn_keeps_room_to_read_its_rows_again() {
+fn full_stores_whose_only_source_is_lost_are_repaired_with_any_memory() {
     for seed in super::faults::seeds(10) {
         println!("seed {seed}");
         lose_the_source_of_the_copies(filled(Cluster::new(seed, 3, 3), 85), 50);

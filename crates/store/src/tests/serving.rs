@@ -283,11 +283,11 @@ fn a_long_read_keeps_its_snapshot_when_a_fold_commits_between_its_time_slices() 
 }
 
 #[test]
-fn a_long_read_refuses_what_is_given_up_between_its_time_slices() {
+fn a_long_read_refuses_what_is_deleted_between_its_time_slices() {
     let span = Span { last: Place(u64::MAX / 2), ..Span::ALL };
     let is_given_up = |id: &usize| span.contains(Place::of(&id.to_string()));
     let refused = interrupted_read(|rig| {
-        rig.publish([Write { op: Op::Discard([span].into()), ..assign(0..0, "") }]);
+        rig.publish([Write { op: Op::DeleteSpans([span].into()), ..assign(0..0, "") }]);
     });
     assert!(refused.iter().all(is_given_up));
     assert!((120..1000).filter(is_given_up).all(|id| refused.contains(&id)));

@@ -134,8 +134,6 @@ pub struct Report {
     pub prepared: Option<Prepared>,
     /// What a store has no good copy of. It is `None` until the store knows.
     pub missing: Option<Box<Missing>>,
-    /// What a store has of records that ledgers have lately lost.
-    pub remnants: Vec<crate::loss::Remnant>,
     /// A time that a store or a controller knows every ledger to have closed.
     pub closed: Time,
     pub detail: Detail,
@@ -150,11 +148,6 @@ impl Report {
             *claim = bytes.max(*claim);
         }
         greatest
-    }
-
-    /// Whether a store [is settling](Missing::is_settling), or has yet to say.
-    pub fn is_settling(&self) -> bool {
-        self.missing.as_ref().is_none_or(|missing| missing.is_settling)
     }
 
     /// The last import that a store knows to have taken effect.
@@ -183,17 +176,11 @@ pub struct Missing {
     pub rereads: u64,
     /// The tables to blame for some of the spans, in order.
     pub files: Vec<MissingFile>,
-    /// Those of the spans in which its disk has rows that may be sound, though it cannot use them.
-    pub unusable: Vec<Span>,
     /// What it has whole though the map gives it to others. Its reports of ranges leave out what borders on damage.
     pub strays: Vec<Span>,
-    /// The rows in those spans from which an operator could have the cluster go on.
-    pub salvageable: Vec<Salvageable>,
-    /// Whether it has yet to pass some records that a ledger has lost, or to replace rows that its peers may not share.
-    pub is_settling: bool,
     /// The part of the spans in which it will tell a lost table's ids from the others, once those before are whole.
     pub untold: Vec<Span>,
-    /// It has heeded every discard and salvage up to this time.
+    /// It has heeded every record up to this time.
     pub frontier: Time,
     /// The last import that it knows to have taken effect.
     pub last_import: Option<Imported>,
@@ -204,27 +191,6 @@ pub struct Missing {
 pub struct Imported {
     pub id: Time,
     pub time: Time,
-}
-
-/// Rows that a store has set aside, as they were at `base`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Salvageable {
-    pub flaw: Flaw,
-    /// If they are damaged, each id there has at least this many keys that can be read.
-    pub sound_keys: u32,
-    pub base: Time,
-    pub spans: Vec<Span>,
-}
-
-/// Why a store does not go on from some rows by itself. The least harmful comes first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Flaw {
-    /// They have more or fewer of a ledger's lost records than another replica has gone on with.
-    Overruled,
-    /// They may have records of a branch that was given up.
-    Forked,
-    /// Some of their keys cannot be read.
-    Damaged,
 }
 
 /// A table that does not open, or has lost a piece of its index. Nothing says which ids it had, so the store can
@@ -339,10 +305,6 @@ pub struct Pulse {
     pub claims: BTreeMap<LedgerId, u64>,
     /// Every range has two replicas that are up, whole and synced up to here. Zero if one has not.
     pub synced_twice: Time,
-    /// The same of one replica.
-    pub synced_once: Time,
-    /// The stores that are up and [are settling](Report::is_settling).
-    pub settling: Vec<NodeId>,
     /// The highest time that the controller, or any store or controller that it has heard, has known all ledgers to close.
     pub closed: Time,
     /// The ledgers that this controller remembers to have got further than its map says.

@@ -1,12 +1,11 @@
 //! Going through all that a store holds in some spans, at one snapshot, a page at a time.
 
 use hence_causal::Time;
-use hence_lattice::{Family, Key, Place, Span, Text};
+use hence_lattice::{Family, Place, Span, Text};
 use serde::{Deserialize, Serialize};
 pub use serde_bytes::ByteBuf;
 
 use super::read::Unable;
-use crate::loss::Newest;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Survey {
@@ -17,8 +16,6 @@ pub enum Survey {
         spans: Vec<Span>,
         snapshot: Time,
         purpose: Purpose,
-        /// For a loan: the keys that the asker has. It is sent a tombstone for each that is certain to have no rows.
-        keys: Vec<Key>,
     },
     /// Asks for the page after the last one.
     Next {
@@ -45,8 +42,6 @@ pub enum Purpose {
     Copy,
     Compare(Sample),
     List(Family),
-    /// The sound keys of the rows that were set aside at the time of the snapshot, as for a copy.
-    Loan,
 }
 
 /// Picks the same part of a span on every replica. Places are hashes, so the keys in it are a random sample.
@@ -98,8 +93,6 @@ pub enum Content {
         stops_before: Option<Place>,
         /// In the last page: the id and the time of each import so far, which rows may refer to.
         imports: Vec<(Time, Time)>,
-        /// In the first page: the newest records that the rows may have.
-        newest: Box<Newest>,
     },
     /// Spans are named by their indexes in the question.
     Digests {

@@ -4,12 +4,13 @@ use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use serde_json::json;
 
-use super::cluster::{APP, Role::*};
+use super::cluster::{APP, Cluster, Role::*};
 use super::harms::kill_everything;
 use super::registry::recover_as_advised;
 use super::{Nemesis, disks, imports};
 
-/// A large value, which is in no ledger, rots on every replica. Its id is then written to, in another family.
+/// A large value, which is in no ledger, rots on every replica. Its id is written to in another family, both before
+/// and after it is deleted.
 pub fn lose_id(nemesis: &mut Nemesis) -> Result<()> {
     let (id, mark, filler) = (nemesis.new_id(), nemesis.new_id(), "x".repeat(50_000));
     let line = json!({"family": "ballast", "id": id, "value": format!("{filler}{mark}{filler}")});
@@ -33,9 +34,21 @@ pub fn lose_id(nemesis: &mut Nemesis) -> Result<()> {
     })?;
     nemesis.call("punch", json!({"ticket": id}))?;
     nemesis.hold();
-    nemesis.cluster.hence(&["storage", "recover"])?;
+    nemesis.cluster.insist(delete_lost)?;
+    nemesis.call("punch", json!({"ticket": id}))?;
     nemesis.require_answer("weighBallast", json!([id]), json!([0]))?;
     nemesis.require_answer("punches", json!([id]), json!([1]))
+}
+
+/// Runs `hence storage lost | hence storage delete --spans -`.
+pub fn delete_lost(cluster: &Cluster) -> Result<()> {
+    let spans = cluster.hence(&["storage", "lost"])?;
+    if spans.trim().is_empty() {
+        return Ok(());
+    }
+    cluster
+        .hence(&Vec::from_iter(["storage", "delete", "--spans"].into_iter().chain(spans.lines())))
+        .map(drop)
 }
 
 /// The stores have all their records on their disks, so only receipts are lost. A retry must then be refused.

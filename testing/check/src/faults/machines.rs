@@ -80,11 +80,14 @@ pub fn fail_reads_and_restart(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
-/// The operator gives up the lost ids just after the errors have passed. There are none, so no key may be emptied.
+/// The operator deletes what is listed as lost just after the errors have passed. Nothing is lost, so no key may be emptied.
 pub fn fail_reads_and_recover(nemesis: &mut Nemesis) -> Result<()> {
     fail_reads(nemesis, 100)?;
     nemesis.heal()?;
-    nemesis.cluster.hence(&["storage", "recover"]).map(drop)
+    match super::losses::delete_lost(&nemesis.cluster) {
+        Err(error) if format!("{error:#}").contains("nothing was deleted") => Ok(()),
+        outcome => outcome,
+    }
 }
 
 /// Every ledger node starts while it can read none of its files. No byte changes, so none may stop or lose anything.

@@ -12,7 +12,6 @@ mod durability;
 mod exactly_once;
 mod guards;
 mod imports;
-mod losses;
 mod model;
 mod records;
 mod sessions;
@@ -42,18 +41,9 @@ const CHECKERS: [(&str, Checker); 10] = [
 
 /// The history must be of a cluster that has healed, and has published all that it saved.
 pub fn all(history: &History) -> Result<(), Failure> {
-    run(&CHECKERS, history)
-}
-
-/// The promises that are left once data has been given up.
-pub fn after_losses(history: &History) -> Result<(), Failure> {
-    run(&[("losses", losses::check), ("values", values::check), ("convergence", convergence::check)], history)
-}
-
-fn run(checkers: &[(&'static str, Checker)], history: &History) -> Result<(), Failure> {
     if let Some(complaint) = history.complaints.first() {
         return Err(Failure::new("contract", complaint));
     }
     let model = Model::new(history).map_err(|detail| Failure::new("values", detail))?;
-    checkers.iter().try_for_each(|(name, check)| check(&model).map_err(|detail| Failure::new(name, detail)))
+    CHECKERS.iter().try_for_each(|(name, check)| check(&model).map_err(|detail| Failure::new(name, detail)))
 }

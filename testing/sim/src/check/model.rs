@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hence_causal::{Stamp, Time, View};
-use hence_lattice::Text;
+use hence_lattice::{Place, Text};
 use hence_wire::Table;
 use serde_json::{Value, json};
 
@@ -20,8 +20,6 @@ pub struct Model<'a> {
     pub saved: Vec<Saved>,
     pub record_of: BTreeMap<RunId, usize>,
     edits: Table<(Family, &'a str), Vec<Edit<'a>>>,
-    /// For each key that a salvage has changed, how many stores' rows it was not taken from, the newest first.
-    passed: BTreeMap<(Family, &'a str), usize>,
 }
 
 pub struct Saved {
@@ -54,13 +52,8 @@ struct Replay<'a, 'm> {
 
 impl<'a> Model<'a> {
     pub fn new(history: &'a History) -> Result<Model<'a>, String> {
-        let mut model = Model {
-            history,
-            saved: Vec::new(),
-            record_of: BTreeMap::new(),
-            edits: Table::default(),
-            passed: BTreeMap::new(),
-        };
+        let mut model =
+            Model { history, saved: Vec::new(), record_of: BTreeMap::new(), edits: Table::default() };
         for (record, (&stamp, &run)) in history.records.iter().enumerate() {
             let program = history.program(run);
             let barrier = program.function == Function::Barrier;
@@ -76,32 +69,18 @@ impl<'a> Model<'a> {
         for record in 0..model.saved.len() {
             model.saved[record].saw = model.seen_by(model.saved[record].run)?;
         }
-        let first = history.inspections.iter().filter(|it| it.snapshot == history.losses.settled);
-        for it in first {
-            let (key, records) = ((it.family, it.id.as_str()), model.in_view(&View::at(it.snapshot)));
-            for passed in 1..=history.losses.salvages_of(&it.id).len() {
-                if it.value != model.stored(it.family, &it.id, &records) {
-                    model.passed.insert(key, passed);
-                }
-            }
-        }
         Ok(model)
     }
 
-    /// Snapshots from before an operator gave data up may have any amount of it.
+    /// Values are worked out only as they are after the last deletion of spans.
     pub fn is_judged(&self, snapshot: Time) -> bool {
-        snapshot >= self.history.losses.settled
+        self.history.deletions.keys().all(|&time| time <= snapshot)
     }
 
-    /// Each record, with each key that it writes to.
-    pub fn writes(&self) -> BTreeSet<(usize, Family, &str)> {
-        self.edits.values().flatten().filter_map(|edit| Some((edit.record?, edit.family, edit.id))).collect()
-    }
-
-    /// Whether no operator has given up a record's writes to a key.
-    pub fn is_kept(&self, record: usize, family: Family, id: &str) -> bool {
-        let passed = self.passed.get(&(family, id)).copied().unwrap_or(0);
-        !self.history.losses.is_given_up(self.saved[record].stamp, id, passed)
+    /// Whether no operator has deleted a record's writes to an id.
+    fn is_kept(&self, record: usize, id: &str) -> bool {
+        let mut later = self.history.deletions.range(self.saved[record].stamp.time()..);
+        !later.any(|(_, spans)| spans.contains(Place::of(id)))
     }
 
     pub fn in_view(&self, view: &View) -> Records {
@@ -143,7 +122,7 @@ impl<'a> Model<'a> {
         let saved = self.edits.get(&(family, id)).into_iter().flatten();
         let edits: Vec<&Edit> = saved
             .filter(|edit| {
-                edit.record.is_some_and(|record| seen.contains(record) && self.is_kept(record, family, id))
+                edit.record.is_some_and(|record| seen.contains(record) && self.is_kept(record, id))
             })
             .chain(own.iter().filter(|edit| (edit.family, edit.id) == (family, id)))
             .collect();

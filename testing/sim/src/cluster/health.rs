@@ -14,7 +14,7 @@ use hence_wire::{Address, Message, Peer};
 use serde_json::json;
 
 use super::Cluster;
-use crate::history::{History, Holder, Inspection, Portion};
+use crate::history::{History, Holder, Inspection};
 use crate::workload::program::Family;
 
 const ALL: u32 = 1000;
@@ -75,31 +75,6 @@ impl Cluster {
             }
         }
         Ok(())
-    }
-
-    /// The ranges that the stores of some nodes last said were whole on their disks.
-    pub fn synced_rows(&self, counts: impl Fn(usize) -> bool) -> Vec<Portion> {
-        let (map, mut rows) = (self.map(), Vec::new());
-        for (&(id, _), beat) in &self.mailbox.borrow().heartbeats {
-            if let Detail::Store(reports) = &beat.report.detail
-                && self.node_with_id(id).is_some_and(&counts)
-            {
-                let is_replica =
-                    |span: Span| map.range_of(span.first).is_some_and(|it| it.replicas.contains(&id));
-                rows.extend(reports.iter().filter(|it| is_replica(it.span)).filter_map(|it| {
-                    Some(Portion { spans: [it.span].into_iter().collect(), ..Portion::until(it.durable?) })
-                }));
-            }
-        }
-        rows
-    }
-
-    /// The running node whose store last said that it has the newest of some lost records.
-    pub fn best_of_a_loss(&self) -> Option<usize> {
-        let mailbox = self.mailbox.borrow();
-        let beats = mailbox.heartbeats.values().filter(|beat| self.is_running(beat));
-        let newest = |beat: &&Heartbeat| beat.report.remnants.iter().map(|it| it.prefix.newest).max();
-        self.node_with_id(beats.filter(|beat| beat.role == Role::Store).max_by_key(newest)?.node)
     }
 
     /// What the storage nodes say that they are waiting for.

@@ -118,17 +118,6 @@ impl Cluster {
         self.recover(|ledger, _| excuses.contains(&format!("`hence ledger recover {ledger}` goes on")));
     }
 
-    /// Does what `hence ledger recover` does, for each ledger that asks for it or has no member left to ask.
-    pub fn recover_as_advised(&mut self) -> bool {
-        let excuses = self.excuses().concat();
-        let running = self.nodes.iter().filter(|node| self.world.is_up(node.host));
-        let running = Vec::from_iter(running.filter_map(|node| node.id));
-        self.recover(|ledger, epoch| {
-            excuses.contains(&format!("`hence ledger recover {ledger}`"))
-                || epoch.members.iter().all(|member| !running.contains(&member.node))
-        })
-    }
-
     /// Orders every ledger to go on, whatever it says.
     pub fn recover_all(&mut self) {
         self.recover(|_, _| true);

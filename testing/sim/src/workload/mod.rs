@@ -82,8 +82,6 @@ struct Open {
 pub struct Workload {
     /// The simulation keeps this up to date.
     pub clocks: Clocks,
-    /// When a ledger that had lost receipts was recovered. A dated key from before then may get a 410.
-    pub receipts_lost: Option<Duration>,
     /// The date of every UUIDv7 key so far.
     dates: BTreeSet<Time>,
     /// The requests that `probe` has made.
@@ -105,7 +103,6 @@ impl Workload {
         Workload {
             sessions: vec![Vec::new(); habits.sessions],
             clocks: Clocks::RIGHT,
-            receipts_lost: None,
             dates: BTreeSet::new(),
             probes: BTreeSet::new(),
             habits,
@@ -163,8 +160,6 @@ impl Workload {
             let sent = history.sends[send].at;
             history.answers.iter().any(|answer| answer.run.request == request && answer.at < sent)
         };
-        let may_be_forgotten =
-            self.habits.keys_expire || self.receipts_lost.is_some_and(|lost| made <= lost || *reuses_key);
         let is_traded = |&answer: &usize| history.answers[answer].token != history.answers[answer].seen;
         match response {
             Ok((outcome, token)) => return self.answered(send, outcome, token, now, history),
@@ -172,15 +167,14 @@ impl Workload {
                 let backoff = self.random.millis(5..150);
                 return self.plan(now + backoff, Action::Resend { send });
             }
-            // Once a receipt is lost, the request that reuses its key may take it.
-            Err(409) if *reuses_key || Some(made) <= self.receipts_lost => {}
-            Err(400) if *reuses_key && is_dated && self.receipts_lost.is_some() => {}
+            Err(409) if *reuses_key => {}
             // Such a token may not be able to tell what a write with `onlySeen` is to overrule.
             Err(400) if history.sends[send].tokens.iter().any(is_traded) && !had_receipt() => {}
-            Err(410) if is_dated && may_be_forgotten => {}
+            Err(410) if is_dated && self.habits.keys_expire => {}
             Err(400 | 410)
-                if is_dated && self.clocks.excuse_a_refusal(made) && (may_be_forgotten || !had_receipt()) => {
-            }
+                if is_dated
+                    && self.clocks.excuse_a_refusal(made)
+                    && (self.habits.keys_expire || !had_receipt()) => {}
             Err(status) => history.complaints.push(format!("request {request} got a {status} at {now:?}")),
         }
         self.open.remove(&request);

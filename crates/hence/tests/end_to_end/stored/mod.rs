@@ -124,3 +124,11 @@ fn a_cluster_that_282b1eab_took_through_both_recoveries_opens_whole() {
 fn a_cluster_whose_ledger_282b1eab_recovered_within_a_receipts_life_opens_whole() {
     assert_opens_whole("282b1eab-just-recovered");
 }
+
+#[test]
+fn a_cluster_whose_salvage_282b1eab_has_not_finished_is_refused_with_its_data_unchanged() {
+    let ((cluster, _), (copy, _)) = (unpack("282b1eab-salvaging"), unpack("282b1eab-salvaging"));
+    let refusal = cluster.refuses(&format!("up --detach --port {}", cluster.ports.first));
+    assert!(refusal.contains("has not finished a recovery"), "{refusal}");
+    succeeds(Command::new("diff").arg("-r").args([cluster.dir(), copy.dir()]));
+}

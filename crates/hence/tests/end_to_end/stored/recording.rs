@@ -5,7 +5,8 @@
 //! ```
 
 use std::fs;
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 use std::time::{Duration, SystemTime};
 
 use serde_json::{Value, json};
@@ -139,6 +140,10 @@ impl Recording {
         }
         self.facts.tokens.push(self.client.token.clone());
         self.cluster.run("settings --request-limit-s 30 --history-s 40");
+        self.archive(name);
+    }
+
+    fn archive(self, name: &str) {
         self.cluster.run("down");
 
         let scratch = self.cluster.scratch.path();
@@ -216,4 +221,27 @@ fn just_recovered() {
     recording.keep_receipt("gamble", key, arguments);
     recording.write_round(1);
     recording.pack("just-recovered");
+}
+
+/// A salvage has been ordered, and the stores are killed before they have finished it.
+#[test]
+#[ignore = "it writes an archive"]
+fn salvaging() {
+    let mut recording = Recording::start("--scrub-rest-s 1");
+    let value = format!("value of victim{}", ".".repeat(42_000));
+    recording.client.write(json!([["register.put", "victim", value], ["counter.add", "victim", 1]]));
+    recording.wait_until_folded("value of victim");
+    let cluster = &recording.cluster;
+    lose_victim(cluster, |folder| assert!(flip(folder, "value of victim") > 0));
+    let folder = store_folders(cluster).remove(0);
+    let mut command = cluster.command("storage recover --without-missing-files");
+    let (stores, mut command) = (cluster.nodes("store"), command.stdout(Stdio::piped()).spawn().unwrap());
+    // It prints the spans just before it saves its record.
+    BufReader::new(command.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    while hence_store::check_folder(&folder).is_ok() {
+        assert!(command.try_wait().unwrap().is_none(), "the salvage was too quick");
+    }
+    stores.iter().for_each(|store| store.kill());
+    command.kill().and_then(|()| command.wait()).unwrap();
+    recording.archive("salvaging");
 }

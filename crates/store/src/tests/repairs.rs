@@ -1,25 +1,20 @@
-//! What `hence storage recover` keeps of an id that is damaged on every replica.
+//! An id is damaged on every replica. It is refused, and then repaired from a backup with every key and every write.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use hence_causal::{Stamp, Time, View};
-use hence_lattice::spans::Spans;
-use hence_lattice::{Family, Kind, Op, Origin, Place, Record, Value, Write};
+use hence_lattice::{Family, Kind, Op, Place, Value, Write};
 use hence_simnet::Fate;
 use hence_wire::Message;
 use hence_wire::message::survey::{Purpose, Survey};
 
+use super::backup::{Image, repair, repair_from};
 use super::cluster::Cluster;
 use super::damage::{
-    assert_whole, corrupt, fail_data_reads, has_value, prepare_deletion, put_extra, recover, restart,
-    seconds, value,
+    assert_whole, corrupt, delete_lost, fail_data_reads, has_value, prepare_deletion, put_extra, restart,
+    seconds, start_all, value,
 };
-use super::rows::{fold_into, open, put, write};
-use crate::engine::{Fault, Standing};
-use crate::replica::{count_sound_keys, lend};
-use crate::{Lost, MemoryDisk, Operation};
+use super::rows::open;
+use crate::{Lost, MemoryDisk};
 
 fn register(name: &str) -> Family {
     Family::new("test", name, Kind::Register)
@@ -35,8 +30,14 @@ pub fn put_large(cluster: &mut Cluster, id: &str, names: &[&str]) {
     cluster.run(seconds(4));
 }
 
+/// Checks that the id `lost` is refused, and begins its repair.
+fn repair_lost(cluster: &mut Cluster) {
+    assert_eq!(has_value(cluster, "lost"), None);
+    repair(cluster);
+}
+
 #[test]
-fn rule_141_a_lost_id_keeps_its_sound_keys() {
+fn a_lost_id_gets_back_its_damaged_key_and_its_sound_one() {
     let mut cluster = Cluster::new(1, 3, 3);
     let op = Op::Assign(Some(format!("\"value of another.{}\"", " ".repeat(20_000)).as_str().into()));
     let write =
@@ -46,15 +47,16 @@ fn rule_141_a_lost_id_keeps_its_sound_keys() {
     put_extra(&mut cluster, &["lost"]);
     (0..3).for_each(|store| corrupt(&mut cluster, store, "another"));
     cluster.run(seconds(4));
-    assert!(recover(&mut cluster), "the operator is asked first");
+    repair_lost(&mut cluster);
     cluster.run(seconds(4));
     assert!(has_value(&mut cluster, "lost").unwrap(), "a sound row is gone");
+    assert!(matches!(value(&mut cluster, register("another"), "lost"), Some(Value::Register(Some(_)))));
     assert_whole(&mut cluster);
 }
 
 /// The ledger still has the last writes to each key, which are in the rows too.
 #[test]
-fn a_salvaged_id_has_each_write_once_and_no_value_from_under_a_damaged_one() {
+fn a_repaired_id_has_each_write_once_and_no_value_from_under_a_damaged_one() {
     let mut cluster = Cluster::new(1, 3, 3);
     let [hidden, rewritten] = ["hidden", "rewritten"].map(|name| Family::new("test", name, Kind::Register));
     let [counter, feed] = [Kind::Counter, Kind::Feed].map(|kind| Family::new("test", "another", kind));
@@ -71,29 +73,28 @@ fn a_salvaged_id_has_each_write_once_and_no_value_from_under_a_damaged_one() {
     publish(&mut cluster, vec![(hidden, first)]);
     cluster.with_ledger(|ledger| ledger.trims = false);
     publish(&mut cluster, vec![(rewritten, second), add, append("2".into())]);
-    let before = [rewritten, counter, feed].map(|family| value(&mut cluster, family, "lost"));
+    let before = [hidden, rewritten, counter, feed].map(|family| value(&mut cluster, family, "lost"));
 
     for store in 0..3 {
         ["hidden", "rewritten"].into_iter().for_each(|text| corrupt(&mut cluster, store, text));
     }
     cluster.run(seconds(4));
     assert_eq!(value(&mut cluster, counter, "lost"), None);
-    recover(&mut cluster);
+    repair_lost(&mut cluster);
     cluster.run(Duration::from_millis(30));
     (0..3).for_each(|store| restart(&mut cluster, store, |_| {}));
     cluster.with_ledger(|ledger| ledger.trims = true);
     cluster.run(seconds(6));
-    assert_eq!([rewritten, counter, feed].map(|family| value(&mut cluster, family, "lost")), before);
-    assert_eq!(value(&mut cluster, hidden, "lost"), Some(Value::Register(None)));
+    assert_eq!([hidden, rewritten, counter, feed].map(|family| value(&mut cluster, family, "lost")), before);
     assert_whole(&mut cluster);
 }
 
 /// An id has three large registers, and each store is damaged in those that are listed for it. Returns which are kept.
-fn salvage_unlike_damage(damage: [&[&str]; 3]) -> [bool; 3] {
-    salvage_unlike_damage_and(damage, |_| {})
+fn repair_unlike_damage(damage: [&[&str]; 3]) -> [bool; 3] {
+    repair_unlike_damage_and(damage, |_| {})
 }
 
-fn salvage_unlike_damage_and(damage: [&[&str]; 3], then: impl FnOnce(&mut Cluster)) -> [bool; 3] {
+fn repair_unlike_damage_and(damage: [&[&str]; 3], then: impl FnOnce(&mut Cluster)) -> [bool; 3] {
     let (mut cluster, names) = (Cluster::new(1, 3, 3), ["a", "b", "c"]);
     put_large(&mut cluster, "lost", &names);
     cluster.stores.clone().into_iter().for_each(|(host, _)| cluster.world.kill(host));
@@ -101,7 +102,7 @@ fn salvage_unlike_damage_and(damage: [&[&str]; 3], then: impl FnOnce(&mut Cluste
         names.iter().for_each(|name| corrupt(&mut cluster, store, name));
     }
     cluster.run(seconds(5));
-    assert!(recover(&mut cluster), "it needs the flag");
+    repair_lost(&mut cluster);
     then(&mut cluster);
     cluster.run(seconds(5));
     assert_whole(&mut cluster);
@@ -109,140 +110,78 @@ fn salvage_unlike_damage_and(damage: [&[&str]; 3], then: impl FnOnce(&mut Cluste
 }
 
 #[test]
-fn rule_213_a_damaged_id_is_salvaged_from_the_store_that_can_read_most_of_its_keys() {
+fn a_repair_is_whole_whichever_store_can_read_most() {
     for best in 0..3 {
         let mut damage: [&[&str]; 3] = [&["a", "b"], &["a", "c"], &["a", "b"]];
         damage[best] = &["a"];
-        assert_eq!(salvage_unlike_damage(damage), [false, true, true], "store {best}");
+        assert_eq!(repair_unlike_damage(damage), [true; 3], "store {best}");
     }
 }
 
 #[test]
-fn rule_215_a_salvage_keeps_each_key_that_any_store_can_read() {
-    let kept = salvage_unlike_damage([&["a", "b"], &["a", "b"], &["a", "c"]]);
-    assert_eq!(kept, [false, true, true], "a key that one store could read is gone");
+fn a_repair_is_whole_though_no_two_stores_are_damaged_alike() {
+    let kept = repair_unlike_damage([&["a", "b"], &["a", "b"], &["a", "c"]]);
+    assert_eq!(kept, [true; 3], "a key that one store could read is gone");
 }
 
 /// Each store in turn, and then all, have no room for longer than `repair_after`.
 #[test]
-fn a_salvage_that_meets_full_disks_still_keeps_each_key_that_any_store_can_read() {
+fn a_repair_outlasts_full_disks() {
     for full in [0..1, 1..2, 2..3, 0..3] {
-        let kept = salvage_unlike_damage_and([&["a", "b"], &["a", "c"], &["a", "b"]], |cluster| {
+        let kept = repair_unlike_damage_and([&["a", "b"], &["a", "c"], &["a", "b"]], |cluster| {
             full.clone().for_each(|store| super::room::resize(cluster, store, |bytes| bytes + 5000));
             cluster.world.run_for(seconds(12));
             full.clone().for_each(|store| super::room::resize(cluster, store, |_| 1 << 30));
         });
-        assert_eq!(kept, [false, true, true], "with {full:?} full");
+        assert_eq!(kept, [true; 3], "with {full:?} full");
     }
 }
 
 #[test]
-fn a_second_salvage_does_without_a_lender_that_is_gone() {
-    let kept = salvage_unlike_damage_and([&["a", "b"], &["a", "c"], &["a", "b"]], |cluster| {
-        let is_salvage =
-            |write: &Write| if let Op::Salvage(all) = &write.op { Some(all[0].store) } else { None };
-        let chosen = cluster.ledger().extra_writes.iter().find_map(is_salvage);
-        let gone = if chosen == Some(1) { 2 } else { 0 };
-        cluster.world.kill(cluster.stores[gone].0);
-        cluster.run(seconds(6));
-        assert!(recover(cluster));
-        cluster.run(seconds(5));
-        restart(cluster, gone, MemoryDisk::wipe);
-    });
-    assert_eq!(kept, [false, true, true]);
+fn a_repair_does_without_a_store_that_is_gone() {
+    for gone in 0..3 {
+        let kept = repair_unlike_damage_and([&["a", "b"], &["a", "c"], &["a", "b"]], |cluster| {
+            cluster.world.kill(cluster.stores[gone].0);
+            cluster.run(seconds(6));
+            assert!(has_value(cluster, "lost").is_some());
+            restart(cluster, gone, MemoryDisk::wipe);
+        });
+        assert_eq!(kept, [true; 3]);
+    }
 }
 
-/// One store's reads fail from just after the record is sent. In turn it is the chosen one and each lender.
+/// One store's reads fail from just after the repair begins.
 #[test]
-fn rule_217_a_salvage_gives_up_no_key_for_a_read_error_that_passes() {
+fn a_repair_outlasts_a_read_error_that_passes() {
     for store in 0..3 {
         let mut damage: [&[&str]; 3] = [&["a", "b"]; 3];
         damage[store] = &["a", "c"];
-        let kept = salvage_unlike_damage_and(damage, |cluster| {
+        let kept = repair_unlike_damage_and(damage, |cluster| {
             fail_data_reads(&cluster.stores[store].1, true);
             cluster.run(seconds(5));
             fail_data_reads(&cluster.stores[store].1, false);
         });
-        assert_eq!(kept, [false, true, true], "store {store}");
+        assert_eq!(kept, [true; 3], "store {store}");
     }
 }
 
-/// Only the last store has the second key. Its block fails from just before the salvage until after it.
+/// Only the last store has the second key. Its block fails from just before the repair until after it.
 #[test]
-#[should_panic(expected = "the key is gone")]
-fn known_issue_a_block_that_fails_throughout_a_salvage_is_given_up() {
-    let kept = salvage_unlike_damage_and([&["a", "b"], &["a", "b"], &["a", "c"]], |cluster| {
+fn a_block_that_fails_throughout_a_repair_costs_no_key() {
+    let kept = repair_unlike_damage_and([&["a", "b"], &["a", "b"], &["a", "c"]], |cluster| {
         let disk = cluster.stores[2].1.clone();
         assert!(disk.corrupt_text(b"value of b.") > 0);
         cluster.run(seconds(5));
         // A second flip mends the first letter.
         disk.corrupt_text(b"walue of b.");
     });
-    assert!(kept[1], "the key is gone");
-}
-
-/// The store does this between two tries at rows whose read errors may be over.
-#[test]
-fn the_keys_of_a_crowded_place_are_not_each_read_to_be_counted() {
-    assert!(count_crowded_place(Op::Assign(Some("1".into()))) > 0);
-}
-
-#[test]
-fn the_tombstones_of_a_crowded_place_are_not_each_read_to_be_counted() {
-    assert_eq!(count_crowded_place(Op::Assign(None)), 0);
-}
-
-/// Counts the sound keys of a place at which `op` has written thousands, in fewer reads than there are keys.
-fn count_crowded_place(op: Op) -> u32 {
-    let (disk, all, keys) = (MemoryDisk::default(), Spans::default().complement(), 5000);
-    let (engine, reads) = (open(&disk), Arc::new(AtomicU64::new(0)));
-    let write = |key: u64| Write {
-        family: register(&key.to_string()),
-        op: op.clone(),
-        ids: ["crowded".into()].into(),
-    };
-    let origin = Origin { stamp: Stamp::new(Time(2), 0), view: View::at(Time(1)) };
-    fold_into(&engine, &[Arc::new(Record { origin, writes: (0..keys).map(write).collect() })]);
-    let counted = reads.clone();
-    disk.before_each_operation(move |_, _| _ = counted.fetch_add(1, Ordering::Relaxed));
-    let runs = Vec::from_iter(engine.version().runs.iter().cloned().map(Arc::unwrap_or_clone));
-    let count = count_sound_keys(&runs, &all).unwrap()[&Place::of("crowded")];
-    assert!(reads.load(Ordering::Relaxed) < keys, "{reads:?} reads");
-    count
-}
-
-#[test]
-fn rule_217_a_loan_is_whole_or_refused_whichever_reads_fail() {
-    let (disk, all) = (MemoryDisk::default(), Spans::default().complement());
-    let engine = open(&disk);
-    write(&engine, Kind::Register, (0..3).map(|id| put(id, "a blob", 3000)));
-    engine.commit(|version| version.set_aside(&all, Standing::Agreed)).unwrap();
-    let count = || {
-        let (mut export, mut rows) = (lend(&engine, &engine.version().set_aside, &all, &[])?, 0);
-        disk.remove_hook();
-        disk.fail_reads(0);
-        while export.step(&mut |_, _| {
-            rows += 1;
-            Ok(())
-        })? {}
-        Ok::<_, Fault>(rows)
-    };
-    assert_eq!(count().unwrap(), 3);
-    for (first, length) in (0..40).flat_map(|first| [1, 3, 100].map(|length| (first, length))) {
-        let (own, mut reads) = (disk.clone(), 0);
-        disk.before_each_operation(move |operation, _| {
-            own.fail_reads(u64::from((first..first + length).contains(&reads)));
-            reads += u64::from(operation == Operation::Read);
-        });
-        assert_eq!(count().unwrap_or(3), 3, "{length} reads from {first}");
-    }
+    assert_eq!(kept, [true; 3]);
 }
 
 /// The command has looked at the stores just before the last one's errors end.
 #[test]
-fn rule_217_a_salvage_waits_for_a_lender_whose_rows_have_become_whole() {
-    let kept = salvage_unlike_damage_and([&["a"], &["a"], &["a", "b"]], |cluster| {
-        let record = cluster.with_ledger(|ledger| std::mem::take(&mut ledger.extra_writes));
+fn a_repair_agrees_with_a_store_whose_rows_have_become_whole() {
+    let kept = repair_unlike_damage_and([&["a"], &["a"], &["a", "b"]], |cluster| {
         cluster.with_ledger(|ledger| ledger.trims = false);
         break_copies(cluster);
         // A second flip mends the first letter.
@@ -250,18 +189,16 @@ fn rule_217_a_salvage_waits_for_a_lender_whose_rows_have_become_whole() {
             ["walue of a.", "walue of b."].iter().for_each(|it| _ = disk.corrupt_text(it.as_bytes()))
         });
         cluster.run(seconds(4));
-        cluster.with_ledger(|ledger| ledger.extra_writes = record);
         cluster.run(Duration::from_millis(300));
         cluster.world.clear_filter();
         cluster.run(seconds(6));
-        recover(cluster);
         cluster.with_ledger(|ledger| ledger.trims = true);
     });
     assert_eq!(kept, [true; 3]);
 }
 
 #[test]
-fn rule_218_nothing_is_confirmed_as_lost_while_a_store_can_read_no_file() {
+fn nothing_is_confirmed_as_lost_while_a_store_can_read_no_file() {
     let mut cluster = Cluster::new(1, 3, 3);
     put_extra(&mut cluster, &["lost"]);
     fail_data_reads(&cluster.stores[2].1, true);
@@ -271,7 +208,7 @@ fn rule_218_nothing_is_confirmed_as_lost_while_a_store_can_read_no_file() {
     let mut first = Lost::of(&cluster.status());
     assert!(first.contains("lost"));
     cluster.run(seconds(5));
-    assert!(first.recheck(&mut Lost::of(&cluster.status())).is_some(), "the only copy would be given up");
+    assert!(first.recheck(&mut Lost::of(&cluster.status())).is_some(), "the only copy could be deleted");
     fail_data_reads(&cluster.stores[2].1, false);
     cluster.run(seconds(5));
     assert_eq!(has_value(&mut cluster, "lost"), Some(true));
@@ -285,9 +222,9 @@ fn break_copies(cluster: &mut Cluster) {
 }
 
 /// Each store in turn finds its damage, with writes in between. The third can read two feeds that no other can, and is down for a while
-/// after the record, as is the one that is chosen.
+/// during the repair, as is the first.
 #[test]
-fn rule_215_a_salvage_waits_for_keys_that_are_lent_and_applies_each_write_once() {
+fn a_repair_of_rows_of_different_ages_applies_each_write_once() {
     for order in [[0, 1, 2], [2, 1, 0], [0, 2, 1]] {
         let mut cluster = Cluster::new(1, 3, 3);
         let feeds = ["a", "b", "c", "d", "e"].map(|name| (name, Family::new("test", name, Kind::Feed)));
@@ -309,12 +246,11 @@ fn rule_215_a_salvage_waits_for_keys_that_are_lent_and_applies_each_write_once()
             append(&mut cluster, &|_| store.to_string());
         }
         cluster.world.clear_filter();
-        recover(&mut cluster);
+        repair_lost(&mut cluster);
         cluster.world.kill(cluster.stores[2].0);
         cluster.run(seconds(3));
         restart(&mut cluster, 0, |_| {});
         cluster.run(seconds(5));
-        assert!(Lost::of(&cluster.status()).contains("lost"));
         cluster.start(2);
         cluster.with_ledger(|ledger| ledger.trims = true);
         cluster.run(seconds(8));
@@ -331,7 +267,7 @@ fn rule_215_a_salvage_waits_for_keys_that_are_lent_and_applies_each_write_once()
 /// The first store finds its damage before an import that deletes one of its sound keys, and the others after that.
 /// It has more sound keys than they have, or as many.
 #[test]
-fn rule_215_no_key_that_is_lent_undoes_an_import() {
+fn no_older_rows_undo_an_import() {
     for damaged_first in [&["a"][..], &["a", "c"]] {
         let mut cluster = Cluster::new(1, 3, 3);
         put_large(&mut cluster, "deleted", &["a", "b", "c", "extra"]);
@@ -343,10 +279,11 @@ fn rule_215_no_key_that_is_lent_undoes_an_import() {
         cluster.run(seconds(4));
         cluster.with_ledger(|ledger| ledger.extra_writes = vec![Write::import(id)]);
         cluster.run(seconds(4));
+        let image = Image::of(&cluster.stores[1].1);
         (1..3).for_each(|store| corrupt(&mut cluster, store, "b"));
         cluster.run(seconds(5));
         cluster.world.clear_filter();
-        recover(&mut cluster);
+        repair_from(&mut cluster, image);
         cluster.with_ledger(|ledger| ledger.trims = true);
         cluster.run(seconds(8));
         assert_whole(&mut cluster);
@@ -357,7 +294,7 @@ fn rule_215_no_key_that_is_lent_undoes_an_import() {
 
 /// The id has another key in another table or none, and one store may have been started on an empty disk since.
 #[test]
-fn a_lost_id_is_said_to_have_sound_rows_just_if_it_has() {
+fn a_lost_id_is_listed_and_repaired_whatever_other_rows_it_has() {
     for (has_another_key, is_wiped) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut cluster = Cluster::new(1, 3, 3);
         put_extra(&mut cluster, &["lost"]);
@@ -377,14 +314,16 @@ fn a_lost_id_is_said_to_have_sound_rows_just_if_it_has() {
         cluster.run(seconds(4));
         let lost = Lost::of(&cluster.status());
         assert!(lost.contains("lost"));
-        assert!(!is_wiped || !lost.unusable.contains(&1));
-        assert_eq!(lost.may_have_sound_rows(), has_another_key, "{lost:?}");
+        repair_lost(&mut cluster);
+        cluster.run(seconds(4));
+        assert_eq!(has_value(&mut cluster, "lost"), Some(true));
+        assert_whole(&mut cluster);
     }
 }
 
 /// The store has been replaced, and stays on as `leaving` for as long as its successors are not whole.
 #[test]
-fn a_former_replica_that_missed_an_import_is_not_said_to_have_sound_rows() {
+fn a_former_replica_that_missed_an_import_holds_up_no_deletion() {
     let mut cluster = Cluster::new(1, 3, 4);
     put_extra(&mut cluster, &["lost"]);
     cluster.drain(3, false);
@@ -410,7 +349,7 @@ fn a_former_replica_that_missed_an_import_is_not_said_to_have_sound_rows() {
     cluster.run(seconds(5));
     let lost = Lost::of(&cluster.status());
     assert!(is_leaving(&mut cluster) && lost.contains("lost"));
-    assert!(!recover(&mut cluster), "{lost:?}");
+    delete_lost(&mut cluster);
     cluster.run(seconds(6));
     assert_whole(&mut cluster);
 }
@@ -439,28 +378,25 @@ fn a_former_replica_that_missed_two_imports_brings_back_nothing_that_they_delete
             cluster.with_ledger(|ledger| ledger.extra_writes = vec![Write::import(id)]);
             cluster.run(seconds(4));
         }
+        let image = Image::of(&cluster.stores[1].1);
         (1..4).for_each(|store| cluster.world.kill(cluster.stores[store].0));
         (1..4).for_each(|store| ["b", "c"].into_iter().for_each(|name| corrupt(&mut cluster, store, name)));
         cluster.run(seconds(4));
         cluster.start(0);
         cluster.run(seconds(6));
-        assert!(recover(&mut cluster), "it needs the flag");
+        repair_from(&mut cluster, image);
         cluster.run(seconds(8));
-        // Its damaged rows are chosen, and cannot pass the import. The command then picks again (rule 212).
-        if is_damaged {
-            recover(&mut cluster);
-        }
         cluster.with_ledger(|ledger| ledger.trims = true);
         cluster.run(seconds(8));
         assert_whole(&mut cluster);
         let has = |name| value(&mut cluster, register(name), "deleted") != Some(Value::Register(None));
-        assert_eq!(["a", "extra"].map(has), [true, false], "{is_damaged}");
+        assert_eq!(["a", "b", "c", "extra"].map(has), [true, true, true, false], "{is_damaged}");
     }
 }
 
 /// The map lies in several blocks, of which one in the middle is damaged.
 #[test]
-fn a_salvaged_id_keeps_no_part_of_a_damaged_map() {
+fn a_repaired_id_keeps_no_part_of_a_damaged_map() {
     let mut cluster = Cluster::new(1, 3, 3);
     let [damaged, sound] = ["damaged", "sound"].map(|name| Family::new("test", name, Kind::Map));
     for family in [damaged, sound] {
@@ -478,8 +414,64 @@ fn a_salvaged_id_keeps_no_part_of_a_damaged_map() {
     };
     (0..3).for_each(|store| corrupt(&mut cluster, store, &(damaged.0 ^ 150).to_string()));
     cluster.run(seconds(4));
-    assert!(recover(&mut cluster));
+    repair_lost(&mut cluster);
     cluster.run(seconds(4));
-    assert_eq!([damaged, sound].map(|family| size(&mut cluster, family)), [Some(0), Some(100)]);
+    assert_eq!([damaged, sound].map(|family| size(&mut cluster, family)), [Some(100); 2]);
     assert_whole(&mut cluster);
+}
+
+/// Each store opens its disk again and again, as it has nothing that the ledger can bring up to date.
+#[test]
+fn stores_that_are_stranded_are_seen_to_read_their_disks_again() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.run(seconds(3));
+    (0..3).for_each(|store| restart(&mut cluster, store, MemoryDisk::wipe));
+    cluster.world.run_for(Duration::from_millis(2700));
+    let mut first = Lost::of(&cluster.status());
+    assert!(!first.is_empty() && first.unheard.is_empty());
+    let is_confirmed = (0..16).any(|_| {
+        cluster.world.run_for(Duration::from_millis(250));
+        first.recheck(&mut Lost::of(&cluster.status())).is_none()
+    });
+    assert!(is_confirmed, "`hence storage delete` would wait for ever");
+}
+
+/// The ledger has nothing from before the first store's last fold.
+#[test]
+fn empty_disks_do_not_pass_for_replicas_while_the_last_one_is_down() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    put_extra(&mut cluster, &["old"]);
+    (0..3).for_each(|store| cluster.world.kill(cluster.stores[store].0));
+    trim_to_the_first_store(&mut cluster);
+    (1..3).for_each(|store| restart(&mut cluster, store, MemoryDisk::wipe));
+    cluster.run(seconds(4));
+    assert_eq!(has_value(&mut cluster, "old"), None);
+    start_all(&mut cluster);
+    cluster.run(seconds(6));
+    assert_eq!(has_value(&mut cluster, "old"), Some(true));
+    assert_whole(&mut cluster);
+}
+
+/// Has the ledger drop all that the first store has folded, whatever the others have.
+pub fn trim_to_the_first_store(cluster: &mut Cluster) {
+    let base = open(&cluster.stores[0].1.fork()).version().checkpoint.as_ref().unwrap().base;
+    cluster.with_ledger(|ledger| ledger.trimmed = base);
+}
+
+#[test]
+fn a_repair_from_before_a_deletion_brings_back_only_what_was_written_since() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    put_large(&mut cluster, "lost", &["a", "b"]);
+    (0..3).for_each(|store| corrupt(&mut cluster, store, "a"));
+    cluster.run(seconds(4));
+    delete_lost(&mut cluster);
+    cluster.run(seconds(1));
+    put_large(&mut cluster, "lost", &["c"]);
+    (0..3).for_each(|store| restart(&mut cluster, store, MemoryDisk::wipe));
+    cluster.run(seconds(2));
+    repair_lost(&mut cluster);
+    cluster.run(seconds(5));
+    assert_whole(&mut cluster);
+    let has = |name| value(&mut cluster, register(name), "lost") != Some(Value::Register(None));
+    assert_eq!(["a", "b", "c"].map(has), [false, false, true]);
 }
