@@ -28,7 +28,9 @@ by hand that two independent checks each broke.
 - To write nothing, the first version cut such a log back to what it knew to be saved on entering any epoch. But an epoch may name that disk, and count on its unsaved entries.
   The next epoch then ended before an acknowledged write. `whichever_frame_rots_a_restart_revives_nothing_that_was_cut` caught it. An epoch that names the new id now makes it final.
 - The new seeded test found an older bug at its second seed: a segment with an unread end and no watermark got none, and the node stopped when it came to remove that.
+- After other changes, seed 48 of the simulation left a ledger short of one batch for good. That was the last of a *sound* segment, and only the next, which failed, said that it was saved.
+  Such segments are now read again too, and are not trimmed meanwhile.
 - A table of receipts that is made while an older one cannot be read may overlap it. A start that read both would have deleted the newer, with receipts that only it had. Found by reading.
 
-**Tests.** `read_errors_that_come_and_go_on_every_disk_lose_nothing` has 300 seeds. The simulation's `--focus ledger-reads` passed 300 seeds, and without rule 540 it fails at seed 8.
+**Tests.** `read_errors_that_come_and_go_on_every_disk_lose_nothing` has 400 seeds, and passed 6,000. The simulation's `--focus ledger-reads` passed 300 seeds, and without rule 540 it fails at seed 8.
 `logs_that_no_member_can_read_at_its_start_are_read_again_unasked` has real processes.

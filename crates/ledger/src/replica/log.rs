@@ -302,6 +302,14 @@ impl Log {
         self.segments.lengths()
     }
 
+    /// The segments whose last entries were dropped, as no batch that could be read said that they were saved.
+    pub fn cut_segments(&self) -> impl Iterator<Item = Name> {
+        let is_held =
+            |time: Time| self.extents.range(time..).next().is_some_and(|(_, it)| it.stretch.contains(time));
+        let with_entries = self.segments.newest().iter().filter(|(_, newest)| **newest > Time::ZERO);
+        with_entries.filter(move |(_, newest)| !is_held(**newest)).map(|(&name, _)| name)
+    }
+
     /// The size of its files, less what is only prepared.
     pub fn bytes(&self) -> u64 {
         self.lengths().values().sum()

@@ -114,7 +114,10 @@ impl Replica {
             self.next_tidy = cx.now() + TIDY;
             let Horizon { trimmed, forgotten, .. } = batch.marks.horizon;
             let in_tables = if rules::holds(4) { self.receipts.open().after } else { Time::MAX };
-            let dropped = self.log.trim(trimmed.min(in_tables), cx.files);
+            // Sound segments may have receipts that only a damaged one can show to have been saved.
+            let may_reread = !cx.files.kept_of(cx.ledger).is_empty() && !self.has_all_receipts();
+            let dropped =
+                if may_reread { Time::ZERO } else { self.log.trim(trimmed.min(in_tables), cx.files) };
             assert_rule!(
                 4,
                 dropped <= self.receipts.open().after,

@@ -44,7 +44,7 @@ impl Replica {
 
     /// Fills its gaps from whatever can now be read of the files that are kept.
     pub fn reread(&mut self, cx: &mut Context) -> io::Result<()> {
-        for name in cx.files.kept_of(cx.ledger) {
+        for name in BTreeSet::from_iter(self.log.cut_segments().chain(cx.files.kept_of(cx.ledger))) {
             let before = self.last_copy;
             match name.kind {
                 _ if self.gap().is_none() => break,

@@ -235,11 +235,28 @@ fn receipts_that_fail_to_read_on_every_running_member_are_waited_for_and_read_ag
     assert!(!files(&script, script.members()[0], ".receipts.damaged").is_empty());
 }
 
+/// A start drops the last batch of the segment before, as only the one that fails says that it was saved.
+#[test]
+fn the_batch_before_the_last_segments_of_an_epoch_comes_back_with_them() {
+    let mut script = stopped_after_writes(small());
+    let logs = [0, 1, 2].map(|node| files(&script, node, ".log"));
+    restart_with_sound_disks(&mut script);
+    for (node, logs) in (0..).zip(logs) {
+        script.kill(node);
+        logs[1..].iter().for_each(|name| script.disk(node).fail_reads(name, 0));
+    }
+    (0..3).for_each(|node| script.start(node));
+    script.wait(seconds(5));
+    (0..3).for_each(|node| script.disk(node).mend_reads());
+    script.wait(seconds(5));
+    expect_every_write(&mut script);
+}
+
 /// No byte ever changes, so nothing may be lost, however the errors fall among restarts, epochs and writes.
 #[test]
 fn read_errors_that_come_and_go_on_every_disk_lose_nothing() {
-    for seed in 0..300 {
-        let mut random = Random::new(seed);
+    for seed in 0..400 {
+        let (mut random, trims) = (Random::new(seed), seed >= 300 && seed % 2 == 0);
         let nodes = random.pick(&[3, 5]);
         let mut script = Script::new(nodes, small());
         let mut saved = Vec::new();
@@ -249,6 +266,9 @@ fn read_errors_that_come_and_go_on_every_disk_lose_nothing() {
                     Verdict::NotNow => break,
                     verdict => saved.push((key, stamp_of(verdict))),
                 }
+            }
+            if trims {
+                script.registry.borrow_mut().trim = script.wall() + seconds(3);
             }
             let (restart_one_in, fail_one_in) = (random.pick(&[1, 1, 2]), random.pick(&[1, 2, 5]));
             for node in 0..nodes {
@@ -273,7 +293,7 @@ fn read_errors_that_come_and_go_on_every_disk_lose_nothing() {
         let replayed = script.replay().keys;
         assert!(replayed.is_sorted_by(|earlier, later| earlier < later), "seed {seed}: {replayed:?}");
         for (key, stamp) in saved {
-            assert!(replayed.contains(&key), "seed {seed} has lost {key}");
+            assert!(trims || replayed.contains(&key), "seed {seed} has lost {key}");
             script.expect_receipt(key, stamp);
         }
     }
