@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hence_causal::rules;
-use hence_wire::ballot::Rank;
+use hence_wire::ballot::{Ballot, Rank};
 use hence_wire::map::{COPIES, Map, NodeId, Role};
 use hence_wire::message::council::CopyState;
 use hence_wire::{Io, Moment};
@@ -35,6 +35,18 @@ pub struct StorageCopies(pub BTreeMap<NodeId, CopyState>);
 impl StorageCopies {
     pub fn is_ahead(&self, node: NodeId, newest: Rank) -> bool {
         self.0.get(&node).is_some_and(|copy| copy.latest > newest)
+    }
+
+    fn any_exists(&self) -> bool {
+        self.0.values().any(|copy| copy.latest > Rank::default())
+    }
+
+    /// The nodes that have not answered, and may have a copy. If the map is from a build that kept none, and no node
+    /// that holds data in it has one, then there are none.
+    fn silent(&self, map: &Map) -> Vec<NodeId> {
+        let is_upgrade = map.ballot == Ballot::default() && !map.ranges.is_empty() && !self.any_exists();
+        let silent = keepers(map).map(|(node, _)| node).filter(|node| !self.0.contains_key(node));
+        silent.filter(|&node| !is_upgrade || map.holdings(node) > 0).collect()
     }
 
     /// Whether three, or all that are up, have dealt with a map that passes the test.
@@ -108,14 +120,12 @@ impl Admission {
         let mut absent =
             BTreeSet::from_iter(members.iter().copied().filter(|&it| council.word_of(it).is_none()));
         let mut lacks_any_copy = false;
-        if let Some(StorageCopies(copies)) = evidence.storage.filter(|_| rules::holds(513)) {
-            absent.extend(copies.iter().filter(|(_, copy)| copy.latest > map.rank()).map(|(node, _)| node));
-            let silent =
-                Vec::from_iter(keepers(map).map(|(node, _)| node).filter(|node| !copies.contains_key(node)));
-            let has_a_copy = copies.values().any(|copy| copy.latest > Rank::default());
+        if let Some(copies) = evidence.storage.filter(|_| rules::holds(513)) {
+            let silent = copies.silent(map);
             let has_heard_enough = council.chosen().is_some()
-                || (has_a_copy && (!map.is_spread(&silent) || has_waited(STORAGE_TIMEOUT)));
+                || (copies.any_exists() && (!map.is_spread(&silent) || has_waited(STORAGE_TIMEOUT)));
             absent.extend(silent.iter().filter(|_| is_in_doubt || !has_heard_enough));
+            absent.extend(copies.0.keys().filter(|&&node| copies.is_ahead(node, map.rank())));
             // The map may be from before any storage node joined.
             lacks_any_copy = !most_have_copies && council.chosen().is_none() && keepers(map).next().is_none();
         }

@@ -125,13 +125,14 @@ fn return_from_images(cut: &[usize], old: &[usize], age: u64, restarts_all: bool
     stale.set_down(true);
     machines.connect(&cut, &stale);
     machines.cut_off(&cut);
+    machines.stop(cut.iter().copied().filter(|_| restarts_all));
     machines.world.run_for(ms(3000));
     assert!(matches!(machines.write(old[0], 1), Some(Verdict::Saved(_))));
     machines.deploy(old[0], "second").unwrap();
     let before = machines.registry.map();
 
     let restarted = if restarts_all { side.clone() } else { old.clone() };
-    machines.stop(restarted.clone());
+    machines.stop(old.clone());
     old.iter().zip(images).for_each(|(&it, image)| machines.go_back(it, image));
     machines.cut_off(&side);
     machines.connect(&old, &stale);
@@ -145,7 +146,7 @@ fn return_from_images(cut: &[usize], old: &[usize], age: u64, restarts_all: bool
     assert!(machines.deploy(cut[0], "third").is_err());
 
     // The stale half of the registry wins, as it may.
-    machines.world.heal();
+    machines.cut_off(&[]);
     machines.connect(&machines.others(&side), &stale);
     machines.registry = stale;
     machines.world.run_for(ms(8000));

@@ -1,8 +1,9 @@
 //! The nodes' copies of the map outlast whatever becomes of the registry.
 
 use hence_control::MapCopy;
+use hence_lattice::Span;
 use hence_registry::{Backend, Memory, Registry, Request, Response};
-use hence_wire::map::{Manifest, Map};
+use hence_wire::map::{Manifest, Map, Range};
 use hence_wire::message::admin::Edit;
 use hence_wire::message::append::Verdict;
 use hence_wire::{Moment, Settings};
@@ -115,6 +116,24 @@ fn rule_513_controllers_that_have_lost_their_copies_wait_for_every_storage_node(
     machines.boot([5]);
     machines.world.run_for(ms(10_000));
     expect_nothing_undone(&mut machines, &latest);
+}
+
+/// An earlier build wrote no ballots, and kept no copies.
+#[test]
+fn the_first_start_after_an_upgrade_waits_only_for_the_storage_nodes_that_hold_data() {
+    let mut machines = Machines::start(7, 3, 1);
+    let (map, members) = (machines.registry.map(), machines.members());
+    let dead = *machines.others(&members).last().unwrap();
+    machines.stop(0..7);
+    let ranges = vec![Range::new(Span::ALL, members.iter().map(|&it| it as u32 + 1).collect())];
+    machines.registry.restore(&Memory::new(Map { ballot: Default::default(), ranges, ..map }));
+    for machine in &machines.all {
+        [&machine.controllers_copy, &machine.storage_copy]
+            .iter()
+            .for_each(|it| it.restore(&Memory::default()));
+    }
+    machines.boot(machines.others(&[dead]));
+    assert!(matches!(machines.write(0, 0), Some(Verdict::Earlier { .. })));
 }
 
 /// Nothing shows the controllers that they have gone back, since the registry has too.

@@ -8,7 +8,7 @@ use hence_follow::Identity;
 use hence_lattice::Json;
 use hence_ledger::{LedgerNode, MemoryDisk, Tuning};
 use hence_registry::{Backend, Memory, Registry, Request, Response};
-use hence_simnet::{Host, World};
+use hence_simnet::{Fate, Host, World};
 use hence_wire::map::{Map, NodeId, Role};
 use hence_wire::message::admin::{Admin, Command, Declined, Edit, Reply};
 use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
@@ -145,12 +145,15 @@ impl Machines {
         self.all[index].ledger.restore(ledger);
     }
 
-    /// Cuts these machines off from the others, in place of any earlier cut.
+    /// Cuts these machines off from the others, in place of any earlier cut. What is sent across is lost for good.
     pub fn cut_off(&mut self, side: &[usize]) {
-        let hosts = |machines: &[usize]| Vec::from_iter(machines.iter().map(|&it| self.all[it].host));
-        let (near, far) = (hosts(side), hosts(&self.others(side)));
-        self.world.heal();
-        self.world.partition(&near, &far);
+        let ips = |machines: &[usize]| Vec::from_iter(machines.iter().map(|&it| self.controller(it).ip()));
+        let sides = [ips(side), ips(&self.others(side))];
+        self.world.set_filter(move |sent| {
+            let crosses =
+                sides.iter().all(|side| side.contains(&sent.from.ip()) || side.contains(&sent.to.ip()));
+            if crosses { Fate::Break } else { Fate::Deliver }
+        });
     }
 
     pub fn others(&self, these: &[usize]) -> Vec<usize> {
