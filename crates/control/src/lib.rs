@@ -24,7 +24,6 @@ mod liveness;
 mod map_copy;
 mod map_keeper;
 mod map_writer;
-mod milestones;
 mod news;
 mod placement;
 
@@ -33,4 +32,3 @@ pub use controller::{Controller, JOINED_AN_OLD_MAP};
 pub use edits::{SETTINGS_CHANGED, change_folder, code_id, found, join};
 pub use map_copy::{MapCopy, keeper_of};
 pub use map_keeper::MapKeeper;
-pub use milestones::{SaveClosed, SaveMilestones};

@@ -347,16 +347,7 @@ impl Machine for LedgerNode {
             Message::Control(Control::RegistryAnswers) => self.registry_probe.answered = true,
             Message::Control(control) => {
                 let is_dated = matches!(&control, Control::Pulse(pulse) if pulse.wall > Time::ZERO);
-                // Any controller's word counts, and not only the guide's.
-                let forgotten =
-                    if let Control::Pulse(pulse) = &control { pulse.forgotten.clone() } else { Vec::new() };
                 let new_map = self.uplink.receive(from, control, io);
-                for (ledger, milestone) in forgotten {
-                    self.with_participant(ledger, io, |participant, cx| {
-                        participant.hear_of_milestone(milestone, cx);
-                        Ok(())
-                    });
-                }
                 if let Some(date) = self.uplink.date(io.now()).filter(|_| is_dated) {
                     let probation = self.uplink.map().map_or(Duration::MAX, |map| map.settings.receipt_life);
                     self.clock.hear_date(io.now(), date, probation);

@@ -76,8 +76,6 @@ pub struct RollCall {
     blank: BTreeSet<NodeId>,
     /// And those whose disks have been emptied since they joined. The others have never been in an epoch.
     emptied: BTreeSet<NodeId>,
-    /// A controller remembers a later epoch (rule 100).
-    pub is_behind_a_controller: bool,
     /// The last node to say that it has a later epoch, and when.
     later: Option<(NodeId, Moment)>,
     /// The first node to say that its ledger or its store is on another branch.

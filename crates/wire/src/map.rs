@@ -321,23 +321,6 @@ pub struct Branch {
     pub run: u64,
 }
 
-/// How far a ledger once got, as a controller remembers it (rule 100).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Milestone {
-    pub number: u64,
-    pub start: Time,
-}
-
-impl Milestone {
-    /// It is ahead only of a ledger that has yet to be founded.
-    pub const FOUNDING: Milestone = Milestone { number: 1, start: Time::ZERO };
-
-    /// An epoch with a lower number and a later start was made since, by an operator who gave this one up.
-    pub fn is_ahead_of(self, epoch: &Epoch) -> bool {
-        self.number > epoch.number && self.start >= epoch.start
-    }
-}
-
 impl Epoch {
     /// The stretches whose records are lost.
     pub fn lost_records(&self) -> impl Iterator<Item = Stretch> {
@@ -366,10 +349,6 @@ impl Epoch {
     /// Whether an operator has chosen this one's branch over that of `other`, from which it has diverged.
     pub fn overrules(&self, other: &Epoch) -> bool {
         other.branches.last().is_some_and(|branch| self.overruled.contains(branch))
-    }
-
-    pub fn milestone(&self) -> Milestone {
-        Milestone { number: self.number, start: self.start }
     }
 
     /// Whether a member that has synced this reservation must take it that the last leader went on

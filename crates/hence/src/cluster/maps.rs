@@ -4,7 +4,8 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use hence_registry::Backend;
-use hence_wire::map::{Map, Node};
+use hence_wire::map::{App, Map, Node};
+use hence_wire::message::admin::Declined;
 
 /// The copy of the map, and of its code, in a node's folder.
 pub fn map_copy(node: &Node, role: &str) -> Box<dyn Backend> {
@@ -25,6 +26,22 @@ pub fn saved_map<'a>(nodes: impl IntoIterator<Item = &'a Node>) -> Option<Map> {
 /// Whether a node's `saved` map is to be used in place of the registry's. Another cluster's map is never replaced.
 pub fn supersedes(saved: &Map, stored: Option<&Map>) -> bool {
     stored.is_none_or(|stored| stored.secret == saved.secret && saved.rank() > stored.rank())
+}
+
+/// Fails if an earlier release was refusing an app's mutations, after a restore of the registry had undone a deploy. This
+/// one would take them, and apply a retry again.
+pub fn check_no_app_is_held(map: &Map) -> Result<(), Declined> {
+    let is_held = |app: &App| {
+        app.retired
+            .mutations
+            .keys()
+            .any(|name| app.manifest.functions.get(name).is_some_and(|it| it.mutation))
+    };
+    map.apps.iter().find(|(_, app)| is_held(app)).map_or(Ok(()), |(name, _)| {
+        Err(Declined::Invalid(format!(
+            "{name} has been held since a restore of etcd: run the earlier version, deploy it again, and then upgrade"
+        )))
+    })
 }
 
 /// Stores a node's saved map, if the registry has lost it. Controllers do that too, but one that has lost its disk as

@@ -467,6 +467,25 @@ fn a_restored_snapshot_destroys_no_entry_of_a_feed() {
 }
 
 #[test]
+fn a_cluster_in_which_an_earlier_release_was_holding_an_app_is_refused_and_unchanged() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3 --serving 1");
+    cluster.deploy(&cluster.write_app("shop", &orders(5)));
+    cluster.run("down");
+    let registry =
+        hence_registry::open(&hence_registry::Location::File(cluster.dir().join("registry"))).unwrap();
+    let mut map = registry.read().unwrap().unwrap();
+    let undone = hence_wire::map::RetiredMutation { guard: Some("id".into()), version: map.version };
+    map.apps.get_mut("shop").unwrap().retired.mutations.insert("add".into(), undone);
+    map.version += 1;
+    assert!(registry.swap(&map).unwrap());
+    for words in ["up --detach", "node start controller-1"] {
+        assert!(cluster.refuses(words).contains("shop has been held"));
+    }
+    assert_eq!(registry.read().unwrap(), Some(map));
+}
+
+#[test]
 fn a_feed_that_an_operator_has_lowered_is_not_held_by_a_node_that_was_away() {
     let cluster = Cluster::unstarted();
     cluster.up("--storage 4 --serving 1");

@@ -761,11 +761,3 @@ fn known_issue_a_fork_that_only_bystanders_know_of_is_missed_after_16_branches()
     script.wait(seconds(5));
     assert!(script.waiting_for().iter().any(|it| it.contains("has forked")), "the fork is not found");
 }
-
-/// These three disks, and the registry, are just as a loss of power would have left them when the third member died.
-#[test]
-#[should_panic(expected = "an acknowledged write is missing")]
-fn known_issue_two_images_made_as_the_third_member_stopped_pass_for_a_loss_of_power() {
-    let (mut script, ..) = fork(0, 0);
-    assert!(script.replay().keys.contains(&1), "an acknowledged write is missing");
-}

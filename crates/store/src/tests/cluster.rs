@@ -1,7 +1,7 @@
 //! Real stores and a real controller, around a ledger that makes up records and never fails.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::{Stamp, Time, View};
@@ -145,8 +145,6 @@ pub struct Cluster {
     registry: hence_registry::Memory,
     controller: Address,
     controller_host: Host,
-    /// The closed time that is on the controller's disk.
-    noted: Arc<Mutex<Time>>,
     ledger: Address,
     probe: Address,
     asked: Vec<(Time, Want, bool)>,
@@ -195,7 +193,6 @@ impl Cluster {
             registry: hence_registry::Memory::new(map),
             controller,
             controller_host: hosts[stores],
-            noted: Arc::default(),
             ledger,
             probe: world.add_probe("probe"),
             asked: Vec::new(),
@@ -255,10 +252,8 @@ impl Cluster {
     }
 
     pub fn start_controller(&mut self) {
-        let (saved, noted) = (*self.noted.lock().unwrap(), self.noted.clone());
         let machine =
-            hence_control::Controller::new(self.identity(self.stores.len()), self.registry.client())
-                .remembering_closed(saved, Box::new(move |time| *noted.lock().unwrap() = time));
+            hence_control::Controller::new(self.identity(self.stores.len()), self.registry.client());
         self.world.start(self.controller_host, self.controller, machine);
     }
 

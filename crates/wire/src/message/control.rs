@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::council::{CopyState, Gossip};
 use crate::ballot::Rank;
-use crate::map::{Epoch, Map, Milestone, NodeId, Role};
+use crate::map::{Epoch, Map, NodeId, Role};
 use crate::{Moment, Room, Space};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -307,8 +307,6 @@ pub struct Pulse {
     pub synced_twice: Time,
     /// The highest time that the controller, or any store or controller that it has heard, has known all ledgers to close.
     pub closed: Time,
-    /// The ledgers that this controller remembers to have got further than its map says.
-    pub forgotten: Vec<(LedgerId, Milestone)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
