@@ -48,5 +48,10 @@ to keep its rows and ask for room, and then brings in a fourth store.
 One of them found that a store whose full disk had stopped its frontier said that it waited for a ledger. It now asks for room first. More seeds found that a store which lacked
 anything never swept the ranges that had left it, though its repair needed their room. It now does once it lacks room. Where all three stores are over 75% full, one new store may not be enough.
 
+The test on real processes, `a_store_with_no_room_for_a_copy_keeps_the_rows_that_it_cannot_read`, then lost the last copy in another way, which had nothing to do with room. Rows that are set aside
+at a start listed the files that were there, and so not the missing ones. A file that was put back while the store was stopped passed for a leftover, and the next start deleted it. Earlier tests had
+put files back under a running store, or had left their lists of ids, which share their numbers. Now no unlisted file is deleted that is older than some rows which are set aside
+(`files_that_are_put_back_while_their_store_is_down_are_read_again`).
+
 **Not built.** A store could drop its rows once two others and the backup have them. But nothing shows it that the backup can still be read. Or a copy could reuse the values that the old
 files of blobs already hold, which needs a way to find them without the lost tables.

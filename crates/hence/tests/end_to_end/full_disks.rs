@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use serde_json::{Value, json};
 
 use crate::harness::{Client, Cluster, eventually, has_namespace, succeeds, uuid_v7};
-use crate::store_files::{flip, lose_victim, store_folders, wait_until_committed};
+use crate::store_files::{flip, lose_victim, store_folders, wait_until_committed, wait_until_trimmed};
 
 /// Short, so that folds, trims and repairs come within seconds.
 pub const BRISK: &str =
@@ -230,4 +230,41 @@ fn other_keys_are_read_while_lost_ids_are_repaired_or_deleted_on_full_disks() {
     cluster.wait_until_whole();
     cluster.wait_until_backed_up();
     succeeds(cluster.command("backup verify").arg(cluster.backup_folder()));
+}
+
+/// One store's tables are out of reach, and a copy does not fit beside its large values. Both other stores are then lost.
+#[test]
+fn a_store_with_no_room_for_a_copy_keeps_the_rows_that_it_cannot_read() {
+    if !has_namespace(
+        "--mount",
+        "full_disks::a_store_with_no_room_for_a_copy_keeps_the_rows_that_it_cannot_read",
+    ) {
+        return;
+    }
+    let (disks, mut client) = SmallDisks::serving(3);
+    let (cluster, folders) = (&disks.cluster, store_folders(&disks.cluster));
+    (0..80).for_each(|batch| drop(client.write(puts(batch))));
+    wait_until_committed(&mut client, &folders, &value(79, 0)[..50]);
+    cluster.run("settings --purge-after-s 20");
+    wait_until_trimmed(&folders, &value(79, 0)[..50]);
+    cluster.run("down");
+    // A table has keys, and a file of large values has none.
+    let is_table = |path: &PathBuf| {
+        path.extension().is_some_and(|it| it == "data") && fs::read(path).unwrap().contains(&b'/')
+    };
+    let files = fs::read_dir(folders[0].join("rows-1")).unwrap().map(|entry| entry.unwrap().path());
+    let tables = Vec::from_iter(files.filter(is_table));
+    tables.iter().for_each(|path| fs::rename(path, path.with_extension("gone")).unwrap());
+    fill(&disks.folders[0], 20 << 20);
+    cluster.run("up --detach");
+    await_status(cluster, "add a store, or make its disk larger");
+    // Several times `--repair-after-s`.
+    std::thread::sleep(Duration::from_secs(8));
+
+    cluster.run("down");
+    folders[1..].iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
+    tables.iter().for_each(|path| fs::rename(path.with_extension("gone"), path).unwrap());
+    cluster.run("up --detach");
+    cluster.wait_until_whole();
+    assert_readable(&mut client, 0..80);
 }

@@ -263,3 +263,27 @@ fn tables_that_differ_from_store_to_store_cost_no_key() {
         );
     }
 }
+
+/// The write to the lost id is in no store's rows, so only the ledger and the backup have it.
+#[test]
+fn a_lost_id_and_then_a_lost_ledger_are_refused_and_then_restored_with_every_write() {
+    let (cluster, mut client, _) = with_victim();
+    cluster.back_up();
+    lose_victim(&cluster, |folder| assert!(flip(folder, "value of victim") > 0));
+    client.write(json!([["counter.add", "victim", 7], ["counter.add", "sound", 7]]));
+    cluster.wait_until_backed_up();
+    let nodes = cluster.nodes("ledger");
+    nodes.iter().for_each(|node| node.kill());
+    eventually("they are down", || cluster.nodes("ledger").is_empty().then_some(()));
+    for node in nodes {
+        fs::remove_dir_all(node.dir.unwrap().join("ledger")).unwrap();
+        cluster.run(&format!("node start {}", node.id));
+    }
+    eventually("the ledger is lost", || cluster.run("status").contains("hence restore").then_some(()));
+    assert!(cluster.refuses("ledger recover").contains("hence restore"));
+
+    let (_restored, mut client) = cluster.restore(&client, "--storage 3");
+    let read =
+        client.read(json!([["counter.get", "victim"], ["counter.get", "sound"], ["register.get", "victim"]]));
+    assert!(read == json!([7, 7, format!("value of victim{}", ".".repeat(1500))]));
+}

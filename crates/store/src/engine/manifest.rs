@@ -174,7 +174,7 @@ pub fn claims(version: &Version) -> BTreeMap<u64, &Arc<Claim>> {
     claims.map(|claim| (claim.number, claim)).collect()
 }
 
-/// Opens all that the manifest lists, and removes the files that it does not. A table that cannot be
+/// Opens all that the manifest lists, and removes the files that no rows may need. A table that cannot be
 /// opened is set aside, and the places at which it may have had rows are no longer whole.
 pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
     let folder = &shared.folder;
@@ -246,8 +246,10 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
     let mut damage = None;
     if let Some(&(first, _)) = lost.first() {
         let spans: Spans = lost.iter().map(|(_, span)| *span).collect();
-        // Without a table's footer it is not known which files are its blobs, so all are kept.
-        let files = numbers.iter().map(|&number| opener.claim(number)).collect();
+        // Without a table's footer it is not known which files are its blobs, so all are kept. The claim on
+        // `next_number` notes how high the numbers of those that are missing may be.
+        let files =
+            numbers.iter().chain([&manifest.next_number]).map(|&number| opener.claim(number)).collect();
         let mut kept = SetAside { spans: spans.clone(), base: None, runs, files };
         if let Some(Checkpoint { base, whole, .. }) = &version.checkpoint {
             kept.base = Some(*base);
@@ -262,11 +264,13 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         });
     }
     version.tidy();
-    let needed = claims(&version);
-    numbers
-        .iter()
-        .filter(|number| !needed.contains_key(number))
-        .for_each(|&number| folder.remove_data(number));
+    for unlisted in &numbers - &claims(&version).into_keys().collect() {
+        let mut owners = version.set_aside.iter_mut().filter(|kept| kept.may_need(unlisted)).peekable();
+        if owners.peek().is_none() {
+            folder.remove_data(unlisted);
+        }
+        owners.for_each(|kept| kept.files.push(opener.claim(unlisted)));
+    }
     Ok((version, damage))
 }
 

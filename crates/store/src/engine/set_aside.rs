@@ -1,4 +1,4 @@
-//! Rows that could not be read, or that may differ from other replicas'. They leave the runs, so that folds and merges
+//! Rows that could not be read. They leave the runs, so that folds and merges
 //! go on without them, but their files stay as they are. A read that failed may succeed later, and this may be the last copy.
 //!
 //! So damaged rows go only once they have been replaced here, or their range is whole on three other stores. No lack of
@@ -76,6 +76,11 @@ impl SetAside {
         self.runs.iter_mut().for_each(|run| run.retain(|&(_, span)| self.spans.overlaps(span)));
         let unneeded = &before - &self.tables();
         self.files.retain(|file| !unneeded.contains(&file.number));
+    }
+
+    /// Whether a file that it does not list may be one that was missing when it was set aside, and has been put back.
+    pub(super) fn may_need(&self, number: u64) -> bool {
+        self.files.iter().map(|file| file.number).chain(self.tables()).any(|listed| number <= listed)
     }
 
     fn tables(&self) -> BTreeSet<u64> {

@@ -163,3 +163,26 @@ fn the_overlap_of_lost_tables_with_no_rosters_is_refused_and_then_repaired() {
     assert_eq!(has_value(&mut cluster, "old"), None);
     assert_repaired(&mut cluster);
 }
+
+/// They are every table and file of large values, with the lists of ids. The other two stores are lost meanwhile.
+#[test]
+fn files_that_are_put_back_while_their_store_is_down_are_read_again() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    put_extra(&mut cluster, &["old"]);
+    super::repairs::put_large(&mut cluster, "old", &["a", "b"]);
+    let (folder, mut names) = (cluster.stores[0].1.open().unwrap().0, Vec::new());
+    cluster.stores.clone().iter().for_each(|&(host, _)| cluster.world.kill(host));
+    restart(&mut cluster, 0, |disk| {
+        names.extend(disk.names().into_iter().filter(|name| name != "manifest"));
+        names.iter().for_each(|name| folder.rename(name, &format!("{name}.gone")).unwrap());
+    });
+    (1..3).for_each(|store| restart(&mut cluster, store, MemoryDisk::wipe));
+    cluster.run(seconds(3));
+    assert_eq!(has_value(&mut cluster, "old"), None);
+    restart(&mut cluster, 0, |_| {
+        names.iter().for_each(|name| folder.rename(&format!("{name}.gone"), name).unwrap())
+    });
+    cluster.run(seconds(6));
+    assert_eq!(has_value(&mut cluster, "old"), Some(true));
+    assert_whole(&mut cluster);
+}
