@@ -73,7 +73,7 @@ pub struct Admission {
     most_have_answered: bool,
     /// Whether the registry has been seen to lack a map, even if another node has put that back since.
     was_restored: bool,
-    /// Since when most have answered with copies of their own.
+    /// Since when enough have answered with copies of their own.
     timed_from: Option<Moment>,
     /// Whom an operator has said to go on without, and when.
     released: Option<(BTreeSet<String>, Moment)>,
@@ -110,11 +110,12 @@ impl Admission {
     fn may_start_cold(&mut self, council: &Council, map: &Map, evidence: &Evidence, now: Moment) -> bool {
         let members = Vec::from_iter(map.with_role(Role::Controller).map(|(node, _)| node));
         let words = || members.iter().filter_map(|&node| council.word_of(node));
-        let most_have_copies = 2 * words().filter(|it| it.saved > Rank::default()).count() > members.len();
+        // So many have one in common with every majority.
+        let enough_have_copies = 2 * words().filter(|it| it.saved > Rank::default()).count() >= members.len();
         self.was_restored |= evidence.registry == RegistryState::Behind;
-        let is_in_doubt = !most_have_copies || self.was_restored;
+        let is_in_doubt = !enough_have_copies || self.was_restored;
         self.most_have_answered = 2 * words().count() > members.len();
-        self.timed_from = most_have_copies.then(|| self.timed_from.unwrap_or(now));
+        self.timed_from = enough_have_copies.then(|| self.timed_from.unwrap_or(now));
         let has_waited = |span| self.timed_from.is_some_and(|from| now >= from + span);
 
         let mut absent =
@@ -127,7 +128,8 @@ impl Admission {
             absent.extend(silent.iter().filter(|_| is_in_doubt || !has_heard_enough));
             absent.extend(copies.0.keys().filter(|&&node| copies.is_ahead(node, map.rank())));
             // The map may be from before any storage node joined.
-            lacks_any_copy = !most_have_copies && council.chosen().is_none() && keepers(map).next().is_none();
+            lacks_any_copy =
+                !enough_have_copies && council.chosen().is_none() && keepers(map).next().is_none();
         }
         self.absent = absent
             .iter()

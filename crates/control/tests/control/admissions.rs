@@ -52,15 +52,15 @@ fn a_waiting_controller_says_for_whom_and_is_released_only_by_their_names() {
 
 #[test]
 fn nothing_releases_a_minority() {
-    let mut machines = with_recover_after(1000);
+    let mut machines = with_recover_after(5, 1000);
     machines.stop(0..5);
     machines.boot(0..2);
     machines.release(0, "m2 m3 m4");
     assert_eq!(machines.waits_for(0).unwrap(), "m2 m3 m4");
 }
 
-fn with_recover_after(millis: u64) -> Machines {
-    let mut machines = Machines::start(5, 5, 1);
+fn with_recover_after(controllers: usize, millis: u64) -> Machines {
+    let mut machines = Machines::start(5, controllers, 1);
     let to = Box::new(Settings { recover_after: ms(millis), ..Settings::default() });
     machines.edit(0, Edit::Settings { from: Default::default(), to }).unwrap();
     machines.world.run_for(ms(100));
@@ -68,9 +68,9 @@ fn with_recover_after(millis: u64) -> Machines {
 }
 
 #[test]
-fn recover_after_releases_a_majority_that_has_its_own_disks() {
-    for wipes_one in [false, true] {
-        let mut machines = with_recover_after(10_000);
+fn recover_after_releases_a_majority_if_half_of_all_have_their_own_disks() {
+    for (controllers, wipes_one, waits) in [(5, false, false), (5, true, true), (4, true, false)] {
+        let mut machines = with_recover_after(controllers, 10_000);
         machines.stop(0..5);
         machines
             .all
@@ -80,7 +80,7 @@ fn recover_after_releases_a_majority_that_has_its_own_disks() {
         machines.boot(0..3);
         assert!(machines.waits_for(1).is_some());
         machines.world.run_for(ms(3000));
-        assert_eq!(machines.waits_for(1).is_some(), wipes_one);
+        assert_eq!(machines.waits_for(1).is_some(), waits);
     }
 }
 

@@ -3,6 +3,7 @@
 use serde_json::json;
 
 use crate::harness::{Client, Cluster, eventually};
+use crate::machines::{Fleet, host};
 
 const WAITS: &str = "its controller has restarted, and waits for controller-3";
 
@@ -51,4 +52,25 @@ fn verify_fails_while_one_waits_and_the_last_to_answer_admits_it() {
     cluster.run("node start controller-3");
     expect_a_barrier(&mut client);
     cluster.wait_until_whole();
+}
+
+/// The storage nodes go on calling the old addresses, and no controller may tell them the new ones yet.
+#[test]
+fn most_controllers_are_replaced_at_new_addresses_on_empty_disks() {
+    let fleet = Fleet::init("etcds", 1);
+    let _etcd = fleet.start("etcd", 0);
+    let mut controllers = Vec::from_iter((0..3).map(|machine| fleet.join(machine, "controller")));
+    let _others = Vec::from_iter((3..6).map(|machine| fleet.join(machine, "storage,gateway,executor")));
+    fleet.wait_until_serving(6);
+    let mut client = fleet.client();
+    client.write(json!([["counter.add", "a", 1]]));
+    controllers.truncate(1);
+    controllers.extend([1, 2].map(|machine| {
+        let (old, port) = (host(machine), fleet.cluster.ports.first);
+        let words = format!(
+            "join --name {old}:{port} --zone z{machine} --roles controller --port {port} --take-over"
+        );
+        fleet.start(&words, 6 + machine)
+    }));
+    expect_a_barrier(&mut client);
 }
