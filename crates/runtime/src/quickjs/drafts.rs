@@ -9,6 +9,8 @@ use super::{Attempt, Js, Vm, ask};
 
 unsafe extern "C" {
     fn hence_take_refusal(runtime: *mut sys::JSRuntime) -> *const c_char;
+    fn hence_note_draw(context: *mut sys::JSContext) -> c_int;
+    fn hence_used_seed(runtime: *mut sys::JSRuntime) -> *mut *const c_char;
     fn hence_seal(context: *mut sys::JSContext) -> c_int;
     fn hence_unseal(context: *mut sys::JSContext);
     fn hence_forbid_own_code(context: *mut sys::JSContext, forbids: bool);
@@ -45,6 +47,25 @@ impl Vm {
     pub fn take_refusal(&self) -> Option<&'static str> {
         // SAFETY: the runtime's memory is still there, and the text is a literal.
         unsafe { hence_take_refusal(self.runtime).as_ref().and_then(|it| CStr::from_ptr(it).to_str().ok()) }
+    }
+
+    /// The top level has drawn a random number, which may seed a generator in the running file. See `engine/seeds.c`.
+    pub fn note_draw(&self) -> Attempt<()> {
+        // SAFETY: the context is alive.
+        ask::check(unsafe { hence_note_draw(self.context) }).map(drop)
+    }
+
+    /// Whether a change to the top level may have moved such a generator on.
+    pub fn has_used_seed(&self) -> bool {
+        // SAFETY: the runtime's memory is still there.
+        unsafe { !hence_used_seed(self.runtime).read().is_null() }
+    }
+
+    /// The name of the file that seeded it, which is then forgotten.
+    pub fn take_used_seed(&self) -> Option<String> {
+        // SAFETY: the runtime's memory is still there, and the name is freed only with it.
+        let name = unsafe { hence_used_seed(self.runtime).replace(ptr::null()) };
+        (!name.is_null()).then(|| unsafe { CStr::from_ptr(name) }.to_string_lossy().into())
     }
 
     /// Ends the top level. From now on, what it made is changed only in drafts.
