@@ -6,6 +6,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use hence_causal::rules;
 use hence_wire::message::invoke::Batch;
 use hence_wire::{Address, Moment, Table};
 use rand::Rng;
@@ -58,7 +59,10 @@ impl KeptBatches {
         let resolve = |batch| {
             let (segment, kept_until) = match batch {
                 Batch::Small(writes) => return Some(Segment::new(writes)),
-                Batch::Known(name) => self.segments.get_mut(&name)?,
+                Batch::Known(name) => match self.segments.get_mut(&name) {
+                    Some(kept) => kept,
+                    None => return (!rules::holds(570)).then(|| Segment::new(Vec::new())),
+                },
                 Batch::Named(name, writes) => self.segments.entry(name).or_insert_with(|| {
                     let segment = Segment::new(writes);
                     self.bytes += segment.bytes();

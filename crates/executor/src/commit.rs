@@ -45,7 +45,7 @@ impl Executor {
             );
         }
         assert!(
-            writes.is_empty() || matches!(outcome, Outcome::Returned(_)),
+            matches!(outcome, Outcome::Returned(_)) || writes.iter().all(old_tokens::is_undecided),
             "a function that threw has writes"
         );
         let now = io.now();

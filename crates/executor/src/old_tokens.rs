@@ -43,7 +43,8 @@ fn inserts(value: &Value, selector: &Selector) -> Option<Adds> {
     }
 }
 
-/// The mark is in the write, so that it comes back from a callee with that, or is dropped with it.
+/// The mark is in the write, so that it comes back from a callee with that, or is dropped with a run that does not count.
+/// A call that throws keeps such writes, as its error may follow from having read them.
 pub fn is_undecided(write: &Write) -> bool {
     write.op.seen().is_some_and(|seen| seen.snapshot() == Time::MAX)
 }

@@ -13,7 +13,7 @@ use hence_wire::message::invoke::Refusal;
 use hence_wire::{Io, Moment, Table};
 
 use crate::Executor;
-use crate::job::{Call, CallId, JobId, Wake};
+use crate::job::{Call, CallId, JobId, Wake, Work};
 
 /// A function may name other keys in each run, or more without end.
 const MAX_RERUNS: u32 = 8;
@@ -38,7 +38,7 @@ pub enum Rerun {
 #[derive(Default)]
 pub struct Reruns {
     pub next: Rerun,
-    /// Whether this run has missed a key, or has left a memo's result for the next.
+    /// Whether this run or a callee of it has missed a key, or it has left a memo's result for the next.
     pub has_missed: bool,
     count: u32,
     /// How many more it may have, for those whose wants a read that was too large has held up.
@@ -87,20 +87,27 @@ pub fn any_will_rerun(ids: &[CallId], calls: &Table<CallId, Call>) -> bool {
     ids.iter().any(|id| calls.get(id).is_some_and(|call| call.reruns.next != Rerun::None))
 }
 
+impl Work {
+    /// A miss counts for the call's callers too. They wait for it, and hold meanwhile what they would have let go.
+    pub(crate) fn note_miss(&mut self, id: CallId) {
+        let mut next = Some(id);
+        while let Some(call) = next.and_then(|id| self.calls.get_mut(&id)) {
+            call.reruns.has_missed = true;
+            next = call.caller;
+        }
+    }
+}
+
 impl Executor {
     /// Begins a job again whose calls together may hold too much only for having missed.
     pub(crate) fn excuse_weight(&mut self, id: JobId, complaint: &str, io: &mut dyn Io) {
-        let Some(job) = self.work.jobs.get_mut(&id) else { return };
-        let first = job.run.first_call;
+        let Some(first) = self.work.jobs.get(&id).map(|job| job.run.first_call) else { return };
         let Some(Call { reruns, .. }) = self.work.calls.get_mut(&first) else { return };
         reruns.has_missed = true;
         reruns.note_time(io.now());
         reruns.excuse_breach(0.0);
         if reruns.next == Rerun::Exhausted {
             return self.give_up_on_misses(first, complaint, io);
-        }
-        if !job.run.missing.is_empty() {
-            job.run.missing = vec![first];
         }
         self.abandon(first);
         self.run_again(first);
@@ -115,12 +122,20 @@ impl Executor {
         self.refuse(call.job, Refusal::TooManyMisses, io);
     }
 
-    /// Drops a run that does not count, and has the call begin again.
+    /// Drops a run that does not count, and has the call begin again once its misses and its callees' are answered.
     pub(crate) fn run_again(&mut self, id: CallId) {
         self.forget_run(id);
-        let Some(call) = self.work.calls.get_mut(&id) else { return };
+        let Work { calls, jobs, .. } = &mut self.work;
+        let Some(job) = calls.get(&id).and_then(|call| jobs.get_mut(&call.job)) else { return };
+        let run = &mut job.run;
+        let has_dropped_readers = run.missing.extract_if(.., |it| !calls.contains_key(it)).count() > 0;
+        let is_answer_due = run.read.is_some() || !run.wants.is_empty();
+        if has_dropped_readers && is_answer_due && !run.missing.contains(&id) {
+            run.missing.push(id);
+        }
+        let Some(call) = calls.get_mut(&id) else { return };
         call.reruns.count += 1;
-        match self.work.jobs.get(&call.job).is_some_and(|job| job.run.missing.contains(&id)) {
+        match run.missing.contains(&id) {
             true => call.reruns.next = Rerun::Awaiting,
             false => self.work.wake(id, Wake::Start),
         }

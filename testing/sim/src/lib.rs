@@ -52,6 +52,8 @@ pub enum Focus {
     All,
     /// Caches and relays: a few busy keys, slow fetches, and shards that lag.
     Caches,
+    /// Callees that share their callers' writes, in loops and side by side, on executors that die and freeze.
+    Callees,
     /// The continuous backup, which one seed in four of the first series has too.
     Backups,
     /// A cluster that is destroyed under load, and restored under faults, to another size and perhaps an earlier moment.

@@ -200,6 +200,20 @@ impl Plan {
         self.backup.iter_mut().for_each(|(target, _)| target.hold_bytes = 1 << 30);
     }
 
+    /// Has requests write enough for executors to keep each other's batches, on keys that are often cold.
+    pub fn focus_on_callees(&mut self, random: &mut Random) {
+        self.focus = Focus::Callees;
+        self.slow_motion = 1;
+        self.trial = false;
+        self.disk_bytes = None;
+        self.rounds = vec![random.millis(3000..6000)];
+        let mix = &mut self.habits.mix;
+        mix.loops_of_calls = true;
+        mix.calls_one_in = random.pick(&[2, 3]);
+        mix.large_values = false;
+        mix.padding = random.pick(&[60, 999]);
+    }
+
     /// Brings together what a race in a cache needs, and what separate draws almost never give at once: several
     /// shards, relays that lag apart from the stores, and a few busy keys that are dropped and missed again.
     pub fn focus_on_caches(&mut self, random: &mut Random) {

@@ -25,6 +25,16 @@ fn so_do_the_first_that_go_back_in_time_and_they_replay_too() {
 }
 
 #[test]
+fn so_do_the_first_that_focus_on_callees() {
+    for seed in 0..3 {
+        assert!(
+            hence_sim::run_focused(hence_sim::Focus::Callees, seed, false).unwrap().answers > 0,
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     assert_eq!(hence_sim::run(8, false), hence_sim::run(8, false));
 }

@@ -21,6 +21,11 @@ const APP: &str = "import { mutation, register, set, versions } from 'hence';
     export const revise = mutation((ctx) => drafts.put(ctx, 'post', 2, { onlySeen: true }));
     const hidden = set('hidden');
     export const unhide = mutation((ctx) => hidden.remove(ctx, 'post', 'eve', { onlySeen: true }));
+    export const keepOne = mutation(async (ctx) => {
+        hidden.remove(ctx, 'post', 'eve', { onlySeen: true });
+        if (!(await hidden.has(ctx, 'post', 'eve'))) throw 'nobody would be left';
+    });
+    export const tryToKeepOne = mutation((ctx) => ctx.call(keepOne, {}).catch(String));
     export const unhideAny = mutation((ctx) => hidden.remove(ctx, ctx.uuid(), 'eve', { onlySeen: true }));
     const pages = register('pages');
     const many = (length, make) => Promise.all(Array.from({ length }, (_, n) => make(n)));
@@ -223,6 +228,14 @@ fn a_token_that_cannot_tell_whether_it_saw_a_write_is_refused_unless_its_key_has
             let [(_, Invoke::Reply { reply, .. })] = &io.sent[..] else { panic!("{:?}", io.sent) };
             assert_eq!(reply.as_ref().err(), (!has_receipt).then_some(&Refusal::TokenTooOld));
         }
+    }
+}
+
+#[test]
+fn nor_is_an_error_saved_that_follows_from_such_a_write() {
+    for function in ["keepOne", "tryToKeepOne"] {
+        let (.., attempt) = attempt_with(OLD_TOKEN, function, &adds(&[1100, 1200]), &mut Outbox::default());
+        assert!(attempt.only_asks, "{function} saves {:?}, though the add at 1200 stays", attempt.outcome);
     }
 }
 

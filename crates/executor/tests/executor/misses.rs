@@ -69,6 +69,15 @@ const APP: &str = "import { feed, map, memo, mutation, query, register, set } fr
     export const afterMisses = query(async (ctx) => { await pages.get(ctx, 'a'), await slow.get(ctx, 'a'); for (;;); });
     export const catching = query((ctx) => ctx.call(unawaited, {}).catch(() => 'caught'));
     export const anyHolders = query((ctx) => Promise.all(ids(60).map(() => ctx.call(holder, ctx.uuid()))));
+    export const nothing = query(() => {}), reader = query((ctx, id) => pages.get(ctx, id));
+    const holdAround = async (ctx, id) => { const held = new Uint8Array(1 << 20); await ctx.call(reader, id); held[0] };
+    export const outerHolder = query(holdAround);
+    const staggered = (work) => query(async (ctx) => {
+      const all = [];
+      for (const id of ids(60)) all.push(work(ctx, id)), await ctx.call(nothing);
+      return (await Promise.all(all)).length;
+    });
+    export const pipeline = staggered(holdAround), outerHolders = staggered((ctx, id) => ctx.call(outerHolder, id));
     export const few = query((ctx) => count(ctx, 3));
     export const many = query((ctx) => count(ctx, 40_001));";
 
@@ -322,6 +331,33 @@ fn callees_that_fit_the_requests_bound_when_they_hit_fit_when_they_miss() {
     let limits = Limits { cpu: Duration::from_secs(60), memory_bytes: 4 << 20, ..Limits::default() };
     assert_eq!(cold_with("holders", limits, Duration::from_millis(30), || None), "60");
     assert_refused(&cold_with("anyHolders", limits, Duration::from_millis(30), || None), "32 MiB at once");
+}
+
+/// When they hit, only a few are under way at once.
+#[test]
+fn a_caller_that_fits_when_its_callees_hit_fits_when_they_miss() {
+    assert_eq!(cold("pipeline", 16), "60");
+}
+
+#[test]
+fn so_do_such_callers_fit_the_requests_bound() {
+    let limits = Limits { cpu: Duration::from_secs(60), memory_bytes: 4 << 20, ..Limits::default() };
+    let io = &mut Outbox::default();
+    let mut executor = start(APP, limits, io);
+    request(&mut executor, 1, "outerHolders", io);
+    connect_cache(&mut executor, io);
+    while io.sent.is_empty() {
+        // Storage is slower than all that the executor has to do.
+        (0..20).for_each(|_| _ = executor.poll(io));
+        io.now = io.now + Duration::from_millis(30);
+        executor.poll(io);
+        if let Some((server, id, wants)) = next_read(io) {
+            let values = Ok(vec![Some(Value::Register(None)); wants.len()]);
+            executor.receive(server, Miss::Filled { id, values, timing: Default::default() }.into(), io);
+        }
+    }
+    let Some((_, Invoke::Reply { reply, .. })) = io.sent.pop() else { panic!("no answer") };
+    assert_eq!(reply.map(|answer| answer.outcome), Ok(Outcome::Returned("60".into())));
 }
 
 fn cold_memos(function: &str) -> String {

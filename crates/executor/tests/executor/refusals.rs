@@ -19,12 +19,14 @@ use crate::rig::{CALLER, Outbox, address, call, connect_cache, query, request, s
 
 const APP: &str = "import { mutation, query, register } from 'hence';
     const documents = register('documents');
-    export const copy = mutation((ctx) => {
+    export const copy = mutation((ctx, { misses = true }) => {
       documents.put(ctx, 'copy', 'x'.repeat(3 << 20));
-      return ctx.call(wait, {});
+      return ctx.call(misses ? wait : waitElsewhere, {});
     });
     export const wait = query((ctx) => documents.get(ctx, 'missed'));
-    export const share = mutation((ctx) => Promise.all(Array.from({ length: 25 }, () => ctx.call(copy, {}))));
+    export const waitElsewhere = query((ctx) => ctx.call(wait, {}, { affinity: 'other' }));
+    const copies = (misses) => mutation((ctx) => Promise.all(Array.from({ length: 25 }, () => ctx.call(copy, { misses }))));
+    export const share = copies(false), shareCold = copies(true);
     export const lend = mutation((ctx) => {
       documents.put(ctx, 'copy', 'x'.repeat(3 << 20));
       return Promise.all(Array.from({ length: 25 }, () => ctx.call(wait, {})));
@@ -292,7 +294,7 @@ fn calls_that_would_wait_long_for_the_thread_go_back_to_their_callers() {
 
 #[test]
 fn what_waiting_callees_have_written_counts_towards_the_bound_on_memory() {
-    for (function, is_too_much) in [("share", true), ("lend", false)] {
+    for (function, is_too_much) in [("share", true), ("shareCold", false), ("lend", false)] {
         let io = &mut Outbox::default();
         let mut executor = start(APP, Limits { memory_bytes: 8 << 20, ..Limits::default() }, io);
         call(&mut executor, 1, function, io);
@@ -301,7 +303,7 @@ fn what_waiting_callees_have_written_counts_towards_the_bound_on_memory() {
             executor.poll(io);
             io.now = io.now + Duration::from_millis(1);
         }
-        io.sent.retain(|(_, message)| !matches!(message, Invoke::Progress { .. }));
+        io.sent.retain(|(_, message)| matches!(message, Invoke::Return { .. }));
         let has_failed = matches!(&io.sent[..], [(_, Invoke::Return { returned: Ok(it), .. })]
             if matches!(&it.outcome, Outcome::Threw(why) if why.contains("held more than 64 MiB")));
         assert_eq!((has_failed, io.sent.len()), (is_too_much, usize::from(is_too_much)), "{function}");

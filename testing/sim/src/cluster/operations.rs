@@ -71,6 +71,8 @@ impl Cluster {
     /// From a minimum of zero, the last executor goes within a pause between requests.
     pub fn scale(&mut self, random: &mut Random) -> Option<()> {
         let min = random.pick(&[0, 1, 2, 3, 3, 5]);
+        // A hedge takes a caller and two other executors.
+        let min = if self.plan.focus == crate::Focus::Callees { min.max(3) } else { min };
         let (max, idle) = (min.max(1) + random.pick(&[0, 2]), random.millis(20..500));
         self.edit(Edit::Scale { app: APP.into(), min: Some(min), max: Some(max), idle: Some(idle) })
     }

@@ -141,6 +141,11 @@ impl Nemesis {
             kinds.truncate(random.pick(&[0, 0, 1, 3]));
             kinds.extend(reads::kinds(&mut random));
         }
+        if plan.focus == Focus::Callees {
+            kinds.truncate(random.pick(&[0, 0, 1, 3]));
+            let is_aimed = |name: &str| name.ends_with("an executor") || name == "broken connections";
+            kinds.extend(KINDS.iter().filter(|(name, _)| is_aimed(name)));
+        }
         if plan.focus == Focus::LedgerReads {
             kinds.truncate(random.pick(&[0, 1, 3, 6]));
             kinds.extend([("ledgers' read errors", Nemesis::fail_ledger_reads as Fault); 2]);
@@ -178,7 +183,7 @@ impl Nemesis {
             calm_from: Duration::MAX,
             rests_until: Duration::ZERO,
         };
-        if plan.focus == Focus::Caches {
+        if matches!(plan.focus, Focus::Caches | Focus::Callees) {
             nemesis.mean_gap /= 5;
         }
         nemesis.plan(cluster, nemesis.mean_gap, Action::Strike);

@@ -18,6 +18,8 @@ pub struct Mix {
     pub functions: Vec<Function>,
     /// One step in this many is a call.
     pub calls_one_in: usize,
+    /// Whether a mutation may make call after call that writes and reads the same keys.
+    pub loops_of_calls: bool,
     /// Values are up to this much longer than they need be.
     pub padding: usize,
     /// Whether one value in four is large.
@@ -47,6 +49,7 @@ impl Mix {
             names,
             functions,
             calls_one_in: random.pick(&[3, 8, 40]),
+            loops_of_calls: false,
             padding: random.pick(&[0, 0, 0, 0, 60, 999]),
             large_values: random.one_in(6),
             memos_in_four: random.pick(&[0, 1, 3]),
@@ -117,7 +120,9 @@ impl Generator<'_> {
     fn steps(&mut self, depth: usize, writes: bool) -> Vec<Step> {
         let mut steps = Vec::new();
         for _ in 0..1 + self.random.below(if depth == 0 { 4 } else { 2 }) {
-            if depth < 3 && self.random.one_in(self.mix.calls_one_in) {
+            if self.mix.loops_of_calls && writes && depth < 2 && self.random.one_in(4) {
+                steps.extend(self.loop_of_calls());
+            } else if depth < 3 && self.random.one_in(self.mix.calls_one_in) {
                 steps.push(self.calls(depth + 1, writes));
             } else if self.random.one_in(30) {
                 steps.push(Step::Toss { even: Vec::new(), odd: vec![Step::Throw] });
@@ -153,6 +158,28 @@ impl Generator<'_> {
             }
         };
         Step::Calls { calls }
+    }
+
+    /// Each callee goes on from what the last one read, unless that threw or ran beside another.
+    fn loop_of_calls(&mut self) -> Vec<Step> {
+        let (family, ids) = (self.family(), self.ids());
+        let write = |this: &mut Self| this.write(family, ids.clone());
+        let mut steps = Vec::new();
+        for _ in 0..2 + self.random.below(8) {
+            steps.extend((0..self.random.pick(&[0, 1, 6])).map(|_| write(self)));
+            let mut calls = vec![self.call(Function::Mutation, |this| {
+                let throw = this.random.one_in(6).then_some(Step::Throw);
+                [write(this), this.read(family, ids.clone())].into_iter().chain(throw).collect()
+            })];
+            if family == Family::Counter && self.random.one_in(2) {
+                calls.push(self.call(Function::Mutation, |this| vec![write(this)]));
+            }
+            if self.random.one_in(2) {
+                calls.iter_mut().for_each(|call| call.affinity = None);
+            }
+            steps.push(Step::Calls { calls });
+        }
+        steps
     }
 
     fn call(&mut self, callee: Function, steps: impl FnOnce(&mut Self) -> Vec<Step>) -> Call {

@@ -52,7 +52,7 @@ pub enum Step {
         change: Change,
         tag: u32,
     },
-    /// All at once. If there are several, either none writes or they only add to counters.
+    /// All at once. If there are several, either none writes, or they add to counters and only the first reads.
     Calls {
         calls: Vec<Call>,
     },
