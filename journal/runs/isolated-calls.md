@@ -16,6 +16,9 @@ By someone who wrote none of them, on 50720c36 in the dev profile. The cluster o
 | 100 races of six `addOldThreads` for one id, as a thread or a reply | One winner in each |
 | 16 forms of one `tsconfig.json` | 13 meant the same. One in a Markdown fence was refused by name, and an empty one counts as `{}`. One was lost to the driver's own quoting |
 
+After the three fixes, the ids, cold callers, retries, tokens and races were run again, with 2,705 more programs under 16 faults. Only the client's unknown option still failed.
+The fix for callers failed one older test, which had pinned the bug; [its replacement](../bugs/callers-of-cold-callees.md) is not among those checked below.
+
 ## In the simulation
 
 The series `--focus callees` is new. Its seeds 0 to 199 passed, with 71,307 answers and 18,453 faults. Of seeds 0 to 19, seed 6 fails without rule 570.
