@@ -249,3 +249,10 @@ test("a session outlasts any other refusal", async (t) => {
   await assert.rejects(hence.call("f"), { code: "token_too_old" });
   assert.equal(`${hence.session}`, "old");
 });
+
+test("an unknown option is refused by name, and nothing is sent", async () => {
+  const options = { app: "app", key: "key", gateways: ["http://gateway.test"], fetch: () => assert.fail("it was sent") };
+  assert.throws(() => new Client({ ...options, sesion: new Session() }), /no option "sesion"/);
+  const client = new Client({ ...options, giveUpAfterMs: 1 });
+  await assert.rejects(client.call("pay", {}, { key: "order 7" }), /no option "key": the options are idempotencyKey/);
+});
