@@ -13,7 +13,7 @@ use hence_wire::message::control::Detail;
 /// A frontier that has stood still for this long is held up by more than a failover.
 const STALLED: Duration = Duration::from_secs(2);
 
-const BEING_RESTORED: &str = "`hence restore` to finish; if that has stopped, run it again";
+pub const BEING_RESTORED: &str = "`hence restore` to finish; if that has stopped, run it again";
 
 /// Says where builds with different messages have lately refused each other, if they have.
 pub fn mixed_builds(status: &Status) -> Option<String> {

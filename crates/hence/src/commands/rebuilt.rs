@@ -12,9 +12,11 @@ use hence_lattice::Span;
 use hence_lattice::spans::Spans;
 use hence_restore::{Progress, Supply};
 use hence_store::rebuild::{Donor, Rebuild};
+use hence_wire::map::Role;
+use hence_wire::message::admin::Status;
 use tempfile::TempDir;
 
-use crate::cluster::{Cluster, complaints};
+use crate::cluster::{BEING_RESTORED, Cluster, complaints};
 use crate::node::Resources;
 use crate::terminal::{interrupted, spinner};
 
@@ -101,8 +103,8 @@ impl Rebuilt {
             spinner.set_message(describe(supply, all));
             if reported.elapsed() > REPORT_EVERY {
                 reported = Instant::now();
-                let complaints = supply.status().map(|(status, _)| complaints(status)).unwrap_or_default();
-                let lines = [vec![describe(supply, all)], complaints].concat();
+                let obstacles = supply.status().map(|(status, _)| obstacles(status)).unwrap_or_default();
+                let lines = [vec![describe(supply, all)], obstacles].concat();
                 spinner.suspend(|| eprintln!("{}", lines.join("\n  ")));
             }
             check()
@@ -118,6 +120,13 @@ impl Rebuilt {
         cluster
             .run_with(|waker| make(Donor::with_threads(self.rows, self.cut, move || waker.wake())), outcome)?
     }
+}
+
+/// What the cluster is waiting for, apart from this command.
+fn obstacles(status: &Status) -> Vec<String> {
+    let down = status.roles.iter().filter(|it| it.role == Role::Store && !it.up);
+    let down = down.map(|store| format!("{} is down", status.map.nodes[&store.node].name));
+    down.chain(complaints(status)).filter(|obstacle| obstacle != BEING_RESTORED).collect()
 }
 
 fn width(spans: &Spans) -> f64 {
