@@ -1,33 +1,50 @@
 //! From a backup's images and log to the rows at a cut.
 
+use std::sync::mpsc::sync_channel;
+
 use hence_backup::Plan;
 use hence_backup::format::{Contents, Image};
 use hence_store::rebuild::{Fault, ImageRows, Rebuild};
+use itertools::Itertools;
 
 use crate::{Error, Result};
 
-/// Gives `rebuild` all the rows that `plan` is for. With more than one of `threads`, it reads so many images at once.
-pub fn rebuild_rows(plan: &Plan, rebuild: &mut Rebuild, threads: usize) -> Result<()> {
-    for images in plan.images.chunks(threads) {
-        let read = |image| read_image(plan, image, rebuild);
-        let read: Result<Vec<_>> = match images {
-            [only] => read(only).map(|rows| vec![rows]),
-            _ => std::thread::scope(|scope| {
-                let threads = Vec::from_iter(images.iter().map(|image| scope.spawn(move || read(image))));
-                threads.into_iter().map(|thread| thread.join().expect("a panic ends the process")).collect()
-            }),
-        };
-        for (image, (rows, contents)) in images.iter().zip(read?) {
+/// Records are read ahead in so many chunks of this weight, which is about what one fold takes.
+const CHUNKS_AHEAD: usize = 32;
+const CHUNK_BYTES: usize = 1 << 20;
+
+/// Gives `rebuild` all the rows that `plan` is for.
+pub fn rebuild_rows(plan: &Plan, rebuild: &mut Rebuild) -> Result<()> {
+    for images in plan.images.chunks(rebuild.parallelism.ways) {
+        let read = rebuild.parallelism.map(images, |image| read_image(plan, image, rebuild))?;
+        for (image, (rows, contents)) in images.iter().zip(read) {
             rebuild.add_image(rows, image.snapshot, &contents.imports);
         }
     }
     let imaged = rebuild.whole().clone();
-    let oldest = plan.images.iter().map(|image| image.snapshot).min().unwrap_or(plan.cut);
-    for record in plan.records(oldest) {
-        rebuild.add_record(&*record?)?;
-    }
+    replay(plan, rebuild)?;
     rebuild.fold()?;
     if *rebuild.whole() == imaged { Ok(()) } else { Err(Error::Unreplayable) }
+}
+
+/// Adds the records since the oldest image. With threads, another one reads them.
+fn replay(plan: &Plan, rebuild: &mut Rebuild) -> Result<()> {
+    let oldest = plan.images.iter().map(|image| image.snapshot).min().unwrap_or(plan.cut);
+    if !rebuild.parallelism.has_threads {
+        return plan.records(oldest).try_for_each(|record| Ok(rebuild.add_record(record?)?));
+    }
+    std::thread::scope(|scope| {
+        let (sender, chunks) = sync_channel(CHUNKS_AHEAD);
+        scope.spawn(move || {
+            let mut bytes = 0;
+            let chunks = plan.records(oldest).chunk_by(|record| {
+                bytes += record.as_ref().map_or(0, |record| record.weight());
+                bytes / CHUNK_BYTES
+            });
+            _ = chunks.into_iter().try_for_each(|(_, chunk)| sender.send(Vec::from_iter(chunk)));
+        });
+        chunks.into_iter().flatten().try_for_each(|record| Ok(rebuild.add_record(record?)?))
+    })
 }
 
 fn read_image(plan: &Plan, image: &Image, rebuild: &Rebuild) -> Result<(ImageRows, Contents)> {

@@ -63,9 +63,11 @@ impl Scratch {
         })?;
         let Resources { cores, memory_bytes } = Resources::of_machine();
         let memory_bytes = MAX_MEMORY_BYTES.min(memory_bytes / 8);
-        let mut rows = Rebuild::on_disk(folder.path().into(), memory_bytes, plan.map.settings.collapse_age())
-            .map_err(hence_restore::Error::Scratch)?;
-        hence_restore::rebuild_rows(plan, &mut rows, cores.min(MAX_THREADS) as usize)?;
+        let threads = cores.min(MAX_THREADS) as usize;
+        let mut rows =
+            Rebuild::on_disk(folder.path().into(), memory_bytes, threads, plan.map.settings.collapse_age())
+                .map_err(hence_restore::Error::Scratch)?;
+        hence_restore::rebuild_rows(plan, &mut rows)?;
         Ok(Rebuilt { rows, cut: plan.cut, _folder: folder, _lock: lock })
     }
 }
@@ -136,7 +138,12 @@ fn width(spans: &Spans) -> f64 {
 fn describe(supply: &Supply, all: f64) -> String {
     match supply.progress() {
         Some(Progress::Rows(rest)) => {
-            format!("Sending rows: {:.0}% are on their stores", 100.0 * (1.0 - width(&rest) / all))
+            let roles = supply.status().into_iter().flat_map(|(status, _)| &status.roles);
+            let megabytes = roles.filter_map(|role| Some(role.report.space?.used)).sum::<u64>() / 1_000_000;
+            let percent = 100.0 * (1.0 - width(&rest) / all);
+            format!(
+                "Sending rows: the stores hold {megabytes} MB, and {percent:.0}% are on all their replicas"
+            )
         }
         Some(Progress::Receipts(ledger)) => format!("Sending receipts to ledger {ledger}"),
         None => "Done".into(),

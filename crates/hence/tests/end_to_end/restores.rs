@@ -248,7 +248,7 @@ fn a_cluster_on_many_machines_is_restored_though_one_is_wiped_meanwhile() {
     eventually("a ledger has begun there", || data.join("ledger/0.epoch").exists().then_some(()));
     drop(wiped);
     fs::remove_dir_all(data).unwrap();
-    has_said("restore.log", "0% are on their stores");
+    has_said("restore.log", "0% are on all their replicas");
     nodes.extend([join(2), join(3)]);
     has_said("restore.log", "Restored");
     fleet.wait_until_serving(4);

@@ -29,6 +29,6 @@ mod stager;
 pub use batch::{BadLine, Batch};
 pub use command::{ImportError, ImportRequest, Imported, Importer, Input, Next};
 pub use json::{MAX_LINE_BYTES, Schema};
-pub(crate) use parallel::Parallelism;
+pub use parallel::Parallelism;
 pub(crate) use progress::Progress;
 pub(crate) use stager::{Situation, Staged, Stager};

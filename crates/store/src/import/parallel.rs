@@ -45,22 +45,30 @@ impl Parallelism {
         engine: &Engine,
         write: impl Fn(&Spans, &mut RunWriter) -> Result<()> + Sync,
     ) -> Result<Vec<Slice>> {
-        let write_share = |share| {
+        let slices = self.map(shares, |share| {
             let mut writer = engine.writer();
             write(share, &mut writer)?;
             writer.finish(share)
-        };
-        let slices: Result<Vec<Vec<Slice>>> = if self.has_threads && shares.len() > 1 {
-            // They inherit the name and the low priority of the thread that starts them. Like it, they are
-            // charged to the budget for background work, but not delayed by it.
-            std::thread::scope(|scope| {
-                let start = |share| scope.spawn(move || budget::run(Duration::ZERO, || write_share(share)));
-                let threads = Vec::from_iter(shares.iter().map(start));
-                threads.into_iter().map(|thread| thread.join().expect("a panic ends the process")).collect()
-            })
-        } else {
-            shares.iter().map(write_share).collect()
-        };
+        });
         Ok(slices?.into_iter().flatten().collect())
+    }
+
+    /// Does `work` for each of a few items, and returns the results in their order, or the first error.
+    pub fn map<Item: Send, T: Send, E: Send>(
+        self,
+        items: impl IntoIterator<Item = Item, IntoIter: ExactSizeIterator>,
+        work: impl Fn(Item) -> Result<T, E> + Sync,
+    ) -> Result<Vec<T>, E> {
+        let (items, work) = (items.into_iter(), &work);
+        if !self.has_threads || items.len() <= 1 {
+            return items.map(work).collect();
+        }
+        // They inherit the name and the low priority of the thread that starts them. Like it, they are
+        // charged to the budget for background work, but not delayed by it.
+        std::thread::scope(|scope| {
+            let start = |item| scope.spawn(move || budget::run(Duration::ZERO, || work(item)));
+            let threads = Vec::from_iter(items.map(start));
+            threads.into_iter().map(|thread| thread.join().expect("a panic ends the process")).collect()
+        })
     }
 }

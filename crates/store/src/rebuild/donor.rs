@@ -116,7 +116,7 @@ impl Donor {
             return Ok(());
         }
         for record in newest.records(newest.base, newest.end).iter().chain(&advance.records) {
-            self.rebuild.add_record(record)?;
+            self.rebuild.add_record(record.clone())?;
         }
         self.rebuild.fold()?;
         let (rows, whole) = (self.rebuild.rows(), self.rebuild.whole.clone());

@@ -32,6 +32,7 @@ use crate::engine::{
 use crate::export::{Export, read_page};
 use crate::fold::Backlog;
 use crate::history::weigh;
+pub use crate::import::Parallelism;
 use crate::replica::Replay;
 use crate::survey::add_to_digest;
 
@@ -43,17 +44,27 @@ pub struct Rebuild {
     engine: Arc<Engine>,
     memory_bytes: u64,
     replay: Replay,
+    pub parallelism: Parallelism,
     whole: Spans,
     /// Each image's spans and snapshot, by their first places.
     snapshots: BTreeMap<Place, (Span, Time)>,
     imports: Imports,
-    /// Oldest first. The first has the images.
-    runs: Vec<Vec<Slice>>,
+    /// The oldest run.
+    images: Vec<Slice>,
+    /// There are none until the first fold.
+    shares: Vec<Share>,
     /// The records that have yet to be folded, and their weight.
     batch: Vec<Arc<Record>>,
     batch_bytes: usize,
     /// The time of the last record that deleted spans, and those spans. It comes after the others of its time.
     deleted: (Time, Spans),
+}
+
+/// The places whose records one thread folds.
+struct Share {
+    spans: Spans,
+    /// Oldest first, beginning with the images.
+    runs: Vec<Vec<Slice>>,
 }
 
 /// An image that is being written to the scratch folder. Each may be on a thread of its own.
@@ -84,16 +95,36 @@ impl ImageWriter {
 
 impl Rebuild {
     /// Begins in an empty `folder`. `collapse_age` must be that of the cluster which made the records.
-    pub fn on_disk(folder: PathBuf, memory_bytes: u64, collapse_age: Duration) -> Result<Rebuild> {
-        Rebuild::new(&RealDisk(folder), memory_bytes, collapse_age)
+    pub fn on_disk(
+        folder: PathBuf,
+        memory_bytes: u64,
+        threads: usize,
+        collapse_age: Duration,
+    ) -> Result<Rebuild> {
+        Rebuild::new(
+            &RealDisk(folder),
+            memory_bytes,
+            Parallelism { ways: threads, has_threads: true },
+            collapse_age,
+        )
     }
 
-    /// The same on a simulated disk.
+    /// The same on a simulated disk, with no threads.
     pub fn simulated(memory_bytes: u64, collapse_age: Duration) -> Result<Rebuild> {
-        Rebuild::new(&MemoryDisk::default(), memory_bytes, collapse_age)
+        Rebuild::new(
+            &MemoryDisk::default(),
+            memory_bytes,
+            Parallelism { ways: 3, has_threads: false },
+            collapse_age,
+        )
     }
 
-    fn new(disk: &dyn Disk, memory_bytes: u64, collapse_age: Duration) -> Result<Rebuild> {
+    fn new(
+        disk: &dyn Disk,
+        memory_bytes: u64,
+        parallelism: Parallelism,
+        collapse_age: Duration,
+    ) -> Result<Rebuild> {
         Ok(Rebuild {
             engine: Arc::new(Engine::open(disk, memory_bytes / 4)?),
             memory_bytes,
@@ -101,7 +132,9 @@ impl Rebuild {
             whole: Spans::default(),
             snapshots: BTreeMap::new(),
             imports: Imports::default(),
-            runs: vec![Vec::new()],
+            parallelism,
+            images: Vec::new(),
+            shares: Vec::new(),
             batch: Vec::new(),
             batch_bytes: 0,
             deleted: Default::default(),
@@ -124,27 +157,31 @@ impl Rebuild {
         imports: &[(Time, Time)],
     ) {
         let is_in_order = spans.iter().all(|span| self.whole.iter().all(|earlier| earlier.last < span.first));
-        assert!(is_in_order, "images come in order, and do not overlap");
+        assert!(is_in_order && self.shares.is_empty(), "images come first, in order, and do not overlap");
         self.whole = self.whole.union(&spans);
         self.snapshots.extend(spans.iter().map(|span| (span.first, (span, snapshot))));
         self.imports.extend(imports.iter().copied().filter(|&(_, time)| time <= snapshot));
-        self.runs[0].extend(slices);
+        self.images.extend(slices);
     }
 
     /// Takes the next record in the order of stamps.
-    pub fn add_record(&mut self, record: &Record) -> Result<()> {
+    pub fn add_record(&mut self, mut record: Arc<Record>) -> Result<()> {
         let time = record.stamp().time();
         if let Some(spans) = record.deleted_spans() {
             return self.delete(spans, time);
         }
         if record.is_bulk() {
-            self.add_bulk_record(record);
+            self.add_bulk_record(&record);
             return Ok(());
         }
-        if let Some(part) = record.filtered(|_, id| self.lacks(Place::of(id), time)) {
-            self.batch_bytes += weigh(&part);
-            self.batch.push(Arc::new(part));
+        if time == self.deleted.0 {
+            let Some(rest) = record.filtered(|_, id| !self.deleted.1.contains(Place::of(id))) else {
+                return Ok(());
+            };
+            record = Arc::new(rest);
         }
+        self.batch_bytes += weigh(&record);
+        self.batch.push(record);
         if self.batch_bytes > self.replay.batch_bytes { self.fold() } else { Ok(()) }
     }
 
@@ -156,14 +193,6 @@ impl Rebuild {
     /// When an import took effect, if the rows have it.
     pub fn import_time(&self, id: Time) -> Option<Time> {
         self.imports.time_of(id)
-    }
-
-    /// Whether a write at `time` has to be folded into the rows of `place`.
-    fn lacks(&self, place: Place, time: Time) -> bool {
-        let image = self.snapshots.range(..=place).next_back();
-        image.is_some_and(|(_, &(span, snapshot))| {
-            span.contains(place) && (snapshot < time || !rules::holds(562))
-        }) && !(time == self.deleted.0 && self.deleted.1.contains(place))
     }
 
     fn add_bulk_record(&mut self, record: &Record) {
@@ -178,7 +207,10 @@ impl Rebuild {
     fn delete(&mut self, spans: Spans, time: Time) -> Result<()> {
         self.fold()?;
         let rest = spans.intersection(&self.imaged_before(time)).complement();
-        self.runs.iter_mut().for_each(|run| *run = Run::new(0, std::mem::take(run)).within(&rest));
+        let folded = self.shares.iter_mut().flat_map(|share| &mut share.runs);
+        folded
+            .chain([&mut self.images])
+            .for_each(|run| *run = Run::new(0, std::mem::take(run)).within(&rest));
         self.deleted = (time, spans);
         Ok(())
     }
@@ -189,9 +221,18 @@ impl Rebuild {
 
     /// Folds the records that are still in memory. This must follow the last.
     pub fn fold(&mut self) -> Result<()> {
-        let batch = Backlog { spans: self.whole.clone(), records: std::mem::take(&mut self.batch) };
+        if self.shares.is_empty() {
+            let share = |spans| Share { spans, runs: vec![self.images.clone()] };
+            self.shares = self.whole.divide(self.parallelism.ways).map(share).collect();
+        }
+        let batch = std::mem::take(&mut self.batch);
         self.batch_bytes = 0;
-        self.replay.fold(&self.engine, batch, &mut self.runs, &self.imports)
+        let fold_share = |Share { spans, runs }: &mut Share| {
+            let spans = spans.intersection(&self.whole);
+            let records = lacking(&batch, &spans, &self.snapshots);
+            self.replay.fold(&self.engine, Backlog { spans, records }, runs, &self.imports)
+        };
+        self.parallelism.map(&mut self.shares, fold_share).map(drop)
     }
 
     /// What all the rows add up to, as a store would answer a comparison.
@@ -207,6 +248,28 @@ impl Rebuild {
 
     fn rows(&self) -> Rows {
         assert!(self.batch.is_empty(), "rows are served only once every record has been folded");
-        Rows::uncommitted(&self.runs, &self.imports)
+        let folded = self.shares.iter().flat_map(|share| &share.runs[1..]);
+        Rows::uncommitted(&Vec::from_iter([&self.images].into_iter().chain(folded).cloned()), &self.imports)
     }
+}
+
+/// The records of a batch, less any writes to `spans` that the images have already.
+fn lacking(
+    batch: &[Arc<Record>],
+    spans: &Spans,
+    snapshots: &BTreeMap<Place, (Span, Time)>,
+) -> Vec<Arc<Record>> {
+    let images = snapshots.values().filter(|(span, _)| spans.overlaps(*span));
+    let newest = images.map(|(_, snapshot)| *snapshot).max().unwrap_or_default();
+    let part = |record: &Arc<Record>| {
+        let time = record.stamp().time();
+        if time > newest || !rules::holds(562) {
+            return Some(record.clone());
+        }
+        let is_later =
+            |place| snapshots.range(..=place).next_back().is_some_and(|(_, (_, snapshot))| *snapshot < time);
+        let is_lacking = |place| spans.contains(place) && is_later(place);
+        record.filtered(|_, id| is_lacking(Place::of(id))).map(Arc::new)
+    };
+    batch.iter().filter_map(part).collect()
 }

@@ -32,7 +32,7 @@ pub fn rebuild(plan: &Plan) -> hence_restore::Result<Rebuild> {
     let settings = &plan.map.settings;
     let mut rows =
         Rebuild::simulated(settings.store_memory_bytes.unwrap_or(1 << 30), settings.collapse_age())?;
-    hence_restore::rebuild_rows(plan, &mut rows, 1).map(|()| rows)
+    hence_restore::rebuild_rows(plan, &mut rows).map(|()| rows)
 }
 
 /// `hence restore` from when it has founded its cluster, and the operator who runs it again.
