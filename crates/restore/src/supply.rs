@@ -6,6 +6,7 @@ use std::time::Duration;
 use hence_backup::Plan;
 use hence_causal::LedgerId;
 use hence_lattice::spans::Spans;
+use hence_store::Lost;
 use hence_store::rebuild::Donor;
 use hence_wire::map::{Map, NodeId, Role};
 use hence_wire::message::admin::{Admin, Command, Reply, Status};
@@ -107,7 +108,17 @@ impl Supply {
         };
         let is_awaited = |store| !self.senders.is_empty() || can_copy(store);
         self.unfinished = self.holders.unfinished(self.donor.whole(), &status, is_awaited);
+        if self.donor.is_trimmed() && self.needs_donor(&status) {
+            self.failure = Some(Error::Trimmed);
+        }
         self.status = Some((status, io.now()));
+    }
+
+    /// Whether some replica lacks rows that no store can give it. A restore waits to hear from all of those.
+    fn needs_donor(&self, status: &Status) -> bool {
+        let lost = Lost::of(status);
+        (self.senders.is_empty() || lost.unheard.is_empty())
+            && lost.spans().into_iter().any(|span| self.unfinished.overlaps(span))
     }
 
     fn turn(&mut self, io: &mut dyn Io) -> Result<Moment> {
@@ -117,9 +128,6 @@ impl Supply {
             let controllers = Vec::from_iter(self.map.with_role(Role::Controller));
             let (_, controller) = controllers[self.asked % controllers.len()];
             io.send(Peer::At(controller), Admin::Ask { id: 0, command: Box::new(Command::Status) }.into());
-        }
-        if self.donor.is_trimmed() && !self.unfinished.is_empty() {
-            return Err(Error::Trimmed);
         }
         let mut next = self.donor.poll(&self.map, io)?.min(self.next_ask);
         for sender in self.senders.iter_mut().filter(|_| self.unfinished.is_empty()) {

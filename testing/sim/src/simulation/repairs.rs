@@ -102,7 +102,7 @@ impl Simulation {
         }
     }
 
-    fn run_command<M: Machine + 'static, T>(
+    pub(super) fn run_command<M: Machine + 'static, T>(
         &mut self,
         command: M,
         outcome: fn(&mut M) -> Option<hence_restore::Result<T>>,

@@ -14,7 +14,9 @@ use hence_restore::Supply;
 use hence_simnet::{Host, Random};
 use hence_store::rebuild::{Donor, Rebuild};
 use hence_wire::import::Phase;
+use hence_wire::map::Map;
 use hence_wire::message::admin::Edit;
+use hence_wire::restore::Restoring;
 
 use super::imports::Importing;
 use super::{Simulation, TO_CONVERGE, TO_REPAIR};
@@ -129,7 +131,24 @@ impl Simulation {
         cuts.push(window.earliest.time);
         let earlier = Time(self.random.pick(&cuts).0 - self.random.within(0..2));
         let is_earlier = self.random.one_in(2) && backup.plan(earlier, &Span::ALL.into()).is_ok();
-        self.restore(&backup, if is_earlier { earlier } else { window.latest.time })
+        self.restore(&backup, if is_earlier { earlier } else { window.latest.time })?;
+        self.resume_late()
+    }
+
+    /// As if the command had died just before its end. It is run again once the ledgers have trimmed past the cut, so
+    /// that it has nothing to give, and while a store is empty. The other replicas fill that one.
+    fn resume_late(&mut self) -> Result<(), Failure> {
+        self.cluster.restore_all();
+        self.await_until(self.now() + TO_REPAIR, Self::is_settled)?;
+        let Restorer { plan, table_bytes, .. } = self.restorer.take().expect("there has been a restore");
+        let map =
+            Map { restoring: Some(Restoring { backup: 0, cut: plan.cut, stores: 0 }), ..self.cluster.map() };
+        let store = self.cluster.node_with_id(map.ranges[0].replicas[0]).expect("the cluster is whole");
+        self.cluster.kill(store);
+        self.cluster.nodes[store].disks.iter().for_each(|disks| disks.store.wipe());
+        let donor = Donor::simulated(rebuild(&plan).map_err(failure)?, plan.cut);
+        let command = Supply::restore(map.into(), donor, plan, table_bytes);
+        self.run_command(command, Supply::outcome, self.now() + TO_REPAIR).map(drop).map_err(failure)
     }
 
     /// The backup as it would be left if its cluster were destroyed now.
