@@ -65,7 +65,7 @@ pub fn repair_from(cluster: &mut Cluster, Image { snapshot, frames, imports }: I
     let mut writer = rebuild.image_writer(lost, FORMAT).unwrap();
     frames.into_iter().for_each(|frame| writer.add(frame).unwrap());
     rebuild.add_image(writer.finish().unwrap(), snapshot, &imports);
-    cluster.ledger().archive.iter().for_each(|record| rebuild.add_record(record).unwrap());
+    cluster.ledger().archive.iter().for_each(|record| rebuild.add_record(record.clone()).unwrap());
     rebuild.fold().unwrap();
     let (host, donor) =
         (cluster.world.add_host("repair"), Donor::simulated(rebuild, cluster.ledger().closed));
