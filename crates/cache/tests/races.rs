@@ -53,21 +53,6 @@ fn change(k: u64, after: u64, through: u64) -> Option<Arc<Change>> {
     Some(Arc::new(change))
 }
 
-/// The next relay may be behind the last.
-#[test]
-fn rule_177_no_row_vouches_for_a_memo_from_before_a_loss_though_the_frontier_has_gone_back() {
-    let ((mut cache, reader), key) = (cache(), key(1000));
-    cache.limits.bytes = 1 << 20;
-    cache.reset(Time(100));
-    cache.distrust_through(Time(50));
-    cache.reset(Time(90));
-    cache.expect(&key);
-    let fill = Fill { value: truth(1000, 90), since: Time(10), through: Time(90) };
-    cache.fill(&key, Some((fill, Time(90))));
-    cache.advance(Time(110), &[]);
-    assert!(reader.find_unchanged((key.tag(), key.family, &key.id), Time(100), Time(110)).is_none());
-}
-
 proptest! {
     #[test]
     fn a_hit_is_the_value_at_its_snapshot(events in events(), bytes in 200..4000usize, unread_changes in 0..4u8) {

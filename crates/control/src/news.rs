@@ -29,7 +29,7 @@ impl News {
             News::of(new)
         } else if (&old.apps, &old.settings, old.council()) != (&new.apps, &new.settings, new.council()) {
             News { of_keeps: self.of_keeps, ..News::of(new) }
-        } else if old.nodes != new.nodes || old.rewrites() != new.rewrites() {
+        } else if old.nodes != new.nodes {
             News { of_nodes: new.version, ..self }
         } else {
             self

@@ -13,7 +13,6 @@ use hence_causal::{LedgerId, Time};
 use hence_lattice::{Deltas, Record, Span};
 use hence_wire::map::{Map, Role};
 use hence_wire::message::publish::{Publish, WINDOW_BYTES};
-use hence_wire::message::replicate::Stretch;
 use hence_wire::{Address, Io, Moment, Peer};
 
 const RETRY: Duration = Duration::from_millis(25);
@@ -48,8 +47,8 @@ struct Stream {
     closed: Option<Time>,
     /// When to ask, or ask again.
     due: Moment,
-    /// The lost records that it has come to.
-    loss: Option<Stretch>,
+    /// The latest epoch of any map so far.
+    epoch: Option<u64>,
 }
 
 /// One way to a ledger's records.
@@ -82,11 +81,10 @@ impl Stream {
         let epoch = &map.ledgers[usize::from(ledger)];
         let backup = epoch.members.get(1 + self.detours_tried % 2);
         let Some(member) = backup.and_then(|backup| map.address(backup.node, Role::Ledger)) else { return };
-        let losses = epoch.rewrites();
         let (epoch, id, after) = (epoch.number, io.random(), self.closed);
         io.send(
             Peer::At(member),
-            Publish::Detour { ledger, epoch, stream: id, after, spans: spans.into(), losses }.into(),
+            Publish::Detour { ledger, epoch, stream: id, after, spans: spans.into() }.into(),
         );
         self.detour = Some(Way { member, epoch, id, at: after });
     }
@@ -103,7 +101,6 @@ pub struct Follower {
     unacknowledged_bytes: usize,
     next_acknowledgement: Moment,
     trimmed: bool,
-    stops_at_losses: bool,
 }
 
 impl Follower {
@@ -121,41 +118,12 @@ impl Follower {
             unacknowledged_bytes: 0,
             next_acknowledgement: Moment(0),
             trimmed: false,
-            stops_at_losses: false,
-        }
-    }
-
-    /// Makes it stop where a ledger has lost records, until it is told to [pass](Follower::pass). Otherwise a
-    /// loss that it comes to counts as [trimmed](Follower::trimmed).
-    pub fn stopping_at_losses(self) -> Follower {
-        Follower { stops_at_losses: true, ..self }
-    }
-
-    /// The losses that its frontier stands in.
-    pub fn stopping_losses(&self) -> impl Iterator<Item = (LedgerId, Stretch)> {
-        let stopped = (0..).zip(&self.streams).filter(|(_, stream)| stream.closed == Some(self.taken));
-        stopped.filter_map(|(ledger, stream)| Some((ledger, stream.loss?)))
-    }
-
-    /// Whether it must be made anew, as it cannot stop where it should. Either one loss has stopped its frontier while
-    /// it holds some of another's records, or it began from now within a loss, and its owner `has_begun` nothing.
-    pub fn must_restart(&self, has_begun: bool) -> bool {
-        let mut losses = self.streams.iter().filter_map(|stream| Some((stream.closed, stream.loss?)));
-        let is_stopped = self.stopping_losses().next().is_some();
-        losses.any(|(closed, loss)| !has_begun || is_stopped && closed > Some(self.taken.max(loss.after)))
-    }
-
-    /// Goes on after the loss that a ledger's stream has come to.
-    pub fn pass(&mut self, ledger: LedgerId) {
-        let stream = &mut self.streams[usize::from(ledger)];
-        if let Some(loss) = stream.loss {
-            *stream = Stream { closed: Some(loss.through), ..Stream::default() };
         }
     }
 
     /// Follows `spans` from `after`, beside the machine's other follower. It must be [stopped](Follower::stop).
     pub fn replay(after: Time, spans: Vec<Span>) -> Follower {
-        Follower { is_replay: true, ..Follower::new(Some(after), spans).stopping_at_losses() }
+        Follower { is_replay: true, ..Follower::new(Some(after), spans) }
     }
 
     /// Ends the streams of a replay.
@@ -168,7 +136,7 @@ impl Follower {
         }
     }
 
-    /// A ledger no longer has the next records. This follower will never advance past the gap.
+    /// A ledger no longer has the next records, or has gone on without the last. This follower will never advance past the gap.
     pub fn trimmed(&self) -> bool {
         self.trimmed
     }
@@ -208,8 +176,7 @@ impl Follower {
             }
             // The other way may have gone past what this one lacks.
             Publish::Trimmed { .. } if way.at != stream.closed => return stream.close(is_direct, io.now()),
-            Publish::Lost { loss, .. } if self.stops_at_losses => stream.loss = Some(loss),
-            Publish::Trimmed { .. } | Publish::Lost { .. } => self.trimmed = true,
+            Publish::Trimmed { .. } => self.trimmed = true,
             _ => {
                 stream.detour_due.take_if(|_| is_direct);
                 return stream.close(is_direct, io.now());
@@ -272,6 +239,13 @@ impl Follower {
 
         let mut next = self.next_acknowledgement;
         for ((ledger, stream), epoch) in (0..).zip(&mut self.streams).zip(&map.ledgers) {
+            // It may hold records that no other follower will get.
+            let position = stream.epoch.zip(stream.closed).filter(|_| !self.spans.is_empty());
+            if position.is_some_and(|(number, closed)| epoch.has_left_out(number, closed)) {
+                self.trimmed = true;
+                continue;
+            }
+            stream.epoch = stream.epoch.max(Some(epoch.number));
             stream.detour.take_if(|way| way.epoch != epoch.number);
             let is_due = now >= stream.due || stream.direct.is_some_and(|way| way.epoch != epoch.number);
             let in_use = [stream.direct.filter(|_| !is_due), stream.detour];
@@ -282,10 +256,10 @@ impl Follower {
             if is_due {
                 let Some(leader) = map.leader(ledger) else { continue };
                 let id = io.random();
-                let (spans, losses) = (self.spans.clone(), epoch.rewrites());
+                let spans = self.spans.clone();
                 let follow = match stream.closed {
                     Some(after) if self.is_replay => Publish::Replay { ledger, stream: id, after, spans },
-                    after => Publish::Follow { ledger, stream: id, after, spans, losses },
+                    after => Publish::Follow { ledger, epoch: epoch.number, stream: id, after, spans },
                 };
                 io.send(Peer::At(leader), follow.into());
                 stream.direct = Some(Way { member: leader, epoch: epoch.number, id, at: stream.closed });

@@ -389,7 +389,6 @@ fn main() -> io::Result<()> {
         backup: None,
         import: None,
         recent_edits: Default::default(),
-        settlements: Vec::new(),
     };
     let shared = Arc::new(Mutex::new(Shared {
         map,

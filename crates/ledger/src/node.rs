@@ -207,10 +207,10 @@ impl LedgerNode {
 
     fn publish(&mut self, from: Peer, message: Publish, io: &mut dyn Io) {
         match message {
-            Publish::Follow { ledger, stream, after, spans, losses } => {
+            Publish::Follow { ledger, epoch, stream, after, spans } => {
                 self.clock.hear(io.now(), after.unwrap_or_default());
                 let taken = self.with_participant(ledger, io, |participant, _| {
-                    Ok(participant.leader().map(|it| it.publisher.follow(from, stream, after, spans, losses)))
+                    Ok(participant.leader().map(|it| it.publisher.follow(from, stream, after, spans, epoch)))
                 });
                 if taken.flatten().is_none() {
                     io.send(from, Publish::NotLeader { ledger, stream }.into());
@@ -224,12 +224,12 @@ impl LedgerNode {
                     io.send(from, Publish::NotLeader { ledger, stream }.into());
                 }
             }
-            Publish::Detour { ledger, epoch, stream, after, spans, losses } => {
+            Publish::Detour { ledger, epoch, stream, after, spans } => {
                 self.clock.hear(io.now(), after.unwrap_or_default());
                 self.with_participant(ledger, io, |participant, cx| {
                     Ok(participant
                         .publisher(epoch)
-                        .map(|it| it.detour(from, stream, after, spans, losses, cx.now())))
+                        .map(|it| it.detour(from, stream, after, spans, epoch, cx.now())))
                 });
             }
             Publish::Taken { ledger, stream, through, clock } => {
@@ -238,10 +238,7 @@ impl LedgerNode {
                     Ok(participant.publisher(0).map(|it| it.taken(from, stream, through, cx.now())))
                 });
             }
-            Publish::Records { .. }
-            | Publish::NotLeader { .. }
-            | Publish::Trimmed { .. }
-            | Publish::Lost { .. } => {}
+            Publish::Records { .. } | Publish::NotLeader { .. } | Publish::Trimmed { .. } => {}
         }
     }
 

@@ -199,7 +199,6 @@ mod tests {
             backup: None,
             import: None,
             recent_edits: Default::default(),
-            settlements: Vec::new(),
         }
     }
 

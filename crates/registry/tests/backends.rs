@@ -12,13 +12,11 @@ use hence_causal::Time;
 use hence_lattice::{Place, Span};
 use hence_ports::Ports;
 use hence_registry::{Backend, EtcdConfig, Location, Members, Tls, document, open};
-use hence_wire::loss::{Kept, Prefix, Settlement};
 use hence_wire::map::{
-    App, Branch, CodeId, End, Epoch, MAX_KEPT_SPANS, MAX_LEDGERS, MAX_NODES_AND_APPS_BYTES, MAX_RANGES, Map,
-    Member, Move, Node, Range, Role, Scale,
+    App, Branch, CodeId, End, Epoch, MAX_LEDGERS, MAX_NODES_AND_APPS_BYTES, MAX_RANGES, Map, Member, Move,
+    Node, Range, Role, Scale,
 };
 use hence_wire::message::invoke::Bundle;
-use hence_wire::message::replicate::Stretch;
 
 fn first_map() -> Map {
     let (settings, nodes, ledgers, ranges, apps) = Default::default();
@@ -35,7 +33,6 @@ fn first_map() -> Map {
         backup: None,
         import: None,
         recent_edits: Default::default(),
-        settlements: Vec::new(),
     }
 }
 
@@ -393,30 +390,6 @@ fn etcd_holds_the_largest_map_and_names_the_cause_if_one_is_too_large() {
     (0..40).for_each(|_| grow(&mut map, &mut random));
     let refusal = store(&map).unwrap_err().to_string();
     assert!(refusal.contains("--max-request-bytes"), "{refusal}");
-}
-
-/// Stores that were sent different amounts of a lost log divide the key space between them, and the map lists each share.
-#[test]
-fn the_largest_map_has_room_to_settle_the_loss_of_every_ledger() {
-    let mut random = fastrand::Rng::with_seed(1);
-    let mut map = largest_map(&mut random);
-    pad_nodes(&mut map, &mut random);
-    let mut time = || Time(random.u64(1_800 << 40..1_900 << 40));
-    let mut spans = map.ranges.iter().map(|range| range.span);
-    let settlement = |ledger| {
-        let (loss, floor, changed) = (Stretch { after: time(), through: time() }, time(), time());
-        let share = |span| Kept {
-            spans: vec![span],
-            prefix: Prefix { frontier: time(), newest: time() },
-            version: 1,
-        };
-        let kept = spans.by_ref().take(MAX_KEPT_SPANS / usize::from(MAX_LEDGERS) + 1).map(share).collect();
-        Settlement { ledger, loss, floor, changed, kept }
-    };
-    map.settlements = (0..MAX_LEDGERS).map(settlement).collect();
-    let bytes = document::encode_compressed(&map).len();
-    println!("{bytes}");
-    assert!(bytes < 1536 << 10, "etcd would refuse {bytes} bytes");
 }
 
 #[test]

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use hence_cache::Cache;
 use hence_causal::{Time, rules};
 use hence_lattice::{Change, Tag};
-use hence_wire::map::Map;
 use hence_wire::message::read::{Fill, Query, Unable};
 use hence_wire::message::watch::{Directory, Ranges, Watch};
 use hence_wire::shards::Shard;
@@ -27,8 +26,6 @@ pub struct Subscriptions {
     last_watch: u64,
     directory: Option<Arc<Directory>>,
     ranges: Ranges,
-    /// The [`Map::rewrites`] of the last map.
-    losses: usize,
 }
 
 impl Subscriptions {
@@ -181,17 +178,6 @@ impl Subscriptions {
         time
     }
 
-    /// Empties the cache if the map has a new loss. A hole in a log may lie behind the cache's frontier, where
-    /// no relay's replay would meet it (rule 177).
-    pub fn heed_losses(&mut self, map: &Map, cache: &mut Cache, io: &mut dyn Io) {
-        let losses = map.rewrites();
-        if std::mem::replace(&mut self.losses, losses) != losses {
-            let recovered = map.ledgers.iter().filter(|epoch| epoch.rewrites() > 0);
-            cache.distrust_through(recovered.map(|epoch| epoch.start).max().unwrap_or_default());
-            self.reset(cache, io);
-        }
-    }
-
     fn reset(&mut self, cache: &mut Cache, io: &mut dyn Io) {
         self.unsubscribe(cache, io);
         cache.reset(Time::ZERO);
@@ -219,7 +205,7 @@ impl Subscriptions {
             let (before, rest) = self.feeds.split_at_mut(index);
             let (feed, after) = rest.split_at_mut(1);
             let is_taken = |relay| before.iter().chain(&*after).any(|it| it.feeds_from(Peer::At(relay)));
-            feed[0].poll(&is_taken, self.losses, cache, io);
+            feed[0].poll(&is_taken, cache, io);
         }
     }
 

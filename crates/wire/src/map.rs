@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::ballot::Ballot;
 use crate::import::Import;
-use crate::loss::{Loss, Settlement};
-use crate::message::replicate::{Part, Stretch};
+use crate::loss::Loss;
+use crate::message::replicate::Part;
 use crate::{Address, Settings};
 
 pub type NodeId = u32;
@@ -28,8 +28,6 @@ pub const MIN_ZONES: usize = 2;
 pub const MAX_RANGES: usize = 16_384;
 /// Each takes about 0.7 KB once it has had many failovers.
 pub const MAX_LEDGERS: u16 = 256;
-/// The most spans that all settlements may list together. A loss that needs more is settled by a salvage (rule 142).
-pub const MAX_KEPT_SPANS: usize = 4096;
 /// The most that nodes and apps may take together, compressed. An import's copy of its app's families counts too.
 pub const MAX_NODES_AND_APPS_BYTES: usize = 384 << 10;
 
@@ -79,8 +77,6 @@ pub struct Map {
     /// The last few edits that came with a [`Ticket`](crate::message::admin::Ticket).
     #[serde(default)]
     pub recent_edits: RecentEdits,
-    #[serde(default)]
-    pub settlements: Vec<Settlement>,
 }
 
 impl Map {
@@ -185,22 +181,6 @@ impl Map {
         self.apps.values().map(|app| app.code).chain(earlier).collect()
     }
 
-    /// Every stretch whose records a ledger has lost.
-    pub fn lost_records(&self) -> impl Iterator<Item = (LedgerId, Stretch)> {
-        (0..)
-            .zip(&self.ledgers)
-            .flat_map(|(ledger, epoch)| epoch.lost_records().map(move |loss| (ledger, loss)))
-    }
-
-    /// The [`Epoch::rewrites`] of all ledgers.
-    pub fn rewrites(&self) -> usize {
-        self.ledgers.iter().map(Epoch::rewrites).sum()
-    }
-
-    pub fn settlement(&self, ledger: LedgerId, loss: Stretch) -> Option<&Settlement> {
-        self.settlements.iter().find(|settlement| (settlement.ledger, settlement.loss) == (ledger, loss))
-    }
-
     pub fn leader(&self, ledger: LedgerId) -> Option<Address> {
         self.address(self.ledgers.get(usize::from(ledger))?.members.first()?.node, Role::Ledger)
     }
@@ -303,10 +283,7 @@ pub struct Epoch {
     /// Of all the nodes that have been members, the last to have joined the cluster.
     #[serde(default)]
     pub newest_member: NodeId,
-    /// The branches that operators have given up, having been told of them. These are kept for good.
-    #[serde(default)]
-    pub overruled: Vec<Branch>,
-    /// All that operators have given up. These too are kept for good.
+    /// What an earlier release has given up. Nothing adds to it.
     #[serde(default)]
     pub losses: Vec<Loss>,
 }
@@ -322,15 +299,9 @@ pub struct Branch {
 }
 
 impl Epoch {
-    /// The stretches whose records are lost.
-    pub fn lost_records(&self) -> impl Iterator<Item = Stretch> {
-        self.losses.iter().filter(|loss| loss.lacks(Part::Records)).map(|loss| loss.stretch)
-    }
-
-    /// Rises whenever an operator may have given up records that were published. To end a fork does that too, though
-    /// the log that goes on lacks nothing (rule 261).
-    pub fn rewrites(&self) -> usize {
-        self.forced.len() + self.ceilings.len() + self.lost_records().count()
+    /// The end of the last stretch whose records an earlier release has given up.
+    pub fn lost_through(&self) -> Option<Time> {
+        self.losses.iter().filter(|loss| loss.lacks(Part::Records)).map(|loss| loss.stretch.through).max()
     }
 
     /// Whether a follower that had come to `time` by the epoch `number` has more than this one went on from.
@@ -344,11 +315,6 @@ impl Epoch {
         let last = |branches: &[Branch]| branches.iter().rfind(|branch| branch.first <= number).copied();
         let differ = |own, others| last(own).zip(last(others)).is_some_and(|(one, another)| one != another);
         differ(&self.branches, &other.branches) || differ(&self.unproven, &other.unproven)
-    }
-
-    /// Whether an operator has chosen this one's branch over that of `other`, from which it has diverged.
-    pub fn overrules(&self, other: &Epoch) -> bool {
-        other.branches.last().is_some_and(|branch| self.overruled.contains(branch))
     }
 
     /// Whether a member that has synced this reservation must take it that the last leader went on

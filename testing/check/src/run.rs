@@ -101,8 +101,7 @@ fn choose_faults(options: &Run, can_partition: bool, rng: &mut Rng) -> Vec<&'sta
         (kind.in_short_form || !options.short)
             && (can_partition || !kind.needs_namespaces)
             && (options.load.receipt_life_s <= SHORT_RECEIPT_LIFE_S || !kind.outlasts_receipts)
-            && ((options.only.is_empty() && !kind.destroys_receipts)
-                || options.only.iter().any(|part| kind.name.contains(part)))
+            && (options.only.is_empty() || options.only.iter().any(|part| kind.name.contains(part)))
     };
     let round = |_| {
         let mut kinds: Vec<_> = KINDS.iter().filter(is_wanted).collect();

@@ -4,9 +4,7 @@ use std::collections::BTreeSet;
 
 use hence_lattice::{Place, Span};
 use hence_wire::import::{Import, Phase};
-use hence_wire::loss::Loss;
-use hence_wire::map::{Epoch, Move, Node, Role};
-use hence_wire::message::replicate::Stretch;
+use hence_wire::map::{Move, Node, Role};
 use hence_wire::{Address, Room, Settings};
 
 use super::*;
@@ -55,7 +53,6 @@ impl Model {
             backup: None,
             import: None,
             recent_edits: Default::default(),
-            settlements: Vec::new(),
         };
         let (dead, copies, disks, speeds) = Default::default();
         let now = Time::from_millis(1_000_000);
@@ -361,22 +358,6 @@ fn rule_60_a_replica_that_is_leaving_stays_until_the_others_are_past_an_imports_
     let (app, name, families, ends) = Default::default();
     let phase = Phase::Committed(model.now + 3 * ROUND);
     model.map.import = Some(Import { id: model.now, app, name, families, ends, phase, earlier: Vec::new() });
-    let stays = [(); 4].map(|()| {
-        model.round();
-        model.map.ranges[0].involves(4)
-    });
-    assert_eq!(stays, [true, true, false, false]);
-}
-
-/// It may have the most of the lost records. The others then give way, though their last reports call them whole.
-#[test]
-fn rule_179_a_replica_that_is_leaving_stays_until_the_others_are_past_a_loss() {
-    let mut model = Model::new(3, 3);
-    model.add(4, 0, true);
-    model.map.ranges[0].leaving.push(4);
-    let stretch = Stretch { after: model.now, through: model.now + 3 * ROUND };
-    let losses = vec![Loss { part: None, stretch, date: model.now }];
-    model.map.ledgers.push(Epoch { losses, ..Epoch::default() });
     let stays = [(); 4].map(|()| {
         model.round();
         model.map.ranges[0].involves(4)

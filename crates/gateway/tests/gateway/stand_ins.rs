@@ -57,7 +57,6 @@ pub fn map(controllers: &[Address]) -> Map {
         backup: None,
         import: None,
         recent_edits: Default::default(),
-        settlements: Vec::new(),
     }
 }
 

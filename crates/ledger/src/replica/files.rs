@@ -83,8 +83,7 @@ pub fn given_up_through(folder: &Path) -> io::Result<Option<Time>> {
     let mut through = None;
     for name in disk.list()?.iter().filter(|name| name.ends_with(".epoch")) {
         let entered = decode_epoch(&disk.read(name, 0, u32::MAX as usize)?).filter(|it| it.disk.is_none());
-        let losses = entered.iter().flat_map(|entered| entered.epoch.lost_records());
-        through = through.max(losses.map(|loss| loss.through).max());
+        through = through.max(entered.and_then(|entered| entered.epoch.lost_through()));
     }
     Ok(through)
 }

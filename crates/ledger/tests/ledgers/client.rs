@@ -102,7 +102,7 @@ impl Client {
             index,
             history: history.clone(),
             uplink: Uplink::new(cluster.identity(1000 + index as NodeId), Role::Store),
-            follower: Follower::new(Some(Time::ZERO), vec![Span::ALL]).stopping_at_losses(),
+            follower: Follower::new(Some(Time::ZERO), vec![Span::ALL]),
             token: View::default(),
             pending: BTreeMap::new(),
             done: Vec::new(),
@@ -179,10 +179,6 @@ impl Machine for Client {
             *frontier = advance.frontier;
             records.extend(advance.records);
             self.token.raise(advance.frontier);
-        }
-        // An operator's recovery may not know that it lost nothing. If it did lose a write, the history shows that.
-        for (ledger, _) in Vec::from_iter(self.follower.stopping_losses()) {
-            self.follower.pass(ledger);
         }
         if now >= self.next_request {
             self.next_request = now + millis(io.random() % 24);

@@ -144,7 +144,6 @@ impl Cluster {
             backup: None,
             import: None,
             recent_edits: Default::default(),
-            settlements: Vec::new(),
         };
         let registry = Rc::new(RefCell::new(Registry {
             map,

@@ -1,15 +1,18 @@
 //! A ledger that has lost some of its history never goes on, whatever an operator says.
 
 use hence_causal::{Time, View};
+use hence_lattice::Span;
 use hence_ledger::{Damage, Disk, Image, Tuning};
 use hence_wire::Settings;
+use hence_wire::loss::Loss;
 use hence_wire::map::{Epoch, NodeId};
 use hence_wire::message::append::{Issued, Verdict};
-use hence_wire::message::replicate::{Replicate, Step};
+use hence_wire::message::publish::Publish;
+use hence_wire::message::replicate::{Replicate, Step, Stretch};
 
 use crate::clocks::{DAY, set_clocks};
 use crate::cluster::{millis, seconds};
-use crate::script::{Script, small, stamp_of};
+use crate::script::{Published, Script, small, stamp_of};
 use crate::service::guarded;
 
 const NO_DISK: &str = "no running node has a member's disk";
@@ -158,6 +161,42 @@ fn a_store_that_returns_from_past_a_recovery_stops_the_ledger() {
     script.write(2);
     object(&mut script, lacked);
     expect_refusal(&mut script, "has forked");
+}
+
+/// It would come above the old disk's reservation, and then be taken for one that had been there before.
+#[test]
+fn a_follower_gets_no_record_until_its_map_has_the_recovery() {
+    let (mut script, _) = one_old_disk_is_left();
+    script.recover();
+    script.write(2);
+    assert_eq!(follow(&mut script, 1, Time::ZERO), Published::default());
+    assert_eq!(follow(&mut script, 2, Time::ZERO).keys, [0, 2]);
+}
+
+/// As a store may be that has been away since before an upgrade.
+#[test]
+fn a_follower_within_what_an_earlier_release_gave_up_is_told_that_it_is_trimmed() {
+    let mut script = Script::new(3, Tuning::default());
+    let [after, through] = [0, 1].map(|key| script.write(key).time());
+    let loss = Loss { part: None, stretch: Stretch { after, through }, date: through };
+    script.edit(|map| map.ledgers[0].losses.push(loss));
+    (0..3).for_each(|node| script.kill(node));
+    (0..3).for_each(|node| script.start(node));
+    script.write(2);
+    assert!([Time::ZERO, after].into_iter().all(|after| follow(&mut script, 2, after).trimmed));
+    assert_eq!(follow(&mut script, 2, through).keys, [2]);
+    for date in [after, through + seconds(60)] {
+        assert!(matches!(dated(&mut script, 3, date), Verdict::KeyExpired));
+    }
+    let date = script.wall() + seconds(1);
+    stamp_of(dated(&mut script, 3, date));
+}
+
+fn follow(script: &mut Script, epoch: u64, after: Time) -> Published {
+    let follow = Publish::Follow { ledger: 0, epoch, stream: 0, after: Some(after), spans: vec![Span::ALL] };
+    script.tell(script.members()[0], follow);
+    script.wait(millis(100));
+    script.published()
 }
 
 #[test]

@@ -12,7 +12,7 @@ use hence_wire::map::{Epoch, NodeId};
 use hence_wire::message::append::{Append, Attempt, Verdict};
 use hence_wire::message::oversee::Oversee;
 use hence_wire::message::publish::Publish;
-use hence_wire::message::replicate::{Replicate, Step, Stretch};
+use hence_wire::message::replicate::{Replicate, Step};
 use hence_wire::{Address, Message, Peer};
 
 use crate::client::{attempt, key_of};
@@ -31,7 +31,6 @@ pub struct Published {
     pub keys: Vec<u64>,
     pub closed: Time,
     pub trimmed: bool,
-    pub lost: Option<Stretch>,
 }
 
 /// Files that fill after a few entries.
@@ -189,7 +188,7 @@ impl Script {
     pub fn follow(&mut self, spans: Vec<Span>) {
         self.tell(
             self.members()[0],
-            Publish::Follow { ledger: 0, stream: 0, after: Some(Time::ZERO), spans, losses: usize::MAX },
+            Publish::Follow { ledger: 0, epoch: u64::MAX, stream: 0, after: Some(Time::ZERO), spans },
         );
     }
 
@@ -202,7 +201,6 @@ impl Script {
                     published.closed = through;
                 }
                 Message::Publish(Publish::Trimmed { .. }) => published.trimmed = true,
-                Message::Publish(Publish::Lost { loss, .. }) => published.lost = Some(loss),
                 _ => {}
             }
         }

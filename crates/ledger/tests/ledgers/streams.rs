@@ -24,7 +24,7 @@ impl Listener {
             stream: 0,
             after: Some(Time::ZERO),
             spans: spans.to_vec(),
-            losses: 0,
+            epoch: 1,
         };
         script.world.send(address, Peer::At(leader), follow);
         Listener { address, closed: Time::ZERO, records: 0 }

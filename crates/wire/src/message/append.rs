@@ -103,8 +103,7 @@ pub enum Verdict {
     KeyFromFuture,
     /// The attempt only asks, and there has been no earlier one.
     NoReceipt,
-    /// The key's date looks wrong, but the wall clocks may just have jumped. Or it is from before a loss that the stores
-    /// have yet to settle. Send it again after a heartbeat.
+    /// The key's date looks wrong, but the wall clocks may just have jumped. Send it again after a heartbeat.
     DateUnchecked,
     /// It would cut these feeds shorter than the ledger's map says. Nothing was saved. Send it again with these `keep`s.
     KeepMore(BTreeMap<Family, u64>),

@@ -161,7 +161,7 @@ pub enum Refusal {
     Late(Time),
     /// A UUIDv7 key whose time is far ahead of the cluster's.
     KeyFromFuture,
-    /// The key's date cannot be judged until the wall clocks have been read again, or a ledger's loss has been settled.
+    /// The key's date cannot be judged until the wall clocks have been read again.
     /// It is to wait at its gateway.
     DateUnchecked,
     /// The request is for a retired mutation, and its key has no outcome.

@@ -6,7 +6,6 @@ use hence_causal::{LedgerId, Time};
 use hence_lattice::Span;
 use serde::{Deserialize, Serialize};
 
-use super::replicate::Stretch;
 pub use super::shipment::Shipment;
 
 /// A leader stops sending records while this much (by `Record::weight`) is sent and not taken.
@@ -17,27 +16,24 @@ pub const DETOUR_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Publish {
     /// Replaces this connection's stream of the ledger. `after: None` starts at the closed time.
-    /// The follower gets the parts of records that lie in `spans`, which are sorted. `losses` is the
-    /// ledger's [rewrites](crate::map::Epoch::rewrites), by its map.
-    Follow { ledger: LedgerId, stream: u64, after: Option<Time>, spans: Vec<Span>, losses: usize },
+    /// The follower gets the parts of records that lie in `spans`, which are sorted. `epoch` is that of its map.
+    Follow { ledger: LedgerId, epoch: u64, stream: u64, after: Option<Time>, spans: Vec<Span> },
     /// The same for a second stream beside that one, which goes over earlier records again. No commit waits
     /// for it. With no `spans`, it ends that stream.
     Replay { ledger: LedgerId, stream: u64, after: Time, spans: Vec<Span> },
     /// The same for a stream from a backup of `epoch`, which serves it as far as it knows the leader to have closed. It
     /// replaces no other, and no commit waits for it.
-    Detour { ledger: LedgerId, epoch: u64, stream: u64, after: Option<Time>, spans: Vec<Span>, losses: usize },
+    Detour { ledger: LedgerId, epoch: u64, stream: u64, after: Option<Time>, spans: Vec<Span> },
     /// Every wanted record in `after < time <= through`; there will be no other. Sent each tick,
     /// even if empty, and even if `through` has not moved.
     Records { ledger: LedgerId, stream: u64, after: Time, through: Time, records: Shipment },
     /// The follower has used the records up to `through`. `clock` is the highest time that it has
     /// heard from any ledger: this is how ledgers keep their clocks together.
     Taken { ledger: LedgerId, stream: u64, through: Time, clock: Time },
-    /// This node does not lead the ledger, or no longer, or the follower's map lacks one of the ledger's losses.
+    /// This node does not lead the ledger, or no longer, or the follower's map lacks one of its [ceilings](crate::map::Epoch::ceilings).
     NotLeader { ledger: LedgerId, stream: u64 },
     /// The records that the follower needs next are gone.
     Trimmed { ledger: LedgerId, stream: u64 },
-    /// The stream has come to records that an operator has given up, and ends. Another may begin after them.
-    Lost { ledger: LedgerId, stream: u64, loss: Stretch },
 }
 
 impl Publish {
@@ -49,8 +45,7 @@ impl Publish {
         | Publish::Records { ledger, stream, .. }
         | Publish::Taken { ledger, stream, .. }
         | Publish::NotLeader { ledger, stream }
-        | Publish::Trimmed { ledger, stream }
-        | Publish::Lost { ledger, stream, .. }) = *self;
+        | Publish::Trimmed { ledger, stream }) = *self;
         (ledger, stream)
     }
 }

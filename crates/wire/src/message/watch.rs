@@ -17,8 +17,6 @@ pub enum Watch {
         /// Only keys in here are watched on this connection.
         span: Span,
         after: Option<Time>,
-        /// The [rewrites](crate::map::Map::rewrites) of the cache's map. The relay's must agree (rule 178).
-        losses: usize,
     },
     /// If the gap is `replayed`, `Records` follow from `after`, and the cache is to list what it holds.
     /// Otherwise `Changes` do, and it must drop its entries.

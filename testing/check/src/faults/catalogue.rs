@@ -33,8 +33,6 @@ pub struct Kind {
     pub needs_namespaces: bool,
     /// It outlasts a receipt's life, so it is left out unless that is short.
     pub outlasts_receipts: bool,
-    /// It destroys receipts, so no other fault could send the writes before it again. It is left out unless it is named.
-    pub destroys_receipts: bool,
     pub in_short_form: bool,
 }
 
@@ -47,7 +45,6 @@ const fn fault(name: &'static str, inflict: fn(&mut Nemesis) -> Result<()>) -> K
         whole_within: HEALED,
         needs_namespaces: false,
         outlasts_receipts: false,
-        destroys_receipts: false,
         in_short_form: false,
     }
 }
@@ -75,10 +72,6 @@ impl Kind {
 
     const fn outlasts_receipts(self) -> Kind {
         Kind { outlasts_receipts: true, ..self }
-    }
-
-    const fn destroys_receipts(self) -> Kind {
-        Kind { destroys_receipts: true, ..self }
     }
 
     const fn short(self) -> Kind {
@@ -277,7 +270,9 @@ pub const KINDS: &[Kind] = &[
     fault("miss one large value very many times", miss_one_value_often),
     fault("fan out to colliding ids", fan_out_to_colliding_ids),
     fault("lose an id on every replica, recover", lose_id).loses_disks(),
-    fault("lose every ledger, recover", lose_ledgers).may_stop_service().loses_disks().destroys_receipts(),
+    fault("lose every ledger, and restore the backup elsewhere", lose_ledgers)
+        .may_stop_service()
+        .loses_disks(),
     fault("kill everything, and restore the backup elsewhere", restore_elsewhere).may_stop_service(),
     fault("empty every store, and repair from the backup", repair_every_store)
         .may_stop_service()

@@ -5,9 +5,7 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use super::cluster::{APP, Cluster, Role::*};
-use super::harms::kill_everything;
-use super::registry::recover_as_advised;
-use super::{Nemesis, disks, imports};
+use super::{Nemesis, disks};
 
 /// A large value, which is in no ledger, rots on every replica. Its id is written to in another family, both before
 /// and after it is deleted.
@@ -49,27 +47,4 @@ pub fn delete_lost(cluster: &Cluster) -> Result<()> {
     cluster
         .hence(&Vec::from_iter(["storage", "delete", "--spans"].into_iter().chain(spans.lines())))
         .map(drop)
-}
-
-/// The stores have all their records on their disks, so only receipts are lost. A retry must then be refused.
-pub fn lose_ledgers(nemesis: &mut Nemesis) -> Result<()> {
-    let (ticket, key) = (nemesis.new_id(), uuid::Uuid::now_v7().to_string());
-    let arguments = json!({"ticket": ticket}).to_string();
-    let punch = ["call", APP, "punch", &arguments, "--idempotency-key", &key];
-    nemesis.cluster.hence(&punch)?;
-    nemesis.lull();
-    nemesis.clients.forget_writes();
-    nemesis.hold();
-    nemesis.wait_for_service(0);
-    // Every store folds for an import.
-    imports::import_without_healing(nemesis)?;
-    kill_everything(nemesis)?;
-    for node in nemesis.all(|node| node.role == Storage) {
-        disks::wipe(&nemesis.cluster.nodes[node].folder.join("ledger"))?;
-    }
-    nemesis.cluster.start_the_dead()?;
-    recover_as_advised(nemesis);
-    // Its outcome would do as well as a refusal.
-    let _ = nemesis.cluster.hence(&punch);
-    nemesis.require_answer("punches", json!([ticket]), json!([1]))
 }

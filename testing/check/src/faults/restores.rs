@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hence_bench::Target;
 use serde_json::{Value, json};
 
@@ -42,6 +42,39 @@ pub fn restore_elsewhere(nemesis: &mut Nemesis) -> Result<()> {
             restored.require_one_punch_each(&tickets)?;
         }
         Ok(())
+    })
+}
+
+/// Every ledger's folder is lost under load. The operator is refused, and restores a cluster in which each retry counts once.
+/// The folders then turn up, and the first cluster must have lost nothing by that command.
+pub fn lose_ledgers(nemesis: &mut Nemesis) -> Result<()> {
+    with_backup(nemesis, |nemesis, backup| {
+        let key = nemesis.cluster.target()?.key;
+        // Every store folds for an import.
+        imports::import(nemesis)?;
+        wait_for_backup(nemesis, backup)?;
+        let tickets = punch_while_killing(nemesis)?;
+        let (date_ms, before) = (latest_ms(nemesis, backup)?, nemesis.recording.now());
+        let storage = nemesis.all(|node| node.role == Storage);
+        let folders =
+            Vec::from_iter(storage.iter().map(|&it| nemesis.cluster.nodes[it].folder.join("ledger")));
+        folders.iter().try_for_each(|folder| std::fs::rename(folder, folder.with_extension("lost")))?;
+        nemesis.cluster.start_the_dead()?;
+        nemesis.cluster.insist(|cluster| match cluster.hence(&["ledger", "recover"]) {
+            Err(refusal) if format!("{refusal:#}").contains("`hence restore`") => Ok(()),
+            outcome => bail!("`hence ledger recover` should refuse, and gives {outcome:?}"),
+        })?;
+
+        kill_everything(nemesis)?;
+        for folder in &folders {
+            std::fs::remove_dir_all(folder)?;
+            std::fs::rename(folder.with_extension("lost"), folder)?;
+        }
+        let restored = Restored::from(nemesis, backup, &["--at", &date_ms.to_string()])?;
+        let after = (date_ms * 1000).saturating_sub(start_of_recording(nemesis)?);
+        nemesis.clients.audit_restored(restored.target(key)?, after, before)?;
+        restored.require_catalog(nemesis.generation)?;
+        restored.require_one_punch_each(&tickets)
     })
 }
 

@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use hence_bench::Target;
@@ -84,10 +84,6 @@ impl Caller {
 
     pub fn phase(&self) -> Phase {
         *self.shared.phase.lock().expect("no client panics")
-    }
-
-    pub fn has_forgotten(&self, began: Instant) -> bool {
-        self.shared.forgotten.lock().expect("no client panics").is_some_and(|forgotten| began <= forgotten)
     }
 
     pub fn recording(&self) -> &Recording {

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use fastrand::Rng;
@@ -79,8 +79,6 @@ struct Shared {
     recording: Arc<Recording>,
     stopping: AtomicBool,
     phase: Mutex<Phase>,
-    /// Writes that began before this are not sent again.
-    forgotten: Mutex<Option<Instant>>,
     /// When each operation began that has no final answer yet.
     waiting: Mutex<BTreeMap<Id, Micros>>,
 }
@@ -105,7 +103,6 @@ impl Clients {
             recording,
             stopping: AtomicBool::new(false),
             phase: Mutex::new(Phase::Usual),
-            forgotten: Mutex::default(),
             waiting: Mutex::default(),
         });
         let (audits, mut audits_wanted) = mpsc::unbounded_channel();
@@ -153,11 +150,6 @@ impl Clients {
 
     pub fn set_phase(&self, phase: Phase) {
         *self.shared.phase.lock().expect("no client panics") = phase;
-    }
-
-    /// No write that has begun so far is sent again, as its receipt is about to be destroyed.
-    pub fn forget_writes(&self) {
-        *self.shared.forgotten.lock().expect("no client panics") = Some(Instant::now());
     }
 
     /// How long the oldest unanswered operation has waited.

@@ -110,9 +110,6 @@ impl Room {
         if call.key.starts_with(NOT_A_UUID) && began.elapsed() > self.receipt_life / 4 {
             return None;
         }
-        if self.caller.has_forgotten(*began) {
-            return None;
-        }
         let Call { function, key, plan, .. } = call.clone();
         Some(Call { purpose: Purpose::Replay(*operation), function, key, plan, ..like })
     }

@@ -4,15 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_cache_server::CacheServer;
-use hence_causal::{Stamp, Time, View};
-use hence_lattice::{Change, Count, Key, Kind, Op, Origin, Selector, Value};
+use hence_causal::{Stamp, View};
+use hence_lattice::{Change, Count, Kind, Op, Origin, Selector, Value};
 use hence_simnet::Fate;
-use hence_wire::loss::Loss;
-use hence_wire::map::{Epoch, Role};
-use hence_wire::message::control::Control;
+use hence_wire::map::Role;
 use hence_wire::message::publish::Publish;
 use hence_wire::message::read::Read;
-use hence_wire::message::replicate::{Part, Stretch};
 use hence_wire::message::watch::Watch;
 use hence_wire::shards::Shard;
 use hence_wire::{Machine, Message, Peer, Settings};
@@ -60,7 +57,7 @@ fn likes_after(relay_stands_in: bool) -> Option<Value> {
     let stranger = cluster.world.add_probe("another cache");
     if relay_stands_in {
         let (span, after) = (Shard { index: 1, count: 2 }.span(), Some(cluster.reader.frontier()));
-        cluster.world.send(stranger, Peer::At(relay), Watch::Subscribe { span, after, losses: 0 });
+        cluster.world.send(stranger, Peer::At(relay), Watch::Subscribe { span, after });
     }
     let is_late = move |it: &hence_simnet::Envelope| {
         let Message::Publish(Publish::Records { after, through, .. }) = it.message else { return false };
@@ -136,106 +133,6 @@ fn a_slow_fetch_gets_every_change_while_another_shard_lags() {
     cluster.world.run_for(Duration::from_secs(1));
     cluster.world.received(cluster.executor);
     assert_eq!(cluster.read(&[(&likes, Selector::Whole)]), Ok(vec![Some(Value::Counter(Count(2)))]));
-}
-
-/// Caches a register, and then has the map say that its record lay in a hole. The map does not reach the `deaf` roles.
-fn give_up_a_cached_write(deaf: &[Role]) -> (Cluster, Key) {
-    recover_after_a_cached_write(deaf, |epoch, written| {
-        let stretch = Stretch { after: written - Duration::from_millis(1), through: written };
-        epoch.losses.push(Loss { part: Some(Part::Records), stretch, date: written });
-    })
-}
-
-/// The same for any `recovery`, which is given the time of the record.
-fn recover_after_a_cached_write(deaf: &[Role], recovery: impl Fn(&mut Epoch, Time)) -> (Cluster, Key) {
-    let mut cluster = Cluster::found(1, &[("posts", Kind::Register)]);
-    let post = key("posts", Kind::Register, "id");
-    let written = cluster.write(vec![(post.clone(), Op::Assign(Some("1".into())))]);
-    // The stores fold it meanwhile, so that the loss changes nothing in what they say.
-    cluster.world.run_for(cluster.map.settings.history);
-    cluster.read(&[(&post, Selector::Whole)]).unwrap();
-    assert!(is_cached(&mut cluster, &post));
-
-    let deaf = Vec::from_iter(deaf.iter().flat_map(|&role| cluster.map.with_role(role)).map(|it| it.1));
-    cluster.world.set_filter(move |it| match it.message {
-        Message::Control(Control::Map(_)) if deaf.contains(&it.to) => Fate::Hold,
-        _ => Fate::Deliver,
-    });
-    let mut map = cluster.registry.map();
-    recovery(&mut map.ledgers[0], written);
-    map.version += 1;
-    let swap = hence_registry::Request::Swap {
-        expected: map.version - 1,
-        map: Arc::new(map),
-        new_code: None,
-        deadline: None,
-    };
-    let mut client = cluster.registry.client();
-    client.submit(swap, hence_wire::Moment(0));
-    assert!(matches!(client.next(client.due()), Some(hence_registry::Response::Swap(_, Ok(true)))));
-    (cluster, post)
-}
-
-fn is_cached(cluster: &mut Cluster, key: &Key) -> bool {
-    cluster.world.run_for(Duration::from_millis(50));
-    cluster.reader.peek((key.tag(), key.family, &key.id), cluster.reader.frontier()).is_some()
-}
-
-/// Relays start again too, but can replay from the cache's frontier, which is past the hole.
-#[test]
-fn rule_177_a_cache_keeps_nothing_once_a_hole_in_a_log_is_given_up() {
-    expect_to_keep_nothing(give_up_a_cached_write(&[]));
-}
-
-/// The branch that goes on has lost nothing, so its epoch records no loss.
-#[test]
-fn rule_261_a_cache_keeps_nothing_once_an_operator_has_ended_a_fork() {
-    expect_to_keep_nothing(recover_after_a_cached_write(&[], |epoch, written| {
-        epoch.forced.push((epoch.number - 1, written));
-    }));
-}
-
-#[track_caller]
-fn expect_to_keep_nothing((mut cluster, post): (Cluster, Key)) {
-    let before =
-        (0..40).find_map(|_| Some(cluster.reader.frontier()).filter(|_| !is_cached(&mut cluster, &post)));
-    let before = before.expect("it has a write that the stores may have lost");
-    // It is fed again once a relay has the map too.
-    cluster.world.run_for(Duration::from_millis(500));
-    assert!(cluster.read(&[(&post, Selector::Whole)]).is_ok() && is_cached(&mut cluster, &post));
-    let (name, now) = ((post.tag(), post.family, post.id.as_str()), cluster.reader.frontier());
-    assert!(cluster.reader.find_unchanged(name, before, now).is_none(), "a memo of that write would be used");
-}
-
-/// The cache would carry the write past a barrier, or the relay push it into the emptied cache.
-#[test]
-fn rule_178_a_cache_is_not_fed_while_it_or_its_relay_has_yet_to_hear_of_a_loss() {
-    for deaf in [Role::Cache, Role::Relay] {
-        let (mut cluster, post) = give_up_a_cached_write(&[deaf]);
-        cluster.world.run_for(Duration::from_secs(2));
-        let later = cluster.write(vec![(key("posts", Kind::Register, "other"), Op::Assign(None))]);
-        cluster.world.run_for(Duration::from_secs(1));
-        assert!(cluster.reader.frontier() < later, "{deaf:?}");
-
-        cluster.world.set_filter(|_| Fate::Deliver);
-        cluster.world.run_for(Duration::from_secs(1));
-        assert!(cluster.reader.frontier() >= later && !is_cached(&mut cluster, &post), "{deaf:?}");
-    }
-}
-
-/// Their maps agree, so only the leader can tell.
-#[test]
-fn rule_211_a_cache_and_a_relay_that_both_miss_a_loss_are_not_fed() {
-    let (mut cluster, post) = give_up_a_cached_write(&[Role::Cache, Role::Relay]);
-    cluster.world.run_for(Duration::from_secs(2));
-    let later = cluster.write(vec![(key("posts", Kind::Register, "other"), Op::Assign(None))]);
-    cluster.world.run_for(Duration::from_secs(1));
-    let is_carried = cluster.reader.frontier() >= later && is_cached(&mut cluster, &post);
-    assert!(!is_carried, "the write is carried past the loss");
-
-    cluster.world.set_filter(|_| Fate::Deliver);
-    cluster.world.run_for(Duration::from_secs(1));
-    assert!(cluster.reader.frontier() >= later && !is_cached(&mut cluster, &post));
 }
 
 /// With the registry down, the last time that the leader closes reaches the relays, but no node of the `unreached` roles.
