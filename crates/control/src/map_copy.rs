@@ -26,7 +26,7 @@ pub fn keepers(map: &Map) -> impl Iterator<Item = (NodeId, Role)> {
     map.nodes.iter().filter_map(|(&id, node)| Some((id, keeper_of(node)?)))
 }
 
-/// A map without its ledgers and ranges. Their nodes remember those themselves, and a failover must not wait for a disk.
+/// A map without its ledgers and ranges. Those change in bursts, and no command waits for them to be saved.
 fn essentials(map: &Map) -> Map {
     let ballot = Ballot { era: map.ballot.era, ..Ballot::default() };
     Map { version: 0, ballot, ledgers: Vec::new(), ranges: Vec::new(), ..map.clone() }
@@ -124,8 +124,13 @@ impl MapCopy {
         has_it
     }
 
-    /// Whether it has written, or failed to write, all of the latest map but for its ledgers and ranges.
+    /// Whether it has written, or failed to write, the latest map.
     pub(crate) fn has_tried(&self) -> bool {
+        self.tried >= self.rank()
+    }
+
+    /// The same of all but its ledgers and ranges.
+    pub(crate) fn has_tried_essentials(&self) -> bool {
         self.tried >= self.essentials_since
     }
 
@@ -181,10 +186,10 @@ impl MapCopy {
         let is_needed = !self.is_writing && (self.written < self.rank() || has_code);
         let Some(map) = self.latest.clone().filter(|_| is_needed) else { return self.disk.due() };
         let due = match self.trouble {
-            _ if !self.has_tried() => now,
-            Some(_) => self.last_write + SAVE_AGAIN,
-            None if has_code => now,
-            None => self.last_write + rest,
+            _ if !self.has_tried_essentials() => now,
+            _ if !self.has_tried() && !has_code => self.last_write + rest,
+            Some(_) if self.has_tried() => self.last_write + SAVE_AGAIN,
+            _ => now,
         };
         if now < due {
             return due.min(self.disk.due());

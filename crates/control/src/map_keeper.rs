@@ -49,7 +49,7 @@ impl<M> MapKeeper<M> {
 
     fn tell_if_done(&mut self, io: &mut dyn Io) {
         let Some(map) = self.copy.latest().filter(|map| map.rank() > self.done) else { return };
-        if !(self.copy.is_saved() || (self.copy.has_tried() && self.copy.trouble().is_some())) {
+        if !(self.copy.is_saved() || (self.copy.has_tried_essentials() && self.copy.trouble().is_some())) {
             self.is_awaited = true;
             return;
         }

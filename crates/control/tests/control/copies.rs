@@ -164,17 +164,17 @@ impl Registry for Hung {
 }
 
 #[test]
-fn rule_515_no_node_hears_of_a_deploy_until_most_controllers_have_synced_it() {
+fn rule_515_no_node_hears_of_a_failover_or_a_deploy_until_most_controllers_have_synced_it() {
     let mut machines = Machines::start(6, 3, 1);
-    let before = machines.registry.map();
     for index in [0, 1] {
         machines.stop([index]);
         machines.boot_with(index, |disk| MapCopy::open(Box::new(disk.clone()), |_| Box::new(Hung)));
         machines.world.run_for(ms(3000));
     }
-    assert!(matches!(machines.write(2, 1), Some(Verdict::Saved(_))), "a failover has waited for a disk");
+    let before = Map::clone(&machines.map(2).unwrap());
+    assert_ne!(machines.registry.map().ledgers, before.ledgers, "the second restart has caused no failover");
     assert!(machines.deploy(2, "second").is_err());
-    assert!(machines.all.iter().all(|it| it.storage_copy.map().apps == before.apps));
+    assert!(machines.all.iter().all(|it| it.storage_copy.map() == before));
 }
 
 #[test]
