@@ -32,6 +32,7 @@ Begin with the first two.
 | [ledger-commits](ledger-commits.md) | What a commit costs, and how seldom to make one |
 | [publishing-in-passes](publishing-in-passes.md) | Floors that outran the stores, and what a follower costs |
 | [three-of-three](three-of-three.md) | Why not three of four |
+| [voting-on-the-map](voting-on-the-map.md) | Controllers that do not trust the registry, so that restoring it undoes nothing |
 | [a-restored-map](a-restored-map.md) | Finding every range again after etcd goes back to a snapshot |
 | [placing-ranges](placing-ranges.md) | One measure for disks, load and spares; copysets against scatter |
 | [full-disks](full-disks.md) | Why losing one store filled the rest, and what a cluster does with no room |
