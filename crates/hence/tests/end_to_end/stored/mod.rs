@@ -127,8 +127,18 @@ fn a_cluster_whose_ledger_282b1eab_recovered_within_a_receipts_life_opens_whole(
 
 #[test]
 fn a_cluster_whose_salvage_282b1eab_has_not_finished_is_refused_with_its_data_unchanged() {
-    let ((cluster, _), (copy, _)) = (unpack("282b1eab-salvaging"), unpack("282b1eab-salvaging"));
+    assert_is_refused_unchanged("282b1eab-salvaging", "has not finished a recovery");
+}
+
+#[test]
+fn so_is_one_whose_stores_have_not_passed_what_its_ledger_gave_up() {
+    assert_is_refused_unchanged("282b1eab-recovering", "has not finished the `hence ledger recover`");
+}
+
+#[track_caller]
+fn assert_is_refused_unchanged(name: &str, reason: &str) {
+    let ((cluster, _), (copy, _)) = (unpack(name), unpack(name));
     let refusal = cluster.refuses(&format!("up --detach --port {}", cluster.ports.first));
-    assert!(refusal.contains("has not finished a recovery"), "{refusal}");
+    assert!(refusal.contains(reason), "{refusal}");
     succeeds(Command::new("diff").arg("-r").args([cluster.dir(), copy.dir()]));
 }

@@ -116,6 +116,12 @@ impl Recording {
 
     /// Deletes all three copies of the ledger, and has it go on without them.
     fn lose_ledger(&mut self) {
+        self.delete_ledger();
+        self.cluster.run("ledger recover");
+        self.cluster.wait_until_whole();
+    }
+
+    fn delete_ledger(&mut self) {
         let nodes = self.cluster.nodes("ledger");
         nodes.iter().for_each(|node| node.kill());
         eventually("they are down", || self.cluster.nodes("ledger").is_empty().then_some(()));
@@ -124,8 +130,6 @@ impl Recording {
             self.cluster.run(&format!("node start {}", node.id));
         }
         eventually("it asks", || self.cluster.run("status").contains("hence ledger recover").then_some(()));
-        self.cluster.run("ledger recover");
-        self.cluster.wait_until_whole();
     }
 
     fn pack(mut self, name: &str) {
@@ -244,4 +248,23 @@ fn salvaging() {
     stores.iter().for_each(|store| store.kill());
     command.kill().and_then(|()| command.wait()).unwrap();
     recording.archive("salvaging");
+}
+
+/// The ledger has recorded its loss, and the stores are killed before they have gone past that.
+#[test]
+#[ignore = "it writes an archive"]
+fn recovering() {
+    let mut recording = Recording::start("");
+    recording.write_round(0);
+    recording.wait_until_folded("large of round 0");
+    recording.delete_ledger();
+    let stores = recording.cluster.nodes("store");
+    let epoch = stores[0].dir.as_ref().unwrap().join("ledger/0.epoch");
+    let mut command = recording.cluster.command("ledger recover").spawn().unwrap();
+    while memchr::memmem::find(&fs::read(&epoch).unwrap(), br#""losses":[{"#).is_none() {
+        assert!(command.try_wait().unwrap().is_none(), "the recovery has failed");
+    }
+    stores.iter().for_each(|store| store.kill());
+    command.kill().and_then(|()| command.wait()).unwrap();
+    recording.archive("recovering");
 }
