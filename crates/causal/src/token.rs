@@ -1,4 +1,4 @@
-//! A [`View`] as the text that clients hold: a version, the snapshot, the references and a MAC.
+//! A [`View`] as the text that clients hold: a version, the cluster's latest [start](Starts), the snapshot, the references and a MAC.
 //!
 //! A view with too many references has its oldest traded for a higher snapshot. That holds records which the client has
 //! not seen, so such a token has another version, and begins with the snapshot that it was traded from (rule 68).
@@ -6,19 +6,28 @@
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 
-use crate::{MAX_REFERENCES, Stamp, Time, View};
+use crate::{MAX_REFERENCES, Stamp, StartId, Starts, Time, View};
 
 /// Plain, from a build whose stores did not mark the stamps that stand in for several inserts. A reference to one would
 /// pass for having seen them all, so all its references are traded as it is read (rule 161).
 const UNMARKED: u8 = 1;
 const TRADED: u8 = 2;
 const PLAIN: u8 = 3;
+/// Is added to the version of a token that names a start.
+const WITH_START: u8 = 4;
 const MAC_BYTES: usize = 12;
-const MAX_BYTES: usize = 1 + 8 * (2 + MAX_REFERENCES) + MAC_BYTES;
+const MAX_BYTES: usize = 1 + 8 * (3 + MAX_REFERENCES) + MAC_BYTES;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the session token was not issued by this cluster")]
-pub struct BadToken;
+pub enum BadToken {
+    #[error("the session token was not issued by this cluster")]
+    Foreign,
+    /// It is from a lost history, unless the signer has yet to hear of this start.
+    #[error("the session token is from a start that the cluster does not know of")]
+    UnknownStart(StartId),
+    #[error("the session token has seen what the cluster has lost")]
+    Lost,
+}
 
 /// What some tokens say between them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -35,14 +44,21 @@ pub struct Session {
 #[derive(Clone)]
 pub struct Signer {
     key: [u8; 32],
+    starts: Option<Starts>,
 }
 
 impl Signer {
+    /// One that takes the tokens of any history.
     pub fn new(cluster_secret: &[u8; 32]) -> Signer {
-        Signer { key: blake3::derive_key("hence session token", cluster_secret) }
+        Signer { key: blake3::derive_key("hence session token", cluster_secret), starts: None }
     }
 
-    /// Appends the token for `view`: 28 characters, and 11 for each reference.
+    /// Has it sign for the latest of these starts, and take only their history's tokens.
+    pub fn within(self, starts: Starts) -> Signer {
+        Signer { starts: Some(starts), ..self }
+    }
+
+    /// Appends the token for `view`: 39 characters, and 11 for each reference.
     pub fn sign(&self, view: &View, token: &mut String) {
         let mut view = view.clone();
         let seen_through = view.snapshot();
@@ -59,10 +75,13 @@ impl Signer {
 
     fn write(&self, view: &View, seen_through: Time, token: &mut String) {
         let mut bytes = smallvec::SmallVec::<[u8; 256]>::new();
-        if seen_through == view.snapshot() {
-            bytes.push(PLAIN);
-        } else {
-            bytes.push(TRADED);
+        let is_traded = seen_through != view.snapshot();
+        bytes.push(if is_traded { TRADED } else { PLAIN });
+        if let Some(start @ 1..) = self.starts.as_ref().map(Starts::latest) {
+            bytes[0] |= WITH_START;
+            bytes.extend_from_slice(&start.to_be_bytes());
+        }
+        if is_traded {
             bytes.extend_from_slice(&seen_through.0.to_be_bytes());
         }
         bytes.extend_from_slice(&view.snapshot().0.to_be_bytes());
@@ -92,17 +111,19 @@ impl Signer {
 
     fn read_one(&self, token: &[u8]) -> Result<Session, BadToken> {
         let mut buffer = [0; MAX_BYTES + 2];
-        let length = BASE64.decode_slice(token, &mut buffer).map_err(|_| BadToken)?;
-        let (signed, mac) = buffer[..length].split_last_chunk::<MAC_BYTES>().ok_or(BadToken)?;
+        let length = BASE64.decode_slice(token, &mut buffer).map_err(|_| BadToken::Foreign)?;
+        let (signed, mac) = buffer[..length].split_last_chunk::<MAC_BYTES>().ok_or(BadToken::Foreign)?;
         let expected = blake3::keyed_hash(&self.key, signed);
         let difference = mac.iter().zip(expected.as_bytes()).fold(0, |bits, (a, b)| bits | (a ^ b));
-        let (0, [version @ (UNMARKED | TRADED | PLAIN), numbers @ ..]) = (difference, signed) else {
-            return Err(BadToken);
+        let (0, [version @ 1..=7, numbers @ ..]) = (difference, signed) else {
+            return Err(BadToken::Foreign);
         };
 
         let mut numbers = numbers.as_chunks().0.iter().map(|&bytes| u64::from_be_bytes(bytes));
-        let first = Time(numbers.next().ok_or(BadToken)?);
-        let snapshot = if *version == TRADED { Time(numbers.next().ok_or(BadToken)?) } else { first };
+        let mut next = || numbers.next().ok_or(BadToken::Foreign);
+        let start = if version & WITH_START == 0 { 0 } else { next()? };
+        let first = Time(next()?);
+        let snapshot = if version & !WITH_START == TRADED { Time(next()?) } else { first };
         let mut seen = View::at(first);
         numbers.for_each(|stamp| seen.include(Stamp(stamp)));
         let mut view = seen.clone();
@@ -111,7 +132,12 @@ impl Signer {
             view.keep_references(0);
             seen = View::at(first);
         }
-        Ok(Session { maybe_seen: view.snapshot(), view, seen })
+        match &self.starts {
+            Some(starts) if !starts.has_view(start, &view) => {
+                Err(if starts.knows(start) { BadToken::Lost } else { BadToken::UnknownStart(start) })
+            }
+            _ => Ok(Session { maybe_seen: view.snapshot(), view, seen }),
+        }
     }
 }
 
@@ -124,7 +150,9 @@ mod tests {
 
     fn signed(secret: u8, view: &View) -> String {
         let mut token = String::new();
-        Signer::new(&[secret; 32]).sign(view, &mut token);
+        let mut starts = Starts::default();
+        starts.push(view.snapshot().0 % 2);
+        Signer::new(&[secret; 32]).within(starts).sign(view, &mut token);
         token
     }
 
@@ -154,11 +182,11 @@ mod tests {
         #[test]
         fn forgeries_are_refused(view in views(1000), place: prop::sample::Index) {
             let signer = Signer::new(&[1; 32]);
-            prop_assert_eq!(signer.read(signed(2, &view).as_bytes()), Err(BadToken));
+            prop_assert_eq!(signer.read(signed(2, &view).as_bytes()), Err(BadToken::Foreign));
             let mut token = signed(1, &view).into_bytes();
             let byte = place.get_mut(&mut token);
             *byte = if *byte == b'A' { b'B' } else { b'A' };
-            prop_assert_eq!(signer.read(&token), Err(BadToken));
+            prop_assert_eq!(signer.read(&token), Err(BadToken::Foreign));
         }
     }
 }

@@ -29,6 +29,7 @@ use crate::liveness::Liveness;
 use crate::map_copy::MapCopy;
 use crate::news::News;
 use crate::placement;
+use crate::starts::History;
 
 /// Work that grows with the cluster is done this often, not in every turn.
 const CHORES: Duration = Duration::from_millis(100);
@@ -43,6 +44,7 @@ pub struct ControllerState {
     pub news: News,
     /// Rule 72. A ledger has forked, so reads may lack acknowledged writes, and any store may have their last copy.
     pub has_forked: bool,
+    pub history: History,
     pub liveness: Liveness,
     pub pulse: Pulse,
     pulse_taken: Moment,
@@ -78,6 +80,7 @@ impl ControllerState {
             council_since: map.version,
             news: News::of(&map),
             has_forked: false,
+            history: History::default(),
             liveness: Liveness::new(&map, io.now()),
             pulse: Pulse::default(),
             pulse_taken: io.now(),
@@ -263,7 +266,9 @@ impl ControllerState {
         self.pulse.wall = if is_cut_off { Time::ZERO } else { self.liveness.wall(map, now) };
         self.pulse.date_bounds = self.liveness.date_bounds(map, now);
         self.pulse_taken = now;
-        self.has_forked = self.liveness.hears_of_a_fork(now) && hence_causal::rules::holds(72);
+        self.history.forget_silent_witnesses(now);
+        self.has_forked = (self.liveness.hears_of_a_fork(now) || self.history.has_witnesses())
+            && hence_causal::rules::holds(72);
         let stores = self.liveness.stores(map, now);
         self.pulse.trim = placement::trim(map, &stores);
         self.pulse.backed_up = self.backups.head(map);
@@ -406,6 +411,7 @@ impl ControllerState {
 
     pub fn report(&self, now: Moment) -> Report {
         let mut report = Report { closed: self.pulse.closed, ..Report::default() };
+        report.waiting_for.extend(self.history.waiting_for(&self.map));
         if self.leases.term().is_some() && !self.leases.is_granting() {
             let ledger = self.follower.slowest().unwrap_or_default();
             report.waiting_for.push(format!("ledger {ledger} to move, before it can grant leases"));

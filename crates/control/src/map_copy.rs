@@ -80,7 +80,7 @@ impl MapCopy {
         MapCopy::open(Box::new(disk.clone()), |_| disk.client())
     }
 
-    pub(crate) fn latest(&self) -> Option<&Arc<Map>> {
+    pub fn latest(&self) -> Option<&Arc<Map>> {
         self.latest.as_ref()
     }
 

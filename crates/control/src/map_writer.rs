@@ -30,6 +30,7 @@ const PROPOSAL_LIFE: Duration = Duration::from_secs(1);
 
 struct Proposal {
     epoch: Epoch,
+    is_cold: bool,
     due: Moment,
     expires: Moment,
 }
@@ -103,26 +104,32 @@ impl MapWriter {
     }
 
     /// `rank` is how many live controllers come before this one.
-    pub fn propose(&mut self, ledger: LedgerId, epoch: Epoch, rank: usize, now: Moment) {
+    pub fn propose(&mut self, ledger: LedgerId, epoch: Epoch, is_cold: bool, rank: usize, now: Moment) {
         let held = self.proposals.get(&ledger);
         if held.is_some_and(|held| held.epoch.number > epoch.number) {
             return;
         }
         let rival = held.filter(|held| held.epoch.number == epoch.number);
         let due = rival.map_or(now + TURN * rank as u32, |rival| rival.due);
-        self.proposals.insert(ledger, Proposal { epoch, due, expires: now + PROPOSAL_LIFE });
+        self.proposals.insert(ledger, Proposal { epoch, is_cold, due, expires: now + PROPOSAL_LIFE });
     }
 
     /// The map with every proposed epoch whose turn has come, if there is any.
-    pub fn draft(&mut self, map: &Map, now: Moment) -> Option<Map> {
+    pub fn draft(&mut self, map: &Map, may_note_ends: bool, now: Moment) -> Option<Map> {
         let current =
             |ledger: LedgerId| map.ledgers.get(usize::from(ledger)).map_or(u64::MAX, |epoch| epoch.number);
         self.proposals.retain(|&ledger, held| now < held.expires && held.epoch.number > current(ledger));
         let mut draft = None;
-        for (&ledger, Proposal { epoch, due, .. }) in &self.proposals {
+        for (&ledger, Proposal { epoch, is_cold, due, .. }) in &self.proposals {
             let known = epoch.members.iter().all(|member| map.address(member.node, Role::Ledger).is_some());
-            if now >= *due && known {
-                draft.get_or_insert_with(|| map.clone()).ledgers[usize::from(ledger)] = epoch.clone();
+            let notes_end = *is_cold && map.starts.lacks_end(ledger);
+            // No token is signed before every ledger has been founded.
+            if now >= *due && known && (may_note_ends || !notes_end || epoch.number == 1) {
+                let draft = draft.get_or_insert_with(|| map.clone());
+                draft.ledgers[usize::from(ledger)] = epoch.clone();
+                if notes_end {
+                    crate::starts::note_end(draft, ledger, epoch);
+                }
             }
         }
         draft
@@ -158,6 +165,9 @@ impl MapWriter {
                 newest = base.version,
                 "putting the newest map back in the registry"
             );
+        }
+        if ballot.era > base.ballot.era {
+            map.starts.push(ballot.era << 32 | u64::from(ballot.nonce));
         }
         map.ballot = ballot;
         map.version = map.version.max(expected) + 1;

@@ -9,7 +9,7 @@ use hence_wire::map::Map;
 /// The latest versions that may have changed each thing.
 #[derive(Clone, Copy)]
 pub struct News {
-    /// Apps, settings or the council: what a gateway must have before an operator's command is done.
+    /// Apps, settings, starts or the council: what a gateway must have before an operator's command is done.
     pub of_serving: u64,
     /// Those, any node, or the records that ledgers have lost.
     pub of_nodes: u64,
@@ -27,7 +27,9 @@ impl News {
         let skipped = new.version != old.version + 1 || new.ballot.era != old.ballot.era;
         if skipped || (old.apps != new.apps && Keeps::of(old) != Keeps::of(new)) {
             News::of(new)
-        } else if (&old.apps, &old.settings, old.council()) != (&new.apps, &new.settings, new.council()) {
+        } else if (&old.apps, &old.settings, &old.starts, old.council())
+            != (&new.apps, &new.settings, &new.starts, new.council())
+        {
             News { of_keeps: self.of_keeps, ..News::of(new) }
         } else if old.nodes != new.nodes {
             News { of_nodes: new.version, ..self }

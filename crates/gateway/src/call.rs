@@ -99,7 +99,7 @@ impl Directory {
         let keys =
             map.apps.iter().flat_map(|(name, app)| app.keys.iter().map(|key| (key.hash, name.clone())));
         let keys = Arc::new(Keys { map_version: map.version, apps: keys.collect() });
-        Directory { signer: Signer::new(&map.secret), keys, map }
+        Directory { signer: Signer::new(&map.secret).within(map.starts.clone()), keys, map }
     }
 
     /// The app that a call is for, and its name, if the call has a key of that app.
@@ -129,8 +129,7 @@ impl Directory {
         let arguments = check_arguments(call.arguments)?;
         // Rule 68: a join may hold records that none of the tokens does, which the client has not seen.
         let session = call.session.unwrap_or("").as_bytes();
-        let Session { view: token, seen, maybe_seen } =
-            self.signer.read(session).map_err(|_| Problem::BadToken)?;
+        let Session { view: token, seen, maybe_seen } = self.signer.read(session)?;
         let request = Request {
             id: 0,
             app: name.clone(),

@@ -105,7 +105,8 @@ impl Leases {
         // Rule 86: operators' commands do not wait for a gateway that is cut off, so it may have missed some.
         let has_its_map = (era, map_version) <= (self.era, self.map_version);
         granted.enter(term);
-        if now < granted.until || has_its_map {
+        // Rule 501. Each era has a start, without which no token may be judged or signed.
+        if (now < granted.until && era <= self.era) || has_its_map {
             granted.until = granted.until.max(start + self.length);
         }
         granted.cleared = granted.cleared.max(cleared);
@@ -152,6 +153,15 @@ impl Leases {
     pub fn floor(&self, now: Moment) -> Option<Time> {
         (now < self.until || !hence_causal::rules::holds(hence_causal::rules::CAUSALITY))
             .then_some(self.floor)
+    }
+
+    /// Whether a majority has granted leases that were asked for after a moment.
+    pub fn were_asked_for_after(&self, moment: Moment) -> bool {
+        self.until > moment + self.length
+    }
+
+    pub fn has_just_lapsed(&self, within: Duration, now: Moment) -> bool {
+        self.floor(now).is_none() && now < self.until + within
     }
 
     /// No gateway will start a request below this.

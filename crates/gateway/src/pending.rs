@@ -1,6 +1,6 @@
 //! One request that no executor has answered yet, and where its next attempt goes.
 
-use hence_causal::Time;
+use hence_causal::{StartId, Time};
 use hence_lattice::Text;
 use hence_wire::message::invoke::{IdempotencyKey, Invoke, Request};
 use hence_wire::{Address, Io, Moment, Peer};
@@ -20,6 +20,8 @@ const JOB_BYTES: usize = 2 << 10;
 /// A request that has started, which is to say that its token has been raised under a lease.
 pub struct Job {
     pub request: Request,
+    /// The cluster's latest start when its token was checked.
+    pub start: StartId,
     pub affinity: Option<Text>,
     pub parent: Option<Parent>,
     pub arrived: Moment,

@@ -1,6 +1,6 @@
 use std::borrow::Cow;
 
-use hence_causal::Time;
+use hence_causal::{BadToken, StartId, Time};
 use hence_wire::flow::{Overloaded, Resource};
 
 /// Every way in which a call can end without its function's outcome.
@@ -9,6 +9,9 @@ pub enum Problem {
     BadRequest(&'static str),
     BadJson(String),
     BadToken,
+    LostHistory,
+    /// The same, unless it is this gateway that has yet to hear of the token's start.
+    UnknownStart(StartId),
     TokenTooOld,
     /// With the cluster's date, by which the client can date its next keys. It is zero if unknown.
     KeyFromFuture(Time),
@@ -44,6 +47,16 @@ fn shortage(resource: Resource) -> &'static str {
         Resource::Memory => "there is no room to hold more of the app's calls",
         Resource::Reads => "the function's calls miss more keys than can be read",
         Resource::Commits => "there are more writes than a ledger can save",
+    }
+}
+
+impl From<BadToken> for Problem {
+    fn from(why: BadToken) -> Problem {
+        match why {
+            BadToken::Foreign => Problem::BadToken,
+            BadToken::UnknownStart(start) => Problem::UnknownStart(start),
+            BadToken::Lost => Problem::LostHistory,
+        }
     }
 }
 
@@ -87,6 +100,7 @@ impl Problem {
             BadRequest(why) => (400, "bad_request", why),
             BadJson(why) => (400, "bad_json", why),
             BadToken => (400, "bad_token", "Hence-Session holds a token that this cluster did not issue"),
+            LostHistory | UnknownStart(_) => (400, "lost_history", "the cluster has gone back in time, and lacks what this session has seen"),
             TokenTooOld => (400, "token_too_old", "the token cannot tell what a write with onlySeen should overrule: read again, and send the new token"),
             KeyFromFuture(_) => (400, "key_from_future", "the idempotency key's time is far ahead: check the client's clock"),
             Unauthorized => (401, "unauthorized", "send `Authorization: Bearer KEY`, with a key from `hence key APP`"),

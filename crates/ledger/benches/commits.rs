@@ -388,6 +388,7 @@ fn main() -> io::Result<()> {
         apps,
         backup: None,
         import: None,
+        starts: Default::default(),
         recent_edits: Default::default(),
     };
     let shared = Arc::new(Mutex::new(Shared {

@@ -198,6 +198,7 @@ mod tests {
             apps: BTreeMap::new(),
             backup: None,
             import: None,
+            starts: Default::default(),
             recent_edits: Default::default(),
         }
     }

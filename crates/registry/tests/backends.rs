@@ -32,6 +32,7 @@ fn first_map() -> Map {
         apps,
         backup: None,
         import: None,
+        starts: Default::default(),
         recent_edits: Default::default(),
     }
 }

@@ -5,5 +5,5 @@ pub const WAYS_ON: &str = "go on in a new cluster, with `hence restore` from a b
                            --offline` from the folders that are left";
 
 /// Follows the name of a node that is on another branch than the map.
-pub const END_A_FORK: &str = "To go on without them, stop every node, move away the folders of those that know of \
+pub const END_A_FORK: &str = "To go on without them, stop every node, move away the folders of the storage nodes that know of \
                               them, and start all again. Or use `hence restore`";

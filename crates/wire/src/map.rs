@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use hence_causal::{LedgerId, Time};
+use hence_causal::{LedgerId, Starts, Time};
 use hence_lattice::{Kind, Place, Span, Text};
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +74,9 @@ pub struct Map {
     pub backup: Option<crate::backup::Target>,
     #[serde(default)]
     pub import: Option<Import>,
+    /// One for each era.
+    #[serde(default)]
+    pub starts: Starts,
     /// The last few edits that came with a [`Ticket`](crate::message::admin::Ticket).
     #[serde(default)]
     pub recent_edits: RecentEdits,

@@ -52,6 +52,7 @@ impl Model {
             apps: BTreeMap::new(),
             backup: None,
             import: None,
+            starts: Default::default(),
             recent_edits: Default::default(),
         };
         let (dead, copies, disks, speeds) = Default::default();

@@ -55,7 +55,8 @@ fn a_proposal_takes_effect_once_though_the_first_controller_has_just_frozen() {
     let mut epoch = before.ledgers[0].clone();
     epoch.number += 1;
     for index in 0..3 {
-        let proposal = Control::Propose(Amendment::NextEpoch { ledger: 0, epoch: epoch.clone() });
+        let proposal =
+            Control::Propose(Amendment::NextEpoch { ledger: 0, epoch: epoch.clone(), is_cold: false });
         cluster.world.send(cluster.client, Peer::At(cluster.controller(index)), proposal);
     }
     cluster.world.run_for(ms(60));

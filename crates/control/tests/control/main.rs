@@ -13,3 +13,4 @@ mod names;
 mod pulses;
 mod restores;
 mod stand_ins;
+mod starts;

@@ -9,3 +9,4 @@ mod local;
 mod rig;
 mod routing;
 mod stand_ins;
+mod starts;

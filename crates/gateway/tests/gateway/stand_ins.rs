@@ -56,6 +56,7 @@ pub fn map(controllers: &[Address]) -> Map {
         apps: ["app", "other"].map(|name| (name.into(), app(name))).into(),
         backup: None,
         import: None,
+        starts: Default::default(),
         recent_edits: Default::default(),
     }
 }

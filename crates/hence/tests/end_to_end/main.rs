@@ -26,6 +26,7 @@ mod hostile;
 mod identity;
 mod imports;
 mod ledger_disks;
+mod lost_history;
 mod lost_ids;
 mod lost_ledgers;
 mod machines;

@@ -39,7 +39,7 @@ impl Handover {
         if cx.now() >= self.next_proposal {
             self.next_proposal = cx.now() + PROPOSE_AGAIN;
             let epoch = recovery::successor(epoch, End::OPEN, self.members.clone(), closed, all_whole);
-            cx.uplink.propose(Amendment::NextEpoch { ledger: cx.ledger, epoch }, cx.io);
+            cx.uplink.propose(Amendment::NextEpoch { ledger: cx.ledger, epoch, is_cold: false }, cx.io);
         }
     }
 }

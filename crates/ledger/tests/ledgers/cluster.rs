@@ -86,7 +86,7 @@ impl Machine for Controller {
             }
             Message::Control(_) if *down => {}
             Message::Control(Control::Knock) => io.send(from, Control::RegistryAnswers.into()),
-            Message::Control(Control::Propose(Amendment::NextEpoch { ledger, epoch }))
+            Message::Control(Control::Propose(Amendment::NextEpoch { ledger, epoch, .. }))
                 if epoch.number > map.ledgers[usize::from(ledger)].number =>
             {
                 let zones: BTreeSet<_> = epoch.members.iter().map(|it| &map.nodes[&it.node].zone).collect();
@@ -143,6 +143,7 @@ impl Cluster {
             apps: BTreeMap::new(),
             backup: None,
             import: None,
+            starts: Default::default(),
             recent_edits: Default::default(),
         };
         let registry = Rc::new(RefCell::new(Registry {

@@ -37,6 +37,11 @@ pub enum Control {
     /// A controller's answer, which a proposer also sends unasked. The map may never be chosen.
     Draft(Arc<Map>),
 
+    /// A storage node's copy of the map is of a history that the controllers' map has not come from.
+    LostHistory {
+        node: NodeId,
+    },
+
     /// Asks for an amendment. There is no reply but the next map; ask again until one settles it.
     Propose(Amendment),
     /// Asks whether a change could be made just now. There is a reply only if the registry answers.
@@ -330,5 +335,10 @@ impl Demand {
 pub enum Amendment {
     /// Takes effect if the ledger's current epoch is an earlier one. That is the one just before,
     /// unless the registry has been restored from an old copy.
-    NextEpoch { ledger: LedgerId, epoch: Epoch },
+    NextEpoch {
+        ledger: LedgerId,
+        epoch: Epoch,
+        /// It goes on from disks alone, as every member that has answered has restarted.
+        is_cold: bool,
+    },
 }

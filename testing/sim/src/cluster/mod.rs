@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use hence_control::{MapCopy, MapKeeper};
+use hence_control::{HistoryCheck, MapCopy, MapKeeper};
 use hence_follow::Identity;
 use hence_simnet::{Fate, Host, Random, World};
 use hence_wire::flow::Overloaded;
@@ -219,7 +219,9 @@ impl Cluster {
                     let charge = move |flow| meter.spend(key_cost * u32::from(flow != exempt));
                     let store = hence_store::Store::simulated(identity, disks().store);
                     let copy = node.open_copy(&disks().map);
-                    world.start(host, address, MapKeeper::new(store.charging(charge), id, copy));
+                    let saved = copy.latest().cloned();
+                    let keeper = MapKeeper::new(store.charging(charge), id, copy);
+                    world.start(host, address, HistoryCheck::new(keeper, id, saved));
                 }
                 Role::Relay => world.start(host, address, hence_relay::Relay::new(identity, seed)),
                 Role::Cache => world.start(host, address, self.executors.cache_server(index, identity)),

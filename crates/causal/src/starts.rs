@@ -1,0 +1,156 @@
+//! A cluster's cold starts, by which an outsider can show that it has gone back in time.
+//!
+//! A cluster whose disks have all returned from images cannot tell that from a loss of power, and goes on from there. What it did
+//! after the images is then a **lost history**. Times alone do not show that, as the new history soon passes the old one's.
+//!
+//! So each cold start gets a random id, and notes where it finds each ledger to have ended. A token, and a node's copy of the map,
+//! names the latest start that its maker knew of. **If it is of this history, that start is listed, and it has seen nothing past
+//! the ends that later starts found.** Gateways and controllers keep the second half true, by way of leases.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LedgerId, Time, View};
+
+/// Whatever names a start from before these is taken for a lost history's.
+const MAX_STARTS: usize = 1024;
+/// Once later starts have this many ends between them, one keeps only its ceiling.
+const MAX_ENDS: usize = 512;
+
+/// Zero stands for the time before the first start was listed.
+pub type StartId = u64;
+
+/// The oldest comes first.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Starts(Vec<Start>);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Start {
+    id: StartId,
+    /// One for each ledger that has since gone on from its disks alone: the first time that it did.
+    ends: Vec<LedgerEnd>,
+    /// Once all ledgers have, the highest time that any had reserved.
+    ceiling: Option<Time>,
+}
+
+/// What a ledger's members found on their disks, when they had all restarted.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LedgerEnd {
+    pub ledger: LedgerId,
+    /// The number of the epoch that ended.
+    pub epoch: u64,
+    /// The time of the last record.
+    pub last: Time,
+    /// Nothing had been stamped or closed above this.
+    pub reserved: Time,
+}
+
+impl Starts {
+    pub fn latest(&self) -> StartId {
+        self.0.last().map_or(0, |start| start.id)
+    }
+
+    pub fn push(&mut self, id: StartId) {
+        self.0.push(Start { id, ends: Vec::new(), ceiling: None });
+        self.0.drain(..self.0.len().saturating_sub(MAX_STARTS));
+        let mut later_ends = 0;
+        for start in self.0.iter_mut().rev() {
+            if later_ends >= MAX_ENDS {
+                start.ends.clear();
+            }
+            later_ends += start.ends.len();
+        }
+    }
+
+    /// Whether the latest start has yet to learn where this ledger ended.
+    pub fn lacks_end(&self, ledger: LedgerId) -> bool {
+        self.0.last().is_some_and(|start| start.ends.iter().all(|end| end.ledger != ledger))
+    }
+
+    /// Gives the latest start the end of one of so many `ledgers`, if it lacks that.
+    pub fn note_end(&mut self, end: LedgerEnd, ledgers: usize) {
+        let is_lacked = self.lacks_end(end.ledger);
+        let Some(start) = self.0.last_mut().filter(|_| is_lacked) else { return };
+        start.ends.push(end);
+        // A view that trades a reference to one ledger has a snapshot that another may never have reached.
+        start.ceiling =
+            start.ends.iter().map(|end| end.reserved).max().filter(|_| start.ends.len() == ledgers);
+    }
+
+    pub fn knows(&self, id: StartId) -> bool {
+        self.after(id).is_some()
+    }
+
+    /// Whether this history has all of a view that was made while `id` was the latest start.
+    pub fn has_view(&self, id: StartId, view: &View) -> bool {
+        let is_past = |end: &LedgerEnd| {
+            view.references().iter().any(|it| it.ledger() == end.ledger && it.time() > end.last)
+        };
+        self.has(id, view.ceiling(), is_past)
+    }
+
+    /// Whether this history has what came about while `id` was the latest start, reached `time`, and `is_past` those ends.
+    pub fn has(&self, id: StartId, time: Time, is_past: impl Fn(&LedgerEnd) -> bool) -> bool {
+        let has_found =
+            |start: &Start| start.ceiling.is_none_or(|it| time <= it) && !start.ends.iter().any(&is_past);
+        self.after(id).is_some_and(|later| later.iter().all(has_found))
+    }
+
+    fn after(&self, id: StartId) -> Option<&[Start]> {
+        let next = self.0.iter().rposition(|start| start.id == id).map(|at| at + 1);
+        Some(&self.0[next.or((id == 0 && self.0.len() < MAX_STARTS).then_some(0))?..])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Stamp;
+
+    /// Start 2 has found that the ledgers' last records were at 10 and 20, and their reservations 15 and 25.
+    fn restarted(ledgers: usize) -> Starts {
+        let mut starts = Starts::default();
+        starts.push(1);
+        starts.push(2);
+        for (ledger, last) in [(0, 10), (1, 20), (0, 99)] {
+            starts.note_end(
+                LedgerEnd { ledger, epoch: 1, last: Time(last), reserved: Time(last + 5) },
+                ledgers,
+            );
+        }
+        starts
+    }
+
+    fn write(time: u64, ledger: LedgerId) -> View {
+        let mut view = View::at(Time(5));
+        view.include(Stamp::new(Time(time), ledger));
+        view
+    }
+
+    #[test]
+    fn a_view_is_lost_if_its_start_is_or_if_it_is_past_an_end() {
+        let starts = restarted(2);
+        for view in [write(10, 0), write(20, 1), View::at(Time(25))] {
+            assert_eq!([0, 1, 2, 7].map(|id| starts.has_view(id, &view)), [true, true, true, false]);
+        }
+        for view in [write(11, 0), write(21, 1), View::at(Time(26))] {
+            assert_eq!([0, 1, 2, 7].map(|id| starts.has_view(id, &view)), [false, false, true, false]);
+        }
+    }
+
+    #[test]
+    fn a_ledger_that_has_not_stopped_bounds_nothing() {
+        let starts = restarted(3);
+        assert!(starts.has_view(1, &write(500, 2)) && starts.has_view(1, &View::at(Time(500))));
+        assert!(!starts.has_view(1, &write(11, 0)));
+    }
+
+    #[test]
+    fn no_number_of_starts_makes_a_lost_view_good() {
+        let mut starts = restarted(2);
+        for id in 3..2 * MAX_STARTS as u64 {
+            starts.push(id);
+            assert!(!starts.has_view(1, &View::at(Time(26))) && !starts.has_view(0, &View::at(Time(26))));
+            assert_eq!(starts.has_view(1, &View::at(Time(25))), id <= MAX_STARTS as u64);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! Tokens that name the cluster's starts, and gateways that have missed one.
+
+use std::time::Duration;
+
+use hence_causal::{Signer, StartId, Starts, View};
+use hence_gateway::Call;
+
+use crate::rig::{MILLISECOND, Rig, call};
+
+fn token_of(start: StartId) -> String {
+    let (mut starts, mut token) = (Starts::default(), String::new());
+    starts.push(start);
+    Signer::new(&[7; 32]).within(starts).sign(&View::default(), &mut token);
+    token
+}
+
+#[test]
+fn a_token_of_a_start_that_the_cluster_never_had_is_refused() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    let lost = rig.send(Call { session: Some(&token_of(5)), ..call("echo", None) });
+    rig.run(300);
+    assert_eq!((rig.calls[lost].status, rig.seen(0).len()), (Some(400), 0));
+    assert_eq!(rig.last_problem.unwrap().describe().1, "lost_history");
+}
+
+#[test]
+fn rule_501_a_gateway_that_has_missed_a_start_does_not_take_its_tokens_for_lost() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    rig.set(&[0, 1, 2], |controller| {
+        controller.withholds_map = true;
+        controller.map.version += 1;
+        controller.map.ballot.era += 1;
+        controller.map.starts.push(5);
+    });
+    let newer = rig.send(Call { session: Some(&token_of(5)), ..call("echo", None) });
+    rig.run(500);
+    assert_eq!(rig.calls[newer].status, None);
+    rig.set(&[0, 1, 2], |controller| controller.withholds_map = false);
+    rig.run(900);
+    assert_eq!(rig.calls[newer].status, Some(200));
+}
+
+#[test]
+fn rule_500_a_token_is_signed_only_under_a_lease() {
+    for (cut_millis, status) in [(1500, 200), (4000, 503)] {
+        let mut rig = Rig::new(1, 1200 * MILLISECOND);
+        let slow = rig.send(call("echo", None));
+        rig.world.isolate(&Vec::from_iter(rig.controllers.iter().map(|&it| rig.world.host_of(it))));
+        rig.run(cut_millis);
+        assert_ne!(rig.calls[slow].status, Some(200));
+        rig.world.heal();
+        rig.run(1000);
+        assert_eq!(rig.calls[slow].status, Some(status));
+    }
+}

@@ -1,0 +1,173 @@
+//! Every disk goes back to an image, which the cluster cannot tell. Tokens and nodes from the lost history can.
+
+use std::path::PathBuf;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Client, Cluster, eventually};
+use crate::identity::copy;
+use crate::machines::{EVERYTHING, Fleet};
+
+fn add() -> Value {
+    json!([["counter.add", "n", 1], ["counter.get", "n"]])
+}
+
+fn get() -> Value {
+    json!([["counter.get", "n"]])
+}
+
+/// Copies of some folders.
+struct Images(Vec<PathBuf>);
+
+impl Images {
+    fn of(cluster: &Cluster, folders: &[&str]) -> Images {
+        let folders = Vec::from_iter(folders.iter().map(|it| cluster.scratch.path().join(it)));
+        folders.iter().for_each(|folder| copy(folder, &folder.with_extension("image")));
+        Images(folders)
+    }
+
+    /// Those of a running local cluster, all of one moment.
+    fn of_running(cluster: &Cluster, roles: &[&str]) -> Images {
+        let nodes = Vec::from_iter(roles.iter().flat_map(|role| cluster.nodes(role)));
+        let folders = nodes.iter().map(|node| node.dir.as_ref().unwrap().to_str().unwrap());
+        nodes.iter().for_each(|node| node.freeze());
+        let registry = roles.contains(&"controller").then_some("cluster/registry");
+        let images = Images::of(cluster, &Vec::from_iter(folders.chain(registry)));
+        nodes.iter().for_each(|node| node.signal(libc::SIGCONT));
+        images
+    }
+
+    /// In place, as an image keeps a folder's inode.
+    fn go_back(&self) {
+        for folder in &self.0 {
+            for path in folder.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+                std::fs::remove_dir_all(&path).or_else(|_| std::fs::remove_file(&path)).unwrap();
+            }
+            copy(&folder.with_extension("image").join("."), folder);
+        }
+    }
+}
+
+/// A write, and a session that has only read it. They are past the moment that images may have reserved.
+fn write_and_read(writer: &mut Client) -> Client {
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let (count, mut reader) = (writer.write(add()), writer.stranger());
+    eventually("the write is seen", || (reader.read(get()) == count).then_some(()));
+    reader
+}
+
+#[track_caller]
+fn assert_is_lost(session: &Client) {
+    for (function, steps) in [("read", get()), ("write", add())] {
+        let answer = session.clone().call(function, json!({ "steps": steps }));
+        assert_eq!((answer.status, &answer.body["code"]), (400, &json!("lost_history")), "{answer:?}");
+    }
+}
+
+/// Returns once `hence status` says why nothing is served.
+fn assert_stops(cluster: &Cluster, client: &Client) {
+    eventually("the cluster stops", || {
+        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
+        let answer = client.stranger().post("echo", None, b"1").ok()?;
+        (status.contains("has gone back in time") && answer.body["code"] == "no_lease").then_some(())
+    });
+}
+
+fn assert_only_later_tokens_are_refused(make_images: fn(&Cluster) -> Images) {
+    let (cluster, mut writer) = Cluster::serving_with("--storage 3 --serving 1");
+    writer.write(add());
+    let earlier = writer.clone();
+    let images = make_images(&cluster);
+    let reader = write_and_read(&mut writer);
+    cluster.run("call contract echo 1");
+    cluster.run("down");
+    images.go_back();
+
+    // By the later starts, the new history has long passed the lost one's times.
+    for count in 2..5 {
+        cluster.up("");
+        assert_is_lost(&writer);
+        assert_is_lost(&reader);
+        let mut session = earlier.clone();
+        assert_eq!(session.call("barrier", json!({ "steps": add() })).ok(), json!([count]));
+        session.join(&writer);
+        assert_is_lost(&session);
+        cluster.run("down");
+    }
+    cluster.up("");
+    assert!(cluster.refuses("call contract echo 1").contains("gone back in time"));
+    assert_eq!(cluster.run("call contract echo 1"), "1");
+}
+
+#[test]
+fn tokens_from_after_images_of_a_running_cluster_are_refused() {
+    assert_only_later_tokens_are_refused(|cluster| Images::of_running(cluster, &["ledger", "controller"]));
+}
+
+#[test]
+fn tokens_from_after_images_of_a_stopped_cluster_are_refused() {
+    assert_only_later_tokens_are_refused(|cluster| {
+        cluster.run("down");
+        let images = Images::of(cluster, &["cluster/nodes", "cluster/registry"]);
+        cluster.up("");
+        images
+    });
+}
+
+#[test]
+fn controllers_that_have_seen_more_than_all_of_a_ledgers_disks_do_not_let_it_go_on() {
+    let (cluster, mut writer) = Cluster::serving_with("--storage 3 --serving 1");
+    let images = Images::of_running(&cluster, &["ledger"]);
+    write_and_read(&mut writer);
+    let storage = cluster.nodes("ledger");
+    storage.iter().for_each(|node| node.kill());
+    eventually("they have ended", || cluster.nodes("ledger").is_empty().then_some(()));
+    images.go_back();
+    storage.iter().for_each(|node| drop(cluster.run(&format!("node start {}", node.id))));
+    eventually("the ledger refuses", || {
+        cluster.run("status").contains("ledger 0 cannot go on").then_some(())
+    });
+}
+
+/// Three machines with these roles go back to images. Three storage nodes have joined since, and are away for many restarts.
+fn assert_later_nodes_stop_the_cluster(roles: &str, restarts: usize) {
+    let fleet = Fleet::init("etcds", 1);
+    let start_first = || Vec::from_iter((0..3).map(|it| fleet.join(it, roles)));
+    let start_storage = |first| Vec::from_iter((first..first + 3).map(|it| fleet.join(it, "storage")));
+    let first = (start_first(), fleet.start("etcd", 0));
+    fleet.cluster.run_until_it_succeeds("status");
+    eventually("they have joined", || (fleet.cluster.nodes("controller").len() == 3).then_some(()));
+    let mut writer = fleet.client();
+    drop(first);
+    let images = Images::of(&fleet.cluster, &["etcd-0", "join-0", "join-1", "join-2"]);
+
+    let running = (start_first(), start_storage(3), fleet.start("etcd", 0));
+    fleet.wait_until_serving(6);
+    writer.write(add());
+    drop(running);
+    images.go_back();
+    let _etcd = fleet.start("etcd", 0);
+    for _ in 0..restarts {
+        let _running = (start_first(), start_storage(6));
+        fleet.wait_until_serving(6);
+    }
+    let running = (start_first(), start_storage(6));
+    assert_is_lost(&writer);
+    let knowing = start_storage(3);
+    assert_stops(&fleet.cluster, &writer);
+
+    drop((running, knowing));
+    (3..6).for_each(|machine| fleet.wipe(&format!("join-{machine}")));
+    let _running = (start_first(), start_storage(3), start_storage(6));
+    assert_eq!(writer.stranger().write(add()), json!([1]));
+}
+
+#[test]
+fn a_fork_is_found_by_nodes_that_joined_after_the_images_however_many_restarts_later() {
+    assert_later_nodes_stop_the_cluster(EVERYTHING, 20);
+}
+
+#[test]
+fn ledgers_that_are_founded_again_refuse_the_first_ones_tokens_and_stop_for_their_nodes() {
+    assert_later_nodes_stop_the_cluster("controller,gateway,executor", 0);
+}
