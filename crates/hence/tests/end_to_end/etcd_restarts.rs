@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use crate::harness::eventually;
 use crate::identity::copy;
-use crate::machines::{Fleet, Foreground, host};
+use crate::machines::{EVERYTHING, Fleet, Foreground, host};
 
 const READ: &str = "get key --print-value-only";
 
@@ -167,4 +167,33 @@ fn an_operator_releases_members_that_wait_and_the_newest_of_their_logs_prevails(
     registry.assert_have_new_value(&[4, 3, 1, 0]);
     registry.start(&[2]);
     registry.assert_have_new_value(&[2]);
+}
+
+#[test]
+fn verify_does_not_pass_while_most_members_wait() {
+    let mut registry = Registry::new();
+    let _nodes = Vec::from_iter((0..3).map(|machine| registry.fleet.join(machine, EVERYTHING)));
+    registry.fleet.wait_until_serving(3);
+    registry.fleet.cluster.wait_until_whole();
+    registry.kill(&[0, 1, 2]);
+    registry.start(&[0, 1]);
+    registry.assert_waits(0, &[2]);
+    let complaint = registry.fleet.cluster.refuses("verify");
+    assert!(complaint.contains("not yet admitted"), "{complaint}");
+}
+
+#[test]
+fn with_the_setting_members_go_on_by_themselves_after_a_restart_of_everything() {
+    let mut registry = Registry::new();
+    let start_nodes = |fleet: &Fleet| Vec::from_iter((0..3).map(|machine| fleet.join(machine, "controller")));
+    let nodes = start_nodes(&registry.fleet);
+    registry.fleet.cluster.run_until_it_succeeds("settings --recover-after-s 2");
+    eventually("all have joined", || (registry.fleet.cluster.nodes("controller").len() == 3).then_some(()));
+    registry.fleet.ask_etcd(0, "put key new");
+    drop(nodes);
+    registry.kill(&[0, 1, 2, 3, 4]);
+    registry.start(&[0, 1, 2]);
+    registry.assert_waits(0, &[3, 4]);
+    let _nodes = start_nodes(&registry.fleet);
+    registry.assert_have_new_value(&[0, 1, 2]);
 }

@@ -17,9 +17,9 @@ const BETWEEN_STARTS: Duration = Duration::from_secs(4);
 pub struct Shortfall {
     /// Each `HOST:PORT`.
     silent: String,
-    /// They are a minority, and one at least is waiting or starting.
+    /// One at least is waiting, or is running and may only be starting or changing its leader.
     is_awaited: bool,
-    /// One is waiting, which the others can admit.
+    /// One is waiting to be admitted.
     is_admitting: bool,
 }
 
@@ -29,9 +29,8 @@ impl Shortfall {
         let members = Members::new(&cluster.etcd_config(etcd)).ok()?;
         let all = EtcdMember::all(etcd).into_iter().zip(members.answering());
         let silent = Vec::from_iter(all.filter(|(_, answers)| !answers).map(|(member, _)| member));
-        let minority = silent.iter().filter(|_| 2 * silent.len() < etcd.members.len());
         let (running, rest): (Vec<_>, Vec<_>) =
-            minority.partition(|it| members.cluster_at(&it.peer_url()).is_some());
+            silent.iter().partition(|it| members.cluster_at(&it.peer_url()).is_some());
         let is_admitting = rest.iter().any(|it| it.ask(cluster, Command::Status).is_some());
         (!silent.is_empty()).then(|| Shortfall {
             silent: Vec::from_iter(silent.iter().map(EtcdMember::to_string)).join(", "),
