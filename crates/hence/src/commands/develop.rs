@@ -41,7 +41,7 @@ impl New {
 
 /// Deploys an app at every save and shows what it prints, on a cluster that it starts if need be
 ///
-/// Its memos run even when a result is kept, and any difference is reported.
+/// It warns when a function changes a module's variable, which no later call will see.
 #[derive(clap::Args)]
 pub struct Dev {
     #[arg(default_value = ".")]
