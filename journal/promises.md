@@ -25,7 +25,7 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 | P3 | No acknowledged write is lost when every process is killed or the power fails everywhere. There is no clean shutdown: any signal is safe. | guarantees; operating (Day to day) | durability; *blackouts, five machines* |
 | P4 | `hence down` stops every process and keeps the data. After `hence up` on the same folder, data, apps, keys and tokens still work. | contract | *down and up* |
 | P5 | A node started on whatever its folder holds (empty, old, torn, damaged), or one that joins under a known name, loses no acknowledged write. | contract; operating (On many machines) | durability; *five machines, monkey, namesakes, name taken back* |
-| P6 | With more than two disks lost, Hence stops rather than guesses, if it can tell. Acknowledged writes are given up only by an operator's command that says which, and no running cluster ever shows a request in part. `hence ledger recover` refuses a ledger that has lost any of its history. | guarantees (Not promised); operating (A ledger that does not go on) | durability, "recover without a member"; `lost_ledgers.rs` |
+| P6 | With more than two disks lost, Hence stops rather than guesses, if it can tell. Acknowledged writes are given up only by an operator's command that says which, and no running cluster ever shows a request in part. `hence ledger recover` refuses a ledger that has lost any of its history. | guarantees (Not promised); operating (A ledger that does not go on) | durability, "recover without a member", "lose every ledger"; `lost_ledgers.rs` |
 | P7 | With `--recover-after-s`, two members on their own disks go on by themselves, as do most controllers and most members of etcd, and lose nothing if no disk ever goes back. A wiped disk does not count, one member alone waits, and the third may return at any time. | operating (Restarting without an operator) | `restarts.rs`, `controller_restarts.rs`; *recover after* |
 | P8 | Damage to stores' disks costs only the ids that no replica can read. A read error that passes costs nothing, even on every replica at once. A lost id is never taken for an absent one. | guarantees (damage); operating (Scrubbing) | durability, "fail all stores' reads"; *read errors, bad sectors, last copy damaged* |
 | P9 | Scrubs find and repair rot in ledgers and stores without an operator. A ledger never deletes a file that it could not read. | operating (Scrubbing) | *ledger rot, spares* |
@@ -152,7 +152,7 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 | P85 | Otherwise it waits, `hence status` says for whom, and `hence ledger recover` releases it. Those released go on from the newest map or log among them. | The same | "restart all but one, one from an image"; the same files |
 | P86 | A clone, or a false `--take-over`, of fewer than half the controllers lets no barrier be missed. | guarantees (What no cluster could tell) | barriers, "replace a cut-off node by name"; nothing for a clone at the same address |
 | P87 | After the whole cluster has gone back to images, a token from the lost history gets `400 lost_history` and applies nothing, however much later. The client reports that, and then begins a new session. A storage node from that history stops the cluster, and keeps its files. *A token that only read, within about half a second of the images, is served.* | guarantees (What no cluster could tell) | `lost_history.rs` |
-| P88 | A command whose edit times out says `outcome unknown`. That edit never undoes a later one. | guarantees (What no cluster could tell) | nothing |
+| P88 | A command whose edit times out says `outcome unknown`. That edit never undoes a later one. | guarantees (What no cluster could tell) | `identity.rs`, for the message alone |
 
 ## Backups, restores and lost data
 
