@@ -212,3 +212,21 @@ fn after_a_crash_under_load_only_a_lost_ledgers_last_requests_are_missing_and_th
     newcomer.token = client.token;
     assert_eq!(newcomer.call("nothing", json!({})).status, 400);
 }
+
+#[test]
+fn what_a_family_held_before_its_kind_was_changed_is_kept() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    let source = "import { counter, max, mutation } from 'hence';
+        const likes = counter('likes');
+        export const like = mutation((ctx) => likes.add(ctx, 'a', 7));";
+    cluster.deploy(&cluster.write_app("contract", source)).call("like", json!({})).ok();
+    let changed = cluster.write_app("contract", &source.replace("counter(", "max("));
+    succeeds(cluster.command("deploy").arg(changed).args(["--allow-loss", "likes"]));
+    cluster.run("down");
+
+    let exported = Exported::of(&cluster, "out");
+    assert_eq!(exported.report["keys"], 1);
+    let retired = Exported { files: files_of_lines(&cluster.scratch.path().join("out/retired")), ..exported };
+    assert_eq!(retired.values("likes-as-counter")["a"], 7);
+}

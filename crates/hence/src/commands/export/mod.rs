@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use hence_lattice::spans::Spans;
-use hence_lattice::{Family, Span, Text};
+use hence_lattice::{Family, Kind, Span, Text};
 use hence_store::jsonl::{Lines, Summary};
 use hence_store::offline::Source;
 use hence_wire::map::{Declaration, Role};
@@ -78,8 +78,15 @@ impl Export {
         let ledgers = hence_ledger::Remains::open(&of_role(&nodes, Role::Ledger)?, &map, stores.newest())?;
         let named = |(name, it): (&Text, &Declaration)| (Family::new(&self.app, name, it.kind), name.clone());
         let declared = BTreeMap::from_iter(app.manifest.families.iter().map(named));
-        let retired =
-            app.retired.families.iter().map(named).filter(|(family, _)| !declared.contains_key(family));
+        // Only a deploy that allows a loss can change a kind, and the map does not say from which.
+        let of_any_kind = app.retired.losses.keys().flat_map(|name| {
+            Kind::ALL.map(|kind| {
+                let kind_name = format!("{kind:?}").to_lowercase();
+                (Family::new(&self.app, name, kind), format!("{name}-as-{kind_name}").into())
+            })
+        });
+        let retired = of_any_kind.chain(app.retired.families.iter().map(named));
+        let retired = retired.filter(|(family, _)| !declared.contains_key(family));
         let retired = Some((draft.path().join(RETIRED), BTreeMap::from_iter(retired)));
         let mut outputs = vec![(draft.path().into(), declared)];
         outputs.extend(retired.filter(|(_, families)| !families.is_empty()));
