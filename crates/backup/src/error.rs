@@ -21,6 +21,11 @@ pub enum Error {
          interruption; the last date before it that can be restored is {earlier_ms}"
     )]
     Gap { earlier_ms: u64 },
+    #[error(
+        "the backup cannot tell what came before that date, as the cluster was restarted or its clocks jumped \
+         between two updates of the backup; their dates are {earlier_ms} and {later_ms}"
+    )]
+    UnknownTime { earlier_ms: u64, later_ms: u64 },
 }
 
 /// What is wrong with one object.

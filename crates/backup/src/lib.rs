@@ -6,6 +6,7 @@
 //! [`format`] says what is stored, and [`storage`] where. [`Writer`] writes it, and [`Backup`] reads it.
 
 mod audit;
+mod dates;
 mod error;
 pub mod format;
 mod plan;

@@ -17,7 +17,7 @@ use itertools::Itertools;
 use crate::format::{
     Commit, Contents, Entries, Image, ImageIndex, Link, ReceiptIndex, Receipts, Rows, SavedMap,
 };
-use crate::{Backup, Error, Flaw, Result};
+use crate::{Backup, Error, Result};
 
 /// How to restore some spans to a cut. Any number of threads may read from it at once.
 pub struct Plan {
@@ -59,9 +59,7 @@ impl Plan {
             return Err(window.map_or(Error::Incomplete, |it| Error::Gap { earlier_ms: it.latest.date_ms }));
         }
 
-        let map = commit.maps.iter().rfind(|(from, _)| *from <= cut);
-        let (_, map) = map.ok_or_else(|| Flaw::Damaged.of(&Commit::name(commit.number)))?;
-        let SavedMap { map, code } = objects.get(map)?;
+        let SavedMap { map, code, .. } = objects.get(commit.map_at(cut)?)?;
         let early_receipts = objects.get_or_default(backup.early_receipts(&commit))?;
         Ok(Plan { cut, map, images, backup, commit, code, early_receipts })
     }

@@ -2,12 +2,12 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
 
 use hence_causal::Time;
 use hence_lattice::spans::Spans;
 use hence_wire::map::Map;
 
+use crate::dates::cut_between;
 use crate::format::{Commit, Head, Label, Link, Object, Point, Window};
 use crate::storage::Storage;
 use crate::{Error, Flaw, Plan, Result};
@@ -68,15 +68,16 @@ impl Backup {
         if !(earliest.date_ms..=latest.date_ms).contains(&date_ms) {
             return Err(self.outside_window());
         }
-        if date_ms == latest.date_ms {
-            return Ok(latest.time);
+        if let Some(point) = [latest, earliest].iter().find(|point| point.date_ms == date_ms) {
+            return Ok(point.time);
         }
-        let commit = self.first_commit(|commit| commit.end.date_ms >= date_ms)?;
-        // Dates and the cluster's time drift apart, so it counts back from the nearest point.
-        let written = Some(self.stored(commit.number)?.end).filter(|end| end.date_ms >= date_ms);
-        let end = written.unwrap_or(commit.end);
-        let cut = end.time - Duration::from_millis(end.date_ms.saturating_sub(date_ms));
-        Ok(cut.max(commit.after).clamp(earliest.time, latest.time))
+        let commit = self.stored(self.first_commit(|commit| commit.end.date_ms >= date_ms)?.number)?;
+        // Nothing has happened between a commit's stored end and the head's.
+        let cut = match commit.previous.as_ref().filter(|_| date_ms < commit.end.date_ms) {
+            Some(previous) => cut_between(&self.objects.get(previous)?, &commit, date_ms, &self.objects)?,
+            None => commit.end.time,
+        };
+        Ok(cut.clamp(earliest.time, latest.time))
     }
 
     /// What it takes to restore `spans` as they were at `cut`.

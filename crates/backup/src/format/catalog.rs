@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::{BackupId, Encoding, Link, Object, Sealed};
+use crate::{Flaw, Result};
 
 const COMMITS_A_FOLDER: u64 = 10_000;
 
@@ -117,6 +118,12 @@ impl Commit {
     /// The number in a commit's name.
     pub fn number_of(name: &str) -> Option<u64> {
         name.rsplit('/').next()?.parse().ok()
+    }
+
+    /// The [`SavedMap`] for a cut in its interval.
+    pub fn map_at(&self, cut: Time) -> Result<&Link> {
+        let map = self.maps.iter().rfind(|(from, _)| *from <= cut);
+        map.map(|(_, link)| link).ok_or_else(|| Flaw::Damaged.of(&Commit::name(self.number)))
     }
 
     /// Whether its end can be restored.
@@ -239,6 +246,9 @@ pub struct SavedMap {
     pub map: Map,
     /// The [`Bundle`] of all the code that it names.
     pub code: BTreeMap<CodeId, Link>,
+    /// The date at which the writer heard of the change. That may be long after the time from which it is made to hold.
+    #[serde(default)]
+    pub heard_ms: u64,
 }
 
 impl Object for SavedMap {

@@ -5,7 +5,7 @@
 //! before the writer asked, and most have answered, the newest of their maps will do for all records up to that time.
 //! It is then **confirmed**.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ use hence_wire::map::{Map, NodeId, Role};
 use hence_wire::message::archive::{Archive, News, WriterReport};
 use hence_wire::{Address, Io, Moment, Peer};
 
+use super::maps::{Change, restores_differently};
+
 /// The time between the reports of a writer at work. A deploy's place in the log is known to within this.
 const BUSY_PERIOD: Duration = Duration::from_millis(100);
 const IDLE_PERIOD: Duration = Duration::from_millis(250);
@@ -25,12 +27,17 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 const LATELY: Duration = Duration::from_secs(1);
 /// This machine's wall clock is more exact than the median of all, unless it is this far from it.
 const MAX_CLOCK_ERROR: Duration = Duration::from_secs(1);
+/// Past this many, the oldest gives way to the next. A later map will do for any cut.
+const MAX_CHANGES: usize = 32;
 
 pub struct Controllers {
     node: NodeId,
     /// The node's own, which is the only one to be asked while there is no backup.
     home: Address,
     map: Option<Arc<Map>>,
+    /// The changes that the backup may lack. They outlast a session, so that a cut from while the storage was away
+    /// gets the map of its own time.
+    changes: VecDeque<Change>,
     /// Every ledger has closed this time.
     pub frontier: Time,
     confirmed: Time,
@@ -51,6 +58,7 @@ impl Controllers {
             node,
             home,
             map: None,
+            changes: VecDeque::new(),
             frontier: Time::ZERO,
             confirmed: Time::ZERO,
             unanswered: BTreeMap::new(),
@@ -69,6 +77,27 @@ impl Controllers {
     /// The newest map. There is one if there is a target.
     pub fn map(&self) -> &Arc<Map> {
         self.map.as_ref().expect("the map has named a target")
+    }
+
+    /// The maps that it knows to have held from `time` on, oldest first.
+    pub fn maps_since(&self, time: Time) -> impl Iterator<Item = &Change> {
+        self.changes.iter().skip(self.outdated_at(time))
+    }
+
+    /// How many of the changes had been replaced by `time`.
+    fn outdated_at(&self, time: Time) -> usize {
+        self.changes.iter().rposition(|it| it.from <= time).unwrap_or(0)
+    }
+
+    fn note_change(&mut self, change: &Change) {
+        if self.changes.back().is_none_or(|last| restores_differently(&last.map, &change.map)) {
+            self.changes.push_back(change.clone());
+        }
+        let saved = self.progress.map_or(Time::ZERO, |it| it.head);
+        let needed_from = if self.target().is_some() { saved } else { Time::MAX };
+        self.changes
+            .drain(..self.outdated_at(needed_from).max(self.changes.len().saturating_sub(MAX_CHANGES)));
+        self.changes[0].from = Time::ZERO;
     }
 
     /// Whether the map is as new as any that a record up to `time` was written under.
@@ -102,25 +131,31 @@ impl Controllers {
         }
     }
 
-    /// Takes a controller's answer. Returns its map if that is new, with the first time that it may have been used at.
-    pub fn hear(&mut self, from: Peer, news: News, now: Moment) -> Option<(Time, Arc<Map>)> {
+    /// Takes a controller's answer. Returns its map if that is new.
+    pub fn hear(&mut self, from: Peer, news: News, io: &dyn Io) -> Option<Change> {
+        let now = io.now();
+        if news.date > Time::ZERO {
+            self.median = Some((news.date, news.asked, now));
+        }
         let newer = news.map.filter(|map| map.rank() > self.rank());
-        let change = newer.map(|map| (Time(self.confirmed.0 + 1), map));
-        if let Some((_, map)) = &change {
+        let change = newer.map(|map| Change {
+            from: Time(self.confirmed.0 + 1),
+            heard_ms: self.date(io).as_millis(),
+            map,
+        });
+        if let Some(change) = &change {
+            self.note_change(change);
             if self.target().map(|it| it.id) != news.target {
                 self.progress = None;
                 self.failure = None;
             }
-            self.map = Some(map.clone());
+            self.map = Some(change.map.clone());
         }
         let is_further = news.progress.map(|it| it.head) > self.progress.map(|it| it.head);
         if is_further && news.target == self.target().map(|it| it.id) {
             news.progress.into_iter().for_each(|progress| self.note_progress(progress));
         }
         self.frontier = self.frontier.max(news.frontier);
-        if news.date > Time::ZERO {
-            self.median = Some((news.date, news.asked, now));
-        }
         let all = self.addresses();
         if let Some((frontier, answered)) = self.unanswered.get_mut(&news.asked) {
             answered.insert(from);

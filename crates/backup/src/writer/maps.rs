@@ -1,6 +1,7 @@
 //! Saves each map that changes what a restore needs, with the code that it names.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::Time;
@@ -14,12 +15,22 @@ use crate::format::{Link, SavedMap};
 
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 
+/// A new map, and what is known of when it was made.
+#[derive(Clone)]
+pub struct Change {
+    /// The first time at which it may have been used.
+    pub from: Time,
+    /// See [`SavedMap::heard_ms`].
+    pub heard_ms: u64,
+    pub map: Arc<Map>,
+}
+
 #[derive(Default)]
 pub struct Maps {
     /// The last that is in a commit.
     pub saved: Option<Map>,
-    /// Those since, each with the time from which it holds.
-    unsaved: VecDeque<(Time, Map)>,
+    /// Those since.
+    unsaved: VecDeque<Change>,
     /// What is stored of the code that any of them names.
     code: BTreeMap<CodeId, Link>,
     /// When it last got some.
@@ -27,27 +38,29 @@ pub struct Maps {
     due: Moment,
 }
 
+/// Whether two maps differ in what a restore takes from them.
+pub fn restores_differently(one: &Map, other: &Map) -> bool {
+    (&one.apps, &one.settings, &one.import) != (&other.apps, &other.settings, &other.import)
+}
+
 impl From<SavedMap> for Maps {
-    fn from(SavedMap { map, code }: SavedMap) -> Maps {
+    fn from(SavedMap { map, code, .. }: SavedMap) -> Maps {
         Maps { saved: Some(map), code, ..Maps::default() }
     }
 }
 
 impl Maps {
-    /// Takes a map that may have been used at any time `from` this on.
-    pub fn adopt(&mut self, from: Time, map: &Map) {
-        let newest = self.unsaved.back().map(|(_, map)| map).or(self.saved.as_ref());
-        if newest.is_none_or(|old| {
-            (&old.apps, &old.settings, &old.import) != (&map.apps, &map.settings, &map.import)
-        }) {
-            self.unsaved.push_back((from, Map { secret: [0; 32], backup: None, ..map.clone() }));
+    pub fn adopt(&mut self, change: Change) {
+        let newest = self.unsaved.back().map(|it| &*it.map).or(self.saved.as_ref());
+        if newest.is_none_or(|old| restores_differently(old, &change.map)) {
+            self.unsaved.push_back(change);
         }
     }
 
     /// The code that the first map with any missing lacks, and that map's place among the unsaved.
     fn missing_code(&self) -> Option<(usize, CodeId)> {
         let missing = |map: &Map| map.named_code().into_iter().find(|id| !self.code.contains_key(id));
-        self.unsaved.iter().enumerate().find_map(|(place, (_, map))| Some((place, missing(map)?)))
+        self.unsaved.iter().enumerate().find_map(|(place, it)| Some((place, missing(&it.map)?)))
     }
 
     /// Asks one of the `controllers` for missing code.
@@ -76,7 +89,7 @@ impl Maps {
             Some(bundle) => _ = self.code.insert(id, catalog.put(bundle, io)?),
             // The registry has deleted it since. A later map will do for any cut.
             None if place + 1 < self.unsaved.len() => {
-                self.unsaved[place + 1].0 = self.unsaved[place].0;
+                self.unsaved[place + 1].from = self.unsaved[place].from;
                 self.unsaved.remove(place);
             }
             None => return Ok(()),
@@ -88,7 +101,7 @@ impl Maps {
 
     /// Whether it has all the code that cuts up to `time` need.
     pub fn is_ready(&self, time: Time) -> bool {
-        self.missing_code().is_none_or(|(place, _)| self.unsaved[place].0 > time)
+        self.missing_code().is_none_or(|(place, _)| self.unsaved[place].from > time)
     }
 
     /// Stores the maps that hold by `time`, for a commit that ends then.
@@ -99,14 +112,15 @@ impl Maps {
         io: &mut dyn Io,
     ) -> Result<Vec<(Time, Link)>, Failure> {
         let mut links = Vec::new();
-        while let Some((from, map)) = self.unsaved.pop_front_if(|(from, _)| *from <= time) {
+        while let Some(Change { from, heard_ms, map }) = self.unsaved.pop_front_if(|it| it.from <= time) {
+            let map = Map { secret: [0; 32], backup: None, ..Map::clone(&map) };
             let code = map.named_code().into_iter().map(|id| (id, self.code[&id].clone())).collect();
-            let saved = SavedMap { map, code };
+            let saved = SavedMap { map, code, heard_ms };
             links.push((from, catalog.put(&saved, io)?));
             self.saved = Some(saved.map);
         }
         // Code that no map names any longer may expire, and must be put again if it comes back.
-        let maps = self.saved.iter().chain(self.unsaved.iter().map(|(_, map)| map));
+        let maps = self.saved.iter().chain(self.unsaved.iter().map(|it| &*it.map));
         let named = BTreeSet::from_iter(maps.flat_map(Map::named_code));
         self.code.retain(|id, _| named.contains(id));
         Ok(links)

@@ -3,7 +3,7 @@
 //! One runs beside each controller. One of them works, and the others stand by until it has been silent for a random
 //! time. Two at once cost only work, as the catalog takes one's commits and stops the other.
 //!
-//! It has no state but the backup itself. After any failure it drops its [`Session`], and the next goes on from the
+//! It needs no state but the backup itself. After any failure it drops its [`Session`], and the next goes on from the
 //! catalog. It blocks on the storage, so it needs a thread of its own.
 
 mod catalog;
@@ -177,16 +177,13 @@ impl Machine for Writer {
         let result = match (message, &mut self.session) {
             (Message::Archive(Archive::News(news)), session) => {
                 let must_yield = news.busy.is_some_and(|other| other < self.node || session.is_none());
-                let change = self.controllers.hear(from, news, io.now());
+                let change = self.controllers.hear(from, news, io);
                 if must_yield
                     || session.as_ref().is_some_and(|it| Some(&it.target) != self.controllers.target())
                 {
                     return self.stand_by(io);
                 }
-                session
-                    .as_mut()
-                    .zip(change)
-                    .map_or(Ok(()), |(session, (from, map))| session.adopt(from, &map))
+                session.as_mut().zip(change).map_or(Ok(()), |(session, change)| session.adopt(change))
             }
             (message, Some(session)) => session.receive(message, io),
             (_, None) => Ok(()),

@@ -17,7 +17,7 @@ use super::catalog::Catalog;
 use super::controllers::Controllers;
 use super::expiry::Expiry;
 use super::images::Images;
-use super::maps::Maps;
+use super::maps::{Change, Maps};
 use super::tail::Tail;
 use super::{Failure, Tuning, next_tick};
 use crate::format::{BackupId, Commit, ImageIndex, Label, Point, ReceiptIndex, SavedMap, Window};
@@ -75,7 +75,16 @@ impl Session {
             cut_due: now,
             moved: now,
         };
-        session.adopt(Time::ZERO, map)?;
+        // Another writer may have saved a later map than some of these.
+        let saved = session.maps.saved.as_ref().map(Map::rank);
+        let mut changes = controllers.maps_since(session.after_head()).peekable();
+        while let Some(change) = changes.next().cloned() {
+            match changes.peek() {
+                Some(_) if Some(change.map.rank()) <= saved => {}
+                Some(_) => session.adopt(change)?,
+                None => session.adopt(Change { map: map.clone(), ..change })?,
+            }
+        }
         if session.catalog.last().is_none() {
             session.start_log(controllers, now);
         }
@@ -101,9 +110,9 @@ impl Session {
         self.catalog.close();
     }
 
-    /// Takes a map that may have been used at any time `from` this on.
-    pub fn adopt(&mut self, from: Time, map: &Map) -> Result<(), Failure> {
-        self.maps.adopt(from.max(self.after_head()), map);
+    /// Takes a new map.
+    pub fn adopt(&mut self, change: Change) -> Result<(), Failure> {
+        self.maps.adopt(Change { from: change.from.max(self.after_head()), ..change });
         Ok(())
     }
 

@@ -14,7 +14,7 @@ use crate::harness::{Cluster, Tallies, eventually, fails, has_namespace, succeed
 use crate::machines::{EVERYTHING, Fleet};
 use crate::restores::{destroy, files_in, read_every_kind, write_every_kind};
 
-fn now_ms() -> u64 {
+pub fn now_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64
 }
 

@@ -37,6 +37,7 @@ mod operating;
 mod registry;
 mod repairs;
 mod restarts;
+mod restore_dates;
 mod restores;
 mod sessions;
 mod store_files;
