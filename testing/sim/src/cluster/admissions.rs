@@ -1,8 +1,9 @@
 //! When controllers may wait to be admitted, worked out from which of them are running and serving.
 
 use hence_control::Controller;
+use hence_registry::Backend;
 use hence_wire::Peer;
-use hence_wire::map::Role;
+use hence_wire::map::{Map, NodeId, Role};
 use hence_wire::message::admin::{Admin, Command};
 
 use super::Cluster;
@@ -42,6 +43,20 @@ impl Cluster {
         let mut members = map.with_role(Role::Controller).filter_map(|(id, _)| self.node_with_id(id));
         let waiting = members.find(|&node| self.is_admitted(node) == Some(false));
         waiting.map_or(Ok(()), |node| Err(format!("{} has not been admitted", self.nodes[node].name)))
+    }
+
+    /// The id and the map that a joining node would get. Controllers that have all restarted may wait for it on the strength of a
+    /// map that they had saved, but not yet sent out.
+    pub(super) fn map_that_lets_in(&self, name: &str) -> Option<(NodeId, Map)> {
+        let waits_for_it = |node: &usize| {
+            let controller = self.world.inspect::<Controller>(self.nodes[*node].roles[&Role::Controller]);
+            controller.and_then(Controller::waits_for).is_some_and(|absent| absent == [name])
+        };
+        let waiting = self.nodes_with(Role::Controller).into_iter().filter(waits_for_it);
+        let saved = waiting.flat_map(|node| [&self.nodes[node].controllers_disk, &self.registry]);
+        let saved = saved.filter_map(|disk| disk.read().ok()?);
+        let id_in = |map: &Map| map.nodes.iter().find(|(_, node)| node.name == name).map(|(&id, _)| id);
+        [self.map()].into_iter().chain(saved).find_map(|map| Some((id_in(&map)?, map)))
     }
 
     fn is_admitted(&self, node: usize) -> Option<bool> {

@@ -32,6 +32,9 @@ impl SentMaps {
         let (before, after) = (self.0.range(..rank).next_back(), self.0.range(rank..).nth(1));
         let pairs = before.map(|(_, it)| (it, map)).into_iter().chain(after.map(|(_, it)| (map, it)));
         for (earlier, later) in pairs {
+            if earlier.ledgers.iter().zip(&later.ledgers).any(|(was, is)| was.number > is.number) {
+                return Err(format!("{:?} lacks an epoch that {:?} had", later.rank(), earlier.rank()));
+            }
             if let Some(key) = edited_keys(earlier).difference(&edited_keys(later)).next() {
                 return Err(format!("{:?} undoes what {:?} did to key {key}", later.rank(), earlier.rank()));
             }

@@ -185,13 +185,13 @@ impl Cluster {
 
     /// Does nothing to a node that is up, destroyed or not yet joined.
     pub fn start(&mut self, index: usize) {
-        if self.nodes[index].invited && self.nodes[index].id.is_none() {
-            let listed = self.map().nodes.into_iter().find(|(_, it)| it.name == self.nodes[index].name);
-            if let Some((id, _)) = listed {
-                self.nodes[index].id = Some(id);
-                // A controller saves the map that has let it in.
-                self.nodes[index].controllers_disk.restore(&hence_registry::Memory::new(self.map()));
-            }
+        if self.nodes[index].invited
+            && self.nodes[index].id.is_none()
+            && let Some((id, map)) = self.map_that_lets_in(&self.nodes[index].name)
+        {
+            self.nodes[index].id = Some(id);
+            // A controller saves that map.
+            self.nodes[index].controllers_disk.restore(&hence_registry::Memory::new(map));
         }
         let node = &mut self.nodes[index];
         let (Some(id), false, false) = (node.id, node.destroyed, self.world.is_up(node.host)) else { return };

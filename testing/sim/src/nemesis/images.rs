@@ -9,7 +9,7 @@ use hence_wire::map::Role;
 use super::{Action, Fault, Nemesis};
 use crate::cluster::{Cluster, Image};
 
-const KINDS: [(&str, Fault); 11] = [
+const KINDS: [(&str, Fault); 12] = [
     ("a computer returns from an image", Nemesis::return_from_image),
     ("a computer returns across a partition", Nemesis::strand_fellows),
     ("a computer returns empty", Nemesis::empty_computer),
@@ -18,6 +18,7 @@ const KINDS: [(&str, Fault); 11] = [
     ("the registry forks", Nemesis::fork_registry),
     ("all restart, the victims from images", Nemesis::restart_from_images),
     ("all restart, on an old registry", Nemesis::restart_on_old_registry),
+    ("all restart in a failover, on an old registry", Nemesis::forget_failover),
     ("copies of the map are saved slowly", Nemesis::slow_copies),
     ("kill the controllers", Nemesis::kill_controllers),
     ("deploy", |_, cluster| cluster.deploy()),
@@ -138,14 +139,24 @@ impl Nemesis {
         Some(())
     }
 
-    fn restart_on_old_registry(&mut self, cluster: &mut Cluster) -> Option<()> {
+    pub(super) fn restart_on_old_registry(&mut self, cluster: &mut Cluster) -> Option<()> {
         self.cut_power_everywhere(cluster)?;
         self.take_registry_back(cluster)
     }
 
+    /// The new epoch may be in the registry alone.
+    fn forget_failover(&mut self, cluster: &mut Cluster) -> Option<()> {
+        self.slow_copies(cluster);
+        self.cut_power(cluster)?;
+        let later = self.random.millis(200..700);
+        self.plan(cluster, later, Action::RestartOnOldRegistry);
+        Some(())
+    }
+
     fn slow_copies(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let least = self.random.pick(&[0, 150]);
         for node in &cluster.nodes {
-            node.copy_lag.set(Duration::from_millis(self.random.pick(&[0, 20, 150, 800])));
+            node.copy_lag.set(Duration::from_millis(least + self.random.pick(&[0, 20, 150, 800])));
         }
         Some(())
     }
