@@ -131,9 +131,10 @@ impl LedgerNode {
 
     fn open(&mut self, io: &mut dyn Io) -> io::Result<()> {
         let (Some(map), State::AwaitingMap(_)) = (self.uplink.map(), &self.state) else { return Ok(()) };
-        let State::AwaitingMap(disk) = std::mem::replace(&mut self.state, State::Halted) else {
+        let State::AwaitingMap(mut disk) = std::mem::replace(&mut self.state, State::Halted) else {
             return Ok(());
         };
+        crate::replica::check_ids_are_readable(&mut *disk)?;
         let (mut files, names) = Files::open(disk, &map.secret, || io.random())?;
         let run = io.random();
         let mut participants = Vec::new();

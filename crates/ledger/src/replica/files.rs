@@ -109,6 +109,31 @@ impl Label {
     }
 }
 
+/// Fails if a log's disk id is in neither the label nor the epoch's file, and one of those only failed to read.
+/// [`Files::open`] would draw a new id, and the log would never again count as a member's.
+pub fn check_ids_are_readable(disk: &mut dyn Disk) -> io::Result<()> {
+    let listing = disk.list()?;
+    let mut read = |name: &str| match listing.iter().any(|found| found == name) {
+        true => disk.read(name, 0, u32::MAX as usize).map(|bytes| (bytes, !disk.unread().is_empty())),
+        false => Ok((Vec::new(), false)),
+    };
+    let (label, is_label_unread) = read(LABEL)?;
+    if Label::decode(&label).is_some() {
+        return Ok(());
+    }
+    for ledger in BTreeSet::from_iter(listing.iter().filter_map(|name| Some(Name::parse(name)?.ledger))) {
+        let name = epoch_file(ledger);
+        let (epoch, is_epoch_unread) = read(&name)?;
+        if (is_label_unread || is_epoch_unread) && decode_epoch(&epoch).is_none_or(|it| it.disk.is_none()) {
+            return Err(io::Error::other(format!(
+                "neither {LABEL} nor {name} gives this disk's id, as a read fails. Nothing has been changed: mend \
+                 the disk and start the node again. If they will never be read, move those two files away first"
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// A chore's place in the queue.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(u64);

@@ -28,6 +28,15 @@ fn contents(script: &Script, node: NodeId, name: &str) -> Option<Vec<u8>> {
     script.disk(node).clone().read(name, 0, usize::MAX).ok()
 }
 
+/// Removes a file of a node that is not running.
+fn remove(script: &Script, node: NodeId, name: &str) {
+    let mut disk = script.disk(node).clone();
+    disk.crash(1);
+    disk.queue(Chore::Remove { name: name.into() });
+    let done = disk.chores_finished();
+    while disk.chores_done().unwrap() == done {}
+}
+
 fn is_kept(script: &Script, node: NodeId, bytes: &[u8]) -> bool {
     files(script, node, "").iter().any(|name| contents(script, node, name).as_deref() == Some(bytes))
 }
@@ -160,14 +169,10 @@ fn rule_421_nor_does_one_whose_watermark_is_gone() {
     for readable_percent in [50, 0] {
         let mut script = stopped_after_writes(Tuning::default());
         for node in 0..3 {
-            let (mut disk, name) =
-                (script.disk(node).clone(), files(&script, node, ".synced").pop().unwrap());
+            let (disk, name) = (script.disk(node), files(&script, node, ".synced").pop().unwrap());
             let log = name.replace(".synced", ".log");
             disk.fail_reads(&log, contents(&script, node, &log).unwrap().len() * readable_percent / 100);
-            disk.crash(1);
-            disk.queue(Chore::Remove { name });
-            let done = disk.chores_finished();
-            while disk.chores_done().unwrap() == done {}
+            remove(&script, node, &name);
             script.start(node);
         }
         let verdict = script.request(WRITES - 1);
@@ -215,6 +220,33 @@ fn a_file_that_every_member_failed_to_read_is_read_again_with_no_restart() {
         script.wait(seconds(5));
         expect_every_write(&mut script);
     }
+}
+
+/// These have the only two copies of a disk's id.
+fn start_without_label_and_epoch(script: &mut Script, node: NodeId) {
+    ["label", "0.epoch"].iter().for_each(|name| script.disk(node).fail_reads(name, 0));
+    script.start(node);
+    script.wait(seconds(2));
+}
+
+#[test]
+fn members_that_can_read_no_copy_of_their_ids_stop_and_lose_nothing() {
+    let mut script = stopped_after_writes(small());
+    (0..3).for_each(|node| start_without_label_and_epoch(&mut script, node));
+    let halts = script.world.take_halts();
+    restart_with_sound_disks(&mut script);
+    expect_every_write(&mut script);
+    assert_eq!(halts.iter().filter(|(_, why)| why.contains("neither label nor 0.epoch")).count(), 3);
+}
+
+#[test]
+fn a_member_whose_id_will_never_be_read_starts_once_those_files_are_moved_away() {
+    let mut script = stopped_after_writes(small());
+    start_without_label_and_epoch(&mut script, 0);
+    assert_eq!(script.world.take_halts().len(), 1);
+    ["label", "0.epoch"].iter().for_each(|name| remove(&script, 0, name));
+    restart_with_sound_disks(&mut script);
+    expect_every_write(&mut script);
 }
 
 #[test]
