@@ -92,6 +92,13 @@ impl Doomed {
         tallies
     }
 
+    fn add_two_nodes_until_advised(&self) {
+        self.cluster.run_until_it_succeeds("storage add 2");
+        eventually("it is advised", || {
+            self.cluster.run("status").contains("`hence ledger recover`").then_some(())
+        });
+    }
+
     #[track_caller]
     fn expect_refusal(&self, reason: &str) {
         eventually(reason, || self.cluster.run("status").contains(reason).then_some(()));
@@ -182,6 +189,22 @@ fn the_one_disk_that_is_left_is_an_old_copy_until_the_others_return() {
     doomed.cluster.wait_until_whole();
 }
 
+/// No store that runs can say how far the ledger had gone, so only its reservation keeps the others from skipping a write.
+#[test]
+fn a_recovery_from_one_disk_while_no_store_has_rows_loses_nothing_once_they_return() {
+    let doomed = Doomed::with("--storage 3 --ledgers 1");
+    let tallies = doomed.stop_under_load(&doomed.nodes);
+    fs::remove_dir_all(doomed.folder(0).join("store")).unwrap();
+    doomed.start(doomed.all_but(&doomed.members[1..]));
+    doomed.add_two_nodes_until_advised();
+    doomed.cluster.run("ledger recover");
+
+    doomed.start(&doomed.members[1..]);
+    doomed.expect_the_first_writes(&mut doomed.client.stranger());
+    tallies.assert_none_is_lost(&doomed.client);
+    doomed.cluster.wait_until_whole();
+}
+
 /// Nothing that runs can tell that the disk is old. Stores that had gone further would skip the next writes.
 #[test]
 fn a_store_that_returns_from_past_a_recovery_stops_the_cluster() {
@@ -192,10 +215,7 @@ fn a_store_that_returns_from_past_a_recovery_stops_the_cluster() {
     fs::rename(&rows, &away).unwrap();
     fs::rename(&backup, &hidden).unwrap();
     doomed.start(doomed.all_but(&doomed.members[1..]));
-    doomed.cluster.run_until_it_succeeds("storage add 2");
-    eventually("it is advised", || {
-        doomed.cluster.run("status").contains("`hence ledger recover`").then_some(())
-    });
+    doomed.add_two_nodes_until_advised();
     doomed.cluster.run("backup stop");
     doomed.cluster.run("ledger recover");
 

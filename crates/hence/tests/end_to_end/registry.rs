@@ -559,18 +559,40 @@ fn restore_from_before_the_founding(empties_controllers: bool) {
 
 #[test]
 fn an_operator_founds_a_new_cluster_whose_controller_has_lost_its_disk() {
+    found_after_the_first_disk_is_lost("controller", "storage,gateway,executor", 4, |cluster| {
+        expect_to_wait_for(cluster, "any storage node");
+        cluster.run("ledger recover");
+    });
+}
+
+#[test]
+fn an_operator_founds_a_new_cluster_whose_first_machine_has_lost_its_disk() {
+    found_after_the_first_disk_is_lost(EVERYTHING, EVERYTHING, 3, |cluster| {
+        eventually("it serves", || {
+            _ = cluster.command("ledger recover").output();
+            let status = cluster.command("status").output().unwrap().stdout;
+            String::from_utf8(status).unwrap().contains("Serving at").then_some(())
+        })
+    });
+}
+
+fn found_after_the_first_disk_is_lost(
+    its_roles: &str,
+    other_roles: &str,
+    machines: usize,
+    operate: fn(&Cluster),
+) {
     let fleet = Fleet::init("etcds", 3);
     let cluster = &fleet.cluster;
     let _etcd = Vec::from_iter((0..3).map(|machine| fleet.start("etcd", machine)));
-    let first = fleet.join(0, "controller");
+    let first = fleet.join(0, its_roles);
     eventually("it has joined", || cluster.scratch.path().join("join-0/owner.json").exists().then_some(()));
     drop(first);
     fleet.wipe("join-0");
-    let _first = fleet.join(0, "controller");
-    let _others = Vec::from_iter((1..4).map(|machine| fleet.join(machine, "storage,gateway,executor")));
-    expect_to_wait_for(cluster, "any storage node");
-    cluster.run("ledger recover");
-    fleet.wait_until_serving(4);
+    let _first = fleet.join(0, its_roles);
+    let _others = Vec::from_iter((1..machines).map(|machine| fleet.join(machine, other_roles)));
+    operate(cluster);
+    fleet.wait_until_serving(machines);
     let mut client = fleet.client();
     client.write(json!([["counter.add", "orders", 1]]));
     assert_eq!(client.read(json!([["counter.get", "orders"]])), json!([1]));

@@ -17,8 +17,9 @@ use crate::service::guarded;
 
 const NO_DISK: &str = "no running node has a member's disk";
 const A_HOLE: &str = "that no running node has";
-/// The request whose text [`rot`] changes.
+/// Requests whose texts [`rot`] can find.
 const VICTIM: u64 = 123_456_789;
+const NEIGHBOURS: [u64; 2] = [314_159_265, 271_828_182];
 
 pub fn dated(script: &mut Script, key: u64, date: Time) -> Verdict {
     issued(script, key, Issued::Dated(date))
@@ -218,19 +219,20 @@ fn one_members_disk_is_enough_for_an_operator_and_costs_no_key() {
     }
 }
 
-/// Changes the text of [`VICTIM`] in these of a node's files.
-fn rot(script: &Script, node: NodeId, is_wanted: impl Fn(&String) -> bool) {
-    let mut disk = script.disk(node).clone();
+/// Changes the text of a request in these of a node's files.
+fn rot(script: &Script, node: NodeId, key: u64, is_wanted: impl Fn(&String) -> bool) {
+    let (mut disk, text) = (script.disk(node).clone(), key.to_string().into_bytes());
     for file in disk.list().unwrap().into_iter().filter(is_wanted) {
-        let at = disk.read(&file, 0, usize::MAX).unwrap().windows(9).position(|it| it == b"123456789");
+        let at = disk.read(&file, 0, usize::MAX).unwrap().windows(9).position(|it| it == text);
         at.into_iter().for_each(|at| disk.commit(&file, at as u64, b"0").unwrap());
     }
 }
 
-/// One batch rots on the last disk. It is found by a restart, by a read or by a scrub.
+/// One batch rots on the last disk. It is found by a restart, by a read or by a scrub. The disk that returns has
+/// lost the batches on either side, so the first must have kept those.
 #[test]
 fn nothing_is_published_past_a_hole_until_another_disk_fills_it() {
-    let keys = [0, 1, 2, 3, VICTIM, 5, 6, 7, 8, 9];
+    let keys = [0, 1, 2, NEIGHBOURS[0], VICTIM, NEIGHBOURS[1], 6, 7, 8, 9];
     for (place, finder) in (0..3).flat_map(|place| ["restart", "read", "scrub"].map(|it| (place, it))) {
         let mut script = Script::new(3, Tuning { table_bytes: 1 << 20, segment_bytes: 1 << 20, ..small() });
         script.wait(millis(500));
@@ -242,9 +244,10 @@ fn nothing_is_published_past_a_hole_until_another_disk_fills_it() {
         script.wait(millis(300));
         let survivor = script.members()[place];
         let lost = [1, 2].map(|other| (survivor + other) % 3);
-        let sound = script.disk(lost[0]).image();
+        NEIGHBOURS.into_iter().for_each(|key| rot(&script, lost[0], key, |_| true));
+        let other = script.disk(lost[0]).image();
         lost.into_iter().for_each(|node| script.destroy(node));
-        rot(&script, survivor, |_| true);
+        rot(&script, survivor, VICTIM, |_| true);
         match finder {
             "restart" => script.kill(survivor),
             "scrub" => script.wait(Settings::default().scrub_rest + seconds(1)),
@@ -259,7 +262,7 @@ fn nothing_is_published_past_a_hole_until_another_disk_fills_it() {
         assert!(published.keys == keys[..4] && published.closed < stamps[4].time(), "{published:?}");
         assert!(!matches!(script.request(VICTIM), Verdict::Saved(_)));
 
-        bring_back(&mut script, lost[0], sound);
+        bring_back(&mut script, lost[0], other);
         keys.into_iter().zip(stamps).for_each(|(key, stamp)| script.expect_receipt(key, stamp));
         assert_eq!((script.replay().keys, script.audit()), (keys.into(), Vec::new()));
     }
@@ -277,7 +280,7 @@ fn a_hole_in_the_records_costs_no_receipt() {
         script.wait(millis(200));
         for node in 0..3 {
             script.kill(node);
-            rot(&script, node, |file| !file.ends_with(".receipts"));
+            rot(&script, node, VICTIM, |file| !file.ends_with(".receipts"));
         }
         let mut disk = script.disk(0).clone();
         for file in disk.list().unwrap().iter().filter(|file| endings.iter().any(|it| file.ends_with(it))) {
