@@ -52,8 +52,7 @@ impl Machine for Front {
         let next = self.gateway.poll(io);
         while let Some((send, response)) = self.gateway.next_response() {
             let shortage = if let Err(Problem::Overloaded(cause)) = response { Some(cause) } else { None };
-            let response =
-                response.map(|served| (served.outcome, served.token)).map_err(|problem| problem.status());
+            let response = response.map(|served| (served.outcome, served.token));
             let notice = Notice::Response { send: send as usize, response, shortage };
             self.mailbox.borrow_mut().notices.push_back(notice);
         }
@@ -68,7 +67,7 @@ impl Cluster {
         let gateway = gateways[call.gateway % gateways.len()];
         self.world.note(format_args!("client -> {} {call:?}", self.world.name(self.world.host_of(gateway))));
         if self.world.drive(gateway, |front: &mut Front, io| front.calls.push((call, io.now()))).is_none() {
-            let notice = Notice::Response { send, response: Err(503), shortage: None };
+            let notice = Notice::Response { send, response: Err(Problem::Starting), shortage: None };
             self.mailbox.borrow_mut().notices.push_back(notice);
         }
     }

@@ -148,7 +148,7 @@ impl Rig {
             if let Notice::Response { send, response, shortage } = notice {
                 self.shortages.extend(shortage);
                 let request = &mut self.requests[send];
-                let status = response.err().unwrap_or(200);
+                let status = response.err().map_or(200, |problem| problem.status());
                 request.ended.get_or_insert((status, self.cluster.world.now() - request.due));
             }
         }

@@ -12,6 +12,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hence_causal::{Signer, Time};
+use hence_gateway::Problem;
 use hence_simnet::Random;
 use hence_wire::message::invoke::{Bundle, Outcome};
 
@@ -55,8 +56,8 @@ pub struct Call {
     pub affinity: Option<String>,
 }
 
-/// The outcome and token of a 200 or 422, or else the status.
-pub type Response = Result<(Outcome, String), u16>;
+/// The outcome and token of a 200 or 422, or else the problem.
+pub type Response = Result<(Outcome, String), Problem>;
 
 /// The most requests that a session has open at once.
 const PARALLEL: usize = 3;
@@ -161,7 +162,8 @@ impl Workload {
             history.answers.iter().any(|answer| answer.run.request == request && answer.at < sent)
         };
         let is_traded = |&answer: &usize| history.answers[answer].token != history.answers[answer].seen;
-        match response {
+        let is_too_old = response == Err(Problem::TokenTooOld);
+        match response.map_err(|problem| problem.status()) {
             Ok((outcome, token)) => return self.answered(send, outcome, token, now, history),
             Err(429 | 500..) => {
                 let backoff = self.random.millis(5..150);
@@ -169,7 +171,7 @@ impl Workload {
             }
             Err(409) if *reuses_key => {}
             // Such a token may not be able to tell what a write with `onlySeen` is to overrule.
-            Err(400) if history.sends[send].tokens.iter().any(is_traded) && !had_receipt() => {}
+            Err(400) if is_too_old && history.sends[send].tokens.iter().any(is_traded) && !had_receipt() => {}
             Err(410) if is_dated && self.habits.keys_expire => {}
             Err(400 | 410)
                 if is_dated
