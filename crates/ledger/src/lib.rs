@@ -57,5 +57,5 @@ pub use disk::{Chore, Counts, Damage, Disk, FolderDisk, FreeSpace, Image, Inspec
 pub use node::LedgerNode;
 #[doc(hidden)]
 pub use replica::fuzz;
-pub use replica::{NEWCOMERS_NOTE, Remains, folder_format, given_up_through};
+pub use replica::{NEWCOMERS_NOTE, Remains, folder_format};
 pub use tuning::Tuning;

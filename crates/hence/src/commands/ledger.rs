@@ -12,6 +12,7 @@ use hence_wire::message::control::{Detail, LedgerReport, Report};
 use hence_wire::message::oversee::Oversee;
 
 use crate::cluster::{Cluster, complaints, mixed_builds};
+use crate::node::{check_formats, earlier_recovery};
 use crate::terminal::{print, wait};
 
 /// How long nodes that are starting have to be heard, before the command refuses for lack of them.
@@ -132,9 +133,11 @@ fn await_ledgers(cluster: &Cluster) -> Result<()> {
 pub fn mismatch(cluster: &Cluster, status: &Status) -> Option<String> {
     let is_down = |node: &NodeId| status.roles.iter().any(|role| role.node == *node && !role.up);
     let down = status.map.nodes.iter().filter(|(id, _)| cluster.description.local.is_some() && is_down(id));
-    let mut refusals = down.filter_map(|(_, node)| crate::node::check_formats(node).err());
-    let refusal = refusals.find(|error| error.kind() == ErrorKind::InvalidData);
-    mixed_builds(status).or(refusal.map(|error| error.to_string()))
+    let refusal = |node| match check_formats(node) {
+        Err(error) if error.kind() == ErrorKind::InvalidData => Some(error.to_string()),
+        _ => earlier_recovery::check_finished(node, &status.map).err().map(|why| why.to_string()),
+    };
+    mixed_builds(status).or_else(|| down.map(|(_, node)| node).find_map(refusal))
 }
 
 /// Says once, for all the ledgers that wait for an operator, why they do and what the choices are.

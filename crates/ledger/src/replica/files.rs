@@ -7,11 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_causal::{LedgerId, Time};
+use hence_causal::LedgerId;
 use hence_wire::flow::Hop;
 use hence_wire::map::Epoch;
 use hence_wire::message::replicate::{Age, Batch, Receipt};
@@ -22,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::frames::{Framing, Kind, Name, decode};
 use super::table::Summary;
 use crate::clock::Timings;
-use crate::disk::{Chore, Disk, Inspection, ReadOnlyDisk};
+use crate::disk::{Chore, Disk, Inspection};
 use crate::slow_disks::Slowest;
 
 /// The version of the files and their frames. A change to the types inside them needs no new one.
@@ -74,18 +73,6 @@ pub struct Entered {
 
 fn decode_epoch(bytes: &[u8]) -> Option<Entered> {
     serde_json::from_slice(Framing::new(0).frames(bytes).next()?.1).ok()
-}
-
-/// The end of the last stretch of records that an earlier release had a ledger give up, by a stopped node's folder.
-/// Only what that release has written counts.
-pub fn given_up_through(folder: &Path) -> io::Result<Option<Time>> {
-    let mut disk = ReadOnlyDisk::new(folder.into());
-    let mut through = None;
-    for name in disk.list()?.iter().filter(|name| name.ends_with(".epoch")) {
-        let entered = decode_epoch(&disk.read(name, 0, u32::MAX as usize)?).filter(|it| it.disk.is_none());
-        through = through.max(entered.and_then(|entered| entered.epoch.lost_through()));
-    }
-    Ok(through)
 }
 
 /// Says whose disk this is.

@@ -20,7 +20,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use files::{Entered, Ticket};
-pub use files::{Files, NEWCOMERS_NOTE, check_ids_are_readable, folder_format, given_up_through};
+pub use files::{Files, NEWCOMERS_NOTE, check_ids_are_readable, folder_format};
 pub use frames::{FRAME_HEADER, Name};
 use hence_causal::{Time, assert_rule, rules};
 use hence_wire::Moment;

@@ -127,17 +127,33 @@ fn a_cluster_whose_ledger_282b1eab_recovered_within_a_receipts_life_opens_whole(
 
 #[test]
 fn a_cluster_whose_salvage_282b1eab_has_not_finished_is_refused_with_its_data_unchanged() {
-    assert_is_refused_unchanged("282b1eab-salvaging", "has not finished a recovery");
+    assert_is_refused_unchanged("282b1eab-salvaging", "has not finished a recovery", &[]);
 }
 
 #[test]
 fn so_is_one_whose_stores_have_not_passed_what_its_ledger_gave_up() {
-    assert_is_refused_unchanged("282b1eab-recovering", "has not finished the `hence ledger recover`");
+    assert_is_refused_unchanged("282b1eab-recovering", UNFINISHED, &[]);
 }
 
+#[test]
+fn so_is_one_whose_registry_alone_knows_what_was_given_up() {
+    assert_is_refused_unchanged("282b1eab-recovering", UNFINISHED, &["*/ledger/0.epoch"]);
+}
+
+#[test]
+fn so_is_one_whose_stores_had_yet_to_fold_anything() {
+    assert_is_refused_unchanged("282b1eab-recovering", UNFINISHED, &["*/store/rows-1/*"]);
+}
+
+const UNFINISHED: &str = "has not finished the `hence ledger recover`";
+
+/// The files that match any pattern of `without` are removed first.
 #[track_caller]
-fn assert_is_refused_unchanged(name: &str, reason: &str) {
+fn assert_is_refused_unchanged(name: &str, reason: &str, without: &[&str]) {
     let ((cluster, _), (copy, _)) = (unpack(name), unpack(name));
+    for pattern in without {
+        succeeds(Command::new("find").args([cluster.dir(), copy.dir()]).args(["-path", pattern, "-delete"]));
+    }
     let refusal = cluster.refuses(&format!("up --detach --port {}", cluster.ports.first));
     assert!(refusal.contains(reason), "{refusal}");
     succeeds(Command::new("diff").arg("-r").args([cluster.dir(), copy.dir()]));
