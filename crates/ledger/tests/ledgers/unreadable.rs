@@ -222,6 +222,45 @@ fn a_file_that_every_member_failed_to_read_is_read_again_with_no_restart() {
     }
 }
 
+/// The first member returns on an old disk. The second cannot read its logs, and the third cannot either or is emptied.
+#[test]
+fn logs_that_fail_to_read_are_not_outvoted_by_one_old_disk() {
+    for is_emptied in [false, true] {
+        let mut script = Script::new(3, small());
+        script.write(0);
+        let old = script.disk(0).image();
+        (1..WRITES).for_each(|key| _ = script.write(key));
+        (0..3).for_each(|node| script.kill(node));
+        script.disk(0).restore(old);
+        if is_emptied {
+            script.destroy(2);
+        }
+        start_without_the_last_two_logs(&mut script);
+        let verdict = script.request(WRITES - 1);
+        assert!(matches!(verdict, Verdict::NotNow), "an acknowledged write is lost: {verdict:?}");
+        (0..3).for_each(|node| script.disk(node).mend_reads());
+        script.wait(seconds(5));
+        expect_every_write(&mut script);
+    }
+}
+
+#[test]
+fn an_operator_may_go_on_from_one_disk_beside_two_that_never_read() {
+    let mut script = stopped_after_writes(small());
+    start_without_the_last_two_logs(&mut script);
+    assert!(script.waiting_for().iter().any(|it| it.contains("`hence ledger recover 0`")));
+    script.recover();
+    expect_every_write(&mut script);
+}
+
+fn start_without_the_last_two_logs(script: &mut Script) {
+    for node in 1..3 {
+        files(script, node, ".log").iter().for_each(|name| script.disk(node).fail_reads(name, 0));
+    }
+    (0..3).for_each(|node| script.start(node));
+    script.wait(seconds(10));
+}
+
 /// These have the only two copies of a disk's id.
 fn start_without_label_and_epoch(script: &mut Script, node: NodeId) {
     ["label", "0.epoch"].iter().for_each(|name| script.disk(node).fail_reads(name, 0));

@@ -277,6 +277,8 @@ pub struct Standing {
     pub member: Member,
     /// Its disk's own note of the epoch names that disk as a member's.
     pub is_named: bool,
+    /// The end of its log fails to read, and may yet prove to be the longest.
+    pub is_unread: bool,
     /// Its disk was found empty, and it has seen no epoch begin or at work since. So it may have forgotten a later one.
     pub is_blank: bool,
     /// It joined the cluster with this disk, so a blank one has forgotten nothing.
