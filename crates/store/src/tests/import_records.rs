@@ -10,7 +10,9 @@ use hence_wire::map::Map;
 use super::backup::{Image, repair_from};
 use super::cluster::Cluster;
 use super::damage::{has_value, prepare_deletion, put_extra, restart, seconds};
+use super::rows::open;
 use crate::MemoryDisk;
+use crate::engine::Disk;
 
 /// Writes to these registers in one record, and makes no reads meanwhile.
 fn put_unread(cluster: &mut Cluster, ids: &[&str]) {
@@ -116,4 +118,37 @@ fn an_import_that_is_older_than_any_receipt_commits_once_a_store_shows_that_it_h
     cluster.world.run_for(seconds(6));
     assert!(matches!(cluster.map().import.unwrap().phase, Phase::Done(_)));
     assert_eq!(has_value(&mut cluster, "deleted"), Some(false));
+}
+
+#[test]
+fn a_prepared_import_outlasts_a_restart_of_every_store() {
+    commit_after_a_start(false);
+}
+
+#[test]
+#[should_panic(expected = "the import's rows are gone")]
+fn known_issue_a_prepared_import_whose_files_are_missing_at_a_start_is_forgotten() {
+    commit_after_a_start(true);
+}
+
+/// Every store has voted for an import, and restarts. Any files that are missing then are back before its record.
+fn commit_after_a_start(are_missing: bool) {
+    let mut cluster = Cluster::new(1, 3, 3);
+    put_extra(&mut cluster, &["deleted"]);
+    let id = cluster.ledger().closed;
+    for store in 0..3 {
+        restart(&mut cluster, store, |disk| {
+            let before = disk.names();
+            prepare_deletion(disk, id);
+            let folder = disk.open().unwrap().0;
+            let names =
+                Vec::from_iter(disk.names().into_iter().filter(|name| are_missing && !before.contains(name)));
+            names.iter().for_each(|name| folder.rename(name, &format!("{name}.gone")).unwrap());
+            open(disk).commit(|_| {}).unwrap();
+            names.iter().for_each(|name| folder.rename(&format!("{name}.gone"), name).unwrap());
+        });
+    }
+    append_import(&mut cluster, id);
+    cluster.world.run_for(seconds(6));
+    assert!(!has_value(&mut cluster, "deleted").expect("the import's rows are gone"));
 }
