@@ -1,7 +1,7 @@
 # One old disk outvoted two logs that only failed to read
 
 **How it showed.** An independent check killed every node under load. One member of a ledger came back on a disk that was four seconds old, and the other two could not read their logs for eight seconds.
-No store had folded past the old disk. The ledger went on by itself, with no operator: 141 of 513 acknowledged writes were gone, sessions read counters that had gone back, and retries ran again.
+No store had folded past the old disk. The ledger went on by itself, with no operator: about 140 of 513 acknowledged writes were gone, sessions read counters that had gone back, and retries ran again.
 
 **Cause.** After a restart of all, the longest of the three logs goes on. A member that could not read its log answered as an emptied one does, and so counted as one of the three.
 
