@@ -48,6 +48,8 @@ An emptied registry had its map and six bundles back in 1.9 s.
 - **Storage nodes were asked for their copies only in answer to a heartbeat.** Controllers that took over at new addresses got none, and waited for ever. The independent check found it.
 - **The first start after an upgrade looked like lost disks,** and waited for a storage node that was long dead. So did the check.
 - **A controller can join a stale registry,** and get an id or a tenure there that the newest map contradicts. It first just stopped, and so kept the rest waiting. It now starts itself again.
+- **"All the others have answered" is by the map in hand.** The check brought back an image from when its controller was the only one. Without etcd, it admitted itself on its own machine's copies, and a revoked key got 200.
+  A cold start now needs the registry or three storage nodes, keeps asking until it has written a map, and is taken back if a map with other controllers turns up.
 - **A controller that had only just joined passed for one with a lost disk,** so `--recover-after-s` released nobody (seeds 158 and 743). It now saves the map that let it in, and half of an even number of copies is enough.
 
 ## What it costs

@@ -123,8 +123,11 @@ impl Admission {
         let mut lacks_any_copy = false;
         if let Some(copies) = evidence.storage.filter(|_| rules::holds(513)) {
             let silent = copies.silent(map);
-            let has_heard_enough = council.chosen().is_some()
-                || (copies.any_exists() && (!map.is_spread(&silent) || has_waited(STORAGE_TIMEOUT)));
+            // The map may be from when there were fewer controllers. Of three storage nodes, one is on no old image.
+            let has_a_witness = evidence.registry == RegistryState::Current || copies.0.len() >= COPIES;
+            let has_heard_enough = has_a_witness
+                && (council.chosen().is_some()
+                    || (copies.any_exists() && (!map.is_spread(&silent) || has_waited(STORAGE_TIMEOUT))));
             absent.extend(silent.iter().filter(|_| is_in_doubt || !has_heard_enough));
             absent.extend(copies.0.keys().filter(|&&node| copies.is_ahead(node, map.rank())));
             // The map may be from before any storage node joined.

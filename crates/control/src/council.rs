@@ -56,6 +56,8 @@ pub struct Council {
     term: u64,
     newest: Option<Arc<Map>>,
     chosen: Option<Arc<Map>>,
+    /// The newest map when it was admitted, until one of the present era is chosen.
+    admitted_under: Option<Arc<Map>>,
     others: BTreeMap<NodeId, Heard>,
     promised_at: Moment,
     /// What the others were last told.
@@ -191,9 +193,22 @@ impl Council {
     /// clock only makes it likely that this is also above the eras of any history that an operator has given up.
     pub fn admit(&mut self, cold_start: bool, io: &dyn Io) {
         self.own.is_admitted = true;
+        self.admitted_under = self.newest.clone();
         self.own.cold_start = cold_start.then_some(self.term);
         if cold_start && self.own.era <= self.own.promised.era {
             self.own.era = Duration::from_micros(io.wall().0).as_secs().max(self.own.promised.era + 1);
+        }
+    }
+
+    /// Takes back a cold start that has yet to write a map, if a later one turns up with other controllers. Those never answered.
+    pub fn review_cold_start(&mut self) {
+        if self.own.era <= self.own.chosen.ballot.era {
+            self.admitted_under = None;
+        }
+        let has_others = |old: &mut Arc<Map>| self.newest.iter().any(|new| !new.has_controllers_of(old));
+        if self.admitted_under.take_if(has_others).is_some() {
+            tracing::warn!("a later map has other controllers, so this one no longer counts");
+            self.own.is_admitted = false;
         }
     }
 

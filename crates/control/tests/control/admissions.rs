@@ -114,6 +114,36 @@ fn restarted_controllers_do_not_vouch_for_each_other() {
     }
 }
 
+/// The image is from when it was the only controller. Some other storage nodes may have been cut off ever since.
+#[test]
+fn a_controller_that_was_once_the_only_one_does_not_serve_that_map_again() {
+    for side in [&[0][..], &[0, 3, 4]] {
+        let mut machines = Machines::start(6, 1, 1);
+        let (image, unreachable) = (machines.image(0), machines.registry.snapshot());
+        machines.cut_off(&side[1..]);
+        (0..2).for_each(|_| machines.add_controller(0));
+        machines.stop([0]);
+        machines.deploy(1, "second").unwrap();
+        let (latest, registry) = (machines.registry.map(), machines.registry.clone());
+
+        machines.go_back(0, image);
+        unreachable.set_down(true);
+        machines.connect(&[0], &unreachable);
+        machines.cut_off(side);
+        machines.boot([0]);
+        assert!(side.len() == 3 || machines.map(0).is_none(), "it has gone on from its own disk alone");
+        machines.cut_off(&[1, 2]);
+        machines.world.run_for(ms(3000));
+        assert_eq!((machines.waits_for(0), machines.grant(0)), (Some("m1 m2".into()), None));
+
+        machines.cut_off(&[]);
+        machines.connect(&[0], &registry);
+        machines.world.run_for(ms(3000));
+        machines.expect_apps_of(&latest, 0..3);
+        assert!((0..3).all(|it| machines.grant(it).is_some()));
+    }
+}
+
 /// The `old` machines return from images beside those that were `cut` off, and make a majority of the registry with them.
 /// The images are made `age` before the cut. Both are given by their places among the ledger's members.
 fn return_from_images(cut: &[usize], old: &[usize], age: u64, restarts_all: bool, seed: u64) {
