@@ -8,9 +8,10 @@ mod plan;
 mod presence;
 
 use std::fs::File;
+use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -22,6 +23,9 @@ use crate::cluster::{Cluster, lock};
 use crate::terminal::wait;
 
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A node has a shared lock on this file, as its standard input, from when it is spawned until it has taken its place.
+/// So the nodes of a command that was killed never pass for dead.
+pub const STARTING: &str = "starting.lock";
 
 pub struct Local<'a> {
     pub cluster: &'a Cluster,
@@ -37,6 +41,12 @@ pub fn take_turn(dir: &Path) -> Result<File> {
     // Not the folder itself, which other users may be able to open, and so to lock.
     lock(&dir.join("turn.lock"))
         .with_context(|| format!("cannot use a cluster in {}; name its folder with --dir", dir.display()))
+}
+
+/// Makes this process the `node`, for the rest of its life.
+pub fn take_place(dir: &Path, node: &Planned) -> Result<()> {
+    Presence::open(dir)?.take(Slot::Node(node.offset))?;
+    Ok(File::from(std::io::stdin().as_fd().try_clone_to_owned()?).unlock()?)
 }
 
 impl<'a> Local<'a> {
@@ -58,8 +68,16 @@ impl<'a> Local<'a> {
         self.plan.nodes.iter().any(|node| self.condition(node).pid().is_some())
     }
 
+    fn wait_for_spawned_nodes(&self) -> Result<()> {
+        let Ok(starting) = File::open(self.cluster.dir.join(STARTING)) else { return Ok(()) };
+        wait("Waiting for nodes to start", PATIENCE, || {
+            Ok(starting.try_lock().is_err().then(|| "an earlier command has spawned them".into()))
+        })
+    }
+
     /// Those of `nodes` that are dead, once it is sure that their ports are free.
     pub fn startable(&self, nodes: &[Planned]) -> Result<Vec<Planned>> {
+        self.wait_for_spawned_nodes()?;
         wait("Waiting for killed nodes to exit", PATIENCE, || {
             Ok(nodes.iter().find(|node| self.condition(node) == Condition::Dying).map(Planned::name))
         })?;
@@ -78,12 +96,15 @@ impl<'a> Local<'a> {
     /// Returns once each has taken its place, and will outlive this process and its terminal.
     pub fn start(&self, nodes: &[Planned]) -> Result<Started> {
         std::fs::create_dir_all(self.cluster.dir.join("logs"))?;
+        drop(lock(&self.cluster.dir.join(STARTING))?);
         let mut started = Started(Vec::new());
         for node in nodes {
+            let starting = File::open(self.cluster.dir.join(STARTING))?;
+            starting.lock_shared()?;
             let log = File::options().append(true).create(true).open(self.log(node))?;
             let mut command = Command::new(std::env::current_exe()?);
             command.args(["node", "run", &node.name(), "--dir"]).arg(&self.cluster.dir);
-            command.current_dir("/").stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+            command.current_dir("/").stdin(starting).stdout(log.try_clone()?).stderr(log);
             // Not a session each. Linux shares the cores equally between sessions, whatever their threads'
             // priorities, so all the executors together would count for no more than one store's fold.
             command.process_group(0);
@@ -111,6 +132,7 @@ impl<'a> Local<'a> {
     }
 
     pub fn stop_all(&self) -> Result<()> {
+        self.wait_for_spawned_nodes()?;
         wait("Stopping", PATIENCE, || {
             let everyone = self.presence.everyone();
             everyone.iter().copied().for_each(kill);

@@ -205,3 +205,36 @@ fn settings_that_are_changed_at_once_all_take_effect() {
         assert_eq!(cluster.run("settings").matches(value).count(), 4);
     }
 }
+
+#[test]
+fn up_goes_on_at_once_from_one_that_was_killed_as_it_spawned_its_nodes() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    let last_log = cluster.dir().join("logs/storage-3.log");
+    for _ in 0..10 {
+        cluster.run("down");
+        std::fs::remove_file(&last_log).unwrap();
+        let mut first = cluster.command("up --detach").spawn().unwrap();
+        while !last_log.exists() && first.try_wait().unwrap().is_none() {
+            std::thread::yield_now();
+        }
+        // Its nodes are held up for a second, as on a crowded host.
+        let children = format!("/proc/{0}/task/{0}/children", first.id());
+        let children = std::fs::read_to_string(children).unwrap_or_default();
+        let signal = |signal| {
+            for pid in children.split_whitespace() {
+                // SAFETY: `kill` takes no pointers.
+                unsafe { libc::kill(pid.parse().unwrap(), signal) };
+            }
+        };
+        first.kill().and_then(|()| first.wait()).unwrap();
+        signal(libc::SIGSTOP);
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                std::thread::sleep(std::time::Duration::from_secs(1));
+                signal(libc::SIGCONT);
+            });
+            cluster.up("");
+        });
+    }
+}
