@@ -75,6 +75,22 @@ fn it_goes_on_under_load_through_deaths_pauses_moves_and_a_restart() {
 }
 
 #[test]
+#[should_panic(expected = "the copy has taken the backup")]
+fn known_issue_a_copy_of_a_cluster_takes_the_originals_backup() {
+    let (original, client) = Cluster::serving_with("--storage 3");
+    original.back_up();
+    original.run("down");
+    let copy = Cluster::unstarted();
+    succeeds(Command::new("cp").arg("-aT").arg(original.dir()).arg(copy.dir()));
+    copy.up("");
+    copy.welcome(&client).write(json!([["counter.add", "a", 1]]));
+    copy.run("backup stop");
+    original.up("");
+    let resumed = original.command("backup start").arg(original.backup_folder()).output().unwrap();
+    assert!(!String::from_utf8_lossy(&resumed.stderr).contains("history"), "the copy has taken the backup");
+}
+
+#[test]
 fn it_goes_on_when_a_machine_is_lost() {
     let fleet = Fleet::init("etcds", 1);
     let _etcd = fleet.start("etcd", 0);
