@@ -208,6 +208,43 @@ fn whichever_frame_rots_it_is_mended_unasked_and_the_disk_is_then_enough_by_itse
     }
 }
 
+/// Asks what the simulation does before it looks for rot: that the pass under way, and one more, end within 30 s.
+fn expect_two_scrubs_of(receipt_megabytes: u64) {
+    let mut script = Script::new(3, small());
+    script.edit(|map| map.settings.scrub_rest = seconds(1));
+    // A rest that has begun is not cut short.
+    script.kill(0);
+    script.start(0);
+    script.await_next_epoch();
+    for key in 0..receipt_megabytes * 4 {
+        let mut attempt = script.attempt(key);
+        attempt.outcome = Outcome::Returned("7".repeat(250_000).as_str().into());
+        assert!(matches!(script.ask(attempt), Verdict::Saved(_)));
+    }
+    script.wait(seconds(5));
+    script.registry.borrow_mut().trim = script.wall();
+    let passes = |script: &Script| {
+        let gauges = &script.registry.borrow().reports[&0].gauges;
+        gauges.iter().find(|(name, _)| name == "scrubs").expect("it counts them").1
+    };
+    script.wait(seconds(5));
+    let before = passes(&script);
+    script.wait(seconds(30));
+    assert!(passes(&script) > before, "its scrub has stopped");
+    assert!(passes(&script) >= before + 2.0, "the second pass is late");
+}
+
+#[test]
+fn a_small_ledger_is_scrubbed_twice_in_30_s() {
+    expect_two_scrubs_of(20);
+}
+
+#[test]
+#[should_panic(expected = "the second pass is late")]
+fn known_issue_a_large_ledger_is_not_scrubbed_twice_in_30_s() {
+    expect_two_scrubs_of(80);
+}
+
 /// A node that drops its copy writes its label again, which may be just as a scrub reads it.
 #[test]
 fn a_label_that_changes_under_a_scrub_is_not_taken_for_damaged() {
