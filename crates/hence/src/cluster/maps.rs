@@ -28,6 +28,14 @@ pub fn supersedes(saved: &Map, stored: Option<&Map>) -> bool {
     stored.is_none_or(|stored| stored.secret == saved.secret && saved.rank() > stored.rank())
 }
 
+/// The newest map in the registry or in these nodes' folders. The registry need answer only if they have none.
+pub fn newest(registry: &dyn Backend, nodes: &[Node]) -> std::io::Result<Option<Map>> {
+    let stored = registry.read();
+    let saved =
+        saved_map(nodes).filter(|saved| supersedes(saved, stored.as_ref().ok().and_then(Option::as_ref)));
+    saved.map_or(stored, |saved| Ok(Some(saved)))
+}
+
 /// Fails if an earlier release was refusing an app's mutations, after a restore of the registry had undone a deploy. This
 /// one would take them, and apply a retry again.
 pub fn check_no_app_is_held(map: &Map) -> Result<(), Declined> {

@@ -230,3 +230,21 @@ fn what_a_family_held_before_its_kind_was_changed_is_kept() {
     let retired = Exported { files: files_of_lines(&cluster.scratch.path().join("out/retired")), ..exported };
     assert_eq!(retired.values("likes-as-counter")["a"], 7);
 }
+
+#[test]
+fn a_registry_that_has_gone_back_or_is_lost_hides_no_family() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    cluster.deploy(
+        &cluster.write_app("contract", "import { query } from 'hence'; export const a = query(() => 1);"),
+    );
+    let map = cluster.dir().join("registry/map");
+    let snapshot = fs::read(&map).unwrap();
+    cluster.deploy_contract().write(json!([["counter.add", "newer", 7]]));
+    cluster.run("down");
+
+    fs::write(&map, snapshot).unwrap();
+    assert_eq!(Exported::of(&cluster, "old").values("counter")["newer"], 7);
+    fs::remove_file(&map).unwrap();
+    assert_eq!(Exported::of(&cluster, "lost").values("counter")["newer"], 7);
+}

@@ -13,10 +13,10 @@ use hence_lattice::spans::Spans;
 use hence_lattice::{Family, Kind, Span, Text};
 use hence_store::jsonl::{Lines, Summary};
 use hence_store::offline::Source;
-use hence_wire::map::{Declaration, Role};
+use hence_wire::map::{Declaration, Node, Role};
 use tempfile::TempDir;
 
-use crate::cluster::{Cluster, app_named, keep_new_files_private, write_json};
+use crate::cluster::{Cluster, app_named, keep_new_files_private, maps, write_json};
 use crate::local::Local;
 use crate::node::role_name;
 use crate::terminal::{print, spinner};
@@ -62,9 +62,12 @@ impl Export {
             !has_running_storage(cluster),
             "storage nodes are running, and could change their files; stop them all"
         );
-        let map = cluster.registry()?.read()?.context("the registry has no map")?;
-        let app = app_named(&map, &self.app)?;
         let nodes = self.data_folders(cluster)?;
+        let node = |folder: &PathBuf| Node { dir: folder.display().to_string(), ..Node::default() };
+        // An old map would lack the newer families.
+        let map = maps::newest(&*cluster.registry()?, &Vec::from_iter(nodes.iter().map(node)))?;
+        let map = map.context("neither the registry nor any of the folders has a map")?;
+        let app = app_named(&map, &self.app)?;
 
         // It gets its name only once it is whole.
         keep_new_files_private();
