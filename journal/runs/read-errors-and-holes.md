@@ -10,21 +10,25 @@ A preloaded library failed reads and opens, and changed no byte. Each row is one
 
 | Fault | Writes | Result |
 |---|---|---|
-| Random files of ledgers and stores fail on one to all nodes, across restarts (2 runs of 70 s) | 6,466 | Whole |
+| Random files of ledgers and stores fail on one to all nodes, across restarts (2 runs of 70 s) | 6,466 | Whole. So was a third after the first fixes, with labels, epochs and watermarks too (3,121) |
 | On all three at a start: manifests fail, then tables do not open, then logs do not | 497 | Whole |
 | On all three at a start: the label and the epoch files fail | | **[The ledger was lost](../bugs/both-copies-of-a-disks-id.md).** Whole after the fix (395 writes) |
 | Power fails. One member is on an old disk, and two cannot read their logs | 513 | **[About 140 were lost, silently](../bugs/an-old-disk-outvotes-unread-logs.md).** Whole after the fix (694) |
+| The same with two old disks and one that cannot be read, after a first fix | | **It went on, and stopped later as a fork.** Whole after the second fix (723), as is `ledger recover` beside a log that does not read (947) |
+| `ledger recover` from an old disk that only a running cache's machine has passed | 867 | Refused. Whole once the others return |
 | `ledger recover` with one member away, and one emptied or unreadable. All then return (2 runs) | 1,964 | It goes on, whole |
 | `ledger recover` from an old disk that stores have passed, or from an unreadable one alone (2 runs) | 1,538 | Refused. Whole once the others return |
 | 282b1eab is killed as its `ledger recover` takes effect, under `hence up` and under `hence join` (2 runs) | | **[Not refused, and all rows stranded](../bugs/upgrade-within-a-recovery.md).** After the fix: refused with no file changed, finished by 282b1eab, and then whole (2,886) |
 | The same, killed a second later (2 runs) | 1,640 | Opens whole |
 | The same after all disks of its ledgers were lost | | Refused unchanged. Opens and verifies once 282b1eab has finished |
 
+The simulation passed 260 seeds after the first fixes: 120 of the usual series, 60 of `ledger-reads`, and 40 each of `lost-ledgers` and `images`. After the last fix, `ledger-reads` passed its 60 again.
+
 One bug stays open, as a [known issue](../../docs/known-issues.md): a store forgets a prepared import whose files are missing at a start.
 
 ## Earlier checks' cases
 
-These were run before the three fixes. Of 25 cases for stores and ledgers, 20 passed.
+These were run before the three fixes. Of 25 cases for stores and ledgers, 20 passed. Of 25 older cases, 24 did.
 
 | Case that did not pass | Why | The project's test |
 |---|---|---|

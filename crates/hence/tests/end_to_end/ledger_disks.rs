@@ -123,6 +123,8 @@ fn bad_sectors_are_mended_by_a_scrub_and_stop_no_node_from_starting() {
     faulty.cluster.wait_until_whole();
     assert_eq!(faulty.pids(), pids);
 
+    // By default a log that fails to read is waited for after a restart of all, as the other two may be old copies.
+    faulty.cluster.run("settings --recover-after-s 1");
     faulty.cluster.run("down");
     spoil(&files(&faulty.folders[2], ".log")[0]);
     faulty.run("up --detach");

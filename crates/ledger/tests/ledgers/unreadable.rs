@@ -235,26 +235,42 @@ fn logs_that_fail_to_read_are_not_outvoted_by_one_old_disk() {
         if is_emptied {
             script.destroy(2);
         }
-        start_without_the_last_two_logs(&mut script);
-        let verdict = script.request(WRITES - 1);
-        assert!(matches!(verdict, Verdict::NotNow), "an acknowledged write is lost: {verdict:?}");
-        (0..3).for_each(|node| script.disk(node).mend_reads());
-        script.wait(seconds(5));
-        expect_every_write(&mut script);
+        start_without_the_logs_of(&mut script, 1..3);
+        expect_a_wait_until_reads_work(&mut script);
     }
+}
+
+#[test]
+fn nor_is_one_outvoted_by_two_old_disks() {
+    let mut script = Script::new(3, small());
+    script.write(0);
+    let old = [0, 1].map(|node| script.disk(node).image());
+    (1..WRITES).for_each(|key| _ = script.write(key));
+    (0..3).for_each(|node| script.kill(node));
+    (0..).zip(old).for_each(|(node, image)| script.disk(node).restore(image));
+    start_without_the_logs_of(&mut script, 2..3);
+    expect_a_wait_until_reads_work(&mut script);
+}
+
+fn expect_a_wait_until_reads_work(script: &mut Script) {
+    let verdict = script.request(WRITES - 1);
+    assert!(matches!(verdict, Verdict::NotNow), "an acknowledged write is lost: {verdict:?}");
+    (0..3).for_each(|node| script.disk(node).mend_reads());
+    script.wait(seconds(5));
+    expect_every_write(script);
 }
 
 #[test]
 fn an_operator_may_go_on_from_one_disk_beside_two_that_never_read() {
     let mut script = stopped_after_writes(small());
-    start_without_the_last_two_logs(&mut script);
+    start_without_the_logs_of(&mut script, 1..3);
     assert!(script.waiting_for().iter().any(|it| it.contains("`hence ledger recover 0`")));
     script.recover();
     expect_every_write(&mut script);
 }
 
-fn start_without_the_last_two_logs(script: &mut Script) {
-    for node in 1..3 {
+fn start_without_the_logs_of(script: &mut Script, nodes: std::ops::Range<NodeId>) {
+    for node in nodes {
         files(script, node, ".log").iter().for_each(|name| script.disk(node).fail_reads(name, 0));
     }
     (0..3).for_each(|node| script.start(node));
