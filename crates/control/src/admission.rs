@@ -124,7 +124,9 @@ impl Admission {
         if let Some(copies) = evidence.storage.filter(|_| rules::holds(513)) {
             let silent = copies.silent(map);
             // The map may be from when there were fewer controllers. Of three storage nodes, one is on no old image.
-            let has_a_witness = evidence.registry == RegistryState::Current || copies.0.len() >= COPIES;
+            // The registry will do instead, unless there are so few controllers that all may have gone back with it.
+            let has_a_witness = copies.0.len() >= COPIES
+                || (evidence.registry == RegistryState::Current && members.len() >= COPIES);
             let has_heard_enough = has_a_witness
                 && (council.chosen().is_some()
                     || (copies.any_exists() && (!map.is_spread(&silent) || has_waited(STORAGE_TIMEOUT))));

@@ -144,6 +144,24 @@ fn a_controller_that_was_once_the_only_one_does_not_serve_that_map_again() {
     }
 }
 
+#[test]
+fn the_only_controller_undoes_nothing_when_it_returns_from_an_image_with_the_registry() {
+    let mut machines = Machines::start(3, 1, 1);
+    let (image, snapshot) = (machines.image(0), machines.registry.snapshot());
+    machines.deploy(0, "second").unwrap();
+    let latest = machines.registry.map();
+
+    machines.stop([0]);
+    machines.go_back(0, image);
+    machines.registry.restore(&snapshot);
+    machines.cut_off(&[0]);
+    machines.boot([0]);
+    assert_eq!(machines.waits_for(0), Some("m1 m2".into()));
+    machines.cut_off(&[]);
+    machines.world.run_for(ms(3000));
+    machines.expect_apps_of(&latest, [0]);
+}
+
 /// The `old` machines return from images beside those that were `cut` off, and make a majority of the registry with them.
 /// The images are made `age` before the cut. Both are given by their places among the ledger's members.
 fn return_from_images(cut: &[usize], old: &[usize], age: u64, restarts_all: bool, seed: u64) {
