@@ -105,7 +105,7 @@ Begin with the first two.
 | [pushing-new-rows](pushing-new-rows.md) | Sending a post with the change that names it, and learning what is read with it |
 | [moving-a-large-cache](moving-a-large-cache.md) | Whole records until the keys are listed, so that a change of relay takes no long step |
 | [shards](shards.md) | Dividing the keys among relays, and what still grows too fast in simulated fleets |
-| [runs/old-images](runs/old-images.md) | An independent check of admission, with whole machines from old images: six findings |
+| [runs/old-images](runs/old-images.md) | An independent check of admission, with whole machines from old images: seven findings |
 | [runs/performance-of-the-first-design](runs/performance-of-the-first-design.md) | Every run of the design that was rebuilt |
 | [runs/top-rates-on-one-machine](runs/top-rates-on-one-machine.md) | Every run of the search, for Hence and for Redis |
 | [runs/at-fixed-rates](runs/at-fixed-rates.md) | The tables that those replaced |

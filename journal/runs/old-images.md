@@ -11,7 +11,7 @@ It covers etcd's gate, the admission of controllers, votes on the map, and token
 | `hence-sim --focus images` without rule 510 | Seed 1 forks a ledger, and seed 10 undoes the addition of a key |
 | Without rule 511 | Seed 10 forks a ledger |
 
-Those seeds are of 6d2dd4e2. `scripts/break-rules 510 511` finds the present ones.
+Those seeds are of 6d2dd4e2. On 4baef95a with the aimed fault, the first to fail without rules 510, 511 and 515 were 3, 157 and 5. Rules 512 to 514 were not tried.
 
 ## What it found
 
@@ -22,7 +22,8 @@ Those seeds are of 6d2dd4e2. `scripts/break-rules 510 511` finds the present one
 | 3 | Two of three controllers were replaced with `--take-over` at new addresses, and waited for ever. 282b1eab serves in 1.4 s | They asked for copies only in answer to heartbeats, which went to the old addresses | Fixed in 21672144; it then serves in 1.5 s |
 | 4 | Power failed everywhere during a failover, and the registry was restored. In 4 of about 1,850 seeds a ledger needed an operator. With a fault aimed there and an operator who did as advised, 2 of 1,600 ended with a ledger called lost, though its log was whole | An epoch was sent out before any controller had synced it. `hence ledger recover` then saves an epoch with no members on every disk, so that none counts as a member's | Fixed in 9af88d77. The simulation's operator does not help, and it checks that no epoch is ever lost |
 | 5 | A controller that had joined a restored registry stopped, and nothing was served | Not traced on that build, in which such a controller had to be started again by hand | Passes on e0c03046, where it starts again by itself |
-| 6 | **A revoked key got 200**, 261 times in 15 s. One machine returned from an image of when its controller was the only one. It was cut off with a gateway, and then came to reach storage, but not etcd or the other controllers | It had heard all the controllers that it knew of, gave up on the silent storage nodes, and never asked them again | SIXTH |
+| 6 | **A revoked key got 200**, 261 times in 15 s. One machine returned from an image of when its controller was the only one. It was cut off with a gateway, and then came to reach storage, but not etcd or the other controllers | It had heard all the controllers that it knew of, gave up on the silent storage nodes, and never asked them again | Fixed in 48efefeb; the same steps then pass, also with three storage nodes |
+| 7 | **A revoked key worked again, for good.** One machine had the only etcd, the only controller and one of three storage nodes. It returned from an image, and was cut off for 6 s | That fix took a registry that agreed with the controller for a witness, and here both had gone back together | With fewer than three controllers, three storage nodes must answer. This check made that fix itself |
 
 ## The simulation, `--focus images`
 
@@ -30,7 +31,7 @@ Those seeds are of 6d2dd4e2. `scripts/break-rules 510 511` finds the present one
 |---|---|---|
 | The first with admission | 150 | None |
 | 4dbbde26 | About 1,850 | 884, 1122, 1255 and 1836: finding 4 |
-| e0c03046, with the aimed fault | About 2,200 | 497 and 554: finding 4. 193: the simulation's own fault, as it never started a joining controller whose entry was saved but not yet sent out. 2199 was not traced: it failed as the run was stopped |
+| e0c03046, with the aimed fault | About 2,200 | 497 and 554: finding 4. 193: the simulation's own fault, as it never started a joining controller whose entry was saved but not yet sent out. 2199 has the symptoms of 193, and a join too, but was not traced |
 | b207b11f, with epochs synced | 1,746 | None |
 | With tokens that name a start | 514 | None |
 | 8f4bd645 | 300 | None |
@@ -58,6 +59,7 @@ Apart from the findings above, no read missed a barrier, none was applied twice,
 - Tokens, with one client: 92 outlived restarts of everything, of the controllers and of storage. After every disk went back, the 76 from the lost history got `lost_history`, and the 16 older ones worked. So it went with tokens of 282b1eab.
 
 Of 58 earlier reproductions of bugs, on 4dbbde26, 55 passed and one was finding 5. Two could not set their situation up, nor can they on 282b1eab.
+A second run, on 4baef95a, was stopped for lack of cores after 37. Of those 33 passed, and one could not be set up, as before. Three expect a ledger with holes to go on, which is now refused.
 
 ## Left as it is
 
