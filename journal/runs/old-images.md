@@ -23,7 +23,7 @@ Those seeds are of 6d2dd4e2. On 4baef95a with the aimed fault, the first to fail
 | 4 | Power failed everywhere during a failover, and the registry was restored. In 4 of about 1,850 seeds a ledger needed an operator. With a fault aimed there and an operator who did as advised, 2 of 1,600 ended with a ledger called lost, though its log was whole | An epoch was sent out before any controller had synced it. `hence ledger recover` then saves an epoch with no members on every disk, so that none counts as a member's | Fixed in 9af88d77. The simulation's operator does not help, and it checks that no epoch is ever lost |
 | 5 | A controller that had joined a restored registry stopped, and nothing was served | Not traced on that build, in which such a controller had to be started again by hand | Passes on e0c03046, where it starts again by itself |
 | 6 | **A revoked key got 200**, 261 times in 15 s. One machine returned from an image of when its controller was the only one. It was cut off with a gateway, and then came to reach storage, but not etcd or the other controllers | It had heard all the controllers that it knew of, gave up on the silent storage nodes, and never asked them again | Fixed in 48efefeb; the same steps then pass, also with three storage nodes |
-| 7 | **A revoked key worked again, for good.** One machine had the only etcd, the only controller and one of three storage nodes. It returned from an image, and was cut off for 6 s | That fix took a registry that agreed with the controller for a witness, and here both had gone back together | With fewer than three controllers, three storage nodes must answer. This check made that fix itself |
+| 7 | **A revoked key worked again, for good.** One machine had the only etcd, the only controller and one of three storage nodes. It returned from an image, and was cut off for 6 s | That fix took a registry that agreed with the controller for a witness, and here both had gone back together | With fewer than three controllers, three storage nodes must answer. The same steps then pass. This check made that fix itself |
 
 ## The simulation, `--focus images`
 
@@ -66,3 +66,5 @@ A second run, on 4baef95a, was stopped for lack of cores after 37. Of those 33 p
 - A restart of everything takes 5 to 6 s to serve, where 282b1eab took 1.8 s (one run). Controllers do not start until the gated etcd has.
 - Once, of two tries, every disk went back under gateways that ran on, and calls timed out for about 36 s while `hence status` said that it served.
 - A member of etcd that was away while the others were restored from a snapshot stays out when it returns, and `hence verify` warns of it. Its folder has to be moved away too.
+- Finding 4 remains where most controllers' disks are lost with the registry, as storage nodes save an epoch up to a second late. The end-to-end test
+  `empty_nodes_do_not_found_the_ledgers_again_though_the_controllers_disks_are_empty_too` failed once, among 44 on three cores. Going by its logs, a ledger had moved just as the test stopped everything.

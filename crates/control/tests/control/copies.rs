@@ -193,3 +193,24 @@ fn controllers_whose_disks_fail_go_on_but_call_no_deploy_done() {
     let code = machines.registry.map().named_code();
     assert!(machines.all[..3].iter().all(|it| it.controllers_copy.stored_code().unwrap() == code));
 }
+
+/// A storage node saves a change of a ledger's members up to a second late.
+#[test]
+#[should_panic(expected = "the ledger does not go on")]
+fn known_issue_an_epoch_is_lost_with_the_registry_and_every_controllers_disk() {
+    let mut machines = Machines::start(5, 3, 1);
+    let snapshot = machines.registry.snapshot();
+    let saved = Vec::from_iter(machines.all.iter().map(|it| it.storage_copy.snapshot()));
+    machines.stop([machines.members()[0]]);
+    machines.world.run_for(ms(900));
+    assert!(machines.registry.map().ledgers[0].number > snapshot.map().ledgers[0].number);
+
+    machines.stop(0..5);
+    machines.registry.restore(&snapshot);
+    for (machine, saved) in machines.all.iter().zip(saved) {
+        machine.controllers_copy.restore(&Default::default());
+        machine.storage_copy.restore(&saved);
+    }
+    machines.boot(0..5);
+    assert!(machines.grant(0).is_some(), "the ledger does not go on");
+}
