@@ -10,7 +10,7 @@ A preloaded library failed reads and opens, and changed no byte. Each row is one
 
 | Fault | Writes | Result |
 |---|---|---|
-| Random files of ledgers and stores fail on one to all nodes, across restarts (2 runs of 70 s) | 6,466 | Whole. So was a third after the first fixes, with labels, epochs and watermarks too (3,121) |
+| Random files of ledgers and stores fail on one to all nodes, across restarts (2 runs of 70 s) | 6,466 | Whole. So was a third after the first fixes, with labels, epochs and watermarks too (3,121), and a fourth after the last (2,986) |
 | On all three at a start: manifests fail, then tables do not open, then logs do not | 497 | Whole |
 | On all three at a start: the label and the epoch files fail | | **[The ledger was lost](../bugs/both-copies-of-a-disks-id.md).** Whole after the fix (395 writes) |
 | Power fails. One member is on an old disk, and two cannot read their logs | 513 | **[About 140 were lost, silently](../bugs/an-old-disk-outvotes-unread-logs.md).** Whole after the fix (694) |
@@ -60,3 +60,7 @@ Those of functions are judged in [another check](isolated-calls.md).
 | Clones of controllers, two images, late edits | As strict, and no longer expected failures. Restarts are spaced so that the far side is admitted, which makes the test harder |
 | Operators who release waiting controllers, in the simulation and `hence-check` | Needed by the design, and only where a machine is away or status advises it |
 | A strict etcd in `verify_warns…`; frozen nodes in `lose_the_map`; records that only the backup saw; a retried revocation | They keep the old situation possible, or add a witness. No assertion on data is looser |
+| A deploy of a new feed no longer waits for the ledgers | Sound: no earlier code can cut a new feed, and a restore no longer undoes the deploy |
+| A failover now waits for the controllers' disks (rule 515); a simulated controller joins from a saved map | Both follow the product, and add a check. The first gives up failovers while most controllers' disks hang |
+
+This check changed one test itself, `bad_sectors_are_mended_by_a_scrub…`, [with its second fix](../bugs/an-old-disk-outvotes-unread-logs.md).
