@@ -43,5 +43,6 @@ Each restored, repaired or imported cluster was judged by these:
 
 A copy of a cluster's folder has its secret and its backup's path, so no backup can tell it from the original after a move. One was started first, on another port, and went on with the backup.
 The original warned and added nothing, and `hence backup verify` failed. A restore gave the copy's state, without the original's last 15 s.
+That has [since been fixed](../bugs/copy-takes-the-backup.md) for a copy that can see its original.
 
 Not tried: many machines, full disks, a repair after `hence ledger recover`, and files that expire during a restore.

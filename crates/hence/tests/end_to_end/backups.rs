@@ -75,19 +75,73 @@ fn it_goes_on_under_load_through_deaths_pauses_moves_and_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "the copy has taken the backup")]
-fn known_issue_a_copy_of_a_cluster_takes_the_originals_backup() {
-    let (original, client) = Cluster::serving_with("--storage 3");
+fn a_copy_of_a_cluster_leaves_the_originals_backup_alone() {
+    let (original, mut client) = Cluster::serving_with("--storage 3");
     original.back_up();
     original.run("down");
-    let copy = Cluster::unstarted();
-    succeeds(Command::new("cp").arg("-aT").arg(original.dir()).arg(copy.dir()));
-    copy.up("");
-    copy.welcome(&client).write(json!([["counter.add", "a", 1]]));
-    copy.run("backup stop");
+    let files = || files_in(&original.backup_folder());
+    let before = files();
+    let copies = [Cluster::unstarted(), Cluster::unstarted()];
+    for (copy, port) in copies.iter().zip([copies[0].ports.first, original.ports.first]) {
+        succeeds(Command::new("cp").arg("-aT").arg(original.dir()).arg(copy.dir()));
+        assert_says(fails(&mut copy.command("node start controller-1")), "is a copy");
+        let up = copy.command(&format!("up --detach --port {port}")).output().unwrap();
+        assert_says(String::from_utf8(up.stderr).unwrap(), "is a copy, and has no backup");
+        copy.run("down");
+        copy.up("");
+        copy.welcome(&client).write(json!([["counter.add", "a", 1]]));
+        assert_says(copy.run("backup stop"), "No backup is running");
+        assert_says(
+            fails(copy.command("backup start").arg(original.backup_folder())),
+            "the original's backup",
+        );
+        copy.back_up();
+        copy.run("backup stop");
+        copy.back_up();
+        copy.run("down");
+        assert!(files() == before, "the copy has taken the backup");
+    }
     original.up("");
-    let resumed = original.command("backup start").arg(original.backup_folder()).output().unwrap();
-    assert!(!String::from_utf8_lossy(&resumed.stderr).contains("history"), "the copy has taken the backup");
+    write_every_kind(&mut client, 1);
+    original.wait_until_backed_up();
+    assert_verified(&original);
+}
+
+#[test]
+#[should_panic(expected = "the copy has taken the backup")]
+fn known_issue_a_copy_that_cannot_see_the_original_takes_its_backup() {
+    let (original, _) = Cluster::serving_with("--storage 3");
+    original.back_up();
+    original.run("down");
+    let (copy, moved) = (Cluster::unstarted(), Cluster::unstarted());
+    succeeds(Command::new("cp").arg("-aT").arg(original.dir()).arg(copy.dir()));
+    fs::rename(original.dir(), moved.dir()).unwrap();
+    copy.up("");
+    assert!(copy.run("backup stop").contains("No backup is running"), "the copy has taken the backup");
+}
+
+#[test]
+fn a_moved_cluster_goes_on_backing_up() {
+    let (old, client) = Cluster::serving_with("--storage 3");
+    old.back_up();
+    old.run("down");
+    let places = [Cluster::unstarted(), Cluster::unstarted()];
+    for (from, to, is_replaced) in [(&old, &places[0], false), (&places[0], &places[1], true)] {
+        fs::rename(from.dir(), to.dir()).unwrap();
+        if is_replaced {
+            from.up("--storage 3");
+            from.run("down");
+        }
+        to.up("");
+        to.welcome(&client).write(json!([["counter.add", "a", 1]]));
+        old.wait_until_backed_up();
+        to.wait_until_whole();
+        assert_says(
+            succeeds(to.command("backup verify").arg(old.backup_folder())),
+            "the same as the cluster's",
+        );
+        to.run("down");
+    }
 }
 
 #[test]

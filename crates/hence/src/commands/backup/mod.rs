@@ -92,7 +92,8 @@ impl Start {
         if let Some(other) = running.filter(|running| running.to != to) {
             bail!("the cluster is being backed up to {}: `hence backup stop` first", other.to);
         }
-        let label = claim(&path, &before.map).with_context(|| format!("cannot back up to {to}"))?.backup.0;
+        let label =
+            claim(cluster, &path, &before.map).with_context(|| format!("cannot back up to {to}"))?.backup.0;
         let running = running.filter(|running| running.label == label);
         let target = Target {
             id: running.map_or_else(crate::random_seed, |running| running.id),
@@ -114,7 +115,7 @@ impl Start {
 }
 
 /// Gives a new folder its label, or checks the one that it has.
-fn claim(path: &Path, map: &Map) -> Result<Label> {
+fn claim(cluster: &Cluster, path: &Path, map: &Map) -> Result<Label> {
     let folder = Folder::new(path);
     let names = folder.list("")?;
     let label = if names.iter().any(|name| name == Label::FOLDER) {
@@ -123,11 +124,16 @@ fn claim(path: &Path, map: &Map) -> Result<Label> {
         // A file system's root has a `lost+found` from the start.
         ensure!(names.iter().all(|name| name == "lost+found"), "it is not empty, and holds no backup");
         let label = Label { backup: BackupId(crate::random_seed()), cluster: Label::cluster_of(map) };
+        cluster.note_own_backup(label.backup.0)?;
         folder.make()?;
         folder.create(Label::FOLDER, &label.sealed().bytes)?;
         label
     };
     ensure!(label.cluster == Label::cluster_of(map), "it holds the backup of another cluster");
+    ensure!(
+        !cluster.is_originals_backup(label.backup.0)?,
+        "this cluster is a copy, and that is the original's backup; choose a new folder"
+    );
     // One that cannot be opened is mended or refused by the writer, which reads only the end of the catalog.
     if let Some(backup) = open_backup(path).ok().filter(|backup| backup.window().is_ok()) {
         let _spinner = spinner("Checking the backup that is there");

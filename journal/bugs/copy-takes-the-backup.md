@@ -1,0 +1,17 @@
+# A copy of a cluster took over the original's backup
+
+**How it showed.** [An independent check](../runs/backups-and-exports.md#still-open) copied a local cluster's folder, and started the copy first, on another port.
+The copy went on with the backup, and the original added nothing more. A restore gave the copy's state.
+
+**The cause.** The backup's target is in the map, and a backup knows its cluster by the map's secret. A copy has both.
+
+**The fix.** The map names each node's folder. If those are in another folder that still holds a cluster of the same name, this one is a copy.
+`hence up` then drops the target before any node starts, in the change that gives nodes their new folders, and says so. That map outranks the controllers' saved ones.
+`hence node start` refuses until then. The copy also lists the backups that it begins, in `backups.json`, and `hence backup start` refuses any other.
+
+**Not chosen.** To ask only whether the old folders exist would end a moved cluster's backup once another cluster was made in its old place.
+An inode tells a copy from a rename, but takes a move to another file system for a copy. A new secret would make the copy's nodes refuse their own data.
+
+**What remains.** A copy passes for a move if it cannot see the original at its first start, as on another machine.
+
+**The tests.** `a_copy_of_a_cluster_leaves_the_originals_backup_alone` and `a_moved_cluster_goes_on_backing_up`, from end to end.
