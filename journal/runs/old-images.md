@@ -68,3 +68,4 @@ A second run, on 4baef95a, was stopped for lack of cores after 37. Of those 33 p
 - A member of etcd that was away while the others were restored from a snapshot stays out when it returns, and `hence verify` warns of it. Its folder has to be moved away too.
 - Finding 4 remains where most controllers' disks are lost with the registry, as storage nodes save an epoch up to a second late. The end-to-end test
   `empty_nodes_do_not_found_the_ledgers_again_though_the_controllers_disks_are_empty_too` failed once, among 44 on three cores. Going by its logs, a ledger had moved just as the test stopped everything.
+  Storage nodes have since been made to save a new epoch at once. That leaves the length of one sync. What the sync costs a failover was not measured.

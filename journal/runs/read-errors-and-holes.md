@@ -64,3 +64,6 @@ Those of functions are judged in [another check](isolated-calls.md).
 | A failover now waits for the controllers' disks (rule 515); a simulated controller joins from a saved map | Both follow the product, and add a check. The first gives up failovers while most controllers' disks hang |
 
 This check changed one test itself, `bad_sectors_are_mended_by_a_scrub…`, [with its second fix](../bugs/an-old-disk-outvotes-unread-logs.md).
+A second reader judged that change. Its faults and its assertions on data are the same, but **it is weaker on progress**: it sets `--recover-after-s`, as with
+default settings one log whose end cannot be read now holds up a restart of all. The old demand could be met only by letting two disks that may be old
+outvote a third that may yet be read. The changelog has the cost.

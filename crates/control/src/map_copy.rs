@@ -38,6 +38,8 @@ pub struct MapCopy {
     latest: Option<Arc<Map>>,
     /// The first map that had the [`essentials`] of the latest.
     essentials_since: Rank,
+    /// The first that had its ledgers' epochs.
+    epochs_since: Rank,
     /// The last map whose write has ended, and the last whose write succeeded.
     tried: Rank,
     written: Rank,
@@ -62,6 +64,7 @@ impl MapCopy {
         let mut copy = MapCopy {
             latest,
             essentials_since: rank,
+            epochs_since: rank,
             tried: rank,
             written: rank,
             code_on_disk: backend.stored_code().unwrap_or_default(),
@@ -95,6 +98,9 @@ impl MapCopy {
         }
         if self.latest().is_none_or(|latest| essentials(latest) != essentials(map)) {
             self.essentials_since = map.rank();
+        }
+        if self.latest().is_none_or(|latest| latest.ledgers != map.ledgers) {
+            self.epochs_since = map.rank();
         }
         self.latest = Some(map.clone());
         self.list_code_to_write();
@@ -179,14 +185,14 @@ impl MapCopy {
         }
     }
 
-    /// Starts a write if one is due. One of only ledgers and ranges comes no sooner than `rest` after the last.
+    /// Starts a write if one is due. One of only ranges comes no sooner than `rest` after the last.
     /// Returns when it next needs a turn.
     pub(crate) fn write(&mut self, rest: Duration, now: Moment) -> Moment {
         let has_code = self.code_to_write.values().any(Option::is_some);
         let is_needed = !self.is_writing && (self.written < self.rank() || has_code);
         let Some(map) = self.latest.clone().filter(|_| is_needed) else { return self.disk.due() };
         let due = match self.trouble {
-            _ if !self.has_tried_essentials() => now,
+            _ if !self.has_tried_essentials() || self.tried < self.epochs_since => now,
             _ if !self.has_tried() && !has_code => self.last_write + rest,
             Some(_) if self.has_tried() => self.last_write + SAVE_AGAIN,
             _ => now,

@@ -13,7 +13,7 @@ use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::map_copy::MapCopy;
 
-/// Maps come in bursts when something has failed, which is when the ledgers most need the disk.
+/// Ranges change in bursts when something has failed, which is when the ledgers most need the disk.
 const REST: Duration = Duration::from_secs(1);
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 

@@ -194,7 +194,7 @@ fn controllers_whose_disks_fail_go_on_but_call_no_deploy_done() {
     assert!(machines.all[..3].iter().all(|it| it.controllers_copy.stored_code().unwrap() == code));
 }
 
-/// A storage node saves a change of a ledger's members up to a second late.
+/// A storage node saves a change of a ledger's members only as it begins to use it.
 #[test]
 #[should_panic(expected = "the ledger does not go on")]
 fn known_issue_an_epoch_is_lost_with_the_registry_and_every_controllers_disk() {
@@ -213,4 +213,24 @@ fn known_issue_an_epoch_is_lost_with_the_registry_and_every_controllers_disk() {
     }
     machines.boot(0..5);
     assert!(machines.grant(0).is_some(), "the ledger does not go on");
+}
+
+#[test]
+fn storage_nodes_save_an_epoch_at_once_though_they_have_just_saved_another() {
+    let mut machines = Machines::start(5, 5, 1);
+    let mut stopped = Vec::new();
+    for _ in 0..2 {
+        let before = machines.registry.map().ledgers[0].number;
+        stopped.push(machines.members()[1]);
+        machines.stop([machines.members()[1]]);
+        let has_failed_over = (0..200).any(|_| {
+            machines.world.run_for(ms(10));
+            machines.registry.map().ledgers[0].number > before
+        });
+        assert!(has_failed_over);
+        machines.world.run_for(ms(150));
+        for machine in (0..5).filter(|machine| !stopped.contains(machine)) {
+            assert!(machines.all[machine].storage_copy.map().ledgers[0].number > before, "machine {machine}");
+        }
+    }
 }
