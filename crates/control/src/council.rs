@@ -113,7 +113,7 @@ impl Council {
         }
     }
 
-    /// Takes another controller's gossip, and asks for its map if that is newer.
+    /// Takes another controller's gossip, and asks for any map of its that this one lacks.
     pub fn hear(&mut self, from: Peer, gossip: Gossip, io: &mut dyn Io) {
         let now = io.now();
         for (&node, &incarnation) in &gossip.incarnations {
@@ -129,9 +129,12 @@ impl Council {
         if let Some(map) = self.newest.clone().filter(|map| map.rank() == gossip.chosen) {
             self.learn_chosen(map, now);
         }
-        if gossip.newest > self.own.newest && now >= self.next_request {
+        // A chosen map may have been skipped for a later one that has no votes, and the other's word counts only with it.
+        let has_skipped = self.own.chosen < gossip.chosen && gossip.chosen < self.own.newest;
+        let above = if has_skipped { self.own.chosen } else { self.own.newest };
+        if gossip.newest > above && now >= self.next_request {
             self.next_request = now + HURRIED;
-            io.send(from, Control::AskCopy { above: Some(self.own.newest) }.into());
+            io.send(from, Control::AskCopy { above: Some(above) }.into());
         }
         if gossip.node != self.own.node {
             self.others.insert(gossip.node, Heard { gossip, from, at: now });
