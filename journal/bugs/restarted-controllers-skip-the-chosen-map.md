@@ -6,3 +6,6 @@ A controller's word counts only for one that has all its maps, so they waited fo
 
 The assumption was that whoever has the newest map needs no other. A controller now also asks for a chosen map that it has skipped.
 `restarted_controllers_learn_the_chosen_map…` fails without that.
+
+Two drafts of that test passed without the fix. A survivor also sends its map in answer to a heartbeat, so the bug needs one whose address the
+others did not have at their start. In the seed it had just joined.

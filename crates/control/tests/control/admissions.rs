@@ -225,14 +225,17 @@ fn rule_511_two_images_made_as_the_third_member_stopped_fork_nothing() {
 
 #[test]
 fn restarted_controllers_learn_the_chosen_map_though_they_start_with_a_later_one() {
-    let mut machines = Machines::start(5, 3, 1);
-    machines.stop([1, 2]);
+    let mut machines = Machines::start(5, 2, 1);
+    machines.add_controller(0);
+    machines.stop([0, 1]);
     let mut unchosen = machines.registry.map();
     unchosen.version += 1;
-    for place in [&machines.registry, &machines.all[1].controllers_copy, &machines.all[2].controllers_copy] {
+    for place in [&machines.registry, &machines.all[1].controllers_copy, &machines.all[0].controllers_copy] {
         assert!(hence_registry::Backend::swap(place, &unchosen).unwrap());
     }
-    machines.boot([1, 2]);
+    // They start without the survivor's address, so it gets no heartbeat to answer with its map.
+    machines.controllers = 2;
+    machines.boot([0, 1]);
     assert_eq!(machines.waits_for(1), None);
     machines.expect_apps_of(&unchosen, 0..3);
 }

@@ -61,7 +61,7 @@ pub struct Machines {
     pub world: World,
     pub registry: Memory,
     pub all: Vec<Computer>,
-    controllers: usize,
+    pub controllers: usize,
     client: Address,
 }
 
