@@ -9,6 +9,8 @@ Begin with the first two.
 | [main-job](main-job.md) | What Hence is measured on, and what we expected it to cost |
 | [one-number-snapshots](one-number-snapshots.md) | Why there are no vector clocks |
 | [leases-without-a-disk](leases-without-a-disk.md) | Barriers, from controllers that remember nothing |
+| [admitting-members-of-etcd](admitting-members-of-etcd.md) | When a member of etcd that has restarted may vote |
+| [lost-histories](lost-histories.md) | How tokens and nodes show that every disk has gone back |
 
 | Storage | |
 |---|---|

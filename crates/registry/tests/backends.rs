@@ -348,10 +348,19 @@ fn largest_map(random: &mut fastrand::Rng) -> Map {
         })),
         ends: Vec::from_iter((0..8).map(|_| End { last: time(random), reserved: time(random) })),
         branches: Vec::from_iter((0..16).map(|first| Branch { first, run: random.u64(..) })),
-        unproven: Vec::from_iter((0..24).map(|first| Branch { first, run: random.u64(..) })),
+        ceilings: Vec::from_iter((0..16).map(|number| (number, time(random)))),
         ..Epoch::default()
     };
-    Map { nodes, ranges, ledgers: (0..MAX_LEDGERS).map(epoch).collect(), ..first_map() }
+    let mut map = Map { nodes, ranges, ledgers: (0..MAX_LEDGERS).map(epoch).collect(), ..first_map() };
+    for _ in 0..1100 {
+        map.starts.push(random.u64(..));
+        for ledger in 0..MAX_LEDGERS {
+            let end =
+                hence_causal::LedgerEnd { ledger, epoch: 1000, last: time(random), reserved: time(random) };
+            map.starts.note_end(end, MAX_LEDGERS.into());
+        }
+    }
+    map
 }
 
 fn grow(map: &mut Map, random: &mut fastrand::Rng) {

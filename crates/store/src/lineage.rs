@@ -13,9 +13,6 @@ use serde::{Deserialize, Serialize};
 pub struct Lineage {
     /// Its number and its branches.
     epochs: Vec<(u64, Vec<Branch>)>,
-    /// Its [`Epoch::unproven`] branches. The manifest has these in its second appendix.
-    #[serde(skip)]
-    pub unproven: Vec<Vec<Branch>>,
 }
 
 impl Lineage {
@@ -28,8 +25,7 @@ impl Lineage {
             known.next().filter(is_later).unwrap_or_else(|| recorded.clone())
         };
         let epochs = map.ledgers.iter().map(later);
-        let (epochs, unproven) = epochs.map(|it| ((it.number, it.branches), it.unproven)).unzip();
-        Lineage { epochs, unproven }
+        Lineage { epochs: epochs.map(|it| (it.number, it.branches)).collect() }
     }
 
     /// Its epochs that are on other branches than the map's, as far as it knows them. They have stamped up to `base`.
@@ -42,10 +38,9 @@ impl Lineage {
     }
 
     fn epochs(&self, start: Time) -> impl Iterator<Item = Epoch> {
-        self.epochs.iter().cloned().enumerate().map(move |(ledger, (number, branches))| Epoch {
+        self.epochs.iter().cloned().map(move |(number, branches)| Epoch {
             number,
             branches,
-            unproven: self.unproven.get(ledger).cloned().unwrap_or_default(),
             start,
             ..Epoch::default()
         })

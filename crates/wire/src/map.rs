@@ -273,14 +273,13 @@ pub struct Epoch {
     #[serde(default)]
     pub forced: Vec<(u64, Time)>,
     /// The number of every epoch that was ended from disks that may have been old ones, and their highest reservation.
-    /// These too are kept for good: see [`Epoch::has_left_out`].
+    /// Only the oldest of very many are dropped: see [`Epoch::has_left_out`].
     #[serde(default)]
     pub ceilings: Vec<(u64, Time)>,
     /// The last few points at which its history could have forked, the oldest first. None is dropped while a node is away.
     #[serde(default)]
     pub branches: Vec<Branch>,
-    /// The first branch, each that was begun without the word of every node (rule 131), and one for each epoch that
-    /// raised `newest_member` (rule 263). These are kept for good.
+    /// This and the next are unused, but have their places in the ledgers' files.
     #[serde(default)]
     pub unproven: Vec<Branch>,
     /// Of all the nodes that have been members, the last to have joined the cluster.
@@ -316,8 +315,7 @@ impl Epoch {
     pub fn has_diverged_from(&self, other: &Epoch) -> bool {
         let number = self.number.min(other.number);
         let last = |branches: &[Branch]| branches.iter().rfind(|branch| branch.first <= number).copied();
-        let differ = |own, others| last(own).zip(last(others)).is_some_and(|(one, another)| one != another);
-        differ(&self.branches, &other.branches) || differ(&self.unproven, &other.unproven)
+        last(&self.branches).zip(last(&other.branches)).is_some_and(|(one, another)| one != another)
     }
 
     /// Whether a member that has synced this reservation must take it that the last leader went on

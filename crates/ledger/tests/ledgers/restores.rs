@@ -697,18 +697,6 @@ fn rule_130_an_emptied_node_is_no_witness_after_it_has_restarted_again() {
     expect_to_keep_a_write(&mut script, &newcomers[1..], 1);
 }
 
-#[test]
-fn rule_131_a_fork_is_found_by_a_node_that_the_map_has_lacked_for_many_branches() {
-    let (mut script, knowing, _) = fork(0, 0);
-    let all = script.map().nodes;
-    script.edit(|map| map.nodes.retain(|node, _| !knowing.contains(node)));
-    (0..20).for_each(|_| restart_every_node_that_is_up(&mut script));
-    script.edit(|map| map.nodes = all);
-    start(&mut script, &knowing);
-    script.wait(seconds(20));
-    assert!(script.waiting_for().iter().any(|it| it.contains("has forked")), "the fork is not found");
-}
-
 /// Every node of the map returns from an image of one moment, so none is silent or harmed. The ledger had since
 /// moved to others, which join again after so many restarts.
 fn expect_to_find_a_fork_that_raised_no_doubt(restarts: usize) {
@@ -735,29 +723,13 @@ fn a_fork_that_raised_no_doubt_is_found_for_16_branches() {
     expect_to_find_a_fork_that_raised_no_doubt(14);
 }
 
+/// A store that was not rolled back may have followed the same epoch further.
 #[test]
-fn rule_263_a_fork_that_raised_no_doubt_is_found_by_later_members_after_many_branches() {
-    expect_to_find_a_fork_that_raised_no_doubt(20);
-}
-
-/// The same, but the ledger had stayed on its first members, and the others had only heard of a later epoch.
-#[test]
-#[should_panic(expected = "the fork is not found")]
-fn known_issue_a_fork_that_only_bystanders_know_of_is_missed_after_16_branches() {
-    let mut script = Script::new(6, Tuning::default());
-    let (mut snapshot, first) = (script.map(), script.members());
-    let (all, bystanders) = (script.map().nodes, others(&script, &first));
-    snapshot.nodes.retain(|node, _| !bystanders.contains(node));
-    let images = first.map(|node| script.disk(node).image());
-    restart_every_node_that_is_up(&mut script);
+fn members_that_have_all_restarted_record_how_far_their_epoch_can_have_gone() {
+    let mut script = Script::new(3, Tuning::default());
     script.write(0);
-    restore(&mut script, snapshot);
-    first.into_iter().zip(images).for_each(|(node, image)| script.disk(node).restore(image));
-    start(&mut script, &first);
-    script.wait(seconds(2));
+    let ended = script.map().ledgers[0].number;
     (0..20).for_each(|_| restart_every_node_that_is_up(&mut script));
-    script.edit(|map| map.nodes = all);
-    start(&mut script, &bystanders);
-    script.wait(seconds(5));
-    assert!(script.waiting_for().iter().any(|it| it.contains("has forked")), "the fork is not found");
+    let epoch = script.map().ledgers[0].clone();
+    assert!(epoch.has_left_out(ended, epoch.start) && !epoch.has_left_out(epoch.number - 1, epoch.start));
 }

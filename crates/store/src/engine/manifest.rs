@@ -69,7 +69,7 @@ struct Appendix {
 struct SecondAppendix {
     /// Retired. For each entry of `set_aside`.
     standings: Vec<Standing>,
-    /// See [`Lineage::unproven`].
+    /// Unused.
     unproven: Vec<Vec<Branch>>,
     /// By the number of the table.
     roster_checksums: BTreeMap<u64, u64>,
@@ -140,7 +140,7 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
     };
     let second = SecondAppendix {
         standings: Vec::new(),
-        unproven: appendix.lineage.unproven.clone(),
+        unproven: Vec::new(),
         roster_checksums: manifest
             .addresses()
             .filter_map(|it| Some((it.number, it.roster_checksum?)))
@@ -191,8 +191,7 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         bytes => (bytes?, Fault::Unreadable("both copies of its manifest are damaged".into())),
     };
     let (body, is_sound) = sound_copy(bytes).ok_or(failure)?;
-    let (mut manifest, mut appendix, SecondAppendix { unproven, roster_checksums, .. }) = accept(&body)?;
-    appendix.lineage.unproven = unproven;
+    let (mut manifest, appendix, SecondAppendix { roster_checksums, .. }) = accept(&body)?;
     manifest.addresses().for_each(|it| it.roster_checksum = roster_checksums.get(&it.number).copied());
     if !is_sound {
         tracing::warn!("one copy of the store's manifest is damaged, so the other is used");
