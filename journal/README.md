@@ -120,7 +120,7 @@ Begin with the first two.
 
 | Evidence | |
 |---|---|
-| [promises](promises.md) | Every promise, and what was last seen of it |
+| [promises](promises.md) | Every promise, and what checks it |
 | [fleet](fleet.md) | An earlier design on 200 machines: faults, load and cost |
 | [an-outside-check](an-outside-check.md) | Checking the promises on what clients see |
 | [runs/promises-after-the-fixes](runs/promises-after-the-fixes.md) | The first of the checks of [every promise](promises.md) since b050f8b, which that page lists |

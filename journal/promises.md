@@ -46,7 +46,7 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 | P19 | A callee sees its caller's writes so far, the caller sees the callee's once it returns, and the writes of a call that throws are dropped. | contract | one snapshot, atomicity |
 | P20 | A session reads its own writes, through any gateway and executor. | requirements; guarantees (sessions) | sessions |
 | P21 | A session's reads never go backwards, through any gateway and executor. | requirements; guarantees (sessions) | sessions |
-| P22 | A token is on every 200 and 422, has at most 256 characters, replaces those sent, can be joined with others and handed over, and works however old it is. One from a history that was lost is refused (P87, P92). | contract; guide (Late writes) | sessions, statuses; every longer script uses its first token again at the end |
+| P22 | A token is on every 200 and 422, has at most 256 characters, replaces those sent, can be joined with others and handed over, and works however old it is. One from a history that was lost is refused (P87, P92). *So is one from before the last 1,024 restarts of everything.* | contract; guide (Late writes) | sessions, statuses; every longer script uses its first token again at the end |
 | P23 | Apps share no state and no idempotency keys, but a token carries causes from one to another. | guarantees (apps) | apps |
 | P24 | No request that begins after a barrier's 200 misses it, in any session, on either side of a partition. Calling a barrier makes the whole request one. | contract; guarantees (barriers) | barriers; *councils* |
 | P25 | Mutations with the same guard run as if one at a time. Calling a guarded function without its guard throws. | contract; guarantees (guards) | guards |
@@ -162,7 +162,7 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 | P90 | A backup's folder that is slow, full or away never stops the cluster, and `hence status` warns of it. No moment is lost while the ledgers can hold their logs. Deleted data leaves a running backup after about `--keep-s` and `--renew-s`. | operating (Backups) | `backups.rs` |
 | P91 | `hence restore` makes a cluster of any size, and needs nothing of the old one. It has one causal snapshot of whole requests, with all that was acknowledged by its date, and that moment's apps, keys and settings. One that is interrupted serves nothing until it is run again. | guarantees (restores); operating (Restoring from a backup) | restores; `restores.rs` |
 | P92 | In a restored cluster, the retry of a request in the snapshot gets its first outcome or 410, and that of a later one is applied once. An import is there whole, or not at all. The old cluster's tokens, nodes and folders are refused. | operating (Restoring from a backup) | "kill everything, and restore the backup elsewhere"; `restores.rs`; nothing for old nodes and folders |
-| P93 | A backup's file that is missing, changed or another backup's is named, by `hence backup verify` and by a restore, which then makes no cluster. A cluster that has gone back in time adds nothing to its backup. | operating (Backups) | `backups.rs`, `restores.rs`, `stored/backup.rs` |
+| P93 | A backup's file that is missing, changed or another backup's is named, by `hence backup verify` and by a restore, which then makes no cluster. A cluster that has gone back in time adds nothing to its backup, nor does a copy of a local cluster's folder. *The documents limit both.* | operating (Backups) | `backups.rs`, `restores.rs`, `stored/backup.rs` |
 | P94 | `hence storage delete` deletes only what it is given, and only if no store can read that after all have tried again. It is one write and a barrier, and stores keep the files. | operating (Keys with no good copy) | "lose an id on every replica"; `lost_ids.rs` |
 | P95 | `hence export --offline` changes no file. With one sound copy of each range and ledger it loses nothing, and otherwise names what is lost or may be partial. The cluster that imports it refuses old tokens, and gives 410 to UUIDv7 keys from before it. | operating (Going on without a backup) | `offline_export.rs`, `exported_keys.rs` |
 | P96 | A read error decides nothing. No row or ledger's file is dropped, or set aside for good, until it has been copied elsewhere, even on a crowded disk. A ledger whose members all fail to read goes on by itself once one can. What cannot be decoded never passes for absent. | operating (Scrubbing; A ledger's damaged files); CHANGELOG | durability, "fail all stores' reads", "fail all ledgers' reads"; `ledger_disks.rs`, `store_files.rs`; nothing for a crowded disk |
