@@ -55,6 +55,7 @@ impl Doomed {
     /// Stops these nodes at one moment, under load.
     fn stop_under_load(&self, ids: &[String]) -> Tallies {
         Tallies::during(&self.client, || {
+            eventually("the load has begun", || (Tallies::counts(&self.client)[0] > 0).then_some(()));
             self.cluster.wait_until_backed_up();
             self.stop(ids);
         })
