@@ -125,6 +125,7 @@ Begin with the first two.
 | [an-outside-check](an-outside-check.md) | Checking the promises on what clients see |
 | [runs/promises-after-the-fixes](runs/promises-after-the-fixes.md) | The first of the checks of [every promise](promises.md) since b050f8b, which that page lists |
 | [runs/read-errors-and-holes](runs/read-errors-and-holes.md) | An independent check of read errors, recoveries and upgrades, and of the tests that were changed with them |
+| [runs/seeds-and-cost-of-recovery](runs/seeds-and-cost-of-recovery.md) | Unused seeds of every series, five failures traced, and speed against 282b1eab |
 | [runs/backups-and-exports](runs/backups-and-exports.md) | An independent check of backing up, restoring, repairing and exporting |
 | [simulation](simulation.md) | The whole cluster from a seed |
 | [the-test-command](the-test-command.md) | Running its programs side by side, and a quick tier |

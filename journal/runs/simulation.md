@@ -1,5 +1,7 @@
 # Long runs of the simulation
 
+The runs since backups and admission are [on a page of their own](seeds-and-cost-of-recovery.md).
+
 ## With real losses
 
 Each run of unused seeds also had a tenth as many with `--focus caches`, of which none failed. Those marked * were of work in progress on top of that commit.
