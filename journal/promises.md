@@ -12,7 +12,7 @@ All assume [what no cluster could tell](../docs/guide/guarantees.md#what-no-clus
 - Names *in italics* are the independent checks' own scripts, which are not in this repository.
 - "Nothing" means nothing from outside: the project's other tests may have it.
 
-What was seen of each is in the checks' records: the [seventh](runs/promises-seventh-check.md), [sixth](runs/promises-sixth-check.md),
+[The eighth check](runs/promises-eighth-check.md) has the latest verdict on each. For those that it did not try, see the [seventh](runs/promises-seventh-check.md), [sixth](runs/promises-sixth-check.md),
 [fifth](runs/promises-fifth-check.md), [fourth](runs/promises-fourth-check.md), [third](runs/promises-third-check.md), [second](runs/promises-second-check.md) and [first](runs/promises-after-the-fixes.md).
 Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P33, P41, P54, P59, P60 and P75, which this file has at 282b1eab.
 
