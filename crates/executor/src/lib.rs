@@ -37,6 +37,7 @@ mod references;
 mod remote;
 mod reruns;
 mod run_queue;
+mod slow_callees;
 mod slow_lane;
 mod steps;
 mod submission;

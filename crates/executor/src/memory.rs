@@ -4,7 +4,7 @@
 //! and writes. So they are added up now and then, and past the bound the
 //! heaviest jobs are refused. That depends on what else is running, so it is never an outcome.
 //! But a job that passes the bound by itself would do so on every attempt, and has broken a limit, unless it
-//! [had missed](crate::reruns).
+//! [had missed](crate::reruns) or [waits for other executors](crate::slow_callees).
 
 use std::time::Duration;
 
@@ -38,7 +38,7 @@ struct Weight {
     missed: usize,
     /// Its share of engines that take no new calls. That is the doing of other calls, and so breaks no limit.
     /// Nor do its names and copies of what the cache lacked, and its indexes of the writes on that. Nor do
-    /// the writes of callees that have ended together.
+    /// the writes of callees that have ended together, or callees with an affinity, which may be here only because of a fault.
     incidental: usize,
 }
 
@@ -71,6 +71,11 @@ impl Executor {
         {
             if weight.own <= bound {
                 self.refuse(heaviest, self.overloaded(Resource::Memory), io);
+            } else if let Some(first) = self.work.jobs.get(&heaviest).map(|job| job.run.first_call)
+                && self.work.excuse_wait(first)
+            {
+                self.abandon(first);
+                self.run_again(first);
             } else if weight.own - weight.missed > bound {
                 self.fail_run(heaviest, Outcome::Threw(complaint.clone()), io);
             } else {
@@ -99,6 +104,10 @@ impl Executor {
             weight.incidental += call.writes.index_bytes();
             weight.incidental +=
                 call.unsettled.iter().map(|ended| hence_wire::codec::size(&ended.writes)).sum::<usize>();
+            if self.work.lineage(id).any(|call| call.affinity.is_some()) {
+                weight.incidental += own;
+                continue;
+            }
             weight.own += own;
             weight.missed += if call.reruns.has_missed { own } else { 0 };
         }

@@ -59,6 +59,12 @@ impl Reruns {
         may_run_again
     }
 
+    /// Has this run neither count nor use up a rerun.
+    pub fn grant_rerun(&mut self) {
+        self.next = Rerun::Due;
+        self.extra = self.extra.saturating_add(1);
+    }
+
     /// What this run asked for may not have come, through no fault of its own. So it uses up no rerun (rule 353).
     pub fn make_up_for_lost_wants(&mut self) {
         self.extra = self.extra.saturating_add(u32::from(self.next != Rerun::None));

@@ -12,3 +12,4 @@ mod refusals;
 mod results;
 mod rig;
 mod sharing;
+mod slow_callees;

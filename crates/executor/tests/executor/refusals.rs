@@ -21,10 +21,10 @@ const APP: &str = "import { mutation, query, register } from 'hence';
     const documents = register('documents');
     export const copy = mutation((ctx, { misses = true }) => {
       documents.put(ctx, 'copy', 'x'.repeat(3 << 20));
-      return ctx.call(misses ? wait : waitElsewhere, {});
+      return ctx.call(misses ? wait : busy, {});
     });
     export const wait = query((ctx) => documents.get(ctx, 'missed'));
-    export const waitElsewhere = query((ctx) => ctx.call(wait, {}, { affinity: 'other' }));
+    export const busy = query(async (ctx) => { for (let n = 0; n < 500; n++) await ctx.call(quick) });
     const copies = (misses) => mutation((ctx) => Promise.all(Array.from({ length: 25 }, () => ctx.call(copy, { misses }))));
     export const share = copies(false), shareCold = copies(true);
     export const lend = mutation((ctx) => {
