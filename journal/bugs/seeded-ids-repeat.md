@@ -22,4 +22,17 @@ The first version stopped there, and `alea(Math.random())` still kept 3 of 100. 
 **Cost.** 100 mutations from ten clients, in the dev profile on three shared cores, once each: 209 ms with `ctx.uuid()`, 333 with `bson-objectid` and 1,708 with faker. All keep 100 fields.
 Eighteen other packages and core-js raised no alarm. An app that draws nothing at its top level pays one test of a pointer for each object that it copies.
 
-**What stays.** A generator that is seeded with a constant or the time is a counter like any other, and the guide says so. A package that draws in one file and keeps the state in another is not noticed. None was found.
+## Counters, and seeds that are not random
+
+Lodash's `uniqueId()` gives every call `"1"`, and nothing said so. These options were reasoned, and only the last was built.
+
+| | |
+|---|---|
+| Run the top level again if it read the clock, as for a random seed | Two executors that load in one millisecond get one seed, and `n = Date.now()` then `n++` overlaps the next call's ids. A loss that the second call shows would become one that only load shows. And `const started = Date.now()` would cost every call a load |
+| Keep the counter between calls | It breaks the promise, and would not help: each executor, and each that replaces it, starts at the same number. So these ids also repeated before drafts |
+| Fail a mutation that moves a counter | Packages count for their own ends, and a counter that numbers the items of one call is correct |
+| **Name the file** | `engine/counters.c` looks through a draft for a number that the top level left and the call changed, but for a `length`, `size` or `lastIndex`. It does so for every function in development, and for mutations everywhere |
+
+**What stays.** Such ids repeat. That is the promise itself, and no platform can tell an id that is meant to be new from a name that is meant to be written again.
+A counter that is kept as a string, or as the size of a collection, gets no warning. Nor, outside development, does one that only a query or a memo moves.
+A package that draws in one file and keeps the state in another gets the warning, and not a seed for each call. None was found.

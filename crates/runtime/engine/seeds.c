@@ -41,8 +41,8 @@ int hence_note_draw(JSContext *ctx) {
     return 0;
 }
 
-static void note_use_of_seed(JSRuntime *rt) {
-    struct SeededFile *file = find_seeded(rt, running_file(rt));
+static void note_use_of_seed(JSRuntime *rt, JSAtom running) {
+    struct SeededFile *file = find_seeded(rt, running);
     if (file)
         rt->extras.used_seed = file->name;
 }

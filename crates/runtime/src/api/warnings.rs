@@ -1,4 +1,4 @@
-//! What `hence dev` says of a call's changes to the top level, which end with the call.
+//! What the log says of a call's changes to the top level, which end with the call.
 
 use hence_wire::TableSet;
 
@@ -12,17 +12,40 @@ const MANY_CHANGES: u32 = 100;
 #[derive(Default)]
 pub struct Warned {
     variables: TableSet<String>,
+    files: TableSet<String>,
     max_changes: u32,
 }
 
 impl Engine {
-    /// For a call or a memo's run that is about to end.
+    /// For a call or a memo's run that has made some, and is about to end.
     #[cold]
     pub fn warn_of_changes(&self) -> Attempt<()> {
-        let (vm, changes) = (&self.vm, self.vm.count_changes());
-        if changes == 0 {
-            return Ok(());
+        let has_named_variables = self.app.bundle.is_for_dev && self.warn_of_variables()?;
+        match self.app.bundle.is_for_dev || self.is_mutation_running() {
+            true => self.warn_of_counters(has_named_variables),
+            false => Ok(()),
         }
+    }
+
+    fn warn_of_counters(&self, only_packages: bool) -> Attempt<()> {
+        let found = self.vm.files_that_count()?;
+        for at in 0..self.vm.length(found.get())? {
+            let file = self.vm.display(self.vm.element(found.get(), at)?.get())?;
+            let file = file.trim_end_matches("?script");
+            let is_wanted = !only_packages || file.contains("node_modules/");
+            if is_wanted && self.warned.borrow_mut().files.insert(file.into()) {
+                self.warn(&format!(
+                    "{file} moved on a counter or a generator of the top level's. Each call begins with that as the deploy \
+                     left it, so all get the same values, and ids that are made of them overwrite each other. Use ctx.uuid()"
+                ))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether any of the app's own has been changed.
+    fn warn_of_variables(&self) -> Attempt<bool> {
+        let (vm, changes) = (&self.vm, self.vm.count_changes());
         let found = vm.changed_variables()?;
         let text = |at| vm.display(vm.element(found.get(), at)?.get());
         for at in (0..vm.length(found.get())?).step_by(2) {
@@ -43,7 +66,7 @@ impl Engine {
                  package prepares something on first use, use it once at the top level"
             ))?;
         }
-        Ok(())
+        Ok(vm.length(found.get())? > 0)
     }
 
     fn warn(&self, line: &str) -> Attempt<()> {

@@ -16,6 +16,7 @@ unsafe extern "C" {
     fn hence_forbid_own_code(context: *mut sys::JSContext, forbids: bool);
     fn hence_find_instances(context: *mut sys::JSContext, name: sys::JSAtom) -> sys::JSValue;
     fn hence_changed_variables(context: *mut sys::JSContext) -> sys::JSValue;
+    fn hence_files_that_count(context: *mut sys::JSContext) -> sys::JSValue;
     fn hence_count_changes(context: *mut sys::JSContext) -> u32;
     fn hence_switch_drafts(context: *mut sys::JSContext, other: *mut Draft);
     fn hence_free_draft(context: *mut sys::JSContext, draft: *mut Draft);
@@ -99,6 +100,12 @@ impl Vm {
     pub fn changed_variables(&self) -> Attempt<Js> {
         // SAFETY: the context is alive.
         self.own(unsafe { hence_changed_variables(self.context) })
+    }
+
+    /// An array of the files whose code has, in the draft in place, changed a number that the top level left.
+    pub fn files_that_count(&self) -> Attempt<Js> {
+        // SAFETY: the context is alive.
+        self.own(unsafe { hence_files_that_count(self.context) })
     }
 
     /// How many objects and variables the draft in place has copied.
