@@ -15,5 +15,7 @@ checksum, so it is refused as another version's. To treat it as damage would hav
 | `cluster.json` or `credentials`, when even their existence cannot be read | A new folder, so `hence up` wrote new ones | An error |
 | `founding.json` | A folder that takes any registry for its own | An error |
 | An entry of the embedded registry's folder | No such code | An error |
+| A node's `owner.json` or `tenure.json` | A new folder, which may found a cluster or take a name. Both were then written over | The node does not start. If they read but are damaged, it starts as a used folder with the name's first tenure |
+| A node's copy of the map | No copy, so nothing checked it for a lost history, and it was written over. An offline export could miss the newest families | The node does not start, and `hence up` and the export fail, naming the file |
 
-Left as they are: a table's footer or list of ids that does not decode already counts as damage, over the table's whole span.
+Left as they are: a table's footer or list of ids that does not decode already counts as damage, over the table's whole span. `controllers.json` is only a hint. A cgroup's limit that cannot be read costs memory, and no data.

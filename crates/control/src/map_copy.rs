@@ -52,14 +52,23 @@ pub struct MapCopy {
 }
 
 impl MapCopy {
+    /// The map that `backend` holds. One that is damaged is gone, but one that fails to read may not be.
+    pub fn read(backend: &dyn Backend) -> std::io::Result<Option<Map>> {
+        match backend.read() {
+            Err(error) if error.kind() == std::io::ErrorKind::InvalidData => {
+                tracing::warn!("cannot use a copy of the map: {error}");
+                Ok(None)
+            }
+            read => read,
+        }
+    }
+
     /// Reads what `backend` holds, and then uses it only through what `connect` makes of it.
     pub fn open(
         backend: Box<dyn Backend>,
         connect: impl FnOnce(Box<dyn Backend>) -> Box<dyn Registry>,
-    ) -> MapCopy {
-        let read =
-            backend.read().inspect_err(|error| tracing::warn!("cannot use its copy of the map: {error}"));
-        let latest = read.ok().flatten().map(Arc::new);
+    ) -> std::io::Result<MapCopy> {
+        let latest = MapCopy::read(&*backend)?.map(Arc::new);
         let rank = latest.as_ref().map(|map| map.rank()).unwrap_or_default();
         let mut copy = MapCopy {
             latest,
@@ -75,12 +84,12 @@ impl MapCopy {
             disk: connect(backend),
         };
         copy.list_code_to_write();
-        copy
+        Ok(copy)
     }
 
     /// One for a simulation.
     pub fn in_memory(disk: &Memory) -> MapCopy {
-        MapCopy::open(Box::new(disk.clone()), |_| disk.client())
+        MapCopy::open(Box::new(disk.clone()), |_| disk.client()).expect("memory can be read")
     }
 
     pub fn latest(&self) -> Option<&Arc<Map>> {

@@ -45,7 +45,7 @@ impl Folder {
         match fs::read(&path) {
             Ok(bytes) => document::decode(&bytes).map(Some).map_err(with_path),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(error),
+            Err(error) => Err(with_path(error)),
         }
     }
 

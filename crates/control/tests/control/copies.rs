@@ -168,7 +168,7 @@ fn rule_515_no_node_hears_of_a_failover_or_a_deploy_until_most_controllers_have_
     let mut machines = Machines::start(6, 3, 1);
     for index in [0, 1] {
         machines.stop([index]);
-        machines.boot_with(index, |disk| MapCopy::open(Box::new(disk.clone()), |_| Box::new(Hung)));
+        machines.boot_with(index, |disk| MapCopy::open(Box::new(disk.clone()), |_| Box::new(Hung)).unwrap());
         machines.world.run_for(ms(3000));
     }
     let before = Map::clone(&machines.map(2).unwrap());

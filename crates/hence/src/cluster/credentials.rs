@@ -65,7 +65,7 @@ impl Credentials {
     }
 
     pub fn authority(&self) -> Option<PathBuf> {
-        Some(self.folder.join(AUTHORITY)).filter(|path| path.exists())
+        Some(self.folder.join(AUTHORITY)).filter(|path| super::may_exist(path))
     }
 
     pub fn paths(&self) -> hence_registry::Tls {

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use hence_control::MapCopy;
 use hence_registry::Backend;
 use hence_wire::map::{App, Map, Node};
 use hence_wire::message::admin::Declined;
@@ -16,11 +17,12 @@ pub fn map_copy(node: &Node, role: &str) -> Box<dyn Backend> {
 pub const CONTROLLERS_COPY: &str = "controller";
 pub const STORAGE_COPY: &str = "storage";
 
-/// The newest map that can be read in these nodes' folders.
-pub fn saved_map<'a>(nodes: impl IntoIterator<Item = &'a Node>) -> Option<Map> {
+/// The newest map that is not damaged in these nodes' folders. It fails if one cannot be read, as that may be newer.
+pub fn saved_map<'a>(nodes: impl IntoIterator<Item = &'a Node>) -> std::io::Result<Option<Map>> {
     let copies =
         nodes.into_iter().flat_map(|node| [CONTROLLERS_COPY, STORAGE_COPY].map(|it| map_copy(node, it)));
-    copies.filter_map(|copy| copy.read().ok()?).max_by_key(Map::rank)
+    let maps = copies.map(|copy| MapCopy::read(&*copy)).collect::<std::io::Result<Vec<_>>>()?;
+    Ok(maps.into_iter().flatten().max_by_key(Map::rank))
 }
 
 /// Whether a node's `saved` map is to be used in place of the registry's. Another cluster's map is never replaced.
@@ -32,7 +34,7 @@ pub fn supersedes(saved: &Map, stored: Option<&Map>) -> bool {
 pub fn newest(registry: &dyn Backend, nodes: &[Node]) -> std::io::Result<Option<Map>> {
     let stored = registry.read();
     let saved =
-        saved_map(nodes).filter(|saved| supersedes(saved, stored.as_ref().ok().and_then(Option::as_ref)));
+        saved_map(nodes)?.filter(|saved| supersedes(saved, stored.as_ref().ok().and_then(Option::as_ref)));
     saved.map_or(stored, |saved| Ok(Some(saved)))
 }
 
@@ -55,7 +57,7 @@ pub fn check_no_app_is_held(map: &Map) -> Result<(), Declined> {
 /// Stores a node's saved map, if the registry has lost it. Controllers do that too, but one that has lost its disk as
 /// well needs a map in order to start.
 pub fn put_back(registry: &dyn Backend, node: &Node) -> std::io::Result<()> {
-    let Some(saved) = saved_map([node]).filter(|saved| registry.newer_than(saved.version).is_err()) else {
+    let Some(saved) = saved_map([node])?.filter(|saved| registry.newer_than(saved.version).is_err()) else {
         return Ok(());
     };
     let stored = registry.read()?;

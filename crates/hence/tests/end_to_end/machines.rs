@@ -286,7 +286,7 @@ fn spares_come_and_go_with_disk_use() {
 
 impl Fleet {
     /// Starts the controller `n`, with its log under `label`.
-    fn spawn_n(&self, folder: &str, machine: usize, label: &str) -> Foreground {
+    pub fn spawn_n(&self, folder: &str, machine: usize, label: &str) -> Foreground {
         let (port, address) = (self.cluster.ports.first, host(machine));
         let words = format!(
             "join --name n --zone z --port {port} --roles controller --address {address} --data {folder}"
@@ -296,7 +296,7 @@ impl Fleet {
     }
 
     /// The same, and says whether it was let in.
-    fn start_n(&self, folder: &str, machine: usize, label: &str) -> (Foreground, bool) {
+    pub fn start_n(&self, folder: &str, machine: usize, label: &str) -> (Foreground, bool) {
         let node = self.spawn_n(folder, machine, label);
         eventually("it joins or is refused", || {
             ["is node", "has taken the place of n"]

@@ -44,4 +44,5 @@ mod store_files;
 mod stored;
 mod strangers;
 mod strangers_over_http;
+mod unreadable_notes;
 mod watching;

@@ -367,6 +367,7 @@ impl Cluster {
 impl Node {
     fn open_copy(&self, disk: &hence_registry::Memory) -> MapCopy {
         MapCopy::open(Box::new(disk.clone()), |_| self.copy_lag.before(disk.client()))
+            .expect("memory can be read")
     }
 
     fn entry(&self) -> map::Node {
