@@ -117,13 +117,13 @@ impl Remains {
     }
 }
 
-/// Opens links to the newest rows in a store's folder. The links last as long as the second value.
 /// The time up to which a stopped store has folded its rows, if it has any.
 pub fn folded_through(folder: &Path, scratch: &Path) -> Result<Option<Time>> {
     let (engine, _links) = open_engine(Some(folder), scratch)?;
     Ok(engine.version().checkpoint.as_ref().map(|saved| saved.base))
 }
 
+/// Opens links to the newest rows in a store's folder. The links last as long as the second value.
 fn open_engine(folder: Option<&Path>, scratch: &Path) -> Result<(Engine, TempDir)> {
     let links = TempDir::new_in(scratch)?;
     let disk = RealDisk(links.path().into());

@@ -145,16 +145,37 @@ fn so_is_one_whose_stores_had_yet_to_fold_anything() {
     assert_is_refused_unchanged("282b1eab-recovering", UNFINISHED, &["*/store/rows-1/*"]);
 }
 
+/// A link to itself fails every attempt to open it.
+#[test]
+fn so_is_one_whose_stores_cannot_be_read_just_then() {
+    for path in ["store/rows-1", "store/rows-1/manifest"] {
+        assert_is_refused_unchanged_after("282b1eab-recovering", "may not have finished", |dir| {
+            let found = succeeds(Command::new("find").arg(dir).args(["-path", &format!("*/{path}")]));
+            for path in found.lines().map(Path::new) {
+                succeeds(Command::new("rm").arg("-r").arg(path));
+                std::os::unix::fs::symlink(path.file_name().unwrap(), path).unwrap();
+            }
+        });
+    }
+}
+
 const UNFINISHED: &str = "has not finished the `hence ledger recover`";
 
 /// The files that match any pattern of `without` are removed first.
 #[track_caller]
 fn assert_is_refused_unchanged(name: &str, reason: &str, without: &[&str]) {
+    assert_is_refused_unchanged_after(name, reason, |dir| {
+        for pattern in without {
+            succeeds(Command::new("find").arg(dir).args(["-path", pattern, "-delete"]));
+        }
+    });
+}
+
+#[track_caller]
+fn assert_is_refused_unchanged_after(name: &str, reason: &str, harm: impl Fn(&Path)) {
     let ((cluster, _), (copy, _)) = (unpack(name), unpack(name));
-    for pattern in without {
-        succeeds(Command::new("find").args([cluster.dir(), copy.dir()]).args(["-path", pattern, "-delete"]));
-    }
+    [cluster.dir(), copy.dir()].iter().for_each(|dir| harm(dir));
     let refusal = cluster.refuses(&format!("up --detach --port {}", cluster.ports.first));
     assert!(refusal.contains(reason), "{refusal}");
-    succeeds(Command::new("diff").arg("-r").args([cluster.dir(), copy.dir()]));
+    succeeds(Command::new("diff").args(["-r", "--no-dereference"]).args([cluster.dir(), copy.dir()]));
 }
