@@ -27,6 +27,7 @@ on every replica, whatever that could read. No store chooses anything, and no ro
 | An id deletes only its own place | The lost span around it | On a large cluster that span has other ids |
 | It is refused while a store is down | A flag | To start the node on an empty folder says the same, and no good copy can come back afterwards |
 | Files are kept as hard links, in a folder of their own | Keeping them in the manifest | It fits on a full disk, and `rm` frees them |
+| The command has every store keep them before it writes the record | Only keeping them at the record | A store that restarted with nothing whole followed the ledgers from then on, never saw the record, and dropped its files when it had copied the emptied spans |
 | Its record is the old `Discard` with no time | A new op | That already meant this, so no stored format changes |
 
 ## Old data

@@ -3,6 +3,7 @@ use std::sync::Arc;
 
 use hence_causal::{LedgerId, Time};
 use hence_follow::{Identity, Uplink};
+use hence_lattice::spans::Spans;
 use hence_wire::advice::END_A_FORK;
 use hence_wire::flow::Flow;
 use hence_wire::map::{Epoch, Map, Role};
@@ -121,10 +122,21 @@ impl Store {
             (question @ (Survey::Begin { .. } | Survey::Next { .. }), replica) => {
                 self.surveys.receive(from, question, replica.and_then(Replica::source), &mut self.workers, io)
             }
+            (Survey::Keep { spans, time }, _) => self.keep(from, spans.into_iter().collect(), time),
             (Survey::Offer(spans), Some(replica)) => replica.offers.note(from, spans),
             (answer, Some(replica)) => replica.copied(from, answer, io.now()),
             (_, None) => {}
         }
+    }
+
+    /// Keeps the files of spans before they are deleted. A store that has nothing whole follows the ledgers only from
+    /// its start, and one that is away for long is not waited for, so it may never see the deletion's record.
+    fn keep(&mut self, asker: Peer, spans: Spans, time: Time) {
+        let engine = self.engine.clone();
+        self.workers.run(Lane::Write, move || {
+            let engine = engine.ok_or_else(|| Fault::Unavailable("it has yet to open its folder".into()));
+            Ok(Done::Kept(asker, engine.and_then(|engine| engine.keep(&spans, time))))
+        });
     }
 
     fn open(&mut self) -> Result<()> {
@@ -207,6 +219,10 @@ impl Store {
                     if let Some(replica) = &mut self.replica {
                         replica.reread(*reread);
                     }
+                }
+                Done::Kept(asker, Err(Fault::Full(_))) => io.send(asker, Survey::Kept(Ok(false)).into()),
+                Done::Kept(asker, kept) => {
+                    io.send(asker, Survey::Kept(kept.map(|()| true).map_err(|it| it.to_string())).into())
                 }
                 Done::Measured(measurement) => self.space.measured(measurement, now),
                 Done::Paged(paged) => self.surveys.paged(paged, &mut self.workers),

@@ -10,7 +10,7 @@ use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
 
 use hence_disk::budget;
-use hence_wire::{Io, Moment};
+use hence_wire::{Io, Moment, Peer};
 
 use crate::compaction::Compacted;
 use crate::engine::{Pass, Result};
@@ -85,6 +85,8 @@ pub enum Done {
     Paged(Paged),
     Staged(Staged),
     Measured(Measurement),
+    /// Who has asked for files to be kept, and what came of it.
+    Kept(Peer, Result<()>),
     Read {
         get: Get,
         is_large: bool,

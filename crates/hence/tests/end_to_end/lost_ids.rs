@@ -224,6 +224,24 @@ fn folders_whose_manifests_are_lost_are_kept_when_every_id_is_deleted() {
     assert!(folders.iter().all(|folder| !find(&folder.join("kept"), "value of victim").is_empty()));
 }
 
+/// One that restarts with nothing whole follows the ledger only from then, and would never see the record.
+#[test]
+fn nothing_is_deleted_until_every_store_has_kept_its_files() {
+    let (cluster, mut client, folders) = with_trimmed_victim();
+    lose_victim(&cluster, remove_manifest);
+    eventually("all are heard", || (!cluster.run("status").contains("there may be one on")).then_some(()));
+    // A file stands where the folder would be, so this store cannot keep anything, and would stop at the record.
+    let kept = folders[2].join("kept");
+    fs::write(&kept, "").unwrap();
+    assert!(cluster.refuses("storage delete victim").contains("has not kept their files"));
+    assert_eq!(cluster.run("storage lost victim"), "victim", "it was deleted all the same");
+    assert!(!find(&folders[0].join("kept"), "value of victim").is_empty(), "it waits for the record");
+    fs::remove_file(&kept).unwrap();
+    delete_lost(&cluster);
+    assert_eq!(client.read(json!([["register.get", "victim"]]))[0], "undefined");
+    assert!(!find(&kept, "value of victim").is_empty());
+}
+
 /// Each store has lost another recent table, or its first two sectors, and perhaps the list of its ids too.
 #[test]
 fn tables_that_differ_from_store_to_store_cost_no_key() {

@@ -281,17 +281,23 @@ impl Engine {
         manifest::reopen(kept, suspects, &self.shared)
     }
 
-    /// Drops all that it has in `spans`, for a record at `time`. The files that may have rows there are first kept for
-    /// an operator, as they may yet be read. In the part that is `held`, it sets aside no rows as those of that moment,
-    /// which are then brought up to date like any others.
-    pub fn delete(&self, spans: &Spans, held: &Spans, time: Time) -> Result<()> {
-        let version = self.version();
-        let files = version.files_with_rows_in(spans);
-        if !files.is_empty() || self.has_set_aside() {
-            let names = files.iter().flat_map(|&number| [file_name(number), roster_name(number)]);
-            let (names, folder) = (Vec::from_iter(names.chain([manifest::NAME.into()])), &self.shared.folder);
-            folder.with_ballast(|| folder.keep(&names, time.0))?;
+    /// Keeps for an operator the files that may have rows in `spans`, as they may yet be read. `time` names their folder.
+    pub fn keep(&self, spans: &Spans, time: Time) -> Result<()> {
+        // The manifest that is kept must be the one that lists those files.
+        let _committing = lock(&self.committing);
+        let files = self.version().files_with_rows_in(spans);
+        if files.is_empty() && !self.has_set_aside() {
+            return Ok(());
         }
+        let names = files.iter().flat_map(|&number| [file_name(number), roster_name(number)]);
+        let (names, folder) = (Vec::from_iter(names.chain([manifest::NAME.into()])), &self.shared.folder);
+        folder.with_ballast(|| folder.keep(&names, time.0))
+    }
+
+    /// Drops all that it has in `spans`, for a record at `time`, but [keeps](Engine::keep) the files. In the part that is
+    /// `held`, it sets aside no rows as those of that moment, which are then brought up to date like any others.
+    pub fn delete(&self, spans: &Spans, held: &Spans, time: Time) -> Result<()> {
+        self.keep(spans, time)?;
         self.commit(|version| {
             version.remove(spans);
             version.set_aside.push(SetAside::new(spans.intersection(held), Some(time), &[]));

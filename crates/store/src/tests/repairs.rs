@@ -475,3 +475,39 @@ fn a_repair_from_before_a_deletion_brings_back_only_what_was_written_since() {
     let has = |name| value(&mut cluster, register(name), "lost") != Some(Value::Register(None));
     assert_eq!(["a", "b", "c"].map(has), [false, false, true]);
 }
+
+/// With nothing whole, it follows the ledger only from its start, and so never sees the record.
+#[test]
+fn a_store_with_nothing_whole_that_restarts_across_a_deletion_keeps_its_files() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    put_extra(&mut cluster, &["lost"]);
+    let all = hence_lattice::Span::ALL;
+    (0..3).for_each(|store| cluster.world.kill(cluster.stores[store].0));
+    for store in 0..3 {
+        let lose_all = |version: &mut crate::engine::Version| {
+            version.set_aside(&all.into());
+            version.set_aside.iter_mut().for_each(|kept| kept.base = None);
+        };
+        restart(&mut cluster, store, |disk| open(disk).commit(lose_all).unwrap());
+    }
+    cluster.run(seconds(3));
+    assert_eq!(Lost::of(&cluster.status()).spans(), [all]);
+    let (operator, time) = (cluster.world.add_probe("operator"), cluster.ledger().closed);
+    for (host, _) in &cluster.stores {
+        cluster.world.send(
+            operator,
+            hence_wire::Peer::At(host.address(1)),
+            Survey::Keep { spans: vec![all], time },
+        );
+    }
+    cluster.run(seconds(1));
+    let answers = cluster.world.received(operator).into_iter();
+    assert_eq!(answers.filter(|(_, it)| matches!(it, Message::Survey(Survey::Kept(Ok(true))))).count(), 3);
+    cluster.world.kill(cluster.stores[2].0);
+    cluster.with_ledger(|ledger| ledger.extra_writes = vec![Write::delete_spans([all].into())]);
+    cluster.run(seconds(1));
+    cluster.start(2);
+    cluster.run(seconds(8));
+    assert_whole(&mut cluster);
+    assert!(cluster.stores.iter().all(|(_, disk)| disk.has_kept(b"value of lost.")));
+}

@@ -35,6 +35,14 @@ pub enum Survey {
     /// From a command that has rebuilt these spans from a backup. For as long as this connection lasts, the store
     /// may ask it for copies as it would a peer.
     Offer(Vec<Span>),
+    /// From a command that is about to delete these spans. The store keeps for the operator the files that may have
+    /// rows there, in a folder that is named after `time`.
+    Keep {
+        spans: Vec<Span>,
+        time: Time,
+    },
+    /// Whether they are kept durably, which they are not while the disk is full, or else what has failed.
+    Kept(Result<bool, String>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
