@@ -16,6 +16,7 @@ state for a cache.
 
 **Fix.** `engine/seeds.c` notes each file that draws at the top level. If that file's code makes a change in a call, the call runs again in the slow lane, in an engine of its own.
 The first version stopped there, and `alea(Math.random())` still kept 3 of 100. So if one of the app's own files drew, any change counts. A false alarm costs only time, and is logged.
+An independent reading then found that `let n = _.random(1e9)` marked only lodash. A draw now marks every file on the stack, as far as the one that is loading.
 
 **Tests.** `a_generator_that_the_top_level_seeded…` and the three after it, in `crates/runtime/tests/isolation.rs`.
 
@@ -35,4 +36,3 @@ Lodash's `uniqueId()` gives every call `"1"`, and nothing said so. These options
 
 **What stays.** Such ids repeat. That is the promise itself, and no platform can tell an id that is meant to be new from a name that is meant to be written again.
 A counter that is kept as a string, or as the size of a collection, gets no warning. Nor, outside development, does one that only a query or a memo moves.
-A package that draws in one file and keeps the state in another gets the warning, and not a seed for each call. None was found.

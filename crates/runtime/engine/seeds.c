@@ -1,8 +1,8 @@
 /* Notices a call that moves a generator on which the top level seeded.
 
    Packages make unique ids, or more random numbers, from one that they draw as they load. Every draft begins from that same
-   state, so all calls would get the same id. A file is *seeded* if its code drew a random number at the top level. A call in
-   which such a file's code changes the top level must have an engine, and so a seed, to itself. An app may hand its own number
+   state, so all calls would get the same id. A file is *seeded* if its code drew a random number at the top level, or had another
+   file draw one. A call in which such a file's code changes the top level must have an engine, and so a seed, to itself. An app may hand its own number
    to any package, so if one of its files is seeded, every change counts. */
 
 struct SeededFile {
@@ -28,9 +28,8 @@ static struct SeededFile *find_seeded(JSRuntime *rt, JSAtom atom) {
     return file;
 }
 
-int hence_note_draw(JSContext *ctx) {
-    JSAtom atom = running_file(ctx->rt);
-    if (IS_SEALED(ctx) || atom == JS_ATOM_NULL || find_seeded(ctx->rt, atom))
+static int note_seeded(JSContext *ctx, JSAtom atom) {
+    if (atom == JS_ATOM_NULL || find_seeded(ctx->rt, atom))
         return 0;
     const char *name = JS_AtomToCString(ctx, atom);
     struct SeededFile *file = name ? js_malloc(ctx, sizeof(*file)) : NULL;
@@ -38,6 +37,22 @@ int hence_note_draw(JSContext *ctx) {
         return -1;
     *file = (struct SeededFile){ctx->rt->extras.seeded_files, JS_DupAtom(ctx, atom), name, !strstr(name, "node_modules/")};
     ctx->rt->extras.seeded_files = file;
+    return 0;
+}
+
+/* The number may be handed back to any caller, as far as the file that is loading. */
+int hence_note_draw(JSContext *ctx) {
+    for (JSStackFrame *frame = ctx->rt->current_stack_frame; frame && !IS_SEALED(ctx); frame = frame->prev_frame) {
+        JSFunctionBytecode *code = code_of(frame);
+        if (!code)
+            continue;
+        if (file_contains(ctx, code, "?require"))
+            break;
+        if (note_seeded(ctx, code->filename))
+            return -1;
+        if (is_top_level(ctx, JS_VALUE_GET_OBJ(frame->cur_func)))
+            break;
+    }
     return 0;
 }
 
