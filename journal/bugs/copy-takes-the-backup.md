@@ -10,8 +10,10 @@ The copy went on with the backup, and the original added nothing more. A restore
 `hence node start` refuses until then. The copy also lists the backups that it begins, in `backups.json`, and `hence backup start` refuses any other.
 
 **Not chosen.** To ask only whether the old folders exist would end a moved cluster's backup once another cluster was made in its old place.
-An inode tells a copy from a rename, but takes a move to another file system for a copy. A new secret would make the copy's nodes refuse their own data.
+A new secret would make the copy's nodes refuse their own data.
 
-**What remains.** A copy passes for a move if it cannot see the original at its first start, as on another machine.
+**That was not enough.** A copy passed for a move if it could not see the original, as on another machine. We had turned down the folder's inode, because it takes a move
+to another file system for a copy. But that costs a new backup, and the other mistake costs the old one. So a new inode now makes a copy too.
+Only a clone of the whole disk, on another machine that mounts the same backup, passes for the original.
 
-**The tests.** `a_copy_of_a_cluster_leaves_the_originals_backup_alone` and `a_moved_cluster_goes_on_backing_up`, from end to end.
+**The tests.** `a_copy_of_a_cluster_leaves_the_originals_backup_alone`, `a_copy_that_cannot_see…` and `a_moved_cluster_goes_on_backing_up`, from end to end.

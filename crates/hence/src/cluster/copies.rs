@@ -1,22 +1,51 @@
 //! Keeps a copy of a local cluster's folder out of the original's backups.
 //!
-//! A copy has the original's secret, so no backup can tell the two apart. Its first `hence up` can, while the original is
-//! where the map says. From then on the folder lists the backups that it began, and writes to no other.
+//! A copy has the original's secret, so no backup can tell the two apart. Its first `hence up` can: its files are new, or, in a
+//! file system's snapshot, the original is still where the map says. From then on the folder lists the backups that it began,
+//! and writes to no other. A move to another file system is a copy too, as nothing shows that the original has gone.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::SystemTime;
 
 use anyhow::Result;
 use hence_wire::map::Map;
+use serde::{Deserialize, Serialize};
 
 use super::{Cluster, DESCRIPTION, Description, read_json, write_json};
 
 /// Only a copy has this file.
 pub const OWN_BACKUPS: &str = "backups.json";
+/// The [`Inode`] of the folder in which the cluster last ran.
+pub const INODE: &str = "inode.json";
+
+/// What a folder keeps when it is renamed, and a copy of it does not get.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Inode {
+    number: u64,
+    /// Not every file system records this.
+    created: Option<SystemTime>,
+}
 
 impl Cluster {
-    /// Whether `map` has this folder's nodes in another one, which still holds this cluster.
+    fn inode(&self) -> Result<Inode> {
+        let metadata = self.dir.metadata()?;
+        Ok(Inode { number: metadata.ino(), created: metadata.created().ok() })
+    }
+
+    /// Notes that the cluster runs in this folder. By now the map must name no backup of another's.
+    pub fn note_folder(&self) -> Result<()> {
+        let (path, inode) = (self.dir.join(INODE), self.inode()?);
+        if read_json(&path)?.as_ref() == Some(&inode) { Ok(()) } else { write_json(&path, &inode) }
+    }
+
+    /// Whether the cluster last ran in another folder, which may still hold it.
     pub fn is_new_copy(&self, map: &Map) -> Result<bool> {
         let Some(plan) = &self.description.local else { return Ok(false) };
+        let inode = self.inode()?;
+        if read_json::<Inode>(&self.dir.join(INODE))?.is_some_and(|last| last != inode) {
+            return Ok(true);
+        }
         let own = self.dir.canonicalize()?;
         let is_original = |dir: &Path| {
             // One that cannot be read, as another user's cannot, may well be.

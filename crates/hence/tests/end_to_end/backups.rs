@@ -108,8 +108,7 @@ fn a_copy_of_a_cluster_leaves_the_originals_backup_alone() {
 }
 
 #[test]
-#[should_panic(expected = "the copy has taken the backup")]
-fn known_issue_a_copy_that_cannot_see_the_original_takes_its_backup() {
+fn a_copy_that_cannot_see_the_original_leaves_its_backup_alone() {
     let (original, _) = Cluster::serving_with("--storage 3");
     original.back_up();
     original.run("down");
