@@ -83,6 +83,25 @@ pub struct Map {
 }
 
 impl Map {
+    /// The first version, with no nodes, ledgers or apps.
+    pub fn new(secret: [u8; 32], settings: Settings) -> Map {
+        Map {
+            ballot: Default::default(),
+            version: 1,
+            secret,
+            settings,
+            nodes: BTreeMap::new(),
+            ledgers: Vec::new(),
+            ranges: Vec::new(),
+            restoring: None,
+            apps: BTreeMap::new(),
+            backup: None,
+            import: None,
+            starts: Default::default(),
+            recent_edits: Default::default(),
+        }
+    }
+
     pub fn address(&self, node: NodeId, role: Role) -> Option<Address> {
         self.nodes.get(&node)?.roles.get(&role).copied()
     }

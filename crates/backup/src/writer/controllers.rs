@@ -79,9 +79,11 @@ impl Controllers {
         self.map.as_ref().expect("the map has named a target")
     }
 
-    /// The maps that it knows to have held from `time` on, oldest first.
-    pub fn maps_since(&self, time: Time) -> impl Iterator<Item = &Change> {
-        self.changes.iter().skip(self.outdated_at(time))
+    /// The maps that it knows to have held from `time` on, oldest first, less those before the `saved` one.
+    pub fn maps_since(&self, time: Time, saved: Option<Rank>) -> impl Iterator<Item = &Change> {
+        // The newest is never left out: a cluster whose disks have all gone back has a lower rank than its backup.
+        let is_needed = move |it: &&Change| Some(it.map.rank()) > saved || it.map.rank() == self.rank();
+        self.changes.iter().skip(self.outdated_at(time)).filter(is_needed)
     }
 
     /// How many of the changes had been replaced by `time`.
@@ -89,12 +91,13 @@ impl Controllers {
         self.changes.iter().rposition(|it| it.from <= time).unwrap_or(0)
     }
 
-    fn note_change(&mut self, change: &Change) {
-        if self.changes.back().is_none_or(|last| restores_differently(&last.map, &change.map)) {
-            self.changes.push_back(change.clone());
+    /// Keeps a change, and those before it that cuts from `needed_from` on need.
+    fn note_change(&mut self, change: &Change, needed_from: Time) {
+        match self.changes.back_mut() {
+            // It may have missed a change and its reversal. Its map must outrank that, which another writer may have saved.
+            Some(last) if !restores_differently(&last.map, &change.map) => last.map = change.map.clone(),
+            _ => self.changes.push_back(change.clone()),
         }
-        let saved = self.progress.map_or(Time::ZERO, |it| it.head);
-        let needed_from = if self.target().is_some() { saved } else { Time::MAX };
         self.changes
             .drain(..self.outdated_at(needed_from).max(self.changes.len().saturating_sub(MAX_CHANGES)));
         self.changes[0].from = Time::ZERO;
@@ -144,7 +147,9 @@ impl Controllers {
             map,
         });
         if let Some(change) = &change {
-            self.note_change(change);
+            let saved = self.progress.map_or(Time::ZERO, |it| it.head);
+            let needed_from = if self.target().is_some() { saved } else { Time::MAX };
+            self.note_change(change, needed_from);
             if self.target().map(|it| it.id) != news.target {
                 self.progress = None;
                 self.failure = None;
@@ -204,5 +209,26 @@ impl Controllers {
 
     fn rank(&self) -> Rank {
         self.map.as_ref().map(|map| map.rank()).unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reversal_replaces_a_saved_change_that_the_standby_never_heard_of() {
+        let map = |version, store_operations| {
+            let mut map = Map { version, ..Map::new([0; 32], Default::default()) };
+            map.settings.store_operations = store_operations;
+            Arc::new(map)
+        };
+        let mut standby = Controllers::new(1, "127.0.0.1:1".parse().unwrap());
+        for (from, map) in [(1, map(1, 100)), (10, map(3, 100)), (50, map(4, 300))] {
+            standby.map = Some(map.clone());
+            standby.note_change(&Change { from: Time(from), heard_ms: 0, map }, Time::ZERO);
+        }
+        let maps = standby.maps_since(Time(20), Some(map(2, 200).rank()));
+        assert_eq!(Vec::from_iter(maps.map(|it| it.map.settings.store_operations)), [100, 300]);
     }
 }

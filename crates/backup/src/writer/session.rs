@@ -77,13 +77,8 @@ impl Session {
         };
         // Another writer may have saved a later map than some of these.
         let saved = session.maps.saved.as_ref().map(Map::rank);
-        let mut changes = controllers.maps_since(session.after_head()).peekable();
-        while let Some(change) = changes.next().cloned() {
-            match changes.peek() {
-                Some(_) if Some(change.map.rank()) <= saved => {}
-                Some(_) => session.adopt(change)?,
-                None => session.adopt(Change { map: map.clone(), ..change })?,
-            }
+        for change in controllers.maps_since(session.after_head(), saved) {
+            session.adopt(change.clone())?;
         }
         if session.catalog.last().is_none() {
             session.start_log(controllers, now);

@@ -40,21 +40,7 @@ impl Model {
 
     /// Stores are dealt out to the machines in turn, and machines to the zones.
     fn on_machines(stores: u32, machines: u32, zones: u32) -> Model {
-        let map = Map {
-            ballot: Default::default(),
-            version: 1,
-            secret: [0; 32],
-            settings: Settings::default(),
-            nodes: BTreeMap::new(),
-            ledgers: Vec::new(),
-            ranges: Vec::new(),
-            restoring: None,
-            apps: BTreeMap::new(),
-            backup: None,
-            import: None,
-            starts: Default::default(),
-            recent_edits: Default::default(),
-        };
+        let map = Map::new([0; 32], Settings::default());
         let (dead, copies, disks, speeds) = Default::default();
         let now = Time::from_millis(1_000_000);
         let mut model =
