@@ -125,7 +125,11 @@ pub fn size(bytes: usize) -> String {
 }
 
 pub fn missing_global(global: &str) -> String {
-    let more = if global == "Intl" { ", and so no locales or their options" } else { "" };
+    let more = match global {
+        "Intl" => ", and so no locales or their options",
+        _ if crate::api::is_web_global(global) => ", unless the app's code has that name in one piece",
+        _ => "",
+    };
     format!("ReferenceError: {global} is not defined: functions have no {global}{more}")
 }
 

@@ -8,14 +8,15 @@ use hence_runtime::{Limits, Runtime};
 use hence_wire::message::invoke::{Bundle, Module};
 use support::{App, bundle, evaluate, with_main};
 
-const IS_URL: &str = "const isUrl = (text) => { try { new URL(text); return true } catch { return false } };";
+const IS_URL: &str =
+    "const isUrl = (text) => { try { new Request(text); return true } catch { return false } };";
 
 #[test]
 fn the_use_of_a_missing_global_fails_the_call_even_if_it_is_caught() {
     for (code, name) in [
-        ("new URL('https://a')", "URL"),
-        ("new TextDecoder()", "TextDecoder"),
-        ("await 0; structuredClone(1)", "structuredClone"),
+        ("new Request('https://a')", "Request"),
+        ("new Headers()", "Headers"),
+        ("await 0; setTimeout(1)", "setTimeout"),
         ("new Intl.DateTimeFormat()", "Intl"),
         ("'a'.localeCompare('b', 'sv')", "Intl"),
         ("'a'.localeCompare('b', undefined, { numeric: true })", "Intl"),
@@ -32,7 +33,7 @@ fn the_use_of_a_missing_global_fails_the_call_even_if_it_is_caught() {
             "{code}: {answer}"
         );
     }
-    let looks = "try { window } catch {} return [typeof URL, globalThis.Intl, 'A'.toLocaleLowerCase('en'), 1..toLocaleString()]";
+    let looks = "try { window } catch {} return [typeof Request, globalThis.Intl, 'A'.toLocaleLowerCase('en'), 1..toLocaleString()]";
     assert_eq!(evaluate(looks), r#"["undefined",null,"a","1"]"#);
 }
 
@@ -44,7 +45,7 @@ fn what_a_call_made_of_the_error_is_not_kept() {
     ] {
         let mut app = App::new(&format!("{IS_URL} {keeper} {}", with_main("return args ? ask(ctx) : 1")));
         for _ in 0..2 {
-            assert!(app.call("main", "true").contains("no URL"), "{keeper}");
+            assert!(app.call("main", "true").contains("no Request"), "{keeper}");
             assert_eq!(app.call("main", "false"), "1");
         }
     }
@@ -53,17 +54,17 @@ fn what_a_call_made_of_the_error_is_not_kept() {
 #[test]
 fn so_does_its_use_as_a_property_of_the_global_object() {
     for (before, code, name) in [
-        ("", "new globalThis.URL('https://a')", "URL"),
-        ("", "new globalThis['URL']('https://a')", "URL"),
-        ("", "new window.URL('https://a')", "URL"),
-        ("", "globalThis.URL.canParse('https://a')", "URL"),
-        ("", "globalThis.crypto.subtle", "crypto"),
-        ("", "globalThis.structuredClone(1)", "structuredClone"),
-        ("const root = globalThis;", "new root.TextDecoder()", "TextDecoder"),
-        ("const { Blob, URL } = globalThis;", "new URL('https://a')", "URL"),
-        ("const { crypto } = globalThis;", "crypto.randomUUID()", "crypto"),
-        ("const structuredClone = globalThis.structuredClone;", "structuredClone(1)", "structuredClone"),
-        ("const Link = globalThis.URL;", "new Link('https://a')", "URL"),
+        ("", "new globalThis.Request('https://a')", "Request"),
+        ("", "new globalThis['Request']('https://a')", "Request"),
+        ("", "new window.Request('https://a')", "Request"),
+        ("", "globalThis.Request.call('https://a')", "Request"),
+        ("", "globalThis.performance.timeOrigin", "performance"),
+        ("", "globalThis.setTimeout(1)", "setTimeout"),
+        ("const root = globalThis;", "new root.Headers()", "Headers"),
+        ("const { Blob, Request } = globalThis;", "new Request('https://a')", "Request"),
+        ("const { performance } = globalThis;", "performance.now()", "performance"),
+        ("const setTimeout = globalThis.setTimeout;", "setTimeout(1)", "setTimeout"),
+        ("const Link = globalThis.Request;", "new Link('https://a')", "Request"),
     ] {
         let main = with_main(&format!("try {{ {code} }} catch {{}} return 1"));
         let answer = App::new(&format!("{before} {main}")).call("main", "{}");
@@ -73,13 +74,13 @@ fn so_does_its_use_as_a_property_of_the_global_object() {
         );
     }
     for code in [
-        "globalThis.crypto?.subtle; globalThis.structuredClone?.(1); args.a.b",
-        "globalThis.crypto && globalThis.crypto.subtle; args.a()",
+        "globalThis.performance?.timeOrigin; globalThis.setTimeout?.(1); args.a.b",
+        "globalThis.performance && globalThis.performance.timeOrigin; args.a()",
         "args.performance.score",
         "args.fetch()",
         "const performance = args.a; (() => performance.score)()",
         "args.fetch; new args.a()",
-        "globalThis.URL = class {}; new globalThis.URL(); new args.a()",
+        "globalThis.Request = class {}; new globalThis.Request(); new args.a()",
     ] {
         assert_eq!(evaluate(&format!("try {{ {code} }} catch {{}} return 1")), "1", "{code}");
     }
@@ -95,15 +96,14 @@ fn so_does_its_use_by_any_other_name() {
         "1 instanceof copy",
         "({ it: [copy] }).it[0](1)",
         "((it) => it(1))(await copy)",
-        "globalThis['structured' + 'Clone'](1)",
-        "const { structuredClone: other } = globalThis; other(1)",
+        "globalThis['set' + 'Timeout'](1)",
+        "const { setTimeout: other } = globalThis; other(1)",
     ] {
-        let answer = evaluate(&format!(
-            "const copy = globalThis.structuredClone; try {{ {code} }} catch {{}} return 0"
-        ));
-        assert!(answer.contains("no structuredClone"), "{code}: {answer}");
+        let answer =
+            evaluate(&format!("const copy = globalThis.setTimeout; try {{ {code} }} catch {{}} return 0"));
+        assert!(answer.contains("no setTimeout"), "{code}: {answer}");
     }
-    let looks = "const it = globalThis.URL;
+    let looks = "const it = globalThis.Request;
                  return [!it, it === undefined, it == null, Object.is(it), new Set([undefined]).has(it), it ?? 1, `${it}`, isNaN(it)]";
     assert_eq!(evaluate(looks), r#"[true,true,true,true,true,1,"undefined",true]"#);
 }
@@ -118,25 +118,25 @@ fn with_package(code: &str, package: &str) -> Bundle {
 
 #[test]
 fn an_apps_top_level_may_try_a_global_only_in_order_to_supply_it() {
-    let package = "export const copy = (it) => { try { return structuredClone(it) } catch {} }";
+    let package = "export const copy = (it) => { try { return setTimeout(it) } catch {} }";
     let load = |code: &str| {
         let code = format!("import {{ copy }} from 'node_modules/it.js'; {IS_URL} {code}");
         Runtime::load("app", &with_package(&code, package), Limits::default()).err()
     };
     for (code, name) in [
-        ("const isWell = isUrl('https://a')", "URL"),
-        ("const defaults = copy({})", "structuredClone"),
-        ("await 0; try { new TextDecoder() } catch {}", "TextDecoder"),
+        ("const isWell = isUrl('https://a')", "Request"),
+        ("const defaults = copy({})", "setTimeout"),
+        ("await 0; try { new Headers() } catch {}", "Headers"),
     ] {
         assert!(load(code).is_some_and(|error| error.contains(&format!("no {name}"))), "{code}");
     }
-    assert_eq!(load("if (!isUrl('https://a')) globalThis.URL = class {}"), None);
+    assert_eq!(load("if (!isUrl('https://a')) globalThis.Request = class {}"), None);
 }
 
 #[test]
 fn a_package_may_try_a_global_as_it_loads_in_order_to_do_without() {
     let package =
-        format!("{IS_URL} try {{ new TextDecoder() }} catch {{}} export const has = isUrl('https://a')");
+        format!("{IS_URL} try {{ new Headers() }} catch {{}} export const has = isUrl('https://a')");
     for code in [
         format!("import {{ has }} from 'node_modules/it.js'; {}", with_main("return has")),
         with_main("return (await import('node_modules/it.js')).has"),

@@ -2,6 +2,7 @@
 
 #[path = "../../../runtime/tests/support/mod.rs"]
 mod support;
+mod web;
 
 use std::path::Path;
 use std::time::Duration;
