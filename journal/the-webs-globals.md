@@ -27,8 +27,7 @@ Installing them all would have made each load five times as long. A computed nam
 
 A call's bytes come from its executor's ChaCha generator, eight at a time, with no pool in between. Ring's ECDSA and RSA-PSS take only the kernel's, so a simulated app that used those would not replay.
 
-A pool that the top level fills is the [seeded generator](isolating-calls.md) again. Only the innermost file used to count as seeded, so `const pool = randomBytes(1024)`, with a package's
-`randomBytes`, gave every call the same bytes. Now every file on the stack counts, up to the one that is loading.
+A pool that the top level fills is the [seeded generator](isolating-calls.md) again, and is noticed in the same way. For that, `getRandomValues` has no script around it.
 
 ## PBKDF2
 

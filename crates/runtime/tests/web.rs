@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hence_runtime::{Limits, Step};
+use hence_wire::message::invoke::Module;
 use support::{App, bundle, evaluate, with_main};
 
 const DERIVE: &str = "
@@ -19,7 +20,10 @@ fn deriver(limits: Limits) -> App {
 }
 
 fn count_answers(code: &str, calls: usize) -> usize {
-    let mut app = App::new(code);
+    let mut bundle = bundle(code);
+    let code = "export const draw = (count) => crypto.getRandomValues(new Uint8Array(count))".into();
+    bundle.modules.push(Module { name: "node_modules/it.js".into(), code, mappings: Vec::new() });
+    let mut app = App::load(&bundle, Limits::default());
     let answers = BTreeSet::from_iter((0..calls).map(|_| app.call("main", "{}")));
     assert!(answers.iter().all(|it| !it.starts_with("threw")), "{answers:?}");
     answers.len()
@@ -33,6 +37,7 @@ fn a_pool_of_random_bytes_never_repeats_between_calls() {
     for pool in [
         "const pool = new Uint8Array(1024); let used = 1024;",
         "const pool = crypto.getRandomValues(new Uint8Array(1024)); let used = 0;",
+        "import { draw } from 'node_modules/it.js'; const pool = draw(1024); let used = 0;",
     ] {
         assert_eq!(count_answers(&format!("{pool} {take}"), 5), 5, "{pool}");
     }
