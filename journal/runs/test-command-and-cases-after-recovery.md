@@ -24,6 +24,5 @@ Of 128 outside cases, 120 pass on a debug build of 3b1d1528. The open cases of d
 
 These come from reading, or were seen once.
 
-- A controller that fails to write its copy of the map still votes. A deploy then reports failure, but an import does not.
 - A paused candidate in etcd's election, beside an old image, might get a second vote from that member.
 - After every disk had gone back under gateways that ran on, calls once timed out for 36 s while `hence status` said that it served.

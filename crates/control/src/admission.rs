@@ -5,8 +5,8 @@
 //!
 //! - **Admitted controllers vouch for it**, so many that every majority with its predecessor in it has one of them.
 //!   Each has heard of its incarnation, and it has each one's map and promise.
-//! - **All the others have answered.** This is a *cold start*. Each map is on most controllers' disks before
-//!   anyone acts on it, so the newest of their maps has it unless most of those disks have lost it. In case they have,
+//! - **All the others have answered.** This is a *cold start*. Each change is on most controllers' disks before
+//!   it is called done, so the newest of their maps has it unless most of those disks have lost it. In case they have,
 //!   the storage nodes are asked for their copies too: all of them, if anything shows that disks have been lost or restored.
 //! - **Most have answered, and it is released**, by an operator or by `Settings::recover_after`.
 

@@ -39,6 +39,8 @@ const PAUSE: Duration = Duration::from_millis(500);
 pub struct ControllerState {
     node: NodeId,
     pub map: Arc<Map>,
+    /// Whether most controllers have it on their disks, but for its ledgers and ranges.
+    pub is_saved: bool,
     /// The first map in which this controller saw the present council.
     council_since: u64,
     pub news: News,
@@ -77,6 +79,7 @@ impl ControllerState {
         retirements.adopt(&map, io.now());
         ControllerState {
             node,
+            is_saved: false,
             council_since: map.version,
             news: News::of(&map),
             has_forked: false,
@@ -289,7 +292,7 @@ impl ControllerState {
         if is_cut_off {
             self.fleet.cut_off(now);
         }
-        if self.leads(now) {
+        if self.leads(now) && self.is_saved {
             self.committer.submit(map, &self.liveness, io);
         }
         self.hear_council(now);
@@ -331,7 +334,7 @@ impl ControllerState {
 
     /// The map with its import a phase further, if this controller leads and that phase has been reached.
     pub fn advance_import(&self, now: Moment) -> Option<Map> {
-        let is_due = self.placement_due && self.leads(now);
+        let is_due = self.placement_due && self.leads(now) && self.is_saved;
         is_due.then(|| self.committer.draft(&self.map, &self.liveness, now))?
     }
 

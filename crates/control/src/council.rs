@@ -12,6 +12,10 @@
 //! which had the chosen map before it promised. A process that edits the registry directly, as a joining controller does,
 //! leaves the ballot alone. Its map gets no votes, but the next proposer builds on it, unless it was made from an old one.
 //!
+//! **Chosen is not saved.** A controller votes once its write of the map has ended, even in failure, as full disks must not
+//! stop failovers or a cold start. Storage nodes hold their own evidence of those. Any other change is called done, or built on,
+//! only once [most have saved it](Council::most_have_saved).
+//!
 //! Majorities are of the controllers in the last chosen map. Those change one at a time, so majorities in a row meet.
 //!
 //! Promises and votes are kept in memory, since a disk may be an old copy. A process that starts claims a new

@@ -55,6 +55,12 @@ impl Pending {
         !matches!(self.edit, Edit::Join(_) | Edit::Import(ImportEdit::Begin { .. } | ImportEdit::End { .. }))
     }
 
+    /// Whether its caller would not know to make it again. A node that finds itself missing joins again, and an import
+    /// goes no further until its parts' ends are saved.
+    fn must_be_saved(&self) -> bool {
+        !matches!(self.edit, Edit::Join(_) | Edit::Import(ImportEdit::End { .. }))
+    }
+
     /// Whether to undo it could lose data, or change who may call.
     fn must_be_copied(&self) -> bool {
         matches!(
@@ -114,7 +120,9 @@ pub struct Spread<'a> {
     pub ledgers_have: &'a dyn Fn(u64) -> bool,
     /// Whether some gateway may still take calls without a version that was made at that moment.
     pub may_be_missed: &'a dyn Fn(u64, Moment) -> bool,
-    /// Whether enough nodes have saved it to outlast the registry.
+    /// Whether most controllers have it on their disks, so that it outlasts the registry.
+    pub is_saved: &'a dyn Fn(u64) -> bool,
+    /// Whether enough storage nodes have it to outlast those too.
     pub is_copied: &'a dyn Fn(u64) -> bool,
 }
 
@@ -283,7 +291,7 @@ impl EditQueue {
 
     /// Answers those that are done or have waited too long.
     pub fn poll(&mut self, map: &Arc<Map>, spread: &Spread, trouble: Option<&str>, io: &mut dyn Io) {
-        let Spread { gateways_have, ledgers_have, may_be_missed, is_copied } = spread;
+        let Spread { gateways_have, ledgers_have, may_be_missed, is_saved, is_copied } = spread;
         let now = io.now();
         self.pending.retain_mut(|pending| {
             let late = now >= pending.deadline;
@@ -296,7 +304,10 @@ impl EditQueue {
                     pending.stage = Stage::Ready;
                     return true;
                 }
-                Stage::Spreading(version) if pending.must_be_copied() && !is_copied(version) => {
+                Stage::Spreading(version)
+                    if (pending.must_be_saved() && !is_saved(version))
+                        || (pending.must_be_copied() && !is_copied(version)) =>
+                {
                     if !late {
                         return true;
                     }

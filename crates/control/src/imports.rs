@@ -5,6 +5,9 @@
 //! may then send the record, and the ledger saves it once (rule 310). Earlier builds could repeat it, so stores
 //! count only the first.
 //!
+//! **Each step waits until most controllers have the one before on their disks.** So whatever becomes of the registry,
+//! an import that has a record is never aborted, and one that was called done is never made again.
+//!
 //! A store that reaches the record without having prepared a span must copy that span. So the replicas
 //! that voted are kept until three are synced past the record (rule 60).
 

@@ -1,15 +1,19 @@
 //! The nodes' copies of the map outlast whatever becomes of the registry.
 
+use hence_causal::Time;
 use hence_control::MapCopy;
 use hence_lattice::Span;
 use hence_registry::{Backend, Memory, Registry, Request, Response};
+use hence_simnet::Fate;
+use hence_wire::import::{ImportEdit, Phase};
 use hence_wire::map::{Manifest, Map, Range};
 use hence_wire::message::admin::Edit;
-use hence_wire::message::append::Verdict;
-use hence_wire::{Moment, Settings};
+use hence_wire::message::append::{Append, Verdict};
+use hence_wire::{Message, Moment, Settings};
 
 use crate::cluster::{deploy, ms};
 use crate::deploys::{is_refused, mutation};
+use crate::imports::rewrite;
 use crate::machines::Machines;
 
 /// Six machines, of which three have controllers. Since the snapshot there have been two deploys and a failover.
@@ -192,6 +196,47 @@ fn controllers_whose_disks_fail_go_on_but_call_no_deploy_done() {
     machines.deploy(0, "second").unwrap();
     let code = machines.registry.map().named_code();
     assert!(machines.all[..3].iter().all(|it| it.controllers_copy.stored_code().unwrap() == code));
+}
+
+#[test]
+fn controllers_whose_disks_fail_call_no_other_change_done() {
+    let to = Box::new(Settings { receipt_life: ms(10_000), ..Settings::default() });
+    let begin = ImportEdit::Begin { id: Time(5_000), app: "app".into(), name: "".into(), parts: 1 };
+    let scale = Edit::Scale { app: "app".into(), min: None, max: Some(0), idle: None };
+    for edit in [Edit::Import(begin), Edit::Settings { from: Box::default(), to }, scale] {
+        let mut machines = Machines::start(3, 3, 1);
+        machines.all[..2].iter().for_each(|it| it.controllers_copy.set_down(true));
+        assert!(
+            machines.edit(0, edit.clone()).unwrap_err().to_string().contains("too few nodes have saved it")
+        );
+        machines.all[1].controllers_copy.set_down(false);
+        machines.edit(0, edit).unwrap();
+    }
+}
+
+/// Otherwise a restored registry could have it staging, and let it be aborted, when its rows are in use.
+#[test]
+fn an_import_gets_no_record_until_most_controllers_have_saved_the_decision() {
+    let mut machines = Machines::start(3, 3, 1);
+    let Some(Verdict::Saved(stamp)) = machines.write(0, 1) else { panic!("the ledger takes no write") };
+    let begin = ImportEdit::Begin { id: stamp.time(), app: "app".into(), name: "".into(), parts: 1 };
+    machines.edit(0, Edit::Import(begin)).unwrap();
+    machines.all[..2].iter().for_each(|it| it.controllers_copy.set_down(true));
+    machines.world.set_filter(|sent| {
+        let Message::Append(Append::Submit { attempt, .. }) = &sent.message else { return Fate::Deliver };
+        assert!(attempt.writes.is_empty(), "the record is sent");
+        Fate::Deliver
+    });
+    rewrite(&machines.registry, |import| import.phase = Phase::Committing);
+    machines.world.run_for(ms(5000));
+    let phase = |machines: &Machines| machines.map(0).unwrap().import.as_ref().unwrap().phase;
+    assert_eq!(phase(&machines), Phase::Committing);
+    assert!(machines.grant(0).is_some());
+
+    machines.world.set_filter(|_| Fate::Deliver);
+    machines.all[1].controllers_copy.set_down(false);
+    machines.world.run_for(ms(5000));
+    assert!(matches!(phase(&machines), Phase::Committed(_)));
 }
 
 /// A storage node saves a change of a ledger's members only as it begins to use it.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use hence_causal::Time;
 use hence_lattice::Kind;
+use hence_registry::Memory;
 use hence_simnet::Fate;
 use hence_wire::import::{Import, ImportEdit, Phase, Position};
 use hence_wire::map::{Declaration, Manifest};
@@ -16,8 +17,8 @@ use hence_wire::{Message, Moment};
 use crate::cluster::{Cluster, deploy, ms};
 
 /// Changes the import in the registry, past the controllers.
-fn rewrite(cluster: &mut Cluster, change: impl FnOnce(&mut Import)) {
-    let mut map = cluster.registry.map();
+pub fn rewrite(registry: &Memory, change: impl FnOnce(&mut Import)) {
+    let mut map = registry.map();
     map.version += 1;
     change(map.import.as_mut().unwrap());
     let swap = hence_registry::Request::Swap {
@@ -26,7 +27,7 @@ fn rewrite(cluster: &mut Cluster, change: impl FnOnce(&mut Import)) {
         new_code: None,
         deadline: None,
     };
-    cluster.registry.client().submit(swap, Moment(0));
+    registry.client().submit(swap, Moment(0));
 }
 
 /// Stores tell imports' rows apart by the millisecond of their ids, and a command's edit may come late.
@@ -52,7 +53,7 @@ fn rule_360_the_next_import_keeps_how_the_last_one_ended() {
     let begin = |id| Edit::Import(ImportEdit::Begin { id, app: "app".into(), name: "".into(), parts: 1 });
     let (id, end) = (Time(5_000), Position { batches: 1, hash: 1 });
     cluster.edit(0, begin(id)).unwrap();
-    rewrite(&mut cluster, |import| (import.phase, import.ends) = (Phase::Done(id), vec![Some(end)]));
+    rewrite(&cluster.registry, |import| (import.phase, import.ends) = (Phase::Done(id), vec![Some(end)]));
     cluster.world.run_for(ms(3000));
     cluster.edit(0, begin(Time(6_000))).unwrap();
     cluster.edit(0, Edit::Import(ImportEdit::End { id, part: 0, end })).unwrap();
@@ -76,7 +77,7 @@ fn an_imports_record_is_not_sent_again_while_the_registry_is_down() {
         }
         Fate::Deliver
     });
-    rewrite(&mut cluster, |import| import.phase = Phase::Committing);
+    rewrite(&cluster.registry, |import| import.phase = Phase::Committing);
     cluster.world.run_for(ms(10_000));
     assert_eq!(sent.get(), 1);
 }
@@ -103,7 +104,7 @@ fn rule_270_no_family_changes_under_an_import() {
     assert_refused(cluster.edit(0, roll_back.clone()));
 
     // An earlier build may have left it so.
-    rewrite(&mut cluster, |import| import.families = declaring(Kind::Counter).families);
+    rewrite(&cluster.registry, |import| import.families = declaring(Kind::Counter).families);
     cluster.world.run_for(ms(3000));
     assert_refused(cluster.edit(0, Edit::Import(begin)));
     cluster.edit(0, Edit::Import(ImportEdit::Abort { id: Time(5_000) })).unwrap();
