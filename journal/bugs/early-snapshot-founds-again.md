@@ -13,6 +13,10 @@ tells the ledger nodes if its map is behind that (rule 100). This also covers an
 It happened once more when the controllers' disks were empty too. So a controller now makes that file before it first joins. One that the map lists, and that has
 no such file, takes every ledger to have been founded (rule 132). etcd's own id would not serve instead, as a restore of keys or of images keeps it.
 
+It came back when copies of the map replaced that file. Controllers without copies waited only if the map listed no storage node. Machines with every role are listed, and answer, though
+emptied: two of them and a new one served an empty cluster. Now a cold start waits while any controller has no copy and any ledger is unfounded (rule 513).
+`emptied_machines_with_every_role_do_not_found_the_ledgers_again_after_a_restore` fails without that.
+
 **What is left.** If the controllers return from images of the same time as the registry, or those that are running are all new, every running process has just what it had in the cluster's first
 minute, when it had to found the ledgers. No rule can tell the two runs apart. The first old node to join then stops the ledger, and keeps its files (rule 72), but its writes
 are not brought back. `known_issue_a_ledger_is_founded_again_if_the_controllers_have_gone_back_too` shows it.

@@ -62,6 +62,8 @@ pub struct Evidence<'a> {
     pub registry: RegistryState,
     /// `None` in a cluster whose nodes keep no copies.
     pub storage: Option<&'a StorageCopies>,
+    /// Whether each controller saved a copy when it joined, so that one with none has lost its disk.
+    pub all_had_copies: bool,
 }
 
 /// One process's wait to be admitted.
@@ -132,9 +134,12 @@ impl Admission {
                     || (copies.any_exists() && (!map.is_spread(&silent) || has_waited(STORAGE_TIMEOUT))));
             absent.extend(silent.iter().filter(|_| is_in_doubt || !has_heard_enough));
             absent.extend(copies.0.keys().filter(|&&node| copies.is_ahead(node, map.rank())));
-            // The map may be from before any storage node joined.
-            lacks_any_copy =
-                !enough_have_copies && council.chosen().is_none() && keepers(map).next().is_none();
+            // The ledgers may have been founded since this map, on nodes that it does not list. Controllers that have joined
+            // it since the restore know no better, so they do not outvote one that has lost its disk.
+            lacks_any_copy = evidence.all_had_copies
+                && words().any(|it| it.saved == Rank::default())
+                && council.chosen().is_none()
+                && map.ledgers.iter().any(|epoch| epoch.number == 0);
         }
         self.absent = absent
             .iter()

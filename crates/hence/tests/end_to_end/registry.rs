@@ -533,11 +533,7 @@ fn restore_from_before_the_founding(empties_controllers: bool) {
     let start_storage =
         |first| Vec::from_iter((first..first + 3).map(|machine| fleet.join(machine, "storage")));
     let controllers = start_controllers();
-    eventually("the controllers have joined", || {
-        let output = cluster.command("status --json").output().unwrap();
-        let status: Value = serde_json::from_slice(&output.stdout).ok()?;
-        (status["nodes"].as_array()?.iter().filter(|node| node["up"] == true).count() == 3).then_some(())
-    });
+    wait_until_joined(cluster, 3);
     fleet.ask_etcd(0, "snapshot save snapshot");
     let storage = start_storage(3);
     fleet.wait_until_serving(6);
@@ -555,6 +551,44 @@ fn restore_from_before_the_founding(empties_controllers: bool) {
     let mut client = fleet.client();
     client.send("write", "order", add).ok();
     assert_eq!(client.read(json!([["counter.get", "orders"]])), json!([1]));
+}
+
+/// The snapshot lists storage nodes, which all answer. But they have been emptied with their controllers.
+#[test]
+fn emptied_machines_with_every_role_do_not_found_the_ledgers_again_after_a_restore() {
+    let fleet = Fleet::init("etcds", 3);
+    let start_first = || {
+        let nodes = (0..2).map(|machine| fleet.join(machine, EVERYTHING));
+        Vec::from_iter((0..3).map(|machine| fleet.start("etcd", machine)).chain(nodes))
+    };
+    let start_storage = || Vec::from_iter((3..6).map(|machine| fleet.join(machine, "storage")));
+    let first = start_first();
+    wait_until_joined(&fleet.cluster, 2);
+    fleet.ask_etcd(0, "snapshot save snapshot");
+    let storage = start_storage();
+    fleet.wait_until_serving(5);
+    let add = json!({"steps": [["counter.add", "orders", 1]]});
+    fleet.client().send("write", "order", add.clone()).ok();
+
+    drop((first, storage));
+    restore_snapshot(&fleet);
+    (0..2).for_each(|machine| fleet.wipe(&format!("join-{machine}")));
+    let _running = (start_first(), fleet.join(2, EVERYTHING));
+    expect_to_wait_for(&fleet.cluster, "any storage node");
+
+    let _storage = start_storage();
+    fleet.wait_until_serving(6);
+    let mut client = fleet.client();
+    client.send("write", "order", add).ok();
+    assert_eq!(client.read(json!([["counter.get", "orders"]])), json!([1]));
+}
+
+fn wait_until_joined(cluster: &Cluster, nodes: usize) {
+    eventually("the first nodes have joined", || {
+        let output = cluster.command("status --json").output().unwrap();
+        let status: Value = serde_json::from_slice(&output.stdout).ok()?;
+        (status["nodes"].as_array()?.iter().filter(|node| node["up"] == true).count() == nodes).then_some(())
+    });
 }
 
 #[test]

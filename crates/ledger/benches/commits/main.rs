@@ -2,6 +2,9 @@
 //! takes. `cargo bench -p hence-ledger --bench commits -- --help` lists what can be varied.
 #![allow(clippy::disallowed_methods)]
 
+mod followers;
+mod writers;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -9,15 +12,14 @@ use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use clap::{Parser, ValueEnum};
-use hence_causal::View;
 use hence_follow::Identity;
-use hence_lattice::{Family, Kind, Op, Write};
 use hence_ledger::{Chore, Disk, FolderDisk, LedgerNode, Tuning};
+use hence_net::{Counters, Driver, Listener, Tenant, Tls};
 use hence_wire::map::{Epoch, Map, Node, NodeId, Role};
-use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
+use hence_wire::message::append::{Append, Issued, Verdict};
 use hence_wire::message::control::{Amendment, Control, Detail, Pulse};
-use hence_wire::message::invoke::Outcome;
-use hence_wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
+use hence_wire::{Io, Machine, Message, Moment, Peer, Settings};
+use writers::{Mix, Writer};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -27,6 +29,8 @@ const WARM_UP: Duration = Duration::from_secs(3);
 /// How many writes are in flight while the ledger is being aged, and the id that they all have.
 const AGEING_WINDOW: u64 = 8192;
 const AGEING_ID: u64 = 0;
+/// A driver tells at most 127 machines apart.
+const MACHINES_A_THREAD: usize = 100;
 
 #[derive(Parser, Debug)]
 struct Options {
@@ -35,6 +39,18 @@ struct Options {
     rate: u64,
     #[arg(long, default_value_t = 200)]
     bytes: usize,
+    /// Writes what Murmurline does, in place of registers of that size.
+    #[arg(long)]
+    evening: bool,
+    /// How many connections the writes come over.
+    #[arg(long, default_value_t = 1)]
+    executors: usize,
+    /// The most writes in flight. With too high a rate, this finds the top one.
+    #[arg(long, default_value_t = 1_000_000)]
+    window: usize,
+    /// How many storage machines follow the ledger, each with a store and a relay. A multiple of three.
+    #[arg(long, default_value_t = 0)]
+    machines: usize,
     #[arg(long, default_value_t = 10)]
     seconds: u64,
     #[arg(long)]
@@ -80,6 +96,8 @@ struct Shared {
     unanswered: usize,
     /// When each write was due, and how long it took.
     latencies: Vec<(Instant, Duration)>,
+    /// How far behind the wall clock each follower's frontier was, whenever it moved.
+    lags: Vec<Duration>,
     /// The epoch in which each node last said that its copy was whole.
     whole_in: BTreeMap<NodeId, u64>,
     frozen: Vec<NodeId>,
@@ -145,36 +163,16 @@ impl Disk for MeteredDisk {
     }
 }
 
-/// The registry and the writer in one.
+/// The registry, which also ages the ledger.
 struct Load {
     shared: Arc<Mutex<Shared>>,
     nodes: BTreeSet<Peer>,
-    rate: u64,
-    write: Write,
-    next: Moment,
-    /// By key: when it was due, and when to send it again.
-    pending: BTreeMap<u64, (Moment, Moment)>,
     ageing_in_flight: u64,
-}
-
-fn submit(id: u64, claim: Claim, writes: Vec<Write>, leader: Address, io: &mut dyn Io) {
-    let outcome = Outcome::Returned("null".into());
-    let attempt = Attempt {
-        claim,
-        guard: None,
-        view: View::default(),
-        writes,
-        outcome,
-        barrier: false,
-        only_asks: false,
-        rerun_within: None,
-    };
-    io.send(Peer::At(leader), Append::Submit { id, ledger: 0, attempt: Arc::new(attempt) }.into());
 }
 
 impl Machine for Load {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
-        let Shared { map, receipts, latencies, whole_in, frozen, .. } = &mut *self.shared.lock().unwrap();
+        let Shared { map, receipts, whole_in, frozen, .. } = &mut *self.shared.lock().unwrap();
         match message {
             Message::Control(Control::Heartbeat(heartbeat)) => {
                 if let Detail::Ledger(ledgers) = heartbeat.report.detail {
@@ -196,20 +194,11 @@ impl Machine for Load {
             {
                 (map.ledgers[0], map.version) = (epoch, map.version + 1);
                 self.nodes.iter().for_each(|&node| io.send(node, Control::Map(Arc::new(map.clone())).into()));
-                self.pending.values_mut().for_each(|(_, again)| *again = io.now());
                 self.ageing_in_flight = 0;
             }
             Message::Append(Append::Verdict { id: AGEING_ID, verdict, .. }) => {
                 self.ageing_in_flight = self.ageing_in_flight.saturating_sub(1);
                 *receipts += u64::from(matches!(verdict, Verdict::Saved(_)));
-            }
-            Message::Append(Append::Verdict { id, verdict: Verdict::NotNow, .. }) => {
-                self.pending.entry(id).and_modify(|(_, again)| *again = io.now() + Duration::from_millis(10));
-            }
-            Message::Append(Append::Verdict { id, .. }) => {
-                let took = self.pending.remove(&id).map(|(due, _)| io.now().since(due));
-                latencies.extend(took.map(|took| (Instant::now() - took, took)));
-                *receipts += 1;
             }
             _ => {}
         }
@@ -218,63 +207,45 @@ impl Machine for Load {
     fn lost(&mut self, _: Peer, _: &mut dyn Io) {}
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
-        let mut shared = self.shared.lock().unwrap();
+        let shared = self.shared.lock().unwrap();
         let Some(leader) = shared.map.leader(0) else { return Moment::NEVER };
-        let (now, wall) = (io.now(), io.wall());
         while self.ageing_in_flight
             < AGEING_WINDOW.min(shared.wanted_receipts.saturating_sub(shared.receipts))
         {
             self.ageing_in_flight += 1;
-            let claim = Claim { key: random_key(io.random()), fingerprint: 0, issued: Issued::After(wall) };
-            submit(AGEING_ID, claim, Vec::new(), leader, io);
+            let attempt = writers::attempt(Issued::After(io.wall()), Vec::new(), io);
+            io.send(Peer::At(leader), Append::Submit { id: AGEING_ID, ledger: 0, attempt }.into());
         }
-        if shared.keys.is_none() || self.next == Moment(0) {
-            self.next = now + Duration::from_millis(10);
-        }
-        while self.next <= now {
-            self.pending.insert(io.random(), (self.next, now));
-            let gap = -(1.0 - io.random() as f64 / 2f64.powi(64)).ln() / self.rate as f64;
-            self.next = self.next + Duration::from_secs_f64(gap.min(1.0));
-        }
-        for (&id, (due, again)) in self.pending.iter_mut().filter(|(_, (_, again))| *again <= now) {
-            *again = Moment::NEVER;
-            let issued = match shared.keys {
-                Some(Keys::Random) => Issued::Unknown,
-                Some(Keys::Dated) | None => Issued::Dated(wall - now.since(*due)),
-            };
-            submit(
-                id,
-                Claim { key: random_key(id), fingerprint: 0, issued },
-                vec![self.write.clone()],
-                leader,
-                io,
-            );
-        }
-        shared.unanswered = self.pending.len();
-        self.pending.values().map(|(_, again)| *again).fold(self.next, Moment::min)
+        io.now() + Duration::from_millis(10)
     }
 }
 
-/// Real keys are hashes, and take all of their 16 bytes.
-fn random_key(draw: u64) -> u128 {
-    u128::from(draw) << 64 | u128::from(draw)
-}
-
-fn spawn(
+/// Runs machines on as few threads as will do. The first gets the listener.
+fn spawn<M: Machine + Send + 'static>(
     name: &str,
-    listener: hence_net::Listener,
-    mut machine: impl Machine + Send + 'static,
-) -> io::Result<()> {
-    let mut driver = hence_net::Driver::new(Some(listener), None)?;
-    thread::Builder::new().name(name.into()).spawn(move || driver.run(&mut machine)).map(drop)
+    mut listener: Option<Listener>,
+    mut machines: Vec<M>,
+    tls: &Tls,
+) -> io::Result<Vec<Arc<Counters>>> {
+    let mut counters = Vec::new();
+    for threads_left in (1..=machines.len().div_ceil(MACHINES_A_THREAD)).rev() {
+        let mut own = Vec::from_iter(machines.drain(..machines.len() / threads_left));
+        let mut driver = Driver::coalescing(Duration::ZERO)?;
+        for _ in &own {
+            counters.push(driver.add(listener.take(), Some(tls.clone()))?.counters());
+        }
+        let run = move || driver.run_all(&mut Vec::from_iter(own.iter_mut().map(|it| Tenant::Machine(it))));
+        thread::Builder::new().name(name.into()).spawn(run)?;
+    }
+    Ok(counters)
 }
 
-/// The time that the ledgers' threads have spent on a core.
-fn ledger_cpu() -> io::Result<Duration> {
+/// The time that the threads whose names begin so have spent on a core. A name ends in a newline.
+fn cpu(prefix: &str) -> io::Result<Duration> {
     let mut total = Duration::ZERO;
     for task in fs::read_dir("/proc/self/task")? {
         let task = task?.path();
-        if fs::read_to_string(task.join("comm"))?.starts_with("ledger") {
+        if fs::read_to_string(task.join("comm"))?.starts_with(prefix) {
             let figures = fs::read_to_string(task.join("schedstat"))?;
             total +=
                 Duration::from_nanos(figures.split(' ').next().and_then(|it| it.parse().ok()).unwrap_or(0));
@@ -293,6 +264,7 @@ fn memory() -> io::Result<u64> {
 struct Bench {
     shared: Arc<Mutex<Shared>>,
     meters: Vec<Arc<Meter>>,
+    traffic: Vec<Arc<Counters>>,
 }
 
 impl Bench {
@@ -313,7 +285,14 @@ impl Bench {
     /// Prints the figures of the writes that are due while `wait` runs, and then stops the load.
     fn measure(&self, what: &str, wait: impl FnOnce()) -> io::Result<()> {
         let syncs = || self.meters.iter().map(|meter| meter.syncs.load(Relaxed)).sum::<u64>();
-        let (began, cpu_before, syncs_before) = (Instant::now(), ledger_cpu()?, syncs());
+        let (began, cpu_before, syncs_before) = (Instant::now(), cpu("ledger")?, syncs());
+        let leader = self.epoch().members[0].node;
+        let leaders_totals = || -> io::Result<[f64; 3]> {
+            let micros = |suffix| cpu(&format!("ledger{leader}{suffix}")).map(|it| it.as_secs_f64() * 1e6);
+            Ok([micros("\n")?, micros("-")?, self.traffic[leader as usize].bytes_sent.load(Relaxed) as f64])
+        };
+        let before = leaders_totals()?;
+        self.shared().lags.clear();
         let epoch = self.epoch().number;
         wait();
         self.shared().keys = None;
@@ -330,11 +309,21 @@ impl Bench {
              ms: p50 {:.1}, p99 {:.1}, max {:.1}",
             latencies.len() as f64 / seconds,
             (syncs() - syncs_before) as f64 / seconds,
-            (ledger_cpu()? - cpu_before).as_secs_f64() * 1e6 / latencies.len() as f64,
+            (cpu("ledger")? - cpu_before).as_secs_f64() * 1e6 / latencies.len() as f64,
             self.epoch().number - epoch,
             at(0.5),
             at(0.99),
             at(1.0),
+        );
+        let (after, mut lags) = (leaders_totals()?, std::mem::take(&mut self.shared().lags));
+        let [commits, sender, bytes] = [0, 1, 2].map(|it| (after[it] - before[it]) / latencies.len() as f64);
+        lags.sort();
+        let lag = |percent: usize| lags.get(lags.len() * percent / 100).copied().unwrap_or_default();
+        println!(
+            "    the leader, for a write: {commits:.1} us to commit, {sender:.1} us on its sender thread, {bytes:.0} bytes \
+             sent; followers lag: p50 {:.1?}, p99 {:.1?}",
+            lag(50),
+            lag(99),
         );
         Ok(())
     }
@@ -354,15 +343,17 @@ impl Bench {
 fn main() -> io::Result<()> {
     let options = Options::parse();
     let folder = tempfile::tempdir()?;
-    let listen = || hence_net::Listener::bind(([127, 0, 0, 1], 0).into());
-    let describe = |id: u32, role, listener: &hence_net::Listener| {
+    let listen = || Listener::bind(([127, 0, 0, 1], 0).into());
+    let describe = |id: u32, role, listener: &Listener| {
         let (name, zone, roles) =
             (format!("node{id}"), format!("zone{}", id % 3), [(role, listener.address())].into());
         (id, Node { name, zone, roles, ..Node::default() })
     };
     let controller = listen()?;
     let mut nodes = BTreeMap::from([describe(NODES, Role::Controller, &controller)]);
-    let mut meters = Vec::new();
+    let credentials = hence_net::tls::Authority::generate().and_then(|it| it.issue("node", &[]));
+    let tls = credentials.and_then(|it| Tls::new(&it)).map_err(io::Error::other)?;
+    let (mut meters, mut traffic) = (Vec::new(), Vec::new());
     for node in 0..NODES {
         let (listener, meter) = (listen()?, Arc::<Meter>::default());
         nodes.extend([describe(node, Role::Ledger, &listener)]);
@@ -372,7 +363,8 @@ fn main() -> io::Result<()> {
         let mut tuning = Tuning::default();
         tuning.pace = options.pace_us.map_or(tuning.pace, Duration::from_micros);
         let identity = Identity { node, tenure: 0, pid: 0, controllers: vec![controller.address()] };
-        spawn("ledger", listener, LedgerNode::new(identity, disk, tuning))?;
+        let ledger = vec![LedgerNode::new(identity, disk, tuning)];
+        traffic.extend(spawn(&format!("ledger{node}"), Some(listener), ledger, &tls)?);
     }
 
     let (ledgers, ranges, apps) = (vec![Epoch::default()], Vec::new(), BTreeMap::new());
@@ -398,22 +390,20 @@ fn main() -> io::Result<()> {
         wanted_receipts: 0,
         unanswered: 0,
         latencies: Vec::new(),
+        lags: Vec::new(),
         whole_in: BTreeMap::new(),
         frozen: Vec::new(),
     }));
-    let op = Op::Assign(Some("7".repeat(options.bytes).as_str().into()));
-    let load = Load {
-        shared: shared.clone(),
-        nodes: BTreeSet::new(),
-        rate: options.rate,
-        write: Write { family: Family::new("app", "values", Kind::Register), op, ids: ["id".into()].into() },
-        next: Moment(0),
-        pending: BTreeMap::new(),
-        ageing_in_flight: 0,
-    };
-    spawn("load", controller, load)?;
+    let load = Load { shared: shared.clone(), nodes: BTreeSet::new(), ageing_in_flight: 0 };
+    spawn("load", Some(controller), vec![load], &tls)?;
+    let mix = if options.evening { Mix::Evening } else { Mix::Register(options.bytes) };
+    let (rate, window) =
+        (options.rate as f64 / options.executors as f64, options.window.div_ceil(options.executors));
+    let writers = (0..options.executors).map(|_| Writer::new(shared.clone(), rate, window, mix.clone()));
+    spawn("writers", None, writers.collect(), &tls)?;
+    spawn("followers", None, followers::of_machines(options.machines, &shared), &tls)?;
 
-    let bench = Bench { shared, meters };
+    let bench = Bench { shared, meters, traffic };
     for &receipts in &options.receipts {
         bench.shared().wanted_receipts = receipts;
         bench.wait_until(|shared| shared.receipts >= receipts && shared.is_whole());
