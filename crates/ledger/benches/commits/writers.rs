@@ -136,6 +136,9 @@ impl Machine for Writer {
             return self.next;
         };
         let before = self.pending.len();
+        if self.next == Moment(0) {
+            self.next = now;
+        }
         while self.next <= now && self.pending.len() < self.window {
             let issued = if let Keys::Dated = keys { Issued::Dated(io.wall()) } else { Issued::Unknown };
             let (id, attempt) = (io.random(), attempt(issued, self.mix.draw(io), io));
