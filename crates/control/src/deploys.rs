@@ -70,7 +70,8 @@ fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Resu
     // Everything is retired, and then what the new code declares is brought back.
     let retired = &mut app.retired;
     for (name, function) in app.manifest.functions.iter().filter(|(_, function)| function.mutation) {
-        retired.mutations.insert(name.clone(), RetiredMutation { guard: function.guard.clone(), version });
+        let mutation = RetiredMutation { guard: function.guard.clone(), version, access: function.access };
+        retired.mutations.insert(name.clone(), mutation);
     }
     for (name, family) in &app.manifest.families {
         retired.families.entry(name.clone()).or_insert_with(|| family.clone());

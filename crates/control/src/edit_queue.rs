@@ -63,9 +63,15 @@ impl Pending {
 
     /// Whether to undo it could lose data, or change who may call.
     fn must_be_copied(&self) -> bool {
+        self.revokes()
+            || matches!(self.edit, Edit::Deploy { .. } | Edit::Rollback { .. } | Edit::AddKey { .. })
+    }
+
+    /// Whether it withdraws a key or a secret, which no gateway may use once it is done.
+    fn revokes(&self) -> bool {
         matches!(
             self.edit,
-            Edit::Deploy { .. } | Edit::Rollback { .. } | Edit::AddKey { .. } | Edit::RevokeKey { .. }
+            Edit::RevokeKey { .. } | Edit::Auth { .. } | Edit::RotateKeys { .. } | Edit::Secret { .. }
         )
     }
 
@@ -317,14 +323,14 @@ impl EditQueue {
                 }
                 // Rule 266.
                 Stage::Spreading(version)
-                    if matches!(pending.edit, Edit::RevokeKey { .. })
+                    if pending.revokes()
                         && may_be_missed(version, *pending.made.get_or_insert(self.serving_since)) =>
                 {
                     if !late {
                         return true;
                     }
                     Err(Declined::NotNow(
-                        "a gateway that is down may take the key until its lease runs out".into(),
+                        "a gateway that is down may go on as before until its lease runs out".into(),
                     ))
                 }
                 Stage::Spreading(version) if late || gateways_have(version) => Ok(Reply::Done(map.clone())),

@@ -4,8 +4,10 @@
 use std::collections::BTreeMap;
 
 use hence_causal::{LedgerId, Time};
+use hence_wire::auth::Caller;
+use hence_wire::map::USER_GUARD;
 use hence_wire::message::append::{Attempt, Claim, Issued};
-use hence_wire::message::invoke::IdempotencyKey;
+use hence_wire::message::invoke::{IdempotencyKey, Scope};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
@@ -21,12 +23,16 @@ fn hash(parts: &[&[u8]]) -> u128 {
     u128::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0])
 }
 
-pub fn claim(app: &str, key: &IdempotencyKey, guard: Option<u128>, function: &str, arguments: &str) -> Claim {
+pub fn claim(app: &str, key: &IdempotencyKey, scope: &Scope, function: &str, arguments: &str) -> Claim {
     let (key, issued) = match key {
-        IdempotencyKey::Client { key, sent } => (
-            hash(&[app.as_bytes(), &guard.unwrap_or(0).to_le_bytes(), key.as_bytes()]),
-            uuid_v7_time(key).map_or(Issued::Undated { sent: *sent }, Issued::Dated),
-        ),
+        IdempotencyKey::Client { key, sent } => {
+            let (app, guard) = (app.as_bytes(), &scope.guard.unwrap_or(0).to_le_bytes());
+            let name = match scope.caller.scope() {
+                Some(user) => hash(&[app, guard, key.as_bytes(), user.as_bytes()]),
+                None => hash(&[app, guard, key.as_bytes()]),
+            };
+            (name, uuid_v7_time(key).map_or(Issued::Undated { sent: *sent }, Issued::Dated))
+        }
         IdempotencyKey::Gateway { nonce, floor } => (*nonce, Issued::After(*floor)),
     };
     Claim { key, fingerprint: hash(&[b"", function.as_bytes(), &canonical::form(arguments)]) as u64, issued }
@@ -39,13 +45,23 @@ pub fn fingerprint_as_spelt(function: &str, arguments: &str) -> u64 {
 
 /// Names a guard within an app. Arguments that JavaScript reads as equal give the same name, however
 /// they are spelt; a missing one counts as `null`.
-pub fn guard(argument: &str, arguments: &str) -> u128 {
+pub fn guard(name: &str, arguments: &str, caller: &Caller) -> u128 {
+    if let Some(user) = caller.user.as_ref().filter(|_| name == USER_GUARD) {
+        return guard_with_value(name, &Value::from(user.id.as_str()).to_string());
+    }
     let fields: BTreeMap<Name, &RawValue> = serde_json::from_str(arguments).unwrap_or_default();
-    let text = fields.get(serde_bytes::Bytes::new(argument.as_bytes())).map_or("null", |value| value.get());
+    guard_with_value(
+        name,
+        fields.get(serde_bytes::Bytes::new(name.as_bytes())).map_or("null", |value| value.get()),
+    )
+}
+
+/// The same, given the value as JSON.
+pub fn guard_with_value(name: &str, text: &str) -> u128 {
     // What cannot be parsed (half a surrogate pair, 1e999) shares one guard, which is safe.
     let mut value = serde_json::from_str(text).unwrap_or(Value::Null);
     normalize(&mut value);
-    hash(&[argument.as_bytes(), value.to_string().as_bytes()])
+    hash(&[name.as_bytes(), value.to_string().as_bytes()])
 }
 
 /// As bytes, a field's name parses even if it is not valid Unicode.
@@ -94,7 +110,7 @@ mod tests {
 
     #[test]
     fn a_guard_depends_on_the_value_and_not_its_spelling() {
-        let same = |a, b| guard("g", a) == guard("g", b);
+        let same = |a, b| guard("g", a, &Caller::default()) == guard("g", b, &Caller::default());
         assert!(same(r#"{"g":"a","x":1}"#, r#"{ "\ud800": 2, "\u0067": "\u0061" }"#));
         assert!(same(r#"{"g":{"a":1,"b":-0.0}}"#, r#"{"g":{"b":0,"a":1e0}}"#));
         assert!(same(r#"{"g":"b","g":"a"}"#, r#"{"g":"a"}"#));

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use hence_causal::{Stamp, Time, View, rules};
 use hence_lattice::{Family, Op, Origin, Record, Write};
+use hence_wire::failure::Failure;
 use hence_wire::flow::{Resource, Wait};
 use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
 use hence_wire::message::invoke::{Answer, Invoke, Outcome, Refusal};
@@ -52,7 +53,7 @@ impl Executor {
         // An earlier attempt's outcome stands even so.
         let is_undecided = writes.iter().any(old_tokens::is_undecided);
         let attempt = Attempt {
-            claim: claim::claim(&self.app, key, job.scope.guard, &job.root.function, &job.root.arguments),
+            claim: claim::claim(&self.app, key, &job.scope, &job.root.function, &job.root.arguments),
             guard: job.scope.guard.map(|guard| claim::app_guard(&self.app, guard)),
             view: job.scope.view.clone(),
             barrier: job.run.barrier && matches!(outcome, Outcome::Returned(_)),
@@ -219,6 +220,9 @@ impl Executor {
             Verdict::DateUnchecked => return self.refuse(id, Refusal::DateUnchecked, io),
             Verdict::KeyFromFuture => return self.refuse(id, Refusal::KeyFromFuture, io),
         };
+        if let Some(Failure::Moved(guard)) = Failure::of(&outcome) {
+            return self.move_to_guard(id, guard, &token, io.now());
+        }
         let Some(mut job) = self.remove_job(id) else { return };
         assert!(
             !rules::holds(13) || token.holds_all_of(&job.scope.view),

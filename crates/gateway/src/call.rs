@@ -5,11 +5,14 @@ use std::time::Duration;
 
 use hence_causal::{Session, Signer, Time, View};
 use hence_lattice::{Json, Text};
+use hence_wire::auth::SecretsId;
 use hence_wire::map::{App, Map};
 use hence_wire::message::invoke::{IdempotencyKey, Outcome, Request, Stats};
 use hence_wire::{Moment, Table};
+use uuid::Uuid;
 
-use crate::Problem;
+use crate::credentials::{self, Credential, Keys};
+use crate::{Problem, secrets};
 
 /// Deeper arguments would spend a function's stack before it ran.
 const MAX_NESTING: usize = 512;
@@ -22,8 +25,12 @@ pub type Ticket = u64;
 pub struct Call<Part> {
     pub app: Part,
     pub function: Part,
-    /// The app's key.
+    /// The app's key or a user's JWT. It is empty if there is no `Authorization`.
     pub bearer: Part,
+    /// Its hash, if an HTTP worker has needed that already.
+    pub bearer_hash: Option<[u8; 32]>,
+    /// The user that the app's key acts for.
+    pub user: Option<Part>,
     /// JSON. Empty stands for `{}`.
     pub arguments: Part,
     /// Tokens, separated by commas.
@@ -44,6 +51,8 @@ impl<Part> Call<Part> {
             app: convert(&self.app),
             function: convert(&self.function),
             bearer: convert(&self.bearer),
+            bearer_hash: self.bearer_hash,
+            user: self.user.as_ref().map(&mut convert),
             arguments: convert(&self.arguments),
             session: self.session.as_ref().map(&mut convert),
             key: self.key.as_ref().map(&mut convert),
@@ -78,35 +87,41 @@ pub(crate) struct Directory {
     pub map: Arc<Map>,
     pub signer: Signer,
     pub keys: Arc<Keys>,
-}
-
-/// All apps' keys.
-#[derive(Default)]
-pub(crate) struct Keys {
-    pub map_version: u64,
-    /// By the hash of a key.
-    apps: Table<[u8; 32], Text>,
-}
-
-impl Keys {
-    pub fn app(&self, bearer: &str) -> Option<&Text> {
-        self.apps.get(blake3::hash(bearer.as_bytes()).as_bytes())
-    }
+    /// Of each app that has any.
+    secrets: Table<Text, SecretsId>,
 }
 
 impl Directory {
-    pub fn new(map: Arc<Map>) -> Directory {
-        let keys =
-            map.apps.iter().flat_map(|(name, app)| app.keys.iter().map(|key| (key.hash, name.clone())));
-        let keys = Arc::new(Keys { map_version: map.version, apps: keys.collect() });
-        Directory { signer: Signer::new(&map.secret).within(map.starts.clone()), keys, map }
+    pub fn new(map: Arc<Map>, earlier: Option<&Directory>) -> Directory {
+        let keys = Arc::new(Keys::new(&map, earlier.map(|directory| &*directory.keys)));
+        let secrets = map
+            .apps
+            .iter()
+            .filter_map(|(name, app)| Some((name.clone(), secrets::id_of(&map, app)?)))
+            .collect();
+        Directory { signer: Signer::new(&map.secret).within(map.starts.clone()), keys, secrets, map }
     }
 
-    /// The app that a call is for, and its name, if the call has a key of that app.
-    pub fn authorize(&self, call: &Call<&str>) -> Result<(&Text, &App), Problem> {
-        let name = self.keys.app(call.bearer).ok_or(Problem::Unauthorized)?;
-        let app = self.map.apps.get(call.app).ok_or(Problem::NoSuchApp)?;
-        if name == call.app { Ok((name, app)) } else { Err(Problem::Forbidden) }
+    pub fn secrets_of(&self, app: &str) -> Option<SecretsId> {
+        self.secrets.get(app).copied()
+    }
+
+    /// The app that a call is for, its name and the call's credential, unless that is no good for the app. `function`
+    /// is `None` for a request that runs none.
+    pub fn authenticate(
+        &self,
+        call: &Call<&str>,
+        function: Option<&str>,
+    ) -> Result<(&Text, &App, Credential<'_>), Problem> {
+        let hash = call.bearer_hash.unwrap_or_else(|| credentials::hash(call.bearer));
+        let credential = self.keys.identify(call.app, function, call.bearer, hash)?;
+        let (name, app) = self.map.apps.get_key_value(call.app).ok_or(Problem::NoSuchApp)?;
+        match credential {
+            Credential::Key { app, .. } if app != name => {
+                Err(Problem::Forbidden("this key is not for that app"))
+            }
+            _ => Ok((name, app, credential)),
+        }
     }
 
     /// The request that a call stands for. `nonce` makes a key for a mutation that comes without one.
@@ -116,13 +131,22 @@ impl Directory {
         date: Time,
         nonce: impl FnOnce() -> u128,
     ) -> Result<Request, Problem> {
-        let (name, app) = self.authorize(call)?;
+        let (name, app, credential) = self.authenticate(call, Some(call.function))?;
+        let caller = credential.caller(call.user, date)?;
         // A retry gets its outcome even if its function has gone since.
         let retired = app.retired.mutations.get(call.function).filter(|_| call.key.is_some());
-        let is_mutation = match app.manifest.functions.get(call.function) {
-            Some(function) => function.mutation,
-            None => retired.map(|_| true).ok_or(Problem::NoSuchFunction)?,
+        let (is_mutation, access) = match app.manifest.functions.get(call.function) {
+            Some(function) => (function.mutation, function.access),
+            None => (true, retired.ok_or(Problem::NoSuchFunction)?.access),
         };
+        credential.check_access(access, call.user.is_some())?;
+        // Whoever could guess a key in this shared scope would get its outcome.
+        if is_mutation
+            && matches!(credential, Credential::None)
+            && call.key.is_some_and(|key| Uuid::try_parse(key).is_err())
+        {
+            return Err(Problem::BadRequest("with no Authorization, Idempotency-Key must be a random UUID"));
+        }
         if call.key.is_some_and(|key| key.trim_ascii().is_empty()) {
             return Err(Problem::BadRequest("Idempotency-Key is empty: give it a value, or leave it out"));
         }
@@ -136,6 +160,8 @@ impl Directory {
             code: app.code,
             function: call.function.into(),
             arguments,
+            caller,
+            secrets: self.secrets_of(name),
             seen: if is_mutation { seen } else { View::default() },
             maybe_seen: if is_mutation { maybe_seen } else { Time::ZERO },
             token,

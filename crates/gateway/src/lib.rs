@@ -7,7 +7,9 @@
 mod app;
 mod call;
 mod code;
+mod credentials;
 mod executors;
+mod fairness;
 #[doc(hidden)]
 pub mod fuzz;
 mod gateway;
@@ -21,10 +23,12 @@ mod queue;
 mod reach;
 mod refusals;
 mod routing;
+mod secrets;
 mod trace;
 mod window;
 
 pub use call::{Call, Response, Served, Ticket};
+pub use credentials::internal_key;
 pub use gateway::Gateway;
 pub use http::{Http, Server};
 pub use problem::Problem;

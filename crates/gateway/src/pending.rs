@@ -1,5 +1,7 @@
 //! One request that no executor has answered yet, and where its next attempt goes.
 
+use std::time::Duration;
+
 use hence_causal::{StartId, Time};
 use hence_lattice::Text;
 use hence_wire::message::invoke::{IdempotencyKey, Invoke, Request};
@@ -24,7 +26,9 @@ pub struct Job {
     pub start: StartId,
     pub affinity: Option<Text>,
     pub parent: Option<Parent>,
+    /// When it came to its lane, and for how long it had waited behind its user's other calls.
     pub arrived: Moment,
+    pub held_back: Duration,
     /// Since when it may have been waiting, in a socket too.
     pub waiting_since: Moment,
     /// When the client's first attempt came, if this gateway has refused the call before.
@@ -46,7 +50,8 @@ impl Job {
             Some(IdempotencyKey::Client { key, .. }) => key.len(),
             _ => 0,
         };
-        JOB_BYTES + self.request.arguments.len() + key + self.affinity.as_deref().map_or(0, str::len)
+        let claims = self.request.caller.user.as_ref().map_or(0, |user| user.claims.len());
+        JOB_BYTES + self.request.arguments.len() + key + claims + self.affinity.as_deref().map_or(0, str::len)
     }
 }
 

@@ -1,6 +1,7 @@
 use std::borrow::Cow;
 
 use hence_causal::{BadToken, StartId, Time};
+use hence_jwt::BadJwt;
 use hence_wire::flow::{Overloaded, Resource};
 
 /// Every way in which a call can end without its function's outcome.
@@ -16,7 +17,8 @@ pub enum Problem {
     /// With the cluster's date, by which the client can date its next keys. It is zero if unknown.
     KeyFromFuture(Time),
     Unauthorized,
-    Forbidden,
+    BadJwt(BadJwt),
+    Forbidden(&'static str),
     NoSuchPath,
     NoSuchApp,
     NoSuchFunction,
@@ -28,6 +30,10 @@ pub enum Problem {
     BodyTooLarge,
     HeadTooLarge,
     Overloaded(Overloaded),
+    /// The same, for an end user, who is told nothing of the cluster.
+    Busy,
+    /// One user has more calls waiting than is fair.
+    TooManyCalls,
     Starting,
     NoLease,
     CacheStuck,
@@ -60,6 +66,12 @@ impl From<BadToken> for Problem {
     }
 }
 
+impl From<BadJwt> for Problem {
+    fn from(why: BadJwt) -> Problem {
+        Problem::BadJwt(why)
+    }
+}
+
 impl Problem {
     pub fn status(&self) -> u16 {
         self.row().0
@@ -73,7 +85,7 @@ impl Problem {
     /// Whether a newer map might not give this answer.
     pub(crate) fn rests_on_map(&self) -> bool {
         use Problem::*;
-        matches!(self, Unauthorized | Forbidden | NoSuchApp | NoSuchFunction | Stopped)
+        matches!(self, Unauthorized | BadJwt(_) | Forbidden(_) | NoSuchApp | NoSuchFunction | Stopped)
     }
 
     /// The cluster's date, if the problem is with that of a key.
@@ -89,6 +101,7 @@ impl Problem {
         let (status, code, detail) = self.row();
         match self {
             Problem::Overloaded(cause) => (status, code, format!("{cause}: {detail}").into()),
+            Problem::BadJwt(why) => (status, code, format!("{detail}: {why}").into()),
             _ => (status, code, detail.into()),
         }
     }
@@ -103,8 +116,9 @@ impl Problem {
             LostHistory | UnknownStart(_) => (400, "lost_history", "the cluster has gone back in time, and lacks what this session has seen"),
             TokenTooOld => (400, "token_too_old", "the token cannot tell what a write with onlySeen should overrule: read again, and send the new token"),
             KeyFromFuture(_) => (400, "key_from_future", "the idempotency key's time is far ahead: check the client's clock"),
-            Unauthorized => (401, "unauthorized", "send `Authorization: Bearer KEY`, with a key from `hence key APP`"),
-            Forbidden => (403, "forbidden", "this key is not for that app"),
+            Unauthorized => (401, "unauthorized", "send `Authorization: Bearer KEY`, with a key from `hence key APP`, or a user's JWT"),
+            BadJwt(_) => (401, "unauthorized", "the JWT is refused"),
+            Forbidden(why) => (403, "forbidden", why),
             NoSuchPath => (404, "not_found", "calls go to POST /v1/apps/{app}/call/{function}"),
             NoSuchApp => (404, "no_such_app", "no app of that name is deployed"),
             NoSuchFunction => (404, "no_such_function", "the app exports no function of that name"),
@@ -115,6 +129,8 @@ impl Problem {
             BodyTooLarge => (413, "body_too_large", "a body may be 4 MiB at most"),
             HeadTooLarge => (431, "headers_too_large", "headers may be 32 KiB and 100 lines at most"),
             Overloaded(cause) => (429, "overloaded", shortage(cause.resource)),
+            Busy => (429, "overloaded", "the app has more calls than it can serve"),
+            TooManyCalls => (429, "too_many_calls", "this caller has too many calls of the function waiting"),
             Starting => (503, "starting", "this gateway has not heard from a controller yet"),
             NoLease => (503, "no_lease", "this gateway has no lease from most of the controllers: try another, or see `hence status`"),
             CacheStuck => (503, "cache_stuck", "this machine's cache is stuck: see `hence status`"),

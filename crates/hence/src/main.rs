@@ -10,6 +10,7 @@
 
 mod cluster;
 mod commands;
+mod key_sets;
 mod local;
 mod node;
 mod terminal;

@@ -77,7 +77,18 @@ fn keeps_the_contract(location: &Location) {
 fn running(map: &Map, code: CodeId) -> Map {
     let (manifest, earlier, retired, keys) = Default::default();
     let scale = Scale { min: 0, max: 1, idle: Duration::ZERO };
-    let app = App { code, code_bytes: 0, manifest, earlier, retired, keys, scale };
+    let app = App {
+        code,
+        code_bytes: 0,
+        manifest,
+        earlier,
+        retired,
+        keys,
+        scale,
+        auth: None,
+        secrets: Default::default(),
+        jobs_paused: false,
+    };
     Map { version: map.version + 1, apps: [("app".into(), app)].into(), ..map.clone() }
 }
 

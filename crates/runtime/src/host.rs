@@ -1,9 +1,11 @@
 //! What a runtime needs of the executor around it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::View;
 use hence_lattice::{Family, Json, Kind, Part, Selector, Write};
+use hence_wire::auth::{Secrets, User};
 use hence_wire::message::invoke::Outcome;
 
 use crate::DecodedSlot;
@@ -92,6 +94,21 @@ pub trait Host {
         arguments: Json,
         affinity: Option<&str>,
     ) -> Result<CallId, String>;
+
+    /// On whose behalf the request runs.
+    fn user(&self, _call: CallId) -> Option<&Arc<User>> {
+        None
+    }
+
+    /// The app's, as they were when the request began.
+    fn secrets(&self, _call: CallId) -> Option<&Secrets> {
+        None
+    }
+
+    /// Says which guard the call needs before its body runs. `value` is JSON. An error ends the call.
+    fn hold_guard(&mut self, _call: CallId, _name: &str, _value: &str) -> Result<(), String> {
+        Ok(())
+    }
 
     /// The request's time, in Unix milliseconds.
     fn now(&self, call: CallId) -> u64;

@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use hence_lattice::Json;
+use hence_wire::failure::Failure;
 use hence_wire::message::invoke::Module;
 
 use crate::engine::Engine;
@@ -10,6 +12,8 @@ use crate::quickjs::{Attempt, ErrorKind, Js, Ref, Thrown, Type};
 
 /// A mutation's error is saved for an hour, and a log line is kept in memory.
 const LONGEST_TEXT: usize = 4096;
+/// The same goes for an `AppError`'s data.
+const MAX_DATA_BYTES: usize = 1 << 20;
 /// Where an error that came from a callee was first thrown.
 const THROWN_AT: &str = "thrownAt";
 /// The engine records fewer, but a function may give an error any `stack`.
@@ -20,11 +24,18 @@ pub struct Report {
     message: String,
     /// `file:line`
     place: Option<String>,
+    /// That of an `AppError`.
+    data: Option<Json>,
 }
 
 impl Report {
     pub fn saying(self, message: String) -> Report {
-        Report { message, ..self }
+        Report { message, data: None, ..self }
+    }
+
+    /// As an outcome holds it.
+    pub fn encode(&self) -> String {
+        Failure::Error { message: &self.to_string(), data: self.data.as_deref() }.encode()
     }
 
     /// Puts `context` before the message.
@@ -52,7 +63,7 @@ impl Engine {
         if !thrown.is_error() {
             let message =
                 quietly(self.show_data(thrown)).unwrap_or_else(|| "a value that has no text".into());
-            return Report { message: shorten(message), place: None };
+            return Report { message: shorten(self.redacted(message)), ..Report::default() };
         }
         let message = match (text("name"), text("message").unwrap_or_default()) {
             (Some(name), message) if message.is_empty() => name,
@@ -61,7 +72,23 @@ impl Engine {
         };
         let place =
             text(THROWN_AT).or_else(|| Some(self.frame(&text_of(self.vm.trace(thrown))?)?.to_string()));
-        Report { message: shorten(message), place: place.map(shorten) }
+        let (message, data) = match self.data_of(thrown).map_err(|thrown| self.vm.catch(thrown)) {
+            Ok(data) => (message, data),
+            Err(_) => (
+                format!("an AppError's data must be JSON of at most {}: {message}", size(MAX_DATA_BYTES)),
+                None,
+            ),
+        };
+        Report { message: shorten(self.redacted(message)), place: place.map(shorten), data }
+    }
+
+    /// `None` unless the error is an `AppError`.
+    fn data_of(&self, error: Ref) -> Attempt<Option<Json>> {
+        if self.vm.property(error, "~appError")?.get().is_nullish() {
+            return Ok(None);
+        }
+        let data = self.codec.encode(&self.vm, self.vm.property(error, "data")?.get(), MAX_DATA_BYTES);
+        data.map(Some).map_err(|why| self.unencodable("an AppError's data", why, MAX_DATA_BYTES))
     }
 
     /// The innermost frame of a stack trace that is in the app's own code, or else in a package's.
@@ -72,14 +99,22 @@ impl Engine {
     }
 
     /// The error that a callee's [`Report`] stands for.
-    pub fn error_from(&self, report: &str) -> Attempt<Js> {
+    pub fn error_from(&self, encoded: &str) -> Attempt<Js> {
+        let (report, data) = Failure::read(encoded).parts();
+        let error = |message| match data {
+            Some(data) => {
+                let make = self.vm.property(self.app_error_class().get(), "~from")?;
+                self.vm.call(make.get(), Ref::UNDEFINED, &[self.codec.decode(&self.vm, data)?.get()])
+            }
+            None => self.vm.error(message),
+        };
         let is_place =
             |place: &str| place.rsplit_once(':').is_some_and(|(_, line)| line.parse::<u32>().is_ok());
         let parts = report.strip_suffix(')').and_then(|report| report.rsplit_once(" (at "));
         let Some((message, place)) = parts.filter(|(_, place)| is_place(place)) else {
-            return self.vm.error(report);
+            return error(report);
         };
-        let error = self.vm.error(message)?;
+        let error = error(message)?;
         self.vm.install(error.get(), THROWN_AT, self.vm.string(place)?).map(|()| error)
     }
 

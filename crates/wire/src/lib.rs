@@ -4,11 +4,13 @@
 //! threads or clock of its own, so the same code runs under the real driver and the simulator.
 
 pub mod advice;
+pub mod auth;
 pub mod backup;
 pub mod ballot;
 pub mod cadence;
 pub mod codec;
 mod dates;
+pub mod failure;
 pub mod flow;
 pub mod import;
 pub mod keeps;

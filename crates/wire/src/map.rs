@@ -6,8 +6,10 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use hence_causal::{LedgerId, Starts, Time};
 use hence_lattice::{Kind, Place, Span, Text};
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Serialize, Serializer};
 
+use crate::auth::{Access, Auth, Secrets};
 use crate::ballot::Ballot;
 use crate::import::Import;
 use crate::loss::Loss;
@@ -436,6 +438,31 @@ pub struct App {
     pub retired: Retired,
     pub keys: Vec<AppKey>,
     pub scale: Scale,
+    #[serde(default)]
+    pub auth: Option<Auth>,
+    #[serde(default)]
+    pub secrets: Secrets,
+    /// None of its jobs is started.
+    #[serde(default)]
+    pub jobs_paused: bool,
+}
+
+impl App {
+    /// One that has had only this deploy, and has no keys.
+    pub fn new(Deploy { code, code_bytes, manifest }: Deploy, scale: Scale) -> App {
+        App {
+            code,
+            code_bytes,
+            manifest,
+            earlier: Vec::new(),
+            retired: Retired::default(),
+            keys: Vec::new(),
+            scale,
+            auth: None,
+            secrets: Secrets::new(),
+            jobs_paused: false,
+        }
+    }
 }
 
 /// One version of an app's code.
@@ -469,6 +496,8 @@ pub struct RetiredMutation {
     pub guard: Option<Text>,
     /// The last version of the map in which it was exported.
     pub version: u64,
+    #[serde(default)]
+    pub access: Access,
 }
 
 /// What a bundle exports and declares.
@@ -486,12 +515,56 @@ pub struct Declaration {
     pub keep: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// A field that is added must have a default, which must leave the id of stored code as it is.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 pub struct Function {
     pub mutation: bool,
     pub barrier: bool,
-    /// The name of the argument that it guards on.
+    /// The name of the argument that it guards on, or [`USER_GUARD`]. That guard names its receipts.
     pub guard: Option<Text>,
+    /// Whether its code says which guard it needs, which may be another than that one.
+    #[serde(default)]
+    pub computes_guard: bool,
+    #[serde(default)]
+    pub access: Access,
+    #[serde(default)]
+    pub timer: Option<Timer>,
+}
+
+/// The map's size is bounded as JSON, so there the options that few functions use are left out. Postcard needs them all.
+impl Serialize for Function {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Function { mutation, barrier, guard, computes_guard, access, timer } = self;
+        let is_whole = !serializer.is_human_readable() || self.has_later_options();
+        let mut fields = serializer.serialize_struct("Function", if is_whole { 6 } else { 3 })?;
+        fields.serialize_field("mutation", mutation)?;
+        fields.serialize_field("barrier", barrier)?;
+        fields.serialize_field("guard", guard)?;
+        if is_whole {
+            fields.serialize_field("computes_guard", computes_guard)?;
+            fields.serialize_field("access", access)?;
+            fields.serialize_field("timer", timer)?;
+        }
+        fields.end()
+    }
+}
+
+impl Function {
+    /// Whether it uses any option that format 7 of the registry lacked.
+    pub fn has_later_options(&self) -> bool {
+        self.computes_guard || self.access != Access::default() || self.timer.is_some()
+    }
+}
+
+/// The guard whose value is the user's id.
+pub const USER_GUARD: &str = "$user";
+
+/// When a mutation runs by itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Timer {
+    /// In milliseconds.
+    Every(u64),
+    Cron(Text),
 }
 
 /// A key that may call an app. Only its hash is kept.

@@ -12,7 +12,8 @@ use crate::cluster::{Cluster, deploy, ms, node};
 use crate::stand_ins::Listener;
 
 fn guarded_on(argument: &str) -> Manifest {
-    let function = Function { mutation: true, barrier: false, guard: Some(argument.into()) };
+    let function =
+        Function { mutation: true, barrier: false, guard: Some(argument.into()), ..Function::default() };
     Manifest { functions: [("claim".into(), function)].into(), ..Manifest::default() }
 }
 

@@ -17,7 +17,8 @@ use crate::cluster::{Cluster, deploy, ms, node};
 use crate::stand_ins::Listener;
 
 pub fn mutation(guard: Option<&str>) -> Manifest {
-    let function = Function { mutation: true, barrier: false, guard: guard.map(Into::into) };
+    let function =
+        Function { mutation: true, barrier: false, guard: guard.map(Into::into), ..Function::default() };
     Manifest { functions: [("f".into(), function)].into(), ..Manifest::default() }
 }
 

@@ -87,6 +87,8 @@ impl Middle {
                 guard: None,
                 roster,
                 traced: false,
+                caller: Default::default(),
+                secrets: None,
             },
             writes: Vec::new(),
             depth: 1,

@@ -167,8 +167,11 @@ fn run_watching(
     };
     let mut nodes: Vec<(u16, Executor, Inbox)> = ports.clone().chain([SLOW_LANE]).map(start).collect();
 
-    let (view, seen, guard) =
-        (View::at(FRONTIER), View::default(), Some(hence_executor::guard("account", "{}")));
+    let (view, seen, guard) = (
+        View::at(FRONTIER),
+        View::default(),
+        Some(hence_executor::guard("account", "{}", &Default::default())),
+    );
     let call = Call {
         id: 1,
         app: "app".into(),
@@ -183,6 +186,8 @@ fn run_watching(
             guard,
             roster: 1,
             traced: false,
+            caller: Default::default(),
+            secrets: None,
         },
         writes: Vec::new(),
         depth: 0,

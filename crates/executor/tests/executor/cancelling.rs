@@ -30,6 +30,8 @@ fn in_the_middle(io: &mut Outbox) -> (Executor, Peer, u64) {
             guard: None,
             roster: 1,
             traced: false,
+            caller: Default::default(),
+            secrets: None,
         },
         writes: Vec::new(),
         depth: 1,

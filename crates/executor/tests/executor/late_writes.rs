@@ -91,6 +91,8 @@ fn removes(function: &str, seen: View, age: Duration, settings: Settings, adds: 
             guard: None,
             roster: 1,
             traced: false,
+            caller: Default::default(),
+            secrets: None,
         },
         writes: Vec::new(),
         depth: 1,

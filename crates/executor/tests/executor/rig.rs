@@ -144,6 +144,8 @@ pub fn query(id: u64, function: &str) -> Request {
         roster: 1,
         time_left: Duration::from_secs(30),
         traced: false,
+        caller: Default::default(),
+        secrets: None,
     }
 }
 
@@ -173,6 +175,8 @@ pub fn callee(view: View, id: u64, function: &str) -> Call {
             guard: None,
             roster: 1,
             traced: false,
+            caller: Default::default(),
+            secrets: None,
         },
         writes: Vec::new(),
         depth: 1,

@@ -2,9 +2,10 @@
 
 use hence_wire::Moment;
 
-use super::queues::{Inbox, Outbox};
+use super::queues::{Inbox, Outbox, Stranger};
 use super::request::{Request, unescape};
 use super::response::Reply;
+use crate::credentials::{self, Credential};
 use crate::{Call, Problem, Ticket};
 
 /// A ticket is a serial number, then the number of its worker, and then its connection's slot there.
@@ -59,18 +60,24 @@ pub enum Handled {
 }
 
 impl Calls<'_> {
-    /// Looks at a request's key, as soon as its head has come. If that is no app's, returns the map's version.
-    pub fn check_key(&mut self, bearer: &str) -> Option<u64> {
-        let keys = self.inbox.keys();
-        self.has_key = keys.app(bearer).is_some();
-        (!self.has_key).then_some(keys.map_version)
+    /// Looks at a request's credential, as soon as its head has come, and returns its hash. A new JWT is verified here,
+    /// which spreads that work over the workers' threads.
+    pub fn check_credential(&mut self, head: &Request) -> Result<[u8; 32], Stranger> {
+        let (app, function) = match app_and_function(head.path) {
+            Some((app, function)) => (app, Some(unescape(function))),
+            None => (app_of_session(head.path).unwrap_or(""), None),
+        };
+        let (keys, hash) = (self.inbox.keys(), credentials::hash(head.bearer));
+        let credential = keys.identify(&unescape(app), function.as_deref(), head.bearer, hash);
+        self.has_key = matches!(credential, Ok(Credential::Key { .. } | Credential::Jwt(_)));
+        credential.map(|_| hash).map_err(|problem| Stranger { map_version: keys.map_version(), problem })
     }
 
-    /// Refuses a request by its head alone, if its key is no app's.
+    /// Refuses a request by its head alone, if its credential is no good.
     pub fn turn_away(&mut self, head: &Request) -> Option<Handled> {
-        let map_version = self.check_key(head.bearer)?;
+        let stranger = self.check_credential(head).err()?;
         Some(if needs_key(head) {
-            Handled::Started(self.outbox.refuse_stranger(self.slot, map_version))
+            Handled::Started(self.outbox.refuse_stranger(self.slot, stranger))
         } else if head.method == "POST" {
             Handled::Answered(Reply::problem(&Problem::NoSuchPath))
         } else {
@@ -80,12 +87,15 @@ impl Calls<'_> {
 
     /// Passes on a call or a health check, and answers anything else. The request may have been `waiting_since` then.
     pub fn handle(&mut self, request: Request, waiting_since: Moment) -> Handled {
-        if needs_key(&request)
-            && !self.has_key
-            && let Some(map_version) = self.check_key(request.bearer)
-        {
-            return Handled::Started(self.outbox.refuse_stranger(self.slot, map_version));
-        }
+        let had_key = self.has_key;
+        let needs_check = needs_key(&request) && (!had_key || credentials::is_jwt(request.bearer));
+        let checked = needs_check.then(|| self.check_credential(&request));
+        // One user's bad JWT does not make a stranger of a load balancer.
+        self.has_key |= had_key;
+        let bearer_hash = match checked.transpose() {
+            Ok(hash) => hash,
+            Err(stranger) => return Handled::Started(self.outbox.refuse_stranger(self.slot, stranger)),
+        };
         let problem = match (request.method, request.path, app_and_function(request.path)) {
             ("POST", _, Some((app, function))) => match str::from_utf8(&request.body) {
                 Ok(arguments) => {
@@ -93,6 +103,8 @@ impl Calls<'_> {
                         app: &*unescape(app),
                         function: &*unescape(function),
                         bearer: request.bearer,
+                        bearer_hash,
+                        user: request.user.as_deref(),
                         arguments,
                         session: request.session.as_deref(),
                         key: request.key.as_deref(),

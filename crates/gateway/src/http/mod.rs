@@ -29,7 +29,7 @@ use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::{Gateway, Ticket};
 use calls::{MAX_WORKERS, worker_of};
-use queues::{Answer, Answers, Batch, Delivery, Inbox, Outbox, Request};
+use queues::{Answer, Answers, Batch, Delivery, Inbox, Outbox, Request, Stranger};
 use worker::Worker;
 
 const MEASURE_LOAD_EVERY: Duration = Duration::from_secs(1);
@@ -112,8 +112,8 @@ impl Server {
                         let joined = Answer::Call(self.gateway.join_tokens(call, io.now()));
                         self.answers[worker_of(ticket)].push((ticket, joined));
                     }
-                    Request::Stranger { map_version } => {
-                        self.gateway.refuse_stranger(ticket, map_version, io.now())
+                    Request::Stranger(Stranger { map_version, problem }) => {
+                        self.gateway.refuse_stranger(ticket, map_version, problem, io.now())
                     }
                     Request::Abandon => self.gateway.abandon(ticket, io.now()),
                     Request::Health => {

@@ -12,7 +12,7 @@ use hence_net::{Socket, Stream, Waker};
 use hence_wire::Moment;
 
 use super::calls::new_ticket;
-use crate::call::Keys;
+use crate::credentials::Keys;
 use crate::{Call, Problem, Response, Ticket};
 
 /// A worker that is this many turns ahead of the gateway waits for it, and leaves requests in their sockets.
@@ -29,13 +29,17 @@ pub struct Batch {
 pub enum Request<Text> {
     Call(Call<Text>),
     JoinTokens(Call<Text>),
-    /// A call whose key is not in this version of the map. Nothing more of it is kept.
-    Stranger {
-        map_version: u64,
-    },
+    Stranger(Stranger),
     Health,
     /// The client of the call that has this ticket has given up.
     Abandon,
+}
+
+/// A call whose credential is no good by this version of the map. Nothing more of it is kept.
+#[derive(Clone)]
+pub struct Stranger {
+    pub map_version: u64,
+    pub problem: Problem,
 }
 
 impl Batch {
@@ -51,7 +55,7 @@ impl Batch {
         self.requests.iter().map(move |(ticket, request)| match request {
             Request::Call(call) => (*ticket, Request::Call(read(call))),
             Request::JoinTokens(call) => (*ticket, Request::JoinTokens(read(call))),
-            &Request::Stranger { map_version } => (*ticket, Request::Stranger { map_version }),
+            Request::Stranger(stranger) => (*ticket, Request::Stranger(stranger.clone())),
             Request::Health => (*ticket, Request::Health),
             Request::Abandon => (*ticket, Request::Abandon),
         })
@@ -96,8 +100,8 @@ impl Outbox {
     }
 
     /// Does the same for a call that is to be refused for its key.
-    pub fn refuse_stranger(&mut self, slot: usize, map_version: u64) -> Ticket {
-        self.ask(slot, Request::Stranger { map_version })
+    pub fn refuse_stranger(&mut self, slot: usize, stranger: Stranger) -> Ticket {
+        self.ask(slot, Request::Stranger(stranger))
     }
 
     /// Does the same for a health check.

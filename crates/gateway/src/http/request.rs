@@ -15,6 +15,8 @@ pub const MAX_BODY: usize = 4 << 20;
 pub const MAX_HEAD: usize = 32 << 10;
 pub const MAX_HEADERS: usize = 100;
 const MAX_CHUNK_LINE: usize = 1024;
+/// Stands for an `Authorization` of another form, which must not pass for none.
+const NOT_A_BEARER: &str = "?";
 
 /// How to answer a request, apart from what to say.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -32,7 +34,9 @@ pub struct Request<'a> {
     pub method: &'a str,
     /// Without the query.
     pub path: &'a str,
+    /// It is empty only if there is no `Authorization`.
     pub bearer: &'a str,
+    pub user: Option<Cow<'a, str>>,
     pub session: Option<Cow<'a, str>>,
     pub key: Option<Cow<'a, str>>,
     pub affinity: Option<Cow<'a, str>>,
@@ -50,7 +54,11 @@ impl<'a> Request<'a> {
             let parts = str::from_utf8(value).ok().and_then(|value| value.split_once(' '));
             self.bearer = parts
                 .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-                .map_or("", |(_, key)| key.trim_ascii());
+                .map(|(_, key)| key.trim_ascii())
+                .filter(|key| !key.is_empty())
+                .unwrap_or(NOT_A_BEARER);
+        } else if is("hence-user") {
+            self.user = Some(text(value).unwrap_or_default());
         } else if is("hence-session") {
             let tokens = text(value).unwrap_or_default();
             self.session = Some(self.session.take().map_or(tokens.clone(), |earlier| earlier + "," + tokens));

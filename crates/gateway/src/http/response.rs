@@ -1,8 +1,10 @@
 //! What a gateway answers, in either version of HTTP, and how HTTP/1.1 spells it.
 
 use std::borrow::Cow;
+use std::fmt::Display;
 
 use hence_causal::Time;
+use hence_wire::failure::Failure;
 use hence_wire::message::invoke::Outcome;
 
 use super::request::Manner;
@@ -14,7 +16,7 @@ const PROBLEM: &str = "application/problem+json";
 
 type Headers = &'static [(&'static str, &'static str)];
 
-/// Any page may call: a key is needed anyway, and no cookie is ever looked at.
+/// Any page may call: it must send any credential itself, as no cookie is ever looked at.
 const CORS: Headers = &[
     ("Access-Control-Allow-Origin", "*"),
     ("Access-Control-Expose-Headers", "Hence-Session, Hence-Stats, Hence-Load, Retry-After"),
@@ -23,7 +25,7 @@ const PREFLIGHT: Headers = &[
     ("Access-Control-Allow-Methods", "GET, POST"),
     (
         "Access-Control-Allow-Headers",
-        "Authorization, Content-Type, Hence-Session, Hence-Affinity, Hence-Timeout, Idempotency-Key, Traceparent, Tracestate",
+        "Authorization, Content-Type, Hence-Session, Hence-Affinity, Hence-Timeout, Hence-User, Idempotency-Key, Traceparent, Tracestate",
     ),
     ("Access-Control-Max-Age", "86400"),
 ];
@@ -48,8 +50,13 @@ impl<'a> Reply<'a> {
         };
         let (status, body) = match &served.outcome {
             Outcome::Returned(result) => (200, Cow::Borrowed(&**result)),
-            Outcome::Threw(message) => {
-                (422, problem_json(422, "function_error", message, false, None).into())
+            Outcome::Threw(text) => {
+                let (message, data) = Failure::read(text).parts();
+                (
+                    422,
+                    problem_json(422, "function_error", message, false, data.map(|data| ("data", data)))
+                        .into(),
+                )
             }
         };
         Reply { status, body, fixed_headers: &[], served: Some(served), load }
@@ -63,7 +70,8 @@ impl<'a> Reply<'a> {
             429 | 503 => &[("Retry-After", "1")],
             _ => &[],
         };
-        let body = problem_json(status, code, &detail, problem.is_retryable(), problem.date()).into();
+        let now = problem.date().map(|date| ("now", date.since(Time::ZERO).as_millis()));
+        let body = problem_json(status, code, &detail, problem.is_retryable(), now).into();
         Reply { status, body, fixed_headers, ..Reply::default() }
     }
 
@@ -120,10 +128,17 @@ impl<'a> Reply<'a> {
     }
 }
 
-fn problem_json(status: u16, code: &str, detail: &str, retryable: bool, date: Option<Time>) -> String {
+/// `extra` is another member, whose value prints as JSON.
+fn problem_json(
+    status: u16,
+    code: &str,
+    detail: &str,
+    retryable: bool,
+    extra: Option<(&str, impl Display)>,
+) -> String {
     let detail = serde_json::Value::from(detail);
-    let now = date.map_or(String::new(), |date| format!(r#","now":{}"#, date.since(Time::ZERO).as_millis()));
-    format!(r#"{{"status":{status},"code":"{code}","detail":{detail},"retryable":{retryable}{now}}}"#)
+    let extra = extra.map_or(String::new(), |(name, value)| format!(r#","{name}":{value}"#));
+    format!(r#"{{"status":{status},"code":"{code}","detail":{detail},"retryable":{retryable}{extra}}}"#)
 }
 
 fn reason(status: u16) -> &'static str {

@@ -43,6 +43,9 @@ pub fn map(controllers: &[Address]) -> Map {
             made: Time::ZERO,
         }],
         scale: Scale { min: 0, max: 9, idle: Duration::ZERO },
+        auth: None,
+        secrets: Default::default(),
+        jobs_paused: false,
     };
     Map {
         version: 1,

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use hence_causal::Time;
+use hence_wire::auth::Access;
 use hence_wire::map::{App, Manifest, Role};
 use hence_wire::message::admin::Status;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -38,6 +39,13 @@ pub struct Call {
     /// Calls with the same one are applied once [default: a new one]
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
+    /// Act for the user with this id, whom the function gets as ctx.user
+    #[arg(long, value_name = "ID")]
+    user: Option<String>,
+    /// Call the function whatever its `access`, as the app's own functions can
+    #[arg(long)]
+    #[serde(default)]
+    internal: bool,
     /// Call through this URL, for gateways whose certificate is your own and names another host
     #[arg(long, value_name = "URL", env = "HENCE_GATEWAY")]
     #[serde(skip)]
@@ -55,7 +63,7 @@ impl Call {
 
     /// Returns the result, as JSON.
     pub fn send(self, cluster: &Cluster) -> Result<String> {
-        let Call { app, function, arguments, idempotency_key, gateway, authority } = self;
+        let Call { app, function, arguments, idempotency_key, user, internal, gateway, authority } = self;
         let status = cluster.status()?;
         let App { manifest: Manifest { functions, .. }, retired, .. } = app_named(&status.map, &app)?;
         let may_be_retry = idempotency_key.is_some();
@@ -65,7 +73,16 @@ impl Call {
                 || may_be_retry && retired.mutations.contains_key(function.as_str()),
             "{app} has no function {function}; call one of {names}"
         );
-        let key = super::keys::usual(cluster, &status.map, &app)?;
+        ensure!(
+            internal || functions.get(function.as_str()).is_none_or(|it| it.access != Access::Internal),
+            "{function} is internal; give --internal to call it"
+        );
+        let mut key = super::keys::usual(cluster, &status.map, &app)?;
+        if internal {
+            key = hence_gateway::internal_key(&status.map, blake3::hash(key.as_bytes()).as_bytes());
+        }
+        let user = user.map(|id| HeaderValue::from_bytes(id.as_bytes())).transpose();
+        let user = user.context("no header can hold the user's id")?;
         if let Some(key) = &idempotency_key {
             ensure!(!key.trim().is_empty(), "the idempotency key is empty");
             HeaderValue::from_bytes(key.as_bytes()).context("no header can hold the idempotency key")?;
@@ -95,10 +112,13 @@ impl Call {
                 // Too many for one header are first joined, a part at a time.
                 let is_call = tokens.len() == held.len();
                 let path = if is_call { &call_path } else { "session" };
-                let request = (http.post(format!("{gateway}/v1/apps/{app}/{path}")))
+                let mut request = (http.post(format!("{gateway}/v1/apps/{app}/{path}")))
                     .header("Authorization", format!("Bearer {key}"))
                     .header("Idempotency-Key", idempotency_key.as_bytes())
                     .header("Hence-Session", &tokens);
+                if let Some(user) = &user {
+                    request = request.header("Hence-User", user);
+                }
                 let arguments = arguments.clone();
                 is_in_doubt |= attempts.under_way > 0;
                 attempts.start(gateway, move || {

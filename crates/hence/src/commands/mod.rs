@@ -1,6 +1,7 @@
 //! The command line. A command's `--help` is the comment on its arguments.
 
 mod apps;
+mod auth;
 mod backup;
 mod bench;
 mod call;
@@ -17,6 +18,7 @@ mod machines;
 mod rebuilt;
 mod repair;
 mod restore;
+mod secret;
 mod state;
 mod status;
 mod storage;
@@ -53,6 +55,8 @@ enum Command {
     Rollback(apps::Rollback),
     Prune(apps::Prune),
     Key(keys::Key),
+    Auth(auth::Auth),
+    Secret(secret::Secret),
     Call(call::Call),
     Logs(logs::Logs),
     State(state::State),
@@ -99,6 +103,8 @@ impl Hence {
             Command::Rollback(rollback) => rollback.run(&cluster()?),
             Command::Prune(prune) => prune.run(&cluster()?),
             Command::Key(key) => key.run(&cluster()?),
+            Command::Auth(auth) => auth.run(&cluster()?),
+            Command::Secret(secret) => secret.run(&cluster()?),
             Command::Call(call) => call.run(&cluster()?),
             Command::Logs(logs) => logs.run(&cluster()?),
             Command::State(state) => state.run(&cluster()?),

@@ -475,7 +475,11 @@ fn a_cluster_in_which_an_earlier_release_was_holding_an_app_is_refused_and_uncha
     let registry =
         hence_registry::open(&hence_registry::Location::File(cluster.dir().join("registry"))).unwrap();
     let mut map = registry.read().unwrap().unwrap();
-    let undone = hence_wire::map::RetiredMutation { guard: Some("id".into()), version: map.version };
+    let undone = hence_wire::map::RetiredMutation {
+        guard: Some("id".into()),
+        version: map.version,
+        access: Default::default(),
+    };
     map.apps.get_mut("shop").unwrap().retired.mutations.insert("add".into(), undone);
     map.version += 1;
     assert!(registry.swap(&map).unwrap());

@@ -423,6 +423,9 @@ fn deploy_a_feed(script: &mut Script, keep: u64) {
         retired: Default::default(),
         keys: Vec::new(),
         scale: Scale { min: 0, max: 1, idle: Duration::ZERO },
+        auth: None,
+        secrets: Default::default(),
+        jobs_paused: false,
     };
     script.edit(|map| drop(map.apps.insert("app".into(), app)));
     script.wait(seconds(1));

@@ -238,6 +238,9 @@ fn with_an_import_begun() -> Cluster {
         retired: Default::default(),
         keys: Vec::new(),
         scale: Scale { min: 0, max: 0, idle: Duration::ZERO },
+        auth: None,
+        secrets: Default::default(),
+        jobs_paused: false,
     };
     let apps = [("test".into(), app)].into();
     cluster.restore_registry(Map { version: map.version + 1, import, apps, ..map }, 0);

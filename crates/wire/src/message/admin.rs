@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::control::Report;
 use super::fleet::Berth;
 use super::invoke::Bundle;
+use crate::auth::{Auth, PublicKey, Secret};
 use crate::import::ImportEdit;
 use crate::map::{AppKey, CodeId, Manifest, Map, Node, NodeId, Role};
 use crate::{Moment, Settings};
@@ -81,6 +82,23 @@ pub enum Edit {
     RevokeKey {
         app: Text,
         label: Text,
+    },
+    /// Sets whose JWTs the app takes, if anyone's.
+    Auth {
+        app: Text,
+        auth: Option<Auth>,
+    },
+    /// Replaces the issuer's keys. It does nothing if the app's settings are no longer `from`.
+    RotateKeys {
+        app: Text,
+        from: Auth,
+        keys: Vec<PublicKey>,
+    },
+    /// Sets or deletes a secret.
+    Secret {
+        app: Text,
+        name: Text,
+        value: Option<Secret>,
     },
     /// What is left out stays as it is.
     Scale {

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::span::Span;
 use crate::Address;
+use crate::auth::{Caller, Secrets, SecretsId};
 use crate::flow::{Overloaded, Wait};
 use crate::map::{CodeId, Manifest, RetiredMutation};
 
@@ -42,6 +43,9 @@ pub enum Invoke {
     /// Asked of whoever sent a request or call that names the code. A gateway asks a controller.
     AskCode(CodeId),
     Code(CodeId, Option<Arc<Bundle>>),
+    /// Asked likewise. A sender that lacks them does not answer.
+    AskSecrets(SecretsId),
+    Secrets(SecretsId, Arc<Secrets>),
     /// Asked likewise, by an executor that has calls to place.
     AskRoster {
         app: Text,
@@ -70,6 +74,9 @@ pub struct Request {
     pub function: Text,
     /// Well-formed: the gateway has checked.
     pub arguments: Json,
+    pub caller: Caller,
+    /// `None` if the app has none.
+    pub secrets: Option<SecretsId>,
     /// The session's token, raised to the gateway's barrier floor.
     pub token: View,
     /// For a mutation: the session's token just as the client sent it (rule 19).
@@ -107,7 +114,7 @@ pub const UNNOTICED_WAIT: Duration = Duration::from_millis(1500);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
     Returned(Json),
-    /// The message, with its source line.
+    /// The message, with its source line, or some other [`Failure`](crate::failure::Failure).
     Threw(String),
 }
 
@@ -228,6 +235,8 @@ pub enum Batch {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scope {
     pub code: CodeId,
+    pub caller: Caller,
+    pub secrets: Option<SecretsId>,
     pub view: View,
     /// The part of the view that the client's own token holds. Nothing ever raises it (rule 19).
     pub seen: View,

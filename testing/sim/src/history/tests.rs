@@ -62,6 +62,8 @@ fn sent(sends: &[(View, u16)]) -> History {
             roster: 0,
             time_left: Duration::ZERO,
             traced: false,
+            caller: Default::default(),
+            secrets: None,
         };
         overhear(&mut history, GATEWAY, *executor, Message::Invoke(Invoke::Request(request)));
     }

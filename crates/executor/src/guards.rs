@@ -1,0 +1,80 @@
+//! Guards whose values the app's code computes.
+//!
+//! A guard names a request's receipt and chooses its ledger, so every attempt must find the same one. But a computed
+//! value may differ in a retry, after a deploy or with a renewed JWT, and the function may have gone altogether.
+//!
+//! So every attempt begins under the guard that follows from the request alone, which may be none. If the function needs
+//! another, the outcome that is saved there is a forwarding address, [`Failure::Moved`], and the request runs again under
+//! the guard that the *saved* outcome names. A ledger keeps only the first outcome, so all attempts go the same way.
+//!
+//! Invariant: a request moves at most once.
+
+use hence_causal::{View, rules};
+use hence_wire::Moment;
+use hence_wire::failure::Failure;
+use hence_wire::message::invoke::Outcome;
+
+use crate::job::{CallId, Job, JobId, Work};
+use crate::{Executor, claim};
+
+const CHANGED: &str = "the guard's value has changed since this request first ran: it must depend only on the \
+                       arguments and the user";
+
+/// What a caller is told whose callee needs another guard.
+pub fn not_held(function: &str, guard: &str) -> String {
+    format!("{function} guards on `{guard}`, and this request does not hold that guard")
+}
+
+impl Work {
+    /// Fails unless the call's request holds the guard with this name and value.
+    pub(crate) fn require_guard(&mut self, call: CallId, name: &str, value: &str) -> Result<(), String> {
+        let call = self.calls.get(&call).ok_or("the call is over")?;
+        let job = self.jobs.get_mut(&call.job).ok_or("the request is over")?;
+        let guard = claim::guard_with_value(name, value);
+        if job.scope.guard == Some(guard) {
+            return Ok(());
+        }
+        if call.depth == 0 {
+            if !rules::holds(670) && job.is_request() {
+                job.scope.guard = Some(guard);
+                return Ok(());
+            }
+            job.run.needed_guard = Some(guard);
+        }
+        Err(not_held(&call.function, name))
+    }
+}
+
+impl Job {
+    /// Takes the guard of this name that follows from the request, unless it has moved to another.
+    pub(crate) fn take_guard(&mut self, name: Option<&str>) {
+        if !self.has_moved {
+            self.scope.guard = name.map(|name| claim::guard(name, &self.root.arguments, &self.scope.caller));
+        }
+    }
+
+    /// The outcome of a run, given that of its first call, which may have failed only for want of a guard.
+    pub(crate) fn outcome_of_run(&self, outcome: Outcome) -> Outcome {
+        let guard = match Failure::of(&outcome) {
+            Some(Failure::Moved(guard)) => Some(guard),
+            Some(Failure::Error { .. }) => self.run.needed_guard,
+            None => None,
+        };
+        match guard {
+            Some(_) if self.has_moved => Outcome::Threw(CHANGED.into()),
+            Some(guard) => Failure::Moved(guard).into(),
+            None => outcome,
+        }
+    }
+}
+
+impl Executor {
+    /// Runs a request again, under the guard that its saved outcome names.
+    pub(crate) fn move_to_guard(&mut self, id: JobId, guard: u128, token: &View, now: Moment) {
+        let Some(job) = self.work.jobs.get_mut(&id) else { return };
+        debug_assert!(!job.has_moved, "a request has moved twice");
+        job.scope.guard = Some(guard);
+        job.has_moved = true;
+        self.restart(id, token, now);
+    }
+}

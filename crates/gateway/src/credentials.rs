@@ -1,0 +1,137 @@
+//! Who a call is from, and whether they may make it.
+
+use std::sync::Arc;
+
+use hence_causal::Time;
+use hence_jwt::{BadJwt, Verdicts, Verified, Verifier};
+use hence_lattice::Text;
+use hence_wire::Table;
+use hence_wire::auth::{Access, Caller, User};
+use hence_wire::map::Map;
+
+use crate::Problem;
+
+/// What a call's `Authorization` has been found to be.
+pub(crate) enum Credential<'a> {
+    None,
+    /// It is the key of this app, which need not be the one that is called.
+    Key {
+        app: &'a Text,
+        is_internal: bool,
+    },
+    Jwt(Verified),
+}
+
+/// All that tells good credentials from bad, under one version of the map. HTTP workers share it.
+#[derive(Default)]
+pub(crate) struct Keys {
+    map: Option<Arc<Map>>,
+    /// By the hash of a key: its app, and whether it is [internal](internal_key).
+    apps: Table<[u8; 32], (Text, bool)>,
+    verifiers: Table<Text, Verifier>,
+    verdicts: Arc<Verdicts>,
+}
+
+/// The twin of an app's key that may also call internal functions. It takes the cluster's secret to make, and is
+/// revoked with that key.
+pub fn internal_key(map: &Map, key_hash: &[u8; 32]) -> String {
+    format!("hi_{}", blake3::keyed_hash(&blake3::derive_key("hence internal key", &map.secret), key_hash))
+}
+
+/// The name by which a key or a JWT is looked up.
+pub(crate) fn hash(bearer: &str) -> [u8; 32] {
+    blake3::hash(bearer.as_bytes()).into()
+}
+
+/// No key has a dot.
+pub(crate) fn is_jwt(bearer: &str) -> bool {
+    bearer.contains('.')
+}
+
+impl Keys {
+    /// It keeps what the `earlier` ones have learnt of JWTs.
+    pub fn new(map: &Arc<Map>, earlier: Option<&Keys>) -> Keys {
+        let (mut apps, mut verifiers) = (Table::default(), Table::default());
+        for (name, app) in &map.apps {
+            for key in &app.keys {
+                apps.insert(key.hash, (name.clone(), false));
+                apps.insert(hash(&internal_key(map, &key.hash)), (name.clone(), true));
+            }
+            verifiers.extend(app.auth.as_ref().map(|auth| (name.clone(), Verifier::new(auth))));
+        }
+        let verdicts = earlier.map(|keys| keys.verdicts.clone()).unwrap_or_default();
+        Keys { map: Some(map.clone()), apps, verifiers, verdicts }
+    }
+
+    pub fn map_version(&self) -> u64 {
+        self.map.as_ref().map_or(0, |map| map.version)
+    }
+
+    /// Checks the `bearer` of a call to `app`, whose [`hash`] is given. A JWT's dates are left for [`Credential::caller`].
+    /// A call that has no bearer passes if anyone may call its `function`, or some function if it names none.
+    pub fn identify(
+        &self,
+        app: &str,
+        function: Option<&str>,
+        bearer: &str,
+        hash: [u8; 32],
+    ) -> Result<Credential<'_>, Problem> {
+        if let Some((app, is_internal)) = self.apps.get(&hash) {
+            Ok(Credential::Key { app, is_internal: *is_internal })
+        } else if is_jwt(bearer) {
+            let verifier = self.verifiers.get(app).ok_or(BadJwt::NoIssuer)?;
+            Ok(Credential::Jwt(self.verdicts.verify(verifier, bearer, hash)?))
+        } else if bearer.is_empty() && self.is_open(app, function) {
+            Ok(Credential::None)
+        } else {
+            Err(Problem::Unauthorized)
+        }
+    }
+
+    fn is_open(&self, app: &str, function: Option<&str>) -> bool {
+        let Some(app) = self.map.as_ref().and_then(|map| map.apps.get(app)) else { return false };
+        let (functions, retired) = (&app.manifest.functions, &app.retired.mutations);
+        let Some(name) = function else { return functions.values().any(|it| it.access == Access::Anyone) };
+        let access = functions.get(name).map(|it| it.access).or(retired.get(name).map(|it| it.access));
+        access == Some(Access::Anyone)
+    }
+}
+
+impl Credential<'_> {
+    /// Whether it may call a function with this `access`. `names_user` is whether the call has `Hence-User`.
+    pub fn check_access(&self, access: Access, names_user: bool) -> Result<(), Problem> {
+        match (self, access) {
+            (Credential::None, Access::Anyone) if !names_user => Ok(()),
+            (Credential::None, _) => Err(Problem::Unauthorized),
+            (Credential::Key { is_internal: true, .. }, _) => Ok(()),
+            (_, Access::Internal) => Err(Problem::NoSuchFunction),
+            (Credential::Key { .. }, Access::User) if !names_user => Err(Problem::Forbidden(
+                "this function is for users: send a user's JWT, or add `Hence-User: ID`",
+            )),
+            (Credential::Jwt(_), _) if names_user => {
+                Err(Problem::Forbidden("only the app's key may send Hence-User"))
+            }
+            (Credential::Jwt(_), Access::Key) => Err(Problem::Forbidden(
+                "this function needs the app's key: its `access` does not let users call it",
+            )),
+            (Credential::Key { .. } | Credential::Jwt(_), _) => Ok(()),
+        }
+    }
+
+    /// On whose behalf a call runs that comes at this `date`, with `named` as its `Hence-User`.
+    pub fn caller(&self, named: Option<&str>, date: Time) -> Result<Caller, Problem> {
+        match self {
+            Credential::None => Ok(Caller { user: None, is_end_user: true }),
+            Credential::Key { .. } => {
+                const BAD_ID: Problem = Problem::BadRequest("Hence-User must be an id of 1 to 1,024 bytes");
+                let user = named.map(|id| User::new(id, "{}").ok_or(BAD_ID)).transpose()?;
+                Ok(Caller { user, is_end_user: false })
+            }
+            // With no date, every token that ever expired would pass.
+            Credential::Jwt(_) if date == Time::ZERO => Err(Problem::Starting),
+            Credential::Jwt(verified) => {
+                Ok(Caller { user: Some(verified.user_at(date)?), is_end_user: true })
+            }
+        }
+    }
+}

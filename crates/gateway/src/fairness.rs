@@ -1,0 +1,146 @@
+//! Fair queueing between users, in front of the lanes, so that one user's flood holds up no other.
+//!
+//! A **flow** is one user's calls of one function. It may always have one call in its lane. It may have more only while
+//! the lane would send them at once, and the rest wait here. So a lane's queue takes one call from each user, which
+//! makes it a round robin, and a flood neither lengthens it nor makes it shed.
+//!
+//! Callers with no credential cannot be told apart, and share a flow. The app's own calls do not come here.
+//!
+//! Invariant: a flow with calls waiting has one in its lane, whose end lets the next in.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use hence_wire::message::invoke::Request;
+use hence_wire::{Moment, Table};
+
+use crate::Ticket;
+use crate::pending::Job;
+
+/// What one user may have in a lane, however wide its window: that narrows only after a flood has begun.
+const MAX_RUNNING: usize = 16;
+/// A user's calls take no more of a lane once they hold this much. Callers with no credential get `MAX_RUNNING` times it.
+const MAX_RUNNING_BYTES: usize = 1 << 20;
+/// For all the calls that wait here.
+const MAX_WAITING_BYTES: usize = 128 << 20;
+/// A flow may hold this part of what is left of that, so there is always room for a smaller one.
+const SHARE_OF_FREE: usize = 16;
+/// A call whose turn comes later than this is refused, as its client is sending more than can be served.
+const MAX_WAIT: Duration = Duration::from_secs(5);
+
+/// A keyed hash of an app, a function and a user. Nothing may depend on its value.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct FlowId(u64);
+
+#[derive(Default)]
+struct Flow {
+    running: usize,
+    running_bytes: usize,
+    waiting: VecDeque<(Ticket, Job)>,
+    waiting_bytes: usize,
+}
+
+impl Flow {
+    fn may_run(&self, job: &Job, has_room: impl FnOnce(&Request) -> bool) -> bool {
+        let is_within_limits = match job.request.caller.user {
+            Some(_) => self.running < MAX_RUNNING && self.running_bytes < MAX_RUNNING_BYTES,
+            None => self.running_bytes < MAX_RUNNING * MAX_RUNNING_BYTES,
+        };
+        self.running == 0 || is_within_limits && has_room(&job.request)
+    }
+
+    fn run(&mut self, ticket: Ticket, job: Job) -> Turn {
+        self.running += 1;
+        self.running_bytes += job.bytes();
+        Turn::Run(ticket, job)
+    }
+}
+
+/// What is to become of a call.
+pub enum Turn {
+    /// It goes to its lane, and [`Fairness::finished`] must hear of its end.
+    Run(Ticket, Job),
+    Refuse(Ticket, Job),
+}
+
+#[derive(Default)]
+pub struct Fairness {
+    hasher: std::hash::RandomState,
+    flows: Table<FlowId, Flow>,
+    waiting_bytes: usize,
+}
+
+impl Fairness {
+    /// `None` for the app's own requests.
+    pub fn flow_of(&self, request: &Request) -> Option<FlowId> {
+        let name = (&request.app, &request.function, request.caller.scope()?);
+        Some(FlowId(std::hash::BuildHasher::hash_one(&self.hasher, name)))
+    }
+
+    /// Takes a new call, and returns `None` if it waits. `has_room` is whether its lane would send it at once.
+    pub fn arrive(
+        &mut self,
+        id: FlowId,
+        ticket: Ticket,
+        job: Job,
+        has_room: impl FnOnce(&Request) -> bool,
+    ) -> Option<Turn> {
+        let flow = self.flows.entry(id).or_default();
+        if flow.waiting.is_empty() && flow.may_run(&job, has_room) {
+            return Some(flow.run(ticket, job));
+        }
+        assert!(flow.running > 0, "a call would wait with none ahead of it");
+        if flow.waiting_bytes + job.bytes() > (MAX_WAITING_BYTES - self.waiting_bytes) / SHARE_OF_FREE {
+            return Some(Turn::Refuse(ticket, job));
+        }
+        flow.waiting_bytes += job.bytes();
+        self.waiting_bytes += job.bytes();
+        flow.waiting.push_back((ticket, job));
+        None
+    }
+
+    /// Notes that a call has left its lane. The caller then takes the flow's [turns](Fairness::next_turn).
+    pub fn finished(&mut self, id: FlowId, job: &Job) {
+        if let Some(flow) = self.flows.get_mut(&id) {
+            flow.running -= 1;
+            flow.running_bytes -= job.bytes();
+        }
+    }
+
+    /// Takes a flow's oldest call, if it need wait no longer.
+    pub fn next_turn(
+        &mut self,
+        id: FlowId,
+        now: Moment,
+        has_room: impl FnOnce(&Request) -> bool,
+    ) -> Option<Turn> {
+        let flow = self.flows.get_mut(&id)?;
+        let Some((_, oldest)) = flow.waiting.front() else {
+            if flow.running == 0 {
+                self.flows.remove(&id);
+            }
+            return None;
+        };
+        let is_late = now >= oldest.deadline.min(oldest.arrived + MAX_WAIT);
+        if !is_late && !flow.may_run(oldest, has_room) {
+            return None;
+        }
+        let (ticket, mut job) = flow.waiting.pop_front()?;
+        flow.waiting_bytes -= job.bytes();
+        self.waiting_bytes -= job.bytes();
+        // A lane goes by `arrived`: it would put this call ahead of other users', and take its wait for an overload.
+        job.held_back = now.since(job.arrived);
+        job.arrived = now;
+        Some(if is_late { Turn::Refuse(ticket, job) } else { flow.run(ticket, job) })
+    }
+
+    /// Whether no user has a call under way.
+    pub fn is_empty(&self) -> bool {
+        self.flows.is_empty()
+    }
+
+    /// The requests that wait here, in no order.
+    pub fn waiting(&self) -> impl Iterator<Item = &Request> {
+        self.flows.values().flat_map(|flow| &flow.waiting).map(|(_, job)| &job.request)
+    }
+}

@@ -1,0 +1,158 @@
+//! Checks a token against one app's issuer, audience and keys.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hence_causal::Time;
+use hence_wire::auth::{Auth, User};
+use jsonwebtoken::errors::{Error, ErrorKind};
+use jsonwebtoken::{DecodingKey, Validation};
+use serde_json::Value;
+
+use crate::key_set::{algorithm, decoding_key};
+
+const MAX_TOKEN_BYTES: usize = 16 << 10;
+/// A token with no `kid` may fit any key of its algorithm. This bounds what a forged one costs.
+const MAX_KEYS_TRIED: usize = 4;
+/// A token is often used the moment that it is made, by an issuer whose clock may be a little ahead.
+const NOT_BEFORE_LEEWAY: Duration = Duration::from_secs(1);
+
+/// Why a token is refused, in words for whoever sent it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadJwt {
+    #[error("it is not a JWT of at most 16 KiB, signed with RS256, ES256 or EdDSA")]
+    Malformed,
+    #[error("the app takes no JWTs: see `hence auth`")]
+    NoIssuer,
+    #[error("the app has no public key with its `kid` and `alg`")]
+    UnknownKey,
+    #[error("its signature is wrong")]
+    Signature,
+    #[error("its issuer (`iss`) is not the app's")]
+    Issuer,
+    #[error("its audience (`aud`) is not the app's")]
+    Audience,
+    #[error("its subject (`sub`) must be a string of 1 to 1,024 bytes")]
+    Subject,
+    #[error("it must have an `exp`, and that and any `nbf` must be numbers")]
+    Undated,
+    #[error("it has expired (`exp`)")]
+    Expired,
+    #[error("it is not valid yet (`nbf`)")]
+    Early,
+}
+
+impl From<Error> for BadJwt {
+    fn from(error: Error) -> BadJwt {
+        match error.kind() {
+            ErrorKind::InvalidSignature => BadJwt::Signature,
+            ErrorKind::InvalidIssuer => BadJwt::Issuer,
+            ErrorKind::InvalidAudience => BadJwt::Audience,
+            ErrorKind::MissingRequiredClaim(claim) | ErrorKind::InvalidClaimFormat(claim) => {
+                if claim == "iss" { BadJwt::Issuer } else { BadJwt::Audience }
+            }
+            _ => BadJwt::Malformed,
+        }
+    }
+}
+
+/// A hash of all that a verdict depends on, besides the token.
+pub(crate) type Fingerprint = [u8; 16];
+
+fn fingerprint(grounds: &impl serde::Serialize) -> Fingerprint {
+    blake3::hash(&serde_json::to_vec(grounds).expect("it is plain data")).as_bytes().as_chunks().0[0]
+}
+
+/// A token that is good for as long as its dates say.
+#[derive(Clone, Debug)]
+pub struct Verified {
+    pub(crate) user: Arc<User>,
+    /// That of the key which verified it.
+    pub(crate) key: Fingerprint,
+    not_before: Time,
+    expires: Time,
+}
+
+impl Verified {
+    /// Its user, if it is valid at that date.
+    pub fn user_at(&self, date: Time) -> Result<Arc<User>, BadJwt> {
+        if date >= self.expires {
+            Err(BadJwt::Expired)
+        } else if date + NOT_BEFORE_LEEWAY < self.not_before {
+            Err(BadJwt::Early)
+        } else {
+            Ok(self.user.clone())
+        }
+    }
+}
+
+struct Key {
+    id: Option<String>,
+    public: DecodingKey,
+    validation: Validation,
+    /// It covers the issuer and the audience too.
+    fingerprint: Fingerprint,
+}
+
+/// An app's [`Auth`], ready for use.
+pub struct Verifier {
+    keys: Vec<Key>,
+    pub(crate) fingerprint: Fingerprint,
+}
+
+impl Verifier {
+    pub fn new(auth: &Auth) -> Verifier {
+        crate::signatures::install();
+        let keys = auth.keys.iter().filter_map(|key| {
+            let mut validation = Validation::new(algorithm(&key.parameters));
+            validation.set_issuer(&[&auth.issuer]);
+            validation.set_audience(&[&auth.audience]);
+            validation.set_required_spec_claims(&["iss", "aud"]);
+            // Dates are checked at each use, and by the cluster's clocks rather than this machine's.
+            validation.validate_exp = false;
+            let fingerprint = fingerprint(&(&auth.issuer, &auth.audience, key));
+            Some(Key { id: key.id.clone(), public: decoding_key(&key.parameters)?, validation, fingerprint })
+        });
+        Verifier { keys: keys.collect(), fingerprint: fingerprint(auth) }
+    }
+
+    /// Whether it would verify a token that this or any other verifier has.
+    pub(crate) fn agrees_with(&self, verified: &Verified) -> bool {
+        self.keys.iter().any(|key| key.fingerprint == verified.key)
+    }
+
+    /// Checks all but the dates.
+    pub(crate) fn verify(&self, token: &str) -> Result<Verified, BadJwt> {
+        if token.len() > MAX_TOKEN_BYTES {
+            return Err(BadJwt::Malformed);
+        }
+        let header = jsonwebtoken::decode_header(token)?;
+        let fits = |key: &&Key| {
+            key.validation.algorithms == [header.alg]
+                && (key.id.is_none() || header.kid.is_none() || key.id == header.kid)
+        };
+        let mut verdict = Err(BadJwt::UnknownKey);
+        for key in self.keys.iter().filter(fits).take(MAX_KEYS_TRIED) {
+            verdict = key.verify(token);
+            if !matches!(verdict, Err(BadJwt::Signature)) {
+                break;
+            }
+        }
+        verdict
+    }
+}
+
+impl Key {
+    fn verify(&self, token: &str) -> Result<Verified, BadJwt> {
+        let claims = jsonwebtoken::decode::<Value>(token, &self.public, &self.validation)?.claims;
+        let date =
+            |claim: &Value| claim.as_f64().map(|seconds| Time((seconds * 1e6) as u64)).ok_or(BadJwt::Undated);
+        let user = claims["sub"].as_str().and_then(|id| User::new(id, &claims.to_string()));
+        Ok(Verified {
+            user: user.ok_or(BadJwt::Subject)?,
+            key: self.fingerprint,
+            not_before: claims.get("nbf").map_or(Ok(Time::ZERO), date)?,
+            expires: date(&claims["exp"])?,
+        })
+    }
+}

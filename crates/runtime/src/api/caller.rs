@@ -1,0 +1,52 @@
+//! `ctx.user` and `ctx.secret`. A memo's `ctx` has neither, since its result is shared by all users and outlives a secret.
+
+use hence_wire::auth::Secrets;
+
+use crate::engine::Engine;
+use crate::quickjs::{Attempt, Js, Ref};
+
+/// A shorter secret would be found in ordinary words, and be given away by where it was struck out.
+const MIN_REDACTED_BYTES: usize = 4;
+
+impl Engine {
+    /// The object is made on first use, and then stays on its `ctx`.
+    pub(super) fn user(&self, context: Ref) -> Attempt<Js> {
+        let (vm, call) = (&self.vm, self.receiver(context)?);
+        self.forbid_in_memo("use ctx.user")?;
+        let Some(user) = self.with_host(|host| Ok(host.user(call).cloned()))? else { return Ok(Js::NULL) };
+        let object = vm.object()?;
+        vm.define(object.get(), &vm.atom("id")?, vm.string(&user.id)?, false)?;
+        vm.define(object.get(), &vm.atom("claims")?, self.codec.decode_lazily(vm, &user.claims)?, false)?;
+        vm.prevent_extensions(object.get())?;
+        if vm.token_number(context).is_some() {
+            vm.install(context, "user", object.clone())?;
+        }
+        Ok(object)
+    }
+
+    pub(super) fn secret(&self, context: Ref, name: Ref) -> Attempt<Js> {
+        self.forbid_in_memo("use ctx.secret")?;
+        let (call, name) = (self.receiver(context)?, self.name("a secret's name", name)?);
+        match self.with_host(|host| Ok(host.secrets(call).and_then(|all| all.get(&*name).cloned())))? {
+            Some(secret) => self.vm.string(secret.expose()),
+            None => Err(self.throw(&format!("the secret {name} is not set: see `hence secret`"))),
+        }
+    }
+}
+
+/// Strikes secrets out of a line for a log, as they are and as JSON spells them.
+pub fn redact(mut text: String, secrets: &Secrets) -> String {
+    let mut spellings = Vec::new();
+    for (name, secret) in secrets {
+        let plain = secret.expose().trim();
+        if (MIN_REDACTED_BYTES..=text.len()).contains(&plain.len()) {
+            spellings.extend([(plain.to_owned(), name), (crate::json::escaped(plain), name)]);
+        }
+    }
+    // One secret may be a part of another.
+    spellings.sort_by_key(|(spelling, _)| std::cmp::Reverse(spelling.len()));
+    for (spelling, name) in spellings {
+        text = text.replace(&spelling, &format!("[secret {name}]"));
+    }
+    text
+}

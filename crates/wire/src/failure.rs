@@ -1,0 +1,69 @@
+//! What the text of an [`Outcome::Threw`] stands for. Receipts and backups keep that text, so its form never changes.
+//!
+//! An ordinary error is just its message. Anything else begins with a NUL, which neither JSON nor the start of a
+//! message can hold, so no message can pass for it.
+
+use crate::message::invoke::Outcome;
+
+const MARK: char = '\0';
+
+/// Why a function's writes were not applied.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Failure<'a> {
+    /// `data` is the JSON of an `AppError`, which any client may see. The message is for the app's developers.
+    Error { message: &'a str, data: Option<&'a str> },
+    /// The request needs this guard, under which its real outcome is saved. No client sees this one.
+    Moved(u128),
+}
+
+impl<'a> Failure<'a> {
+    pub fn encode(self) -> String {
+        match self {
+            Failure::Error { message, data: None } => message.trim_start_matches(MARK).into(),
+            Failure::Error { message, data: Some(data) } => format!("{MARK}{data}{MARK}{message}"),
+            Failure::Moved(guard) => format!("{MARK}{MARK}{guard}"),
+        }
+    }
+
+    pub fn read(text: &'a str) -> Failure<'a> {
+        let marked = text.strip_prefix(MARK).and_then(|rest| match rest.split_once(MARK)? {
+            ("", guard) => guard.parse().ok().map(Failure::Moved),
+            (data, message) => Some(Failure::Error { message, data: Some(data) }),
+        });
+        marked.unwrap_or(Failure::Error { message: text, data: None })
+    }
+
+    /// `None` if the function returned.
+    pub fn of(outcome: &'a Outcome) -> Option<Failure<'a>> {
+        if let Outcome::Threw(text) = outcome { Some(Failure::read(text)) } else { None }
+    }
+
+    /// Its message and its data.
+    pub fn parts(self) -> (&'a str, Option<&'a str>) {
+        match self {
+            Failure::Error { message, data } => (message, data),
+            Failure::Moved(_) => ("the request does not hold its function's guard", None),
+        }
+    }
+}
+
+impl From<Failure<'_>> for Outcome {
+    fn from(failure: Failure) -> Outcome {
+        Outcome::Threw(failure.encode())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_kind_reads_back_and_no_message_passes_for_another_kind() {
+        let error = |message, data| Failure::Error { message, data };
+        for failure in [error("a\0b", None), error("", None), error("\0\0", Some("[1]")), Failure::Moved(7)] {
+            assert_eq!(Failure::of(&failure.into()), Some(failure));
+        }
+        assert_eq!(Failure::of(&error("\0{}\0a", None).into()), Some(error("{}\0a", None)));
+        assert_eq!(Failure::of(&error("\0\x007", None).into()), Some(error("7", None)));
+    }
+}
