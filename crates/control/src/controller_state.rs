@@ -67,6 +67,7 @@ pub struct ControllerState {
     placement_due: bool,
     /// When ranges were last looked at.
     placed: Moment,
+    imbalance: placement::Imbalance,
     /// When a node last joined or left, or else when this controller started.
     nodes_changed: Moment,
     /// The highest version that any node has had from an earlier era. It takes no map until that is passed.
@@ -101,6 +102,7 @@ impl ControllerState {
             chores_due: io.now(),
             placement_due: false,
             placed: io.now(),
+            imbalance: Default::default(),
             nodes_changed: io.now(),
             earlier_version: 0,
             map,
@@ -340,6 +342,9 @@ impl ControllerState {
 
     /// The map with ranges better placed, if this controller leads and they can be.
     pub fn place_ranges(&mut self, now: Moment) -> Option<Map> {
+        if !self.leads(now) {
+            self.imbalance.note(&[], now);
+        }
         if !std::mem::take(&mut self.placement_due) || !self.leads(now) || imports::pins_ranges(&self.map) {
             return None;
         }
@@ -348,7 +353,7 @@ impl ControllerState {
         let stores = self.liveness.stores(&self.map, now);
         // A store that has yet to join is waited for as long as one that is down, before a spare takes its place.
         let all_have_joined = now.since(self.nodes_changed) > self.map.settings.repair_after;
-        let is_better = placement::improve(&mut draft, &stores)
+        let is_better = placement::improve(&mut draft, &stores, &mut self.imbalance, now)
             || (all_have_joined && placement::found_with_spares(&mut draft, &stores));
         is_better.then_some(draft)
     }

@@ -12,6 +12,7 @@
 //! the one measure in `cost`. When no store has room for a range, `room` has writes refused.
 
 mod cost;
+mod imbalance;
 mod moves;
 mod planner;
 mod room;
@@ -25,9 +26,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hence_causal::Time;
-use hence_wire::Space;
 use hence_wire::map::{COPIES, MIN_ZONES, Map, NodeId, Range};
 use hence_wire::message::control::{Effort, RangeReport};
+use hence_wire::{Moment, Space};
+pub use imbalance::Imbalance;
 use planner::Planner;
 pub use room::{disk_warning, fullest, headroom, room};
 pub use sightings::FRESH;
@@ -50,7 +52,7 @@ pub struct Sighting<'a> {
 pub type Stores<'a> = BTreeMap<NodeId, Sighting<'a>>;
 
 /// Takes the next steps towards a whole and even placement. Returns whether the map changed.
-pub fn improve(map: &mut Map, stores: &Stores) -> bool {
+pub fn improve(map: &mut Map, stores: &Stores, imbalance: &mut Imbalance, now: Moment) -> bool {
     let seen = Sightings::new(map, stores);
     let mut ranges = map.ranges.clone();
     let (mut brought_in, mut let_go) = (Vec::new(), None);
@@ -62,7 +64,8 @@ pub fn improve(map: &mut Map, stores: &Stores) -> bool {
         // Moves are chosen by size and load, which are not known of new halves until they report.
         if !shape::split(&mut ranges, &seen) {
             let mut planner = Planner::new(&ranges, &seen);
-            planner.begin_moves(&mut ranges);
+            planner.begin_moves(&mut ranges, &imbalance.lasting(now));
+            imbalance.note(&planner.overloaded, now);
             let_go = planner.unneeded_spare(&ranges);
             brought_in = planner.brought_in;
         }

@@ -4,6 +4,7 @@
 //! because it shares a failure domain needlessly, or because the move lowers the higher [utilization](super::cost) of
 //! the two stores. In every case it goes to the store that keeps the most failure domains and then has the lowest
 //! utilization, among those on other machines whose disks have room for it beside the copies already on their way.
+//! A move for balance begins at once only if the target holds less than its share. Others [wait](super::imbalance).
 //! As many moves begin at once as their sources and targets can bear, each from the replica with the least to send.
 
 use std::cmp::Reverse;
@@ -110,6 +111,8 @@ pub struct Planner<'a> {
     demands: Vec<Demand>,
     /// The spares that have been given a range in this round.
     pub brought_in: Vec<NodeId>,
+    /// The stores that a move would relieve, whether or not it has begun.
+    pub overloaded: Vec<NodeId>,
 }
 
 impl<'a> Planner<'a> {
@@ -162,6 +165,7 @@ impl<'a> Planner<'a> {
             shared: Table::default(),
             demands,
             brought_in: Vec::new(),
+            overloaded: Vec::new(),
         };
         ranges.iter().enumerate().for_each(|(index, range)| planner.count(range, index));
         planner
@@ -193,8 +197,9 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Begins the moves that are called for: repairs first, and balancing only if no store is gone.
-    pub fn begin_moves(&mut self, ranges: &mut [Range]) {
+    /// Begins the moves that are called for: repairs first, and balancing only if no store is gone. The `lasting` stores have
+    /// been overloaded for long.
+    pub fn begin_moves(&mut self, ranges: &mut [Range], lasting: &[NodeId]) {
         let seen = self.seen;
         // The ranges with the fewest replicas that can keep up get the first turns to copy.
         let is_unable = |node: NodeId| seen.gone(node) || seen.space(node).is_some_and(Space::is_full);
@@ -206,7 +211,7 @@ impl<'a> Planner<'a> {
         // Each move would have an import's commands read all their input again.
         let is_importing = seen.map.import.as_ref().is_some_and(|import| import.phase == Phase::Staging);
         if !is_importing && !ranges.iter().flat_map(|range| &range.replicas).any(|&node| seen.gone(node)) {
-            self.balance(ranges);
+            self.balance(ranges, lasting);
         }
     }
 
@@ -336,7 +341,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Moves a range from each store for which that is a clear gain, the most utilized first.
-    fn balance(&mut self, ranges: &mut [Range]) {
+    fn balance(&mut self, ranges: &mut [Range], lasting: &[NodeId]) {
         let seen = self.seen;
         let mut held: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
         for (index, range) in ranges.iter().enumerate() {
@@ -364,30 +369,47 @@ impl<'a> Planner<'a> {
                 continue;
             }
             let ceiling = source.utilization() * (1.0 - if is_new { NEW_MARGIN } else { MARGIN });
-            let best_for = |&index: &usize| {
-                let range = &ranges[index];
-                let zones = seen.map.zones(&range.replicas);
-                let offers =
-                    self.offers(range, index, from).filter(|it| it.zones >= zones && it.cost < ceiling);
-                let overlap = |offer: &Offer| self.overlap(range, from, offer.node);
-                let offer = offers.min_by(|a, b| (a.cost * overlap(a)).total_cmp(&(b.cost * overlap(b))))?;
-                let relieved = source.capacity.utilization(source.demand - self.demands[index]);
-                (relieved < source.utilization()).then_some((
-                    index,
-                    offer,
-                    offer.cost.max(relieved) * overlap(&offer),
-                ))
-            };
-            let settled = held.get(&from).filter(|_| ceiling > lowest).into_iter().flatten();
-            let options = settled.filter(|&&index| ranges[index].joining.is_empty()).filter_map(best_for);
-            let best = options.min_by(|(.., a), (.., b)| a.total_cmp(b));
-            if let Some((index, offer, _)) = best.filter(|(_, offer, _)| offer.joins < FOR_BALANCING)
+            let held = held.get(&from).filter(|_| ceiling > lowest).map_or(&[][..], Vec::as_slice);
+            let mut best = self.best_move(ranges, from, held, |offer, _| offer.cost < ceiling);
+            self.overloaded.extend(best.map(|_| from));
+            if best.is_some() && !lasting.contains(&from) {
+                let share = source.capacity.stand_in(source.demand) * (1.0 - NEW_MARGIN);
+                best = self.best_move(ranges, from, held, |offer, range| {
+                    let target = &self.stores[&offer.node];
+                    offer.cost < ceiling && target.capacity.stand_in(target.demand + range) < share
+                });
+            }
+            if let Some((index, offer)) = best.filter(|(_, offer)| offer.joins < FOR_BALANCING)
                 && let Some(source) = self.source(&ranges[index], from, FOR_BALANCING)
             {
                 self.begin(&mut ranges[index], index, from, offer.node, source);
                 turns.extend((is_new && turn < NEW_MOVES_A_ROUND).then_some((from, turn + 1)));
             }
         }
+    }
+
+    /// Of the ranges that `from` has `held`, the one to move and where to, so that the higher utilization of the two is lowest.
+    fn best_move(
+        &self,
+        ranges: &[Range],
+        from: NodeId,
+        held: &[usize],
+        is_allowed: impl Fn(&Offer, Demand) -> bool,
+    ) -> Option<(usize, Offer)> {
+        let source = &self.stores[&from];
+        let best_for = |&index: &usize| {
+            let (range, demand) = (&ranges[index], self.demands[index]);
+            let zones = self.seen.map.zones(&range.replicas);
+            let offers =
+                self.offers(range, index, from).filter(|it| it.zones >= zones && is_allowed(it, demand));
+            let overlap = |offer: &Offer| self.overlap(range, from, offer.node);
+            let offer = offers.min_by(|a, b| (a.cost * overlap(a)).total_cmp(&(b.cost * overlap(b))))?;
+            let relieved = source.capacity.utilization(source.demand - demand);
+            (relieved < source.utilization())
+                .then_some(((index, offer), offer.cost.max(relieved) * overlap(&offer)))
+        };
+        let options = held.iter().filter(|&&index| ranges[index].joining.is_empty()).filter_map(best_for);
+        options.min_by(|(_, a), (_, b)| a.total_cmp(b)).map(|(best, _)| best)
     }
 
     /// A spare in use whose ranges the other stores could take in as many failure domains, and stay roomy.

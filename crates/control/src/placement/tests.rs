@@ -27,6 +27,7 @@ struct Model {
     /// Operations a second that are spread evenly, and those on one key.
     operations: (f64, f64),
     moves: usize,
+    imbalance: Imbalance,
 }
 
 fn on_machine(machine: u32, node: NodeId) -> Address {
@@ -41,10 +42,20 @@ impl Model {
     /// Stores are dealt out to the machines in turn, and machines to the zones.
     fn on_machines(stores: u32, machines: u32, zones: u32) -> Model {
         let map = Map::new([0; 32], Settings::default());
-        let (dead, copies, disks, speeds) = Default::default();
+        let (dead, copies, disks, speeds, imbalance) = Default::default();
         let now = Time::from_millis(1_000_000);
-        let mut model =
-            Model { map, now, dead, copies, disks, speeds, bytes: 1e6, operations: (0.0, 0.0), moves: 0 };
+        let mut model = Model {
+            map,
+            now,
+            dead,
+            copies,
+            disks,
+            speeds,
+            bytes: 1e6,
+            operations: (0.0, 0.0),
+            moves: 0,
+            imbalance,
+        };
         for (node, machine) in (1..=stores).zip((1..=machines).cycle()) {
             model.add(node, machine % zones, false);
             model.put(node, machine);
@@ -176,7 +187,10 @@ impl Model {
         }
         let founded = !self.map.ranges.is_empty();
         let was_apart = self.crowded() == 0;
-        let changed = self.with_stores(improve);
+        let (mut imbalance, now) =
+            (std::mem::take(&mut self.imbalance), Moment(0) + self.now.since(Time::ZERO));
+        let changed = self.with_stores(|map, stores| improve(map, stores, &mut imbalance, now));
+        self.imbalance = imbalance;
         assert!(!was_apart || self.crowded() == 0, "two copies have been put on one machine");
         self.map.version += u64::from(changed);
 
@@ -196,6 +210,13 @@ impl Model {
 
     fn zones(&self, range: &Range) -> usize {
         range.replicas.iter().map(|node| &self.map.nodes[node].zone).collect::<BTreeSet<_>>().len()
+    }
+
+    fn run(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            self.round();
+        }
     }
 
     /// Runs until nothing has changed for longer than a leaver stays.
@@ -359,6 +380,7 @@ fn large_and_hot_ranges_split_but_not_for_ever() {
     model.settle();
     assert_eq!(model.map.ranges.len(), 32);
     model.operations = (100e3, 200e3);
+    model.run(imbalance::PATIENCE);
     model.settle();
     assert_eq!(model.map.ranges.len(), 34);
     let hot = model.map.ranges[0].replicas[0];
@@ -502,10 +524,22 @@ fn a_slow_store_gets_less_but_only_under_load() {
     assert_eq!(model.moves, 0);
 
     model.operations.0 = 50e3;
+    model.run(imbalance::PATIENCE);
     model.settle();
     let busy = |node| model.effort(node).unwrap().busy;
     assert!(model.holds(1) > 0.0 && (1..=12).all(|node| busy(node) < 0.6), "it is {} busy", busy(1));
     assert!(model.map.ranges.iter().all(|range| model.zones(range) == 3));
+}
+
+#[test]
+fn no_range_moves_while_stores_take_turns_at_being_slow() {
+    let mut model = Model::new(12, 3);
+    (model.bytes, model.operations.0) = (100e9, 80e3);
+    for slow in (1..=12).cycle().take(15) {
+        model.speeds = (1..=12).map(|node| (node, if node == slow { 25e3 } else { 40e3 })).collect();
+        model.run(Duration::from_secs(40));
+    }
+    assert_eq!(model.moves, 0);
 }
 
 #[test]
@@ -539,7 +573,7 @@ fn a_range_with_no_whole_copy_moves_only_to_a_store_with_room_for_it() {
             (node, Sighting { silent, map_version, ranges, space, effort: None })
         };
         let stores = (1..).zip(reports.iter().map(Vec::as_slice)).map(sighting).collect();
-        improve(&mut model.map, &stores);
+        improve(&mut model.map, &stores, &mut model.imbalance, Moment(0));
         assert_eq!(model.holds(4) > 0.0, has_room);
     }
 }
