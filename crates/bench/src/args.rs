@@ -152,7 +152,7 @@ pub(crate) struct Traffic {
     /// steady, step (tenfold), stairs, evening, or SECONDS:MULTIPLE,.. of the rate, like 30:0.7,20:2,30:0.7
     #[arg(long, global = true, default_value = "steady")]
     pub shape: Shape,
-    /// evening, reads, writes, chain (the ten-function page), or weights like timeline=70,react=30
+    /// evening, reads, writes, only-writes, chain (the ten-function page), or weights like timeline=70,react=30
     #[arg(long, global = true, default_value = "evening")]
     pub mix: Mix,
     /// Zipf exponent of how active the users are

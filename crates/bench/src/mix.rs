@@ -74,6 +74,8 @@ impl FromStr for Mix {
             "writes" => {
                 "timeline=25,thread=10,post=8,reply=7,react=45,follow=3,unfollow=1,hide=0.5,block=0.5"
             }
+            // The evening's writes, and enough pages to find posts to act on.
+            "only-writes" => "timeline=1,post=1,reply=0.75,react=8.25,follow=1.25,unfollow=0.375",
             "chain" => "page=1",
             weights => weights,
         };
