@@ -24,5 +24,5 @@ Of 128 outside cases, 120 pass on a debug build of 3b1d1528. The open cases of d
 
 These come from reading, or were seen once.
 
-- A paused candidate in etcd's election, beside an old image, might get a second vote from that member.
+- A paused candidate in etcd's election, beside an old image, might get a second vote from that member. That could fork etcd, but not the map, on which the controllers vote.
 - After every disk had gone back under gateways that ran on, calls once timed out for 36 s while `hence status` said that it served.

@@ -25,6 +25,10 @@ const APP: &str = "import { mutation, register, set, versions } from 'hence';
         hidden.remove(ctx, 'post', 'eve', { onlySeen: true });
         if (!(await hidden.has(ctx, 'post', 'eve'))) throw 'nobody would be left';
     });
+    export const readIfNoneLeft = mutation(async (ctx) => {
+        hidden.remove(ctx, 'post', 'eve', { onlySeen: true });
+        if (!(await hidden.has(ctx, 'post', 'eve'))) await pages.get(ctx, 'too large');
+    });
     export const tryToKeepOne = mutation((ctx) => ctx.call(keepOne, {}).catch(String));
     export const unhideAny = mutation((ctx) => hidden.remove(ctx, ctx.uuid(), 'eve', { onlySeen: true }));
     const pages = register('pages');
@@ -210,6 +214,11 @@ fn attempt_with(header: &str, function: &str, adds: &Adds, io: &mut Outbox) -> (
         io,
     );
     while executor.poll(io) == io.now {}
+    if let Some((server, Miss::Read { id, .. })) = io.misses.pop() {
+        let values = Err(hence_wire::message::read::Unable::TooLarge);
+        executor.receive(server, Miss::Filled { id, values, timing: Default::default() }.into(), io);
+        while executor.poll(io) == io.now {}
+    }
     let Some(Append::Submit { id, attempt, .. }) = io.appends.pop() else { panic!("nothing was submitted") };
     (executor, id, attempt)
 }
@@ -235,7 +244,7 @@ fn a_token_that_cannot_tell_whether_it_saw_a_write_is_refused_unless_its_key_has
 
 #[test]
 fn nor_is_an_error_saved_that_follows_from_such_a_write() {
-    for function in ["keepOne", "tryToKeepOne"] {
+    for function in ["keepOne", "tryToKeepOne", "readIfNoneLeft"] {
         let (.., attempt) = attempt_with(OLD_TOKEN, function, &adds(&[1100, 1200]), &mut Outbox::default());
         assert!(attempt.only_asks, "{function} saves {:?}, though the add at 1200 stays", attempt.outcome);
     }
