@@ -6,7 +6,6 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use procfs::KernelStats;
-use procfs::net::Snmp;
 use procfs::prelude::*;
 use procfs::process::{Process, Stat};
 use serde::{Deserialize, Serialize};
@@ -105,11 +104,13 @@ fn descendants(roots: &[i32]) -> Result<Vec<(Process, Stat)>> {
 fn machine(totals: &mut Totals) -> Result<Machine> {
     let cpu = KernelStats::current()?.total;
     let busy = cpu.user + cpu.nice + cpu.system + cpu.irq.unwrap_or(0) + cpu.softirq.unwrap_or(0);
+    let packets =
+        procfs::net::dev_status()?.values().filter(|it| it.name != "lo").map(|it| it.sent_packets).sum();
     Ok(Machine {
         busy: totals.ticks_as_micros("busy", 0, busy),
         idle: totals.ticks_as_micros("idle", 0, cpu.idle + cpu.iowait.unwrap_or(0)),
         stolen: totals.ticks_as_micros("stolen", 0, cpu.steal.unwrap_or(0)),
-        packets_sent: totals.growth("packets", 0, Snmp::current()?.ip_out_requests),
+        packets_sent: totals.growth("packets", 0, packets),
     })
 }
 
