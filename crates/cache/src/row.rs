@@ -129,7 +129,7 @@ impl<'a> Bytes<'a> {
 
 /// Names a row for as long as its region lasts: its segment's serial number, and its place there.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct RowId(u64);
+pub struct RowId(pub(crate) u64);
 
 impl RowId {
     /// False if the row's segment had been freed by the time that this was read. Many rows could have such an id.

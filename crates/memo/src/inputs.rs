@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use bytemuck::{Pod, Zeroable};
 use hence_lattice::Family;
 
 const FAMILY_BYTES: usize = 10;
@@ -34,6 +35,30 @@ pub struct Memo<'a> {
     pub height: u8,
     /// The result.
     pub json: &'a str,
+    /// In the order that the result has them.
+    pub holes: &'a [Hole],
+}
+
+/// A place in a result that has a key's number, where nothing but its holes depends on that key. The number is a
+/// counter's or a max's value, or the size of anything else.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct Hole {
+    /// The key's place in the read set.
+    pub key: u32,
+    pub start: u32,
+    pub length: u32,
+}
+
+impl Hole {
+    /// The most that a result may have.
+    pub const MAX_COUNT: usize = u8::MAX as usize;
+
+    /// A number, if JavaScript writes it as Rust does this integer. No other may be in a hole.
+    #[inline]
+    pub fn integer(number: f64) -> Option<i64> {
+        Some(number as i64).filter(|&integer| number.abs() < 1e15 && integer as f64 == number)
+    }
 }
 
 impl Inputs {
@@ -65,15 +90,20 @@ impl Inputs {
         self.height = self.height.max(nested.height + 1);
     }
 
+    /// The place in the read set that the next key will have.
+    pub fn key_count(&self) -> u32 {
+        self.key_count
+    }
+
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
         self.text.len()
     }
 
     /// Pairs these inputs with their result.
-    pub fn with<'a>(&'a self, json: &'a str) -> Memo<'a> {
+    pub fn with<'a>(&'a self, json: &'a str, holes: &'a [Hole]) -> Memo<'a> {
         let (argument, packed_keys) = self.text.split_at(self.argument_end);
-        Memo { argument, packed_keys, key_count: self.key_count, height: self.height, json }
+        Memo { argument, packed_keys, key_count: self.key_count, height: self.height, json, holes }
     }
 }
 
@@ -81,18 +111,23 @@ impl<'a> Memo<'a> {
     /// The read set, in the order that it was read.
     #[inline]
     pub fn keys(self) -> impl Iterator<Item = (Family, &'a str)> {
-        let (mut rest, mut id) = (self.packed_keys, self.argument);
-        std::iter::from_fn(move || {
-            let head: &[u8; HEAD_BYTES] = rest.as_bytes().first_chunk()?;
-            let number = |bytes: &[u8]| bytes.iter().rev().fold(0, |sum, &byte| sum << 7 | u64::from(byte));
-            let (family, length) = (number(&head[..FAMILY_BYTES]), number(&head[FAMILY_BYTES..]) as usize);
-            rest = &rest[HEAD_BYTES..];
-            if length != SAME_ID {
-                (id, rest) = rest.split_at(length);
-            }
-            Some((Family(family), id))
-        })
+        unpack(self.argument, self.packed_keys)
     }
+}
+
+#[inline]
+pub(crate) fn unpack<'a>(argument: &'a str, packed_keys: &'a str) -> impl Iterator<Item = (Family, &'a str)> {
+    let (mut rest, mut id) = (packed_keys, argument);
+    std::iter::from_fn(move || {
+        let head: &[u8; HEAD_BYTES] = rest.as_bytes().first_chunk()?;
+        let number = |bytes: &[u8]| bytes.iter().rev().fold(0, |sum, &byte| sum << 7 | u64::from(byte));
+        let (family, length) = (number(&head[..FAMILY_BYTES]), number(&head[FAMILY_BYTES..]) as usize);
+        rest = &rest[HEAD_BYTES..];
+        if length != SAME_ID {
+            (id, rest) = rest.split_at(length);
+        }
+        Some((Family(family), id))
+    })
 }
 
 #[cfg(test)]
@@ -107,8 +142,8 @@ mod tests {
         let mut inner = Inputs::new("a");
         keys.iter().for_each(|&(family, id)| inner.read(family, id));
         let mut outer = Inputs::new("b");
-        outer.include(inner.with("1"));
-        assert!(inner.with("1").keys().eq(keys) && outer.with("2").keys().eq(keys));
-        assert_eq!(outer.with("2").height, 2);
+        outer.include(inner.with("1", &[]));
+        assert!(inner.with("1", &[]).keys().eq(keys) && outer.with("2", &[]).keys().eq(keys));
+        assert_eq!(outer.with("2", &[]).height, 2);
     }
 }

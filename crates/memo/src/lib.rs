@@ -11,12 +11,17 @@
 //! Mostly it is enough that the cache's index still leads to the rows that it led to the last time.
 //! Whatever the cache cannot vouch for is computed again.
 //!
-//! The runtime gathers a run's [`Inputs`], and the executor keeps [`Memos`]. Rules 35 to 40 are theirs.
+//! What changes most often is counts, and a query mostly just copies those into its result. The runtime notes where: those
+//! are the result's [holes](Hole). If only such numbers have changed, the new ones are written in, and nothing runs.
+//!
+//! The runtime gathers a run's [`Inputs`], and the executor keeps [`Memos`]. Rules 35 to 40 and 630 are theirs.
 
 #![forbid(unsafe_code)]
 
+mod entry;
 mod inputs;
+mod ring;
 mod table;
 
-pub use inputs::{Inputs, Memo};
+pub use inputs::{Hole, Inputs, Memo};
 pub use table::{Function, Memos, Visible};

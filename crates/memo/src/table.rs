@@ -1,21 +1,19 @@
 //! The results that one executor keeps, and the checks before one is kept or used.
 
-use std::cell::Cell;
-
-use hence_cache::{Name, Reader, RowHandle, Shards};
+use hence_cache::{Name, Reader};
 use hence_causal::{Time, rules};
-use hence_lattice::{Family, Place, Tag};
+use hence_lattice::{Family, Tag};
 use hence_wire::Table;
 use hence_wire::map::CodeId;
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Memo;
+use crate::entry::{Entry, Verdict};
+use crate::ring::{Hash, Offset, Ring};
 
 /// No one result may take more than this part of the table.
 const LARGEST_SHARE: usize = 16;
-
-/// Of one result's keys. More could push the first out of the processor's cache before they are checked.
-const MAX_PREFETCHED: usize = 16;
 
 type Batch<T> = SmallVec<[T; 32]>;
 
@@ -33,127 +31,89 @@ pub struct Visible<'a> {
 }
 
 impl Visible<'_> {
+    #[inline]
     fn is_overlaid(&mut self, memo: Memo) -> bool {
-        self.overlay.as_mut().is_some_and(|is_written| names(memo).any(is_written))
+        self.overlay.as_mut().is_some_and(|is_written| {
+            memo.keys().any(|(family, id)| is_written((Tag::of(family, id), family, id)))
+        })
     }
 }
 
 /// The newest result of each query and argument, within a bound on their bytes.
 pub struct Memos {
-    /// The most that results, their read sets and their places in the table may take.
-    pub max_bytes: usize,
-    bytes: usize,
+    seed: u64,
+    max_bytes: usize,
     /// Short names for functions.
     numbers: Table<Function, u32>,
-    /// One entry a hash. Of two that share a hash, only one is kept.
-    entries: Shards<Entry>,
-}
-
-struct Entry {
-    /// The argument, the read set and the result, so that one trip to memory brings them all.
-    text: Box<str>,
-    /// For each key, a row that was found to have the value that was read.
-    row_handles: Box<[Cell<RowHandle>]>,
-    argument_end: u32,
-    keys_end: u32,
-    function: u32,
-    height: u8,
-    /// Whether it has been used since eviction last came by.
-    was_used: Cell<bool>,
-    /// The result is known to hold in every snapshot from `since` to `through`.
-    since: Cell<Time>,
-    through: Cell<Time>,
-}
-
-impl Entry {
-    /// `None` if the read set is too long to be worth checking.
-    fn new(function: u32, memo: Memo, snapshot: Time) -> Option<Entry> {
-        let key_count = u16::try_from(memo.key_count).ok()?;
-        Some(Entry {
-            argument_end: memo.argument.len().try_into().ok()?,
-            keys_end: (memo.argument.len() + memo.packed_keys.len()).try_into().ok()?,
-            function,
-            row_handles: vec![Cell::default(); key_count.into()].into(),
-            height: memo.height,
-            was_used: Cell::new(false),
-            since: Cell::new(snapshot),
-            through: Cell::new(snapshot),
-            text: [memo.argument, memo.packed_keys, memo.json].concat().into(),
-        })
-    }
-
-    #[inline]
-    fn memo(&self) -> Memo<'_> {
-        let (inputs, json) = self.text.split_at(self.keys_end as usize);
-        let (argument, packed_keys) = inputs.split_at(self.argument_end as usize);
-        Memo { argument, packed_keys, key_count: self.row_handles.len() as u32, height: self.height, json }
-    }
-
-    #[inline]
-    fn is(&self, function: u32, argument: &str) -> bool {
-        self.function == function
-            && self.text.as_bytes()[..self.argument_end as usize] == *argument.as_bytes()
-    }
-
-    /// The snapshot nearest to this one in which the result is known to hold.
-    #[inline]
-    fn nearest(&self, snapshot: Time) -> Time {
-        snapshot.clamp(self.since.get(), self.through.get())
-    }
-
-    /// Whether the result is known to hold in `snapshot`, or now is because no row that it read has been replaced.
-    #[inline]
-    fn check_row_handles(&self, cache: &Reader, snapshot: Time) -> bool {
-        let is_current = |row_handle: &Cell<RowHandle>| cache.is_current(row_handle.get(), snapshot);
-        if self.through.get() < snapshot && self.row_handles.iter().all(is_current) {
-            self.through.set(snapshot);
-        }
-        self.nearest(snapshot) == snapshot
-    }
-
-    /// Looks up each key. If none has changed, the result is now known to hold in `snapshot`.
-    fn check_keys(&self, cache: &Reader, snapshot: Time) {
-        let known = self.nearest(snapshot);
-        for (name, row_handle) in names(self.memo()).zip(&self.row_handles) {
-            let Some(found) = cache.find_unchanged(name, known, snapshot) else { return };
-            row_handle.set(found);
-        }
-        self.since.update(|since| since.min(snapshot));
-        self.through.update(|through| through.max(snapshot));
-    }
-
-    #[inline]
-    fn prefetch(&self) {
-        hence_lattice::prefetch::<str>(&self.text);
-        hence_lattice::prefetch::<[_]>(&self.row_handles);
-    }
-
-    fn weight(&self) -> usize {
-        // Tables are between a half and seven eighths full, and the allocator rounds sizes up.
-        (size_of::<Tag>() + size_of::<Entry>()) * 3 / 2
-            + (self.text.len() + size_of_val(&*self.row_handles)) * 9 / 8
-    }
+    /// `None` if there is no room for any result.
+    entries: Option<Ring>,
 }
 
 #[inline]
-fn hash(function: u32, argument: &str) -> Tag {
-    Tag(Place::of(argument).0 ^ u64::from(function).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+fn hash(seed: u64, function: u32, argument: &str) -> Hash {
+    Hash::new(
+        xxh3_64_with_seed(argument.as_bytes(), seed)
+            ^ u64::from(function).wrapping_mul(0x9e37_79b9_7f4a_7c15),
+    )
 }
 
+/// Where the entries for these arguments are, of those that hold in the snapshot.
+///
+/// It goes over the batch in passes, each of which starts the trips to memory that the next one needs.
 #[inline]
-fn names(memo: Memo<'_>) -> impl Iterator<Item = Name<'_>> {
-    memo.keys().map(|(family, id)| (Tag::of(family, id), family, id))
+fn find_all(
+    entries: &mut Ring,
+    (seed, function): (u64, u32),
+    arguments: &[&str],
+    state: &Visible,
+) -> Batch<Option<Offset>> {
+    let Visible { cache, snapshot, .. } = *state;
+    let hashes: Batch<Hash> =
+        arguments.iter().map(|it| hash(seed, function, it)).inspect(|&it| entries.prefetch(it)).collect();
+    let mut offsets: Batch<Option<Offset>> = hashes.iter().map(|&hash| entries.find(hash)).collect();
+    for (offset, argument) in offsets.iter_mut().zip(arguments) {
+        match offset.map(|it| Entry::of(entries.record(it))) {
+            Some(entry) if entry.is(function, argument) => entry.prefetch_handles(cache, snapshot),
+            _ => *offset = None,
+        }
+    }
+
+    // Rule 35: in any other snapshot, a result holds only if all that it read is the same there.
+    let (mut in_doubt, mut tags) = (Batch::new(), Batch::new());
+    for offset in offsets.iter_mut().filter(|_| rules::holds(35)) {
+        let Some(mut entry) = offset.map(|it| Entry::of(entries.record(it))) else { continue };
+        if entry.check_handles(cache, snapshot) == Verdict::InDoubt {
+            tags.extend(entry.tags_in_doubt(cache, snapshot));
+            in_doubt.push(offset);
+        }
+    }
+    cache.prefetch_heads(&tags);
+    for offset in in_doubt {
+        offset.take_if(|it| Entry::of(entries.record(*it)).verify(cache, snapshot).is_none());
+    }
+    offsets
 }
 
 impl Memos {
     /// Makes an empty table. The seed keeps users from choosing where entries lie.
     pub fn new(seed: u64, max_bytes: usize) -> Memos {
-        Memos { max_bytes, bytes: 0, numbers: Table::default(), entries: Shards::new(seed) }
+        Memos { seed, max_bytes, numbers: Table::default(), entries: Ring::new(max_bytes) }
     }
 
     /// The memory that the table takes.
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.entries.as_ref().map_or(0, Ring::bytes)
+    }
+
+    /// Keeps the table within `max_bytes` from now on. A change of size empties it, and the limit moves a little whenever
+    /// a crowded machine gains or loses an executor. So the table shrinks by more than it must, and grows only by much.
+    #[inline]
+    pub fn limit_to(&mut self, max_bytes: usize) {
+        if max_bytes < self.max_bytes {
+            *self = Memos::new(self.seed, max_bytes.min(self.max_bytes / 4 * 3));
+        } else if max_bytes > self.max_bytes + self.max_bytes / 2 {
+            *self = Memos::new(self.seed, max_bytes);
+        }
     }
 
     fn number(&mut self, (code, place): Function) -> u32 {
@@ -164,8 +124,6 @@ impl Memos {
     }
 
     /// Hands `found` each result that running the function on `state` would give, with its argument's place.
-    ///
-    /// It goes over the batch in passes, each of which starts the trips to memory that the next one needs.
     pub fn recall(
         &mut self,
         function: Function,
@@ -173,47 +131,24 @@ impl Memos {
         mut state: Visible,
         mut found: impl FnMut(usize, Memo),
     ) {
-        let (function, Visible { cache, snapshot, .. }) = (self.number(function), &state);
-        let (cache, snapshot) = (*cache, *snapshot);
-        let hashes: Batch<Tag> = arguments.iter().map(|argument| hash(function, argument)).collect();
-        self.entries.prefetch(&hashes);
-
-        let mut entries: Batch<Option<&Entry>> = hashes.iter().map(|&hash| self.entries.get(hash)).collect();
-        entries.iter().flatten().for_each(|entry| entry.prefetch());
-        for (entry, argument) in entries.iter_mut().zip(arguments) {
-            entry.take_if(|entry| !entry.is(function, argument));
-            if let Some(entry) = entry.filter(|entry| entry.through.get() < snapshot) {
-                entry
-                    .row_handles
-                    .iter()
-                    .take(MAX_PREFETCHED)
-                    .for_each(|mark| cache.prefetch_row_handle(mark.get()));
-            }
-        }
-
-        // Rule 35: in any other snapshot, a result holds only if all that it read is the same there.
-        let in_doubt = entries.iter().flatten().filter(|entry| !entry.check_row_handles(cache, snapshot));
-        let in_doubt: Batch<&Entry> = in_doubt.copied().collect();
-        if !in_doubt.is_empty() {
-            let keys = in_doubt.iter().flat_map(|entry| names(entry.memo()).take(MAX_PREFETCHED));
-            cache.prefetch_heads(&keys.map(|(tag, ..)| tag).collect::<SmallVec<[Tag; 128]>>());
-            in_doubt.iter().for_each(|entry| entry.check_keys(cache, snapshot));
-        }
-
-        let mut to_run = Batch::new();
-        for (at, entry) in entries.iter().enumerate() {
-            let entry = entry.filter(|entry| entry.nearest(snapshot) == snapshot || !rules::holds(35));
+        let function = self.number(function);
+        let Some(entries) = &mut self.entries else { return };
+        let offsets = find_all(entries, (self.seed, function), arguments, &state);
+        // The rest will be run one after another, and most queries read keys that their argument names.
+        let to_run = arguments.iter().zip(&offsets).filter(|(_, offset)| offset.is_none());
+        state
+            .cache
+            .prefetch_ids(&to_run.map(|(argument, _)| Tag::of(Family(0), argument)).collect::<Batch<_>>());
+        for (at, &offset) in offsets.iter().enumerate() {
+            let Some(offset) = offset else { continue };
+            entries.note_use(offset);
+            let entry = Entry::of(entries.record(offset));
+            let memo = entry.memo();
             // Rule 36: the cache knows nothing of the writes above a snapshot.
-            match entry.filter(|entry| !(rules::holds(36) && state.is_overlaid(entry.memo()))) {
-                Some(entry) => {
-                    entry.was_used.set(true);
-                    found(at, entry.memo());
-                }
-                None => to_run.push(Tag::of(Family(0), arguments[at])),
+            if !(rules::holds(36) && state.is_overlaid(memo)) {
+                found(at, memo);
             }
         }
-        // These will be run one after another, and most queries read keys that their argument names.
-        cache.prefetch_ids(&to_run);
     }
 
     /// Keeps a result that was computed on `state` from its inputs alone. False if no such result is ever kept.
@@ -226,36 +161,13 @@ impl Memos {
         let snapshot = if rules::holds(37) { state.snapshot } else { state.cache.frontier() };
 
         let function = self.number(function);
-        let hash = hash(function, memo.argument);
-        let held = self.entries.get(hash);
+        let size = Entry::size(memo).filter(|&size| size <= self.max_bytes / LARGEST_SHARE);
+        let (Some(entries), Some(size)) = (&mut self.entries, size) else { return false };
+        let hash = hash(self.seed, function, memo.argument);
         // Requests move on to newer snapshots, so a result for an older one is of less use.
-        if held.is_some_and(|held| held.through.get() > snapshot) {
-            return true;
+        if entries.find(hash).is_none_or(|held| Entry::of(entries.record(held)).through() <= snapshot) {
+            Entry::write(entries.put(hash, size), function, memo, snapshot);
         }
-        let was_used = held.is_some();
-        self.remove(hash);
-        let entry = Entry::new(function, memo, snapshot);
-        let Some(entry) = entry.filter(|entry| entry.weight() <= self.max_bytes / LARGEST_SHARE) else {
-            return false;
-        };
-        entry.was_used.set(was_used);
-        self.bytes += entry.weight();
-        self.evict();
-        self.entries.get_or_insert_with(hash, || entry);
         true
-    }
-
-    /// Second chance: an entry goes unless it has been used since the hand last passed it.
-    fn evict(&mut self) {
-        while self.bytes > self.max_bytes {
-            let Some((hash, entry)) = self.entries.sweep() else { return };
-            if !entry.was_used.take() {
-                self.remove(hash);
-            }
-        }
-    }
-
-    fn remove(&mut self, hash: Tag) {
-        self.bytes -= self.entries.remove(hash).map_or(0, |entry| entry.weight());
     }
 }

@@ -6,7 +6,7 @@ use hence_lattice::{Family, Kind, Part, Selector, Text};
 use smallvec::SmallVec;
 
 use crate::engine::Engine;
-use crate::quickjs::{Attempt, Js, Pending, Ref};
+use crate::quickjs::{Attempt, Js, Pending, Ref, Trace};
 use crate::{BATCH, CallId, DecodedSlot, Question};
 
 /// The most members, fields or entries that one read may give. Far more could not be fetched before
@@ -24,8 +24,8 @@ pub enum Method {
     Newest,
 }
 
-/// An id as the function gave it, with its place among the answers.
-type Miss = (u32, Js);
+/// An id as the function gave it, with its place among the answers, and the trace that its number is to have.
+type Miss = (u32, Js, Option<Trace>);
 type Missing = SmallVec<[Miss; 1]>;
 
 pub struct Waiting {
@@ -65,8 +65,9 @@ impl Engine {
             true => self.ask_many(&question, ids, &mut missing)?,
             false => {
                 let id = self.name("an id", ids)?;
+                let trace = self.next_key().and_then(Trace::new);
                 self.depend_on(family, &id)?;
-                self.ask_or_note(&question, (0, ids), &id, &mut missing)?
+                self.ask_or_note(&question, (0, ids, trace), &id, &mut missing)?
             }
         };
         if missing.is_empty() {
@@ -90,12 +91,15 @@ impl Engine {
         });
         let Some((plain, elements)) = plain.transpose()?.zip(elements) else {
             self.for_each_id(ids, |id, given| {
+                let trace = self.next_key().and_then(Trace::new);
                 self.depend_on(question.family, id)?;
-                let answer = self.ask_or_note(question, (answers.len(), given), id, missing);
+                let answer = self.ask_or_note(question, (answers.len(), given, trace), id, missing);
                 answer.map(|answer| answers.push(answer))
             })?;
             return answers.finish();
         };
+        let first_key = self.next_key();
+        let trace = |place: usize| Trace::new(first_key? + place as u32);
         plain.iter().try_for_each(|id| self.depend_on(question.family, id))?;
         for batch in plain.chunks(BATCH) {
             let mut found = [const { None }; BATCH];
@@ -103,14 +107,15 @@ impl Engine {
                 let mut failure = Ok(());
                 host.read_batch(question, batch, &mut |at, part, slot| {
                     if failure.is_ok() {
-                        failure = self.answer(part, slot).map(|it| found[at] = Some(it));
+                        failure =
+                            self.answer(part, slot, trace(answers.len() + at)).map(|it| found[at] = Some(it));
                     }
                 });
                 failure
             })?;
             for (id, found) in batch.iter().zip(&mut found) {
                 let place = answers.len();
-                let ask = || self.ask_or_note(question, (place, elements[place]), id, missing);
+                let ask = || self.ask_or_note(question, (place, elements[place], trace(place)), id, missing);
                 answers.push(found.take().map_or_else(ask, Ok)?);
             }
         }
@@ -121,14 +126,14 @@ impl Engine {
     fn ask_or_note(
         &self,
         question: &Question,
-        (place, given): (usize, Ref),
+        (place, given, trace): (usize, Ref, Option<Trace>),
         id: &str,
         missing: &mut Missing,
     ) -> Attempt<Js> {
-        if let Some(answer) = self.ask(question, id)? {
+        if let Some(answer) = self.ask(question, id, trace)? {
             return Ok(answer);
         }
-        missing.push((place as u32, self.vm.keep(given)));
+        missing.push((place as u32, self.vm.keep(given), trace));
         self.vm.charge(size_of::<Miss>()).map(|()| Js::UNDEFINED)
     }
 
@@ -147,9 +152,9 @@ impl Engine {
     }
 
     fn retry(&self, read: &mut Waiting) -> Attempt<Option<Js>> {
-        for (index, id) in std::mem::take(&mut read.missing) {
-            let Some(answer) = self.ask(&read.question, &self.name("an id", id.get())?)? else {
-                read.missing.push((index, id));
+        for (index, id, trace) in std::mem::take(&mut read.missing) {
+            let Some(answer) = self.ask(&read.question, &self.name("an id", id.get())?, trace)? else {
+                read.missing.push((index, id, trace));
                 continue;
             };
             self.vm.refund(size_of::<Miss>());
@@ -185,15 +190,15 @@ impl Engine {
     }
 
     #[inline]
-    fn ask(&self, question: &Question, id: &str) -> Attempt<Option<Js>> {
+    fn ask(&self, question: &Question, id: &str, trace: Option<Trace>) -> Attempt<Option<Js>> {
         self.with_host(|host| {
             let found = host.read(question, id);
-            found.map(|(part, slot)| self.answer(part, slot)).transpose()
+            found.map(|(part, slot)| self.answer(part, slot, trace)).transpose()
         })
     }
 
     #[inline]
-    fn answer(&self, part: Part, slot: Option<&DecodedSlot>) -> Attempt<Js> {
+    fn answer(&self, part: Part, slot: Option<&DecodedSlot>, trace: Option<Trace>) -> Attempt<Js> {
         self.vm.check_time()?;
         let elements = match &part {
             Part::List(entries) => entries.len(),
@@ -209,7 +214,7 @@ impl Engine {
         let vm = &self.vm;
         match part {
             Part::Absent => Ok(Js::UNDEFINED),
-            Part::Number(number) => Ok(Js::number(number)),
+            Part::Number(number) => Ok(trace.map_or_else(|| Js::number(number), |it| Js::traced(number, it))),
             Part::Boolean(is_member) => Ok(Js::boolean(is_member)),
             Part::Json(json) => self.decode_one(json, slot),
             Part::List(entries) => self.decode_list(entries, slot),

@@ -7,6 +7,7 @@
 //! [specification]: https://tc39.es/ecma262/#sec-serializejsonproperty
 
 use hence_lattice::{Json, MAX_JSON_DEPTH};
+use hence_memo::Hole;
 
 use super::{Codec, is_escaped, plain_prefix};
 use crate::quickjs::{Attempt, Characters, ErrorKind, Js, Key, Keys, Ref, Thrown, Type, Vm};
@@ -18,6 +19,8 @@ pub const MAX_SPLICED_DEPTH: usize = MAX_JSON_DEPTH - MAX_DEPTH_OF_COPY;
 /// A getter may begin another encoding, as by a write. No call is billed for their output, so all share this much.
 const MAX_NESTED_BYTES: usize = 32 << 20;
 const LARGEST_KEPT_BUFFER: usize = 64 << 10;
+
+pub type Holes = smallvec::SmallVec<[Hole; 2]>;
 
 pub enum Unencodable {
     /// `undefined`, a function or a symbol.
@@ -38,24 +41,45 @@ impl From<Thrown> for Unencodable {
 impl Codec {
     /// Returns what `JSON.stringify(value)` would.
     pub fn encode(&self, vm: &Vm, value: Ref, max_bytes: usize) -> Result<Json, Unencodable> {
-        self.walk(vm, value, max_bytes, Opaque::Emptied)
+        self.walk(vm, value, max_bytes, Opaque::Emptied, None)
     }
 
     /// The same, but it refuses what that would silently make `{}` of, such as a `Map` or a promise.
     pub fn encode_strictly(&self, vm: &Vm, value: Ref, max_bytes: usize) -> Result<Json, Unencodable> {
-        self.walk(vm, value, max_bytes, Opaque::Refused)
+        self.walk(vm, value, max_bytes, Opaque::Refused, None)
     }
 
     /// As strict, but an error is written as its message and its fields. `Promise.allSettled` gives those, for one.
-    pub fn encode_for_caller(&self, vm: &Vm, value: Ref, max_bytes: usize) -> Result<Json, Unencodable> {
-        self.walk(vm, value, max_bytes, Opaque::RefusedUnlessError)
+    /// If there are `holes`, a traced integer is not inspected, but listed there under its trace's index.
+    pub fn encode_for_caller(
+        &self,
+        vm: &Vm,
+        value: Ref,
+        max_bytes: usize,
+        holes: Option<&mut Holes>,
+    ) -> Result<Json, Unencodable> {
+        self.walk(vm, value, max_bytes, Opaque::RefusedUnlessError, holes)
     }
 
-    fn walk(&self, vm: &Vm, value: Ref, max_bytes: usize, opaque: Opaque) -> Result<Json, Unencodable> {
+    fn walk(
+        &self,
+        vm: &Vm,
+        value: Ref,
+        max_bytes: usize,
+        opaque: Opaque,
+        holes: Option<&mut Holes>,
+    ) -> Result<Json, Unencodable> {
         let held: usize = self.suspended.borrow().iter().map(Vec::capacity).sum();
         let max_bytes = if held > MAX_NESTED_BYTES { 0 } else { max_bytes };
-        let mut walk =
-            Walk { vm, codec: self, out: self.buffer.take(), max_bytes, opaque, are_literals_data: None };
+        let mut walk = Walk {
+            vm,
+            codec: self,
+            out: self.buffer.take(),
+            max_bytes,
+            opaque,
+            holes,
+            are_literals_data: None,
+        };
         walk.out.clear();
         let json =
             walk.member(Key::NONE, value, &Path::TOP, Place::Top).and_then(|()| walk.reserve(0)).map(|()| {
@@ -110,6 +134,7 @@ struct Walk<'a> {
     out: Vec<u8>,
     max_bytes: usize,
     opaque: Opaque,
+    holes: Option<&'a mut Holes>,
     /// `None` if JavaScript has run since this was found out.
     are_literals_data: Option<bool>,
 }
@@ -196,8 +221,8 @@ impl<'a> Walk<'a> {
             Type::Object => return self.object(value, path),
             Type::Boolean(true) => self.out.extend_from_slice(b"true"),
             Type::Boolean(false) => self.out.extend_from_slice(b"false"),
-            Type::Float(number) if number.is_finite() => self.float(number, value)?,
-            Type::Null | Type::Undefined | Type::Float(_) => self.out.extend_from_slice(b"null"),
+            Type::Float => self.float(value)?,
+            Type::Null | Type::Undefined => self.out.extend_from_slice(b"null"),
             Type::Other => return Err(self.refuse("BigInt are forbidden in JSON.stringify")),
         }
         Ok(())
@@ -207,12 +232,24 @@ impl<'a> Walk<'a> {
         self.vm.throw_new(ErrorKind::Type, message).into()
     }
 
-    fn float(&mut self, number: f64, value: Ref) -> Written {
+    fn float(&mut self, value: Ref) -> Written {
+        let ((number, trace), start) = (value.float_to_copy(), self.out.len());
         // Times in milliseconds are too large for the engine's integers.
-        if number.abs() < 1e15 && (number as i64) as f64 == number {
-            self.out.extend_from_slice(itoa::Buffer::new().format(number as i64).as_bytes());
-        } else {
-            self.out.extend(self.vm.display(value)?.bytes());
+        let integer = Hole::integer(number);
+        match integer {
+            Some(integer) => self.out.extend_from_slice(itoa::Buffer::new().format(integer).as_bytes()),
+            None if number.is_finite() => self.out.extend(self.vm.display(value)?.bytes()),
+            None => self.out.extend_from_slice(b"null"),
+        }
+        match (trace, &mut self.holes) {
+            (Some(trace), Some(holes)) if integer.is_some() && holes.len() < Hole::MAX_COUNT => {
+                holes.push(Hole {
+                    key: trace.index(),
+                    start: start as u32,
+                    length: (self.out.len() - start) as u32,
+                })
+            }
+            _ => _ = value.inspect_float(),
         }
         Ok(())
     }

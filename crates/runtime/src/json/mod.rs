@@ -10,7 +10,7 @@ use std::cell::{Cell, RefCell};
 
 use wide::u8x16;
 
-pub use encode::{MAX_SPLICED_DEPTH, Unencodable, escaped};
+pub use encode::{Holes, MAX_SPLICED_DEPTH, Unencodable, escaped};
 pub use scan::field;
 
 use crate::quickjs::Vm;

@@ -9,6 +9,8 @@ use rquickjs_sys as sys;
 
 use super::layout::{self, Characters};
 
+const TOP_BYTE: usize = 0xff << super::tracing::SHIFT;
+
 /// A value that something else keeps alive. It is laid out as QuickJS's own, but with no union, so
 /// that Rust passes it in registers.
 #[repr(C)]
@@ -23,7 +25,7 @@ pub struct Ref<'a> {
 /// would be passed through memory.
 pub struct Js {
     payload: *mut c_void,
-    /// The tag in the low byte, and above it the address of the context that can free the value.
+    /// The tag in the low byte, and above it the address of the context that can free the value. The top byte is the tag's.
     word: NonZeroUsize,
 }
 
@@ -33,7 +35,8 @@ pub enum Type {
     Null,
     Boolean(bool),
     Integer(i32),
-    Float(f64),
+    /// [`Ref::as_number`] gives its value.
+    Float,
     String,
     Object,
     /// A symbol or a big integer.
@@ -70,7 +73,7 @@ impl<'a> Ref<'a> {
             sys::JS_TAG_NULL => Type::Null,
             sys::JS_TAG_BOOL => Type::Boolean(bits as i32 != 0),
             sys::JS_TAG_INT => Type::Integer(bits as i32),
-            sys::JS_TAG_FLOAT64 => Type::Float(f64::from_bits(bits as u64)),
+            sys::JS_TAG_FLOAT64 => Type::Float,
             sys::JS_TAG_STRING | sys::JS_TAG_STRING_ROPE => Type::String,
             sys::JS_TAG_OBJECT => Type::Object,
             _ => Type::Other,
@@ -81,7 +84,7 @@ impl<'a> Ref<'a> {
     pub fn as_number(self) -> Option<f64> {
         match self.type_of() {
             Type::Integer(number) => Some(number.into()),
-            Type::Float(number) => Some(number),
+            Type::Float => Some(self.inspect_float()),
             _ => None,
         }
     }
@@ -118,12 +121,12 @@ impl<'a> Ref<'a> {
 }
 
 impl Js {
-    pub const UNDEFINED: Js = Js::immediate(sys::JS_TAG_UNDEFINED, 0);
-    pub const NULL: Js = Js::immediate(sys::JS_TAG_NULL, 0);
+    pub const UNDEFINED: Js = Js::immediate(sys::JS_TAG_UNDEFINED as i64, 0);
+    pub const NULL: Js = Js::immediate(sys::JS_TAG_NULL as i64, 0);
 
     /// A value that is never freed, and so needs no context.
     #[inline]
-    const fn immediate(tag: i32, bits: u64) -> Js {
+    pub(super) const fn immediate(tag: i64, bits: u64) -> Js {
         let word = NonZeroUsize::new(1 << 8 | tag as usize).expect("a bit is set");
         Js { payload: ptr::without_provenance_mut(bits as usize), word }
     }
@@ -131,27 +134,28 @@ impl Js {
     /// Takes over a reference.
     #[inline]
     pub(super) fn adopt(value: Ref, context: *mut sys::JSContext) -> Js {
-        let word = context.expose_provenance() << 8 | usize::from(value.tag as u8);
+        let word = context.expose_provenance() << 8 | value.tag as usize & (TOP_BYTE | 0xff);
         Js { payload: value.payload, word: NonZeroUsize::new(word).expect("the context is not null") }
     }
 
     #[inline]
     pub fn boolean(value: bool) -> Js {
-        Js::immediate(sys::JS_TAG_BOOL, value.into())
+        Js::immediate(sys::JS_TAG_BOOL as i64, value.into())
     }
 
     #[inline]
     pub fn number(number: f64) -> Js {
         let integer = number as i32;
         match f64::from(integer).to_bits() == number.to_bits() {
-            true => Js::immediate(sys::JS_TAG_INT, (integer as u32).into()),
-            false => Js::immediate(sys::JS_TAG_FLOAT64, number.to_bits()),
+            true => Js::immediate(sys::JS_TAG_INT as i64, (integer as u32).into()),
+            false => Js::immediate(sys::JS_TAG_FLOAT64 as i64, number.to_bits()),
         }
     }
 
     #[inline]
     pub fn get(&self) -> Ref<'_> {
-        Ref { payload: self.payload, tag: (self.word.get() as i8).into(), owner: PhantomData }
+        let tag = i64::from(self.word.get() as i8) | (self.word.get() & TOP_BYTE) as i64;
+        Ref { payload: self.payload, tag, owner: PhantomData }
     }
 
     /// Gives up the reference without dropping it.
@@ -167,7 +171,7 @@ impl Js {
 
     #[inline]
     fn context(&self) -> *mut sys::JSContext {
-        ptr::with_exposed_provenance_mut(self.word.get() >> 8)
+        ptr::with_exposed_provenance_mut((self.word.get() & !TOP_BYTE) >> 8)
     }
 
     #[inline]

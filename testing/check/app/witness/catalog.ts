@@ -35,6 +35,8 @@ const generationsOf = (ctx: any, id: string) =>
 const rememberedItem = memo(generationOf);
 const rememberedKinds = memo(generationsOf);
 const rememberedVisits = memo((ctx, id: string) => visitCount.get(ctx, id));
+/** Unlike that one it looks at the count as well as copying it, so the copy alone must not be replaced. */
+const speltVisits = memo((ctx, id: string) => visitCount.get(ctx, id).then((count) => [count, Number(`${count}`)]));
 
 /** Visits are also spread over these feeds, which merge into the last few numbers. */
 const LANES = [0, 1, 2];
@@ -57,6 +59,7 @@ export const browse = query(async (ctx, args: Browse): Promise<any> => {
     visitSet.size(ctx, catalog),
     visitFeed.size(ctx, catalog),
   ]);
+  visits.push(...(await speltVisits.get(ctx, catalog)));
   const last = (await lastVisit.get(ctx, catalog)) ?? 0;
   const merged = await visitLanes.mergeNewest(ctx, LANES.map((lane) => `${catalog}/${lane}`), 5);
   const isRun = merged.length === Math.min(visits[0], 5) && merged.every((number, index) => number === last - index);

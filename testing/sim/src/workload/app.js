@@ -29,17 +29,20 @@ function read(ctx, family, id, { kind, name, after, limit }) {
 }
 
 // Each memo says which version of the code made it, and the request's time if it was told to look.
-const readMemo = memo(async (ctx, { family, id, part, looksAtClock }) => ({
-  version: VERSION,
-  now: looksAtClock ? ctx.now() : null,
-  value: await read(ctx, families[family], id, part),
-}));
+const readMemo = memo(async (ctx, { family, id, part, looksAtClock }) => {
+  const now = looksAtClock ? ctx.now() : null;
+  const value = await read(ctx, families[family], id, part);
+  // Half of the ids' numbers are only copied into the result, and the others are looked at too.
+  const spelt = typeof value === "number" && id.charCodeAt(id.length - 1) % 2 ? `${value}` : undefined;
+  return { version: VERSION, value, spelt, now };
+});
 const listMemo = memo(async (ctx, all) => ({ version: VERSION, all: await readMemo.getMany(ctx, all) }));
 
 async function readThroughMemos(ctx, { family, ids, part, nested, looksAtClock }) {
   const asked = ids.map((id) => ({ family, id, part, looksAtClock }));
   const list = nested ? await listMemo.get(ctx, asked) : { version: VERSION, all: await readMemo.getMany(ctx, asked) };
-  const isOurs = ({ version, now }) => version === VERSION && now === (looksAtClock ? ctx.now() : null);
+  const isOurs = ({ version, now, value, spelt }) =>
+    version === VERSION && now === (looksAtClock ? ctx.now() : null) && (spelt === undefined || spelt === `${value}`);
   return list.all.map((one) => (list.version === VERSION && isOurs(one) ? one.value : "another version or time"));
 }
 
