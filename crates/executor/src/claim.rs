@@ -7,11 +7,12 @@ use hence_causal::{LedgerId, Time};
 use hence_wire::auth::Caller;
 use hence_wire::map::USER_GUARD;
 use hence_wire::message::append::{Attempt, Claim, Issued};
-use hence_wire::message::invoke::{IdempotencyKey, Scope};
+use hence_wire::message::invoke::IdempotencyKey;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
 use crate::canonical;
+use crate::job::{Job, Root};
 
 const YEAR_2100_MILLIS: u64 = 4_102_444_800_000;
 
@@ -23,7 +24,8 @@ fn hash(parts: &[&[u8]]) -> u128 {
     u128::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0])
 }
 
-pub fn claim(app: &str, key: &IdempotencyKey, scope: &Scope, function: &str, arguments: &str) -> Claim {
+pub fn claim(app: &str, key: &IdempotencyKey, job: &Job) -> Claim {
+    let Job { scope, moves, root: Root { function, arguments, .. }, .. } = job;
     let (key, issued) = match key {
         IdempotencyKey::Client { key, sent } => {
             let (app, guard) = (app.as_bytes(), &scope.guard.unwrap_or(0).to_le_bytes());
@@ -35,6 +37,7 @@ pub fn claim(app: &str, key: &IdempotencyKey, scope: &Scope, function: &str, arg
         }
         IdempotencyKey::Gateway { nonce, floor } => (*nonce, Issued::After(*floor)),
     };
+    let key = if *moves == 0 { key } else { hash(&[&key.to_le_bytes(), &[*moves]]) };
     Claim { key, fingerprint: hash(&[b"", function.as_bytes(), &canonical::form(arguments)]) as u64, issued }
 }
 

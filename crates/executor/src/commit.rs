@@ -53,7 +53,7 @@ impl Executor {
         // An earlier attempt's outcome stands even so.
         let is_undecided = writes.iter().any(old_tokens::is_undecided);
         let attempt = Attempt {
-            claim: claim::claim(&self.app, key, &job.scope, &job.root.function, &job.root.arguments),
+            claim: claim::claim(&self.app, key, job),
             guard: job.scope.guard.map(|guard| claim::app_guard(&self.app, guard)),
             view: job.scope.view.clone(),
             barrier: job.run.barrier && matches!(outcome, Outcome::Returned(_)),

@@ -6,8 +6,9 @@
 //! So every attempt begins under the guard that follows from the request alone, which may be none. If the function needs
 //! another, the outcome that is saved there is a forwarding address, [`Failure::Moved`], and the request runs again under
 //! the guard that the *saved* outcome names. A ledger keeps only the first outcome, so all attempts go the same way.
+//! If the value has changed by then, it moves again.
 //!
-//! Invariant: a request moves at most once.
+//! Invariant: each move leads to a receipt of its own, whose name has the number of moves, so no way runs in a circle.
 
 use hence_causal::{View, rules};
 use hence_wire::Moment;
@@ -17,8 +18,10 @@ use hence_wire::message::invoke::Outcome;
 use crate::job::{CallId, Job, JobId, Work};
 use crate::{Executor, claim};
 
-const CHANGED: &str = "the guard's value has changed since this request first ran: it must depend only on the \
-                       arguments and the user";
+/// A value that is new in every run, as a random one is, ends its request after this many.
+const MAX_MOVES: u8 = 8;
+const UNSETTLED: &str =
+    "the guard's value differs in every run: it must follow from the arguments and the user";
 
 /// What a caller is told whose callee needs another guard.
 pub fn not_held(function: &str, guard: &str) -> String {
@@ -48,7 +51,7 @@ impl Work {
 impl Job {
     /// Takes the guard of this name that follows from the request, unless it has moved to another.
     pub(crate) fn take_guard(&mut self, name: Option<&str>) {
-        if !self.has_moved {
+        if self.moves == 0 {
             self.scope.guard = name.map(|name| claim::guard(name, &self.root.arguments, &self.scope.caller));
         }
     }
@@ -61,7 +64,7 @@ impl Job {
             None => None,
         };
         match guard {
-            Some(_) if self.has_moved => Outcome::Threw(CHANGED.into()),
+            Some(_) if self.moves >= MAX_MOVES => Outcome::Threw(UNSETTLED.into()),
             Some(guard) => Failure::Moved(guard).into(),
             None => outcome,
         }
@@ -72,9 +75,9 @@ impl Executor {
     /// Runs a request again, under the guard that its saved outcome names.
     pub(crate) fn move_to_guard(&mut self, id: JobId, guard: u128, token: &View, now: Moment) {
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
-        debug_assert!(!job.has_moved, "a request has moved twice");
+        debug_assert!(job.moves < MAX_MOVES, "a request is moving in a circle");
         job.scope.guard = Some(guard);
-        job.has_moved = true;
+        job.moves += 1;
         self.restart(id, token, now);
     }
 }
