@@ -120,6 +120,10 @@ export const Query = query(begin);
 export const Mutation = mutation(begin);
 export const Barrier = mutation({ barrier: true }, begin);
 export const Guarded = mutation({ guard: "guard" }, begin);
+// It shares the guards of `Guarded`.
+export const Computed = mutation({ guard: { name: "guard", value: (args) => args.guard } }, begin);
+// Each deploy changes its guard, so a retry may compute another than the first attempt did.
+export const Shifting = mutation({ guard: { name: "shifting", value: (args) => [args.request, VERSION % 3] } }, begin);
 
 export const innerQuery = query(perform);
 export const innerMutation = mutation(perform);

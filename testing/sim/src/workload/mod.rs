@@ -312,7 +312,7 @@ impl Workload {
         self.calls.push(Call {
             send,
             gateway,
-            function: format!("{:?}", program.function),
+            function: program.exported_name(),
             arguments: serde_json::to_string(program).expect("programs serialize"),
             session: tokens
                 .iter()

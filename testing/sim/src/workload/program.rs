@@ -23,6 +23,18 @@ pub struct Program {
     pub steps: Vec<Step>,
 }
 
+impl Program {
+    /// The export of `app.js` that runs it. Some compute their guards, which makes no difference to the model.
+    pub fn exported_name(&self) -> String {
+        // A request that reuses a key has the same steps, and so the same export.
+        match (self.function, self.steps.len() % 4) {
+            (Function::Guarded, 1 | 3) => "Computed".into(),
+            (Function::Mutation, 3) => "Shifting".into(),
+            (function, _) => format!("{function:?}"),
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize)]
 #[serde(tag = "kind")]
 pub enum Step {
