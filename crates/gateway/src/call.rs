@@ -9,7 +9,7 @@ use hence_wire::auth::SecretsId;
 use hence_wire::map::{App, Map};
 use hence_wire::message::invoke::{IdempotencyKey, Outcome, Request, Stats};
 use hence_wire::{Moment, Table};
-use uuid::Uuid;
+use uuid::fmt::Hyphenated;
 
 use crate::credentials::{self, Credential, Keys};
 use crate::{Problem, secrets};
@@ -143,7 +143,7 @@ impl Directory {
         // Whoever could guess a key in this shared scope would get its outcome.
         if is_mutation
             && matches!(credential, Credential::None)
-            && call.key.is_some_and(|key| Uuid::try_parse(key).is_err())
+            && call.key.is_some_and(|key| key.parse::<Hyphenated>().is_err())
         {
             return Err(Problem::BadRequest("with no Authorization, Idempotency-Key must be a random UUID"));
         }

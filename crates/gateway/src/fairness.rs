@@ -4,6 +4,9 @@
 //! the lane would send them at once, and the rest wait here. So a lane's queue takes one call from each user, which
 //! makes it a round robin, and a flood neither lengthens it nor makes it shed.
 //!
+//! A lane's window is too coarse to protect others from costly calls: it starts wide, and never closes altogether. So a flow
+//! has a window too, which gains one with each call that did not queue, and loses one with each that did.
+//!
 //! Callers with no credential cannot be told apart, and share a flow. The app's own calls do not come here.
 //!
 //! Invariant: a flow with calls waiting has one in its lane, whose end lets the next in.
@@ -11,13 +14,15 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hence_wire::message::invoke::Request;
+use hence_wire::message::invoke::{Answer, Request};
 use hence_wire::{Moment, Table};
 
-use crate::Ticket;
 use crate::pending::Job;
+use crate::window::TARGET;
+use crate::{Problem, Ticket};
 
-/// What one user may have in a lane, however wide its window: that narrows only after a flood has begun.
+/// A flow's window at first, and a user's at most.
+const FIRST_WINDOW: usize = 4;
 const MAX_RUNNING: usize = 16;
 /// A user's calls take no more of a lane once they hold this much. Callers with no credential get `MAX_RUNNING` times it.
 const MAX_RUNNING_BYTES: usize = 1 << 20;
@@ -34,6 +39,7 @@ pub struct FlowId(u64);
 
 #[derive(Default)]
 struct Flow {
+    window: usize,
     running: usize,
     running_bytes: usize,
     waiting: VecDeque<(Ticket, Job)>,
@@ -46,7 +52,7 @@ impl Flow {
             Some(_) => self.running < MAX_RUNNING && self.running_bytes < MAX_RUNNING_BYTES,
             None => self.running_bytes < MAX_RUNNING * MAX_RUNNING_BYTES,
         };
-        self.running == 0 || is_within_limits && has_room(&job.request)
+        self.running == 0 || self.running < self.window && is_within_limits && has_room(&job.request)
     }
 
     fn run(&mut self, ticket: Ticket, job: Job) -> Turn {
@@ -85,7 +91,7 @@ impl Fairness {
         job: Job,
         has_room: impl FnOnce(&Request) -> bool,
     ) -> Option<Turn> {
-        let flow = self.flows.entry(id).or_default();
+        let flow = self.flows.entry(id).or_insert_with(|| Flow { window: FIRST_WINDOW, ..Flow::default() });
         if flow.waiting.is_empty() && flow.may_run(&job, has_room) {
             return Some(flow.run(ticket, job));
         }
@@ -100,8 +106,13 @@ impl Fairness {
     }
 
     /// Notes that a call has left its lane. The caller then takes the flow's [turns](Fairness::next_turn).
-    pub fn finished(&mut self, id: FlowId, job: &Job) {
+    pub fn finished(&mut self, id: FlowId, job: &Job, result: &Result<Answer, Problem>) {
         if let Some(flow) = self.flows.get_mut(&id) {
+            flow.window = match result {
+                Ok(answer) if answer.stats.wait.is_none_or(|wait| wait.time <= TARGET) => flow.window + 1,
+                _ => flow.window - 1,
+            }
+            .clamp(1, flow.running + FIRST_WINDOW);
             flow.running -= 1;
             flow.running_bytes -= job.bytes();
         }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use hence_wire::Moment;
 
 /// The wait that keeps a bottleneck busy. A longer one only adds delay.
-const TARGET: Duration = Duration::from_millis(10);
+pub const TARGET: Duration = Duration::from_millis(10);
 /// What a window gains in each round in which it was full.
 const INCREMENT: f32 = 4.0;
 /// A window that is little used is this wide, which leaves room for a burst.

@@ -2,6 +2,7 @@
 
 mod barriers;
 mod code;
+mod fairness;
 mod flow;
 mod http;
 mod http2;
