@@ -11,6 +11,8 @@ export class HenceError extends Error {
     /** If `unknown`, call again with `idempotencyKey` to find out. */
     readonly applied: "no" | "unknown",
     readonly idempotencyKey: string,
+    /** What the function gave an `AppError`, or `{ issues }` if its schema refused the arguments. */
+    readonly data?: unknown,
   ) {
     super(message);
   }

@@ -8,14 +8,18 @@ export function newKey(): string {
 
 /** `date` is in Unix milliseconds. */
 export function keyDated(date: number): string {
-  const time = date.toString(16).padStart(12, "0");
-  const noise = randomHex(10);
-  const variant = "89ab"[parseInt(noise[3], 16) % 4];
-  return `${time.slice(0, 8)}-${time.slice(8)}-7${noise.slice(0, 3)}-${variant}${noise.slice(4, 7)}-${noise.slice(7, 19)}`;
+  return uuid(7, date.toString(16).padStart(12, "0"));
 }
 
+/** It is a UUID too, as a caller with no credential may send no other key. */
 export function undatedKey(): string {
-  return randomHex(16);
+  return uuid(4, randomHex(6));
+}
+
+function uuid(version: number, start: string): string {
+  const noise = randomHex(10);
+  const variant = "89ab"[parseInt(noise[3], 16) % 4];
+  return `${start.slice(0, 8)}-${start.slice(8)}-${version}${noise.slice(0, 3)}-${variant}${noise.slice(4, 7)}-${noise.slice(7, 19)}`;
 }
 
 function randomHex(bytes: number): string {

@@ -256,3 +256,43 @@ test("an unknown option is refused by name, and nothing is sent", async () => {
   const client = new Client({ ...options, giveUpAfterMs: 1 });
   await assert.rejects(client.call("pay", {}, { key: "order 7" }), /no option "key": the options are idempotencyKey/);
 });
+
+const jwt = (sub, serial) => `h.${Buffer.from(JSON.stringify({ sub, serial })).toString("base64url")}.s`;
+const signedIn = (gateways, token) => client(gateways, { key: undefined, token });
+const bearers = ({ seen }) => seen.map((headers) => headers.authorization?.slice("Bearer ".length));
+
+test("each attempt has the latest token, and a 401 is retried once if there is a newer one", async (t) => {
+  const one = await gateway(t, (response, count) => problem(response, ...(count === 1 ? [503, "starting"] : [401, "unauthorized"])));
+  let serial = 0;
+  await assert.rejects(signedIn([one], async () => jwt("ada", ++serial)).call("f"), { status: 401, applied: "unknown" });
+  assert.deepEqual([bearers(one), keys(one).size], [[1, 2, 3].map((serial) => jwt("ada", serial)), 1]);
+  await assert.rejects(signedIn([one], () => jwt("ada", 0)).call("f"), { status: 401, applied: "no" });
+  assert.equal(one.seen.length, 4);
+});
+
+test("a call is not retried as another user, or as nobody, who would apply it again", async (t) => {
+  for (const next of [() => jwt("bob"), () => null, () => Promise.reject(new Error("offline"))]) {
+    const one = await gateway(t, (response) => problem(response, 503, "unavailable"));
+    const hence = signedIn([one], () => (one.seen.length === 0 ? jwt("ada") : next()));
+    await assert.rejects(hence.call("f"), { code: "no_token", applied: "unknown" });
+    assert.deepEqual(bearers(one), [jwt("ada")]);
+  }
+});
+
+test("a key acts for a user, and a client with no credential sends none", async (t) => {
+  const one = await gateway(t, (response) => ok(response, "t"));
+  await client([one], { user: "ada" }).call("f", {}, { user: "Zoë 李" });
+  await signedIn([one], () => null).call("f");
+  await signedIn([one]).call("f");
+  assert.equal(Buffer.from(one.seen[0]["hence-user"], "latin1").toString(), "Zoë 李");
+  assert.deepEqual(bearers(one), ["k", undefined, undefined]);
+  await assert.rejects(client([one]).call("f", {}, { user: "ada " }), TypeError);
+  await assert.rejects(signedIn([one], jwt("ada")).call("f", {}, { user: "bob" }), TypeError);
+  assert.throws(() => client([one], { token: jwt("ada") }), TypeError);
+});
+
+test("an error has the data of an AppError", async (t) => {
+  const body = JSON.stringify({ code: "function_error", detail: "why", data: { taken: ["ada"] } });
+  const one = await gateway(t, (response) => response.writeHead(422, { "Hence-Session": "t" }).end(body));
+  await assert.rejects(client([one]).call("f"), { applied: "no", data: { taken: ["ada"] } });
+});

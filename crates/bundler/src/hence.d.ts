@@ -15,7 +15,20 @@ declare module "hence" {
     now(): number;
   }
 
+  export type Json = null | boolean | number | string | readonly Json[] | { readonly [key: string]: Json | undefined };
+
+  export interface User {
+    /** The JWT's `sub`, or the `Hence-User` that came with the app's key. */
+    readonly id: string;
+    /** All of the JWT's claims. With `Hence-User` there are none. */
+    readonly claims: Readonly<Record<string, Json>>;
+  }
+
   export interface QueryContext extends ReadContext {
+    /** On whose behalf the request runs. Callees have their caller's. */
+    readonly user: User | null;
+    /** A value from `hence secret`, as it was when the request began. It throws if there is none. */
+    secret(name: string): string;
     /** Runs another exported function in this request: same snapshot, same all-or-nothing writes. */
     call<A, R>(fn: Query<A, R>, args: A, options?: CallOptions): Promise<R>;
   }
@@ -44,7 +57,31 @@ declare module "hence" {
     readonly types?: { kind: "mutation"; args: A; result: R };
   }
 
-  export interface MutationOptions<A> {
+  /**
+   * Who may call a function from outside: the app's key, a signed-in user, anyone at all, or only
+   * `hence call --internal`. The app's own functions always may.
+   */
+  export type Access = "key" | "user" | "anyone" | "internal";
+
+  /** A schema of zod, Valibot, ArkType or any other library that follows https://standardschema.dev. */
+  export interface StandardSchema<Input, Output> {
+    readonly "~standard": {
+      readonly validate: (value: unknown) => unknown;
+      readonly types?: { readonly input: Input; readonly output: Output } | undefined;
+    };
+  }
+
+  /** The name of an argument, `"$user"` for the user's id, or a name with a value that is computed. */
+  export type Guard<A> = (keyof A & string) | "$user" | { name: string; value(args: A, user: User | null): Json };
+
+  export interface QueryOptions<A, Input = A, Who extends Access = Access> {
+    /** Default: `"key"`, so no function is open to end users by mistake. */
+    access?: Who;
+    /** The body gets what this makes of the arguments. If it refuses them, that is an `AppError` with its `issues`. */
+    args?: StandardSchema<Input, A>;
+  }
+
+  export interface MutationOptions<A, Input = A, Who extends Access = Access> extends QueryOptions<A, Input, Who> {
     // Off by default, as the answer waits for every gateway: barriers' p99 was 22 to 32 ms. Turn it on for a write that
     // nobody may miss, such as a block. The gain is that guarantee, and has no figure. See Hence's
     // journal/links-and-wake-ups.md.
@@ -53,22 +90,35 @@ declare module "hence" {
     // Off by default, as mutations that share a value must wait or run again. Turn it on where a write depends on a
     // read, as in claiming a name. The gain is that guarantee, and has no figure. Hence's
     // journal/bugs/slow-guarded-call-starves.md has how such mutations take turns.
-    /** Mutations that guard on an argument of this name, with the same value, run as if one at a time. */
-    guard?: keyof A & string;
+    /** Mutations whose guards have the same name and the same value run as if one at a time. */
+    guard?: Guard<A>;
   }
+
+  /** A refusal that is meant for the client, which gets `data` in a 422. End users are told nothing of other errors. */
+  export class AppError<Data extends Json = Json> extends Error {
+    constructor(data: Data);
+    readonly data: Data;
+  }
+
+  /** A function for users has one, unless the app itself calls it without. */
+  type For<Who, Context> = [Who] extends ["user"] ? Context & { readonly user: User } : Context;
 
   /** A function that returns nothing answers `null`. */
   type Answer<R> = R extends void ? null : R;
 
   /** A function that only reads. Export it from `index.ts`. */
   export function query<A, R>(body: (ctx: QueryContext, args: A) => R | Promise<R>): Query<A, Answer<R>>;
+  export function query<A, R, Input = A, Who extends Access = Access>(
+    options: QueryOptions<A, Input, Who>,
+    body: (ctx: For<Who, QueryContext>, args: A) => R | Promise<R>,
+  ): Query<Input, Answer<R>>;
 
   /** A function that may write. Its writes apply exactly once, however often it is retried. */
   export function mutation<A, R>(body: (ctx: MutationContext, args: A) => R | Promise<R>): Mutation<A, Answer<R>>;
-  export function mutation<A, R>(
-    options: MutationOptions<A>,
-    body: (ctx: MutationContext, args: A) => R | Promise<R>,
-  ): Mutation<A, Answer<R>>;
+  export function mutation<A, R, Input = A, Who extends Access = Access>(
+    options: MutationOptions<A, Input, Who>,
+    body: (ctx: For<Who, MutationContext>, args: A) => R | Promise<R>,
+  ): Mutation<Input, Answer<R>>;
 
   /**
    * A part of an answer that many requests share, such as a post with its counts. Its result is kept, and used
