@@ -40,6 +40,10 @@ after(async () => {
   rmSync(dir, { recursive: true });
 });
 
+async function photograph(page, name) {
+  if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`), fullPage: true });
+}
+
 async function visit(address, name, steps) {
   const page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
   const errors = [];
@@ -48,12 +52,17 @@ async function visit(address, name, steps) {
   try {
     await steps(page);
   } finally {
-    if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`), fullPage: true });
+    await photograph(page, name);
   }
   assert.deepEqual(errors, []);
 }
 
-test("two users post, reply, react and hide while executors are killed", async () => {
+async function submit(page, pane, button, password = `${pane}'s password`) {
+  await page.fill(`#${pane} [name=password]`, password);
+  await page.locator(`#${pane}`).getByRole("button", { name: button }).click();
+}
+
+test("two users sign up, post, reply, react and hide while executors are killed", async () => {
   server = spawn("node", [fromRoot("examples/murmurline/web/serve.mjs"), program, "--dir", dir]);
   address = String(await once(server.stdout, "data"));
   await visit(address, "murmurline", async (page) => {
@@ -62,6 +71,18 @@ test("two users post, reply, react and hide while executors are killed", async (
       await page.fill(`#${user} input`, text);
       await page.press(`#${user} input`, "Enter");
     };
+    const bearers = new Set();
+    page.on("request", (request) => bearers.add(request.headers().authorization));
+    assert.deepEqual(Object.keys(await (await fetch(`${address.trim()}settings`)).json()), ["app", "gateways"]);
+    await submit(page, "ada", "Sign in");
+    await page.locator("#ada").getByText("The name or the password is wrong").waitFor();
+    await submit(page, "grace", "Create account", "short");
+    await page.locator("#grace").getByText("A password has 8").waitFor();
+    await photograph(page, "sign-in");
+    for (const pane of ["ada", "grace"]) {
+      await submit(page, pane, "Create account");
+      await page.getByRole("heading", { name: `@${pane}` }).waitFor();
+    }
     await page.check("#chaos input");
     // By then the two follow each other.
     await page.getByText(/ [2-9] executors killed/).waitFor();
@@ -77,6 +98,8 @@ test("two users post, reply, react and hide while executors are killed", async (
     await item("grace", "algebra").waitFor({ state: "detached" });
     await item("grace", "moth").getByText("a hidden post").waitFor();
     assert.match(await page.textContent("#tally"), / 0 calls failed · 0 effects/);
+    const subject = (bearer) => JSON.parse(Buffer.from(bearer.split(".")[1], "base64url")).sub;
+    assert.deepEqual([...bearers].filter(Boolean).map(subject).sort(), ["@ada", "@grace"]);
   });
 });
 
@@ -84,14 +107,17 @@ test("two users post, reply, react and hide while executors are killed", async (
 test("the page asks for one timeline at a time", () =>
   visit(address, "one-timeline", async (page) => {
     const body = `export class Client {
-      async call(name, { user }) {
-        if (name !== "timeline" || user !== "grace") return null;
+      constructor({ token }) { this.token = token; }
+      async call(name, args) {
+        if (name === "signIn") return { user: args.name, token: args.name };
+        if (name !== "myTimeline" || this.token !== "grace") return null;
         if (window.held) return new Promise((answer) => held.push(answer));
         return { items: [{ id: "1", author: "ada", text: "secret", reactions: 0, replies: 0, parent: null }] };
       }
     }`;
     await page.route("**/sdk/index.js", (route) => route.fulfill({ contentType: "text/javascript", body }));
     await page.reload();
+    for (const pane of ["ada", "grace"]) await submit(page, pane, "Sign in");
     await page.getByText("secret").waitFor();
     await page.evaluate("window.held = []");
     await page.waitForFunction(() => held.length > 0);

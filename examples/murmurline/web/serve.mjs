@@ -2,19 +2,37 @@
 //
 //   node serve.mjs PATH/TO/hence [--dir D]
 //
-// The page calls the gateways itself. This server only hands it the app's key, and kills executors.
+// The page calls the gateways itself. This server only gives the app a key to sign JWTs with, and kills executors.
 import { execFile } from "node:child_process";
-import { readFile } from "node:fs/promises";
+import { generateKeyPairSync } from "node:crypto";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { createServer } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { promisify } from "node:util";
 
 const APP = "murmurline";
 const TYPES = { html: "text/html", css: "text/css", js: "text/javascript" };
 
 const [program, ...options] = process.argv.slice(2);
-const hence = async (...words) => (await promisify(execFile)(program, [...words, ...options], { maxBuffer: 1 << 26 })).stdout;
-const status = async () => JSON.parse(await hence("status", "--json"));
-const settings = { app: APP, key: (await hence("key", APP)).trim(), gateways: (await status()).gateways };
+const status = async () => JSON.parse(await hence(["status", "--json"]));
+const settings = { app: APP, gateways: (await status()).gateways };
+
+async function hence(words, input) {
+  const running = promisify(execFile)(program, [...words, ...options], { maxBuffer: 1 << 26 });
+  running.child.stdin.end(input);
+  return (await running).stdout;
+}
+
+/** The app gets the private half as a secret, and the gateways get the public half. */
+async function makeSigningKey() {
+  const { publicKey, privateKey } = generateKeyPairSync("ed25519");
+  await hence(["secret", APP, "SIGNING_KEY"], JSON.stringify(privateKey.export({ format: "jwk" })));
+  const folder = await mkdtemp(join(tmpdir(), "murmurline-"));
+  const jwks = join(folder, "jwks.json");
+  await writeFile(jwks, JSON.stringify({ keys: [publicKey.export({ format: "jwk" })] }));
+  await hence(["auth", APP, "--issuer", APP, "--audience", APP, "--jwks", jwks]).finally(() => rm(folder, { recursive: true }));
+}
 
 async function killExecutor() {
   const executors = (await status()).nodes.filter((node) => node.app === APP && node.up);
@@ -24,15 +42,17 @@ async function killExecutor() {
 }
 
 async function answer({ method, url, headers }) {
-  // Other sites' pages can reach loopback too, but not under this name or with this key.
+  // Other sites' pages can reach loopback too, but not under this name or from this origin.
   if (headers.host !== host) throw new Error(`use http://${host}/`);
   if (url === "/settings") return ["application/json", JSON.stringify(settings)];
-  if (url === "/kill" && method === "POST" && headers.authorization === settings.key) {
+  if (url === "/kill" && method === "POST" && headers.origin === `http://${host}`) {
     return ["application/json", JSON.stringify(await killExecutor())];
   }
   const [, sdk, name, type] = /^\/(sdk\/)?(\w+\.(html|css|js))$/.exec(url === "/" ? "/index.html" : url) ?? [];
   return [TYPES[type], await readFile(new URL(sdk ? `../../../sdk/dist/${name}` : name, import.meta.url))];
 }
+
+if (!/^issuer/.test(await hence(["auth", APP]))) await makeSigningKey();
 
 const server = createServer((request, response) =>
   answer(request).then(

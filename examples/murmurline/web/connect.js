@@ -1,0 +1,27 @@
+import { Client } from "./sdk/index.js";
+
+/** Waits for someone to sign in with the form in `section`. Returns their id, and a function that calls the app as them. */
+export async function connect(section, suggestedName, settings) {
+  // A test rig may hand over the app's key, which needs no sign-in. `serve.mjs` never does.
+  if (settings.key) {
+    const client = new Client({ ...settings, affinity: suggestedName });
+    return { user: suggestedName, send: (name, args) => client.call(name, { ...args, user: suggestedName }) };
+  }
+  const stranger = new Client(settings);
+  const { user, token } = await signIn(section, suggestedName, stranger);
+  const client = new Client({ ...settings, token, session: stranger.session, affinity: user });
+  return { user, send: (name, args) => client.call(`my${name[0].toUpperCase()}${name.slice(1)}`, args) };
+}
+
+function signIn(section, suggestedName, client) {
+  const form = section.querySelector("form");
+  form.elements.name.value = suggestedName;
+  return new Promise((signedIn) => {
+    form.onsubmit = (event) => {
+      event.preventDefault();
+      client.call(event.submitter.value, Object.fromEntries(new FormData(form))).then(signedIn, (error) => {
+        section.querySelector(".error").textContent = (error.data?.issues?.[0] ?? error.data ?? error).message;
+      });
+    };
+  });
+}
