@@ -45,4 +45,5 @@ mod stored;
 mod strangers;
 mod strangers_over_http;
 mod unreadable_notes;
+mod users;
 mod watching;

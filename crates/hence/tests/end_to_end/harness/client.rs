@@ -12,7 +12,9 @@ pub struct Client {
     pub http: ureq::Agent,
     pub gateways: Vec<String>,
     pub app: String,
+    /// The app's key or a JWT. If it is empty, no `Authorization` is sent.
     pub key: String,
+    pub user: Option<String>,
     pub token: String,
 }
 
@@ -25,7 +27,14 @@ pub struct Answer {
 
 impl Client {
     pub fn new(gateways: Vec<String>, app: &str, key: String) -> Client {
-        Client { http: Client::http().build().into(), gateways, app: app.into(), key, token: String::new() }
+        Client {
+            http: Client::http().build().into(),
+            gateways,
+            app: app.into(),
+            key,
+            user: None,
+            token: String::new(),
+        }
     }
 
     pub fn http() -> ureq::config::ConfigBuilder<ureq::typestate::AgentScope> {
@@ -43,8 +52,13 @@ impl Client {
         self.gateways.rotate_left(1);
         let mut request =
             (self.http.post(format!("{}/v1/apps/{}/call/{function}", self.gateways[0], self.app)))
-                .header("Authorization", format!("Bearer {}", self.key))
                 .header("Hence-Affinity", random().to_string());
+        if !self.key.is_empty() {
+            request = request.header("Authorization", format!("Bearer {}", self.key));
+        }
+        if let Some(user) = &self.user {
+            request = request.header("Hence-User", user.as_bytes());
+        }
         if !self.token.is_empty() {
             request = request.header("Hence-Session", &self.token);
         }

@@ -1,0 +1,57 @@
+use super::*;
+use crate::formats::contents;
+use crate::harness::eventually;
+
+#[test]
+fn nothing_prints_a_secret_even_if_a_function_logs_or_throws_it() {
+    let (cluster, mut key) = club();
+    let name = json!({ "name": "TOKEN" });
+    assert!(key.call("reveal", name.clone()).thrown().contains("TOKEN is not set"));
+    set_secret(&cluster, "TOKEN", "hunter2 \"and\"\nhunter3\n");
+    assert_eq!(key.call("reveal", name.clone()).ok(), "hunter2 \"and\"\nhunter3");
+
+    let mut printed = cluster.refuses(&format!("call club leak {name}"));
+    assert!(printed.contains("bad key [secret TOKEN]"), "{printed}");
+    printed += &eventually("the lines are logged", || {
+        Some(cluster.run("logs club")).filter(|it| it.contains("bad key"))
+    });
+    assert!(printed.contains(r#"leaking [secret TOKEN] {"value":"[secret TOKEN]"}"#), "{printed}");
+    assert_eq!(cluster.run("secret club"), "TOKEN");
+    printed.extend(
+        ["status", "status --json", "logs", "settings", "state club", "auth club"].map(|it| cluster.run(it)),
+    );
+    printed.extend(["secret club TOKEN hunter2", "secret club TOKEN=hunter2"].map(|it| cluster.refuses(it)));
+    printed.extend(contents(&cluster.dir().join("logs")).values().map(|log| String::from_utf8_lossy(log)));
+    assert!(!printed.contains("hunter"), "{printed}");
+
+    cluster.run("secret club TOKEN --delete");
+    assert!(key.call("reveal", name).thrown().contains("TOKEN is not set"));
+}
+
+#[test]
+fn secrets_issuers_and_users_receipts_outlast_a_rollback_a_restart_and_a_restore() {
+    let (cluster, key) = club();
+    cluster.back_up();
+    set_secret(&cluster, "TOKEN", "old");
+    cluster.deploy(&cluster.write_app("club", &format!("{SOURCE} export const more = query(() => 1);")));
+    set_secret(&cluster, "TOKEN", "new");
+    trust(&cluster, &[TWO]);
+    let observe = |client: &Client| {
+        let mut ada = bearing(client, TWO.token("ada", json!({ "role": "guest" })));
+        assert_eq!(client.stranger().call("reveal", json!({ "name": "TOKEN" })).ok(), "new");
+        assert_eq!((status_everywhere(client, ONE), ada.call("key", json!({})).status), (401, 403));
+        ["byRole", "refuse"].map(|function| ada.send(function, function, json!({ "id": "n" })).body)
+    };
+    let first = observe(&key);
+    assert!(first[0][0] == "ada" && first[1]["data"].is_object(), "{first:?}");
+
+    cluster.run("rollback club");
+    assert_eq!(observe(&key), first);
+    cluster.run("down");
+    cluster.run("up --detach");
+    assert_eq!(observe(&key), first);
+    cluster.wait_until_backed_up();
+    cluster.run("down");
+    let (_restored, key) = cluster.restore(&key, "--storage 3");
+    assert_eq!(observe(&key), first);
+}
