@@ -1,27 +1,11 @@
+import { watchFunctions } from "./functions.js";
+import { $, ask, counted, element, millis, whole } from "./page.js";
 import { Plot } from "./plot.js";
 
 // The key comes in the fragment, which is never sent, and is then kept out of the history.
 if (location.hash) sessionStorage.key = location.hash.slice(1);
 history.replaceState(null, "", location.pathname);
 addEventListener("hashchange", () => location.reload());
-
-const $ = (selector) => document.querySelector(selector);
-const whole = (number) => Math.round(number).toLocaleString("en");
-const millis = (seconds) => `${(seconds * 1000).toFixed(seconds < 0.01 ? 1 : 0)} ms`;
-const counted = (count, noun) => `${whole(count)} ${noun}${count === 1 ? "" : "s"}`;
-
-function element(tag, properties, ...children) {
-  const made = Object.assign(document.createElement(tag), properties);
-  made.append(...children);
-  return made;
-}
-
-async function ask(command, body) {
-  const headers = { Authorization: `Bearer ${sessionStorage.key}` };
-  const response = await fetch(`api/${command}`, { method: "POST", headers, body: JSON.stringify(body) });
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
-}
 
 const plots = {
   rate: new Plot($("#plots"), "Requests a second", whole),
@@ -121,6 +105,7 @@ onSubmit($("#call"), async (fields) => {
   return [JSON.stringify(await ask("call", call), null, 2)];
 });
 $("#app").onchange = () => showApp(before);
+watchFunctions(() => $("#app").value);
 
 for (;;) {
   const second = new Promise((wake) => setTimeout(wake, 1000));

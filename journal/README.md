@@ -36,6 +36,7 @@ Begin with the first two.
 | [three-of-three](three-of-three.md) | Why not three of four |
 | [voting-on-the-map](voting-on-the-map.md) | Controllers that do not trust the registry, so that restoring it undoes nothing |
 | [a-restored-map](a-restored-map.md) | Finding every range again after etcd goes back to a snapshot |
+| [watching-with-libraries](watching-with-libraries.md) | The operators' port, metrics by function, and traces |
 | [moves-wait-out-noise](moves-wait-out-noise.md) | A move for load waits five minutes |
 | [placing-ranges](placing-ranges.md) | One measure for disks, load and spares; copysets against scatter |
 | [full-disks](full-disks.md) | Why losing one store filled the rest, and what a cluster does with no room |

@@ -149,6 +149,11 @@ test("the console shows nodes, plots and state, and calls a function", () =>
     const load = spawn(program, ["bench", "--users", 100, "--rate", 200, "--seconds", 5, "--dir", dir], { stdio: "ignore" });
     const loaded = once(load, "exit");
     await page.locator("#plots .card", { hasText: "Cache hits" }).getByText(/^[\d.]+%$/).waitFor();
+    await page.locator("#functions tr", { hasText: "timeline" }).getByText(/^< \d+ ms$/).first().waitFor();
+    await page.fill("#call input", "{}");
+    await page.click("#call button");
+    await page.locator("#log output", { hasText: "post" }).waitFor();
+    if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, "busy.png"), fullPage: true });
     await loaded;
 
     await page.selectOption("#state select", "posts");

@@ -296,3 +296,9 @@ test("an error has the data of an AppError", async (t) => {
   const one = await gateway(t, (response) => response.writeHead(422, { "Hence-Session": "t" }).end(body));
   await assert.rejects(client([one]).call("f"), { applied: "no", data: { taken: ["ada"] } });
 });
+
+test("an idempotency key of any script is sent as UTF-8", async (t) => {
+  const only = await gateway(t, (response) => ok(response, "t"));
+  await client([only]).call("f", {}, { idempotencyKey: "Zoé 小明" });
+  assert.equal(Buffer.from(only.seen[0]["idempotency-key"], "latin1").toString(), "Zoé 小明");
+});

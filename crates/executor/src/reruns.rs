@@ -141,6 +141,7 @@ impl Executor {
         }
         let Some(call) = calls.get_mut(&id) else { return };
         call.reruns.count += 1;
+        run.stats.reruns += 1;
         match run.missing.contains(&id) {
             true => call.reruns.next = Rerun::Awaiting,
             false => self.work.wake(id, Wake::Start),

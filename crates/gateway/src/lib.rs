@@ -10,6 +10,7 @@ mod code;
 mod credentials;
 mod executors;
 mod fairness;
+mod functions;
 #[doc(hidden)]
 pub mod fuzz;
 mod gateway;
@@ -29,6 +30,7 @@ mod window;
 
 pub use call::{Call, Response, Served, Ticket};
 pub use credentials::internal_key;
+pub use functions::SharedUsage;
 pub use gateway::Gateway;
 pub use http::{Http, Server};
 pub use problem::Problem;

@@ -1,17 +1,16 @@
-//! Traces: a W3C `traceparent` comes in with a call, and its spans go out as OTLP.
+//! Traces: a W3C `traceparent` comes in with a call, and its spans go out with the response.
 
 use std::time::Duration;
 
 use hence_causal::Time;
 use hence_lattice::Text;
-use hence_wire::message::span::{Activity, Span};
-use serde_json::{Value, json};
+use hence_wire::message::span::Span;
 
 /// Where in a caller's trace a call belongs.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Parent {
-    trace: u128,
-    span: u64,
+    pub trace: u128,
+    pub span: u64,
 }
 
 impl Parent {
@@ -30,71 +29,15 @@ impl Parent {
 /// One traced call, from its arrival to its response.
 #[derive(Clone, Debug)]
 pub struct Trace {
-    pub(crate) parent: Parent,
+    pub parent: Parent,
     /// Random. The other spans' ids count on from it.
-    pub(crate) id: u64,
-    pub(crate) app: Text,
-    pub(crate) function: Text,
-    pub(crate) began: Time,
-    pub(crate) took: Duration,
-    pub(crate) status: u16,
-    pub(crate) spans: Vec<Span>,
-}
-
-impl Trace {
-    /// The body of an OTLP/HTTP export request, in its JSON form.
-    pub fn export(traces: &[Trace]) -> String {
-        let spans: Vec<Value> = traces.iter().flat_map(Trace::spans).collect();
-        let resource = json!({"attributes": [text("service.name", "hence")]});
-        json!({"resourceSpans": [{"resource": resource, "scopeSpans": [{"scope": {"name": "hence"}, "spans": spans}]}]}).to_string()
-    }
-
-    fn spans(&self) -> impl Iterator<Item = Value> {
-        const INTERNAL: u8 = 1;
-        const SERVER: u8 = 2;
-        const ERROR: u8 = 2;
-        let id = |index: Option<usize>| self.id.wrapping_add(index.map_or(0, |index| index as u64 + 1));
-        let span = move |id: u64, parent: u64, name: String, start, end, attributes: Vec<Value>| {
-            let nanos = |since: Duration| format!("{}000", (self.began + since).0);
-            json!({
-                "traceId": format!("{:032x}", self.parent.trace),
-                "spanId": format!("{id:016x}"),
-                "parentSpanId": format!("{parent:016x}"),
-                "name": name,
-                "kind": INTERNAL,
-                "startTimeUnixNano": nanos(start),
-                "endTimeUnixNano": nanos(end),
-                "attributes": attributes,
-            })
-        };
-
-        let name = format!("POST /v1/apps/{}/call/{}", self.app, self.function);
-        let attributes =
-            vec![text("hence.app", &self.app), number("http.response.status_code", self.status.into())];
-        let mut whole = span(self.id, self.parent.span, name, Duration::ZERO, self.took, attributes);
-        whole["kind"] = SERVER.into();
-        if self.status != 200 {
-            whole["status"] = json!({"code": ERROR});
-        }
-        let parts = self.spans.iter().enumerate().map(move |(index, part)| {
-            let (name, detail) = match &part.activity {
-                Activity::Function(name) => (name.as_str(), text("code.function.name", name)),
-                Activity::Miss { keys } => ("miss", number("hence.keys", *keys)),
-                Activity::Append { writes } => ("append", number("hence.writes", *writes)),
-            };
-            let attributes = vec![detail, text("hence.executor", &part.executor.to_string())];
-            span(id(Some(index)), id(part.parent), name.into(), part.start, part.end, attributes)
-        });
-        std::iter::once(whole).chain(parts)
-    }
-}
-
-fn text(key: &str, value: &str) -> Value {
-    json!({"key": key, "value": {"stringValue": value}})
-}
-
-fn number(key: &str, value: usize) -> Value {
-    json!({"key": key, "value": {"intValue": value.to_string()}})
+    pub id: u64,
+    pub app: Text,
+    pub function: Text,
+    pub began: Time,
+    pub took: Duration,
+    pub status: u16,
+    pub spans: Vec<Span>,
 }
 
 #[cfg(test)]

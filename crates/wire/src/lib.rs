@@ -14,6 +14,7 @@ pub mod failure;
 pub mod flow;
 pub mod import;
 pub mod keeps;
+pub mod logs;
 pub mod loss;
 mod machine;
 pub mod map;
@@ -24,6 +25,7 @@ pub mod shape;
 pub mod shards;
 mod space;
 mod tables;
+pub mod usage;
 
 pub use dates::Dates;
 pub use machine::{Address, Io, Machine, Moment, Peer};

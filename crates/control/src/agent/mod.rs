@@ -3,7 +3,6 @@
 //! It needs a controller only to change their number. With none, it goes on replacing the dead.
 
 mod launcher;
-mod logs;
 mod processes;
 mod processors;
 mod shares;
@@ -23,8 +22,8 @@ use hence_wire::message::invoke::Invoke;
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
 use crate::edit_queue;
+use hence_wire::logs::Logs;
 pub use launcher::{Launch, Launched, Launcher};
-use logs::Logs;
 pub use processes::{Equip, Processes};
 pub use processors::Processors;
 use supervisor::Supervisor;
@@ -113,8 +112,8 @@ impl Agent {
                 Launched::Ready { id, pid } => self.supervisor.ready(id, pid, io),
                 Launched::Exited { id } => self.supervisor.exited(id, io),
                 Launched::Printed { id, line } => {
-                    if let Some((app, berth)) = self.supervisor.berth_of(id) {
-                        self.logs.add(app, LogLine { at: io.wall(), slot: berth.slot, text: line });
+                    if let Some((app, _)) = self.supervisor.berth_of(id) {
+                        self.logs.add(app, LogLine { at: io.wall(), text: line });
                     }
                     continue;
                 }

@@ -105,7 +105,7 @@ impl Calls<'_> {
                         bearer: request.bearer,
                         bearer_hash,
                         user: request.user.as_deref(),
-                        arguments,
+                        arguments: arguments.trim_start_matches('\u{feff}'),
                         session: request.session.as_deref(),
                         key: request.key.as_deref(),
                         affinity: request.affinity.as_deref(),
@@ -114,6 +114,9 @@ impl Calls<'_> {
                         waiting_since: Some(waiting_since.min(self.waiting_since)),
                     };
                     return Handled::Started(self.outbox.call(self.slot, call));
+                }
+                Err(_) if request.is_encoded => {
+                    Problem::BadRequest("no Content-Encoding is taken: send plain JSON")
                 }
                 Err(error) => Problem::BadJson(format!("the body is not UTF-8: {error}")),
             },

@@ -27,6 +27,8 @@ pub struct Manner {
     /// It came from a browser, which needs leave to read the answer.
     pub has_origin: bool,
     pub head_only: bool,
+    /// Its whole length, if a proxy got it over HTTP/2. Else zero.
+    pub proxied_length: usize,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -42,6 +44,8 @@ pub struct Request<'a> {
     pub affinity: Option<Cow<'a, str>>,
     pub traceparent: Option<&'a str>,
     pub timeout: Option<Duration>,
+    /// It has a `Content-Encoding`, such as gzip.
+    pub is_encoded: bool,
     pub manner: Manner,
     pub body: Cow<'a, [u8]>,
 }
@@ -70,6 +74,8 @@ impl<'a> Request<'a> {
         } else if is("hence-timeout") {
             let millis = str::from_utf8(value).ok().and_then(|value| value.parse().ok());
             self.timeout = millis.map(Duration::from_millis);
+        } else if is("content-encoding") {
+            self.is_encoded |= !value.eq_ignore_ascii_case(b"identity");
         } else if is("traceparent") {
             self.traceparent = str::from_utf8(value).ok();
         }
@@ -217,9 +223,9 @@ fn read_head<'a>(bytes: &'a [u8], request: &mut Request<'a>) -> Result<Option<(u
     request.path = target.split_once('?').map_or(target, |(path, _)| path);
     let http_1_0 = head.version == Some(0);
     request.manner =
-        Manner { keep_alive: !http_1_0, http_1_0, has_origin: false, head_only: request.method == "HEAD" };
+        Manner { keep_alive: !http_1_0, http_1_0, head_only: request.method == "HEAD", ..Manner::default() };
 
-    let mut framing = Framing::default();
+    let (mut framing, mut is_via_http2) = (Framing::default(), false);
     for &httparse::Header { name, value } in head.headers.iter() {
         let is = |expected: &str| name.eq_ignore_ascii_case(expected);
         let has = |word: &[u8]| {
@@ -237,11 +243,16 @@ fn read_head<'a>(bytes: &'a [u8], request: &mut Request<'a>) -> Result<Option<(u
             request.manner.keep_alive = !has(b"close") && (request.manner.keep_alive || has(b"keep-alive"));
         } else if is("expect") {
             framing.expects_continue = has(b"100-continue") && !http_1_0;
+        } else if is("via") {
+            is_via_http2 |= value.starts_with(b"2");
         } else if is("origin") {
             request.manner.has_origin = true;
         } else {
             request.add_header(name, value);
         }
+    }
+    if is_via_http2 && !framing.expects_continue {
+        request.manner.proxied_length = length.saturating_add(framing.length.unwrap_or(0));
     }
     match framing.length {
         _ if framing.chunked && http_1_0 => Err(Problem::BadRequest("HTTP/1.0 has no chunked bodies")),

@@ -1,6 +1,7 @@
 //! What a gateway answers, in either version of HTTP, and how HTTP/1.1 spells it.
 
 use std::borrow::Cow;
+use std::cell::RefCell;
 use std::fmt::Display;
 
 use hence_causal::Time;
@@ -23,9 +24,10 @@ const CORS: Headers = &[
 ];
 const PREFLIGHT: Headers = &[
     ("Access-Control-Allow-Methods", "GET, POST"),
+    // The wildcard covers all others, such as those that a page's tracing adds.
     (
         "Access-Control-Allow-Headers",
-        "Authorization, Content-Type, Hence-Session, Hence-Affinity, Hence-Timeout, Hence-User, Idempotency-Key, Traceparent, Tracestate",
+        "Authorization, Content-Type, Hence-Session, Hence-Affinity, Hence-Timeout, Hence-User, Idempotency-Key, Traceparent, Tracestate, *",
     ),
     ("Access-Control-Max-Age", "86400"),
 ];
@@ -88,6 +90,7 @@ impl<'a> Reply<'a> {
         for (name, value) in self.fixed_headers.iter().chain(if manner.has_origin { CORS } else { &[] }) {
             add(name, &[value]);
         }
+        with_date(|date| add("Date", &[date]));
         let [a, b, c, d] = &mut [itoa::Buffer::new(); 4];
         if let Some(Served { token, stats, .. }) = self.served {
             add("Hence-Session", &[token]);
@@ -126,6 +129,18 @@ impl<'a> Reply<'a> {
         });
         put(&["\r\n", if manner.head_only { "" } else { &self.body }]);
     }
+}
+
+/// Gives `take` the value of a `Date` header, which each thread spells once a second.
+fn with_date(take: impl FnOnce(&str)) {
+    thread_local!(static LAST: RefCell<(u64, String)> = const { RefCell::new((u64::MAX, String::new())) });
+    let now = hence_net::wall().since(Time::ZERO);
+    LAST.with_borrow_mut(|(second, date)| {
+        if *second != now.as_secs() {
+            (*second, *date) = (now.as_secs(), httpdate::fmt_http_date(std::time::UNIX_EPOCH + now));
+        }
+        take(date);
+    });
 }
 
 /// `extra` is another member, whose value prints as JSON.

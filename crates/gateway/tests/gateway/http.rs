@@ -258,6 +258,29 @@ fn browsers_may_call_and_read_the_token() {
 }
 
 #[test]
+fn a_byte_order_mark_is_passed_over_and_an_encoding_is_named() {
+    let mut client = client();
+    let answer = client.ask(post("app/call/echo", "", "\u{feff}[1]"));
+    assert_eq!(answer.body, "[1]");
+    assert!(answer.header("Date").unwrap().ends_with(" GMT"));
+    let mut zipped = post("app/call/echo", "Content-Encoding: gzip\r\n", "\x1f?").into_bytes();
+    *zipped.last_mut().unwrap() = 0x8b;
+    assert!(client.ask(zipped).body.contains("Content-Encoding"));
+}
+
+#[test]
+fn a_refusal_waits_a_little_for_a_body_that_came_to_a_proxy_over_http2() {
+    let head = "POST /v1/apps/app/call/echo HTTP/1.1\r\nAuthorization: Bearer no\r\nVia: 2 haproxy\r\nContent-Length: 3\r\n\r\n";
+    let began = hence_net::now();
+    assert_eq!(client().ask(head).status, 401);
+    assert!(hence_net::now().since(began).as_millis() >= 400, "it did not wait");
+
+    let mut client = client();
+    client.send(format!("{head}["));
+    assert_eq!(client.ask("1]").status, 401);
+}
+
+#[test]
 fn an_empty_idempotency_key_is_refused() {
     for key in ["", " "] {
         assert_eq!(client().ask(post("app/call/key", &format!("Idempotency-Key:{key}\r\n"), "")).status, 400);

@@ -236,6 +236,7 @@ impl Machine for Executor {
                 hits: 3,
                 misses: 4,
                 wait: Some(Wait { node: CULPRIT, resource: self.bottleneck, time }),
+                ..Stats::default()
             };
             let answer =
                 Answer { outcome, token: request.token, barrier, time_left, stats, spans: Vec::new() };

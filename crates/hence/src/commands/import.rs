@@ -274,6 +274,16 @@ fn cut(path: &Path, read: &Counts, mut take: impl FnMut(Text) -> bool) -> io::Re
             // A line that is cut short here is too long, and the parser will say so.
             source.by_ref().take(MAX_LINE_BYTES as u64 + 1).read_until(b'\n', &mut bytes)?;
         }
+        if first_line == 1 {
+            match bytes[..] {
+                // A byte order mark.
+                [0xef, 0xbb, 0xbf, ..] => _ = bytes.drain(..3),
+                [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => {
+                    return Err(io::Error::other("it is UTF-16: save it as UTF-8"));
+                }
+                _ => {}
+            }
+        }
         let Some((_, rest)) = bytes.split_last() else { return Ok(()) };
         let lines = 1 + memchr::memchr_iter(b'\n', rest).count() as u64;
         read.lines.fetch_add(lines, Relaxed);

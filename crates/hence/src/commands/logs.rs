@@ -1,21 +1,21 @@
-//! What functions have printed, which agents keep for a while, and what local nodes have.
+//! What functions have printed, which agents keep for a while; the slow calls, which gateways keep; and local nodes' own logs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hence_causal::Time;
-use hence_wire::Address;
 use hence_wire::map::Role;
 use hence_wire::message::admin::{Command, LogLine, Reply};
+use serde::{Deserialize, Serialize};
 
-use crate::cluster::{Cluster, app_named, ask};
+use crate::cluster::{Cluster, Process, app_named};
 use crate::local::Local;
 use crate::terminal::{print, wait};
 
 const AGENTS_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Shows what an app's functions have lately printed and thrown
+/// Shows what an app's functions have lately printed and thrown, and which calls were slow
 #[derive(clap::Args)]
 pub struct Logs {
     /// Leave it out for the logs of a local cluster's own nodes
@@ -66,11 +66,12 @@ fn last<T>(lines: &[T], count: usize) -> &[T] {
     &lines[lines.len().saturating_sub(count)..]
 }
 
-/// How far each agent's lines have been read.
+/// How far each node's lines have been read.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Tail {
     app: String,
-    /// By the agent's address and pid, since one that restarts counts from zero again.
-    read: BTreeMap<(Address, Option<u32>), u64>,
+    read: Vec<(Process, u64)>,
     /// Why the last call may have left lines out.
     unanswered: Option<String>,
     /// The names of the agents that it did not ask, as they were down.
@@ -79,31 +80,33 @@ pub struct Tail {
 
 impl Tail {
     pub fn new(app: &str) -> Tail {
-        Tail { app: app.into(), read: BTreeMap::new(), unanswered: None, down: Vec::new() }
+        Tail { app: app.into(), ..Tail::default() }
     }
 
-    /// The lines that are new since the last call, from the agents that answer.
+    /// The lines that are new since the last call, from the nodes that answer.
     pub fn more(&mut self, cluster: &Cluster) -> Vec<String> {
         let status = cluster.status();
         self.unanswered = status.as_ref().err().map(|error| error.to_string());
         let Ok(status) = status else { return Vec::new() };
+        let mut read = BTreeMap::from_iter(self.read.drain(..));
+        let command = |node| Command::Logs {
+            app: self.app.as_str().into(),
+            after: read.get(&node).copied().unwrap_or(0),
+        };
+        let answers = cluster.ask_each(&status, &[Role::Agent, Role::Gateway], command);
         let mut all: Vec<LogLine> = Vec::new();
-        let agents = || status.roles.iter().filter(|role| role.role == Role::Agent);
-        self.down = agents().filter(|it| !it.up).map(|it| status.map.nodes[&it.node].name.clone()).collect();
-        for agent in agents().filter(|it| it.up) {
-            let Some(address) = status.map.address(agent.node, Role::Agent) else { continue };
-            let read = self.read.entry((address, agent.pid)).or_default();
-            let command = Command::Logs { app: self.app.as_str().into(), after: *read };
-            let reply = cluster
-                .connect(address)
-                .and_then(|mut agent| ask(&mut agent, command, Duration::from_secs(1)));
-            if let Ok(Reply::Logs { lines, next }) = reply {
+        self.down.clear();
+        for answer in answers {
+            if let Some(Reply::Logs { lines, next }) = answer.reply {
                 all.extend(lines);
-                *read = next;
-            } else {
-                self.unanswered = Some(format!("the agent at {address} does not answer"));
+                read.insert(answer.process, next);
+            } else if answer.is_up {
+                self.unanswered = Some(format!("{} does not answer", answer.name));
+            } else if answer.role == Role::Agent {
+                self.down.push(answer.name);
             }
         }
+        self.read.extend(read);
         all.sort_by_key(|line| line.at);
         all.iter().map(|line| format!("{}  {}", date(line.at), line.text)).collect()
     }

@@ -22,6 +22,7 @@ mod secret;
 mod state;
 mod status;
 mod storage;
+mod top;
 mod up;
 mod verify;
 
@@ -30,9 +31,11 @@ use std::path::PathBuf;
 use anyhow::Result;
 
 pub use call::Call;
+pub use logs::Tail;
 pub use machines::resolve;
 pub use state::State;
 pub use status::Report;
+pub use top::Top;
 
 use crate::cluster::Cluster;
 
@@ -59,6 +62,7 @@ enum Command {
     Secret(secret::Secret),
     Call(call::Call),
     Logs(logs::Logs),
+    Top(Top),
     State(state::State),
     Import(import::Import),
     Export(export::Export),
@@ -106,6 +110,7 @@ impl Hence {
             Command::Auth(auth) => auth.run(&cluster()?),
             Command::Secret(secret) => secret.run(&cluster()?),
             Command::Call(call) => call.run(&cluster()?),
+            Command::Top(top) => top.run(&cluster()?),
             Command::Logs(logs) => logs.run(&cluster()?),
             Command::State(state) => state.run(&cluster()?),
             Command::Import(import) => import.run(&cluster()?),

@@ -1,4 +1,4 @@
-//! The console: the page in `console/`, and the three commands behind it.
+//! The console: the page in `console/`, and the commands behind it.
 
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
@@ -7,11 +7,13 @@ use anyhow::{Context, Result};
 
 use super::web::{self, Request, Response};
 use crate::cluster::{Cluster, write_file};
-use crate::commands::{Call, Report, State};
+use crate::commands::{Call, Report, State, Tail, Top};
 use crate::terminal::print;
 
 /// In the cluster's folder. Deleting it revokes the key.
 const KEY: &str = "keys/.console";
+/// The most that the page is sent at a time.
+const LOG_LINES: usize = 200;
 
 /// Prints the address of the console, with the operator's key. For a cluster on many machines, serves it
 #[derive(clap::Args)]
@@ -42,7 +44,7 @@ impl Console {
             (listener.context("cannot listen; choose another --port")?, cluster.dir.clone());
         announce(listener.local_addr()?);
         eprintln!("Press Ctrl-C to stop.");
-        web::serve(&listener, move |request| answer(request, &dir));
+        web::serve(listener, move |request| answer(request, &dir));
         Ok(())
     }
 }
@@ -65,11 +67,22 @@ pub fn answer(request: &Request, dir: &Path) -> Response {
         "/" => return page!("index.html", "text/html"),
         "/console.css" => return page!("console.css", "text/css"),
         "/console.js" => return page!("console.js", "text/javascript"),
+        "/functions.js" => return page!("functions.js", "text/javascript"),
+        "/page.js" => return page!("page.js", "text/javascript"),
         "/plot.js" => return page!("plot.js", "text/javascript"),
         // Only from controllers. A node that opened and closed the file of presences would lose its own.
         "/api/status" => |cluster, _| Ok(serde_json::to_string(&Report::from(&cluster.status()?))?),
         "/api/state" => |cluster, body| serde_json::from_slice::<State>(body)?.read(cluster),
         "/api/call" => |cluster, body| serde_json::from_slice::<Call>(body)?.send(cluster),
+        "/api/top" => {
+            |cluster, body| Ok(serde_json::to_string(&serde_json::from_slice::<Top>(body)?.read(cluster)?)?)
+        }
+        "/api/logs" => |cluster, body| {
+            let mut tail: Tail = serde_json::from_slice(body)?;
+            let lines = tail.more(cluster);
+            Ok(serde_json::json!({ "lines": lines[lines.len().saturating_sub(LOG_LINES)..], "tail": tail })
+                .to_string())
+        },
         _ => return Response::text(404, "There are /, /metrics, /health/live and /health/ready."),
     };
     // Hashes are compared in constant time.

@@ -5,6 +5,7 @@
 //! answers only on loopback, since the port has no TLS. [`traces`] are pushed by gateways.
 
 pub mod console;
+mod metrics;
 pub mod traces;
 mod vitals;
 pub mod web;
@@ -18,12 +19,12 @@ use web::Response;
 /// Serves a node's port for operators, from now on.
 pub fn serve(listener: TcpListener, vitals: Vitals, cluster: PathBuf) -> std::io::Result<()> {
     let route = move |request: &web::Request| match request.path.as_str() {
-        "/metrics" => Response::new(200, "text/plain; version=0.0.4", vitals.metrics()),
+        "/metrics" => Response::new(200, prometheus::TEXT_FORMAT, metrics::text(&vitals)),
         "/health/live" => verdict(vitals.stuck()),
         "/health/ready" => verdict(vitals.unready()),
         _ => console::answer(request, &cluster),
     };
-    std::thread::Builder::new().name("watch".into()).spawn(move || web::serve(&listener, route)).map(drop)
+    std::thread::Builder::new().name("watch".into()).spawn(move || web::serve(listener, route)).map(drop)
 }
 
 fn verdict(complaints: Vec<String>) -> Response {

@@ -436,3 +436,21 @@ fn readers_see_all_or_none_through_crashes_and_a_lost_disk() {
         quick.split("identical: ").nth(1).unwrap().split(' ').next().unwrap().parse().unwrap();
     assert!((KEYS / 10..3 * KEYS / 10).contains(&compared) && quick.contains("Not compared"), "{quick}");
 }
+
+#[test]
+fn a_file_that_windows_saved_is_imported_or_its_encoding_is_named() {
+    let (cluster, _) = Cluster::serving_with("--storage 3");
+    let source = "import { query, register } from 'hence';
+        const notes = register('notes');
+        export const get = query((ctx) => notes.get(ctx, 'n'));";
+    let mut client = cluster.deploy(&cluster.write_app("notes", source));
+    let (text, path) = (
+        "\u{feff}{\"family\":\"notes\",\"id\":\"n\",\"value\":\"é\"}\r\n",
+        cluster.dir().join("notes.jsonl"),
+    );
+    std::fs::write(&path, Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))).unwrap();
+    assert!(crate::harness::fails(cluster.command("import notes").arg(&path)).contains("UTF-16"));
+    std::fs::write(&path, text).unwrap();
+    crate::harness::succeeds(cluster.command("import notes").arg(&path));
+    assert_eq!(client.call("get", json!({})).ok(), "é");
+}

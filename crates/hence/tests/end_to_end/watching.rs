@@ -46,6 +46,7 @@ fn no_apps_key_opens_the_console() {
 fn a_request_is_traced_through_its_functions_misses_and_append() {
     let (cluster, collector) = (Cluster::unstarted(), TcpListener::bind("127.0.0.1:0").unwrap());
     let mut up = cluster.command(&format!("up --detach --storage 3 --port {}", cluster.ports.first));
+    up.env("OTEL_EXPORTER_OTLP_HEADERS", "Authorization=Basic%20dTpw").env("OTEL_SERVICE_NAME", "shop");
     succeeds(up.env("OTEL_EXPORTER_OTLP_ENDPOINT", format!("http://{}", collector.local_addr().unwrap())));
     let client = cluster.deploy_contract();
 
@@ -61,14 +62,25 @@ fn a_request_is_traced_through_its_functions_misses_and_append() {
     assert_eq!(answer.unwrap().status(), 200);
 
     collector.set_nonblocking(true).unwrap();
-    let mut export = BufReader::new(eventually("an export", || collector.accept().ok()).0);
-    let head: Vec<_> =
-        export.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
-    assert_eq!(head[0], "POST /v1/traces HTTP/1.1");
-    let body: Value = serde_json::Deserializer::from_reader(&mut export).into_iter().next().unwrap().unwrap();
-    export.get_mut().write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n").unwrap();
-
-    let spans = body["resourceSpans"][0]["scopeSpans"][0]["spans"].as_array().unwrap();
+    let take_export = |status: &str| {
+        let mut export = BufReader::new(eventually("an export", || collector.accept().ok()).0);
+        let head: Vec<_> =
+            export.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
+        assert_eq!(head[0], "POST /v1/traces HTTP/1.1");
+        assert!(head.contains(&"authorization: Basic dTpw".into()), "{head:?}");
+        let body: Value =
+            serde_json::Deserializer::from_reader(&mut export).into_iter().next().unwrap().unwrap();
+        write!(export.get_mut(), "HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+            .unwrap();
+        assert!(body["resourceSpans"][0]["resource"].to_string().contains("shop"));
+        body["resourceSpans"][0]["scopeSpans"][0]["spans"].as_array().unwrap().clone()
+    };
+    let mut spans = take_export("503 Service Unavailable");
+    assert_eq!(take_export("200 OK"), spans);
+    // A batch may end in the middle of a trace.
+    while !spans.iter().any(|span| span["name"] == "append") {
+        spans.extend(take_export("200 OK"));
+    }
     let parent_of = |span: &Value| spans.iter().find(|other| other["spanId"] == span["parentSpanId"]);
     let beneath = |name: &str, above: &str| {
         spans.iter().filter(|span| span["name"] == name && parent_of(span).unwrap()["name"] == above).count()
@@ -148,4 +160,46 @@ fn a_machine_whose_cache_has_no_relay_looks_unhealthy() {
 
     relays.iter().for_each(|relay| relay.signal(libc::SIGCONT));
     wait_for_health(&cluster, &client, true);
+}
+
+#[test]
+fn a_slow_function_shows_in_top_the_metrics_and_the_log() {
+    let (cluster, _) = Cluster::serving_with("--storage 3 --gateways 1");
+    let source = "import { mutation, query } from 'hence';
+        export const save = mutation(() => {});
+        export const fail = query(() => { throw 'no'; });
+        export const hash = query(async (_, { iterations }) => {
+            const key = await crypto.subtle.importKey('raw', new Uint8Array(8), 'PBKDF2', false, ['deriveBits']);
+            await crypto.subtle.deriveBits({ name: 'PBKDF2', hash: 'SHA-256', salt: new Uint8Array(8), iterations }, key, 256);
+        });";
+    let mut client = cluster.deploy(&cluster.write_app("costly", source));
+    client.call("hash", json!({"iterations": 50_000})).ok();
+    (0..3).for_each(|_| assert_eq!(client.call("fail", json!({})).status, 422));
+
+    let top: Value = serde_json::from_str(&cluster.run("top costly --json")).unwrap();
+    let rows = top["functions"].as_array().unwrap();
+    let row = |name: &str| rows.iter().find(|row| row["function"] == name).unwrap();
+    assert_eq!([&row("hash")["calls"], &row("hash")["errors"], &row("fail")["errors"]], [1, 0, 3]);
+    assert!(row("hash")["cpu_seconds"].as_f64() > Some(0.0));
+    assert_eq!(cluster.run("top costly --seconds 1"), "No calls.");
+
+    let address = cluster.run("console");
+    let (_, metrics) = fetch(&format!("{}/metrics", address.split_once("/#").unwrap().0), "");
+    assert!(metrics.contains(r#"hence_function_errors_total{app="costly",function="fail"} 3"#), "{metrics}");
+    assert!(metrics.contains(r#"hence_function_seconds_bucket{app="costly",function="fail",le="+Inf"} 3"#));
+
+    // A write waits for as long as its ledger's members do.
+    let members = cluster.nodes("ledger");
+    eventually("a slow call is logged", || {
+        members.iter().for_each(|it| it.signal(libc::SIGSTOP));
+        std::thread::scope(|scope| {
+            scope.spawn(|| client.call("save", json!({})));
+            std::thread::sleep(std::time::Duration::from_millis(700));
+            members.iter().for_each(|it| it.signal(libc::SIGCONT));
+        });
+        let log = cluster.run("logs costly");
+        log.lines()
+            .any(|line| line.contains("save: slow call") && line.contains("misses=0, reruns=0"))
+            .then_some(())
+    });
 }

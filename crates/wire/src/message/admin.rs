@@ -13,6 +13,7 @@ use super::invoke::Bundle;
 use crate::auth::{Auth, PublicKey, Secret};
 use crate::import::ImportEdit;
 use crate::map::{AppKey, CodeId, Manifest, Map, Node, NodeId, Role};
+use crate::usage::AppUsage;
 use crate::{Moment, Settings};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,10 +33,14 @@ pub enum Command {
     Edit(Edit),
     /// The same, for an edit that could undo a later one. It is carried out soon or never, and only once.
     EditOnce(Edit, Ticket),
-    /// Asked of each agent, not of a controller. `after` is the last reply's `next`, or zero.
+    /// Asked of each agent and gateway, not of a controller. `after` is the last reply's `next`, or zero.
     Logs {
         app: Text,
         after: u64,
+    },
+    /// Asked of each gateway.
+    Usage {
+        app: Text,
     },
     /// To a voter that is [`Waiting`]: these will not answer, so it is to go on without them. Answered like `Status`.
     Release {
@@ -137,6 +142,7 @@ pub enum Edit {
 pub enum Reply {
     Status(Status),
     Done(Arc<Map>),
+    Usage(AppUsage),
     Map {
         newer: Option<Arc<Map>>,
         frontier: Time,
@@ -226,11 +232,10 @@ pub struct ExecutorStatus {
     pub berth: Berth,
 }
 
-/// A line that an executor printed.
+/// A line of an app's log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LogLine {
-    /// By the agent's wall clock.
+    /// By the wall clock of the node that keeps it.
     pub at: Time,
-    pub slot: u32,
     pub text: String,
 }

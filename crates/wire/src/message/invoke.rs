@@ -146,6 +146,10 @@ pub struct Stats {
     pub executors: u32,
     pub hits: u32,
     pub misses: u32,
+    /// Runs that did not count, and were made again.
+    pub reruns: u32,
+    /// How long the calls ran. It is read off the clock, so it includes any wait for a core in the middle of a step.
+    pub cpu: Duration,
     /// The worst wait that any of the calls met.
     pub wait: Option<Wait>,
 }

@@ -1,9 +1,10 @@
-//! The newest lines that each app's executors have printed.
+//! The newest lines of each app's log. Agents keep what executors print, and gateways their lines on slow calls.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use hence_lattice::Text;
-use hence_wire::message::admin::{LogLine, Reply};
+
+use crate::message::admin::{LogLine, Reply};
 
 const BYTES_AN_APP: usize = 1 << 20;
 
