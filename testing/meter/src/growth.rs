@@ -1,7 +1,4 @@
 //! How each role's cost grows with the cluster, from runs on one machine.
-//!
-//! One machine cannot give each of 49 nodes a real load, so their ticks and heartbeats would hide all else. A run at a low
-//! rate measures those, and is subtracted: the figures are for one more request, and one more write.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -16,7 +13,6 @@ const FLEETS: [u32; 2] = [250, 3000];
 
 /// The runs on a cluster of one size.
 struct Runs {
-    low: Costs,
     evening: Costs,
     writes: Costs,
 }
@@ -27,10 +23,9 @@ pub fn run(folder: &Path) -> Result<()> {
         let entry = entry?;
         let machines =
             entry.file_name().to_string_lossy().parse().context("a folder is named for its size")?;
-        let [low, evening, writes] = ["low", "evening", "writes"]
-            .map(|name| entry.path().join(name))
-            .map(|it| parse(&read(&it)?, &it));
-        sizes.insert(machines, Runs { low: low?, evening: evening?, writes: writes? });
+        let [evening, writes] =
+            ["evening", "writes"].map(|name| entry.path().join(name)).map(|it| parse(&read(&it)?, &it));
+        sizes.insert(machines, Runs { evening: evening?, writes: writes? });
     }
     ensure!(sizes.len() > 1, "it takes two sizes to show growth");
     print_table("request of the evening's mix", &sizes, |it| &it.evening, |it| it.requests);
@@ -39,21 +34,25 @@ pub fn run(folder: &Path) -> Result<()> {
     Ok(())
 }
 
-fn print_table(what: &str, sizes: &BTreeMap<u32, Runs>, high: fn(&Runs) -> &Costs, count: fn(&Costs) -> f64) {
-    println!("\nCPU µs for one more {what}");
+fn print_table(
+    what: &str,
+    sizes: &BTreeMap<u32, Runs>,
+    costs: fn(&Runs) -> &Costs,
+    count: fn(&Costs) -> f64,
+) {
+    println!("\nCPU µs for a {what}");
     let headings = sizes.keys().map(u32::to_string).chain(FLEETS.map(|it| format!("{it}*")));
     print_row(["machines".into()].into_iter().chain(headings));
     let row = |name: &str, time: &dyn Fn(&Costs) -> f64| {
-        let cost =
-            |runs: &Runs| (time(high(runs)) - time(&runs.low)) / (count(high(runs)) - count(&runs.low));
+        let cost = |runs: &Runs| time(costs(runs)) / count(costs(runs));
         let points = Vec::from_iter(sizes.iter().map(|(&machines, runs)| (f64::from(machines), cost(runs))));
         let figures = points.iter().map(|it| it.1).chain(FLEETS.map(|it| extrapolate(&points, it.into())));
         print_row([name.into()].into_iter().chain(figures.map(|it| format!("{it:.1}"))));
     };
-    for role in sizes.values().last().map(|it| high(it).dearest_roles()).unwrap_or_default() {
-        row(role, &|costs| costs.ran(role));
+    for role in sizes.values().last().map(|it| costs(it).dearest_roles()).unwrap_or_default() {
+        row(role, &|it| it.ran(role));
     }
-    row("all", &|costs| costs.cpu);
+    row("all", &|it| it.cpu);
 }
 
 /// Goes on from the last point, at the slope of least squares. A cost that falls is taken to stay.
