@@ -10,6 +10,7 @@ use std::time::Duration;
 use hence_causal::Time;
 use hence_follow::Follower;
 use hence_registry::Registry;
+use hence_wire::flow::Outliers;
 use hence_wire::map::{MAX_RANGES, Map, NodeId, Role};
 use hence_wire::message::admin::{Reply, Status};
 use hence_wire::message::archive::{Archive, WriterReport};
@@ -48,6 +49,7 @@ pub struct ControllerState {
     pub has_forked: bool,
     pub history: History,
     pub liveness: Liveness,
+    gateways: Outliers<NodeId>,
     pub pulse: Pulse,
     pulse_taken: Moment,
     /// Until then the pulse may rest on heartbeats that lay in its sockets during a pause.
@@ -86,6 +88,7 @@ impl ControllerState {
             has_forked: false,
             history: History::default(),
             liveness: Liveness::new(&map, io.now()),
+            gateways: Outliers::default(),
             pulse: Pulse::default(),
             pulse_taken: io.now(),
             doubts_until: io.now(),
@@ -162,6 +165,9 @@ impl ControllerState {
         self.has_forked |= heartbeat.report.has_forked() && hence_causal::rules::holds(72);
         let needs_latest =
             matches!(heartbeat.report.detail, Detail::AwaitsMap(version) if version <= self.map.version);
+        if role == Role::Gateway {
+            self.gateways.add_delay(node, heartbeat.report.lateness, now);
+        }
         let (node_role, before) = self.liveness.record(from, heartbeat, now);
         // Its guide sends it the map. The others do only if that has not worked.
         let needed = if role.is_numerous() && !needs_latest { self.news.of_nodes } else { self.map.version };
@@ -172,6 +178,7 @@ impl ControllerState {
             io.send(from, Control::Map(self.map.clone()).into());
         }
         let mut pulse = Pulse { asked: sent, sent: now, ..self.pulse.clone() };
+        pulse.is_slow = role == Role::Gateway && self.gateways.is_slow(node, now);
         pulse.date_bounds = pulse.date_bounds.map(|bounds| bounds.aged(now.since(self.pulse_taken)));
         if pulse.wall > Time::ZERO {
             pulse.wall = pulse.wall + now.since(self.pulse_taken);

@@ -8,6 +8,7 @@ use crate::Tuning;
 use crate::clock::Clock;
 use crate::registry_probe::RegistryProbe;
 use crate::replica::Files;
+use crate::slow_members::Speeds;
 
 /// What a node's ledgers share, lent to one of them for the length of an event.
 pub struct Context<'a> {
@@ -17,6 +18,7 @@ pub struct Context<'a> {
     pub files: &'a mut Files,
     pub clock: &'a mut Clock,
     pub registry_probe: &'a mut RegistryProbe,
+    pub speeds: &'a mut Speeds,
     pub uplink: &'a Uplink,
     pub map: &'a Map,
     pub tuning: &'a Tuning,

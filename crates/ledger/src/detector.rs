@@ -1,11 +1,13 @@
 //! The failure detector: how long a member may be late before the others replace it.
 //!
 //! A false suspicion is safe, and pauses writes for less time than most stalls last. So the timeout is
-//! short, and only three things make it longer. None of them is the late member's own record, since a
+//! short, and only four things make it longer. None of them is the late member's own record, since a
 //! detector that learns from that comes to put up with a disk that is failing.
 //!
 //! - **Slow disks all round.** Each node estimates its syncs as TCP does its round trips, and the
 //!   median of the three members counts, once for each sync that a batch may find ahead of it.
+//! - **A stall that its own disk shares.** No estimate knows of a sudden one. So before a member suspects another it
+//!   times a sync of its own, and allows the other as long. That shelters no slow disk, as it is the sound members that suspect it.
 //! - **Futile failovers.** One that ends with the same members, or with an epoch that saves next to nothing,
 //!   doubles the timeout, as a failed view change does in [PBFT]. One that replaced a stalled member has
 //!   helped, however soon that member is back.
@@ -17,12 +19,15 @@
 //!
 //! [PBFT]: https://pmg.csail.mit.edu/papers/osdi99.pdf
 
+use std::io;
 use std::time::Duration;
 
 use hence_wire::Moment;
 use hence_wire::map::{End, Epoch, NodeId};
 
 use crate::context::Context;
+use crate::placement::SLOW_SYNC;
+use crate::replica::Replica;
 
 /// The most times that the timeout is doubled.
 const MAX_BACKOFF: u32 = 3;
@@ -31,6 +36,24 @@ const BACKOFF_DECAY: Duration = Duration::from_secs(5);
 
 /// An epoch that saved fewer batches than this never really worked. An idle one saves as many in a second.
 const MIN_USEFUL_BATCHES: u64 = 10;
+
+/// A sync that ended longer ago than this says nothing of how the disk is now.
+const RECENT: Duration = Duration::from_millis(100);
+
+/// The slowest of a disk's latest syncs.
+#[derive(Default)]
+pub struct RecentSync {
+    took: Duration,
+    stale_at: Moment,
+}
+
+impl RecentSync {
+    pub fn add(&mut self, took: Duration, now: Moment) {
+        if took >= self.took || now >= self.stale_at {
+            *self = RecentSync { took, stale_at: now + RECENT };
+        }
+    }
+}
 
 /// What one node has seen of one ledger's recent failures.
 #[derive(Default)]
@@ -63,6 +86,22 @@ impl Detector {
     /// Returns how late a member may be while the ledger is moving, or is not known to have three whole copies.
     pub fn cautious_timeout(&self, sync: Duration, cx: &Context) -> Duration {
         self.timeout(sync, cx).max(2 * cx.map.settings.suspect_after)
+    }
+
+    /// Returns when to look again at a member that has been `overdue` since then, if this node's own disk explains that.
+    pub fn shared_stall(
+        &self,
+        overdue: Moment,
+        replica: &mut Replica,
+        cx: &mut Context,
+    ) -> io::Result<Option<Moment>> {
+        if cx.now() >= cx.files.recent_sync.stale_at {
+            replica.time_a_sync(cx)?;
+        }
+        let RecentSync { took, stale_at } = cx.files.recent_sync;
+        // The other may be timing a sync too, and this one's own has used up as long.
+        let until = overdue + (self.syncs_in_a_wait + 2) * took;
+        Ok((took > SLOW_SYNC && cx.now() < until).then_some(until.min(stale_at)))
     }
 
     fn backoff(&self, now: Moment) -> u32 {

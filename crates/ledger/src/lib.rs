@@ -48,7 +48,7 @@ mod reprieve;
 mod roll_call;
 mod scrubber;
 mod seed;
-mod slow_disks;
+mod slow_members;
 mod standby;
 mod tuning;
 

@@ -24,6 +24,7 @@ use crate::participant::{Participant, WantedCopy};
 use crate::registry_probe::RegistryProbe;
 use crate::replica::{Files, Replica};
 use crate::scrubber::Scrubber;
+use crate::slow_members::Speeds;
 use crate::{Disk, Tuning};
 
 /// Further requests for a digest go unanswered.
@@ -39,6 +40,7 @@ pub struct LedgerNode {
     tuning: Tuning,
     clock: Clock,
     registry_probe: RegistryProbe,
+    speeds: Speeds,
     detours: Detours,
     digests: Vec<(Peer, LedgerId, Digest)>,
     scrubber: Scrubber,
@@ -64,6 +66,7 @@ impl LedgerNode {
             tuning,
             clock: Clock::default(),
             registry_probe: RegistryProbe::default(),
+            speeds: Speeds::default(),
             detours: Detours::default(),
             digests: Vec::new(),
             scrubber: Scrubber::first_due(Moment::NEVER),
@@ -95,6 +98,7 @@ impl LedgerNode {
             tuning,
             clock,
             registry_probe,
+            speeds,
             state: State::Running { run, files, participants },
             ..
         } = self
@@ -111,6 +115,7 @@ impl LedgerNode {
                 files,
                 clock,
                 registry_probe,
+                speeds,
                 uplink,
                 map: uplink.map()?,
                 tuning,
@@ -140,10 +145,27 @@ impl LedgerNode {
         let mut participants = Vec::new();
         for ledger in 0..map.ledgers.len() as LedgerId {
             let its_names: Vec<_> = names.iter().copied().filter(|name| name.ledger == ledger).collect();
-            let LedgerNode { ref uplink, ref tuning, ref mut clock, ref mut registry_probe, .. } = *self;
+            let LedgerNode {
+                ref uplink,
+                ref tuning,
+                ref mut clock,
+                ref mut registry_probe,
+                ref mut speeds,
+                ..
+            } = *self;
             let me = Member { node: uplink.node(), disk: files.disk_id(ledger), run };
-            let mut cx =
-                Context { ledger, me, io, files: &mut files, clock, registry_probe, uplink, map, tuning };
+            let mut cx = Context {
+                ledger,
+                me,
+                io,
+                files: &mut files,
+                clock,
+                registry_probe,
+                speeds,
+                uplink,
+                map,
+                tuning,
+            };
             participants.push(Participant::new(Replica::load(&its_names, &mut cx)?));
         }
         self.scrubber = Scrubber::first_due(io.now() + map.settings.scrub_rest);
@@ -318,6 +340,7 @@ impl LedgerNode {
             files.measure_room(map.settings.disk_reserve_bytes);
             report.gauges.push(("disk_short".into(), f64::from(files.room != hence_wire::Room::Ample)));
         }
+        report.gauges.push(("slow".into(), f64::from(self.speeds.is_slow(io.now()))));
         self.each_participant(io, |participant, cx| {
             ledgers.extend(participant.report(&mut report, cx));
             Ok(())
@@ -341,6 +364,7 @@ impl LedgerNode {
 
 impl Machine for LedgerNode {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        self.speeds.wakeups.work(|| io.now());
         match message {
             Message::Control(Control::RegistryAnswers) => self.registry_probe.answered = true,
             Message::Control(control) => {
@@ -393,6 +417,7 @@ impl Machine for LedgerNode {
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        self.speeds.wakeups.work(|| io.now());
         if let State::Running { files, .. } = &mut self.state {
             files.poll().unwrap_or_else(|error| self.halt(error, io));
         }
@@ -408,7 +433,9 @@ impl Machine for LedgerNode {
             let report = self.report(io);
             self.uplink.poll(io, || report);
         }
-        next.min(self.uplink.next_heartbeat())
+        next = next.min(self.uplink.next_heartbeat());
+        self.speeds.wakeups.sleep(io.now(), next);
+        next
     }
 
     fn can_sleep_until(&self) -> Moment {

@@ -18,7 +18,9 @@ pub const SLOW_SYNC: Duration = Duration::from_millis(15);
 
 /// The nodes whose disks are short of room, or are slow and far slower than another's.
 pub fn slow_or_full(disks: impl Iterator<Item = (NodeId, Health)> + Clone) -> Vec<NodeId> {
-    let quickest = disks.clone().map(|(_, health)| health.sync).min().unwrap_or_default();
+    // When all disks slow down at once, the quickest of some one's last few syncs is the last to show it.
+    let quickest =
+        disks.clone().map(|(_, health)| health.sync.max(health.sync_timeout / 2)).min().unwrap_or_default();
     let is_unfit = |health: &Health| health.room != Room::Ample || health.sync > SLOW_SYNC.max(5 * quickest);
     disks.filter(|(_, health)| is_unfit(health)).map(|(node, _)| node).collect()
 }

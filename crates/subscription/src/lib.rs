@@ -5,6 +5,7 @@
 //! (`watches`). No request waits for that: it decides only whether the value may be cached.
 
 mod forgets;
+mod race;
 mod shards;
 mod subscription;
 mod watches;

@@ -113,7 +113,7 @@ impl Subscriptions {
     /// Takes any message from a relay. Returns whether the directory has changed.
     pub fn receive(&mut self, from: Peer, message: Watch, cache: &mut Cache, io: &mut dyn Io) -> bool {
         if let Watch::Reached(frontier) = message {
-            self.feeds.iter_mut().for_each(|feed| feed.reached(from, frontier));
+            self.feeds.iter_mut().for_each(|feed| feed.reached(from, frontier, io.now()));
             return false;
         }
         let feed = self.feeds.iter_mut().find(|feed| feed.feeds_from(from));
@@ -214,6 +214,6 @@ impl Subscriptions {
         if self.is_evicting() {
             return Moment(0);
         }
-        self.feeds.iter().map(|feed| feed.deadline()).min().unwrap_or(Moment::NEVER)
+        self.feeds.iter().map(|feed| feed.next_turn()).min().unwrap_or(Moment::NEVER)
     }
 }

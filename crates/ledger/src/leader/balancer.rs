@@ -21,7 +21,6 @@ use crate::context::Context;
 use crate::detector::Detector;
 use crate::placement::{self, Trio};
 use crate::replica::Replica;
-use crate::slow_disks::lagging_disks;
 
 /// Ledgers take turns of this length, or they would all rush to a new node, or away from a shared one.
 const TURN: Duration = Duration::from_millis(500);
@@ -122,14 +121,15 @@ impl Balancer {
         let by_speed = detector.may_leave_slow_disk(cx);
         let judged = |health: Health| match by_speed {
             true => health,
-            false => Health { sync: Duration::ZERO, stalls: Default::default(), ..health },
+            false => Health { sync: Duration::ZERO, is_slow: false, ..health },
         };
         let disks = health.iter().map(|(&node, &health)| (node, judged(health)));
         let slow = unfit(disks.clone());
         let members: Trio = std::array::from_fn(|place| epoch.members[place].node);
         let calm = health.values().all(|health| health.whole);
-        // A slow or full member holds up every write, so unlike one that only lags a little it does not wait for a turn.
-        let urgent = !placement::slow_or_full(disks.clone()).is_empty();
+        // A slow or full member holds up every write, so it does not wait for a turn. One that only lags waits for any copy under way.
+        let bad_disks = placement::slow_or_full(disks.clone());
+        let urgent = (calm && !slow.is_empty()) || !bad_disks.is_empty();
         let may_act = now >= self.calm_from && (urgent || (calm && has_the_turn(cx)));
         let idle = cx.time().since(marks.saved) > IDLE * cx.tuning.calm;
         let for_balance = idle || detector.is_settled(SETTLING * cx.tuning.calm, now);
@@ -149,7 +149,10 @@ impl Balancer {
         if self.learner.is_none() && may_act {
             let usable = |node| is_usable(&self.shunned, node, cx);
             let trio = placement::improve(cx.map, cx.ledger, members, &slow, for_balance, usable)?;
-            let Some(node) = trio.into_iter().find(|node| !members.contains(node)) else { return Some(trio) };
+            let Some(node) = trio.into_iter().find(|node| !members.contains(node)) else {
+                // A leader that lags would hold up writes no less as a backup.
+                return placement::improve(cx.map, cx.ledger, members, &bad_disks, for_balance, |_| false);
+            };
             self.learner = Some(Learner::invite(node, epoch, marks.saved, cx));
         }
 
@@ -263,8 +266,8 @@ fn is_usable(shunned: &BTreeMap<NodeId, Moment>, node: NodeId, cx: &Context) -> 
 }
 
 fn unfit(disks: impl Iterator<Item = (NodeId, Health)> + Clone) -> Vec<NodeId> {
-    [placement::slow_or_full(disks.clone()), lagging_disks(disks.map(|(node, health)| (node, health.stalls)))]
-        .concat()
+    let lagging = disks.clone().filter(|(_, health)| health.is_slow).map(|(node, _)| node);
+    lagging.chain(placement::slow_or_full(disks)).collect()
 }
 
 /// The end of each turn is left free, for a move to reach the map before the next ledger looks.

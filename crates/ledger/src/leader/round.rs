@@ -6,12 +6,13 @@ use std::time::Duration;
 use hence_causal::Time;
 use hence_wire::map::{Epoch, Member, NodeId};
 use hence_wire::message::append::Verdict;
-use hence_wire::message::replicate::{Batch, Step};
+use hence_wire::message::replicate::{Batch, Health, Step};
 use hence_wire::{Moment, Peer};
 
 use super::Requester;
 use crate::backup::{self, LOSSES};
 use crate::context::Context;
+use crate::slow_members::BatchTimes;
 
 /// Between calls to a backup that seems to be gone, but cannot be replaced yet.
 pub const REDIAL: Duration = Duration::from_millis(50);
@@ -23,6 +24,9 @@ pub struct Round {
     /// When it was sent, or a member last finished syncing it.
     pub progressed: Moment,
     pub verdicts: Vec<(Requester, Verdict)>,
+    /// It is overdue, but the leader's own disk is as slow.
+    pub is_excused: bool,
+    pub times: BatchTimes,
     joint_members: Vec<Member>,
     /// The backups that have not synced it yet.
     awaited: BTreeMap<NodeId, Delivery>,
@@ -49,6 +53,8 @@ impl Round {
             timeout,
             progressed: now,
             verdicts: Vec::new(),
+            is_excused: false,
+            times: BatchTimes::new(now),
             joint_members: joint_members.to_vec(),
             awaited,
         }
@@ -89,9 +95,10 @@ impl Round {
         }
     }
 
-    pub fn synced(&mut self, backup: NodeId, now: Moment) {
+    pub fn synced(&mut self, backup: NodeId, before: Option<Health>, health: Health, cx: &mut Context) {
         if self.awaited.remove(&backup).is_some() {
-            self.progressed = now;
+            self.progressed = cx.now();
+            self.times.synced(backup, before, health, cx);
         }
     }
 

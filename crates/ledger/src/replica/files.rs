@@ -21,8 +21,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::frames::{Framing, Kind, Name, decode};
 use super::table::Summary;
 use crate::clock::Timings;
+use crate::detector::RecentSync;
 use crate::disk::{Chore, Disk, Inspection};
-use crate::slow_disks::Slowest;
 
 /// The version of the files and their frames. A change to the types inside them needs no new one.
 const LAYOUT: u32 = 3;
@@ -150,7 +150,7 @@ pub struct Files {
     pub syncs: Timings,
     /// The mean and spread of the syncs, for the failure detector.
     pub sync_estimate: Hop,
-    pub slowest: Slowest,
+    pub recent_sync: RecentSync,
     /// How often this process has found a file damaged.
     pub damaged: u64,
     /// The files that are to be set aside rather than removed.
@@ -199,7 +199,7 @@ impl Files {
             unwritten: VecDeque::new(),
             syncs: Timings::default(),
             sync_estimate: Hop::new(Duration::ZERO),
-            slowest: Slowest::default(),
+            recent_sync: RecentSync::default(),
             damaged: 0,
             to_keep: BTreeSet::new(),
             unused: BTreeSet::new(),
@@ -397,7 +397,7 @@ impl Files {
         let now = io.now();
         self.syncs.add(now.since(began));
         self.sync_estimate.measure(now.since(began));
-        self.slowest.add(now.since(began), now);
+        self.recent_sync.add(now.since(began), now);
         Ok(())
     }
 

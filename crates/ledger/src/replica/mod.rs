@@ -226,6 +226,11 @@ impl Replica {
         self.append(&tail, cx)
     }
 
+    /// Syncs again in the same place, which changes nothing.
+    pub fn time_a_sync(&mut self, cx: &mut Context) -> io::Result<()> {
+        self.extend(self.tail(self.log.last), cx)
+    }
+
     /// The size of its log and its tables.
     pub fn bytes(&self) -> u64 {
         let tables = self.receipts.tables().filter_map(|(end, name)| self.receipts.size_of(end, name));
@@ -277,7 +282,8 @@ impl Replica {
             whole: self.gap().is_none() && !self.is_writing_a_copy(files),
             sync: files.syncs.quickest(),
             sync_timeout: files.sync_estimate.timeout(),
-            stalls: files.slowest.best(),
+            is_slow: cx.speeds.is_slow(cx.now()),
+            lateness: cx.speeds.wakeups.total(),
             room: files.room,
             is_cut_off: cx.uplink.is_cut_off(),
         }

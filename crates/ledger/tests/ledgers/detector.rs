@@ -59,6 +59,23 @@ impl Writer {
         self.script.world.set_turn_time(address, turn..turn + millis(1));
     }
 
+    /// Stops each node that `is_stopped` at that many ms, while writes come every 10 ms.
+    fn stutter(&mut self, span: Duration, is_stopped: impl Fn(NodeId, u32) -> bool) {
+        for at in (0..span.as_millis() as u32).step_by(10) {
+            for (node, host) in (0..).zip(self.script.hosts.clone()) {
+                if is_stopped(node, at) {
+                    self.script.world.pause(host)
+                } else {
+                    self.script.world.resume(host)
+                }
+            }
+            self.writes += 1;
+            let (leader, attempt) = (self.script.members()[0], self.script.attempt(self.writes));
+            self.script.submit(leader, attempt);
+            self.script.wait(millis(10));
+        }
+    }
+
     /// Replaces a backup, and keeps the newcomer from copying the history.
     fn begin_an_endless_copy(&mut self) {
         self.script.hold(|_, step| matches!(step, Step::Copy(..)));
@@ -102,6 +119,45 @@ fn a_stall_that_all_members_share_counts_against_none() {
         writer.write_for(millis(100));
     }
     assert_eq!(writer.script.epoch().number, 1);
+}
+
+#[test]
+fn a_member_that_is_stopped_most_of_the_time_is_left_within_two_seconds_and_not_gone_back_to() {
+    for (place, nodes) in (0..3).flat_map(|place| [(place, 4), (place, 6)]) {
+        let mut writer = Writer::new(nodes);
+        writer.write_for(seconds(2));
+        let victim = writer.script.members()[place];
+        for span in [2, 25] {
+            writer.stutter(seconds(span), |node, at| node == victim && at % 100 < 80);
+            assert!(!writer.script.members().contains(&victim), "at place {place} of {nodes}");
+            assert_eq!(writer.script.epoch().number, 2);
+        }
+    }
+}
+
+#[test]
+fn nobody_is_left_when_all_nodes_stutter_alike() {
+    for (stopped, apart) in [(80, 0), (80, 30), (50, 20), (30, 30)] {
+        let mut writer = Writer::new(6);
+        writer.stutter(seconds(60), |node, at| (at + node * apart) % (100 + 10 * (node % 3)) < stopped);
+        assert_eq!(writer.script.epoch().number, 1, "stopped for {stopped} ms, {apart} apart");
+    }
+}
+
+#[test]
+fn a_backup_whose_link_becomes_slow_is_left_but_not_one_that_has_always_been_far() {
+    let mut writer = Writer::new(6);
+    writer.write_for(seconds(2));
+    let [leader, victim, _] = writer.script.members();
+    for node in [victim, (victim + 3) % 6] {
+        let (from, to) = (writer.script.host(leader), writer.script.host(node));
+        writer.script.world.set_delay(from, to, millis(70)..millis(72));
+    }
+    for span in [2, 100] {
+        writer.write_for(seconds(span));
+        assert!(!writer.script.members().contains(&victim));
+        assert_eq!(writer.script.epoch().number, 2);
+    }
 }
 
 #[test]

@@ -1,20 +1,24 @@
 //! Every disk is slow at once, as when they are one disk. Nothing has failed, and no other node would do better.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
 use hence_causal::View;
 use hence_ledger::{Chore, Disk, FreeSpace, MemoryDisk, Tuning};
 use hence_simnet::Meter;
-use hence_wire::Peer;
-use hence_wire::message::append::Append;
+use hence_wire::message::append::{Append, Verdict};
+use hence_wire::{Message, Peer};
 
 use crate::client::attempt;
 use crate::cluster::{Cluster, millis, seconds};
 
 // A disk must be `Send`, and a meter is not.
 thread_local!(static SYNC: RefCell<(Meter, Duration)> = RefCell::default());
+
+// While there is a set, each disk is slow only once, and is then put in it.
+thread_local!(static STALLED: RefCell<Option<BTreeSet<*const TimedDisk>>> = RefCell::default());
 
 thread_local!(pub static CHORES_WAIT: Cell<bool> = const { Cell::new(false) });
 
@@ -33,7 +37,9 @@ impl Disk for TimedDisk {
     }
 
     fn commit(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        SYNC.with_borrow(|(meter, time)| meter.spend(*time));
+        if STALLED.with_borrow_mut(|stalled| stalled.as_mut().is_none_or(|disks| disks.insert(self))) {
+            SYNC.with_borrow(|(meter, time)| meter.spend(*time));
+        }
         self.0.commit(name, offset, bytes)
     }
     fn write_unsynced(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
@@ -128,13 +134,40 @@ fn known_issue_an_audit_is_late_if_every_sync_is_slow() {
 }
 
 #[test]
-#[should_panic(expected = "failovers that cannot help")]
-fn known_issue_ledgers_fail_over_in_vain_when_all_syncs_jump_to_seconds() {
+fn ledgers_do_not_fail_over_when_all_syncs_jump_to_seconds() {
     let mut cluster = Cluster::new(1, 6, 4, Tuning::default());
     let before = epochs(&cluster);
     SYNC.set((cluster.world.meter(), seconds(2)));
     cluster.world.run_for(seconds(60));
     assert_eq!(epochs(&cluster), before, "failovers that cannot help");
+}
+
+#[test]
+fn ledgers_go_on_within_a_second_of_a_stall_of_every_disk() {
+    for (seed, ledgers) in (0..10).flat_map(|seed| [(seed, 1), (seed, 4)]) {
+        let mut cluster = Cluster::new(seed, 6, ledgers, Tuning::default());
+        cluster.world.run_for(seconds(10) + millis(13 * seed));
+        let (before, end) = (epochs(&cluster), cluster.world.now() + seconds(5));
+        STALLED.set(Some(BTreeSet::new()));
+        while cluster.world.now() < end {
+            SYNC.set((cluster.world.meter(), end - cluster.world.now()));
+            cluster.world.run_for(millis(5));
+        }
+        SYNC.take();
+        let executor = cluster.world.add_probe("executor");
+        for (ledger, epoch) in (0..).zip(cluster.map().ledgers) {
+            let (id, leader) = (u64::from(ledger), Peer::At(cluster.address(epoch.members[0].node)));
+            let attempt = attempt(id, id, None, View::default()).into();
+            cluster.world.send(executor, leader, Append::Submit { id, ledger, attempt });
+        }
+        cluster.world.run_for(seconds(1));
+        let is_saved = |(_, message): &(Peer, Message)| {
+            matches!(message, Message::Append(Append::Verdict { verdict: Verdict::Saved(_), .. }))
+        };
+        assert_eq!(cluster.world.received(executor).into_iter().filter(is_saved).count(), ledgers);
+        cluster.world.run_for(seconds(10));
+        assert_eq!(epochs(&cluster), before, "seed {seed}, with {ledgers} ledgers");
+    }
 }
 
 #[test]

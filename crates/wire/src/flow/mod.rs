@@ -6,10 +6,13 @@
 //! - A [`FairQueue`] shares a node between functions, so that a flood of one waits behind itself.
 //! - Whoever waits for a peer has a [`Hop`], which says when the peer is overdue, when to try it
 //!   again, and whether a hedge is affordable.
+//! - Whoever has a choice of peers has [`Outliers`], which says when one is so much slower than the others as to be left.
 
 mod fair_queue;
 mod hop;
+mod outliers;
 mod timing;
+mod wakeups;
 
 use std::fmt;
 use std::time::Duration;
@@ -19,7 +22,9 @@ use serde::{Deserialize, Serialize};
 use crate::Address;
 pub use fair_queue::{FairQueue, Flow};
 pub use hop::Hop;
+pub use outliers::{EJECTION, Outliers};
 pub use timing::{OwnTurns, Timing, Transit};
+pub use wakeups::Wakeups;
 
 /// Something that requests queue for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -133,6 +133,8 @@ pub struct Report {
     pub effort: Option<Effort>,
     /// Whether a cache server finds itself slow, so that its machine's executors are better off elsewhere.
     pub is_slow: bool,
+    /// How late a gateway's turns have begun since its last report, in all.
+    pub lateness: Duration,
     /// The bytes of rows that its ledgers have lately saved in fan-outs, or are about to.
     pub claims: Vec<(LedgerId, u64)>,
     /// What a store has ready for an import's record.
@@ -288,6 +290,8 @@ impl DateBounds {
 pub struct Pulse {
     /// Nodes that this controller has not heard from lately. A hint, never a proof.
     pub down: Vec<NodeId>,
+    /// The gateway that this answers has lately lost far more time than the others.
+    pub is_slow: bool,
     /// The median of the machines' wall clocks, which may jump either way. Zero if it is not known.
     pub wall: Time,
     /// When the heartbeat that this answers was sent. `wall` was read between then and the pulse's arrival.

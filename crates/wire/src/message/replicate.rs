@@ -60,6 +60,9 @@ pub enum Step {
         health: Health,
     },
 
+    /// From a leader, to a member that keeps syncing later than the others.
+    FoundSlow,
+
     /// Asks for a `Standing`.
     Probe,
     /// To a node that the leader means to move to: copy what has been saved, and say how that is
@@ -249,7 +252,10 @@ pub struct Health {
     pub sync: Duration,
     /// How long its next sync may take without being unusual.
     pub sync_timeout: Duration,
-    pub stalls: Stalls,
+    /// Some leader has lately found it slower than the other members.
+    pub is_slow: bool,
+    /// How late its turns have begun, in all.
+    pub lateness: Duration,
     /// Which mutations its disk has room for.
     pub room: crate::Room,
     /// No controller answers it.
@@ -261,13 +267,6 @@ impl Health {
     pub fn could_lead(self) -> bool {
         self.whole && !self.is_cut_off
     }
-}
-
-/// How long a disk's slower syncs have lately taken. Zero if that is not known.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Stalls {
-    pub often: Duration,
-    pub seldom: Duration,
 }
 
 /// What a node holds of a ledger. All of it is synced.

@@ -14,6 +14,7 @@ use super::machines::*;
 use super::membership::*;
 use super::registry::*;
 use super::restores::*;
+use super::slowness::{stall_every_disk, throttle};
 use super::{Nemesis, disks};
 use crate::history::{Bound, Micros, SECOND, Service};
 
@@ -153,6 +154,9 @@ pub const KINDS: &[Kind] = &[
         .timed_as(Bound::MemberFailed),
     fault("hang a ledger's backup's disk", |nemesis| on_backup(nemesis, hang_disk))
         .timed_as(Bound::MemberFailed),
+    fault("throttle a ledger's leader", |nemesis| on_leader(nemesis, throttle)),
+    fault("throttle a ledger's backup", |nemesis| on_backup(nemesis, throttle)),
+    fault("stall every disk", stall_every_disk).may_stop_service(),
     fault("fail a member's disk", fail_disk),
     fault("fill a member's disk", refuse_syncs),
     fault("hang all disks but two", hang_all_disks_but_two).may_stop_service().short(),

@@ -17,6 +17,7 @@ mod network;
 mod process;
 mod registry;
 mod restores;
+mod slowness;
 mod status;
 
 use std::thread::sleep;

@@ -13,7 +13,7 @@ use super::{Cluster, Mailbox, Notice, addresses};
 use crate::workload::{APP, Call};
 
 pub struct Front {
-    gateway: Gateway,
+    pub gateway: Gateway,
     /// They wait here for a turn, as they would in a frozen gateway's sockets. Each has the moment that it came.
     calls: Vec<(Call, Moment)>,
     mailbox: Rc<RefCell<Mailbox>>,

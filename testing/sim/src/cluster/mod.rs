@@ -8,7 +8,7 @@ mod backups;
 mod clocks;
 mod disks;
 mod executors;
-mod front;
+pub mod front;
 mod health;
 mod images;
 mod lag;

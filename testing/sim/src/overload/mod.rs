@@ -5,6 +5,7 @@
 //! they are the same in every run. `--nocapture` prints each second, with p99s.
 
 mod rig;
+mod slow_machines;
 
 use std::cell::Cell;
 use std::ops::Range;

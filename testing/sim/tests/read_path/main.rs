@@ -5,4 +5,5 @@ mod costs;
 mod large_cache;
 mod races;
 mod ranges;
+mod slow_relay;
 mod slow_store;

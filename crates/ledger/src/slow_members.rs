@@ -1,0 +1,84 @@
+//! Members that are never late enough to be suspected, but often later than the others.
+//!
+//! Every write waits for all three members, so the worst one's delays are everyone's, whether its disk, its link or its core is
+//! to blame. The leader compares the members' times for each batch, and tells an [outlier](Outliers) that it is one. That
+//! node then says so in its health, so that every ledger leaves it and none joins it. Leaving is a planned move, so a wrong
+//! verdict stops no write.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hence_wire::Moment;
+use hence_wire::flow::{EJECTION, Outliers, Wakeups};
+use hence_wire::map::NodeId;
+use hence_wire::message::replicate::{Health, Step};
+
+use crate::context::Context;
+
+/// What a node knows of its own speed, and of the members' in the ledgers that it leads.
+#[derive(Default)]
+pub struct Speeds {
+    pub wakeups: Wakeups,
+    members: Outliers<NodeId>,
+    /// The least time that each has ever needed beyond its sync. A node in a far zone is not slow, and the next one there would be no nearer.
+    distances: BTreeMap<NodeId, Duration>,
+    slow_until: Moment,
+}
+
+impl Speeds {
+    /// Whether some leader has lately found this node slow.
+    pub fn is_slow(&self, now: Moment) -> bool {
+        now < self.slow_until
+    }
+
+    pub fn found_slow(&mut self, now: Moment) {
+        self.slow_until = now + EJECTION;
+    }
+}
+
+/// How long each member takes over one batch.
+pub struct BatchTimes {
+    sent: Moment,
+    took: Vec<(NodeId, Duration)>,
+}
+
+impl BatchTimes {
+    pub fn new(sent: Moment) -> BatchTimes {
+        BatchTimes { sent, took: Vec::new() }
+    }
+
+    /// Notes that a member has synced the batch, with its `health` now and `before`.
+    ///
+    /// A backup is not charged for the time in which the leader was not listening. Each member is charged for the turns that it
+    /// has begun late, or else a stall that all share would look like the leader's.
+    pub fn synced(&mut self, node: NodeId, before: Option<Health>, health: Health, cx: &mut Context) {
+        let now = cx.now();
+        let unheard = if node == cx.me.node { Duration::ZERO } else { cx.speeds.wakeups.deaf_for(now) };
+        let before = before.filter(|it| *it != Health::default()).unwrap_or(health);
+        let late = health.lateness.saturating_sub(before.lateness);
+        let took = now.since(self.sent);
+        let distance = cx.speeds.distances.entry(node).or_insert(took);
+        *distance = took.saturating_sub(health.sync_timeout).min(*distance);
+        self.took.push((node, took.saturating_sub(unheard + *distance).max(late)));
+    }
+
+    /// Compares each member with the others' disks, once all have synced the batch.
+    pub fn compare(self, health: &BTreeMap<NodeId, Health>, cx: &mut Context) {
+        let now = cx.now();
+        for &(node, took) in &self.took {
+            let others = self.took.iter().filter(|(other, _)| *other != node);
+            let fellow = others.map(|(other, _)| health[other].sync_timeout).max();
+            if !cx.speeds.members.compare(node, took, fellow.unwrap_or_default(), now)
+                || health[&node].is_slow
+            {
+                continue;
+            }
+            tracing::warn!(
+                ledger = cx.ledger,
+                "{} keeps syncing later than the other members",
+                cx.name(node)
+            );
+            if node == cx.me.node { cx.speeds.found_slow(now) } else { cx.send(node, Step::FoundSlow) }
+        }
+    }
+}

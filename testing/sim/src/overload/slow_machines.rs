@@ -1,0 +1,43 @@
+//! A gateway asks to be taken out of the balancer only if its machine is slower than the others.
+
+use hence_wire::map::Role;
+
+use super::USERS;
+use super::rig::{MACHINES, MILLISECOND, NEAR, Rig, usual};
+use crate::cluster::front::Front;
+
+/// Stops these serving machines for 80 ms in every 100, under load. Returns those whose health checks then fail.
+fn unhealthy_after(rig: &mut Rig, machines: &[usize], seconds: u32) -> Vec<usize> {
+    for _ in 0..10 * seconds {
+        let hosts = Vec::from_iter(machines.iter().flat_map(|&machine| rig.serving(machine)));
+        hosts.iter().for_each(|&host| rig.cluster.world.pause(host));
+        rig.offer(&usual(0.05, USERS), 80 * MILLISECOND);
+        hosts.iter().for_each(|&host| rig.cluster.world.resume(host));
+        rig.offer(&usual(0.05, USERS), 20 * MILLISECOND);
+    }
+    let gateways = rig.cluster.nodes_with(Role::Gateway);
+    let is_unhealthy = |&machine: &usize| {
+        let address = rig.cluster.nodes[gateways[machine]].roles[&Role::Gateway];
+        rig.cluster
+            .world
+            .drive(address, |front: &mut Front, io| front.gateway.health(io.now()).is_err())
+            .unwrap()
+    };
+    (0..MACHINES).filter(is_unhealthy).collect()
+}
+
+#[test]
+fn a_slow_machine_is_out_within_two_seconds_and_until_it_has_been_well_for_a_while() {
+    let mut rig = Rig::warm(NEAR, USERS);
+    assert_eq!(unhealthy_after(&mut rig, &[1], 2), [1]);
+    assert_eq!(unhealthy_after(&mut rig, &[1], 35), [1]);
+    assert_eq!(unhealthy_after(&mut rig, &[], 32), [0; 0]);
+}
+
+#[test]
+fn none_is_out_when_most_are_slow() {
+    for machines in [&[0, 1, 2][..], &[0, 2]] {
+        let mut rig = Rig::warm(NEAR, USERS);
+        assert_eq!(unhealthy_after(&mut rig, machines, 15), [0; 0]);
+    }
+}

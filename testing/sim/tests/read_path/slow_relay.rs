@@ -1,0 +1,83 @@
+//! A cache leaves a relay that is slower than the others, and only such a one.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use hence_simnet::{Fate, Host};
+use hence_wire::map::Role;
+use hence_wire::message::watch::Watch;
+use hence_wire::{Address, Message};
+
+use crate::cluster::Cluster;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// A cluster, and the relays that its cache subscribes to from now on.
+fn cluster(shards: u8) -> (Cluster, Rc<RefCell<Vec<Address>>>) {
+    let (mut cluster, moves) = (Cluster::found(shards, &[]), Rc::<RefCell<Vec<_>>>::default());
+    let seen = moves.clone();
+    cluster.world.set_filter(move |envelope| {
+        if let Message::Watch(Watch::Subscribe { .. }) = envelope.message {
+            seen.borrow_mut().push(envelope.to);
+        }
+        Fate::Deliver
+    });
+    (cluster, moves)
+}
+
+fn hosts(cluster: &Cluster, role: Role) -> Vec<Host> {
+    cluster.map.with_role(role).map(|(_, at)| cluster.world.host_of(at)).collect()
+}
+
+fn delay(cluster: &mut Cluster, from: Role, to: &[Host], millis: u32) {
+    for (from, &to) in hosts(cluster, from).into_iter().flat_map(|from| to.iter().map(move |to| (from, to))) {
+        cluster.world.set_delay(from, to, millis * MILLISECOND..(millis + 1) * MILLISECOND);
+    }
+}
+
+/// Stops a host for 80 ms in every 100.
+fn stutter(cluster: &mut Cluster, host: Host, seconds: u32) {
+    for _ in 0..10 * seconds {
+        cluster.world.pause(host);
+        cluster.world.run_for(80 * MILLISECOND);
+        cluster.world.resume(host);
+        cluster.world.run_for(20 * MILLISECOND);
+    }
+}
+
+#[test]
+fn a_relay_behind_a_slow_link_is_left_within_two_seconds_and_gone_back_to_only_once_that_heals() {
+    for (shards, from) in [(1, Role::Ledger), (1, Role::Cache), (2, Role::Ledger)] {
+        let (mut cluster, moves) = cluster(shards);
+        let relay = cluster.world.host_of(cluster.relay);
+        delay(&mut cluster, from, &[relay], 70);
+        for seconds in [2, 60] {
+            cluster.world.run_for(Duration::from_secs(seconds));
+            assert_eq!(moves.borrow().len(), 1, "after {seconds} s of a slow link from each {from:?}");
+        }
+        delay(&mut cluster, from, &[relay], 0);
+        cluster.world.run_for(Duration::from_secs(40));
+        assert_eq!(moves.borrow()[1..], [cluster.relay]);
+    }
+}
+
+#[test]
+fn a_relay_that_is_stopped_most_of_the_time_is_left() {
+    let (mut cluster, moves) = cluster(1);
+    let relay = cluster.world.host_of(cluster.relay);
+    for seconds in [3, 25] {
+        stutter(&mut cluster, relay, seconds);
+        assert_eq!(moves.borrow().len(), 1, "after {seconds} s");
+    }
+}
+
+#[test]
+fn no_relay_is_left_when_all_are_late_or_the_cache_is() {
+    let (mut cluster, moves) = cluster(1);
+    let (relays, cache) = (hosts(&cluster, Role::Relay), hosts(&cluster, Role::Cache)[0]);
+    stutter(&mut cluster, cache, 20);
+    delay(&mut cluster, Role::Ledger, &relays, 70);
+    cluster.world.run_for(Duration::from_secs(20));
+    assert_eq!(moves.take(), []);
+}
