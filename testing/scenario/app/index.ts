@@ -23,6 +23,18 @@ export const touch = mutation(async (ctx, { id, amount }: { id: string; amount: 
 
 export const touches = query(async (ctx, { id }: { id: string }) => total.get(ctx, `${id}/counter`));
 
+export const ponder = mutation(async (ctx, { spins }: { spins: number }) => {
+  for (let spin = 0; spin < spins; spin++);
+  total.add(ctx, "pondered", 1);
+});
+
+/** Returns how many were sold before. */
+export const buy = mutation({ guard: "item" }, async (ctx, { item }: { item: string }) => {
+  const sold = await total.get(ctx, item);
+  total.add(ctx, item, 1);
+  return sold;
+});
+
 export const version = query(async () => VERSION);
 
 // A chain is ten counters, each visited by a function on another executor. `raise` adds one to all

@@ -36,23 +36,10 @@ impl Cluster {
         let name = app.file_name().context("an app is a folder")?.to_string_lossy().into_owned();
         let mut cluster = Cluster {
             program: options.program()?,
-            folder: tempfile::Builder::new()
-                .prefix("hence-scenario-")
-                .disable_cleanup(options.keep)
-                .tempdir()?,
+            folder: options.folder()?,
             controller: ([127, 0, 0, 1], 0).into(),
-            target: hence_bench::Target {
-                urls: Vec::new(),
-                key: None,
-                app: name.clone(),
-                ca: None,
-                http2: false,
-                hence: None,
-            },
+            target: target(Vec::new(), &name, None),
         };
-        if options.keep {
-            crate::show("the cluster's folder", cluster.folder.path().display());
-        }
         cluster.hence(&format!("up --detach --port {} {up}", options.port)).await?;
         cluster.deploy(app).await?;
         cluster.target.key = Some(cluster.hence(&format!("key {name}")).await?);
@@ -153,6 +140,10 @@ impl Drop for Cluster {
             eprintln!("the cluster in {} may still be running", self.folder.path().display());
         }
     }
+}
+
+pub fn target(urls: Vec<String>, app: &str, key: Option<String>) -> hence_bench::Target {
+    hence_bench::Target { urls, key, app: app.into(), ca: None, http2: false, hence: None }
 }
 
 /// A folder that holds the app's folder.

@@ -12,9 +12,11 @@ mod cluster;
 mod evening;
 mod failover;
 mod gaps;
+mod guard;
 mod plot;
 mod rollout;
 mod shrink;
+mod slowness;
 mod storage;
 mod wake;
 
@@ -50,7 +52,19 @@ struct Options {
 
 impl Options {
     fn program(&self) -> Result<PathBuf> {
-        Ok(self.hence.clone().unwrap_or(std::env::current_exe()?.with_file_name("hence")))
+        Ok(std::path::absolute(
+            self.hence.clone().unwrap_or(std::env::current_exe()?.with_file_name("hence")),
+        )?)
+    }
+
+    /// A new folder for a cluster.
+    fn folder(&self) -> Result<tempfile::TempDir> {
+        let folder =
+            tempfile::Builder::new().prefix("hence-scenario-").disable_cleanup(self.keep).tempdir()?;
+        if self.keep {
+            show("the cluster's folder", folder.path().display());
+        }
+        Ok(folder)
     }
 }
 
@@ -72,26 +86,34 @@ enum Scenario {
     Wake,
     /// Executors follow Murmurline's load through an evening, or another shape
     Evening(evening::Evening),
+    /// A link, a machine, a store or every disk is slow, under Murmurline's load
+    Slowness(slowness::Slowness),
+    /// 16 to 1,000 clients call a guarded mutation on one value, and a few others on values of their own
+    Guard,
 }
 
 fn main() -> Result<()> {
     hence_net::raise_file_limit();
     let Arguments { scenario, options } = Arguments::parse();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    tokio::task::LocalSet::new().block_on(&runtime, async {
-        match scenario {
-            Scenario::Bloat => bloat::run(&options).await,
-            Scenario::Gaps => gaps::run(&options).await,
-            Scenario::Shrink => shrink::run(&options).await,
-            Scenario::Storage => storage::run(&options).await,
-            Scenario::Failover(failover) => failover.run(&options).await,
-            Scenario::Rollout => rollout::run(&options).await,
-            Scenario::Wake => wake::run(&options).await,
-            Scenario::Evening(evening) => evening.run(&options).await,
-        }
-    })?;
+    match scenario {
+        Scenario::Bloat => block_on(bloat::run(&options)),
+        Scenario::Gaps => block_on(gaps::run(&options)),
+        Scenario::Shrink => block_on(shrink::run(&options)),
+        Scenario::Storage => block_on(storage::run(&options)),
+        Scenario::Failover(failover) => block_on(failover.run(&options)),
+        Scenario::Rollout => block_on(rollout::run(&options)),
+        Scenario::Wake => block_on(wake::run(&options)),
+        Scenario::Evening(evening) => block_on(evening.run(&options)),
+        Scenario::Slowness(slowness) => slowness.run(&options),
+        Scenario::Guard => block_on(guard::run(&options)),
+    }?;
     println!("PASS");
     Ok(())
+}
+
+fn block_on<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    tokio::task::LocalSet::new().block_on(&runtime, task)
 }
 
 fn show(what: &str, figure: impl std::fmt::Display) {

@@ -5,7 +5,6 @@ mod aimed;
 pub mod catalogue;
 mod cluster;
 mod disks;
-mod hardware;
 mod harms;
 mod images;
 pub mod imports;
@@ -13,8 +12,6 @@ mod lopsided;
 mod losses;
 mod machines;
 mod membership;
-mod network;
-mod process;
 mod registry;
 mod restores;
 mod slowness;
@@ -25,6 +22,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
+use hence_machines::{hardware, network, process};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 

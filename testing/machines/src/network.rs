@@ -109,6 +109,16 @@ impl Network {
         shell(&format!("nft 'flush chain ip cuts forward; {out}; {back}'"))
     }
 
+    /// Limits what is sent to a machine to so many Mbit/s, or ends that. The excess is queued, and not dropped.
+    pub fn limit_rate(&self, machine: usize, mbit_s: Option<u32>) -> Result<()> {
+        shell(&match mbit_s {
+            Some(rate) => {
+                format!("tc qdisc add dev to{machine} root tbf rate {rate}mbit burst 64k limit 20m")
+            }
+            None => format!("tc qdisc del dev to{machine} root"),
+        })
+    }
+
     pub fn heal(&self) -> Result<()> {
         if self.can_partition() { shell("nft flush chain ip cuts forward") } else { Ok(()) }
     }
