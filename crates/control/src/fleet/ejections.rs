@@ -2,6 +2,9 @@
 //!
 //! Such a machine's executors answer promptly and have no backlog, so gateways see nothing wrong with
 //! them. But each of their misses waits for the server, and a request with many never ends.
+//!
+//! **No machine is ejected for being busy.** A server is also late when it has too much to do, and moving its executors would
+//! then pass the overload on. The difference is that a sick server starves its executors, and a busy one keeps them at work.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,13 +21,24 @@ const EJECTION: Duration = Duration::from_secs(30);
 const ONE_IN: usize = 10;
 /// However few the machines, this many silent ones may be out. They serve nothing, and any two may fail.
 const MIN_SILENT: usize = 2;
+/// A machine is busy if its executors have used this share of its cores at any time in this long.
+const BUSY: f32 = 0.1;
+const BUSY_LASTS: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Ejections {
+    last_busy: BTreeMap<NodeId, Moment>,
     last_slow: BTreeMap<NodeId, Moment>,
 }
 
 impl Ejections {
+    /// Takes the share of a machine's cores that its executors are using.
+    pub fn observe_load(&mut self, node: NodeId, share: f32, now: Moment) {
+        if share >= BUSY {
+            self.last_busy.insert(node, now);
+        }
+    }
+
     /// Takes the machines that could run executors, and those that are `slow` now.
     pub fn revise(&mut self, machines: &[NodeId], slow: &SlowCaches, now: Moment) {
         let allowed = machines.len().div_ceil(ONE_IN).max(slow.silent.len().min(MIN_SILENT));
@@ -36,7 +50,9 @@ impl Ejections {
         let among =
             |nodes: &BTreeSet<NodeId>| Vec::from_iter(machines.iter().filter(|it| nodes.contains(it)));
         let worst = [&slow.nodes, &slow.silent].map(among).into_iter().find(|nodes| nodes.len() <= allowed);
-        candidates.extend(worst.into_iter().flatten().map(|&node| (node, now)));
+        self.last_busy.retain(|_, &mut at| now < at + BUSY_LASTS);
+        let is_sick = |node: &&NodeId| slow.silent.contains(node) || !self.last_busy.contains_key(node);
+        candidates.extend(worst.into_iter().flatten().filter(is_sick).map(|&node| (node, now)));
         let mut candidates = Vec::from_iter(candidates);
         candidates.sort_by_key(|&(_, at)| Reverse(at));
         self.last_slow.extend(candidates.into_iter().take(allowed));
@@ -80,6 +96,23 @@ mod tests {
         let mut ejections = Ejections::default();
         ejections.revise(&[0, 1, 2], &SlowCaches { nodes: [0, 2].into(), silent: [2].into() }, Moment(0));
         assert!(ejections.contains(2));
+    }
+
+    #[test]
+    fn a_late_server_is_ejected_only_once_its_executors_starve_or_it_falls_silent() {
+        for (share, silent, second, is_out) in
+            [(0.3, None, 60, false), (0.01, None, 4, false), (0.01, None, 5, true), (0.3, Some(1), 0, true)]
+        {
+            let (mut ejections, now) = (Ejections::default(), Moment(second * 1_000_000));
+            ejections.observe_load(1, 0.3, Moment(0));
+            ejections.observe_load(1, share, now);
+            ejections.revise(
+                &[0, 1, 2],
+                &SlowCaches { nodes: [1].into(), silent: silent.into_iter().collect() },
+                now,
+            );
+            assert_eq!(ejections.contains(1), is_out);
+        }
     }
 
     #[test]

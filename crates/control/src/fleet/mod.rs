@@ -175,6 +175,8 @@ impl Fleet {
             }
             fleet::Fleet::Load { agent, busy, machine_busy } => {
                 if let Some(agent) = self.agents.get_mut(&agent).filter(|agent| agent.peer == peer) {
+                    let used: f32 = busy.iter().map(|(_, cores)| cores).sum();
+                    self.ejections.observe_load(agent.roll.agent, used / agent.roll.cores.max(1) as f32, now);
                     (agent.busy, agent.machine_busy, agent.gone_at) = (busy, machine_busy, gone_at);
                 }
             }
@@ -295,7 +297,7 @@ impl Fleet {
             let load = |node, agent: &Agent| scaler::Load {
                 calls: called.machines.get(node).copied().unwrap_or_default(),
                 busy: agent.busy.iter().find(|(app, _)| app == name).map_or(0.0, |(_, cores)| *cores),
-                cores: agent.roll.cores,
+                cores: if self.ejections.contains(*node) { 0 } else { agent.roll.cores },
             };
             let present = self.agents.iter().filter(|(_, agent)| now < agent.gone_at);
             let machines = present.map(|(node, agent)| (*node, load(node, agent))).collect();

@@ -5,7 +5,9 @@
 //! reading of it takes a heartbeat or two, so a backlog at a gateway is taken to show one busy core.
 //!
 //! An executor that waits costs a few megabytes, and gateways pack calls onto as few as the load needs. So
-//! there are far more than that: a machine has one for each core long before it is full.
+//! there are far more than that, up to one for every second core. The gateway, the cache and the network need the other cores,
+//! and each further executor makes batches smaller and keeps memos of its own. So there are more only while those that run
+//! are nearly full, which shows that cores are free for them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -16,6 +18,8 @@ use hence_wire::map::{NodeId, Scale};
 /// There is room for this many times the worst recent load. So executors that are full, whose CPU time no
 /// longer shows how much work is waiting, become this many times as many at the next reading.
 const HEADROOM: f32 = 8.0;
+/// Beyond half of the cores, there are only so many that each keeps this share of one busy.
+const NEARLY_FULL: f32 = 0.8;
 /// The fleet stays as large as it had to be at any time in this long.
 const MEMORY: Duration = Duration::from_secs(10);
 /// A leaving executor's users miss the cache on their next one. To spread those misses, a step
@@ -42,6 +46,15 @@ pub struct Load {
     pub cores: u32,
 }
 
+impl Load {
+    fn executors(self) -> u32 {
+        let busy = if self.calls == Calls::Backlog { self.busy.max(1.0) } else { self.busy };
+        // The second is the spare that takes over from one that dies.
+        let carried = self.cores.div_ceil(2).max(2).max((busy / NEARLY_FULL).ceil() as u32);
+        ((busy * HEADROOM).ceil() as u32).min(carried).min(self.cores).max(1)
+    }
+}
+
 /// How many executors some load has lately needed.
 #[derive(Default)]
 struct Need {
@@ -56,8 +69,7 @@ impl Need {
         if load.calls > Calls::None {
             self.last_call = Some(now);
         }
-        let busy = if load.calls == Calls::Backlog { load.busy.max(1.0) } else { load.busy };
-        let need = ((busy * HEADROOM).ceil() as u32).min(load.cores).max(1);
+        let need = load.executors();
         self.peaks.retain(|&(at, peak)| peak > need && now < at + MEMORY);
         self.peaks.push_back((now, need));
         if self.last_call.is_some_and(|call| now < call + idle) { self.peaks[0].1 } else { 0 }

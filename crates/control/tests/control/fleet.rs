@@ -114,13 +114,18 @@ fn the_fleet_follows_the_load_from_zero_and_back() {
 }
 
 #[test]
-fn a_machine_that_gets_calls_has_an_executor_at_once_and_a_loaded_one_has_one_for_each_core() {
+fn a_machine_that_gets_calls_has_an_executor_at_once_and_more_than_half_of_its_cores_only_if_they_are_full() {
     let mut cluster = Cluster::scaled(0, 100);
     cluster.local_load([0.0, 0.0, 0.01], ms(40));
     assert_eq!(cluster.serving_by_machine(), [0, 0, 1]);
     cluster.local_load([0.0, 0.01, 0.01], ms(40));
     assert_eq!(cluster.serving_by_machine(), [0, 1, 1]);
-    cluster.local_load([0.0, 0.01, 5.0], ms(600));
+    cluster.local_load([0.0, 0.01, 3.0], ms(600));
+    assert_eq!(cluster.serving_by_machine()[2], CORES as usize / 2);
+    cluster.local_load([0.0, 0.01, 3.0], ms(5000));
+    assert_eq!(cluster.serving_by_machine()[2], CORES as usize / 2);
+    // The other machines have slots to spare, which move at one a second.
+    cluster.local_load([0.0, 0.01, 8.0], ms(5000));
     assert_eq!(cluster.serving_by_machine()[2], CORES as usize);
     cluster.local_load([0.0, 0.01, 0.0], ms(20_000));
     assert_eq!(cluster.serving_by_machine(), [0, 1, 0]);
@@ -130,7 +135,7 @@ fn a_machine_that_gets_calls_has_an_executor_at_once_and_a_loaded_one_has_one_fo
 
 #[test]
 fn a_backlog_at_a_gateway_brings_executors_before_any_cpu_time_is_known() {
-    for (held, executors) in [(10, 1), (100, CORES as usize)] {
+    for (held, executors) in [(10, 1), (100, CORES as usize / 2)] {
         let mut cluster = Cluster::scaled(0, 100);
         let host = Some(cluster.agents[2].address(AGENT).ip());
         let demand = Control::Demand(Demand { app: "app".into(), requests: held, held, host });
