@@ -7,6 +7,7 @@
 mod app;
 mod call;
 mod code;
+mod copies;
 mod credentials;
 mod executors;
 mod fairness;

@@ -8,6 +8,7 @@ use hence_wire::message::invoke::{IdempotencyKey, Invoke, Request};
 use hence_wire::{Address, Io, Moment, Peer};
 
 use crate::Ticket;
+use crate::copies::{self, Copies, Fingerprint, Sender};
 use crate::executors::{Executors, Search};
 use crate::reach::Reach;
 use crate::trace::Parent;
@@ -22,6 +23,7 @@ const JOB_BYTES: usize = 2 << 10;
 /// A request that has started, which is to say that its token has been raised under a lease.
 pub struct Job {
     pub request: Request,
+    pub sender: Option<Sender>,
     /// The cluster's latest start when its token was checked.
     pub start: StartId,
     pub affinity: Option<Text>,
@@ -72,6 +74,10 @@ pub struct Pending {
     /// The limit of its lane's window when it was sent.
     pub window: f32,
     pub failed_on: Option<Address>,
+    /// Present if it is among its lane's [`Copies`].
+    pub fingerprint: Option<Fingerprint>,
+    /// Where another copy of the call is running.
+    pub twin_on: Option<Address>,
     /// The attempt before the latest, if the latest is a hedge.
     pub hedged: Option<Hedged>,
     /// How many of its hedges have proved needless.
@@ -100,6 +106,8 @@ impl Pending {
             window: 0.0,
             on: None,
             failed_on: None,
+            fingerprint: None,
+            twin_on: None,
             hedged: None,
             needless_hedges: 0,
             attempts: 0,
@@ -110,6 +118,26 @@ impl Pending {
             failures: 0,
             unwanted_at: Moment::NEVER,
         }
+    }
+
+    /// Counts a new call among its copies, if it may have any. Returns whether it may run.
+    pub fn join(&mut self, ticket: Ticket, copies: &mut Copies) -> bool {
+        let Job { request, sender, .. } = &self.job;
+        let is_mutation = request.key.is_some();
+        let may_have_copies = if is_mutation { sender.is_some() } else { !copies.is_empty() };
+        let call = may_have_copies.then(|| copies::fingerprint(&self.job));
+        self.fingerprint = call.filter(|&call| is_mutation || copies.contains(call));
+        let Some(call) = self.fingerprint.filter(|&call| !copies.admit(call, ticket)) else { return true };
+        copies.hold(call, ticket);
+        false
+    }
+
+    /// Whether it is a query that has just come to [count as a copy](copies).
+    pub fn has_become_late(&self, now: Moment) -> bool {
+        now.since(self.job.arrived) >= copies::LATE
+            && self.fingerprint.is_none()
+            && self.job.request.key.is_none()
+            && (self.job.sender.is_some() || self.unwanted_at < Moment::NEVER)
     }
 
     /// When it is to be dropped, if it stays where it is.
@@ -128,7 +156,7 @@ impl Pending {
         now: Moment,
         io: &mut dyn Io,
     ) -> Option<Address> {
-        let (affinity, avoid) = (self.job.affinity.as_deref(), self.failed_on);
+        let (affinity, avoid) = (self.job.affinity.as_deref(), self.failed_on.or(self.twin_on));
         let mut search = Search { executors, affinity, avoid, bytes: self.job.bytes(), now, io };
         if self.failures >= FAILURES_NEARBY {
             search.onward(&reach.all, (self.job.arrived.0 as u32).wrapping_add(self.failures))

@@ -2,6 +2,7 @@
 
 mod barriers;
 mod code;
+mod copies;
 mod fairness;
 mod flow;
 mod http;
