@@ -84,6 +84,15 @@ proptest! {
     }
 
     #[test]
+    fn strings_that_begin_alike_merge_as_they_sort(
+        feeds in prop::collection::vec(prop::collection::vec("x{14}[\0abc]{0,4}", 0..8), 0..8),
+        given in prop::collection::vec("x{14}[\0abc]{0,4}", 0..8),
+        limit in 0..30usize,
+    ) {
+        check(feeds, given, limit, (|text| json!(text), None));
+    }
+
+    #[test]
     fn objects_merge_by_a_field(
         feeds in prop::collection::vec(prop::collection::vec(-30..30i32, 0..8), 0..6),
         given in prop::collection::vec(-30..30i32, 0..8),
@@ -122,6 +131,14 @@ proptest! {
         let distinct: BTreeSet<_> = merged.iter().copied().collect();
         assert!(distinct.len() == merged.len() && distinct.is_subset(&model));
         assert!(merged.iter().map(|it| it.0).eq(model.iter().rev().take(limit).map(|it| it.0)), "{warm}");
+    }
+}
+
+#[test]
+fn long_feeds_merge_as_they_sort() {
+    let feeds = Vec::from_iter((2..9).map(|step| Vec::from_iter((0..4000).map(|at| at * step))));
+    for limit in [300, 10_000] {
+        check(feeds.clone(), Vec::from_iter(0..12_000), limit, (|&number: &i32| json!(number), None));
     }
 }
 

@@ -141,6 +141,9 @@ pub struct Frozen {
 impl Vm {
     #[inline]
     pub fn string(&self, text: &str) -> Attempt<Js> {
+        if text.is_ascii() {
+            return self.ascii(text);
+        }
         self.own(unsafe { sys::JS_NewStringLen(self.context, text.as_ptr().cast(), text.len() as _) })
     }
 

@@ -1,0 +1,215 @@
+//! The greatest few distinct entries among those that a merge meets.
+//!
+//! Feeds give their entries in order, so nearly every one is either too low to keep or belongs near the end. Each is put in its
+//! place as it comes, mostly by comparing one integer. Only those that would move many others are left for a sort.
+
+use std::ops::Range;
+
+use crate::json::{self, Codec};
+use crate::quickjs::{Attempt, Js, Vm};
+
+/// The most entries that one may move to take its place.
+const MAX_MOVED: usize = 256;
+/// Entries are sorted whenever this many wait for that, since a sort cannot be interrupted.
+const MAX_UNSORTED: usize = 10_000;
+/// The running call is charged for memory in steps of at least this.
+const CHARGE_STEP: usize = 4 << 10;
+
+/// An entry as it is compared. Only identical ones are equal.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ranked<'a> {
+    /// Its [`Class`], and then its number or the start of its text.
+    prefix: u128,
+    /// The string that it is ranked by, if any.
+    text: &'a str,
+    /// This is empty if the entry is that string, and needs no escapes.
+    json: &'a str,
+}
+
+/// What an entry is ranked by, lowest first.
+enum Class {
+    Other,
+    Number,
+    Text,
+}
+
+impl Class {
+    #[inline]
+    fn prefix(self, bits: u128) -> u128 {
+        (self as u128) << 126 | bits >> 2
+    }
+}
+
+impl<'a> Ranked<'a> {
+    /// A string that needs no escapes, and is ranked by itself.
+    #[inline]
+    pub fn plain(text: &'a str) -> Ranked<'a> {
+        let padded = || std::array::from_fn(|at| text.as_bytes().get(at).copied().unwrap_or(0));
+        let start = text.as_bytes().first_chunk().copied().unwrap_or_else(padded);
+        Ranked { prefix: Class::Text.prefix(u128::from_be_bytes(start)), text, json: "" }
+    }
+
+    /// An entry that is ranked by itself, or `by` a field, given as it stands between quotes.
+    #[inline]
+    pub fn of(
+        json: &'a str,
+        by: Option<&str>,
+        unescape: impl FnOnce(&str) -> Attempt<&'a str>,
+    ) -> Attempt<Ranked<'a>> {
+        let rank = by.map_or(Some(json), |by| json::field(json, by)).unwrap_or_default();
+        if rank.starts_with('"') {
+            return Ok(match &rank[1..rank.len() - 1] {
+                text if !json::is_plain(text) => Ranked { json, ..Ranked::plain(unescape(rank)?) },
+                text if by.is_some() => Ranked { json, ..Ranked::plain(text) },
+                text => Ranked::plain(text),
+            });
+        }
+        let prefix = rank.parse().map_or(Class::Other.prefix(0), |number: f64| {
+            let bits = if number.is_sign_negative() { !number.to_bits() } else { number.to_bits() | 1 << 63 };
+            Class::Number.prefix(u128::from(bits) << 64)
+        });
+        Ok(Ranked { prefix, text: "", json })
+    }
+}
+
+/// A [`Ranked`] whose strings have been copied into [`Greatest::text`].
+#[derive(Clone)]
+pub struct Kept {
+    prefix: u128,
+    text: Range<u32>,
+    json_end: u32,
+    /// Its place among [`Greatest::strings`], if it is there.
+    string: u32,
+}
+
+pub struct Greatest {
+    limit: usize,
+    /// Distinct, greatest first, and at most `limit`.
+    sorted: Vec<Kept>,
+    unsorted: Vec<Kept>,
+    /// Of all that were ever kept.
+    text: String,
+    /// The entries that the caller gave as plain strings, which are handed back as they are.
+    strings: Vec<Js>,
+    /// What the running call has been charged.
+    charged: usize,
+}
+
+impl Greatest {
+    pub fn new(limit: usize, given: usize) -> Greatest {
+        let expected = limit.min(MAX_MOVED) + 1;
+        Greatest {
+            limit,
+            sorted: Vec::with_capacity(expected),
+            unsorted: Vec::new(),
+            text: String::with_capacity(48 * expected),
+            strings: Vec::with_capacity(given.min(expected)),
+            charged: 0,
+        }
+    }
+
+    pub fn limit(&self) -> usize {
+        self.limit
+    }
+
+    #[inline]
+    pub fn ranked(&self, kept: &Kept) -> Ranked<'_> {
+        let (text, json) =
+            self.text[kept.text.start as usize..kept.json_end as usize].split_at(kept.text.len());
+        Ranked { prefix: kept.prefix, text, json }
+    }
+
+    #[inline]
+    pub fn is_above(&self, kept: &Kept, entry: Ranked) -> bool {
+        kept.prefix > entry.prefix || kept.prefix == entry.prefix && self.ranked(kept) > entry
+    }
+
+    /// Takes an entry, with its JavaScript `string` if there is one. `None` if `limit` others are known to be above it.
+    #[inline]
+    pub fn offer(&mut self, vm: &Vm, entry: Ranked, string: Option<Js>) -> Attempt<Option<Kept>> {
+        vm.check_time()?;
+        let place = match self.sorted.last() {
+            Some(last) if !self.is_above(last, entry) => {
+                self.sorted.partition_point(|it| self.is_above(it, entry))
+            }
+            _ => self.sorted.len(),
+        };
+        if place == self.limit {
+            return Ok(None);
+        }
+        if let Some(same) =
+            self.sorted.get(place).filter(|it| it.prefix == entry.prefix && self.ranked(it) == entry)
+        {
+            return Ok(Some(same.clone()));
+        }
+        let kept = self.copy(entry, string);
+        if self.sorted.len() - place <= MAX_MOVED {
+            self.sorted.insert(place, kept.clone());
+            self.sorted.truncate(self.limit);
+        } else {
+            self.unsorted.push(kept.clone());
+        }
+        if self.unsorted.len() == MAX_UNSORTED {
+            self.sort();
+        }
+        if self.bytes() > self.charged + CHARGE_STEP {
+            self.charge(vm)?;
+        }
+        Ok(Some(kept))
+    }
+
+    #[inline]
+    fn copy(&mut self, Ranked { prefix, text, json }: Ranked, given: Option<Js>) -> Kept {
+        let string = given.as_ref().map_or(u32::MAX, |_| self.strings.len() as u32);
+        self.strings.extend(given);
+        let start = self.text.len() as u32;
+        self.text.push_str(text);
+        if !json.is_empty() {
+            self.text.push_str(json);
+        }
+        let json_end = self.text.len().try_into().expect("no call may hold so much");
+        Kept { prefix, text: start..start + text.len() as u32, json_end, string }
+    }
+
+    #[inline]
+    fn bytes(&self) -> usize {
+        let entries = self.sorted.capacity() + self.unsorted.len();
+        self.text.len() + entries * size_of::<Kept>() + size_of_val(&*self.strings)
+    }
+
+    /// Charges the running call for all that this holds.
+    pub fn charge(&mut self, vm: &Vm) -> Attempt<()> {
+        let more = self.bytes().saturating_sub(self.charged);
+        self.charged += more;
+        vm.charge(more)
+    }
+
+    fn sort(&mut self) {
+        if self.unsorted.is_empty() {
+            return;
+        }
+        let mut all = std::mem::take(&mut self.sorted);
+        all.append(&mut self.unsorted);
+        all.sort_by(|a, b| b.prefix.cmp(&a.prefix).then_with(|| self.ranked(b).cmp(&self.ranked(a))));
+        all.dedup_by(|a, b| self.ranked(a) == self.ranked(b));
+        all.truncate(self.limit);
+        self.sorted = all;
+    }
+
+    /// The lowest of the greatest, if there are `limit` of them.
+    pub fn lowest(&mut self) -> Option<Kept> {
+        self.sort();
+        self.sorted.last().filter(|_| self.sorted.len() == self.limit).cloned()
+    }
+
+    /// An array of them, greatest first. The call is refunded.
+    pub fn finish(&mut self, vm: &Vm, codec: &Codec) -> Attempt<Js> {
+        self.sort();
+        vm.refund(std::mem::take(&mut self.charged));
+        vm.array_of(self.sorted.iter().map(|kept| match self.strings.get(kept.string as usize) {
+            Some(given) => Ok(given.clone()),
+            None if kept.json_end == kept.text.end => vm.string(self.ranked(kept).text),
+            None => codec.decode_frozen(vm, self.ranked(kept).json),
+        }))
+    }
+}
