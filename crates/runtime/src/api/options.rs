@@ -3,7 +3,7 @@
 
 use super::{Native, read, write};
 use crate::engine::Engine;
-use crate::quickjs::{Attempt, ErrorKind, Js, Ref, Thrown, Type};
+use crate::quickjs::{Attempt, ErrorKind, Js, Key, Ref, Thrown, Type};
 
 impl Native {
     /// With `ctx`, if that is one.
@@ -23,7 +23,7 @@ impl Native {
 
 impl Engine {
     /// The fields of an object of options, which has no others, and may itself be left out.
-    pub(super) fn options<const N: usize>(&self, options: Ref, names: [&str; N]) -> Attempt<[Js; N]> {
+    pub(super) fn options<const N: usize>(&self, options: Ref, names: [&'static str; N]) -> Attempt<[Js; N]> {
         let mut values = [const { Js::UNDEFINED }; N];
         if options.is_nullish() {
             return Ok(values);
@@ -31,15 +31,18 @@ impl Engine {
         if options.type_of() != Type::Object || self.vm.is_function(options) {
             return Err(self.must_be(ErrorKind::Type, "the options", "an object"));
         }
-        let keys = self.vm.list_keys(options)?;
-        for key in (0..keys.len()).filter_map(|place| keys.key(place)) {
-            let name = self.vm.key_name(key)?;
-            if self.vm.text(name.get())?.is_none_or(|name| !names.contains(&&*name)) {
-                return Err(self.unknown_option(&self.vm.display(name.get())?, &names));
-            }
+        let mut known = [Key::NONE; N];
+        for (key, name) in known.iter_mut().zip(names) {
+            *key = self.vm.key(name)?;
         }
-        for (value, name) in values.iter_mut().zip(names) {
-            *value = self.vm.property(options, name)?;
+        let keys = self.vm.keys_in_place(options).map_or_else(|| self.vm.list_keys(options), Ok)?;
+        if let Some(other) =
+            (0..keys.len()).filter_map(|place| keys.key(place)).find(|it| !known.contains(it))
+        {
+            return Err(self.unknown_option(&self.vm.display(self.vm.key_name(other)?.get())?, &names));
+        }
+        for (value, key) in values.iter_mut().zip(known) {
+            *value = self.vm.member(options, key)?;
         }
         Ok(values)
     }

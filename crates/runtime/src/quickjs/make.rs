@@ -37,6 +37,7 @@ pub(super) struct Known {
     empty_template: Template,
     /// Of frozen arrays, by their length. Made as they are needed.
     array_templates: RefCell<Vec<Template>>,
+    pub keys: RefCell<Vec<(&'static str, super::Key)>>,
     promise_template: Template,
     promise_class: sys::JSClassID,
     token_class: sys::JSClassID,
@@ -64,6 +65,7 @@ impl Known {
                 array_prototype: Ref::new(array_prototype),
                 array_templates: vec![template(empty_array)].into(),
                 empty_template: template(object),
+                keys: RefCell::default(),
                 promise_template: template(promise),
                 promise_class: sys::JS_GetClassID(promise),
                 token_class,
@@ -266,6 +268,24 @@ impl Vm {
         let class = self.known.token_class;
         let token = self.own(unsafe { sys::JS_NewObjectProtoClass(self.context, prototype.raw(), class) })?;
         unsafe { sys::JS_SetOpaque(token.get().raw(), ptr::without_provenance_mut(number + 1)) };
+        Ok(token)
+    }
+
+    /// The template of objects like this new one.
+    pub fn template_of(&self, model: Ref) -> Template {
+        model.own_fields().and_then(|fields| fields.pin()).expect("new objects share shapes")
+    }
+
+    /// As [`Vm::token`], with these values for the properties of `template`.
+    #[inline]
+    pub fn cast_token<const N: usize>(
+        &self,
+        template: Template,
+        values: [Js; N],
+        number: usize,
+    ) -> Attempt<Js> {
+        let token = self.cast(template, values.into_iter(), true)?;
+        unsafe { token.get().set_class(self.known.token_class, ptr::without_provenance_mut(number + 1)) };
         Ok(token)
     }
 

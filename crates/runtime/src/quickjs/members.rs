@@ -153,6 +153,17 @@ impl Vm {
         Ok(Keys { vm: self, source: Source::List(list, count) })
     }
 
+    /// The key for a name that natives often need. It is kept for good.
+    #[inline]
+    pub fn key(&self, name: &'static str) -> Attempt<Key> {
+        if let Some(&(_, key)) = self.known.keys.borrow().iter().find(|(known, _)| ptr::eq(*known, name)) {
+            return Ok(key);
+        }
+        let key = Key(std::mem::ManuallyDrop::new(self.atom(name)?).raw());
+        self.known.keys.borrow_mut().push((name, key));
+        Ok(key)
+    }
+
     /// As `object[key]`.
     pub fn member(&self, object: Ref, key: Key) -> Attempt<Js> {
         self.own(in_engine(|| unsafe { sys::JS_GetProperty(self.context, object.raw(), key.0) }))

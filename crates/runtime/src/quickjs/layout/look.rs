@@ -109,16 +109,27 @@ impl<'a> Ref<'a> {
         unsafe { (*self.raw().u.ptr.cast::<Object>()).opaque }
     }
 
-    /// Turns an ordinary object into one of an exotic class.
+    /// Turns an ordinary object into one of our own classes.
     ///
     /// # Safety
     /// It is a new object, and `opaque` is what that class expects.
     #[inline]
-    pub(in crate::quickjs) unsafe fn make_exotic(self, class: sys::JSClassID, opaque: *mut c_void) {
+    pub(in crate::quickjs) unsafe fn set_class(self, class: sys::JSClassID, opaque: *mut c_void) {
         let object = unsafe { &mut *self.raw().u.ptr.cast::<Object>() };
         object.class = class as u16;
-        object.flags |= EXOTIC;
         object.opaque = opaque;
+    }
+
+    /// As [`Ref::set_class`], for an exotic class.
+    ///
+    /// # Safety
+    /// The same.
+    #[inline]
+    pub(in crate::quickjs) unsafe fn make_exotic(self, class: sys::JSClassID, opaque: *mut c_void) {
+        unsafe {
+            self.set_class(class, opaque);
+            (*self.raw().u.ptr.cast::<Object>()).flags |= EXOTIC;
+        }
     }
 
     /// Its properties as they are now, if it still has the shape of those `listed`.
