@@ -241,7 +241,12 @@ impl<'a> Collection<'a> {
                 Some(text) if text.is_empty() => Located::Plain(Part::Absent),
                 Some(json) => Located::Text(Form::Json, json),
             },
-            Selector::Page { .. } if self.is_partial() || self.patch.len() > 0 => Located::InValue,
+            Selector::Page { after, limit }
+                if (self.is_partial() || self.patch.len() > 0)
+                    && !self.base_has_page(after.as_deref(), *limit)? =>
+            {
+                Located::InValue
+            }
             Selector::Page { after, limit } => {
                 let page = self.elements.page(after.as_deref(), *limit as usize)?;
                 let form = if self.kind == Kind::Set { Form::Members } else { Form::Entries };
@@ -249,6 +254,23 @@ impl<'a> Collection<'a> {
             }
             _ => self.size.map_or(Located::Nowhere, |size| Located::Plain(Part::Number(size as f64))),
         })
+    }
+
+    /// Whether the base knows all of a page, and the patch changes nothing in it.
+    fn base_has_page(&self, after: Option<&str>, limit: u32) -> Option<bool> {
+        let base = Collection { patch: Sorted::default(), ..*self };
+        let Some((page, Stretch { end, .. })) = base.page(after, limit, &mut Vec::new())? else {
+            return Some(false);
+        };
+        let is_within = |table: Sorted, index: Option<usize>| match index {
+            Some(index) => {
+                table.pair(index).map(|(name, _)| end.as_ref().is_none_or(|end| name.compare(end).is_lt()))
+            }
+            None => Some(false),
+        };
+        let is_known =
+            end.is_none() || page.len() == limit as usize && is_within(self.elements, page.last())?;
+        Some(is_known && !is_within(self.patch, self.patch.page(after, 1)?.next())?)
     }
 
     /// All that is known of it, or of a large one at least what is known of that which `selectors` ask for.
