@@ -282,6 +282,24 @@ fn a_stranger_who_hides_very_many_posts_from_a_user_breaks_none_of_their_pages()
     }
 }
 
+#[test]
+fn a_user_with_very_many_unfollows_can_unfollow_and_follow_again() {
+    let mut app = Murmurline::new();
+    app.follow("cat", &["ann", "bob"]);
+    for author in ["ann", "bob"] {
+        app.post(author, author);
+    }
+    let family = Family::new("app", "unfollowedAuthors", Kind::Set);
+    for number in 0..250_001 {
+        let op = Op::Insert(format!("!{number:06}").into());
+        app.0.host.write(0, Write { family, op, ids: [Text::from("cat")].into() }).unwrap();
+    }
+    app.call("unfollow", json!({ "user": "cat", "target": "bob" }));
+    assert_eq!(app.timeline("cat"), ["ann"]);
+    app.follow("cat", &["bob"]);
+    assert_eq!(app.timeline("cat"), ["bob", "ann"]);
+}
+
 /// The key is what vouches for every name, as it does for `user`.
 #[test]
 fn an_archive_can_do_nothing_in_a_name_that_its_key_could_not_do_with_reply() {
