@@ -3,6 +3,7 @@
 //!
 //! ```text
 //! cargo run --release -p hence-store --example costs -- posts [MINUTES] [MEMORY_MB]
+//! cargo run --release -p hence-store --example costs -- mix [WRITES_A_SECOND] [MEMORY_MB] [SECONDS]
 //! cargo run --release -p hence-store --example costs -- pages [MEGABYTES] [MEMORY_MB]
 //! cargo run --release -p hence-store --example costs -- large [MEGABYTES] [MEMORY_MB]
 //! cargo run --release -p hence-store --example costs -- hot
@@ -31,6 +32,7 @@ fn main() {
     let random = &mut Random::new(1);
     Rig::print_heading();
     match std::env::args().nth(1).as_deref() {
+        Some("mix") => mix(rig, random, number(2, 180_000), number(4, 200)),
         Some("hot") => hot(rig, random),
         Some("behind") => behind(rig, random, number(2, 6)),
         Some("large") => large(rig, random, number(2, 2000) * 1_000_000),
@@ -78,7 +80,7 @@ fn posts(rig: &mut Rig, random: &mut Random, minutes: usize) {
     let mut publish = |random: &mut Random, index: usize| {
         let readers = Vec::from_iter((0..50 + index % 2).map(|_| random.below(USERS_HERE)));
         for reader in readers.iter().filter(|&&reader| reader < USERS_HERE / 10) {
-            appended[*reader].push(index as u32);
+            appended[*reader].push(index);
         }
         let mut writes = vec![write(inbox, append(index), readers.into_iter().map(user))];
         if index.is_multiple_of(2) {
@@ -96,14 +98,74 @@ fn posts(rig: &mut Rig, random: &mut Random, minutes: usize) {
             .for_each(|tick| rig.tick((made(tick)..made(tick + 1)).map(|index| publish(random, index))));
         rig.settle();
     });
+    read_feeds(rig, inbox, &appended);
+}
+
+/// Reads the first users' feeds, given the posts that were appended to each.
+fn read_feeds(rig: &mut Rig, inbox: Family, appended: &[Vec<usize>]) {
     rig.measure("the newest 25 of a feed", appended.len() as f64, |rig| {
         for (reader, entries) in appended.iter().enumerate() {
             let values = rig.get(vec![want(inbox, user(reader), Selector::Newest(25))]);
             let [Value::Feed(feed)] = &values[..] else { panic!("{values:?}") };
-            let newest = entries.iter().rev().take(25).map(|&index| format!("\"{}\"", post(index as usize)));
+            let newest = entries.iter().rev().take(25).map(|&index| format!("\"{}\"", post(index)));
             assert!(newest.eq(feed.newest(25)) && feed.size() == entries.len().min(200) as u64);
         }
     });
+}
+
+/// One of 21 stores, when 14 million users make Murmurline's writes at this rate. It holds a seventh of all keys.
+fn mix(rig: &mut Rig, random: &mut Random, rate: usize, seconds: usize) {
+    const USERS_HERE: usize = 2_000_000;
+    const FOLLOWED_HERE: usize = 20_000;
+    let (posts, last_posted) = (family("posts", Kind::Register), family("lastPosted", Kind::Max));
+    let (inbox, outbox) = (family("inbox", Kind::Feed), family("outbox", Kind::Feed));
+    let (reactions, subscribers) = (family("reactions", Kind::Counter), family("subscribers", Kind::Set));
+    for _ in 0..40 {
+        let follower = user(random.below(USERS_HERE));
+        rig.tick([vec![write(subscribers, Op::Insert(follower), (0..FOLLOWED_HERE).map(user))]]);
+    }
+    rig.settle();
+
+    let (mut made, mut appended) = (0, vec![Vec::new(); USERS_HERE / 100]);
+    let mut request = |random: &mut Random| {
+        let mut writes = Vec::new();
+        match random.below(48) {
+            0..7 => {
+                made += 1;
+                // Most authors have a few dozen subscribers, and a few have thousands.
+                let count = if random.one_in(100) { random.below(800) } else { random.below(11) };
+                let readers = Vec::from_iter((0..count).map(|_| random.below(USERS_HERE)));
+                readers.iter().filter(|&&it| it < USERS_HERE / 100).for_each(|&it| appended[it].push(made));
+                if random.one_in(7) {
+                    writes.push(write(posts, Op::Assign(Some(text(made, 200))), [post(made)]));
+                }
+                if random.one_in(7) {
+                    let author = user(random.below(USERS_HERE));
+                    writes.push(write(outbox, append(made), [author.clone()]));
+                    writes.push(write(last_posted, Op::Raise(made as f64), [author]));
+                }
+                writes.extend((count > 0).then(|| write(inbox, append(made), readers.into_iter().map(user))));
+            }
+            _ if !random.one_in(7) => {}
+            7..40 => {
+                let index = made - random.below(made.min(1_000_000) + 1);
+                writes.push(write(reactions, Op::Add(Count(1)), [post(index / 7)]));
+            }
+            _ => {
+                let [follower, author] = [USERS_HERE, FOLLOWED_HERE].map(|count| user(random.below(count)));
+                writes.push(write(subscribers, Op::Insert(follower), [author]));
+            }
+        }
+        writes
+    };
+    // A thousand microseconds for each millisecond is a full core.
+    rig.measure("a millisecond", 1000.0 * seconds as f64, |rig| {
+        for _ in 0..100 * seconds {
+            rig.tick((0..rate / 100).map(|_| request(random)).filter(|writes| !writes.is_empty()));
+        }
+        rig.settle();
+    });
+    read_feeds(rig, inbox, &appended);
 }
 
 /// How long a read can wait for the thread of a store that is catching up, by a ledger's window of posts at a time.

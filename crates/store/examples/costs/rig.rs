@@ -259,18 +259,20 @@ impl Rig {
         let [written, read, reads] = [0, 1, 2].map(|at| (disk[at] - disk_before[at]) / count);
         let serve = self.turns.iter().sum::<Duration>().as_secs_f64() * 1e6 / count;
         println!(
-            "{label:32} {:7.1} {serve:7.1} {fold:7.1} {merge:7.1} {other:7.1} {:8.1} {:7.1} {reads:5.1} {:7.0} {:7.0}",
+            "{label:32} {:7.1} {serve:7.1} {fold:7.1} {merge:7.1} {other:7.1} {:8.1} {:7.1} {reads:5.1} {:7.0} {:7.0} {:7.0} {:7.1}",
             serve + fold + merge + other,
             written / 1e3,
             read / 1e3,
             self.wire.gauges["disk_bytes"] / 1e6,
             reading("status", "RssAnon") / 1e3,
+            reading("status", "VmHWM") / 1e3,
+            self.turns.iter().max().map_or(0.0, |turn| 1e3 * turn.as_secs_f64()),
         );
     }
 
     pub fn print_heading() {
         println!(
-            "{:32} {:>7} {:>7} {:>7} {:>7} {:>7} {:>8} {:>7} {:>5} {:>7} {:>7}",
+            "{:32} {:>7} {:>7} {:>7} {:>7} {:>7} {:>8} {:>7} {:>5} {:>7} {:>7} {:>7} {:>7}",
             "",
             "CPU µs",
             "serve",
@@ -281,7 +283,7 @@ impl Rig {
             "read KB",
             "reads",
             "disk MB",
-            "heap MB"
+            "heap MB", "peak MB", "turn ms"
         );
     }
 }
