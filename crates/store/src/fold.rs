@@ -2,25 +2,37 @@
 
 use std::sync::Arc;
 
-use hence_causal::{Stamp, Time, View, assert_rule};
+use hence_causal::{Time, View};
 use hence_disk::budget::{self, Pacer};
 use hence_lattice::spans::Spans;
-use hence_lattice::{Adds, Json, Kind, Op, Origin, Place, Record, Text, Write};
+use hence_lattice::{Adds, Json, Kind, Op, Origin, Place, Record, Write};
 
 use crate::engine::{Mode, Reader, Result, RowKey, Rows, Sink};
-use crate::layout::{self, Delta, collection, feed, scalar, versions};
+use crate::history::{Change, Journal, Touch, UNSTAMPED};
+use crate::layout::{collection, feed, scalar, versions};
 
 /// Sets, maps and versions are read before they are written. This many go to the disk together.
 const KEYS_A_PREFETCH: usize = 64;
-/// How far ahead ids are fetched from memory, where they lie all over the records.
+/// How far ahead ids and ops are fetched from memory, where they lie all over the journal.
 const TOUCHES_AHEAD: usize = 12;
 /// To sort this many takes about half a millisecond.
 const TOUCHES_A_SORT: usize = 32 << 10;
+/// Touches are first dealt out by at most this many top bits of their places. More piles would not stay in the
+/// processor's caches.
+const MAX_PILE_BITS: u32 = 11;
 
 /// The records, in order, that the rows in some spans lack. Their other writes are passed over.
 pub struct Backlog {
     pub spans: Spans,
-    pub records: Vec<Arc<Record>>,
+    pub journal: Journal,
+}
+
+impl Backlog {
+    pub fn new(spans: Spans, records: &[Arc<Record>]) -> Backlog {
+        let mut journal = Journal::default();
+        journal.extend(records);
+        Backlog { spans, journal }
+    }
 }
 
 /// Set members that concurrent inserts have left with several stamps. Once `due` is older than any
@@ -31,82 +43,115 @@ pub struct Contested {
     pub record: Arc<Record>,
 }
 
-/// No real record has this stamp.
-const VISIT: Stamp = Stamp(0);
+/// A touch's place, and where to find it. They sort by place, and then in the order of their journal.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Entry(u128);
 
-/// A write, and the spans in which it counts.
-struct Entry<'a> {
-    write: &'a Write,
-    origin: &'a Origin,
-    spans: &'a Spans,
-}
+/// The chunks of all the backlogs.
+type Chunks<'a> = [(&'a [Touch], &'a [Change])];
 
-/// A write's part in one key.
-#[derive(Clone, Copy)]
-struct Touch<'a> {
-    place: Place,
-    /// Entries are in order of family, and then of stamp.
-    entry: usize,
-    id: &'a Text,
+impl Entry {
+    #[inline]
+    fn new(place: Place, chunk: usize, touch: usize, change: u16, is_read_first: bool) -> Entry {
+        let within = (touch as u64) << 16 | u64::from(change) << 1 | u64::from(is_read_first);
+        Entry(u128::from(place.0) << 64 | u128::from((chunk as u64) << 32 | within))
+    }
+
+    #[inline]
+    fn place(self) -> Place {
+        Place((self.0 >> 64) as u64)
+    }
+
+    /// Whether its key's rows are read before they are written.
+    fn is_read_first(self) -> bool {
+        self.0 & 1 == 1
+    }
+
+    /// It reads neither.
+    #[inline]
+    fn get<'a>(self, chunks: &Chunks<'a>) -> (&'a Touch, &'a Change) {
+        let (touches, changes) = chunks[(self.0 as u64 >> 32) as usize];
+        (&touches[(self.0 as u32 >> 16) as usize], &changes[usize::from(self.0 as u16 >> 1)])
+    }
 }
 
 /// Writes to `sink` the rows that lay the backlogs over `rows`. The backlogs' spans must not overlap.
 /// Of the inserts up to `horizon`, a member that is visited keeps one.
 pub fn fold(rows: Rows, backlogs: &[Backlog], horizon: Time, sink: &mut Sink) -> Result<Option<Contested>> {
-    let mut entries = Vec::new();
-    for Backlog { spans, records } in backlogs {
-        let stamps = records.iter().map(|record| record.stamp()).filter(|&stamp| stamp != VISIT);
-        assert_rule!(12, stamps.is_sorted_by(|a, b| a < b), "a fold takes each record once, in order");
-        for record in records {
-            entries.extend(record.writes.iter().map(|write| Entry { write, origin: &record.origin, spans }));
-        }
-    }
-    entries.sort_by_key(|entry| entry.write.family);
-
-    let (mut touches, mut pacer) = (Vec::new(), Pacer::default());
-    for (index, entry) in entries.iter().enumerate() {
-        pacer.tick();
-        let all = layout::changed_ids(entry.write).map(|id| Touch { place: Place::of(id), entry: index, id });
-        touches.extend(all.filter(|touch| entry.spans.contains(touch.place)));
-    }
-    sort(&mut touches);
-
-    let reader = Reader::new(rows, Mode::Waiting);
+    let chunks = &Vec::from_iter(backlogs.iter().flat_map(|backlog| backlog.journal.chunks()));
+    let (entries, reader) = (sorted_entries(backlogs), Reader::new(rows, Mode::Waiting));
     let (feeds, due, visits) = Default::default();
-    let mut folder = Folder { entries: &entries, reader, horizon, feeds, due, visits };
-    let (mut done, mut prefetched) = (0, 0);
-    for here in touches.chunk_by(|a, b| a.place == b.place) {
+    let mut folder = Folder { reader, horizon, feeds, due, visits };
+    let (mut done, mut prefetched, mut touches, mut pacer) = (0, 0, Vec::new(), Pacer::default());
+    for here in entries.chunk_by(|a, b| a.place() == b.place()) {
         pacer.tick();
         if done >= prefetched {
-            prefetched = done + folder.prefetch(&touches[done..])?;
+            prefetched = done + folder.prefetch(&entries[done..], chunks)?;
         }
-        touches
-            .iter()
-            .skip(done + TOUCHES_AHEAD)
-            .take(here.len())
-            .for_each(|touch| hence_lattice::prefetch(touch.id));
-        done += here.len();
-        folder.fold_place(here, sink).map_err(|fault| fault.at(here[0].place))?;
+        touches.clear();
+        for entry in here {
+            if let Some((touch, change)) = entries.get(done + TOUCHES_AHEAD).map(|entry| entry.get(chunks)) {
+                hence_lattice::prefetch(touch);
+                hence_lattice::prefetch(change);
+            }
+            let (touch, change) = entry.get(chunks);
+            touches.push((touch.id.as_str(), change));
+            done += 1;
+        }
+        let place = here[0].place();
+        folder.fold_place(place, &mut touches, sink).map_err(|fault| fault.at(place))?;
     }
     let Folder { due, visits, .. } = folder;
-    let origin = Origin { stamp: VISIT, view: View::default() };
+    let origin = Origin { stamp: UNSTAMPED, view: View::default() };
     Ok((!visits.is_empty()).then(|| Contested { due, record: Arc::new(Record { origin, writes: visits }) }))
 }
 
-/// Sorts by place and then by entry, a part at a time so that the background budget can pause it.
-fn sort(touches: &mut [Touch]) {
-    let order = |touch: &Touch| u128::from(touch.place.0) << 64 | touch.entry as u128;
-    budget::pace();
-    if touches.len() <= TOUCHES_A_SORT {
-        return touches.sort_unstable_by_key(order);
+/// Shows `visit` an entry for each touch that counts.
+fn for_each_entry(backlogs: &[Backlog], mut visit: impl FnMut(Entry)) {
+    let chunks = backlogs.iter().flat_map(|it| it.journal.chunks().map(|chunk| (chunk, &it.spans)));
+    for (chunk, ((touches, changes), spans)) in chunks.enumerate() {
+        budget::pace();
+        for (position, touch) in touches.iter().enumerate() {
+            let (place, kind) = (Place::of(&touch.id), changes[usize::from(touch.change)].family.kind());
+            if spans.contains(place) {
+                let is_read_first = matches!(kind, Kind::Set | Kind::Map | Kind::Versions);
+                visit(Entry::new(place, chunk, position, touch.change, is_read_first));
+            }
+        }
     }
-    let (lower, _, higher) = touches.select_nth_unstable_by_key(touches.len() / 2, order);
+}
+
+/// Places are hashes, so one pass deals the entries into piles that are each quick to sort.
+fn sorted_entries(backlogs: &[Backlog]) -> Vec<Entry> {
+    let touches: usize =
+        backlogs.iter().flat_map(|it| it.journal.chunks()).map(|(touches, _)| touches.len()).sum();
+    let bits = (touches / 64).max(2).ilog2().min(MAX_PILE_BITS);
+    let pile = |entry: Entry| (entry.place().0 >> (u64::BITS - bits)) as usize;
+    let (mut next, mut total) = (vec![0; 1 << bits], 0);
+    for_each_entry(backlogs, |entry| next[pile(entry)] += 1);
+    next.iter_mut().for_each(|next| total += std::mem::replace(next, total));
+    let mut entries = vec![Entry(0); total];
+    for_each_entry(backlogs, |entry| {
+        entries[next[pile(entry)]] = entry;
+        next[pile(entry)] += 1;
+    });
+    let mut start = 0;
+    next.into_iter().for_each(|end| sort(&mut entries[std::mem::replace(&mut start, end)..end]));
+    entries
+}
+
+/// Sorts a part at a time, so that the background budget can pause it.
+fn sort(entries: &mut [Entry]) {
+    budget::pace();
+    if entries.len() <= TOUCHES_A_SORT {
+        return entries.sort_unstable();
+    }
+    let (lower, _, higher) = entries.select_nth_unstable(entries.len() / 2);
     sort(lower);
     sort(higher);
 }
 
-struct Folder<'a> {
-    entries: &'a [Entry<'a>],
+struct Folder {
     reader: Reader,
     horizon: Time,
     feeds: feed::Folder,
@@ -114,14 +159,14 @@ struct Folder<'a> {
     visits: Vec<Write>,
 }
 
-impl Folder<'_> {
-    /// Fetches the heads that the first few touches need, and returns how many touches that covers.
-    fn prefetch(&mut self, touches: &[Touch]) -> Result<usize> {
+impl Folder {
+    /// Fetches the heads that the first few entries need, and returns how many entries that covers.
+    fn prefetch(&mut self, entries: &[Entry], chunks: &Chunks) -> Result<usize> {
         let mut heads: Vec<RowKey> = Vec::new();
-        let covered = touches.iter().take_while(|touch| {
-            let family = self.entries[touch.entry].write.family;
-            if matches!(family.kind(), Kind::Set | Kind::Map | Kind::Versions) {
-                let head = RowKey::head(touch.place, family, touch.id);
+        let covered = entries.iter().take_while(|entry| {
+            if entry.is_read_first() {
+                let (touch, change) = entry.get(chunks);
+                let head = RowKey::head(entry.place(), change.family, &touch.id);
                 heads.extend(Some(head).filter(|head| heads.last() != Some(head)));
             }
             heads.len() < KEYS_A_PREFETCH
@@ -130,23 +175,13 @@ impl Folder<'_> {
         self.reader.prefetch(heads.iter().copied()).map(|()| covered)
     }
 
-    fn fold_place(&mut self, touches: &[Touch], sink: &mut Sink) -> Result<()> {
-        if touches[1..].iter().all(|touch| touch.id == touches[0].id) {
-            return self.fold_id(touches, sink);
-        }
-        let mut sorted = touches.to_vec();
-        sorted.sort_by_key(|touch| touch.id);
-        sorted.chunk_by(|a, b| a.id == b.id).try_for_each(|touches| self.fold_id(touches, sink))
-    }
-
-    fn fold_id(&mut self, touches: &[Touch], sink: &mut Sink) -> Result<()> {
-        let entries = self.entries;
-        let family = |touch: &Touch| entries[touch.entry].write.family;
-        for touches in touches.chunk_by(|a, b| family(a) == family(b)) {
-            let (Touch { place, id, .. }, family) = (touches[0], family(&touches[0]));
+    /// Folds the ids and changes of one place, which are in order of stamp.
+    fn fold_place(&mut self, place: Place, touches: &mut [(&str, &Change)], sink: &mut Sink) -> Result<()> {
+        touches.sort_by_key(|&(id, change)| (id, change.family));
+        for touches in touches.chunk_by(|a, b| a.1.family == b.1.family && a.0 == b.0) {
+            let (id, &Change { family, .. }) = touches[0];
             let head = RowKey::head(place, family, id);
-            let deltas = touches.iter().map(|touch| &entries[touch.entry]);
-            let deltas = deltas.map(|entry| Delta { op: &entry.write.op, origin: entry.origin });
+            let deltas = touches.iter().map(|(_, change)| change.delta());
             match family.kind() {
                 Kind::Register | Kind::Counter | Kind::Max => scalar::fold(head, deltas, sink)?,
                 Kind::Feed => self.feeds.fold(head, deltas, sink)?,
@@ -170,7 +205,7 @@ impl Folder<'_> {
                     )?;
                     for (member, later) in contested {
                         self.due = self.due.max(later);
-                        self.visits.push(Write { family, op: Op::Remove(member), ids: [id.clone()].into() });
+                        self.visits.push(Write { family, op: Op::Remove(member), ids: [id.into()].into() });
                     }
                 }
             }

@@ -34,8 +34,8 @@ pub fn rows(choice: u8, values: &[&[u8]]) {
     };
     let family = Family(kind as u64);
     let origin = Origin { stamp: Stamp::new(Time(1), 0), view: View::default() };
-    let record = Arc::new(Record { origin, writes: vec![Write { family, op, ids: [ID.into()].into() }] });
-    let backlog = || Backlog { spans: Span::ALL.into(), records: vec![record.clone()] };
+    let records = &[Arc::new(Record { origin, writes: vec![Write { family, op, ids: [ID.into()].into() }] })];
+    let backlog = || Backlog::new(Span::ALL.into(), records);
 
     let engine = Engine::open(&MemoryDisk::default(), 0).expect("memory does not fail");
     let (mut writer, mut others) = (engine.writer(), values.iter());
@@ -47,12 +47,12 @@ pub fn rows(choice: u8, values: &[&[u8]]) {
     version.ingest(&Span::ALL.into(), writer.finish(&Span::ALL.into()).expect("memory does not fail"));
 
     let mut history = History::new(version.rows(), Time::ZERO, Span::ALL.into());
-    history.newest.extend([record.clone()], Time(2));
+    history.extend(records, Time(2));
     let reader = Reader::new(version.rows(), Mode::Waiting);
     for selector in selectors {
         let want = Want { key: Key { family, id: ID.into() }, selector };
         for snapshot in [Time::ZERO, Time(2)] {
-            _ = history.newest.read(&reader, &want, Place::of(ID), snapshot, &mut (1 << 20));
+            _ = history.read(&reader, &want, Place::of(ID), snapshot, &mut (1 << 20));
         }
     }
     if let Ok(mut export) = Export::new(&engine, version.rows(), backlog()) {

@@ -195,12 +195,7 @@ impl<'a> Updated<'a> {
     fn fold(&mut self, records: Vec<Arc<Record>>) -> Result<()> {
         // Lines have no stamps, so a set's member may as well keep all its inserts.
         let replay = Replay { batch_bytes: FOLD_BYTES, collapse_age: Duration::from_secs(u32::MAX.into()) };
-        replay.fold(
-            self.engine,
-            Backlog { spans: self.spans.clone(), records },
-            &mut self.runs,
-            &self.imports,
-        )
+        replay.fold(self.engine, Backlog::new(self.spans.clone(), &records), &mut self.runs, &self.imports)
     }
 
     /// Returns whether it had all that the record needs.

@@ -17,7 +17,7 @@ use hence_wire::message::read::{Fill, Query, Read, Unable, Want};
 use hence_wire::{Address, Io, Moment, Peer};
 
 use crate::engine::{Engine, FETCH_ROUNDS, Fault, Mode, Reader, Result};
-use crate::history::{Generation, Unread};
+use crate::history::{History, Unread};
 use crate::ration::{LARGE_BYTES, Ration, SMALL_BYTES, Spent};
 use crate::replica::Replica;
 use crate::workers::{Done, Lane, READ_THREADS, Workers};
@@ -36,6 +36,8 @@ pub const TIME_SLICE: Duration = Duration::from_millis(1);
 const MAX_WITH_WORKERS: usize = 2 * READ_THREADS;
 /// What the serving thread reads for one message. A worker reads the rest.
 const INLINE_BYTES: usize = 256 << 10;
+/// So many wants begin their trips to memory together.
+const WANTS_AHEAD: usize = 16;
 /// A peer that has this much to take is not given more.
 const MOST_BACKLOG: usize = 16 << 20;
 
@@ -226,13 +228,16 @@ impl Server {
                 self.for_thread.push_front(flow, get);
                 return Ok(());
             }
+            if (index - first).is_multiple_of(WANTS_AHEAD) {
+                history.prefetch(wants[index..].iter().take(WANTS_AHEAD).map(|want| &want.key));
+            }
             self.keys_read += 1;
             self.on_key.iter().for_each(|charge| charge(flow));
             load.count(Place::of(&want.key.id));
             let attempt = match history.at(snapshot, span_of(want)) {
                 // Finding that a value is too large costs as much as reading it.
                 Ok(_) if get.has_overflowed => Attempt::TooLarge,
-                Ok(generation) => read(&engine, generation, &reader, want, snapshot, &mut get.allowance)?,
+                Ok(_) => read(&engine, history, &reader, want, snapshot, &mut get.allowance)?,
                 Err(unable) => Attempt::Done(Err(unable)),
             };
             get.has_overflowed |= matches!(attempt, Attempt::TooLarge);
@@ -247,14 +252,14 @@ impl Server {
         get.slow.retain(|&index| {
             history.at(snapshot, span_of(&wants[index])).map_err(|why| get.results[index] = Err(why)).is_ok()
         });
-        let Some(generation) = history.covering(snapshot).filter(|_| !get.slow.is_empty()) else {
+        if get.slow.is_empty() {
             get.answer(uplink.address(), io);
             return Ok(());
-        };
+        }
         self.keys_handed_off += get.slow.len() as u64;
         get.enqueued = io.now();
         let rest = Box::new(Rest {
-            excerpt: generation.excerpt(get.slow.iter().map(|&index| &wants[index].key)),
+            excerpt: history.excerpt(get.slow.iter().map(|&index| &wants[index].key), snapshot),
             is_large: false,
             // This reader does not know what earlier time slices found to be cold.
             rounds_left: FETCH_ROUNDS + usize::from(first > 0),
@@ -303,7 +308,7 @@ pub struct Rest {
     /// How many more times it may fetch all that it lacks at once.
     rounds_left: usize,
     engine: Arc<Engine>,
-    excerpt: Generation,
+    excerpt: History,
     reader: Reader,
     /// How many more bytes the answer may take.
     allowance: usize,
@@ -393,14 +398,14 @@ enum Attempt {
 /// Reads one want. Only an answer reduces `allowance`.
 fn read(
     engine: &Engine,
-    generation: &mut Generation,
+    history: &mut History,
     reader: &Reader,
     want: &Want,
     snapshot: Time,
     allowance: &mut usize,
 ) -> Result<Attempt> {
     let mut left = *allowance;
-    match generation.read(reader, want, Place::of(&want.key.id), snapshot, &mut left) {
+    match history.read(reader, want, Place::of(&want.key.id), snapshot, &mut left) {
         Ok(fill) => {
             *allowance = left;
             Ok(Attempt::Done(Ok(fill)))

@@ -283,7 +283,9 @@ impl Rig {
             "read KB",
             "reads",
             "disk MB",
-            "heap MB", "peak MB", "turn ms"
+            "heap MB",
+            "peak MB",
+            "turn ms"
         );
     }
 }

@@ -8,53 +8,91 @@
 //!
 //! A [`Generation`] is the rows as one fold left them, and the records since. A read uses the newest
 //! one that begins at or before its snapshot, so it never looks through more than a fold's worth of
-//! records, and old history is let go a generation at a time, with no work for each key.
+//! records. The records are in one `journal`, and are indexed once, in `chains`. So neither to begin a generation
+//! nor to let one go takes any work for each record or key.
 
+mod chains;
 mod generation;
-mod index;
+mod journal;
 mod read;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use generation::{Generation, weigh};
-use hence_causal::Time;
+use chains::CHECK_EVERY;
+pub use chains::Chains;
+pub use generation::Generation;
+use generation::Unlogged;
+use hence_causal::{Time, assert_rule};
+use hence_disk::budget;
 use hence_lattice::spans::Spans;
-use hence_lattice::{Record, Span};
+use hence_lattice::{Key, Kind, Place, Record, Span};
 use hence_wire::Moment;
-use hence_wire::message::read::Unable;
+use hence_wire::message::read::{Fill, Unable, Want};
+use journal::Chunk;
+pub use journal::{Change, Journal, Touch, UNSTAMPED};
 pub use read::Unread;
+use read::{Changes, Memo, Reading};
 
-use crate::engine::{Rows, Version};
+use crate::engine::{Mode, Reader, RowKey, Rows, Version};
+use crate::fold::Backlog;
+use crate::layout;
 
-/// A fold stops short of the frontier, so the next generation begins behind. It takes in records this many times as
-/// fast as they come until it has caught up. All at once would stop reads for milliseconds.
-const CATCH_UP_SPEED: u32 = 4;
+/// Roughly what a record takes in memory, until it is in a journal.
+pub fn weigh(record: &Record) -> usize {
+    let writes = record.writes.iter().map(|write| 160 + 32 * write.ids.len());
+    128 + record.weight() + writes.sum::<usize>()
+}
 
 pub struct History {
+    journal: Journal,
+    chains: Chains,
     /// Oldest first, each with the moment at which the next took over.
     older: VecDeque<(Generation, Moment)>,
     pub newest: Generation,
-    /// The records after the fold under way, indexed for the generation that will begin with its rows.
-    next: Option<Generation>,
+}
+
+/// A generation that is no longer needed, and the records that only it had.
+pub struct Expired(Generation, Vec<Chunk>);
+
+impl Expired {
+    /// Drops it at the pace of the background budget.
+    pub fn free(self) {
+        drop(self.0);
+        self.1.into_iter().for_each(|_| budget::pace());
+    }
 }
 
 impl History {
+    /// Begins with no records. One that is to be read while it has many needs [chains](History::with_chains).
     pub fn new(rows: Rows, base: Time, whole: Spans) -> History {
-        History { older: VecDeque::new(), newest: Generation::new(rows, base, whole), next: None }
+        let journal = Journal::default();
+        let newest = Generation::new(rows, (base, base), whole, &journal);
+        History { journal, chains: Chains::default(), older: VecDeque::new(), newest }
+    }
+
+    /// Gives a new history the table that finds its records.
+    pub fn with_chains(self, chains: Chains) -> History {
+        assert_eq!(self.journal.end(), 0, "every touch is in the chains");
+        History { chains, ..self }
     }
 
     pub fn frontier(&self) -> Time {
         self.newest.end
     }
 
+    fn oldest(&self) -> &Generation {
+        self.older.front().map_or(&self.newest, |(generation, _)| generation)
+    }
+
     pub fn weight(&self) -> usize {
-        self.newest.weight + self.older.iter().map(|(generation, _)| generation.weight).sum::<usize>()
+        let logs: usize = self.older.iter().map(|(generation, _)| generation.logs_weight).sum();
+        logs + self.newest.logs_weight + self.journal.size().weight
     }
 
     /// The generation that answers for `span` at `snapshot`.
-    pub fn at(&mut self, snapshot: Time, span: Span) -> Result<&mut Generation, Unable> {
+    pub fn at(&self, snapshot: Time, span: Span) -> Result<&Generation, Unable> {
         if !self.newest.whole.covers(span) {
             return Err(Unable::NotHere);
         }
@@ -64,33 +102,137 @@ impl History {
         self.covering(snapshot).filter(|generation| generation.whole.covers(span)).ok_or(Unable::Expired)
     }
 
-    pub fn covering(&mut self, snapshot: Time) -> Option<&mut Generation> {
+    pub fn covering(&self, snapshot: Time) -> Option<&Generation> {
+        let older = self.older.iter().rev().map(|(generation, _)| generation);
+        std::iter::once(&self.newest).chain(older).find(|generation| generation.base <= snapshot)
+    }
+
+    /// What the rows of one of its generations lack in `spans`, up to `through`.
+    pub fn backlog(&self, generation: &Generation, spans: Spans, through: Time) -> Backlog {
+        Backlog { spans, journal: self.journal.between(generation.base, through.min(generation.end)) }
+    }
+
+    /// Takes in the records up to `end`, in order.
+    pub fn extend(&mut self, records: &[Arc<Record>], end: Time) {
+        let is_within =
+            |record: &Arc<Record>| self.newest.end < record.stamp().time() && record.stamp().time() <= end;
+        assert!(records.iter().all(is_within), "a record lies outside its advance");
+        let (before, mut sampled) = (self.journal.total, Vec::new());
+        self.journal.extend_with(records, |first, touches, changes| {
+            self.chains.link(first, touches, changes, &mut sampled)
+        });
+        let added = self.journal.total - before;
+        self.newest.weight += added.weight;
+        self.newest.spread += added.spread;
+        self.newest.touches.end = self.journal.end();
+        self.newest.end = end;
+        let held = self.journal.end() - self.oldest().touches.start;
+        assert!(held <= u32::MAX.into(), "a chain reaches every touch that is held");
+        sampled.into_iter().for_each(|number| self.keep_up_with(number));
+    }
+
+    /// If this touch is of a busy key, does now what the next read of that would have to, so that no read has much.
+    fn keep_up_with(&mut self, number: u64) {
+        let (touch, change) = self.journal.get(number);
+        let previous = number - u64::from(touch.back);
+        if previous < self.newest.touches.start || self.journal.get(previous).0.tag != touch.tag {
+            return;
+        }
+        let key = Key { family: change.family, id: touch.id.clone() };
+        let (place, rows, unlogged) = (Place::of(&key.id), self.newest.rows.clone(), &mut Unlogged::new());
+        let may_count = key.family.kind() == Kind::Set && self.newest.whole.contains(place);
+        if let (changes, Some(memo)) = self.find(&key, Time::MAX, unlogged)
+            && may_count
+        {
+            let (reader, head) = (&Reader::new(rows, Mode::Cached), RowKey::head(place, key.family, &key.id));
+            // If the rows are cold or damaged, the next read or fold finds that too.
+            let _ = Reading { reader, head, changes, memo }.count_members();
+            self.newest.add_to_logs(CHECK_EVERY * Memo::BYTES_AN_ELEMENT);
+        }
+    }
+
+    /// A key's changes in the generation that covers `snapshot`, and its memo if it has many.
+    fn find<'a>(
+        &'a mut self,
+        key: &Key,
+        snapshot: Time,
+        unlogged: &'a mut Unlogged,
+    ) -> (Changes<'a>, Option<&'a mut Memo>) {
         let older = self.older.iter_mut().rev().map(|(generation, _)| generation);
-        std::iter::once(&mut self.newest).chain(older).find(|generation| generation.base <= snapshot)
+        let mut generations = std::iter::once(&mut self.newest).chain(older);
+        let generation =
+            generations.find(|it| it.base <= snapshot).expect("a generation covers the snapshot");
+        let predecessor = generations.next().map(|generation| &*generation);
+        let (own, memo) = generation.find(key, (&self.chains, &self.journal), predecessor, unlogged);
+        (Changes { journal: &self.journal, own }, memo)
     }
 
-    /// Takes in the records up to `end`. While a fold up to `fold_base` is under way, they are indexed for the next
-    /// generation too. Otherwise reads would wait for all of that when the fold ends.
-    pub fn extend(&mut self, records: Vec<Arc<Record>>, end: Time, fold_base: Option<Time>) {
-        let stride = CATCH_UP_SPEED * end.since(self.newest.end);
-        self.newest.extend(records, end);
-        self.next = fold_base.map(|base| self.take_next(base, Some(stride)));
+    /// Starts loading from memory what reads of these keys will look at first.
+    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a Key> + Clone) {
+        keys.clone().for_each(|key| self.chains.prefetch(key.family, &key.id));
+        let newest = keys.filter_map(|key| self.chains.newest(key.family, &key.id));
+        let recent = newest.filter(|number| self.newest.touches.contains(number));
+        recent.for_each(|number| hence_lattice::prefetch(self.journal.touch(number)));
     }
 
-    /// Returns a generation with no rows yet, and the records after `base`: all of them, or `stride` more of them.
-    fn take_next(&mut self, base: Time, stride: Option<Duration>) -> Generation {
-        let begun = self.next.take().filter(|next| next.base == base);
-        let mut next = begun.unwrap_or_else(|| self.newest.empty_successor(base));
-        let end = self.newest.end.max(base);
-        let end = stride.map_or(end, |stride| end.min(next.end + stride));
-        next.extend(self.newest.records(next.end, end).iter().cloned(), end);
-        next
+    /// Reads at a snapshot that it [covers](History::covering). `reader` is on the rows of that generation. `allowance`
+    /// is how many bytes the answer may take, and is reduced by them.
+    pub fn read(
+        &mut self,
+        reader: &Reader,
+        Want { key, selector }: &Want,
+        place: Place,
+        snapshot: Time,
+        allowance: &mut usize,
+    ) -> Result<Fill, Unread> {
+        let &Generation { base, end, .. } =
+            self.covering(snapshot).expect("a generation covers the snapshot");
+        assert_rule!(10, snapshot <= end, "a store answers only up to its frontier");
+        if !layout::fits(&key.id) {
+            return Err(Unread::TooLarge);
+        }
+        let (unlogged, unused) = (&mut Unlogged::new(), &mut Memo::default());
+        let (Changes { journal, own }, memo) = self.find(key, snapshot, unlogged);
+        let time = |number: &u64| journal.get(*number).1.time();
+        // Most reads see every change.
+        let sees_all = own.last().is_none_or(|last| time(last) <= snapshot);
+        let (seen, later) =
+            own.split_at(if sees_all { own.len() } else { own.partition_point(|it| time(it) <= snapshot) });
+        let since = seen.last().map_or(base, time);
+        let through = later.first().map_or(end.max(snapshot), |number| Time(time(number).0 - 1));
+
+        let (head, changes) = (RowKey::head(place, key.family, &key.id), Changes { journal, own: seen });
+        let reading = Reading { reader, head, changes, memo: memo.unwrap_or(unused) };
+        let value = reading.value(selector, allowance).map_err(|unread| match unread {
+            Unread::Fault(fault) => Unread::Fault(fault.at(place)),
+            other => other,
+        })?;
+        Ok(Fill { value, since, through })
+    }
+
+    /// A history that answers as this one does at a snapshot that it covers, but only for these keys. It is for another
+    /// thread.
+    pub fn excerpt<'a>(&mut self, keys: impl Iterator<Item = &'a Key>, snapshot: Time) -> History {
+        let mut numbers = Vec::new();
+        for key in BTreeSet::from_iter(keys) {
+            numbers.extend_from_slice(self.find(key, snapshot, &mut Unlogged::new()).0.own);
+        }
+        // Unlike the unstable sort, this merges stretches that are in order.
+        numbers.sort();
+        let (mut journal, mut chains) = (Journal::default(), self.chains.sized_for(numbers.len()));
+        journal
+            .copy(numbers.into_iter().map(|number| self.journal.get(number)), |first, touches, changes| {
+                chains.link(first, touches, changes, &mut Vec::new())
+            });
+        let own = self.covering(snapshot).expect("a generation covers the snapshot");
+        let newest = Generation::new(own.rows.clone(), (own.base, own.end), Spans::default(), &journal);
+        History { journal, chains, older: VecDeque::new(), newest }
     }
 
     /// Begins a generation on the rows of a fold up to `base`.
     pub fn succeed(&mut self, rows: Rows, base: Time, whole: Spans, now: Moment) {
-        let mut next = self.take_next(base, None);
-        next.take_over(&self.newest, rows, whole);
+        self.journal.seal();
+        let next = Generation::new(rows, (base, self.newest.end.max(base)), whole, &self.journal);
         self.older.push_back((std::mem::replace(&mut self.newest, next), now));
     }
 
@@ -116,33 +258,11 @@ impl History {
 
     /// Takes out the oldest generation if the next has served for `age`. A frontier may stall and
     /// then leap, so that must be true both of the frontier and of this machine's clock.
-    pub fn expire(&mut self, age: Duration, now: Moment) -> Option<Generation> {
+    pub fn expire(&mut self, age: Duration, now: Moment) -> Option<Expired> {
         let (_, superseded) = self.older.front()?;
         let next = self.older.get(1).map_or(&self.newest, |(generation, _)| generation);
         let old = now.since(*superseded) >= age && self.frontier().since(next.base) >= age;
-        self.older.pop_front_if(|_| old).map(|(generation, _)| generation)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use hence_causal::{Stamp, View};
-    use hence_lattice::Origin;
-
-    use super::*;
-
-    #[test]
-    fn the_next_generation_catches_up_a_few_records_at_a_time() {
-        let mut history = History::new(Rows::default(), Time::ZERO, Span::ALL.into());
-        let mut indexed = Vec::new();
-        for step in 1..=200 {
-            let time = Time(1000 * step);
-            let origin = Origin { stamp: Stamp::new(time, 0), view: View::default() };
-            let fold_base = (step > 100).then_some(Time(50_000));
-            history.extend(vec![Arc::new(Record { origin, writes: Vec::new() })], time, fold_base);
-            indexed.push(history.next.as_ref().map_or(0, |next| next.records(Time::ZERO, Time::MAX).len()));
-        }
-        assert!(indexed.is_sorted_by(|before, after| after - before <= 4));
-        assert_eq!(indexed.last(), Some(&150));
+        let (generation, _) = self.older.pop_front_if(|_| old)?;
+        Some(Expired(generation, self.journal.forget_before(self.oldest().touches.start)))
     }
 }

@@ -20,7 +20,7 @@ mod merge;
 pub mod scalar;
 pub mod versions;
 
-use hence_lattice::{Kind, MAX_NAME_BYTES, Op, Origin, Text, Write};
+use hence_lattice::{Kind, MAX_NAME_BYTES, Op, Origin, Write};
 pub use merge::Merger;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
@@ -31,12 +31,6 @@ use crate::engine::{Cell, RowKey};
 pub struct Delta<'a> {
     pub op: &'a Op,
     pub origin: &'a Origin,
-}
-
-/// The ids that a write changes.
-pub fn changed_ids(write: &Write) -> impl Iterator<Item = &Text> {
-    let counts = counts(write);
-    write.ids.iter().filter(move |id| counts && fits(id))
 }
 
 /// Whether a write changes those of its ids that [fit](fits). It does not if its op is of another kind

@@ -3,10 +3,12 @@
 //! A store asks for rows at its own frontier. So the donor follows the ledgers on from the time of its rows, and has
 //! a short history of its own. It answers only for a snapshot up to which it has every record.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::Time;
 use hence_follow::{Advance, Follower};
+use hence_lattice::Record;
 use hence_lattice::spans::Spans;
 use hence_wire::map::{Map, Role};
 use hence_wire::message::survey::Survey;
@@ -27,6 +29,8 @@ const HISTORY: Duration = Duration::from_secs(2);
 pub struct Donor {
     rebuild: Rebuild,
     history: History,
+    /// The records of the newest generation, which the rebuilt rows lack.
+    unfolded: Vec<Arc<Record>>,
     follower: Follower,
     surveys: Surveys,
     workers: Workers,
@@ -47,6 +51,7 @@ impl Donor {
     fn new(rebuild: Rebuild, time: Time, workers: Workers) -> Donor {
         Donor {
             history: History::new(rebuild.rows(), time, rebuild.whole.clone()),
+            unfolded: Vec::new(),
             follower: Follower::replay(time, rebuild.whole.iter().collect()),
             rebuild,
             surveys: Surveys::default(),
@@ -72,7 +77,7 @@ impl Donor {
                 let Rebuild { engine, memory_bytes, .. } = &self.rebuild;
                 let copy_bytes = copy_bytes(*memory_bytes as usize, engine);
                 let source =
-                    Source { engine, history: &mut self.history, damaged: &Spans::default(), copy_bytes };
+                    Source { engine, history: &self.history, damaged: &Spans::default(), copy_bytes };
                 self.surveys.receive(from, question, Some(source), &mut self.workers, io);
             }
             _ => {}
@@ -111,11 +116,12 @@ impl Donor {
     fn take_in(&mut self, advance: Advance, now: Moment) -> Result<()> {
         let (newest, frontier) = (&self.history.newest, advance.frontier);
         let has_bulk_record = advance.has_bulk_record();
-        if !has_bulk_record && newest.weight <= self.rebuild.replay.batch_bytes {
-            self.history.extend(advance.records, frontier, None);
+        if !has_bulk_record && 2 * newest.weight <= self.rebuild.replay.batch_bytes {
+            self.history.extend(&advance.records, frontier);
+            self.unfolded.extend(advance.records);
             return Ok(());
         }
-        for record in newest.records(newest.base, newest.end).iter().chain(&advance.records) {
+        for record in std::mem::take(&mut self.unfolded).iter().chain(&advance.records) {
             self.rebuild.add_record(record.clone())?;
         }
         self.rebuild.fold()?;
@@ -124,7 +130,7 @@ impl Donor {
             self.history = History::new(rows, frontier, whole);
             return Ok(());
         }
-        self.history.extend(advance.records, frontier, None);
+        self.history.extend(&advance.records, frontier);
         self.history.succeed(rows, frontier, whole, now);
         let is_heavy = self.history.weight() as u64 > self.rebuild.memory_bytes / 2;
         while self.history.expire(if is_heavy { Duration::ZERO } else { HISTORY }, now).is_some() {}

@@ -230,14 +230,14 @@ impl Rebuild {
         let fold_share = |Share { spans, runs }: &mut Share| {
             let spans = spans.intersection(&self.whole);
             let records = lacking(&batch, &spans, &self.snapshots);
-            self.replay.fold(&self.engine, Backlog { spans, records }, runs, &self.imports)
+            self.replay.fold(&self.engine, Backlog::new(spans, &records), runs, &self.imports)
         };
         self.parallelism.map(&mut self.shares, fold_share).map(drop)
     }
 
     /// What all the rows add up to, as a store would answer a comparison.
     pub fn digest(&self) -> Result<Digest> {
-        let nothing = Backlog { spans: self.whole.clone(), records: Vec::new() };
+        let nothing = Backlog::new(self.whole.clone(), &[]);
         let (mut export, mut digest) = (Export::new(&self.engine, self.rows(), nothing)?, Digest::default());
         while export.step_inline(&mut |key, cell| {
             add_to_digest(&mut digest, key, cell);

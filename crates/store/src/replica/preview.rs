@@ -11,7 +11,7 @@ use hence_lattice::spans::Spans;
 use super::write::BulkRecord;
 use crate::engine::{Engine, Result, Rows, Slice};
 use crate::fold::{Backlog, fold};
-use crate::history::{Generation, History};
+use crate::history::{Chains, Generation, History};
 
 /// The runs that an import adds to the rows.
 #[derive(Clone)]
@@ -51,9 +51,9 @@ pub struct Preview {
 
 impl Preview {
     /// Begins at the import's record, which is just above the end of `below`.
-    pub fn new(overlay: Overlay, below: &Generation) -> Preview {
+    pub fn new(overlay: Overlay, below: &Generation, chains: Chains) -> Preview {
         let history = History::new(overlay.on(&below.rows), overlay.time, overlay.whole.clone());
-        Preview { overlay, history, has_ended: false }
+        Preview { overlay, history: history.with_chains(chains), has_ended: false }
     }
 
     /// Takes in what has become complete, up to so much weight. It holds on to no table and no span that `below` has let go.
@@ -70,7 +70,7 @@ impl Preview {
                 advance.after,
                 "rule 9: an advance begins where the last one ended"
             );
-            self.history.extend(advance.records, advance.frontier, None);
+            self.history.extend(&advance.records, advance.frontier);
         }
     }
 }

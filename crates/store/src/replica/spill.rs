@@ -50,7 +50,7 @@ impl Replay {
         runs: &mut Vec<Vec<Slice>>,
         imports: &Imports,
     ) -> Result<()> {
-        let Some(last) = batch.records.last().map(|record| record.stamp().time()) else { return Ok(()) };
+        let Some(last) = batch.journal.last_stamp().map(|stamp| stamp.time()) else { return Ok(()) };
         let (rows, spans, mut writer) =
             (Rows::uncommitted(runs, imports), batch.spans.clone(), engine.writer());
         fold(rows, &[batch], last - self.collapse_age, &mut |key, cell| writer.push(key, cell))?;
@@ -107,7 +107,7 @@ impl Spill {
             if records.is_empty() {
                 return Ok(());
             }
-            replay.fold(engine, Backlog { spans: spans.clone(), records }, runs, imports)?;
+            replay.fold(engine, Backlog::new(spans.clone(), &records), runs, imports)?;
         }
     }
 }

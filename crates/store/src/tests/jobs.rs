@@ -92,7 +92,7 @@ impl Jobs {
     /// One job of each kind that the replica runs, and a fold first.
     pub fn writes(&mut self) -> [Job; 4] {
         let spans = self.spans();
-        let backlog = Backlog { spans: spans.clone(), records: Vec::new() };
+        let backlog = Backlog::new(spans.clone(), &[]);
         let mut export = Export::new(&self.source, self.source.version().rows(), backlog).unwrap();
         let copy = Job::Copy(spans, export.page(1 << 20, false).unwrap().0.into());
         [self.fold(), copy, Job::Drop(self.spans()), Job::SetAside(self.spans())]

@@ -11,12 +11,11 @@ use hence_wire::Moment;
 use hence_wire::message::read::Want;
 
 use super::model::{Model, family};
-use super::rows::{NEVER, exported, fold_into, fold_with_horizon, hashes, open, write};
+use super::rows::{NEVER, exported, fold_backlog, fold_into, fold_with_horizon, hashes, open, write};
 use crate::compaction::{self, Collector, Limits};
 use crate::engine::{Disk, Fault, MemoryDisk, Mode, Reader, RealDisk, Rows};
 use crate::export::{Export, Ingest};
-use crate::fold::Backlog;
-use crate::history::{History, Unread};
+use crate::history::{Chains, History, Unread};
 
 fn reads_match_the_model(seed: u64, disk: &dyn Disk) {
     let mut random = Random::new(seed);
@@ -25,14 +24,17 @@ fn reads_match_the_model(seed: u64, disk: &dyn Disk) {
     let kept = Duration::from_micros(random.pick(&[300, 3000, 30_000]));
     let purge_after = random.pick(&[NEVER, Duration::from_millis(5)]);
     let engine = open(disk);
-    let mut history = History::new(engine.version().rows(), Time::ZERO, Span::ALL.into());
+    // With one bucket or three, every key's chain is full of others' touches.
+    let chains = Chains::new(0, &seed.to_le_bytes()).sized_for([0, 1, 1000][seed as usize % 3]);
+    let mut history = History::new(engine.version().rows(), Time::ZERO, Span::ALL.into()).with_chains(chains);
     let (mut records, mut collector) = (Vec::new(), Collector::default());
     for time in (10..25_000).step_by(10).map(Time) {
         records.push(model.record(time));
-        history.newest.extend(records.last().cloned(), Time(time.0 + 5));
+        history.extend(&records[records.len() - 1..], Time(time.0 + 5));
         if random.one_in(records_a_fold) {
             let base = Time(time.0.saturating_sub(random.within(0..200))).max(history.newest.base);
-            fold_into(&engine, history.newest.records(history.newest.base, base));
+            let backlog = history.backlog(&history.newest, Span::ALL.into(), base);
+            fold_backlog(&engine, backlog, base, Time(base.0.saturating_sub(130)));
             history.succeed(engine.version().rows(), base, Span::ALL.into(), Moment(time.0));
         }
         while history.expire(kept, Moment(time.0)).is_some() {}
@@ -48,12 +50,11 @@ fn reads_match_the_model(seed: u64, disk: &dyn Disk) {
         if random.one_in(3) {
             let reach = random.pick(&[50, 50, time.0.min(kept.as_micros() as u64)]);
             let (want, snapshot) = (model.want(), Time(time.0.saturating_sub(random.within(0..reach))));
-            let generation = history.at(snapshot, Span::ALL).unwrap();
-            let mut reader = Reader::new(generation.rows.clone(), Mode::Cached);
-            let mut excerpt = generation.excerpt([&want.key, &want.key].into_iter());
-            let generation = if random.one_in(4) { &mut excerpt } else { generation };
+            let mut reader = Reader::new(history.at(snapshot, Span::ALL).unwrap().rows.clone(), Mode::Cached);
+            let mut excerpt = history.excerpt([&want.key, &want.key].into_iter(), snapshot);
+            let history = if random.one_in(4) { &mut excerpt } else { &mut history };
             let fill = loop {
-                match generation.read(&reader, &want, Place::of(&want.key.id), snapshot, &mut (1 << 30)) {
+                match history.read(&reader, &want, Place::of(&want.key.id), snapshot, &mut (1 << 30)) {
                     Err(Unread::Fault(Fault::Cold)) => assert!(reader.fetch().unwrap()),
                     fill => break fill.unwrap(),
                 }
@@ -63,13 +64,13 @@ fn reads_match_the_model(seed: u64, disk: &dyn Disk) {
     }
 
     // Copying and comparing rely on this: the rows are the same however the folds and merges fell.
-    let unfolded = history.newest.records(history.newest.base, Time::MAX).to_vec();
+    let unfolded = &records[records.partition_point(|it| it.stamp().time() <= history.newest.base)..];
     let (at_once, copied, all) =
         (open(&MemoryDisk::default()), open(&MemoryDisk::default()), Spans::from(Span::ALL));
     fold_into(&at_once, &records);
     let expected = hashes(&at_once);
 
-    let backlog = Backlog { spans: all.clone(), records: unfolded.clone() };
+    let backlog = history.backlog(&history.newest, all.clone(), Time::MAX);
     let mut export = Export::new(&engine, engine.version().rows(), backlog).unwrap();
     let (mut ingest, mut is_last) = (Ingest::new(&copied, all.clone()), false);
     while !is_last {
@@ -80,7 +81,7 @@ fn reads_match_the_model(seed: u64, disk: &dyn Disk) {
     copied.commit(|version| version.ingest(&all, ingest.finish().unwrap())).unwrap();
     assert!(hashes(&copied) == expected, "seed {seed}, copied");
 
-    fold_into(&engine, &unfolded);
+    fold_into(&engine, unfolded);
     assert!(hashes(&engine) == expected, "seed {seed}");
     drop((history, export, engine));
     assert!(hashes(&open(disk)) == expected, "seed {seed}, reopened");
@@ -132,11 +133,11 @@ fn repeat_in_one_record(kind: Kind, earlier: u64, selector: Selector, op: fn(u64
         let earlier_records = Vec::from_iter((1..=earlier).map(|time| record(time, 1)));
         fold_with_horizon(&engine, &earlier_records, Time(earlier), Time::ZERO);
         let mut history = History::new(engine.version().rows(), Time(earlier), Span::ALL.into());
-        let (generation, last) = (&mut history.newest, record(end.0, 300_000));
-        generation.extend([last.clone()], end);
-        let (reader, want) = (Reader::new(generation.rows.clone(), Mode::Waiting), Want { key, selector });
-        let fill = generation.read(&reader, &want, Place::of("id"), end, &mut (1 << 30)).unwrap();
-        fold_with_horizon(&engine, &[last], end, Time::ZERO);
+        let last = [record(end.0, 300_000)];
+        history.extend(&last, end);
+        let (reader, want) = (Reader::new(engine.version().rows(), Mode::Waiting), Want { key, selector });
+        let fill = history.read(&reader, &want, Place::of("id"), end, &mut (1 << 30)).unwrap();
+        fold_with_horizon(&engine, &last, end, Time::ZERO);
         fill.value
     };
     let (sender, receiver) = std::sync::mpsc::channel();
@@ -175,8 +176,7 @@ fn a_page_that_begins_with_very_many_removed_members_is_left_to_a_worker() {
     let key = Key { family: hence_lattice::Family(Kind::Set as u64), id: "id".into() };
     let want = Want { key, selector: Selector::Page { after: None, limit: 1 } };
     let mut history = History::new(engine.version().rows(), Time::ZERO, Span::ALL.into());
-    let mut read =
-        |reader: &Reader| history.newest.read(reader, &want, Place::of("id"), Time::ZERO, &mut (1 << 20));
+    let mut read = |reader: &Reader| history.read(reader, &want, Place::of("id"), Time::ZERO, &mut (1 << 20));
     let mut reader = Reader::new(engine.version().rows(), Mode::Cached);
     loop {
         assert!(
@@ -203,17 +203,11 @@ fn a_page_that_begins_with_very_many_unfolded_removes_is_left_to_a_worker() {
     let inserts = record(1, (0..6000).map(|index| Op::Insert(member(index))).collect());
     let removes = record(2, (0..5000).map(|index| Op::Remove(member(index))).collect());
     let mut history = History::new(Rows::default(), Time::ZERO, Span::ALL.into());
-    history.extend(vec![inserts, removes], Time(2), None);
+    history.extend(&[inserts, removes], Time(2));
     let want =
         Want { key: Key { family, id: "id".into() }, selector: Selector::Page { after: None, limit: 1 } };
     let mut read = |mode| {
-        history.newest.read(
-            &Reader::new(Rows::default(), mode),
-            &want,
-            Place::of("id"),
-            Time(2),
-            &mut (1 << 20),
-        )
+        history.read(&Reader::new(Rows::default(), mode), &want, Place::of("id"), Time(2), &mut (1 << 20))
     };
     let on_serving_thread = read(Mode::Cached);
     assert!(matches!(on_serving_thread, Err(Unread::Fault(Fault::Cold))), "it went through them all");

@@ -468,10 +468,7 @@ fn an_export_does_not_hold_the_rows_of_a_fan_out_in_memory() {
     let (disk, origin) =
         (MemoryDisk::default(), Origin { stamp: Stamp::new(Time(1), 0), view: View::default() });
     let (engine, write) = (open(&disk), Write { family: family(Kind::Feed), ..fan_out() });
-    let backlog = Backlog {
-        spans: Span::ALL.into(),
-        records: vec![Arc::new(Record { origin, writes: vec![write; 10] })],
-    };
+    let backlog = Backlog::new(Span::ALL.into(), &[Arc::new(Record { origin, writes: vec![write; 10] })]);
     let export = Export::new(&engine, engine.version().rows(), backlog).unwrap();
     assert!(disk.bytes() > 10_000_000);
     drop(export);

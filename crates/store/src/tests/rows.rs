@@ -34,8 +34,11 @@ pub fn fold_with_horizon(
     base: Time,
     horizon: Time,
 ) -> Option<Contested> {
+    fold_backlog(engine, Backlog::new(Span::ALL.into(), records), base, horizon)
+}
+
+pub fn fold_backlog(engine: &Engine, backlog: Backlog, base: Time, horizon: Time) -> Option<Contested> {
     let (whole, mut writer) = (Spans::from(Span::ALL), engine.writer());
-    let backlog = Backlog { spans: whole.clone(), records: records.to_vec() };
     let contested =
         fold(engine.version().rows(), &[backlog], horizon, &mut |key, cell| writer.push(key, cell));
     let slices = writer.finish(&whole).unwrap();
@@ -63,7 +66,7 @@ pub fn get(rows: Rows, id: impl ToString) -> Result<Option<String>> {
     let want = Want { key: Key { family: Family(0), id: id.to_string().into() }, selector: Selector::Whole };
     let mut history = History::new(rows.clone(), Time::ZERO, Span::ALL.into());
     let reader = Reader::new(rows, Mode::Waiting);
-    match history.newest.read(&reader, &want, Place::of(&want.key.id), Time::ZERO, &mut (1 << 30)) {
+    match history.read(&reader, &want, Place::of(&want.key.id), Time::ZERO, &mut (1 << 30)) {
         Ok(fill) => {
             let Value::Register(json) = fill.value else { panic!("{fill:?}") };
             Ok(json.map(|json| json.trim_matches(['"', ' ']).into()))
@@ -81,7 +84,7 @@ pub fn compact(engine: &Engine, purge_after: Duration) {
 
 /// The place, hash and length of each row that an export of `spans` has.
 pub fn exported(engine: &Engine, spans: Spans) -> Result<Vec<(Place, u128, u64)>> {
-    let mut export = Export::new(engine, engine.version().rows(), Backlog { spans, records: Vec::new() })?;
+    let mut export = Export::new(engine, engine.version().rows(), Backlog::new(spans, &[]))?;
     let mut rows = Vec::new();
     while export.step_inline(&mut |key, cell| {
         rows.push((key.place, layout::hash(key, cell), cell.length()));
