@@ -58,6 +58,8 @@ pub struct Store {
     /// The first frontier that it had. A folder that was set aside goes once every range is whole beyond it.
     first_frontier: Option<Time>,
     has_removed_set_aside: bool,
+    /// Until then it has only reads to see to. Anything else that happens brings this forward.
+    next_full_turn: Moment,
     /// Its memory, unless the settings say.
     default_memory: u64,
 }
@@ -109,6 +111,7 @@ impl Store {
             damages: 0,
             first_frontier: None,
             has_removed_set_aside: false,
+            next_full_turn: Moment(0),
             default_memory: 1 << 30,
         }
     }
@@ -197,6 +200,9 @@ impl Store {
     fn turn(&mut self, io: &mut dyn Io) -> Result<Moment> {
         let now = io.now();
         while let Some(done) = self.workers.finished(now) {
+            if !matches!(done, Ok(Done::Read { .. })) {
+                self.next_full_turn = now;
+            }
             match done? {
                 Done::Nothing => {}
                 Done::Written(written) => {
@@ -241,6 +247,20 @@ impl Store {
                 }
             }
         }
+        let mut reads_due = Moment::NEVER;
+        let has_only_reads = now < self.next_full_turn.min(self.uplink.next_heartbeat()) && !self.is_closing;
+        if let Some(replica) = self.replica.as_mut().filter(|_| has_only_reads) {
+            reads_due = self.server.poll(replica, &mut self.workers, &self.uplink, io)?;
+            if !replica.engine().has_damage() {
+                return Ok(reads_due.min(self.next_full_turn));
+            }
+        }
+        self.next_full_turn = self.full_turn(now, &mut reads_due, io)?;
+        Ok(reads_due.min(self.next_full_turn))
+    }
+
+    /// Sees to everything. Returns when that is next needed, apart from reads.
+    fn full_turn(&mut self, now: Moment, reads_due: &mut Moment, io: &mut dyn Io) -> Result<Moment> {
         if self.is_closing {
             if self.replica.as_ref().is_some_and(Replica::is_writing) {
                 return Ok(Moment::NEVER);
@@ -264,7 +284,7 @@ impl Store {
         let is_full = space.is_some_and(hence_wire::Space::is_full);
         let Some(replica) = &mut self.replica else { return Ok(next.min(self.reopen)) };
         let next = next.min(replica.advance(io));
-        let next = next.min(self.server.poll(replica, &mut self.workers, &self.uplink, io)?);
+        *reads_due = self.server.poll(replica, &mut self.workers, &self.uplink, io)?;
         for damage in engine.take_damage() {
             replica.damaged(&damage);
             self.scrub.hurry(now);
@@ -327,6 +347,9 @@ impl Store {
 
 impl Machine for Store {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        if !matches!(message, Message::Read(_)) {
+            self.next_full_turn = Moment(0);
+        }
         match (message, self.replica.as_mut().filter(|_| !self.is_closing)) {
             (Message::Read(Read::Get { id, query, time_left }), replica) => {
                 let get = Get::new(from, id, query, time_left, io.now());
@@ -354,6 +377,7 @@ impl Machine for Store {
     }
 
     fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
+        self.next_full_turn = Moment(0);
         self.surveys.lost(peer, &mut self.workers);
         self.stager.lost(peer);
         self.replica.iter_mut().for_each(|replica| replica.lost(peer, io));

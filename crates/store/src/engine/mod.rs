@@ -226,6 +226,11 @@ impl Engine {
         }
     }
 
+    /// Whether [`Engine::take_damage`] has any.
+    pub fn has_damage(&self) -> bool {
+        !lock(&self.damage).is_empty()
+    }
+
     /// The damage that has been found since the last call.
     pub fn take_damage(&self) -> Vec<Damage> {
         std::mem::take(&mut lock(&self.damage))
