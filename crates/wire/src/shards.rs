@@ -1,9 +1,11 @@
 //! How the keys are divided among relays, so that none has to follow every write.
 //!
-//! With `s` shards a relay takes in one write in `s`, and a cache hears from `s` relays each tick. The
-//! first cost grows with the fleet and the second with `s`, so `s` goes by the fleet's square root, and
-//! then both do. Each cache works all this out from its own map. Nobody has to agree, because any
-//! relay will follow whichever keys its caches ask for.
+//! A shard has three relays, as a range has three stores. So **a relay takes no more of the writes than the store beside
+//! it**, at any rate, and shards need never change under load. Each cache works them out from its own map. Nobody has
+//! to agree, because any relay will follow whichever keys its caches ask for.
+//!
+//! A cache hears from a relay of each shard in every tick, so a relay feeds a third of all caches. Where that would be
+//! hundreds, a shard has more relays. Their share of the writes and their caches then both go by the fleet's square root.
 
 use hence_lattice::{Place, Span, Tag};
 
@@ -11,10 +13,8 @@ use crate::map::{Map, NodeId, Role};
 
 /// A shard should have a relay in each of three zones.
 const MIN_RELAYS_A_SHARD: usize = 3;
-/// With fewer caches than this for each relay, the extra ticks would cost more than the writes that they save.
-const MIN_CACHES_A_RELAY: usize = 2;
-/// There are `s` shards from `s * s` times this many relays. Two begin to pay at about 200 one-core machines.
-const RELAYS_A_SQUARE: usize = 5;
+/// It has `n` in each from `n * n` times this many caches: two, once one would feed 64.
+const CACHES_A_SQUARE: usize = 48;
 
 /// One of `count` equal stretches of the places.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,9 +51,10 @@ impl Map {
     /// How many shards there are. A small cluster has one.
     pub fn shards(&self) -> usize {
         let relays = self.serving_relays().count();
+        let caches = self.with_role(Role::Cache).count();
         let wanted = match self.settings.shards {
-            0 => (relays.min(self.with_role(Role::Cache).count() / MIN_CACHES_A_RELAY) / RELAYS_A_SQUARE)
-                .isqrt(),
+            // A few serving machines cannot write more than one relay can follow.
+            0 => relays.min(caches) / (MIN_RELAYS_A_SHARD * (caches / CACHES_A_SQUARE).isqrt().max(1)),
             chosen => chosen.into(),
         };
         wanted.min(relays / MIN_RELAYS_A_SHARD).max(1)
