@@ -13,6 +13,8 @@ use hence_wire::message::miss::Miss;
 use hence_wire::message::watch::Directory;
 use hence_wire::{Address, Io, Moment, Peer, Settings};
 
+use crate::lag::Lag;
+
 /// An idle executor hangs up after this long, so that the server knows when the cache is not in use.
 const LINGER: Duration = Duration::from_secs(2);
 
@@ -40,8 +42,7 @@ pub struct CacheLink {
     /// It outlasts the connection, since commits need only this.
     directory: Option<Arc<Directory>>,
     pub settings: Settings,
-    /// The frontier at which a job last gave up waiting for it to move.
-    stuck_at: Option<Time>,
+    pub lag: Lag,
     last_busy: Moment,
 }
 
@@ -55,7 +56,7 @@ impl CacheLink {
             connection: None,
             directory: None,
             settings: Settings::default(),
-            stuck_at: None,
+            lag: Lag::default(),
             last_busy: Moment(0),
         }
     }
@@ -95,19 +96,13 @@ impl CacheLink {
         io.send(server, read.into());
     }
 
-    /// Whether a job that has waited `since` then for the frontier to reach its snapshot should go on
-    /// waiting. If so, the server will say when it has.
-    pub fn awaits(&mut self, snapshot: Time, frontier: Time, since: Moment, io: &mut dyn Io) -> bool {
-        if self.stuck_at == Some(frontier) || io.now().since(since) >= self.settings.tick * 2 {
-            self.stuck_at = Some(frontier);
-            return false;
-        }
+    /// Has the server say when the frontier reaches a snapshot.
+    pub fn await_frontier(&mut self, snapshot: Time, io: &mut dyn Io) {
         let (server, awaited) = (self.server, &mut self.connect(io).awaited);
         if awaited.is_none_or(|awaited| snapshot < awaited) {
             *awaited = Some(snapshot);
             io.send(server, Miss::Await(snapshot).into());
         }
-        true
     }
 
     pub fn hear(&mut self, message: &Miss, now: Moment) {

@@ -28,6 +28,7 @@ mod folded;
 mod guards;
 mod host;
 mod job;
+mod lag;
 mod memory;
 mod memos;
 mod misses;

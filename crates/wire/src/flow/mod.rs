@@ -10,6 +10,7 @@
 
 mod fair_queue;
 mod hop;
+mod leaky_bucket;
 mod outliers;
 mod timing;
 mod wakeups;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::Address;
 pub use fair_queue::{FairQueue, Flow};
 pub use hop::Hop;
+pub use leaky_bucket::LeakyBucket;
 pub use outliers::{EJECTION, Outliers};
 pub use timing::{OwnTurns, Timing, Transit};
 pub use wakeups::Wakeups;
