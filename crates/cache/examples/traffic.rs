@@ -13,12 +13,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
-use hence_cache::{Cache, Changes, Interest, Limits, Reader, Region};
+use hence_cache::{Cache, Interest, Limits, Reader, Region, Regrouper};
 use hence_causal::{Stamp, Time, View};
-use hence_lattice::{
-    Change, Count, Family, Feed, Key, Kind, Op, Origin, Record, Selector, Tag, Text, Value, Write,
-};
+use hence_lattice::{Count, Family, Feed, Key, Kind, Op, Origin, Record, Selector, Tag, Text, Value, Write};
 use hence_wire::message::read::Fill;
+use hence_wire::message::watch::Changes;
 
 const WINDOW: usize = 25;
 const PAGE: usize = 20;
@@ -66,7 +65,7 @@ struct Traffic {
     reader: Reader,
     /// Cluster time, which moves on with each write.
     now: u64,
-    changes: Changes<()>,
+    changes: Regrouper<()>,
     watched: Watched,
     /// Of the whole fleet.
     accounts: usize,
@@ -136,7 +135,7 @@ impl Traffic {
             cache.add_family(0, family);
         }
         let (reader, inboxes) = (Reader::new(region), vec![VecDeque::new(); users]);
-        let ((watched, costs), changes) = (Default::default(), Changes::new(TICK));
+        let ((watched, costs), changes) = (Default::default(), Regrouper::new(TICK, 0));
         Traffic {
             rng,
             cache,
@@ -198,16 +197,15 @@ impl Traffic {
 
     fn tick(&mut self) {
         self.now = (self.now + 1).next_multiple_of(TICK.as_micros() as u64);
-        let changes = std::mem::replace(&mut self.changes, Changes::new(TICK)).finish();
-        let changes = Vec::from_iter(changes.into_iter().map(|(change, ())| change));
+        let changes = std::mem::replace(&mut self.changes, Regrouper::new(TICK, 0)).finish().0;
         let (began, count) = (Instant::now(), changes.len());
         let bytes = postcard::to_stdvec(&changes).expect("changes serialize");
         self.costs.encoded.add(count, began);
 
         let began = Instant::now();
-        let changes: Vec<Arc<Change>> = postcard::from_bytes(&bytes).expect("they were just encoded");
+        let changes: Changes = postcard::from_bytes(&bytes).expect("they were just encoded");
         self.cache.replay(&changes);
-        self.cache.advance(Time(self.now), &changes);
+        self.cache.advance(Time(self.now), changes.iter());
         drop(changes);
         let dropped = self.cache.take_dropped();
         self.costs.changes.add(count, began);

@@ -5,18 +5,19 @@
 //! is cut at its old end, and a fill from before the cut is not cached.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
+use hashbrown::HashMap;
 use hence_causal::{Time, rules};
-use hence_lattice::{Change, Tag};
-use hence_wire::SecretTable;
+use hence_lattice::{Change, Key, Tag};
+use hence_wire::message::watch::Changed;
 
 /// Each fill goes through all of its key's changes. There are one or two for a tick, and a fetch takes a few ticks.
 const MAX_CHANGES: usize = 256;
 
 #[derive(Default)]
 pub struct Expected {
-    by_tag: SecretTable<Tag, Run>,
+    /// Its hash has a secret seed, and is quick enough to ask about every change.
+    by_tag: HashMap<Tag, Run>,
     /// The weight of all the changes.
     bytes: usize,
 }
@@ -26,9 +27,13 @@ struct Run {
     /// How many fills are under way.
     fills: u32,
     /// In order of arrival. Some may be there twice, or be joined in two ways.
-    changes: VecDeque<Arc<Change>>,
+    changes: VecDeque<(Key, Change)>,
     /// Changes up to here have been dropped.
     cut: Time,
+}
+
+fn weight(key: &Key, change: &Change) -> usize {
+    size_of::<Key>() + key.id.len() + change.weight()
 }
 
 impl Expected {
@@ -41,35 +46,38 @@ impl Expected {
     }
 
     /// Keeps a change if its key is expected, and then drops that key's oldest until all weigh at most `max_bytes`.
-    pub fn collect(&mut self, tag: Tag, change: &Arc<Change>, max_bytes: usize) {
+    pub fn collect(&mut self, Changed { key, tag, change }: Changed, max_bytes: usize) {
         let Some(run) = self.by_tag.get_mut(&tag) else { return };
         // A change comes when it arrives, and again when the frontier passes it.
-        if run.changes.iter().rev().any(|other| Arc::ptr_eq(other, change)) {
+        let is_same = |(of, other): &(Key, Change)| {
+            (other.first, other.last) == (change.first, change.last) && of == key
+        };
+        if run.changes.iter().rev().any(is_same) {
             return;
         }
-        self.bytes += change.weight();
-        run.changes.push_back(change.clone());
+        self.bytes += weight(key, change);
+        run.changes.push_back((key.clone(), change.clone()));
         while (self.bytes > max_bytes || run.changes.len() > MAX_CHANGES)
-            && let Some(oldest) = run.changes.pop_front()
+            && let Some((key, oldest)) = run.changes.pop_front()
         {
-            self.bytes -= oldest.weight();
+            self.bytes -= weight(&key, &oldest);
             run.cut = run.cut.max(oldest.last);
         }
     }
 
     /// Ends one fill. If it has a value that holds `through` some time, and no later change has been dropped,
     /// returns the changes in order of time.
-    pub fn end(&mut self, tag: Tag, through: Option<Time>) -> Option<Vec<Arc<Change>>> {
+    pub fn end(&mut self, tag: Tag, through: Option<Time>) -> Option<Vec<(Key, Change)>> {
         let run = self.by_tag.get_mut(&tag)?;
         let is_unbroken = through.is_some_and(|through| through >= run.cut || !rules::holds(50));
         let mut changes = is_unbroken.then(|| Vec::from_iter(run.changes.iter().cloned()));
         run.fills -= 1;
         if run.fills == 0 {
-            self.bytes -= run.changes.iter().map(|change| change.weight()).sum::<usize>();
+            self.bytes -= run.changes.iter().map(|(key, change)| weight(key, change)).sum::<usize>();
             self.by_tag.remove(&tag);
         }
         // A replay may have come after later changes.
-        changes.iter_mut().for_each(|changes| changes.sort_by_key(|change| change.first));
+        changes.iter_mut().for_each(|changes| changes.sort_by_key(|(_, change)| change.first));
         changes
     }
 

@@ -76,11 +76,11 @@ impl Packer {
     }
 
     /// Packs the version that a change makes of `row`, unless that would be too much work.
-    pub fn change(&mut self, row: &Row, change: &Change) -> Option<Head> {
+    pub fn change(&mut self, row: &Row, key: &Key, change: &Change) -> Option<Head> {
         let previous = Some(Previous { link: row.link(), until: change.first });
         let head = Head { since: change.last, previous, ..Head::default() };
         self.payload.clear();
-        if change.key.family.kind() == Kind::Feed {
+        if key.family.kind() == Kind::Feed {
             let bytes = row.payload().len();
             let discount = if bytes < SHORT_FEED_BYTES { SHORT_FEED_DISCOUNT } else { 1 };
             self.spend(bytes / COPYING_SPEEDUP / discount)?;
@@ -95,7 +95,7 @@ impl Packer {
         let names = change.ops().filter_map(Op::element);
         let touched: Vec<_> = names.clone().cloned().map(Selector::Element).collect();
         if let Some(held) =
-            is_collection(&change.key).then(|| Collection::of(row).expect(WHOLE)).filter(Collection::is_large)
+            is_collection(key).then(|| Collection::of(row).expect(WHOLE)).filter(Collection::is_large)
         {
             let part = changed(Some(&touched), &mut self.buffer);
             let (size, names) = (collection::size(&part), names.map(Text::as_str));

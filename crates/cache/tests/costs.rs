@@ -2,13 +2,14 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use hence_cache::{Cache, Limits};
 use hence_causal::{Stamp, Time, View};
 use hence_lattice::{Change, Family, Key, Kind, Op, Origin, Selector, Value};
 use hence_wire::message::read::{Fill, Want};
+use hence_wire::message::watch::Changes;
 
 const START: Time = Time(1);
 static TURN: Mutex<()> = Mutex::new(());
@@ -39,6 +40,10 @@ fn cache(bytes: usize) -> Cache {
     cache.limits = Limits { bytes, unread_changes: u8::MAX };
     cache.reset(START);
     cache
+}
+
+fn only(key: &Key, change: Change) -> Changes {
+    Changes::from_iter([(key.clone(), change)])
 }
 
 fn fill(cache: &mut Cache, key: &Key, value: Value) {
@@ -79,7 +84,7 @@ fn a_large_map_is_dropped_if_it_would_be_written_again_in_each_tick() {
         (0..10_000).for_each(|field| value.apply(&put(&field.to_string(), 50), &origin(START)));
         fill(&mut cache, &key, value);
         for time in (1..=20).map(|step| START + pause * step) {
-            cache.advance(time, &[Arc::new(Change::new(key.clone(), &put("offer", bytes), &origin(time)))]);
+            cache.advance(time, only(&key, Change::new(&put("offer", bytes), &origin(time))).iter());
         }
         cache.answers(&Want { key: key.clone(), selector: Selector::Size }, cache.frontier())
     };
@@ -98,7 +103,7 @@ fn a_large_collection_that_was_missed_is_received_cached_and_sent_on_without_bei
             Kind::Map => Op::AssignField(name.to_string().into(), Some("1".repeat(50).as_str().into())),
             _ => Op::Insert(name.to_string().into()),
         };
-        let change = |name, time| [Arc::new(Change::new(key.clone(), &add(name), &origin(time)))];
+        let change = |name, time| only(&key, Change::new(&add(name), &origin(time)));
         let (mut cache, mut value) = (cache(256 << 20), Value::empty(kind));
         (0..200_000).for_each(|name| value.apply(&add(name), &origin(START)));
         let sent = postcard::to_stdvec(&value).unwrap();
@@ -107,10 +112,10 @@ fn a_large_collection_that_was_missed_is_received_cached_and_sent_on_without_bei
         let before = ALLOCATIONS.get();
         // It changes while it is fetched, and again afterwards.
         cache.expect(&key);
-        cache.advance(Time(2), &change(200_000, Time(2)));
+        cache.advance(Time(2), change(200_000, Time(2)).iter());
         let fill = Fill { value: postcard::from_bytes(&sent).unwrap(), since: START, through: START };
         cache.fill(&key, Some((fill.clone(), START)));
-        cache.advance(Time(3), &change(200_001, Time(3)));
+        cache.advance(Time(3), change(200_001, Time(3)).iter());
         assert!(cache.answers(&want, Time(3)));
         let copy = postcard::to_stdvec(&cache.share(&want, Time(3)).unwrap().value).unwrap();
         let allocations = ALLOCATIONS.get() - before;
@@ -137,8 +142,8 @@ fn large_feeds_are_dropped_if_too_many_would_be_copied_in_each_tick() {
         value.apply(&append(bytes), &origin(START));
         (0..feeds).for_each(|id| fill(&mut cache, &key(id), value.clone()));
         for time in (1..=40).map(|tick| START + Duration::from_millis(25) * tick) {
-            let change = |id| Arc::new(Change::new(key(id), &append(1), &origin(time)));
-            cache.advance(time, &Vec::from_iter((0..feeds).map(change)));
+            let change = |id| (key(id), Change::new(&append(1), &origin(time)));
+            cache.advance(time, Changes::from_iter((0..feeds).map(change)).iter());
             (0..feeds).for_each(|id| _ = cache.share(&Want { key: key(id), selector: Selector::Size }, time));
         }
         cache.keys()
@@ -166,12 +171,12 @@ fn a_large_element_is_not_copied_for_each_op_of_a_change() {
             value.apply(&put(name, 10_000), &origin(time));
         }
         fill(&mut cache, &key, value.clone());
-        let mut change = Change::new(key.clone(), &put("c", 1), &origin(2000));
+        let mut change = Change::new(&put("c", 1), &origin(2000));
         (0..5000).for_each(|op| change.push(&put(["a", "b"][op % 2], 1), &origin(2000)));
         change.ops().for_each(|op| value.apply(op, &origin(2000)));
 
         let before = ALLOCATIONS.get();
-        cache.advance(Time(2000), &[Arc::new(change)]);
+        cache.advance(Time(2000), only(&key, change).iter());
         let allocations = ALLOCATIONS.get() - before;
         assert!(allocations < 1000, "a {kind:?} took {allocations} allocations");
         let want = Want { key, selector: Selector::Page { after: None, limit: 10 } };

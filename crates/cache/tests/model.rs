@@ -10,6 +10,7 @@ use hence_lattice::{
     Change, Count, Element, Elements, Family, Feed, Key, Kind, Op, Origin, Part, Selector, Text, Value,
 };
 use hence_wire::message::read::{Fill, Want};
+use hence_wire::message::watch::Changes;
 
 struct Model {
     rng: Rng,
@@ -90,11 +91,11 @@ impl Model {
             self.keys[index].1.push((self.now, value.clone()));
             match &mut change {
                 Some(change) => change.push(&op, &origin),
-                None => change = Some(Change::new(key.clone(), &op, &origin)),
+                None => change = Some(Change::new(&op, &origin)),
             }
         }
-        let change = change.filter(|_| self.cache.watches(key.tag())).map(Arc::new);
-        self.cache.advance(Time(self.now), change.as_slice());
+        let change = change.filter(|_| self.cache.watches(key.tag())).map(|change| (key, change));
+        self.cache.advance(Time(self.now), Changes::from_iter(change).iter());
     }
 
     /// Returns whether it hit. A miss is filled with as little as a store might send.
@@ -191,9 +192,10 @@ fn a_change_to_a_large_set_does_not_write_it_again() {
     model.cache.expect(&key);
     model.cache.fill(&key, Some((Fill { value, since: Time(1), through: Time(1) }, Time(1))));
     let before = model.cache.bytes();
-    model
-        .cache
-        .advance(Time(2), &[Arc::new(Change::new(key.clone(), &Op::Insert("new".into()), &origin(2)))]);
+    model.cache.advance(
+        Time(2),
+        Changes::from_iter([(key.clone(), Change::new(&Op::Insert("new".into()), &origin(2)))]).iter(),
+    );
     assert!(model.cache.bytes() - before < 200);
     let hit = model.reader.find((key.tag(), key.family, &key.id), Time(2), &Selector::Size).unwrap();
     assert_eq!(model.reader.part(hit, &Selector::Size), Part::Number(10_001.0));

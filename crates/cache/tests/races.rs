@@ -8,6 +8,7 @@ use hence_cache::{Cache, Limits, Reader, Region};
 use hence_causal::{Stamp, Time, View};
 use hence_lattice::{Change, Count, Family, Key, Kind, Op, Origin, Value};
 use hence_wire::message::read::Fill;
+use hence_wire::message::watch::Changes;
 use proptest::prelude::*;
 
 const KEYS: std::ops::RangeInclusive<u64> = 1..=9;
@@ -45,12 +46,12 @@ fn truth(k: u64, time: u64) -> Value {
     Value::Counter(Count((time / k).into()))
 }
 
-fn change(k: u64, after: u64, through: u64) -> Option<Arc<Change>> {
+fn change(k: u64, after: u64, through: u64) -> Option<(Key, Change)> {
     let origin = |time| Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
     let mut times = (after + 1..=through).filter(|time| time % k == 0);
-    let mut change = Change::new(key(k), &Op::Add(Count(1)), &origin(times.next()?));
+    let mut change = Change::new(&Op::Add(Count(1)), &origin(times.next()?));
     times.for_each(|time| change.push(&Op::Add(Count(1)), &origin(time)));
-    Some(Arc::new(change))
+    Some((key(k), change))
 }
 
 proptest! {
@@ -63,9 +64,9 @@ proptest! {
             match event {
                 Event::Advance(step) => {
                     let watched = KEYS.filter(|&k| cache.watches(key(k).tag()));
-                    let changes: Vec<_> = watched.filter_map(|k| change(k, frontier, frontier + step)).collect();
+                    let changes: Changes = watched.filter_map(|k| change(k, frontier, frontier + step)).collect();
                     frontier += step;
-                    cache.advance(Time(frontier), &changes);
+                    cache.advance(Time(frontier), changes.iter());
                 }
                 Event::Ask(k) => {
                     cache.expect(&key(k));
@@ -98,7 +99,7 @@ fn a_hot_key_still_hits_on_the_snapshot_before_its_last_change() {
     cache.reset(Time(10));
     cache.expect(&key);
     cache.fill(&key, Some((Fill { value: truth(1, 10), since: Time(10), through: Time(10) }, Time(10))));
-    cache.advance(Time(15), change(1, 10, 15).as_slice());
+    cache.advance(Time(15), Changes::from_iter(change(1, 10, 15)).iter());
     let mut at = |time| reader.value((key.tag(), key.family, &key.id), Time(time), None);
     assert_eq!([at(10), at(12), at(15), at(16)], [Some(truth(1, 10)), None, Some(truth(1, 15)), None]);
 }
@@ -109,8 +110,8 @@ fn a_replay_that_comes_after_later_changes_is_applied_before_them() {
     cache.limits = Limits { bytes: 1 << 20, unread_changes: 8 };
     cache.reset(Time(15));
     cache.expect(&key);
-    cache.advance(Time(20), change(1, 15, 20).as_slice());
-    cache.replay(&[change(1, 10, 15).unwrap(), change(1, 15, 20).unwrap()]);
+    cache.advance(Time(20), Changes::from_iter(change(1, 15, 20)).iter());
+    cache.replay(&Changes::from_iter([change(1, 10, 15).unwrap(), change(1, 15, 20).unwrap()]));
     cache.fill(&key, Some((Fill { value: truth(1, 10), since: Time(10), through: Time(10) }, Time(10))));
     assert_eq!(reader.value((key.tag(), key.family, &key.id), Time(20), None), Some(truth(1, 20)));
 }

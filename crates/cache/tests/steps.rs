@@ -28,7 +28,7 @@ fn cache(bytes: usize, keys: u32) -> Cache {
     }
     cache.reset(NOW);
     (0..keys).for_each(|number| fill(&mut cache, number, 0));
-    cache.advance(NOW, &[]);
+    cache.advance(NOW, []);
     cache
 }
 
@@ -89,7 +89,7 @@ fn a_lower_limit_takes_effect_a_few_rows_at_a_time() {
     let mut cache = cache(1 << 30, 400_000);
     cache.limits.bytes = 1 << 20;
     for _ in 0..100 {
-        cache.advance(NOW, &[]);
+        cache.advance(NOW, []);
         assert!(cache.take_dropped().len() < 50_000);
     }
     assert!(cache.bytes() <= 1 << 20);

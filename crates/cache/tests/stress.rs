@@ -17,6 +17,7 @@ use hence_cache::{Cache, Limits, Reader, Region, RowHandle};
 use hence_causal::{Stamp, Time, View};
 use hence_lattice::{Change, Family, Json, Key, Kind, Op, Origin, Part, Selector, Value};
 use hence_wire::message::read::Fill;
+use hence_wire::message::watch::Changes;
 use rustix::process::{Pid, Signal, kill_process};
 
 const KEYS: u64 = 48;
@@ -91,10 +92,9 @@ fn start_reader(region: &Region) -> Child {
 fn tick(cache: &mut Cache, keys: &[Key], time: u64) {
     let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
     let changed = (0..).zip(keys).filter(|(k, key)| changed_at(*k, time) == time && cache.watches(key.tag()));
-    let changes: Vec<_> = changed
-        .map(|(k, key)| Arc::new(Change::new(key.clone(), &Op::Assign(json(k, time)), &origin)))
-        .collect();
-    cache.advance(Time(time), &changes);
+    let changes: Changes =
+        changed.map(|(k, key)| (key.clone(), Change::new(&Op::Assign(json(k, time)), &origin))).collect();
+    cache.advance(Time(time), changes.iter());
     if time.is_multiple_of(500) {
         cache.reset(Time(time));
     }

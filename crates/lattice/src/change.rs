@@ -2,13 +2,12 @@ use hence_causal::{Stamp, Time, View};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Key, Op, Origin, Value};
+use crate::{Op, Origin, Value};
 
-/// Everything that happened to one key over a stretch of time, joined where the lattice allows:
-/// ten thousand adds to a counter travel as one.
+/// Everything that happened to a key over a stretch of time, joined where the lattice allows:
+/// ten thousand adds to a counter travel as one. The keys of a fan-out can share one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Change {
-    pub key: Key,
     /// The times of the first and the last op. What the value was in between is not recorded.
     pub first: Time,
     pub last: Time,
@@ -16,9 +15,9 @@ pub struct Change {
 }
 
 impl Change {
-    pub fn new(key: Key, op: &Op, origin: &Origin) -> Change {
+    pub fn new(op: &Op, origin: &Origin) -> Change {
         let time = origin.stamp.time();
-        let mut change = Change { key, first: time, last: time, ops: SmallVec::new() };
+        let mut change = Change { first: time, last: time, ops: SmallVec::new() };
         change.push(op, origin);
         change
     }
@@ -50,7 +49,7 @@ impl Change {
     /// About how many bytes of memory it takes.
     pub fn weight(&self) -> usize {
         let ops: usize = self.ops().map(|op| size_of::<(Op, Origin)>() + op.weight()).sum();
-        size_of::<Change>() + self.key.id.len() + ops
+        size_of::<Change>() + ops
     }
 
     pub fn apply_to(&self, value: &mut Value) {

@@ -188,8 +188,7 @@ proptest! {
     #[test]
     fn a_joined_change_does_what_its_ops_do((kind, records) in histories(), split: Index) {
         let (before, after) = records.split_at(split.index(records.len()));
-        let key = Key { family: after[0].writes[0].family, id: "id".into() };
-        let mut change = Change::new(key, &after[0].writes[0].op, &after[0].origin);
+        let mut change = Change::new(&after[0].writes[0].op, &after[0].origin);
         after[1..].iter().for_each(|record| change.push(&record.writes[0].op, &record.origin));
         let mut value = fold(whole(kind), before);
         change.apply_to(&mut value);
@@ -201,7 +200,6 @@ proptest! {
     fn a_change_keeps_the_order_of_each_members_inserts_and_removes(
         records in prop::collection::vec((any::<Index>(), prop::collection::vec(any::<(u8, Option<Index>)>(), 1..12)), 1..8),
     ) {
-        let key = Key { family: Family::new("app", "f", Kind::Set), id: "id".into() };
         let (mut change, mut inserts) = (None::<Change>, BTreeSet::new());
         for ((cut, ops), time) in records.into_iter().zip(1..) {
             let cut = cut.index(time);
@@ -216,7 +214,7 @@ proptest! {
                 inserts.extend(matches!(op, Op::Insert(_)).then_some((member, time)));
                 match &mut change {
                     Some(change) => change.push(&op, &origin),
-                    None => change = Some(Change::new(key.clone(), &op, &origin)),
+                    None => change = Some(Change::new(&op, &origin)),
                 }
             }
         }

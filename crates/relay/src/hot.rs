@@ -1,12 +1,11 @@
 //! The relay's own cache: what it has seen written, and what it pushes.
 
-use std::sync::Arc;
-
-use hence_cache::{Cache, Changes, Limits};
+use hence_cache::{Cache, Limits, Regrouper};
 use hence_causal::{Time, rules};
-use hence_lattice::{Change, Json, Key, Kind, Op, Record, Value};
+use hence_lattice::{Json, Key, Kind, Op, Record, Value};
 use hence_wire::Settings;
 use hence_wire::message::read::{Fill, Want};
+use hence_wire::message::watch::Changes;
 
 use crate::watchers::{Audience, OWN, Watchers};
 
@@ -37,7 +36,12 @@ pub fn small_puts(record: &Record) -> impl Iterator<Item = (Key, &Json)> {
 }
 
 /// A register's value, as known from the records alone.
-pub fn written(key: &Key, first: (&Json, Time), changes: &Changes<Audience>, frontier: Time) -> Option<Fill> {
+pub fn written(
+    key: &Key,
+    first: (&Json, Time),
+    changes: &Regrouper<Audience>,
+    frontier: Time,
+) -> Option<Fill> {
     let change = changes.get(key)?;
     let mut fill = Fill { value: Value::Register(Some(first.0.clone())), since: first.1, through: frontier };
     // Rule 44: a later put, of this record or of another in the same tick, replaces that one.
@@ -94,9 +98,15 @@ impl Hot {
     }
 
     /// Moves the frontier, and stops watching the keys that it has dropped.
-    pub fn advance(&mut self, frontier: Time, changes: &[(Arc<Change>, Audience)], watchers: &mut Watchers) {
-        let own = changes.iter().filter(|(_, audience)| audience.contains(OWN));
-        self.cache.advance(frontier, &own.map(|(change, _)| change.clone()).collect::<Vec<_>>());
+    pub fn advance(
+        &mut self,
+        frontier: Time,
+        changes: &Changes,
+        audiences: &[Audience],
+        watchers: &mut Watchers,
+    ) {
+        let own = changes.iter().zip(audiences).filter(|(_, audience)| audience.contains(OWN));
+        self.cache.advance(frontier, own.map(|(changed, _)| changed));
         watchers.unwatch(OWN, &self.cache.take_dropped());
     }
 

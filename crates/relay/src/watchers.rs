@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use hence_cache::{Interest, Shards};
 use hence_causal::{Stamp, Time, rules};
-use hence_lattice::{Change, Family, Place, Record, Span, Tag, Write};
-use hence_wire::message::watch::{Row, Watch};
+use hence_lattice::{Family, Place, Record, Span, Tag, Write};
+use hence_wire::message::watch::{Changes, Row, Watch};
 use hence_wire::{Io, Peer, Table};
 use smallvec::SmallVec;
 
@@ -89,7 +89,8 @@ struct Watcher {
     is_listing: bool,
     /// It gets whole records in place of changes until it has listed its keys and caught up.
     unsent: Option<Unsent>,
-    changes: Vec<Arc<Change>>,
+    /// The places of its changes among those that are being published.
+    changes: Vec<u32>,
     rows: Vec<Arc<Row>>,
 }
 
@@ -332,19 +333,19 @@ impl Watchers {
         &mut self,
         frontier: Time,
         records: &[Arc<Record>],
-        changes: &[(Arc<Change>, Audience)],
+        (changes, audiences): (&Changes, &[Audience]),
         io: &mut dyn Io,
     ) {
-        for (change, audience) in changes {
+        for (place, (changed, audience)) in (0..).zip(changes.iter().zip(audiences)) {
             for slot in audience.slots() {
                 // A relay that has gone back, to follow another span too, meets some changes again.
-                let lacking = self.watchers[slot].iter_mut().filter(|watcher| change.last > watcher.frontier);
-                lacking.for_each(|watcher| watcher.changes.push(change.clone()));
+                let lacking = self.watchers[slot].iter_mut().filter(|it| changed.change.last > it.frontier);
+                lacking.for_each(|watcher| watcher.changes.push(place));
             }
         }
         let mut stuck = Vec::new();
         for watcher in self.watchers.iter_mut().flatten() {
-            let changes = std::mem::take(&mut watcher.changes);
+            let changes = changes.pick(watcher.changes.drain(..).collect());
             watcher.unsent.take_if(|unsent| unsent.bytes() == 0 && !watcher.is_listing);
             watcher.unsent.iter_mut().for_each(|unsent| unsent.extend(frontier, records));
             let unsent = watcher.unsent.as_ref().map(Unsent::bytes);

@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use hence_cache::Cache;
 use hence_causal::{Time, rules};
-use hence_lattice::{Change, Tag};
+use hence_lattice::Tag;
 use hence_wire::message::read::{Fill, Query, Unable};
-use hence_wire::message::watch::{Directory, Ranges, Watch};
+use hence_wire::message::watch::{Changed, Changes, Directory, Ranges, Watch};
 use hence_wire::shards::Shard;
 use hence_wire::{Io, Moment, Peer, Settings};
 
@@ -138,17 +138,23 @@ impl Subscriptions {
         let reached = reached.flatten().filter(|_| !self.is_evicting());
         if let Some(reached) = reached.filter(|&reached| reached > cache.frontier()) {
             let frontier = self.whole_changes_through(reached).max(cache.frontier());
-            let held = self.feeds.iter_mut().map(|feed| &mut feed.held);
-            let due: Vec<_> = held.flat_map(|held| held.extract_if(.., |it| it.last <= frontier)).collect();
-            cache.advance(frontier, &due);
+            let due = || self.held().filter(|it| it.change.last <= frontier);
+            cache.advance(frontier, due());
             if self.feeds.len() > 1 {
                 // Every relay has passed the frontier, so each has its part of these records.
-                let mut stamps: Vec<_> = due.iter().flat_map(|change| change.additions()).collect();
+                let mut stamps: Vec<_> = due().flat_map(|it| it.change.additions()).collect();
+                stamps.dedup();
                 stamps.sort_unstable();
                 stamps.dedup();
                 self.feeds.iter().for_each(|feed| feed.show_interest(&stamps, io));
             }
-        } else if self.feeds.iter().map(|feed| feed.held.len()).sum::<usize>() > MAX_HELD_CHANGES {
+            for held in self.feeds.iter_mut().map(|feed| &mut feed.held) {
+                held.iter_mut().for_each(|changes| changes.retain(|it| it.change.last > frontier));
+                held.retain(|changes| !changes.is_empty());
+            }
+        } else if self.feeds.iter().flat_map(|feed| &feed.held).map(Changes::len).sum::<usize>()
+            > MAX_HELD_CHANGES
+        {
             tracing::warn!("a shard has stalled for too long, so the cache starts again empty");
             self.reset(cache, io);
         }
@@ -163,15 +169,17 @@ impl Subscriptions {
         self.feeds.iter_mut().zip(dropped).for_each(|(feed, tags)| feed.forget(tags, io));
     }
 
-    fn held(&self) -> impl Iterator<Item = &Arc<Change>> {
-        self.feeds.iter().flat_map(|feed| &feed.held)
+    fn held(&self) -> impl Iterator<Item = Changed<'_>> {
+        self.feeds.iter().flat_map(|feed| &feed.held).flat_map(Changes::iter)
     }
 
     /// The latest time, up to `time`, that falls within no joined change. Relays join only within a tick and
     /// nearly always stop on one, so this is nearly always `time` itself.
     fn whole_changes_through(&self, mut time: Time) -> Time {
         // Rule 47: a joined change cannot be cut, so no frontier may have a part of one below it.
-        while let Some(cut) = self.held().find(|it| rules::holds(47) && it.first <= time && time < it.last) {
+        while let Some(cut) =
+            self.held().map(|it| it.change).find(|it| rules::holds(47) && it.first <= time && time < it.last)
+        {
             let Some(before) = cut.first.0.checked_sub(1) else { return Time::ZERO };
             time = Time(before);
         }

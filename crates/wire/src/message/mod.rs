@@ -3,6 +3,7 @@
 pub mod admin;
 pub mod append;
 pub mod archive;
+mod changes;
 pub mod control;
 pub mod council;
 pub mod fleet;

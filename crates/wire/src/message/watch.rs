@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use hence_causal::{Stamp, Time};
-use hence_lattice::{Change, Key, Record, Span, Tag};
+use hence_lattice::{Key, Record, Span, Tag};
 use serde::{Deserialize, Serialize};
 
+pub use super::changes::{Changed, ChangedKey, Changes};
 use super::read::{Fill, Want};
 use crate::map::Range;
 use crate::{Address, Settings};
@@ -34,7 +35,7 @@ pub enum Watch {
     /// not the frontier has moved.
     Changes {
         frontier: Time,
-        changes: Vec<Arc<Change>>,
+        changes: Changes,
     },
     /// Takes the place of `Changes` until the relay has the last piece of the cache's list, and the cache
     /// has caught up. It has every record since the last of these, and the cache picks out the changes to its own keys.
@@ -69,7 +70,7 @@ pub enum Watch {
         id: u64,
         after: Option<Time>,
         /// Those from then until the last frontier that was sent.
-        changes: Vec<Arc<Change>>,
+        changes: Changes,
     },
     /// Rows that the cache has not asked for, and will probably want. It gets every change to them after
     /// `watched_after`, unless it has sent a `Forget` that the relay had not yet taken.

@@ -1,6 +1,5 @@
 //! Races on the read path that are too narrow for seeds to meet often. Each holds up a few messages between real roles.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use hence_cache_server::CacheServer;
@@ -10,7 +9,7 @@ use hence_simnet::Fate;
 use hence_wire::map::Role;
 use hence_wire::message::publish::Publish;
 use hence_wire::message::read::Read;
-use hence_wire::message::watch::Watch;
+use hence_wire::message::watch::{Changes, Watch};
 use hence_wire::shards::Shard;
 use hence_wire::{Machine, Message, Peer, Settings};
 
@@ -97,7 +96,7 @@ fn a_change_from_another_shards_relay_is_ignored() {
 
     let frontier = cluster.reader.frontier();
     let origin = Origin { stamp: Stamp::new(frontier + Duration::from_secs(1), 0), view: View::default() };
-    let changes = vec![Arc::new(Change::new(likes.clone(), &Op::Add(Count(1)), &origin))];
+    let changes = Changes::from_iter([(likes.clone(), Change::new(&Op::Add(Count(1)), &origin))]);
     let (Peer::At(server), relay) = (cluster.server, Peer::At(cluster.relay)) else { unreachable!() };
     let stray = Watch::Changes { frontier, changes };
     cluster.world.drive(server, |server: &mut CacheServer, io| server.receive(relay, stray.into(), io));

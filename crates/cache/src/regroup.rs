@@ -1,0 +1,200 @@
+//! Regroups records by key, leaving out the keys that nobody watches.
+
+use std::time::Duration;
+
+use hashbrown::HashTable;
+use hence_causal::{Time, rules};
+use hence_lattice::{Change, Family, Key, Record, Tag, Write};
+use hence_wire::message::watch::{ChangedKey, Changes};
+use hence_wire::secret_hash;
+
+/// How many of a fan-out's keys are looked for in memory at once.
+const AHEAD: usize = 32;
+
+/// Knows which keys are watched.
+pub trait Interest {
+    /// Who watches a key.
+    type Audience;
+
+    /// Says that these tags of a family are about to be asked about.
+    fn prefetch(&self, family: Family, tags: &[Tag]);
+
+    /// Who watches the key of a write that has this tag, if anyone does.
+    fn audience(&mut self, write: &Write, tag: Tag) -> Option<Self::Audience>;
+}
+
+/// What some records did to watched keys, joined into one change for each key and tick. Caches with several
+/// relays can stop their frontier only between changes, and ticks are where all relays agree.
+pub struct Regrouper<A> {
+    keys: Vec<ChangedKey>,
+    /// For each of those.
+    audiences: Vec<A>,
+    changes: Vec<Change>,
+    /// For each change, how many keys share it. It is zero once the change is one key's own.
+    sharers: Vec<u32>,
+    tick: Duration,
+    /// Where each key last is, with its secret hash.
+    positions: HashTable<(u64, usize)>,
+}
+
+impl<A> Regrouper<A> {
+    /// No changes yet, and room for about so many keys.
+    pub fn new(tick: Duration, keys: usize) -> Self {
+        Regrouper {
+            keys: Vec::with_capacity(keys),
+            audiences: Vec::with_capacity(keys),
+            changes: Vec::new(),
+            sharers: Vec::new(),
+            tick,
+            positions: HashTable::with_capacity(keys),
+        }
+    }
+
+    /// Adds the next record by stamp.
+    pub fn add(&mut self, record: &Record, interest: &mut impl Interest<Audience = A>) {
+        let mut tags = [Tag(0); AHEAD];
+        let (time, tick) = (record.stamp().time().0.saturating_sub(1), self.tick.as_micros().max(1) as u64);
+        let last_tick = Time(time - time % tick);
+        for write in &record.writes {
+            let mut shared = None;
+            for ids in write.ids.chunks(AHEAD) {
+                tags.iter_mut().zip(ids).for_each(|(tag, id)| *tag = Tag::of(write.family, id));
+                if ids.len() > 1 {
+                    interest.prefetch(write.family, &tags[..ids.len()]);
+                }
+                for (id, &tag) in ids.iter().zip(&tags) {
+                    let Some(audience) = interest.audience(write, tag) else { continue };
+                    let (next, hash) = (self.keys.len(), secret_hash(write.family, id));
+                    match self.positions.find_mut(hash, is_of(&self.keys, hash, write.family, id)) {
+                        Some(&mut (_, at)) if self.changes[self.keys[at].change].first > last_tick => {
+                            self.own_change(at).push(&write.op, &record.origin);
+                            continue;
+                        }
+                        Some((_, at)) => *at = next,
+                        None => _ = self.positions.insert_unique(hash, (hash, next), |&(hash, _)| hash),
+                    }
+                    // A write may name a key twice, and the change that it began with is then that key's own.
+                    let change = shared.filter(|&change| self.sharers[change] > 0);
+                    let change = change.unwrap_or_else(|| self.push(Change::new(&write.op, &record.origin)));
+                    shared = Some(change);
+                    self.sharers[change] += 1;
+                    self.keys.push(ChangedKey {
+                        key: Key { family: write.family, id: id.clone() },
+                        tag,
+                        change,
+                    });
+                    self.audiences.push(audience);
+                }
+            }
+        }
+    }
+
+    fn push(&mut self, change: Change) -> usize {
+        self.changes.push(change);
+        self.sharers.push(0);
+        self.changes.len() - 1
+    }
+
+    /// The change of the key at this place, which no other key has or will have.
+    fn own_change(&mut self, place: usize) -> &mut Change {
+        let change = self.keys[place].change;
+        self.sharers[change] = self.sharers[change].saturating_sub(1);
+        if self.sharers[change] > 0 && rules::holds(611) {
+            self.keys[place].change = self.push(self.changes[change].clone());
+        }
+        &mut self.changes[self.keys[place].change]
+    }
+
+    /// The latest change to one key.
+    pub fn get(&self, key: &Key) -> Option<&Change> {
+        let hash = secret_hash(key.family, &key.id);
+        let &(_, at) = self.positions.find(hash, is_of(&self.keys, hash, key.family, &key.id))?;
+        Some(&self.changes[self.keys[at].change])
+    }
+
+    /// The changes, and for each those who watch its key.
+    pub fn finish(self) -> (Changes, Vec<A>) {
+        (Changes::new(self.keys, self.changes), self.audiences)
+    }
+}
+
+/// Tells whether a position is that of this key.
+fn is_of(keys: &[ChangedKey], hash: u64, family: Family, id: &str) -> impl Fn(&(u64, usize)) -> bool {
+    move |&(other, at)| other == hash && keys[at].key.family == family && keys[at].key.id == id
+}
+
+#[cfg(test)]
+mod tests {
+    use hence_causal::{Stamp, View};
+    use hence_lattice::{Count, Kind, Op, Origin, Value};
+    use hence_wire::message::watch::Changed;
+
+    use super::*;
+
+    impl Interest for Tag {
+        type Audience = ();
+
+        fn prefetch(&self, _: Family, _: &[Tag]) {}
+
+        fn audience(&mut self, _: &Write, tag: Tag) -> Option<()> {
+            (tag == *self).then_some(())
+        }
+    }
+
+    /// A tag has only half of its family's bits, so a name can be searched for that collides.
+    #[test]
+    fn keys_that_share_a_tag_do_not_share_changes() {
+        let families = [Family(1 << 8), Family(2 << 8)];
+        assert_eq!(Tag::of(families[0], "id"), Tag::of(families[1], "id"));
+        let put = |(family, json): (Family, &str)| Write {
+            family,
+            op: Op::Assign(Some(json.into())),
+            ids: ["id".into()].into(),
+        };
+        let origin = Origin { stamp: Stamp::new(Time(1), 0), view: View::default() };
+        let record = Record { origin, writes: families.into_iter().zip(["1", "2"]).map(put).collect() };
+        let mut changes = Regrouper::new(Duration::from_millis(10), 0);
+        changes.add(&record, &mut Tag::of(families[0], "id"));
+
+        let value = |Changed { key, change, .. }| {
+            let mut value = Value::empty(Kind::Register);
+            change.apply_to(&mut value);
+            (key.family, value)
+        };
+        let found: Vec<_> = changes.finish().0.iter().map(value).collect();
+        let holding = |json: &str| Value::Register(Some(json.into()));
+        assert_eq!(found, [(families[0], holding("1")), (families[1], holding("2"))]);
+    }
+
+    impl Interest for () {
+        type Audience = ();
+
+        fn prefetch(&self, _: Family, _: &[Tag]) {}
+
+        fn audience(&mut self, _: &Write, _: Tag) -> Option<()> {
+            Some(())
+        }
+    }
+
+    proptest::proptest! {
+        /// Each write adds another power of 16, so a sum shows how often each reached the key.
+        #[test]
+        fn rule_611_each_key_gets_its_own_ops_however_fan_outs_overlap(
+            fan_outs in proptest::collection::vec(proptest::collection::vec(0..6usize, 1..6), 1..8),
+        ) {
+            let (mut changes, mut expected) = (Regrouper::new(Duration::from_micros(4), 0), [0; 6]);
+            for (time, ids) in (1..).zip(fan_outs) {
+                ids.iter().for_each(|&id| expected[id] += 1 << (4 * time));
+                let (op, ids) = (Op::Add(Count(1 << (4 * time))), ids.iter().map(|id| id.to_string().into()).collect());
+                let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+                changes.add(&Record { origin, writes: vec![Write { family: Family(2), op, ids }] }, &mut ());
+            }
+            let sent = postcard::to_stdvec(&changes.finish().0).unwrap();
+            let mut found = [0; 6].map(|count| Value::Counter(Count(count)));
+            for Changed { key, change, .. } in postcard::from_bytes::<Changes>(&sent).unwrap().iter() {
+                change.apply_to(&mut found[key.id.parse::<usize>().unwrap()]);
+            }
+            assert_eq!(found, expected.map(|count| Value::Counter(Count(count))));
+        }
+    }
+}
