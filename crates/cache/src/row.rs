@@ -1,4 +1,4 @@
-//! One version of one key, as it lies in the log. A row never changes once it is published.
+//! One version of one key, as it lies in the log. Once a row is published, only its second word may change.
 //!
 //! ```text
 //! │ family │ since, flags │ lengths │ id │ payload │ link to the version replaced │ link to a base │
@@ -20,6 +20,7 @@ use crate::region::{Region, SEGMENT_WORDS};
 const HEAD_BYTES: usize = 22;
 const HAS_PREVIOUS: u64 = 1 << 8;
 const HAS_BASE: u64 = 1 << 9;
+const IS_UNWATCHED: u64 = 1 << 10;
 const FLAG_BITS: u32 = 12;
 /// How many versions back a reader looks for its snapshot.
 const MAX_VERSIONS: usize = 32;
@@ -166,6 +167,8 @@ pub struct Head {
     pub since: Time,
     /// How many changes the key had taken with no read between, when this was written.
     pub unread_changes: u8,
+    /// No relay sends the key's changes yet, so the row holds for the one snapshot `since`.
+    pub is_unwatched: bool,
     pub previous: Option<Previous>,
     /// If there is one, the payload is a patch to that row's collection.
     pub base: Option<Link>,
@@ -176,7 +179,9 @@ impl Head {
     pub fn pack(self, family: Family, id: &str, payload: &[u8], bytes: &mut Vec<u8>) {
         let gap = |previous: Previous| u32::try_from(self.since.0.checked_sub(previous.until.0)?).ok();
         let previous = self.previous.and_then(|previous| Some((previous.link, gap(previous)?)));
-        let flags = previous.map_or(0, |_| HAS_PREVIOUS) | self.base.map_or(0, |_| HAS_BASE);
+        let flags = previous.map_or(0, |_| HAS_PREVIOUS)
+            | self.base.map_or(0, |_| HAS_BASE)
+            | if self.is_unwatched { IS_UNWATCHED } else { 0 };
         bytes.clear();
         bytes.extend(family.0.to_le_bytes());
         bytes.extend((self.since.0 << FLAG_BITS | flags | u64::from(self.unread_changes)).to_le_bytes());
@@ -261,6 +266,17 @@ impl<'a> Row<'a> {
     }
 
     #[inline]
+    pub fn is_unwatched(&self) -> bool {
+        self.since_and_flags & IS_UNWATCHED != 0
+    }
+
+    /// Makes an unwatched row an ordinary one, which holds from `since` to the frontier.
+    pub fn set_watched(&self, since: Time) {
+        let flags = self.since_and_flags & ((1 << FLAG_BITS) - 1) & !IS_UNWATCHED;
+        self.words[1].store(since.0 << FLAG_BITS | flags, Relaxed);
+    }
+
+    #[inline]
     pub fn id(&self) -> RowId {
         id_at(self.region, self.address)
     }
@@ -278,6 +294,7 @@ impl<'a> Row<'a> {
         Head {
             since: self.since(),
             unread_changes: self.since_and_flags as u8,
+            is_unwatched: self.is_unwatched(),
             previous: previous
                 .map(|(link, gap)| Previous { link, until: Time(self.since().0.saturating_sub(gap)) }),
             base: self.is_patch().then(|| link(self.words.len() - 2).0),

@@ -20,15 +20,18 @@ enum Event {
     /// The oldest question is answered at a snapshot this far from where the watch began, by a store
     /// whose frontier is this far past that.
     Answer(i64, u64),
+    /// The oldest question has its value for a snapshot this far below the frontier, but no watch yet.
+    Lend(u64),
 }
 
 fn events() -> impl Strategy<Value = Vec<Event>> {
     let event = prop_oneof![
         (1..4u64).prop_map(Event::Advance),
         KEYS.prop_map(Event::Ask),
+        (0..6u64).prop_map(Event::Lend),
         (-6..6i64, 0..6u64).prop_map(|(offset, lead)| Event::Answer(offset, lead)),
     ];
-    prop::collection::vec(event, 0..200)
+    prop::collection::vec(event, 0..270)
 }
 
 fn key(k: u64) -> Key {
@@ -60,6 +63,7 @@ proptest! {
         let ((mut cache, mut reader), mut frontier, mut asked) = (cache(), 100, Vec::new());
         cache.limits = Limits { bytes, unread_changes };
         cache.reset(Time(frontier));
+        let mut handles = std::collections::BTreeMap::new();
         for event in events {
             match event {
                 Event::Advance(step) => {
@@ -71,6 +75,10 @@ proptest! {
                 Event::Ask(k) => {
                     cache.expect(&key(k));
                     asked.insert(0, (k, frontier));
+                }
+                Event::Lend(age) => {
+                    let Some(&(k, _)) = asked.last() else { continue };
+                    cache.lend(&key(k), &truth(k, frontier - age), Time(frontier - age));
                 }
                 Event::Answer(offset, lead) => {
                     let Some((k, watched_after)) = asked.pop() else { continue };
@@ -87,6 +95,11 @@ proptest! {
                 if let Some(value) = reader.value((key.tag(), key.family, &key.id), Time(snapshot), None) {
                     prop_assert_eq!(value, truth(k, snapshot), "key {} at {}", k, snapshot);
                 }
+                let found = reader.find_unchanged((key.tag(), key.family, &key.id), Time(snapshot), Time(snapshot));
+                handles.extend(found.map(|handle| (k, (handle, snapshot))));
+            }
+            for (&k, &(handle, snapshot)) in &handles {
+                prop_assert!(!reader.is_current(handle, Time(frontier)) || truth(k, snapshot) == truth(k, frontier));
             }
         }
     }

@@ -10,8 +10,8 @@ const KEEP: Duration = Duration::from_secs(2);
 /// The most that the records may weigh.
 pub const MAX_BYTES: usize = 32 << 20;
 
-/// A fetch and the request for its watch take a round trip or two, and so a few ticks at the most.
-const INDEXED_ADVANCES: usize = 8;
+/// The request for a watch waits for a tick, and its cache may be as far behind as the latest of its other relays.
+const INDEXED_ADVANCES: usize = 32;
 
 /// Which records of one advance wrote which tags.
 struct Index {

@@ -140,14 +140,16 @@ impl Subscriptions {
             let frontier = self.whole_changes_through(reached).max(cache.frontier());
             let due = || self.held().filter(|it| it.change.last <= frontier);
             cache.advance(frontier, due());
+            // Every relay has passed the frontier, so each has its part of these records.
+            let mut stamps = Vec::new();
             if self.feeds.len() > 1 {
-                // Every relay has passed the frontier, so each has its part of these records.
-                let mut stamps: Vec<_> = due().flat_map(|it| it.change.additions()).collect();
-                stamps.dedup();
+                stamps.extend(due().flat_map(|it| it.change.additions()));
                 stamps.sort_unstable();
                 stamps.dedup();
-                self.feeds.iter().for_each(|feed| feed.show_interest(&stamps, io));
             }
+            // All this reaches a relay in one packet.
+            self.forget_dropped(cache, io);
+            self.feeds.iter_mut().for_each(|feed| feed.end_tick(&stamps, io));
             for held in self.feeds.iter_mut().map(|feed| &mut feed.held) {
                 held.iter_mut().for_each(|changes| changes.retain(|it| it.change.last > frontier));
                 held.retain(|changes| !changes.is_empty());
