@@ -10,7 +10,7 @@ use hence_wire::message::watch::Changes;
 use crate::watchers::{Audience, OWN, Watchers};
 
 /// A larger value moves only when it is asked for.
-pub const SMALL_BYTES: usize = 8 << 10;
+const SMALL_BYTES: usize = 8 << 10;
 
 /// A cache that watches its keys like any other, in the slot [`OWN`].
 pub struct Hot {
@@ -49,7 +49,11 @@ pub fn written(
         change.apply_to(&mut fill.value);
         fill.since = change.last;
     }
-    Some(fill).filter(|fill| fill.value.weight() <= 2 * SMALL_BYTES)
+    Some(fill).filter(is_small)
+}
+
+pub fn is_small(fill: &Fill) -> bool {
+    fill.value.weight() <= 2 * SMALL_BYTES
 }
 
 impl Hot {

@@ -6,8 +6,8 @@
 //! the two hears first.
 //!
 //! Most misses would be of rows that have only just been written. So when a record adds to a watched
-//! collection, the small registers that it put are **pushed** to the same caches, with whatever is
-//! usually read along with them (`companions`). The relay keeps those rows too (`hot`).
+//! collection, the small registers that it put are **pushed** to the same caches (`pushes`), with whatever
+//! is usually read along with them (`companions`). The relay keeps those rows too (`hot`).
 //!
 //! A relay holds nothing that matters. Its caches move to another, which replays the gap from its
 //! own recent records, and they keep their entries. It sends such a cache whole records until that has listed
@@ -15,6 +15,7 @@
 
 mod companions;
 mod hot;
+mod pushes;
 mod recent;
 mod relay;
 mod source;

@@ -74,7 +74,7 @@ impl Recent {
     }
 
     /// The record with this stamp, if it is still here.
-    pub fn get(&self, stamp: Stamp) -> Option<&Arc<Record>> {
+    fn get(&self, stamp: Stamp) -> Option<&Arc<Record>> {
         let index = self.records.binary_search_by_key(&stamp, |kept| kept.stamp).ok()?;
         Some(&self.records[index].record)
     }

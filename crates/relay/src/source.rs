@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use hence_causal::{Time, rules};
 use hence_follow::Follower;
-use hence_lattice::{Place, Span};
+use hence_lattice::Span;
+use hence_lattice::spans::Spans;
 use hence_wire::Moment;
 
 use crate::recent::Recent;
@@ -30,16 +31,8 @@ pub struct Source {
 }
 
 /// The same places, in sorted spans that do not touch.
-pub fn merged(mut spans: Vec<Span>) -> Vec<Span> {
-    spans.sort_unstable();
-    spans.dedup_by(|next, kept| {
-        let touches = next.first.0 <= kept.last.0.saturating_add(1);
-        if touches {
-            kept.last = kept.last.max(next.last);
-        }
-        touches
-    });
-    spans
+pub fn merged(spans: Vec<Span>) -> Vec<Span> {
+    Spans::from_iter(spans).iter().collect()
 }
 
 impl Source {
@@ -52,12 +45,6 @@ impl Source {
     /// The share of all keys that it follows.
     pub fn fraction(&self) -> f64 {
         self.spans.iter().fold(0.0, |sum, span| sum + span.fraction())
-    }
-
-    /// Whether it gets the changes to keys with this id.
-    pub fn follows(&self, id: &str) -> bool {
-        let place = Place::of(id);
-        self.spans.iter().any(|span| span.contains(place))
     }
 
     /// Follows a span too, unless it does already, and says from when it has started again. `trim` is how

@@ -367,29 +367,30 @@ impl Watchers {
         }
     }
 
-    /// Sends caches rows that they have not asked for.
-    pub fn push(&mut self, rows: impl Iterator<Item = (Row, Audience)>, io: &mut dyn Io) -> usize {
-        let mut pushed = 0;
-        for (row, audience) in rows {
-            let (tag, row) = (row.key.tag(), Arc::new(row));
-            for slot in audience.slots() {
-                let Some(watcher) = self.watchers[slot].as_mut().filter(|it| it.covers(&row.key.id)) else {
-                    continue;
-                };
-                watcher.rows.push(row.clone());
-                pushed += 1;
-                // Rule 41: a pushed row is watched from the moment that it is sent.
-                if rules::holds(41) {
-                    self.watch(slot, tag);
-                }
+    /// Queues a row for those of `audience` that do not watch its key, and says how many they are.
+    pub fn queue_row(&mut self, row: &Arc<Row>, audience: &Audience) -> u64 {
+        let (tag, mut queued) = (row.key.tag(), 0);
+        for slot in audience.without(&self.audience(tag)).slots() {
+            let Some(watcher) = self.watchers[slot].as_mut().filter(|it| it.covers(&row.key.id)) else {
+                continue;
+            };
+            watcher.rows.push(row.clone());
+            queued += 1;
+            // Rule 41: a pushed row is watched from the moment that it is sent.
+            if rules::holds(41) {
+                self.watch(slot, tag);
             }
         }
+        queued
+    }
+
+    /// Sends the queued rows, which must be done before the frontier moves.
+    pub fn send_rows(&mut self, io: &mut dyn Io) {
         for watcher in self.watchers.iter_mut().flatten().filter(|watcher| !watcher.rows.is_empty()) {
             let rows = std::mem::take(&mut watcher.rows);
             let message = Watch::Pushed { watched_after: watcher.frontier, forgets: watcher.forgets, rows };
             io.send(watcher.peer, message.into());
         }
-        pushed
     }
 }
 
