@@ -102,8 +102,14 @@ pub fn append(row: &Row, change: &Change, payload: &mut Vec<u8>, buffer: &mut Ve
     let mut window = before;
     let added = appends.clone().map(|(_, keep)| window.append(keep)).count().min(window.held as usize);
     pack_feed(window, appends.rev().take(added).map(|(entry, _)| entry), payload);
-    let kept = newest(before, entries, window.held - added as u32)?.copy(buffer);
-    payload.extend_from_slice(&buffer[kept]);
+    // Plain bytes are far quicker to step through than a row in place.
+    let range = entries.copy(buffer);
+    let mut dropped = &buffer[range.clone()];
+    for _ in added..window.held as usize {
+        let length = Items::read_number(|| dropped.split_off_first().copied())?;
+        dropped = dropped.get(length as usize..)?;
+    }
+    payload.extend_from_slice(&buffer[range.start..range.end - dropped.len()]);
     Some(())
 }
 

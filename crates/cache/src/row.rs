@@ -21,6 +21,7 @@ const HEAD_BYTES: usize = 22;
 const HAS_PREVIOUS: u64 = 1 << 8;
 const HAS_BASE: u64 = 1 << 9;
 const IS_UNWATCHED: u64 = 1 << 10;
+const IS_RETIRED: u64 = 1 << 11;
 const FLAG_BITS: u32 = 12;
 /// How many versions back a reader looks for its snapshot.
 const MAX_VERSIONS: usize = 32;
@@ -274,6 +275,15 @@ impl<'a> Row<'a> {
     pub fn set_watched(&self, since: Time) {
         let flags = self.since_and_flags & ((1 << FLAG_BITS) - 1) & !IS_UNWATCHED;
         self.words[1].store(since.0 << FLAG_BITS | flags, Relaxed);
+    }
+
+    /// Whether the index no longer leads to it. That spares the cleaner a lookup, and means nothing to readers.
+    pub fn is_retired(&self) -> bool {
+        self.since_and_flags & IS_RETIRED != 0
+    }
+
+    pub fn set_retired(&self) {
+        self.words[1].store(self.since_and_flags | IS_RETIRED, Relaxed);
     }
 
     #[inline]
