@@ -19,6 +19,8 @@ use crate::region::{Region, acquire};
 pub const SHARDS: usize = 256;
 const LINE_SLOTS: usize = 8;
 const MAX_LEVEL: u32 = 17;
+/// A smaller table fills no huge page.
+const MIN_PREPARED_LEVEL: u32 = 7;
 /// Room for the table at every level.
 pub const WORDS: usize = (SHARDS * LINE_SLOTS) << (MAX_LEVEL + 1);
 /// Users choose ids, and may choose many that start at one line. Those beyond this are not cached.
@@ -225,11 +227,13 @@ pub struct Index {
     total: usize,
     /// The shards and levels whose memory has not been released since the index was cleared.
     unreleased: Vec<(usize, u32)>,
+    /// The highest level that has been given memory for all its shards, if it is large enough for huge pages.
+    prepared: u32,
 }
 
 impl Index {
     pub fn new() -> Index {
-        Index { entries: Box::new([0; SHARDS]), total: 0, unreleased: Vec::new() }
+        Index { entries: Box::new([0; SHARDS]), total: 0, unreleased: Vec::new(), prepared: 0 }
     }
 
     /// Removes every entry, in a time that does not depend on their number.
@@ -242,6 +246,9 @@ impl Index {
             }
             Shard::at(shard, 0).clear(region);
             region.levels()[shard].store(0, Release);
+        }
+        if let level @ MIN_PREPARED_LEVEL.. = std::mem::take(&mut self.prepared) {
+            self.unreleased.extend((0..SHARDS).map(|shard| (shard, level)));
         }
         self.entries.fill(0);
         self.total = 0;
@@ -276,6 +283,13 @@ impl Index {
         Index::point(region, place, hash, address, words);
         self.entries[hash.shard] += 1;
         self.total += 1;
+        // Shards fill evenly, so once they are 95% as full as they may be they are all about to double.
+        if 32 * self.total > (19 * SHARDS * LINE_SLOTS) << self.prepared && self.prepared < MAX_LEVEL {
+            self.prepared += 1;
+            region.prepare_slots(
+                Shard::at(0, self.prepared).first..Shard::at(SHARDS - 1, self.prepared).range().end,
+            );
+        }
         true
     }
 

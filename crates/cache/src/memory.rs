@@ -17,6 +17,9 @@ use rustix::fs::{self, MemfdFlags, Mode, OFlags, SealFlags};
 use rustix::mm::{self, Advice, MapFlags, ProtFlags};
 
 pub const PAGE: usize = 4 << 10;
+pub const HUGE_PAGE: usize = 2 << 20;
+/// It came with Linux 6.1, and not every C library names it.
+const MADV_COLLAPSE: libc::c_int = 25;
 
 /// A file of `bytes` zeroes, which takes memory only where it is written, and cannot change size.
 pub fn create(name: &str, bytes: usize) -> io::Result<OwnedFd> {
@@ -52,14 +55,27 @@ impl Mapping {
             return Err(io::Error::other("that is not a cache's memory, or is another build's"));
         }
         let access = if writable { ProtFlags::READ | ProtFlags::WRITE } else { ProtFlags::READ };
-        // SAFETY: the kernel picks an address that is not in use.
-        let start = unsafe { mm::mmap(null_mut(), bytes, access, MapFlags::SHARED, file, 0) }?;
-        let mapping = Mapping { start, bytes };
+        let mapping = Mapping::reserve(bytes)?;
+        // SAFETY: it replaces only the addresses that were just reserved.
+        unsafe { mm::mmap(mapping.start, bytes, access, MapFlags::SHARED | MapFlags::FIXED, file, 0) }?;
         mapping.advise(0..bytes, |start, bytes| {
             // SAFETY: the advice changes nothing that a program can see.
             _ = unsafe { mm::madvise(start, bytes, Advice::LinuxDontDump) }
         });
         Ok(mapping)
+    }
+
+    /// Addresses with no memory, from the start of a huge page. None could be mapped at any other offset.
+    fn reserve(bytes: usize) -> io::Result<Mapping> {
+        // SAFETY: the kernel picks addresses that are not in use, and only those on either side are given back.
+        unsafe {
+            let room =
+                mm::mmap_anonymous(null_mut(), bytes + 2 * HUGE_PAGE, ProtFlags::empty(), MapFlags::PRIVATE)?;
+            let before = HUGE_PAGE - room.addr() % HUGE_PAGE;
+            _ = mm::munmap(room, before);
+            _ = mm::munmap(room.byte_add(before + bytes), 2 * HUGE_PAGE - before);
+            Ok(Mapping { start: room.byte_add(before), bytes })
+        }
     }
 
     #[inline]
@@ -82,6 +98,16 @@ impl Mapping {
             // SAFETY: to the program this is another thread storing zeroes to atomics.
             let removed = unsafe { mm::madvise(start, bytes, Advice::LinuxRemove) };
             removed.expect("a writable mapping of shared memory can be released");
+        });
+    }
+
+    /// Makes the huge page with this number, if the kernel will. Whatever was written there stays.
+    pub fn make_huge(&self, page: usize) {
+        // SAFETY: neither advice changes anything that a program can see.
+        self.advise(page * HUGE_PAGE..(page + 1) * HUGE_PAGE, |start, bytes| unsafe {
+            // The kernel collapses no range that is wholly empty.
+            libc::madvise(start, PAGE, libc::MADV_POPULATE_WRITE);
+            libc::madvise(start, bytes, MADV_COLLAPSE);
         });
     }
 

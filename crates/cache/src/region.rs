@@ -21,8 +21,8 @@ use hence_lattice::Text;
 use rustix::net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 
-use crate::index;
 use crate::memory::{self, Mapping};
+use crate::{huge_pages, index};
 
 // Places and sizes are in words of eight bytes. The words that change often have a line each.
 const SEED: usize = 0;
@@ -44,8 +44,8 @@ const HINTS_BYTES: usize = index::WORDS;
 
 /// The memory that holds one app's rows on one machine.
 pub struct Region {
-    rows: Mapping,
-    hints: Mapping,
+    rows: Arc<Mapping>,
+    hints: Arc<Mapping>,
     /// Only the process that made it keeps these.
     files: Option<[OwnedFd; 2]>,
 }
@@ -61,8 +61,8 @@ impl Region {
     }
 
     fn map([rows, hints]: &[OwnedFd; 2], writable: bool) -> io::Result<Region> {
-        let rows = Mapping::new(rows, ROWS_BYTES, writable)?;
-        Ok(Region { rows, hints: Mapping::new(hints, HINTS_BYTES, true)?, files: None })
+        let rows = Mapping::new(rows, ROWS_BYTES, writable)?.into();
+        Ok(Region { rows, hints: Mapping::new(hints, HINTS_BYTES, true)?.into(), files: None })
     }
 
     /// Lets the process at the other end of a Unix socket read the region. It takes one byte of the stream.
@@ -155,6 +155,17 @@ impl Region {
     #[inline]
     pub(crate) fn log(&self) -> &[AtomicU64] {
         &self.rows.words()[LOG..]
+    }
+
+    /// Says that these slots are about to be used, all of them.
+    pub(crate) fn prepare_slots(&self, slots: std::ops::Range<usize>) {
+        huge_pages::request(&self.rows, (INDEX + slots.start) * 8..(INDEX + slots.end) * 8);
+        huge_pages::request(&self.hints, slots);
+    }
+
+    /// Likewise for some of the log.
+    pub(crate) fn prepare_log(&self, words: std::ops::Range<usize>) {
+        huge_pages::request(&self.rows, (LOG + words.start) * 8..(LOG + words.end) * 8);
     }
 
     pub(crate) fn release_slots(&self, slots: std::ops::Range<usize>) {
