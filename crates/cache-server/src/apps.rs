@@ -60,6 +60,10 @@ impl Apps {
         self.apps.is_empty()
     }
 
+    pub fn region_of(&self, app: &str) -> Option<RegionId> {
+        self.apps.get(app).map(|app| app.region)
+    }
+
     /// `None` if the peer has not been handed the app's region, as one that a former process started has not.
     pub fn attach(&mut self, peer: Peer, name: Text, secret: u64, cache: &mut Cache) -> Option<()> {
         let region = self.regions.get(&name).filter(|region| region.secret() == secret)?;

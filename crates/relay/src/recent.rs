@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hence_causal::{Stamp, Time};
 use hence_follow::Advance;
-use hence_lattice::{Record, Tag};
+use hence_lattice::{Record, Tag, Text};
 
 const KEEP: Duration = Duration::from_secs(2);
 /// The most that the records may weigh.
@@ -36,11 +36,20 @@ pub struct Recent {
     bytes: usize,
     /// Of the latest advances, oldest first.
     indexes: VecDeque<Index>,
+    /// The app and the time of each import among the records.
+    pub imports: Vec<(Text, Time)>,
 }
 
 impl Recent {
     pub fn new(after: Time) -> Recent {
-        Recent { after, frontier: after, records: VecDeque::new(), bytes: 0, indexes: VecDeque::new() }
+        Recent {
+            after,
+            frontier: after,
+            records: VecDeque::new(),
+            bytes: 0,
+            indexes: VecDeque::new(),
+            imports: Vec::new(),
+        }
     }
 
     pub fn frontier(&self) -> Time {
@@ -71,6 +80,7 @@ impl Recent {
             self.after = stamp.time();
             self.bytes -= weight;
         }
+        self.imports.retain(|&(_, time)| time > self.after);
     }
 
     /// The record with this stamp, if it is still here.

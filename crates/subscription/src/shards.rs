@@ -24,6 +24,8 @@ pub struct Subscriptions {
     /// By shard. There are none until it has been told of relays.
     feeds: Vec<Subscription>,
     last_watch: u64,
+    /// At most how many keys the relays watch that the cache has dropped without telling them.
+    stale_watches: usize,
     directory: Option<Arc<Directory>>,
     ranges: Ranges,
 }
@@ -82,6 +84,16 @@ impl Subscriptions {
     pub fn note_lag(&mut self, snapshot: Time, now: Moment) {
         let lagging = self.feeds.iter_mut().filter(|feed| feed.frontier() < Some(snapshot));
         lagging.for_each(|feed| feed.note_lag(now));
+    }
+
+    /// Counts keys that were dropped all at once. When they outnumber those that are held, it subscribes again,
+    /// which ends their watches.
+    pub fn note_stale_watches(&mut self, keys: usize, cache: &Cache, io: &mut dyn Io) {
+        self.stale_watches += keys;
+        if self.stale_watches > cache.keys() {
+            self.stale_watches = 0;
+            self.feeds.iter_mut().for_each(|feed| feed.hang_up(io));
+        }
     }
 
     /// The newest that any relay has sent.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hence_causal::{Stamp, Time};
-use hence_lattice::{Key, Record, Span, Tag};
+use hence_lattice::{Key, Record, Span, Tag, Text};
 use serde::{Deserialize, Serialize};
 
 pub use super::changes::{Changed, ChangedKey, Changes};
@@ -42,6 +42,12 @@ pub enum Watch {
     Records {
         frontier: Time,
         records: Vec<Arc<Record>>,
+    },
+    /// An import changes any of this app's keys at that time, and no changes will say which. It comes before any
+    /// frontier, watch or row that reaches past that time, and may be repeated.
+    Imported {
+        app: Text,
+        time: Time,
     },
     /// One piece of the list of keys that the cache held when it subscribed.
     List {
