@@ -9,6 +9,7 @@ mod bad_input;
 mod balancer;
 mod benchmark;
 mod builds;
+mod caches;
 mod calls;
 mod cold_calls;
 mod controller_restarts;

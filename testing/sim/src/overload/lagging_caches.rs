@@ -4,11 +4,13 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use hence_simnet::Fate;
-use hence_wire::Message;
 use hence_wire::map::Role;
+use hence_wire::message::admin::Edit;
 use hence_wire::message::miss::Miss;
+use hence_wire::message::watch::Watch;
+use hence_wire::{Message, Settings};
 
-use super::rig::{CAPACITY, MILLISECOND, Rig, SECOND, usual};
+use super::rig::{CAPACITY, MACHINES, MILLISECOND, Rig, SECOND, Traffic, usual};
 use super::{USERS, simulate};
 
 /// Counts the keys that executors miss from now on.
@@ -57,5 +59,52 @@ fn a_stuck_cache_costs_its_users_under_a_second() {
         rig.finish(start);
         rig.all(&onset).assert_within(SECOND);
         rig.all(&rest).assert_within(50 * MILLISECOND);
+    });
+}
+
+#[test]
+fn neither_a_change_of_shards_nor_a_frozen_relay_makes_misses() {
+    simulate(|round_trip| {
+        let (mut rig, traffic) = (Rig::warm(round_trip, USERS), usual(0.7, USERS));
+        let start = rig.offer(&traffic, SECOND).start;
+        let misses = count_misses(&mut rig);
+        for shards in [2, 1, 2] {
+            let from = rig.cluster.map().settings;
+            rig.cluster
+                .edit(Edit::Settings { to: Settings { shards, ..from.clone() }.into(), from: from.into() });
+            rig.offer(&traffic, SECOND);
+            assert_eq!(rig.cluster.map().shards(), usize::from(shards));
+        }
+        let changing = start..rig.cluster.world.now();
+        let relay = rig.host_with(Role::Relay);
+        rig.cluster.world.pause(relay);
+        let frozen = rig.offer(&usual(0.4, USERS), 2 * SECOND);
+        rig.finish(start);
+        rig.pages(&changing).assert_within_limits();
+        rig.pages(&frozen).assert_within(300 * MILLISECOND);
+        assert!(misses.get() < 100, "{misses:?}");
+    });
+}
+
+#[test]
+fn a_busy_cache_asks_for_watches_once_a_tick_and_sends_no_copies_meanwhile() {
+    simulate(|round_trip| {
+        let (mut rig, traffic) = (Rig::warm(round_trip, 0..0), [Traffic("page", 1300.0, 0..1 << 40)]);
+        let start = rig.offer(&traffic, SECOND).start;
+        let counts = Rc::new([Cell::new(0), Cell::new(0)]);
+        let counted = counts.clone();
+        rig.cluster.world.set_filter(move |envelope| {
+            match envelope.message {
+                Message::Watch(Watch::Add { .. }) => counted[0].update(|count| count + 1),
+                Message::Miss(Miss::Filled { values: Ok(values), .. }) => {
+                    counted[1].update(|count| count + values.iter().flatten().count())
+                }
+                _ => {}
+            }
+            Fate::Deliver
+        });
+        rig.offer(&traffic, SECOND);
+        rig.finish(start);
+        assert!(counts[0].get() < 110 * MACHINES && counts[1].get() == 0, "{counts:?}");
     });
 }
