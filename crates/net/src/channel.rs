@@ -39,15 +39,15 @@ impl Acceptor {
     /// Opens a channel from this role, if the address is that of a role in this process.
     pub fn dial(&self, address: Address) -> Option<Channel> {
         let other = lock(&ACCEPTORS).get(&address)?.upgrade()?;
-        let (there, back) = (Arc::<Mutex<Queue>>::default(), Arc::<Mutex<Queue>>::default());
-        lock(&other.waiting).push(Channel::new(back.clone(), there.clone(), self.waker.clone()));
-        Some(Channel::new(there, back, other.waker.clone()))
+        let (there, back) = (Queue::read_by(&other.waker), Queue::read_by(&self.waker));
+        lock(&other.waiting).push(Channel::new(back.clone(), there.clone()));
+        Some(Channel::new(there, back))
     }
 }
 
 /// One direction of a channel.
-#[derive(Default)]
 struct Queue {
+    reader: Waker,
     messages: Vec<Message>,
     bytes: usize,
     /// The sender has more, and is to be woken when these have been taken.
@@ -55,19 +55,36 @@ struct Queue {
     is_closed: bool,
 }
 
+impl Queue {
+    fn read_by(reader: &Waker) -> Arc<Mutex<Queue>> {
+        let (reader, messages) = (reader.clone(), Vec::new());
+        Arc::new(Mutex::new(Queue { reader, messages, bytes: 0, has_backlog: false, is_closed: false }))
+    }
+}
+
 /// One end of a connection within a process.
 pub(crate) struct Channel {
     to_peer: Arc<Mutex<Queue>>,
     from_peer: Arc<Mutex<Queue>>,
-    peer: Waker,
     /// Each has the size that it would have in a frame.
     outgoing: VecDeque<(Message, usize)>,
     backlog: usize,
 }
 
 impl Channel {
-    fn new(to_peer: Arc<Mutex<Queue>>, from_peer: Arc<Mutex<Queue>>, peer: Waker) -> Channel {
-        Channel { to_peer, from_peer, peer, outgoing: VecDeque::new(), backlog: 0 }
+    fn new(to_peer: Arc<Mutex<Queue>>, from_peer: Arc<Mutex<Queue>>) -> Channel {
+        Channel { to_peer, from_peer, outgoing: VecDeque::new(), backlog: 0 }
+    }
+
+    /// Gives this end to another thread, which is woken to look at it.
+    pub fn move_to(&self, waker: &Waker) {
+        lock(&self.from_peer).reader = waker.clone();
+        waker.wake();
+    }
+
+    fn wake_peer(&self) {
+        let peer = lock(&self.to_peer).reader.clone();
+        peer.wake();
     }
 
     /// Queues a message for the next flush, and returns its size.
@@ -95,7 +112,7 @@ impl Channel {
         queue.has_backlog = !self.outgoing.is_empty();
         drop(queue);
         if self.outgoing.len() < before {
-            self.peer.wake();
+            self.wake_peer();
         }
     }
 
@@ -103,21 +120,20 @@ impl Channel {
     pub fn read(&mut self, messages: &mut Vec<Message>) -> io::Result<usize> {
         let mut queue = lock(&self.from_peer);
         messages.append(&mut queue.messages);
-        if std::mem::take(&mut queue.has_backlog) {
-            self.peer.wake();
+        let (bytes, has_backlog) = (std::mem::take(&mut queue.bytes), std::mem::take(&mut queue.has_backlog));
+        let result = if queue.is_closed { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(bytes) };
+        drop(queue);
+        if has_backlog {
+            self.wake_peer();
         }
-        if queue.is_closed {
-            Err(ErrorKind::UnexpectedEof.into())
-        } else {
-            Ok(std::mem::take(&mut queue.bytes))
-        }
+        result
     }
 }
 
 impl Drop for Channel {
     fn drop(&mut self) {
         lock(&self.to_peer).is_closed = true;
-        self.peer.wake();
+        self.wake_peer();
     }
 }
 

@@ -13,6 +13,7 @@
 //! wait, one read for each socket that is ready, and one write for each peer that has something
 //! queued. A channel needs no system call unless the peer sleeps, and `coalescing` makes one
 //! wake-up serve several requests. `pinning` keeps a thread that is woken from waiting for a core.
+//! A machine that sends much to many may `offload` those links to a second thread.
 //!
 //! A connection is lost when it is closed or reset, when what it carries is not acknowledged for a
 //! few seconds, or when it carries nonsense or comes from another build or cluster.
@@ -31,6 +32,7 @@ mod links;
 mod listener;
 mod local;
 mod membership;
+mod offload;
 mod pinning;
 mod poller;
 mod refusals;

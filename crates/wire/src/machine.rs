@@ -62,6 +62,15 @@ pub trait Io {
     /// Bytes queued for a peer and not yet taken. A connection with too many is broken.
     fn backlog(&self, peer: Peer) -> usize;
 
+    /// Has another thread encode and write all that is sent to a caller from now on, if it can. The connection
+    /// promises what it did, but its backlog counts only what that thread has come to.
+    fn offload(&mut self, _caller: Peer) {}
+
+    /// For how long the oldest message that is waiting for that thread has been.
+    fn offload_lag(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Drops the connection. Nothing more comes from it, not even `lost`.
     fn close(&mut self, peer: Peer);
 

@@ -160,9 +160,9 @@ impl World {
         for port in std::mem::take(&mut state.ports) {
             self.machines[port] = None;
             let fresh = Port::new(host, self.ports[port].address);
-            let Port { mut pipes, outbox, .. } = std::mem::replace(&mut self.ports[port], fresh);
+            let Port { mut pipes, outbox, offload, .. } = std::mem::replace(&mut self.ports[port], fresh);
             // Those that it closed in its last turn have not been told yet.
-            pipes.extend(outbox.iter().map(|(pipe, _)| pipe));
+            pipes.extend(outbox.iter().map(|(pipe, _)| *pipe).chain(offload.unwritten()));
             for pipe in pipes {
                 self.forget(pipe);
                 if life == Life::Killed { self.send_end(pipe) } else { self.vanish(pipe) }

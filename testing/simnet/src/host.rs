@@ -7,6 +7,7 @@ use hence_wire::{Address, Moment, Table};
 
 use crate::Random;
 use crate::network::{Parcel, Pipe};
+use crate::offload::Offload;
 
 /// A process, with the clocks and the network link of the computer that it runs on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -81,6 +82,7 @@ pub struct Port {
     /// What has arrived, by the pipe that it came through.
     pub inbox: VecDeque<(Pipe, Parcel)>,
     pub outbox: Vec<(Pipe, Parcel)>,
+    pub offload: Offload,
     pub turn_time: Range<Duration>,
     /// When the turn that it is taking ends.
     pub busy_until: Option<u64>,
@@ -105,6 +107,7 @@ impl Port {
             dialled: Table::default(),
             inbox: VecDeque::new(),
             outbox: Vec::new(),
+            offload: Offload::default(),
             turn_time: Range::default(),
             busy_until: None,
             due: u64::MAX,

@@ -24,6 +24,7 @@ mod cost;
 mod faults;
 mod host;
 mod network;
+mod offload;
 mod probe;
 mod random;
 mod schedule;

@@ -140,8 +140,7 @@ impl World {
     }
 
     /// Everything queued for one peer leaves in one write, and so arrives together.
-    pub(crate) fn send_outbox(&mut self, port: usize) {
-        let mut outbox = std::mem::take(&mut self.ports[port].outbox);
+    pub(crate) fn write(&mut self, outbox: &mut Vec<(Pipe, Parcel)>) {
         outbox.retain(|(pipe, _)| !self.network[*pipe].broken);
         outbox.sort_by_key(|(pipe, _)| *pipe);
         let mut write = None;
@@ -152,7 +151,6 @@ impl World {
             });
             self.network[pipe].parcels.push_back((arrival, parcel));
         }
-        self.ports[port].outbox = outbox;
     }
 
     /// Returns when the write will arrive.

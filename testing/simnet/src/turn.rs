@@ -1,6 +1,8 @@
 //! A machine's turn. It runs at one instant, but may be made to last: what it has not flushed then
 //! leaves at the end, if its host is still there, and what arrives meanwhile is batched for the next.
 
+use std::time::Duration;
+
 use hence_causal::Time;
 use hence_wire::{Io, Message, Moment, Peer};
 
@@ -28,6 +30,7 @@ impl World {
 
     pub(crate) fn resume_turn(&mut self, port: usize) {
         if self.is_running(port) {
+            self.send_offloaded(port);
             if self.ports[port].busy_until.take_if(|end| *end <= self.schedule.now).is_some() {
                 self.send_outbox(port);
             }
@@ -167,6 +170,15 @@ impl Io for Turn<'_> {
 
     fn backlog(&self, peer: Peer) -> usize {
         self.pipe_to(peer).map_or(0, |pipe| self.world.network[pipe].backlog)
+    }
+
+    fn offload(&mut self, caller: Peer) {
+        let pipe = self.pipe_to(caller);
+        self.world.ports[self.port].offload.pipes.extend(pipe);
+    }
+
+    fn offload_lag(&self) -> Duration {
+        self.world.ports[self.port].offload.lag(self.world.schedule.now)
     }
 
     fn close(&mut self, peer: Peer) {

@@ -14,9 +14,11 @@ use hence_wire::map::CodeId;
 use hence_wire::message::invoke::{Bundle, Invoke};
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
+mod offload;
+
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// Sends everything back, but hangs up on a ping and halts on a pong.
+/// Sends everything back, but hangs up on a ping and halts on a pong. A request for code offloads the link.
 struct Echo;
 
 impl Machine for Echo {
@@ -24,6 +26,7 @@ impl Machine for Echo {
         match message {
             Message::Invoke(Invoke::Ping) => return io.close(from),
             Message::Invoke(Invoke::Pong) => io.halt("asked to".into()),
+            Message::Invoke(Invoke::AskCode(_)) => io.offload(from),
             _ => {}
         }
         io.send(from, message);

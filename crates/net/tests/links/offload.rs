@@ -1,0 +1,80 @@
+//! A link that moves to a sender thread promises what it did before.
+
+use super::*;
+
+const WAYS: [Way; 4] = [Way::SameThread, Way::SameProcess, Way::SameMachine, Way::Tcp];
+
+fn offload() -> Message {
+    Invoke::AskCode(CodeId(0)).into()
+}
+
+/// It moves with a backlog one way, and a part of a frame the other.
+#[test]
+fn a_link_keeps_its_order_wherever_it_is_offloaded() {
+    for (way, at) in WAYS.into_iter().flat_map(|way| [0, 23, 500].map(|at| (way, at))) {
+        let sizes = (0..24).map(|power| 1 << power).chain(0..1000);
+        let mut messages = Vec::from_iter(sizes.enumerate().map(|(number, size)| code(number, size)));
+        messages.insert(at, offload());
+        let frames = |messages: &[Message]| {
+            let mut bytes = Vec::new();
+            messages.iter().for_each(|message| hence_wire::codec::encode(message, &mut bytes));
+            bytes
+        };
+        assert!(frames(&messages) == frames(&converse(way, messages).received), "{way:?} at {at}");
+    }
+}
+
+#[test]
+fn an_offloaded_link_ends_when_its_machine_hangs_up_or_halts() {
+    for way in WAYS {
+        let caller = converse(way, vec![offload(), Invoke::Ping.into(), code(0, 10)]);
+        assert!(caller.is_lost && caller.received.len() <= 1, "{way:?}");
+        if way != Way::SameThread {
+            let caller = converse(way, vec![offload(), code(0, 8 << 20), Invoke::Pong.into(), code(1, 10)]);
+            assert!(caller.is_lost && caller.received.len() <= 2, "{way:?}");
+        }
+    }
+}
+
+/// Sends a caller more than its socket will hold, and says when it sees a backlog, and when it loses the caller.
+struct Flood {
+    caller: Option<Peer>,
+    events: mpsc::Sender<&'static str>,
+}
+
+impl Machine for Flood {
+    fn receive(&mut self, from: Peer, _: Message, io: &mut dyn Io) {
+        io.offload(from);
+        io.send(from, code(0, 1));
+        io.send(from, code(1, 32 << 20));
+        self.caller = Some(from);
+    }
+
+    fn lost(&mut self, _: Peer, _: &mut dyn Io) {
+        _ = self.events.send("lost");
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        if self.caller.take_if(|caller| io.backlog(*caller) > 8 << 20 && io.offload_lag().is_zero()).is_some()
+        {
+            _ = self.events.send("backlog");
+        }
+        io.now() + Duration::from_millis(5)
+    }
+}
+
+#[test]
+fn a_caller_that_reads_nothing_has_a_backlog_and_does_not_make_the_sender_lag() {
+    let tls = member(&Authority::generate().unwrap());
+    let listener = Listener::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let mut client = Client::new(listener.address(), tls.clone()).unwrap();
+    let mut driver = Driver::new(Some(listener), tls).unwrap();
+    let (waker, (events, seen)) = (driver.waker(), mpsc::channel());
+    std::thread::spawn(move || driver.run(&mut Flood { caller: None, events }));
+    client.send(offload());
+    client.receive(PATIENCE).unwrap();
+    assert_eq!(seen.recv_timeout(PATIENCE), Ok("backlog"));
+    drop(client);
+    assert_eq!(seen.recv_timeout(PATIENCE), Ok("lost"));
+    waker.stop();
+}
