@@ -229,6 +229,7 @@ impl LedgerNode {
     }
 
     fn publish(&mut self, from: Peer, message: Publish, io: &mut dyn Io) {
+        io.offload(from);
         match message {
             Publish::Follow { ledger, epoch, stream, after, spans } => {
                 self.clock.hear(io.now(), after.unwrap_or_default());

@@ -126,3 +126,21 @@ fn a_store_that_comes_back_takes_little_of_each_turn() {
     }
     assert_eq!(returned.records, 100);
 }
+
+/// Without the rule the leader would commit all at once, and queue it for the sender without bound.
+#[test]
+fn rule_600_commits_and_floors_wait_for_a_slow_sender() {
+    let mut script = Script::new(3, Tuning { batch_bytes: 128, ..Tuning::default() });
+    let (mut controller, mut stores) = (Listener::new(&mut script, "floors", &[]), stores(&mut script, 8));
+    script.wait(millis(100));
+    let leader = script.members()[0];
+    let address = script.address(leader);
+    script.world.set_offload_time(address, millis(60)..millis(100));
+    script.wait(seconds(3));
+    assert!(stores[0].listen(&mut script) > script.wall() - seconds(1), "the sender's queue grows");
+    for key in 0..60 {
+        let attempt = script.attempt(key);
+        script.submit(leader, attempt);
+    }
+    keep_step(&mut script, &mut controller, &mut stores, 60);
+}

@@ -14,6 +14,7 @@ pub mod oversee;
 pub mod publish;
 pub mod read;
 pub mod replicate;
+mod scatter;
 mod shipment;
 pub mod span;
 pub mod survey;

@@ -6,9 +6,10 @@ use hence_causal::{LedgerId, Time};
 use hence_lattice::Span;
 use serde::{Deserialize, Serialize};
 
+pub use super::scatter::Wanted;
 pub use super::shipment::Shipment;
 
-/// A leader stops sending records while this much (by `Record::weight`) is sent and not taken.
+/// A leader stops sending records while this much (by [`Shipment::bytes`]) is sent and not taken.
 pub const WINDOW_BYTES: usize = 8 << 20;
 /// A detour ends once its follower has sent no `Taken` for this long.
 pub const DETOUR_TIMEOUT: Duration = Duration::from_secs(2);

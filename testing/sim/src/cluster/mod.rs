@@ -264,6 +264,7 @@ impl Cluster {
         for (&role, &address) in &self.nodes[node].roles {
             let longest = slow.filter(|(slow, _)| *slow == role).map_or(self.plan.turn, |(_, turn)| turn);
             self.world.set_turn_time(address, Duration::ZERO..longest);
+            self.world.set_offload_time(address, Duration::ZERO..self.plan.turn);
         }
     }
 

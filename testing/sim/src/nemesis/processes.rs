@@ -43,11 +43,17 @@ impl Nemesis {
         Some(())
     }
 
-    /// For a ledger or a store, this is a slow disk.
+    /// For a ledger or a store, this is a slow disk. Half the time the node's sender thread is slow too.
     pub(super) fn slow(&mut self, cluster: &mut Cluster) -> Option<()> {
         let node = self.any_node(cluster);
         let role = self.choose(cluster.nodes[node].roles.keys().copied().collect())?;
-        cluster.set_pace(node, Some((role, Duration::from_millis(self.random.pick(&[10, 100, 700])))));
+        let longest = Duration::from_millis(self.random.pick(&[10, 100, 700]));
+        cluster.set_pace(node, Some((role, longest)));
+        if let Some(&ledger) = cluster.nodes[node].roles.get(&Role::Ledger)
+            && self.random.one_in(2)
+        {
+            cluster.world.set_offload_time(ledger, Duration::ZERO..longest);
+        }
         self.undo(cluster, Action::Recover(node))
     }
 
