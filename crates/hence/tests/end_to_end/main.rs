@@ -40,6 +40,7 @@ mod repairs;
 mod restarts;
 mod restore_dates;
 mod restores;
+mod sender_threads;
 mod sessions;
 mod store_files;
 mod stored;

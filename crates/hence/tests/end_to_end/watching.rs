@@ -126,22 +126,12 @@ fn a_machine_whose_cache_server_takes_no_turns_looks_unhealthy() {
     client.read(json!([["counter.get", "a"]]));
     wait_for_health(&cluster, &client, true);
 
-    let threads = std::fs::read_dir(format!("/proc/{}/task", cluster.nodes("cache")[0].pid.unwrap()));
-    let mut threads = threads.unwrap().map(|thread| thread.unwrap().path());
-    let is_cache = |thread: &std::path::PathBuf| std::fs::read(thread.join("comm")).unwrap() == b"cache\n";
     // On a small machine the gateway is on the same thread, and so falls silent with it.
-    let Some(thread) = threads.find(is_cache) else { return };
-    let thread: libc::pid_t = thread.file_name().unwrap().to_str().unwrap().parse().unwrap();
-    // SAFETY: none of the three requests reads or writes any memory.
-    let trace = |request| unsafe { libc::ptrace(request, thread, 0usize, 0usize) } == 0;
-    if !trace(libc::PTRACE_SEIZE) {
-        return eprintln!("skipped: only ptrace can stop one thread, and it is not allowed here");
-    }
-    assert!(trace(libc::PTRACE_INTERRUPT));
+    let Some(thread) = cluster.nodes("cache")[0].thread("cache").filter(|it| it.freeze()) else { return };
     let status = wait_for_health(&cluster, &client, false);
     assert!(status.contains("serving-1: its cache is stuck"), "{status}");
 
-    assert!(trace(libc::PTRACE_DETACH));
+    thread.thaw();
     wait_for_health(&cluster, &client, true);
     client.read(json!([["counter.get", "b"]]));
 }

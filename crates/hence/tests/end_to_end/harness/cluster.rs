@@ -72,6 +72,37 @@ impl Node {
     pub fn kill(&self) {
         self.signal(libc::SIGKILL);
     }
+
+    pub fn thread(&self, name: &str) -> Option<Thread> {
+        let mut threads = std::fs::read_dir(format!("/proc/{}/task", self.pid.unwrap())).unwrap().flatten();
+        let is_it = |it: &std::fs::DirEntry| {
+            std::fs::read_to_string(it.path().join("comm")).is_ok_and(|own| own.trim_end() == name)
+        };
+        threads.find(is_it).map(|it| Thread(it.file_name().to_str().unwrap().parse().unwrap()))
+    }
+}
+
+pub struct Thread(libc::pid_t);
+
+impl Thread {
+    /// Stops this thread alone. Returns whether that is allowed.
+    pub fn freeze(&self) -> bool {
+        let is_allowed = self.trace(libc::PTRACE_SEIZE);
+        match is_allowed {
+            true => assert!(self.trace(libc::PTRACE_INTERRUPT)),
+            false => eprintln!("skipped: only ptrace can stop one thread, and it is not allowed here"),
+        }
+        is_allowed
+    }
+
+    pub fn thaw(self) {
+        assert!(self.trace(libc::PTRACE_DETACH));
+    }
+
+    fn trace(&self, request: libc::c_uint) -> bool {
+        // SAFETY: none of the three requests reads or writes any memory.
+        unsafe { libc::ptrace(request, self.0, 0usize, 0usize) == 0 }
+    }
 }
 
 /// A cluster's folder. Its processes are stopped when this is dropped.
