@@ -2,6 +2,7 @@
 //!
 //! A leader only says who wants what of a stretch of its log. The records are [divided](super::scatter) when the first
 //! of the shipments is encoded or read, on whichever thread does that. Followers that want the same share one encoding.
+//! Nothing is compressed, as that costs more than sending the bytes does (`journal/publishing-on-a-sender-thread.md`).
 
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
@@ -14,12 +15,6 @@ use serde_bytes::Bytes;
 
 use super::scatter::{Wanted, gather, scatter};
 use crate::Table;
-use crate::codec::MAX_FRAME;
-
-/// Anything smaller fits in one packet as it is.
-const COMPRESS_FROM: usize = 1400;
-/// LZ4 shrinks nothing by more than this, so a length beyond it is a lie.
-const BEST_RATIO: usize = 255;
 
 /// One follower's part of some records.
 #[derive(Clone, Default)]
@@ -43,8 +38,7 @@ struct Division {
 
 #[derive(Default)]
 struct Share {
-    plain: Vec<u8>,
-    compressed: OnceLock<Option<Vec<u8>>>,
+    encoded: Vec<u8>,
     /// For a follower in the leader's own process.
     decoded: OnceLock<Vec<Arc<Record>>>,
 }
@@ -60,11 +54,11 @@ impl Shipment {
         })
     }
 
-    /// Its size before compression. It is `None` for a part of records that have not been divided yet.
+    /// Its encoded size. It is `None` for a part of records that have not been divided yet.
     pub fn bytes(&self) -> Option<usize> {
         match &self.0 {
-            Contents::Part(division, index) => Some(division.shares.get()?[*index].plain.len()),
-            _ => Some(Share::whole(self).plain.len()),
+            Contents::Part(division, index) => Some(division.shares.get()?[*index].encoded.len()),
+            _ => Some(encode_whole(self).len()),
         }
     }
 }
@@ -80,25 +74,18 @@ impl Division {
                 })
             }));
             let encoded = scatter(&self.records, &distinct).into_iter();
-            let shares = Vec::from_iter(encoded.map(|plain| Arc::new(Share { plain, ..Share::default() })));
+            let shares =
+                Vec::from_iter(encoded.map(|encoded| Arc::new(Share { encoded, ..Share::default() })));
             of_followers.into_iter().map(|number| shares[number].clone()).collect()
         });
         &shares[follower]
     }
 }
 
-impl Share {
-    fn whole(records: &[Arc<Record>]) -> Share {
-        if records.is_empty() {
-            return Share::default();
-        }
-        let all = Wanted { after: Time::ZERO, spans: [Span::ALL].into() };
-        Share { plain: scatter(records, &[&all]).remove(0), ..Share::default() }
-    }
-
-    fn compress(&self) -> Option<Vec<u8>> {
-        let compressed = (self.plain.len() >= COMPRESS_FROM).then(|| lz4_flex::compress(&self.plain));
-        compressed.filter(|compressed| compressed.len() < self.plain.len())
+fn encode_whole(records: &[Arc<Record>]) -> Vec<u8> {
+    match records {
+        [] => Vec::new(),
+        _ => scatter(records, &[&Wanted { after: Time::ZERO, spans: [Span::ALL].into() }]).remove(0),
     }
 }
 
@@ -121,7 +108,7 @@ impl Deref for Shipment {
             return &records[records.partition_point(|record| record.stamp().time() <= *after)..];
         }
         let share = division.share(index);
-        share.decoded.get_or_init(|| gather(&share.plain).expect("this process encoded it"))
+        share.decoded.get_or_init(|| gather(&share.encoded).expect("this process encoded it"))
     }
 }
 
@@ -131,66 +118,48 @@ impl std::fmt::Debug for Shipment {
     }
 }
 
-/// If the bytes are compressed, how long they were before; and then the bytes.
-impl Serialize for Share {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self.compressed.get_or_init(|| self.compress()) {
-            Some(compressed) => (Some(self.plain.len() as u32), Bytes::new(compressed)),
-            None => (None, Bytes::new(&self.plain)),
-        }
-        .serialize(serializer)
-    }
-}
-
 impl Serialize for Shipment {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match &self.0 {
-            Contents::Part(division, index) => division.share(*index).serialize(serializer),
-            _ => Share::whole(self).serialize(serializer),
+            Contents::Part(division, index) => serializer.serialize_bytes(&division.share(*index).encoded),
+            _ => serializer.serialize_bytes(&encode_whole(self)),
         }
     }
 }
 
 impl<'de> Deserialize<'de> for Shipment {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Shipment, D::Error> {
-        let (length, bytes) = <(Option<u32>, &Bytes)>::deserialize(deserializer)?;
-        let records = match length.map(|length| length as usize) {
-            None => gather(bytes),
-            Some(length) if length > MAX_FRAME.min(BEST_RATIO * bytes.len()) => {
-                return Err(D::Error::custom("a shipment claims to be too long"));
-            }
-            Some(length) => gather(&lz4_flex::decompress(bytes, length).map_err(D::Error::custom)?),
-        };
-        records.map(Shipment::from).map_err(D::Error::custom)
+        gather(<&Bytes>::deserialize(deserializer)?).map(Shipment::from).map_err(D::Error::custom)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use hence_causal::{Stamp, View};
-    use hence_lattice::{Family, Kind, Op, Origin, Write};
+    use hence_lattice::{Family, Kind, Op, Origin, Place, Write};
 
     use super::*;
 
-    fn record(text: &str) -> Arc<Record> {
-        let (family, op) = (Family::new("app", "texts", Kind::Register), Op::Assign(Some(text.into())));
-        let origin = Origin { stamp: Stamp::new(Time(1), 0), view: View::default() };
-        Arc::new(Record { origin, writes: vec![Write { family, op, ids: ["id".into()].into() }] })
+    fn record(time: u64, id: &str) -> Arc<Record> {
+        let (family, op) = (Family::new("app", "texts", Kind::Register), Op::Assign(Some("1".into())));
+        let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+        Arc::new(Record { origin, writes: vec![Write { family, op, ids: [id.into()].into() }] })
     }
 
     #[test]
-    fn records_arrive_as_they_were_however_well_they_compress() {
-        for records in [vec![], vec![record("1")], vec![record("1"); 500], vec![record(&"7".repeat(8 << 20))]]
-        {
-            let bytes = postcard::to_stdvec(&Shipment::from(records.clone())).unwrap();
-            assert!(bytes.len() < 40_000);
-            assert!(*postcard::from_bytes::<Shipment>(&bytes).unwrap() == records);
+    fn a_follower_gets_the_same_within_the_process_as_over_a_connection() {
+        let records = vec![record(1, "a"), record(2, "b"), record(3, "a")];
+        let only_a = Span { first: Place::of("a"), last: Place::of("a") };
+        let cases =
+            [(0, Span::ALL, &[0, 1, 2][..]), (1, Span::ALL, &[1, 2]), (0, only_a, &[0, 2]), (3, only_a, &[])];
+        let wanted = cases.map(|(after, span, _)| Wanted { after: Time(after), spans: [span].into() });
+        let shipments = Vec::from_iter(Shipment::divide(records.clone(), wanted.into()));
+        assert_eq!(shipments[0].bytes(), None, "the records are divided before they are sent");
+        for (shipment, (.., expected)) in shipments.iter().zip(cases) {
+            let expected = Vec::from_iter(expected.iter().map(|&index: &usize| records[index].clone()));
+            let received: Shipment = postcard::from_bytes(&postcard::to_stdvec(shipment).unwrap()).unwrap();
+            assert_eq!((&**shipment, &*received), (&*expected, &*expected));
+            assert_eq!(shipment.bytes(), received.bytes());
         }
-    }
-
-    #[test]
-    fn a_false_length_is_refused_before_room_is_made_for_it() {
-        let bytes = postcard::to_stdvec(&(Some(1u32 << 25), Bytes::new(&[0; 9]))).unwrap();
-        assert!(postcard::from_bytes::<Shipment>(&bytes).is_err());
     }
 }
