@@ -90,7 +90,8 @@ fn a_backup_of_a_history_that_the_cluster_has_lost_is_refused() {
     folders.iter().for_each(|folder| assert!(flip(folder, "value of victim") > 0));
     cluster.up("");
     eventually("it is missed", || (cluster.run("storage lost victim") == "victim").then_some(()));
-    assert!(cluster.refuses("storage recover").contains("does not go on from the backup's log"));
+    let refusal = cluster.refuses("storage recover");
+    assert!(refusal.contains("does not go on from the backup's log"), "{refusal}");
 }
 
 #[test]
