@@ -33,6 +33,7 @@ Begin with the first two.
 | [asserting-the-rules](asserting-the-rules.md) | What the ledger asserts, and what it must not |
 | [ledger-commits](ledger-commits.md) | What a commit costs, and how seldom to make one |
 | [publishing-in-passes](publishing-in-passes.md) | Floors that outran the stores, and what a follower costs |
+| [publishing-on-a-sender-thread](publishing-on-a-sender-thread.md) | Making a commit cost the same with 66 storage machines as with 3 |
 | [three-of-three](three-of-three.md) | Why not three of four |
 | [voting-on-the-map](voting-on-the-map.md) | Controllers that do not trust the registry, so that restoring it undoes nothing |
 | [a-restored-map](a-restored-map.md) | Finding every range again after etcd goes back to a snapshot |
