@@ -70,6 +70,9 @@ struct Options {
     /// Measures once the ledger holds each of these numbers of receipts. An hour at 10,000 a second is 36000000.
     #[arg(long, value_delimiter = ',', default_value = "0")]
     receipts: Vec<u64>,
+    /// With a short life and several --keys, the memory that is printed should level off.
+    #[arg(long, default_value_t = 3600)]
+    receipt_life_s: u64,
     /// Freezes a backup after each of those, twice at most, and measures while its successor copies.
     #[arg(long)]
     replace: bool,
@@ -321,9 +324,10 @@ impl Bench {
         let lag = |percent: usize| lags.get(lags.len() * percent / 100).copied().unwrap_or_default();
         println!(
             "    the leader, for a write: {commits:.1} us to commit, {sender:.1} us on its sender thread, {bytes:.0} bytes \
-             sent; followers lag: p50 {:.1?}, p99 {:.1?}",
+             sent; followers lag: p50 {:.1?}, p99 {:.1?}; {} MB in all",
             lag(50),
             lag(99),
+            memory()?,
         );
         Ok(())
     }
@@ -372,7 +376,10 @@ fn main() -> io::Result<()> {
         version: 1,
         ballot: Default::default(),
         secret: [0; 32],
-        settings: Settings::default(),
+        settings: Settings {
+            receipt_life: Duration::from_secs(options.receipt_life_s),
+            ..Settings::default()
+        },
         nodes,
         ledgers,
         ranges,

@@ -58,6 +58,7 @@ impl Entry {
         Entry(low)
     }
 
+    #[inline]
     fn bits(self) -> u64 {
         let mut bytes = [0; 8];
         bytes[..6].copy_from_slice(&self.0);
@@ -65,10 +66,12 @@ impl Entry {
     }
 
     /// Its fingerprint, with zeros for the implied bits.
+    #[inline]
     fn fingerprint(self) -> u64 {
         self.bits() >> NUMBER_BITS << IMPLIED_BITS
     }
 
+    #[inline]
     fn number(self) -> Number {
         Number(self.bits() as u32 % (1 << NUMBER_BITS))
     }

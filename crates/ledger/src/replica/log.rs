@@ -48,9 +48,9 @@ pub struct Log {
     /// By the end of their stretch. They never overlap.
     extents: BTreeMap<Time, Extent>,
     segments: Segments,
-    /// Every entry after `recent_after`. That is all the unsaved ones, and some more. Their times
+    /// Every entry after `recent_after`. That is all the unsaved ones, and some more. Their times and weights
     /// are kept beside them, as searching through the pointers was the top cost outside the kernel.
-    recent: VecDeque<(Time, Arc<Entry>)>,
+    recent: VecDeque<Recent>,
     recent_after: Time,
     recent_bytes: usize,
     /// Known to have no gap above the horizon.
@@ -59,6 +59,12 @@ pub struct Log {
     pub has_lost_its_end: bool,
     /// What the disk failed to read of each segment, when the log was loaded.
     pub unread: BTreeMap<Name, Vec<Range<u64>>>,
+}
+
+struct Recent {
+    time: Time,
+    weight: usize,
+    entry: Arc<Entry>,
 }
 
 /// Where the entries of a stretch are.
@@ -250,13 +256,17 @@ impl Log {
             self.extents.insert(self.last, extent);
         }
 
-        self.recent_bytes += batch.entries.iter().map(|entry| entry.weight()).sum::<usize>();
-        self.recent.extend(batch.entries.iter().map(|entry| (entry.time(), entry.clone())));
+        for entry in &batch.entries {
+            let weight = entry.weight();
+            self.recent_bytes += weight;
+            self.recent.push_back(Recent { time: entry.time(), weight, entry: entry.clone() });
+        }
         let published = self.marks.saved - PUBLISHED_WITHIN;
         while self.recent_bytes > recent_limit
-            && let Some((time, oldest)) = self.recent.pop_front_if(|(time, _)| *time <= published)
+            && let Some(oldest) = self.recent.pop_front_if(|it| it.time <= published)
         {
-            (self.recent_after, self.recent_bytes) = (time, self.recent_bytes - oldest.weight());
+            self.recent_after = oldest.time;
+            self.recent_bytes -= oldest.weight;
         }
     }
 
@@ -266,8 +276,8 @@ impl Log {
             extent.stretch.through = last;
             self.extents.insert(last, extent);
         }
-        while let Some((_, void)) = self.recent.pop_back_if(|(time, _)| *time > last) {
-            self.recent_bytes -= void.weight();
+        while let Some(void) = self.recent.pop_back_if(|it| it.time > last) {
+            self.recent_bytes -= void.weight;
         }
         self.recent_after = self.recent_after.min(last);
     }
@@ -372,7 +382,7 @@ impl Log {
 
     /// The entries that are not known to be saved.
     pub fn unsaved(&self) -> impl Iterator<Item = &Arc<Entry>> {
-        self.recent_from(self.marks.saved)
+        self.recent_from(self.marks.saved).map(|it| &it.entry)
     }
 
     /// Whether reading what it has at this time needs no disk.
@@ -380,8 +390,8 @@ impl Log {
         time > self.recent_after
     }
 
-    fn recent_from(&self, after: Time) -> impl Iterator<Item = &Arc<Entry>> {
-        self.recent.range(self.recent.partition_point(|(time, _)| *time <= after)..).map(|(_, entry)| entry)
+    fn recent_from(&self, after: Time) -> impl Iterator<Item = &Recent> {
+        self.recent.range(self.recent.partition_point(|it| it.time <= after)..)
     }
 
     /// Reads the start of `stretch`, as far as a gap or about `limit` bytes. Returns the entries
@@ -410,11 +420,13 @@ impl Log {
             entries.extend(found.into_iter().filter(|entry| wanted.contains(entry.time())));
             (bytes, reached) = (bytes + extent.length(), wanted.through);
         }
-        for entry in self.recent_from(reached).take_while(|entry| entry.time() <= stretch.through) {
+        for Recent { time, weight, entry } in
+            self.recent_from(reached).take_while(|it| it.time <= stretch.through)
+        {
             if bytes >= limit {
                 return Ok((entries, reached));
             }
-            (bytes, reached) = (bytes + entry.weight(), entry.time());
+            (bytes, reached) = (bytes + weight, *time);
             entries.push(entry.clone());
         }
         Ok((entries, stretch.through))
