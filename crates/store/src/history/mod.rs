@@ -12,6 +12,7 @@
 //! nor to let one go takes any work for each record or key.
 
 mod chains;
+mod gaps;
 mod generation;
 mod journal;
 mod read;
@@ -22,12 +23,13 @@ use std::time::Duration;
 
 use chains::CHECK_EVERY;
 pub use chains::Chains;
+use gaps::{GapTable, Gaps};
 pub use generation::Generation;
 use generation::Unlogged;
 use hence_causal::{Time, assert_rule};
 use hence_disk::budget;
 use hence_lattice::spans::Spans;
-use hence_lattice::{Key, Kind, Place, Record, Span};
+use hence_lattice::{Key, Kind, Place, Record, Selector, Span};
 use hence_wire::Moment;
 use hence_wire::message::read::{Fill, Unable, Want};
 use journal::Chunk;
@@ -48,6 +50,7 @@ pub fn weigh(record: &Record) -> usize {
 pub struct History {
     journal: Journal,
     chains: Chains,
+    gaps: GapTable,
     /// Oldest first, each with the moment at which the next took over.
     older: VecDeque<(Generation, Moment)>,
     pub newest: Generation,
@@ -69,7 +72,13 @@ impl History {
     pub fn new(rows: Rows, base: Time, whole: Spans) -> History {
         let journal = Journal::default();
         let newest = Generation::new(rows, (base, base), whole, &journal);
-        History { journal, chains: Chains::default(), older: VecDeque::new(), newest }
+        History {
+            journal,
+            chains: Chains::default(),
+            gaps: GapTable::default(),
+            older: VecDeque::new(),
+            newest,
+        }
     }
 
     /// Gives a new history the table that finds its records.
@@ -192,6 +201,10 @@ impl History {
             return Err(Unread::TooLarge);
         }
         let (unlogged, unused) = (&mut Unlogged::new(), &mut Memo::default());
+        let is_page = matches!(selector, Selector::Page { .. });
+        // Only this generation's changes are at hand to bring them to the snapshot.
+        let known = is_page.then(|| self.gaps.lock().get(key).cloned()).flatten();
+        let known = known.filter(|gaps| (base..=end).contains(&gaps.time));
         let (Changes { journal, own }, memo) = self.find(key, snapshot, unlogged);
         let time = |number: &u64| journal.get(*number).1.time();
         // Most reads see every change.
@@ -203,10 +216,13 @@ impl History {
 
         let (head, changes) = (RowKey::head(place, key.family, &key.id), Changes { journal, own: seen });
         let reading = Reading { reader, head, changes, memo: memo.unwrap_or(unused) };
-        let value = reading.value(selector, allowance).map_err(|unread| match unread {
+        let mut gaps =
+            known.map_or(Gaps::none_at(snapshot), |gaps| gaps.at(snapshot, Changes { journal, own }));
+        let value = reading.value(selector, &mut gaps, allowance).map_err(|unread| match unread {
             Unread::Fault(fault) => Unread::Fault(fault.at(place)),
             other => other,
         })?;
+        self.gaps.keep(key, gaps);
         Ok(Fill { value, since, through })
     }
 
@@ -226,14 +242,29 @@ impl History {
             });
         let own = self.covering(snapshot).expect("a generation covers the snapshot");
         let newest = Generation::new(own.rows.clone(), (own.base, own.end), Spans::default(), &journal);
-        History { journal, chains, older: VecDeque::new(), newest }
+        History { journal, chains, gaps: self.gaps.clone(), older: VecDeque::new(), newest }
     }
 
     /// Begins a generation on the rows of a fold up to `base`.
     pub fn succeed(&mut self, rows: Rows, base: Time, whole: Spans, now: Moment) {
+        self.carry_gaps(base, &whole);
         self.journal.seal();
         let next = Generation::new(rows, (base, self.newest.end.max(base)), whole, &self.journal);
         self.older.push_back((std::mem::replace(&mut self.newest, next), now));
+    }
+
+    /// Brings gaps up to the base of the next generation. One is dropped unless this generation answers for its key as far as
+    /// that, which it does not for an import: the journal lacks those writes.
+    fn carry_gaps(&mut self, base: Time, whole: &Spans) {
+        let all = std::mem::take(&mut *self.gaps.lock());
+        for (key, gaps) in all {
+            let (place, times) = (Place::of(&key.id), self.newest.base..=self.newest.end);
+            let is_whole = whole.contains(place) && self.newest.whole.contains(place);
+            if is_whole && times.contains(&gaps.time) && times.contains(&base) {
+                let gaps = gaps.at(gaps.time.max(base), self.find(&key, Time::MAX, &mut Unlogged::new()).0);
+                self.gaps.keep(&key, gaps);
+            }
+        }
     }
 
     /// The oldest fold whose rows it needs, if it needs any.

@@ -135,35 +135,34 @@ impl<'a> Collection<'a> {
         reader.get(self.head.with_part(name.as_bytes()))?.map(|value| decode(reader, &value)).transpose()
     }
 
-    /// Shows `visit` the elements after `after`, in order, until it returns false.
+    /// Shows `visit` the elements from the name `from` on, in order, until it returns false. A tombstone is `None`.
     pub fn scan<T: Element>(
         &self,
         reader: &Reader,
-        after: Option<&str>,
-        mut visit: impl FnMut(&str, T) -> bool,
+        from: &str,
+        mut visit: impl FnMut(&str, Option<T>) -> bool,
     ) -> Result<()> {
-        self.scan_bytes(reader, after.map(str::as_bytes), |name, value| {
-            Ok(visit(text(name)?, decode(reader, value)?))
+        self.scan_bytes(reader, from.as_bytes(), |name, value| {
+            Ok(visit(text(name)?, value.map(|value| decode(reader, value)).transpose()?))
         })
     }
 
     fn scan_bytes(
         &self,
         reader: &Reader,
-        after: Option<&[u8]>,
-        mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool>,
+        from: &[u8],
+        mut visit: impl FnMut(&[u8], Option<&[u8]>) -> Result<bool>,
     ) -> Result<()> {
-        if self.is_small() {
-            for pair in pairs(Packed(&self.inline)) {
-                let (name, value) = pair?;
-                if Some(name) > after && !visit(name, value)? {
-                    break;
-                }
-            }
-            return Ok(());
+        if !self.is_small() {
+            return reader.parts(self.head.with_part(from), visit);
         }
-        let from = after.map_or_else(Vec::new, |after| [after, &[0]].concat());
-        reader.parts(self.head.with_part(&from), visit)
+        for pair in pairs(Packed(&self.inline)) {
+            let (name, value) = pair?;
+            if name >= from && !visit(name, Some(value))? {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Shows `visit` each of the changes in order, and with `all` the elements between them too.
@@ -176,12 +175,12 @@ impl<'a> Collection<'a> {
     ) -> Result<()> {
         let mut changes = changes.iter().peekable();
         if all {
-            self.scan_bytes(reader, None, |name, value| {
+            self.scan_bytes(reader, &[], |name, value| {
                 while let Some((name, value)) = changes.next_if(|(changed, _)| *changed < name) {
                     visit(name, value.as_deref())?;
                 }
-                if changes.peek().is_none_or(|(changed, _)| *changed != name) {
-                    visit(name, Some(value))?;
+                if value.is_some() && changes.peek().is_none_or(|(changed, _)| *changed != name) {
+                    visit(name, value)?;
                 }
                 Ok(true)
             })?;

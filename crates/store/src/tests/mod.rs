@@ -15,6 +15,7 @@ mod importing;
 mod jobs;
 mod lost_tables;
 mod model;
+mod queues;
 mod races;
 mod reads;
 mod repairs;
