@@ -8,7 +8,7 @@
 //! **Every slot of the index leads to the start of a whole record with that slot's hash.** Any record may be lost.
 
 use bytemuck::{Pod, Zeroable};
-use memmap2::MmapMut;
+use hence_cache::{Arena, HUGE_PAGE};
 
 const LINE: usize = 64;
 /// The part of the memory that the index may grow to.
@@ -17,6 +17,8 @@ const INDEX_SHARE: usize = 16;
 const RECORDS_A_BUCKET: usize = 2;
 /// Of one append, so that a log full of records in use stalls nobody.
 const MAX_SECOND_CHANCES: usize = 16;
+/// A smaller log is left on small pages, so that an executor with little to keep stays small.
+const MIN_HUGE_BYTES: usize = HUGE_PAGE;
 const LINES_BITS: u32 = 4;
 
 type Bucket = [Slot; LINE / size_of::<Slot>()];
@@ -66,10 +68,14 @@ struct Header {
 pub struct Offset(usize);
 
 pub struct Ring {
-    index: MmapMut,
+    index: Arena,
     buckets: usize,
+    max_buckets: usize,
     records: usize,
-    log: MmapMut,
+    log: Arena,
+    capacity: usize,
+    /// Huge pages have been asked for up to here.
+    prepared: usize,
     /// This lap's records end here.
     head: usize,
     /// What is left of the last lap's.
@@ -81,8 +87,18 @@ impl Ring {
     pub fn new(bytes: usize) -> Option<Ring> {
         let lines = (bytes / LINE).min(u32::MAX as usize);
         let buckets = Some(lines / INDEX_SHARE).filter(|&buckets| buckets > 0)?;
-        let [index, log] = [buckets, lines - buckets].map(|lines| MmapMut::map_anon(lines * LINE).ok());
-        Some(Ring { index: index?, buckets: 1, records: 0, log: log?, head: 0, older: 0..0 })
+        let [index, log] = [buckets, lines - buckets].map(|lines| Arena::new(lines * LINE).ok());
+        Some(Ring {
+            index: index?,
+            buckets: 1,
+            max_buckets: buckets,
+            records: 0,
+            log: log?,
+            capacity: (lines - buckets) * LINE,
+            prepared: 0,
+            head: 0,
+            older: 0..0,
+        })
     }
 
     pub fn bytes(&self) -> usize {
@@ -158,15 +174,25 @@ impl Ring {
         }
         self.forget(hash);
         self.make_room(lines * LINE);
+        self.prepare();
         let offset = Offset(self.head);
         *self.header(offset) = Header { hash, lines: lines as u32, was_used: held.is_some().into() };
         self.publish();
         self.record(offset)
     }
 
+    /// Keeps huge pages ahead of the log and the index. On small ones, each prefetch waits for a walk of the page tables.
+    fn prepare(&mut self) {
+        let ahead = |end: usize| (end + HUGE_PAGE / 2).next_multiple_of(HUGE_PAGE);
+        if self.head >= MIN_HUGE_BYTES && ahead(self.head) > self.prepared {
+            self.log.prepare(std::mem::replace(&mut self.prepared, ahead(self.head))..self.prepared);
+            self.index.prepare(0..ahead(self.buckets * LINE));
+        }
+    }
+
     fn make_room(&mut self, bytes: usize) {
         let mut second_chances = 0..MAX_SECOND_CHANCES;
-        while self.head + bytes > if self.older.is_empty() { self.log.len() } else { self.older.start } {
+        while self.head + bytes > if self.older.is_empty() { self.capacity } else { self.older.start } {
             if self.older.is_empty() {
                 assert!(self.head > 0, "a record fits in an empty log");
                 self.older = 0..std::mem::take(&mut self.head);
@@ -195,7 +221,7 @@ impl Ring {
 
     /// Indexes the record at the head, whose hash has no slot, and moves the head past it.
     fn publish(&mut self) {
-        if self.records >= self.buckets * RECORDS_A_BUCKET && self.buckets * LINE < self.index.len() {
+        if self.records >= self.buckets * RECORDS_A_BUCKET && self.buckets < self.max_buckets {
             self.split();
         }
         let Header { hash, lines, .. } = *self.header(Offset(self.head));
