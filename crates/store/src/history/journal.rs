@@ -17,6 +17,8 @@ use crate::layout::{self, Delta};
 const POSITION_BITS: u32 = 10;
 /// A chunk is let go only as a whole, so one that holds large values ends at this weight.
 const MAX_CHUNK_WEIGHT: usize = 256 << 10;
+/// A view holds this many with no allocation.
+const MAX_SHORT_REFERENCES: usize = 2;
 /// What a fold takes to sort a touch.
 const SORTING_BYTES: usize = 16;
 
@@ -51,20 +53,48 @@ impl Sub for Size {
 pub struct Change {
     pub family: Family,
     op: Op,
-    origin: Origin,
+    origin: SharedIfLong,
     /// The size of all earlier writes.
     before: Size,
+}
+
+/// A record may have very many writes, and its view hundreds of references.
+#[derive(Clone)]
+enum SharedIfLong {
+    Short(Origin),
+    Shared(Arc<Origin>),
+}
+
+impl SharedIfLong {
+    /// As much of a record's origin as its writes need. Only sets and versions ask what a writer had seen.
+    fn of(Record { origin, writes }: &Record) -> SharedIfLong {
+        if !writes.iter().any(|write| matches!(write.family.kind(), Kind::Set | Kind::Versions)) {
+            SharedIfLong::Short(Origin { stamp: origin.stamp, view: View::default() })
+        } else if origin.view.references().len() <= MAX_SHORT_REFERENCES {
+            SharedIfLong::Short(origin.clone())
+        } else {
+            SharedIfLong::Shared(Arc::new(origin.clone()))
+        }
+    }
+
+    #[inline]
+    fn get(&self) -> &Origin {
+        match self {
+            SharedIfLong::Short(origin) => origin,
+            SharedIfLong::Shared(origin) => origin,
+        }
+    }
 }
 
 impl Change {
     #[inline]
     pub fn delta(&self) -> Delta<'_> {
-        Delta { op: &self.op, origin: &self.origin }
+        Delta { op: &self.op, origin: self.origin.get() }
     }
 
     #[inline]
     pub fn time(&self) -> Time {
-        self.origin.stamp.time()
+        self.origin.get().stamp.time()
     }
 }
 
@@ -165,21 +195,19 @@ impl Journal {
     ) {
         let mut linked = self.end();
         for record in records {
-            let (stamp, view) = (record.stamp(), Some(&record.origin.view));
+            let (stamp, origin) = (record.stamp(), SharedIfLong::of(record));
+            let mut references = size_of_val(origin.get().view.references());
             if stamp != UNSTAMPED {
                 let is_new = self.last_stamp.replace(stamp) < Some(stamp);
                 assert_rule!(12, is_new, "a store takes each record once, in order");
             }
             for write in record.writes.iter().filter(|write| layout::counts(write)) {
-                // No other kind asks what a writer had seen, and a long view takes an allocation.
-                let view = view.filter(|_| matches!(write.family.kind(), Kind::Set | Kind::Versions));
                 let (before, mut is_here) = (self.total, false);
-                let references = size_of_val(view.map_or(&[][..], View::references));
-                let weight = size_of::<Change>() + write.op.weight() + references;
+                let weight = size_of::<Change>() + write.op.weight() + std::mem::take(&mut references);
                 self.total += Size { weight, spread: write.spread() };
                 for id in write.ids.iter().filter(|id| layout::fits(id)) {
                     if !std::mem::replace(&mut is_here, true) {
-                        let origin = Origin { stamp, view: view.cloned().unwrap_or_default() };
+                        let origin = origin.clone();
                         self.changes.push(Change {
                             family: write.family,
                             op: write.op.clone(),
@@ -267,7 +295,7 @@ impl Journal {
         let closed =
             VecDeque::from_iter(self.closed.range(self.chunk_of(first)..self.chunk_of(end)).cloned());
         let last = changes.last().or_else(|| closed.back()?.changes.last());
-        let (last_stamp, total) = (last.map(|it| it.origin.stamp), self.total - self.size_from(end));
+        let (last_stamp, total) = (last.map(|it| it.origin.get().stamp), self.total - self.size_from(end));
         Journal { first, closed, touches, changes, total, last_stamp }
     }
 
