@@ -19,12 +19,14 @@ use hence_wire::map::{Map, NodeId, Range, Role};
 use hence_wire::message::read::{Fill, Query, Read, Unable, Want};
 use hence_wire::{Address, Io, Moment, Peer, SecretTable, Table, codec};
 
-use crate::stores::Stores;
+use crate::stores::{Rank, Stores};
 
 /// A read that has taken this long may be hedged even to a suspect. It is also the longest pause before a retry.
 const LAST_RESORT: Duration = Duration::from_millis(100);
 /// A large value takes long to send, so a read of one is not hedged before this.
 const LARGE_READ_TIMEOUT: Duration = Duration::from_millis(500);
+/// An answer that nobody needs is awaited for this long, to learn how slow its store is.
+const MAX_LATENESS: Duration = Duration::from_millis(300);
 /// A store reads a get's wants one after another. Those past this many are shared with the other replicas.
 const LONG_GET: usize = 256;
 /// A read is cut short once it has more than this. Its values must fit a frame, and a function must not be able to
@@ -44,6 +46,8 @@ pub struct Pending<T> {
     deadline: Moment,
     /// Whether a store has left some of it for later. A hedge would only fetch a large value twice.
     is_large: bool,
+    /// Its gets that other replicas have been asked for too.
+    hedged: Vec<u64>,
 }
 
 /// How one want is getting on.
@@ -92,6 +96,31 @@ struct Get {
     timeouts: u32,
     /// Whether the store was already suspect. Trying it must not use up the budget for hedges.
     is_probe: bool,
+    race: Race,
+}
+
+/// How a get stands against another replica's.
+#[derive(Clone, Copy, PartialEq)]
+enum Race {
+    /// It is hedged only once it is overdue.
+    None,
+    /// Another replica is to be asked soon.
+    Planned,
+    Begun,
+    /// This store has answered first, in so long.
+    Beaten(NodeId, Duration),
+    /// The same, and it is past its allowance.
+    Lost(NodeId, Duration),
+}
+
+impl Race {
+    fn winner(self) -> Option<(NodeId, Duration)> {
+        if let Race::Beaten(store, took) | Race::Lost(store, took) = self {
+            Some((store, took))
+        } else {
+            None
+        }
+    }
 }
 
 /// The reads under way.
@@ -198,6 +227,7 @@ impl<T> Pending<T> {
             begun: now,
             deadline: now + time_left,
             is_large: false,
+            hedged: Vec::new(),
         }
     }
 
@@ -376,8 +406,12 @@ impl<T> Reads<T> {
             io.send(Peer::At(address), Read::Get { id, query, time_left }.into());
             let is_probe = self.stores.is_suspect(store);
             self.stores.sent(store, now);
-            self.gets.insert(id, Get { read, store, address, slots, sent: now, timeouts: 0, is_probe });
-            self.hedges.push(Reverse((pending.deadline.min(now + self.stores.timeout(0)), id)));
+            let is_first = slots.len() <= LONG_GET && pending.slots[slots[0]].asked.is_power_of_two();
+            let start = (is_first && !pending.is_large).then(|| self.stores.race(store, now)).flatten();
+            let race = if start.is_some() { Race::Planned } else { Race::None };
+            self.gets.insert(id, Get { read, store, address, slots, sent: now, timeouts: 0, is_probe, race });
+            let due = now + start.unwrap_or_else(|| self.stores.timeout(0));
+            self.hedges.push(Reverse((pending.deadline.min(due), id)));
         }
         if pending.slots.iter().any(Slot::is_waiting) {
             return;
@@ -401,6 +435,9 @@ impl<T> Reads<T> {
         io: &mut dyn Io,
     ) {
         let Some(get) = self.gets.remove(&id) else { return };
+        if let Some(winner) = get.race.winner() {
+            self.stores.compare(get.store, io.now().since(get.sent), winner, io.now());
+        }
         let failure = results.iter().find_map(|result| match result {
             Err(Unable::Behind) => Some("is behind"),
             Err(Unable::Overloaded(_)) => Some("is overloaded"),
@@ -414,12 +451,36 @@ impl<T> Reads<T> {
             let is_needed =
                 |pending: &&mut Pending<T>| get.slots.iter().any(|&slot| !pending.slots[slot].settled());
             let needed_by = self.pending.get_mut(&get.read).filter(is_needed);
-            self.stores.answered(get.store, round_trip, needed_by.is_some());
+            let rank = match (get.race, &needed_by) {
+                (Race::Beaten(_, fellow) | Race::Lost(_, fellow), _) => Rank::Beaten(fellow),
+                (_, None) => Rank::Unneeded,
+                (Race::None, _) => Rank::Alone,
+                (Race::Planned | Race::Begun, _) => Rank::Won,
+            };
+            self.stores.answered(get.store, round_trip, rank);
             if let Some(pending) = needed_by {
                 pending.wait = Wait::longer(pending.wait, Some(wait));
+                // A refusal is quick to give, and beats nobody.
+                if !pending.hedged.is_empty() && results.iter().all(Result::is_ok) {
+                    self.beat_rivals(id, &get, round_trip);
+                }
             }
         }
         self.close(get, results, site, io);
+    }
+
+    /// Marks the earlier gets to which the answer to this one leaves nothing to add.
+    fn beat_rivals(&mut self, id: u64, get: &Get, took: Duration) {
+        let pending = &self.pending[&get.read];
+        let mut is_answered = Vec::from_iter(pending.slots.iter().map(Slot::settled));
+        get.slots.iter().for_each(|&slot| is_answered[slot] = true);
+        for &rival_id in pending.hedged.iter().filter(|&&rival| rival < id) {
+            let rival = self.gets.get_mut(&rival_id).filter(|rival| rival.race.winner().is_none());
+            if let Some(rival) = rival.filter(|rival| rival.slots.iter().all(|&slot| is_answered[slot])) {
+                rival.race = Race::Beaten(get.store, took);
+                self.hedges.push(Reverse((rival.sent + Stores::allowance(took), rival_id)));
+            }
+        }
     }
 
     /// Takes the end of any connection.
@@ -486,8 +547,20 @@ impl<T> Reads<T> {
     fn overdue(&mut self, id: u64, site: Site, io: &mut dyn Io) {
         let (Some(get), now) = (self.gets.get_mut(&id), io.now()) else { return };
         let (read, waited) = (get.read, now.since(get.sent));
+        if let Some(winner) = get.race.winner() {
+            let allowance = Stores::allowance(winner.1);
+            if waited >= allowance && matches!(get.race, Race::Beaten(..)) {
+                get.race = Race::Lost(winner.0, winner.1);
+                self.stores.lost_by_far(get.store, now);
+                self.hedges.push(Reverse((get.sent + allowance + MAX_LATENESS, id)));
+            } else if waited >= allowance + MAX_LATENESS {
+                self.stores.compare(get.store, waited, winner, now);
+                self.gets.remove(&id);
+            }
+            return;
+        }
         let Some(pending) = self.pending.get(&read) else {
-            // Another store has answered. A prompt word from this one would still clear it.
+            // Its read is over. A prompt word from this store would still clear it.
             if waited < self.stores.timeout(1) {
                 self.hedges.push(Reverse((get.sent + self.stores.timeout(1), id)));
             } else {
@@ -498,6 +571,15 @@ impl<T> Reads<T> {
         if now >= pending.deadline {
             self.gets.remove(&id);
             return self.finish(read, io);
+        }
+        if get.race == Race::Planned {
+            let is_affordable = get.is_probe || self.stores.try_hedge();
+            get.race = if is_affordable { Race::Begun } else { Race::None };
+            self.hedges.push(Reverse((pending.deadline.min(now + self.stores.timeout(0)), id)));
+            if is_affordable {
+                self.hedge(id, false, site, io);
+            }
+            return;
         }
         // The timeout may have grown since the get was sent, if all stores have become slower.
         let least = if pending.is_large { LARGE_READ_TIMEOUT } else { Duration::ZERO };
@@ -511,9 +593,15 @@ impl<T> Reads<T> {
         // When all stores are suspect the cause is load, and hedging would add to it.
         let is_last_resort = now.since(pending.begun) > LAST_RESORT && self.stores.try_hedge();
         if is_last_resort || get.is_probe || self.stores.try_hedge() {
-            let slots = get.slots.clone();
-            self.ask(read, slots.into_iter(), is_last_resort, site, io);
+            self.hedge(id, is_last_resort, site, io);
         }
+    }
+
+    /// Asks other replicas for the wants of a get whose read is under way. With `any`, they may be suspects.
+    fn hedge(&mut self, id: u64, any: bool, site: Site, io: &mut dyn Io) {
+        let Get { read, ref slots, .. } = self.gets[&id];
+        self.pending.get_mut(&read).into_iter().for_each(|pending| pending.hedged.push(id));
+        self.ask(read, slots.clone().into_iter(), any, site, io);
     }
 
     /// When it must next be polled.

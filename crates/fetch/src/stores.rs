@@ -1,11 +1,23 @@
+//! Which replica to ask, and how long to wait for it.
+//!
+//! How long a get should take is learnt from all stores together, so that load, which slows them all, causes no hedges.
+//! But a reader mostly asks one replica of a range, and cannot tell from its answers alone whether the others are slow
+//! too. So while answers are slow, a get now and then **races** a second replica. A store that loses by far gets only
+//! further races until it wins one, and one that keeps losing is [ejected](Outliers).
+
 use std::time::Duration;
 
-use hence_wire::flow::{Hop, Resource, Timing, Transit, Wait};
+use hence_wire::flow::{Hop, Outliers, Resource, Timing, Transit, Wait};
 use hence_wire::map::{Map, NodeId, Range};
 use hence_wire::{Address, Moment, Table};
 
 /// A healthy store answers well within this.
 const MIN_TIMEOUT: Duration = Duration::from_millis(5);
+/// While the timeout is over this, a hedge comes too late to keep a page quick.
+const RACE_FROM: Duration = Duration::from_millis(15);
+/// How often each store is then raced. The pause doubles while it wins, or races would use up the budget for hedges.
+const MIN_RACE_PAUSE: Duration = Duration::from_millis(100);
+const MAX_RACE_PAUSE: Duration = Duration::from_secs(1);
 const LOG_EVERY: Duration = Duration::from_secs(1);
 
 /// What a reader has learnt of the stores: which to avoid, and how long an answer should take.
@@ -13,9 +25,31 @@ pub struct Stores {
     /// The estimate and the budget are shared, so that each store is judged against the others.
     all: Hop,
     /// The stores that have been overdue, lost or unable, and have not given a prompt answer since.
-    suspects: Table<NodeId, Hop>,
+    suspects: Table<NodeId, Suspect>,
+    outliers: Outliers<NodeId>,
+    /// When each store may next be raced, and the pause before that.
+    races: Table<NodeId, (Moment, Duration)>,
     transits: Table<Address, Transit>,
     log_at: Moment,
+}
+
+/// How an answer has done against other replicas'.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Rank {
+    /// It was the first of a race.
+    Won,
+    /// It was the first, but no other replica had to be asked in time.
+    Alone,
+    /// Another replica has answered the same in so long.
+    Beaten(Duration),
+    /// Its read has ended in some other way.
+    Unneeded,
+}
+
+struct Suspect {
+    hop: Hop,
+    /// Whether another replica has been far quicker over the same get.
+    has_lost: bool,
 }
 
 impl Default for Stores {
@@ -23,6 +57,8 @@ impl Default for Stores {
         Stores {
             all: Hop::new(MIN_TIMEOUT),
             suspects: Table::default(),
+            outliers: Outliers::default(),
+            races: Table::default(),
             transits: Table::default(),
             log_at: Moment(0),
         }
@@ -47,8 +83,9 @@ impl Stores {
     ) -> impl Ord + use<> {
         let zone = |node| map.nodes.get(&node).map(|node| &node.zone);
         let spread = (u64::from(store) << 32 | u64::from(here)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        let is_resting = self.suspects.get(&store).is_some_and(|hop| !hop.is_ready(now));
-        (is_resting, !range.replicas.contains(&store), zone(store) != zone(here), spread)
+        let is_resting = self.suspects.get(&store).is_some_and(|suspect| !suspect.hop.is_ready(now));
+        let is_slow = self.outliers.is_slow(store, now);
+        (is_resting || is_slow, !range.replicas.contains(&store), is_slow, zone(store) != zone(here), spread)
     }
 
     pub fn is_suspect(&self, store: NodeId) -> bool {
@@ -57,14 +94,59 @@ impl Stores {
 
     /// Notes that a get was sent. A suspect gets one in each back-off, to show whether it has recovered.
     pub fn sent(&mut self, store: NodeId, now: Moment) {
-        if let Some(hop) = self.suspects.get_mut(&store) {
-            hop.sent(now);
+        if let Some(suspect) = self.suspects.get_mut(&store) {
+            suspect.hop.sent(now);
+        }
+    }
+
+    fn has_lost(&self, store: NodeId) -> bool {
+        self.suspects.get(&store).is_some_and(|suspect| suspect.has_lost)
+    }
+
+    /// How much of a start a get has on a second replica, if it is to race one.
+    pub fn race(&mut self, store: NodeId, now: Moment) -> Option<Duration> {
+        let (due, pause) = self.races.get(&store).copied().unwrap_or_default();
+        let is_due = due <= now && self.all.timeout() > RACE_FROM;
+        if is_due {
+            let pause = (2 * pause).clamp(MIN_RACE_PAUSE, MAX_RACE_PAUSE);
+            self.races.insert(store, (now + pause, pause));
+        }
+        (is_due || self.has_lost(store)).then_some(MIN_TIMEOUT)
+    }
+
+    /// How long a get may take that a `fellow` has answered in so long, before its store has lost by far.
+    pub fn allowance(fellow: Duration) -> Duration {
+        2 * (MIN_TIMEOUT + fellow)
+    }
+
+    /// Notes that a store is past that [allowance](Stores::allowance).
+    pub fn lost_by_far(&mut self, store: NodeId, now: Moment) {
+        self.failed(store, "is far slower than another replica", now);
+        self.suspects.entry(store).and_modify(|suspect| suspect.has_lost = true);
+    }
+
+    /// Notes that a store `took` so long, or longer, over a get that the `winner` answered first, in so long.
+    pub fn compare(
+        &mut self,
+        store: NodeId,
+        took: Duration,
+        (winner, fellow): (NodeId, Duration),
+        now: Moment,
+    ) {
+        let was_out = self.outliers.is_slow(store, now);
+        self.races.insert(store, (now + MIN_RACE_PAUSE, Duration::ZERO));
+        self.outliers.add_delay(winner, Duration::ZERO, now);
+        if self.outliers.compare(store, took, fellow, now) && !was_out {
+            tracing::warn!(
+                "store {store} is slow beside the other replicas, so it is asked last for a while"
+            );
         }
     }
 
     /// Makes a store suspect. `why` completes a sentence that begins with the store.
     pub fn failed(&mut self, store: NodeId, why: &str, now: Moment) {
-        self.suspects.entry(store).or_insert(Hop::new(MIN_TIMEOUT)).fail(now);
+        let new = Suspect { hop: Hop::new(MIN_TIMEOUT), has_lost: false };
+        self.suspects.entry(store).or_insert(new).hop.fail(now);
         if now >= self.log_at {
             self.log_at = now + LOG_EVERY;
             let usual = self.all.round_trip();
@@ -74,12 +156,19 @@ impl Stores {
         }
     }
 
-    /// Takes an answer. One that another replica beat says nothing of how long a read should take.
-    pub fn answered(&mut self, store: NodeId, took: Duration, was_first: bool) {
-        if was_first {
+    /// Takes an answer. One that another replica beat says nothing of how long a read should take. Nor does one from
+    /// a store that has lost by far, unless it has been raced again.
+    pub fn answered(&mut self, store: NodeId, took: Duration, rank: Rank) {
+        let has_lost = self.has_lost(store);
+        if rank == Rank::Won || rank == Rank::Alone && !has_lost {
             self.all.measure(took);
         }
-        if took <= self.all.timeout_after(1) {
+        let is_prompt = match rank {
+            Rank::Beaten(fellow) => took <= Stores::allowance(fellow),
+            Rank::Alone | Rank::Unneeded if has_lost => false,
+            _ => took <= self.all.timeout_after(1),
+        };
+        if is_prompt {
             self.suspects.remove(&store);
         }
         self.all.succeed();

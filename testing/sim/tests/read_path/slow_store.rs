@@ -1,9 +1,14 @@
 //! A cache's misses should leave a slow store for the quick replicas of its range.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use hence_lattice::{Kind, Place, Selector};
+use hence_simnet::Fate;
 use hence_wire::map::{NodeId, Range, Role};
+use hence_wire::message::read::Read;
+use hence_wire::{Address, Message};
 
 use crate::cluster::{Cluster, key};
 
@@ -45,7 +50,93 @@ fn a_slow_store_loses_its_reads() {
 }
 
 #[test]
-#[should_panic(expected = "misses still wait for the slow store")]
-fn known_issue_a_slow_store_that_has_answered_first_keeps_its_reads() {
+fn so_does_one_that_has_answered_first() {
     misses_leave_the_slow_store(3);
+}
+
+/// A cache that misses one key after another, all of which have the same replicas.
+struct Misses {
+    cluster: Cluster,
+    /// The one in the cache's zone comes first.
+    replicas: Vec<Address>,
+    ids: Box<dyn Iterator<Item = String>>,
+    /// Where each get has gone.
+    gets: Rc<RefCell<Vec<Address>>>,
+}
+
+impl Misses {
+    fn new() -> Misses {
+        let (mut cluster, gets) =
+            (Cluster::found(1, &[("posts", Kind::Register)]), Rc::<RefCell<Vec<_>>>::default());
+        let (map, seen) = (cluster.map.clone(), gets.clone());
+        cluster.world.set_filter(move |envelope| {
+            seen.borrow_mut()
+                .extend(matches!(envelope.message, Message::Read(Read::Get { .. })).then_some(envelope.to));
+            Fate::Deliver
+        });
+        let ranges = map.ranges.clone();
+        let stores = move |id: &str| Range::containing(Place::of(id), &ranges).unwrap().replicas.clone();
+        let (mut replicas, (cache, _)) = (stores("0"), map.with_role(Role::Cache).next().unwrap());
+        replicas.sort_by_key(|store| map.nodes[store].zone != map.nodes[&cache].zone);
+        let replicas = replicas.into_iter().map(|store| map.address(store, Role::Store).unwrap()).collect();
+        let ids = (0u32..).map(|id| id.to_string()).filter(move |id| stores(id) == stores("0"));
+        Misses { cluster, replicas, ids: Box::new(ids), gets }
+    }
+
+    /// Has each replica's answers take so many milliseconds from now on, and returns how long a miss then takes.
+    fn miss(&mut self, millis: [u64; 3]) -> Duration {
+        let Cluster { world, map, .. } = &mut self.cluster;
+        let cache = world.host_of(map.with_role(Role::Cache).next().unwrap().1);
+        for (&store, least) in self.replicas.iter().zip(millis.map(Duration::from_millis)) {
+            world.set_delay(world.host_of(store), cache, least..least + Duration::from_millis(1));
+        }
+        let (post, begun) = (key("posts", Kind::Register, &self.ids.next().unwrap()), world.now());
+        self.cluster.read(&[(&post, Selector::Whole)]).unwrap();
+        self.cluster.world.now() - begun
+    }
+
+    /// How many gets each replica has had since this was last asked.
+    fn take_gets(&mut self) -> [usize; 3] {
+        let gets = self.gets.take();
+        [0, 1, 2].map(|replica| gets.iter().filter(|&&to| to == self.replicas[replica]).count())
+    }
+}
+
+#[test]
+fn a_store_that_slows_down_bit_by_bit_is_left_and_is_gone_back_to_once_it_is_quick() {
+    let mut misses = Misses::new();
+    let times = Vec::from_iter((0..3000).map(|count| misses.miss([count / 10, 0, 0])));
+    let late = times.iter().filter(|&&time| time > Duration::from_millis(30)).count();
+    assert!(late == 0, "{late} misses were late");
+    misses.miss([0; 3]);
+    misses.cluster.world.run_for(Duration::from_secs(31));
+    (0..20).for_each(|_| _ = misses.miss([0; 3]));
+    misses.take_gets();
+    (0..100).for_each(|_| _ = misses.miss([0; 3]));
+    assert_eq!(misses.take_gets(), [100, 0, 0]);
+}
+
+#[test]
+fn a_store_that_is_quick_between_its_stalls_is_left_too() {
+    let mut misses = Misses::new();
+    for count in 0..3000 {
+        misses.miss([if count % 300 < 100 { 300 } else { 0 }, 0, 0]);
+        if count == 2000 {
+            misses.take_gets();
+        }
+    }
+    assert_eq!(misses.take_gets()[0], 0);
+}
+
+#[test]
+fn stores_that_are_all_slow_are_given_few_more_gets_and_keep_their_readers() {
+    let mut misses = Misses::new();
+    for count in 0..4000 {
+        misses.miss([60; 3]);
+        if count == 2999 {
+            misses.take_gets();
+        }
+    }
+    let [own, one, other] = misses.take_gets();
+    assert!(own == 1000 && one + other <= 100, "{own} {one} {other}");
 }
