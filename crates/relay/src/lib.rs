@@ -19,6 +19,7 @@ mod pushes;
 mod recent;
 mod relay;
 mod source;
+mod tag_table;
 mod unsent;
 mod watchers;
 

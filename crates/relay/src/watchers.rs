@@ -1,12 +1,12 @@
 //! Which caches watch which keys.
 //!
 //! Each cache has a slot, and a watched tag has a word with a bit for each of 64 slots. So a key costs
-//! the same 17 bytes of table however many caches hold it, and a write costs one lookup.
+//! the same 16 bytes of table however many caches hold it, and a write costs one lookup.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_cache::{Interest, Shards};
+use hence_cache::Interest;
 use hence_causal::{Stamp, Time, rules};
 use hence_lattice::{Family, Place, Record, Span, Tag, Write};
 use hence_wire::message::watch::{Changes, Row, Watch};
@@ -14,6 +14,7 @@ use hence_wire::{Io, Peer, Table};
 use smallvec::SmallVec;
 
 use crate::source::merged;
+use crate::tag_table::{PIECES, TagTable};
 use crate::unsent::Unsent;
 
 /// A cache with this much unread is frozen or cut off. It will subscribe again if it can.
@@ -22,10 +23,12 @@ const MAX_BACKLOG: usize = 32 << 20;
 const MAX_UNSENT: usize = crate::recent::MAX_BYTES + MAX_BACKLOG;
 /// Records wait while their connection has this much unread, so that other answers do not queue behind them.
 const MAX_RECORDS_BACKLOG: usize = 1 << 20;
-/// How many buckets of the table one step of a sweep looks at.
+/// How many slots of the table one step of a sweep looks at.
 const SWEEP: usize = 8192;
-/// A sweep may begin in the middle of a table, so it comes to the end of that one twice.
-const WHOLE_SWEEP: usize = Shards::<u64>::TABLES + 1;
+/// A sweep may begin in the middle of a piece, so it comes to the end of that one twice.
+const WHOLE_SWEEP: usize = PIECES + 1;
+/// So many tags are fetched from memory together.
+const PREFETCHED: usize = 32;
 const GROUP: usize = u64::BITS as usize;
 
 /// A watcher's number. It is used again once the watcher has left and its bits have been swept up.
@@ -96,12 +99,12 @@ struct Watcher {
 
 /// The watches of 64 slots.
 struct Group {
-    by_tag: Shards<u64>,
+    by_tag: TagTable,
     /// The slots that have a watcher.
     live: u64,
     /// The slots whose watchers have left, and whose bits may still be in the table.
     departed: u64,
-    /// How many more tables the sweep must come to the end of.
+    /// How many more pieces the sweep must come to the end of.
     unswept: usize,
 }
 
@@ -227,7 +230,7 @@ impl Watchers {
     fn take_slot(&mut self) -> Slot {
         let has_room = |group: &Group| group.live | group.departed != u64::MAX;
         let index = self.groups.iter().position(has_room).unwrap_or_else(|| {
-            self.groups.push(Group { by_tag: Shards::new(self.seed), live: 0, departed: 0, unswept: 0 });
+            self.groups.push(Group { by_tag: TagTable::new(self.seed), live: 0, departed: 0, unswept: 0 });
             self.watchers.resize_with(self.groups.len() * GROUP, || None);
             self.groups.len() - 1
         });
@@ -261,10 +264,8 @@ impl Watchers {
         let Group { by_tag, live, departed, unswept } = &mut self.groups[index];
         // A table that grows meanwhile may hide a bit from the sweep. The slot's next watcher is then sent
         // a change that it does not need, and forgets the tag.
-        let ended = by_tag.retain_some(SWEEP, |tag, word| {
-            *word &= if *word & own != 0 && !needs(tag) { *live & !own } else { *live };
-            *word != 0
-        });
+        let unwanted = |tag, word| if word & own != 0 && !needs(tag) { !*live | own } else { !*live };
+        let ended = by_tag.sweep(SWEEP, unwanted);
         *unswept = unswept.saturating_sub(ended);
         if *unswept == 0 {
             *departed = 0;
@@ -275,7 +276,7 @@ impl Watchers {
     /// Takes a [`Watch::List`].
     pub fn list(&mut self, peer: Peer, tags: &[Tag], is_last: bool, io: &mut dyn Io) {
         let Some(&slot) = self.slots.get(&peer) else { return };
-        tags.iter().for_each(|&tag| self.watch(slot, tag));
+        self.watch_all(slot, tags);
         // Rule 48: only the whole list says which changes the cache can do without.
         if is_last || !rules::holds(48) {
             self.watchers[slot].iter_mut().for_each(|watcher| watcher.is_listing = false);
@@ -287,21 +288,24 @@ impl Watchers {
 
     /// From now on the slot gets every change to keys with this tag.
     pub fn watch(&mut self, slot: Slot, tag: Tag) {
-        *self.groups[slot / GROUP].by_tag.get_or_insert_with(tag, || 0) |= 1 << (slot % GROUP);
+        self.groups[slot / GROUP].by_tag.set(tag, slot % GROUP);
+    }
+
+    /// Does that for each of these.
+    pub fn watch_all(&mut self, slot: Slot, tags: &[Tag]) {
+        self.update(slot, tags, TagTable::set);
     }
 
     /// Ends a slot's watches on these tags.
     pub fn unwatch(&mut self, slot: Slot, tags: &[Tag]) {
+        self.update(slot, tags, TagTable::clear);
+    }
+
+    fn update(&mut self, slot: Slot, tags: &[Tag], change: impl Fn(&mut TagTable, Tag, usize)) {
         let by_tag = &mut self.groups[slot / GROUP].by_tag;
-        for tags in tags.chunks(32) {
-            by_tag.prefetch(tags);
-            for &tag in tags {
-                let Some(word) = by_tag.get_mut(tag) else { continue };
-                *word &= !(1 << (slot % GROUP));
-                if *word == 0 {
-                    by_tag.remove(tag);
-                }
-            }
+        for tags in tags.chunks(PREFETCHED) {
+            tags.iter().for_each(|&tag| by_tag.prefetch(tag));
+            tags.iter().for_each(|&tag| change(by_tag, tag, slot % GROUP));
         }
     }
 
@@ -314,7 +318,14 @@ impl Watchers {
 
     /// Says that these tags are about to be looked up, so that their trips to main memory overlap.
     pub fn prefetch(&self, tags: &[Tag]) {
-        self.groups.iter().for_each(|group| group.by_tag.prefetch(tags));
+        self.groups.iter().for_each(|group| tags.iter().for_each(|&tag| group.by_tag.prefetch(tag)));
+    }
+
+    /// Likewise for the first keys of a record.
+    pub fn prefetch_record(&self, record: &Record) {
+        let tags =
+            record.writes.iter().flat_map(|write| write.ids.iter().map(|id| Tag::of(write.family, id)));
+        tags.take(PREFETCHED).for_each(|tag| self.prefetch(&[tag]));
     }
 
     /// The slots that watch a tag.
@@ -322,7 +333,7 @@ impl Watchers {
     pub fn audience(&self, tag: Tag) -> Audience {
         let mut words = SmallVec::new();
         for group in &self.groups {
-            words.push(group.by_tag.get(tag).map_or(0, |word| word & group.live));
+            words.push(group.by_tag.get(tag) & group.live);
         }
         Audience(words)
     }
