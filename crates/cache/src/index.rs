@@ -189,7 +189,7 @@ pub fn siblings(region: &Region, hash: Hash) -> impl Iterator<Item = Slot> {
 }
 
 /// How far a scan has got. It has met every entry whose probing starts before this.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position {
     shard: usize,
     offset: usize,

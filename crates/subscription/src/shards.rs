@@ -229,6 +229,16 @@ impl Subscriptions {
             let is_taken = |relay| before.iter().chain(&*after).any(|it| it.feeds_from(Peer::At(relay)));
             feed[0].poll(&is_taken, cache, io);
         }
+        self.list(cache, io);
+    }
+
+    /// Scans the next piece of the cache for the new relays that have had the least of their lists. When all are new, as
+    /// after a change of shards, one scan thus serves them all.
+    fn list(&mut self, cache: &Cache, io: &mut dyn Io) {
+        if let Some((cursor, true)) = self.feeds.iter().filter_map(|feed| feed.unlisted()).min() {
+            let (tags, next) = cache.scan(cursor);
+            self.feeds.iter_mut().for_each(|feed| feed.list(&tags, next, io));
+        }
     }
 
     /// When it must next be polled.
