@@ -19,6 +19,9 @@ use hence_lattice::{Count, Family, Feed, Key, Kind, Op, Origin, Record, Selector
 use hence_wire::message::read::Fill;
 use hence_wire::message::watch::Changes;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const WINDOW: usize = 25;
 const PAGE: usize = 20;
 /// The posts of an account with more followers are pulled, and change no inbox.

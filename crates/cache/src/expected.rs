@@ -13,6 +13,7 @@ use hence_wire::message::watch::Changed;
 
 /// Each fill goes through all of its key's changes. There are one or two for a tick, and a fetch takes a few ticks.
 const MAX_CHANGES: usize = 256;
+const MIN_CAPACITY: usize = 512;
 
 #[derive(Default)]
 pub struct Expected {
@@ -75,6 +76,8 @@ impl Expected {
         if run.fills == 0 {
             self.bytes -= run.changes.iter().map(|(key, change)| weight(key, change)).sum::<usize>();
             self.by_tag.remove(&tag);
+            // One burst of misses must not leave a table in which every lookup waits for memory.
+            self.by_tag.shrink_to(MIN_CAPACITY.max(4 * self.by_tag.len()));
         }
         // A replay may have come after later changes.
         changes.iter_mut().for_each(|changes| changes.sort_by_key(|(_, change)| change.first));
