@@ -173,3 +173,18 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 |---|---|---|---|
 | P97 | Each call, and each run of a memo, sees the app's top level as the deploy left it. What it changes there is its own, and is gone when it ends. | contract; guide (A module's variables); SECURITY | *module state*; from inside, `scripts/audit` |
 | P98 | A method or the client throws on an option that it does not know, and a deploy fails on a `tsconfig.json` or `package.json` that it cannot read. Neither goes on with another meaning. | CHANGELOG | *unknown options, unread config* |
+
+## Jobs and timers
+
+These were listed with the code, and no independent check has gone through them yet. "The simulation" is `--focus jobs`.
+
+| | Promise | Source | Checked by |
+|---|---|---|---|
+| P110 | A job exists just if its request's writes do: once after any number of retries, and never after a 422 or from a callee that threw. | guide (Jobs and timers) | "jobs"; the simulation; `jobs.rs` |
+| P111 | A job's writes apply exactly once, through every fault that a write outlives. It wakes an app that has no executors. | The same | The same |
+| P112 | A job sees all that its request saw and wrote, and has its `ctx.user`. Whoever sees its writes sees that request's. Its `ctx.now()` is at least `at`. | The same | The same |
+| P113 | A job takes turns on its function's guard, even if a deploy has changed that. | The same | The simulation; `jobs.rs` |
+| P114 | A timer's writes apply at most once in each period, and missed periods give one run. A `cron` does not run for a time before its first deploy. | The same | The simulation; `jobs.rs` |
+| P115 | A job that throws is tried ten times, 1, 2, 4… s apart, and is then kept until it is retried or discarded. A fault of the platform is no try. | The same | `jobs.rs`; `jobs/src/steps.rs` |
+| P116 | No job or timer starts after `hence jobs --pause` has returned. A restored cluster has the jobs of its snapshot, paused. | The same; operating (Restoring) | The simulation; `jobs.rs` |
+| P117 | A busy executor gives jobs a tenth of its time. | guide (Jobs and timers) | `executor/src/run_queue.rs`; `scenario jobs` |

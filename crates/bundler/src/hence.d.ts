@@ -36,8 +36,19 @@ declare module "hence" {
   export interface MutationContext extends QueryContext {
     /** The writes of a call that throws are dropped. */
     call<A, R>(fn: Query<A, R> | Mutation<A, R>, args: A, options?: CallOptions): Promise<R>;
+    /**
+     * Has an exported mutation run later, as a request of its own, and gives that job's id. The job is saved with this
+     * request's writes or not at all. It sees all that this request saw and wrote, has its `user`, and its own writes apply
+     * exactly once. If it throws it is tried again, ten times in all. A request may schedule 1,000, with 64 KiB of arguments each.
+     */
+    schedule<A>(fn: Mutation<A, unknown>, args: A, options?: ScheduleOptions): string;
     /** Only for the type checker, which then keeps queries from writing. */
     readonly writes: never;
+  }
+
+  export interface ScheduleOptions {
+    /** The job's `ctx.now()` is at least this, in Unix milliseconds. Default: it runs as soon as it can. */
+    at?: number;
   }
 
   export interface CallOptions {
@@ -87,6 +98,10 @@ declare module "hence" {
     // journal/links-and-wake-ups.md.
     /** No request that begins after this one is answered misses its writes, in any session. */
     barrier?: boolean;
+    /** Also runs it by itself, with `{}`, at most once in each period of so many milliseconds since 1970. Missed periods give one run. */
+    every?: number;
+    /** The same, at the times that five fields name in UTC: minute, hour, day, month and weekday, as in `"30 4 * * MON"`. */
+    cron?: string;
     // Off by default, as mutations that share a value must wait or run again. Turn it on where a write depends on a
     // read, as in claiming a name. The gain is that guarantee, and has no figure. Hence's
     // journal/bugs/slow-guarded-call-starves.md has how such mutations take turns.

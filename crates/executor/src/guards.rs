@@ -51,7 +51,7 @@ impl Work {
 impl Job {
     /// Takes the guard of this name that follows from the request, unless it has moved to another.
     pub(crate) fn take_guard(&mut self, name: Option<&str>) {
-        if self.moves == 0 {
+        if self.moves == 0 && !self.has_stored_guard() {
             self.scope.guard = name.map(|name| claim::guard(name, &self.root.arguments, &self.scope.caller));
         }
     }

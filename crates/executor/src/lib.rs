@@ -14,6 +14,7 @@
 //! attempt. So any of this may be dropped and begun again, here or elsewhere, at any moment.
 
 mod admission;
+mod background;
 mod batches;
 mod cache_link;
 mod call_count;

@@ -15,6 +15,8 @@ use crate::job::Wake;
 /// A mutation's time counts this many times, since it also makes work for ledgers, stores and caches.
 /// Without this, writes would crowd out reads under overload.
 const MUTATION_WEIGHT: u32 = 8;
+/// Scheduled jobs share one queue, which gets one part of the time for this many that clients' requests get.
+const PARTS_FOR_CLIENTS: u32 = 9;
 /// A longer step was more likely descheduled than expensive.
 const MAX_SAMPLE: Duration = Duration::from_millis(10);
 /// Every step counts for something, so that queues take turns even on a coarse clock.
@@ -34,6 +36,7 @@ struct Function {
 #[derive(Default)]
 pub struct RunQueue {
     functions: Vec<Function>,
+    background: Option<QueueId>,
     wakes: FairQueue<Wake, QueueId>,
     /// A moving average of the time of all steps.
     step: Duration,
@@ -48,6 +51,24 @@ impl RunQueue {
         });
         self.functions[index].weight = if is_mutation { MUTATION_WEIGHT } else { 1 };
         QueueId(index)
+    }
+
+    /// Returns the queue of all scheduled jobs.
+    pub fn background(&mut self) -> QueueId {
+        // No request can name a function like this.
+        let id = self.background.unwrap_or_else(|| self.queue_for(&"\0".into(), true));
+        *self.background.insert(id)
+    }
+
+    /// How many times a queue's time counts. That of jobs depends on the shares of the others that have work.
+    fn weight(&self, id: QueueId) -> u32 {
+        let own = self.functions[id.0].weight;
+        if self.background != Some(id) {
+            return own;
+        }
+        let others = self.wakes.lengths().filter(|&(other, length)| other != id && length > 0);
+        let shares = others.map(|(other, _)| MUTATION_WEIGHT / self.functions[other.0].weight).sum();
+        (PARTS_FOR_CLIENTS * MUTATION_WEIGHT).checked_div(shares).map_or(own, |weight| weight.max(1))
     }
 
     /// Adds a step behind all others of its function.
@@ -78,8 +99,9 @@ impl RunQueue {
 
     /// Charges a queue for a step that it has run.
     pub fn charge(&mut self, id: QueueId, took: Duration) {
+        let weight = self.weight(id);
         let (function, took) = (&mut self.functions[id.0], took.clamp(MIN_SAMPLE, MAX_SAMPLE));
-        self.wakes.charge(id, (took * function.weight).as_micros() as u64);
+        self.wakes.charge(id, (took * weight).as_micros() as u64);
         function.step = (function.step * 15 + took) / 16;
         self.step = (self.step * 63 + took) / 64;
     }
@@ -120,6 +142,25 @@ mod tests {
             id == ids[0]
         };
         (0..200).filter(is_of_first).count()
+    }
+
+    #[test]
+    fn jobs_get_a_tenth_of_the_time_whatever_clients_call() {
+        for are_mutations in [&[false][..], &[true], &[false, false, true, true]] {
+            let mut ready = RunQueue::default();
+            let mut ids = vec![ready.background()];
+            ids.extend(
+                (0..).zip(are_mutations).map(|(name, &it)| ready.queue_for(&format!("{name}").into(), it)),
+            );
+            ids.iter()
+                .cycle()
+                .take(5000)
+                .for_each(|&id| ready.push_back(id, Wake::Start(Default::default())));
+            let run =
+                |_| ready.pop(Duration::MAX).map(|(id, _)| id).inspect(|&id| ready.charge(id, MAX_SAMPLE));
+            let of_jobs = (0..1000).filter_map(run).filter(|&id| id == ids[0]).count();
+            assert!((90..=110).contains(&of_jobs), "{of_jobs} beside {are_mutations:?}");
+        }
     }
 
     #[test]

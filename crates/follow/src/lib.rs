@@ -3,7 +3,9 @@
 
 mod date;
 mod follower;
+mod tail;
 mod uplink;
 
 pub use follower::{Advance, Follower};
+pub use tail::{Tail, Tailed};
 pub use uplink::{Identity, Uplink};

@@ -170,6 +170,7 @@ impl Directory {
                 None => IdempotencyKey::Gateway { nonce: nonce(), floor: Time::ZERO },
             }),
             retired: retired.filter(|_| is_mutation).cloned(),
+            step: None,
             date,
             roster: 0,
             time_left: self.map.settings.request_limit.min(call.timeout.unwrap_or(Duration::MAX)),

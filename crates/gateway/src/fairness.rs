@@ -79,7 +79,8 @@ pub struct Fairness {
 impl Fairness {
     /// `None` for the app's own requests.
     pub fn flow_of(&self, request: &Request) -> Option<FlowId> {
-        let name = (&request.app, &request.function, request.caller.scope()?);
+        let name =
+            (&request.app, &request.function, request.caller.scope().filter(|_| request.step.is_none())?);
         Some(FlowId(std::hash::BuildHasher::hash_one(&self.hasher, name)))
     }
 

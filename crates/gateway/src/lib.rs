@@ -19,6 +19,7 @@ mod http;
 mod lane;
 mod leases;
 mod meter;
+mod orders;
 mod pending;
 mod problem;
 mod queue;

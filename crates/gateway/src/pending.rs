@@ -39,6 +39,21 @@ pub struct Job {
 }
 
 impl Job {
+    pub fn new(request: Request, start: StartId, arrived: Moment) -> Job {
+        Job {
+            deadline: arrived + request.time_left,
+            request,
+            start,
+            sender: None,
+            affinity: None,
+            parent: None,
+            arrived,
+            held_back: Duration::ZERO,
+            waiting_since: arrived,
+            first_attempt: None,
+        }
+    }
+
     /// Notes when a client's call came (rule 85), by counting back from a cluster time that has come by `now`.
     pub fn date_from(&mut self, time: Time, now: Moment) {
         if let Some(IdempotencyKey::Client { sent, .. }) = &mut self.request.key {

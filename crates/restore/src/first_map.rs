@@ -13,12 +13,15 @@ pub fn first_map(empty: Map, plan: &Plan, rows: &Rebuild, restoring: Restoring) 
     assert_eq!(restoring.cut, plan.cut, "the ledgers begin where the rows end");
     let mut settings = plan.map.settings.clone();
     settings.change_to(empty.settings.clone());
+    // Rule 686. Jobs that ran after the cut would run again, and an operator may first want to mend what they did.
+    let mut apps = plan.map.apps.clone();
+    apps.values_mut().for_each(|app| app.jobs_paused |= hence_jobs::are_used_by(app) && rules::holds(686));
     Map {
         settings,
         // A key or a guard finds its receipts by a hash, so there must be as many ledgers as before.
         ledgers: vec![Epoch { start: plan.cut, ..Epoch::default() }; plan.map.ledgers.len()],
         restoring: Some(restoring),
-        apps: plan.map.apps.clone(),
+        apps,
         import: plan.map.import.clone().map(|import| concluded(import, rows)),
         ..empty
     }

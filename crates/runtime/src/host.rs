@@ -110,6 +110,17 @@ pub trait Host {
         Ok(())
     }
 
+    /// Adds a job to the call's writes, and returns its id. `at` is in Unix milliseconds.
+    fn schedule(
+        &mut self,
+        _call: CallId,
+        _function: &str,
+        _arguments: Json,
+        _at: Option<u64>,
+    ) -> Result<String, String> {
+        Err("this host keeps no jobs".into())
+    }
+
     /// The request's time, in Unix milliseconds.
     fn now(&self, call: CallId) -> u64;
 

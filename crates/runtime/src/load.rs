@@ -27,6 +27,15 @@ pub enum WarmUp {
 }
 
 impl App {
+    /// Whether its code has this name anywhere, other than as a part of a longer one.
+    pub fn has_word(&self, word: &str) -> bool {
+        let is_letter = |it: char| it.is_ascii_alphanumeric() || it == '_';
+        self.bundle.modules.iter().any(|Module { code, .. }| {
+            memchr::memmem::find_iter(code.as_bytes(), word)
+                .any(|at| !code[..at].ends_with(is_letter) && !code[at + word.len()..].starts_with(is_letter))
+        })
+    }
+
     /// Those that can be imported. The others are CommonJS scripts.
     pub fn modules(&self) -> impl Iterator<Item = &Module> {
         self.bundle.modules.iter().filter(|module| !module.name.ends_with("?script"))

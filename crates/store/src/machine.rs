@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use hence_causal::{LedgerId, Time};
-use hence_follow::{Identity, Uplink};
+use hence_follow::{Identity, Tail, Tailed, Uplink};
 use hence_lattice::spans::Spans;
 use hence_wire::advice::END_A_FORK;
 use hence_wire::flow::Flow;
@@ -342,6 +342,16 @@ impl Store {
         let operations = self.replica.as_ref()?.operations();
         let is_copying = busy::is_copying(self.uplink.map()?, self.uplink.node());
         Some(self.meter.sample(busy::Totals { operations, serving, reading }, is_copying, now))
+    }
+}
+
+impl Tailed for Store {
+    fn uplink(&self) -> &Uplink {
+        &self.uplink
+    }
+
+    fn tail(&mut self) -> Option<(Time, &Spans, &mut Tail)> {
+        self.replica.as_mut().filter(|_| !self.is_closing)?.tail()
     }
 }
 

@@ -51,6 +51,28 @@ pub enum Errand {
         adds: i64,
         counts: Vec<i64>,
     },
+    /// What a stranger read of a request that scheduled jobs, so long after it by `ctx.now()`.
+    Jobs {
+        id: String,
+        sent: Micros,
+        is_audit: bool,
+        age_ms: i64,
+        counts: JobCounts,
+    },
+}
+
+/// How often a request and each of its jobs has counted, in the order of `app/witness/jobs.ts`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct JobCounts {
+    pub request: i64,
+    /// A callee scheduled it, and then threw.
+    pub dropped: i64,
+    pub plain: i64,
+    pub guarded: i64,
+    pub timed: i64,
+    /// It may throw once, and schedules the next.
+    pub flaky: i64,
+    pub chained: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -148,8 +148,12 @@ pub fn target(urls: Vec<String>, app: &str, key: Option<String>) -> hence_bench:
 
 /// A folder that holds the app's folder.
 pub fn own_app(version: u32) -> Result<TempDir> {
+    folder_with_app(&include_str!("../app/index.ts").replace("VERSION = 0", &format!("VERSION = {version}")))
+}
+
+/// The same, for any app of one file.
+pub fn folder_with_app(source: &str) -> Result<TempDir> {
     let folder = tempfile::tempdir()?;
-    let source = include_str!("../app/index.ts").replace("VERSION = 0", &format!("VERSION = {version}"));
     std::fs::create_dir(folder.path().join(APP))?;
     std::fs::write(folder.path().join(APP).join("index.ts"), source)?;
     Ok(folder)

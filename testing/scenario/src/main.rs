@@ -13,6 +13,7 @@ mod evening;
 mod failover;
 mod gaps;
 mod guard;
+mod jobs;
 mod plot;
 mod rollout;
 mod shrink;
@@ -84,6 +85,8 @@ enum Scenario {
     Rollout,
     /// The first call to an app that has no executor
     Wake,
+    /// 20,000 jobs a second, a backlog of them, and ten million that wait
+    Jobs(jobs::Jobs),
     /// Executors follow Murmurline's load through an evening, or another shape
     Evening(evening::Evening),
     /// A link, a machine, a store or every disk is slow, under Murmurline's load
@@ -103,6 +106,7 @@ fn main() -> Result<()> {
         Scenario::Failover(failover) => block_on(failover.run(&options)),
         Scenario::Rollout => block_on(rollout::run(&options)),
         Scenario::Wake => block_on(wake::run(&options)),
+        Scenario::Jobs(jobs) => block_on(jobs.run(&options)),
         Scenario::Evening(evening) => block_on(evening.run(&options)),
         Scenario::Slowness(slowness) => slowness.run(&options),
         Scenario::Guard => block_on(guard::run(&options)),

@@ -4,6 +4,7 @@
 //! stamp under which it published each record. None is taken on trust. Every read is worked out
 //! again from its view, and every view is held against what its client had been shown.
 
+pub mod jobs;
 mod newcomers;
 mod restored;
 #[cfg(test)]
@@ -52,6 +53,8 @@ pub struct History {
     /// The spans that an operator has deleted, by the time of that.
     pub deletions: BTreeMap<Time, hence_lattice::spans::Spans>,
     pub described: Described,
+    /// `None` unless the app has any.
+    pub jobs: Option<jobs::Jobs>,
     /// What was wrong on sight.
     pub complaints: Vec<String>,
     /// Every record that a leader has sent to a member, saved or not.
@@ -187,6 +190,7 @@ impl History {
             imports: Vec::new(),
             deletions: BTreeMap::new(),
             described: Described::default(),
+            jobs: None,
             complaints: Vec::new(),
             stamped: BTreeMap::new(),
             unanswered: BTreeMap::new(),
@@ -225,6 +229,9 @@ impl History {
                 let marked =
                     batch.entries.iter().filter_map(|it| Some((it.record.stamp(), self.mark(&it.record)?)));
                 self.stamped.extend(Vec::from_iter(marked));
+                if let Some(jobs) = &mut self.jobs {
+                    batch.entries.iter().for_each(|entry| jobs.note_stamped(&entry.record));
+                }
             }
             Message::Append(Append::Fetched(_, Some(record))) => self.note_record(record),
             // Stores that were emptied just then get such a record only in the rows of a repair.
@@ -236,7 +243,8 @@ impl History {
             Message::Oversee(Oversee::Described { ledger, description }) => {
                 self.described.note(*ledger, from, description.whole);
             }
-            Message::Invoke(Invoke::Request(request)) => {
+            Message::Invoke(Invoke::Request(request)) if request.step.is_none() => {
+                self.jobs.iter_mut().for_each(|jobs| jobs.date = request.date);
                 let number = request.arguments.split([':', ',']).nth(1).and_then(|first| first.parse().ok());
                 let number = number.expect("a program begins with its request");
                 self.placements.push((number, request.token.clone()));
@@ -334,6 +342,7 @@ impl History {
 
     /// A part of a record that lacks its mark is known by its stamp.
     fn note_record(&mut self, record: &Record) {
+        self.jobs.iter_mut().for_each(|jobs| jobs.note(record));
         if let Some(id) = record.import() {
             return self.note_import(id, record.stamp().time());
         }

@@ -68,6 +68,8 @@ pub enum Focus {
     Images,
     /// Rows that are lost with no backup, and `hence storage delete`.
     Deletions,
+    /// Jobs and timers, under the faults of the other series in turn.
+    Jobs,
 }
 
 /// Runs one seed. With `trace` it prints every message and fault, which changes nothing else.

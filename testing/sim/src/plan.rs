@@ -48,6 +48,8 @@ pub struct Plan {
     pub unattended: bool,
     /// Whether each round has an import.
     pub imports: bool,
+    /// Whether the app has jobs and a timer.
+    pub jobs: bool,
     pub backup: Option<(Target, hence_backup::Tuning)>,
     pub focus: Focus,
 }
@@ -125,6 +127,7 @@ impl Plan {
             disk_bytes: random.one_in(4).then(|| random.pick(&[16 << 10, 64 << 10, 256 << 10])),
             unattended: random.one_in(2),
             imports: random.one_in(3),
+            jobs: false,
             backup: None,
             focus: Focus::All,
         };

@@ -6,6 +6,7 @@ mod commands;
 mod deletions;
 mod full_disks;
 mod imports;
+mod jobs;
 mod lost_ledgers;
 mod repairs;
 mod restores;
@@ -65,9 +66,11 @@ impl Simulation {
     pub fn new(focus: Focus, seed: u64, trace: bool) -> Simulation {
         let mut random = Random::new(seed);
         let mut plan = Plan::draw(&mut random, trace);
+        plan.jobs = focus == Focus::Jobs;
+        let focus = if plan.jobs { jobs::faults_of(seed) } else { focus };
         match focus {
             Focus::All if seed % 4 == 1 => plan.add_backup(&mut random),
-            Focus::All => {}
+            Focus::All | Focus::Jobs => {}
             Focus::Backups => plan.focus_on_backups(&mut random),
             Focus::Restores | Focus::Repairs | Focus::LostLedgers => {
                 plan.focus_on_using_backups(focus, &mut random)
@@ -79,6 +82,7 @@ impl Simulation {
             Focus::Deletions => plan.focus_on_deletions(&mut random),
         }
         let cluster = Cluster::found(&plan, &mut random);
+        cluster.history.borrow_mut().jobs = plan.jobs.then(crate::history::jobs::Jobs::new);
         cluster.world.note(format_args!("{plan:?}"));
         let workload = Workload::new(plan.habits.clone(), Signer::new(&SECRET), random.fork());
         Simulation {
@@ -184,6 +188,7 @@ impl Simulation {
         self.await_until(healed + TO_CONVERGE, |this| this.audit().map(drop))?;
         self.await_until(healed + TO_REPAIR, Self::has_imported)?;
         self.await_until(self.now() + TO_CONVERGE, Self::takes_writes)?;
+        self.await_running_jobs()?;
         self.await_until(healed + TO_REPAIR, Self::is_settled)?;
         if nemesis.may_hide_damage() && self.plan.settings.scrub_rest < TO_CONVERGE {
             self.verify_after_scrubs(healed + TO_REPAIR)?;
@@ -220,6 +225,9 @@ impl Simulation {
                 return Err(Failure::new("availability", format!("at {:?} {why}; {excuses:?}", self.now())));
             }
             self.pass(LOOK_EVERY);
+        }
+        if self.left_out.is_empty() {
+            self.await_running_jobs()?;
         }
         self.on_trial = false;
         self.cluster.heal();

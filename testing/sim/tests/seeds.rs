@@ -64,3 +64,10 @@ fn the_first_seeds_that_restore_a_cluster_or_repair_its_rows_keep_every_promise(
         assert_eq!(run(4), run(4));
     }
 }
+
+#[test]
+fn the_first_seeds_with_jobs_keep_every_promise_and_replay() {
+    let run = |seed| hence_sim::run_focused(hence_sim::Focus::Jobs, seed, false).unwrap();
+    (0..4).for_each(|seed| assert!(run(seed).answers > 0, "seed {seed}"));
+    assert_eq!(run(4), run(4));
+}

@@ -140,6 +140,7 @@ pub fn query(id: u64, function: &str) -> Request {
         maybe_seen: Default::default(),
         key: None,
         retired: None,
+        step: None,
         date: Time::ZERO,
         roster: 1,
         time_left: Duration::from_secs(30),

@@ -12,15 +12,20 @@ use crate::{Call, Problem, Ticket};
 pub const SLOT_BITS: u32 = 17;
 const WORKER_BITS: u32 = 5;
 const SERIAL_BITS: u32 = 56 - WORKER_BITS - SLOT_BITS;
-pub const MAX_WORKERS: usize = 1 << WORKER_BITS;
+/// The last number is kept for requests that do not come by HTTP.
+pub const MAX_WORKERS: usize = (1 << WORKER_BITS) - 1;
 
 pub fn new_ticket(serial: u64, worker: usize, slot: usize) -> Ticket {
     ((serial % (1 << SERIAL_BITS)) << WORKER_BITS | worker as u64) << SLOT_BITS | slot as u64
 }
 
+pub fn ticket_of_no_worker(serial: u64) -> Ticket {
+    new_ticket(serial, MAX_WORKERS, 0)
+}
+
 /// Returns the number of the worker that a call came through.
 pub fn worker_of(ticket: Ticket) -> usize {
-    (ticket >> SLOT_BITS) as usize % MAX_WORKERS
+    (ticket >> SLOT_BITS) as usize % (1 << WORKER_BITS)
 }
 
 /// Returns the slot of the connection that a call came on.

@@ -28,6 +28,7 @@ use hence_wire::message::control::Control;
 use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::{Gateway, Ticket};
+pub(crate) use calls::ticket_of_no_worker;
 use calls::{MAX_WORKERS, worker_of};
 use queues::{Answer, Answers, Batch, Delivery, Inbox, Outbox, Request, Stranger};
 use worker::Worker;

@@ -10,6 +10,7 @@ mod etcd;
 mod export;
 mod export_date;
 mod import;
+mod jobs;
 mod keys;
 mod ledger;
 mod logs;
@@ -64,6 +65,7 @@ enum Command {
     Logs(logs::Logs),
     Top(Top),
     State(state::State),
+    Jobs(jobs::Jobs),
     Import(import::Import),
     Export(export::Export),
     Scale(apps::Scale),
@@ -113,6 +115,7 @@ impl Hence {
             Command::Top(top) => top.run(&cluster()?),
             Command::Logs(logs) => logs.run(&cluster()?),
             Command::State(state) => state.run(&cluster()?),
+            Command::Jobs(jobs) => jobs.run(&cluster()?),
             Command::Import(import) => import.run(&cluster()?),
             Command::Export(export) => export.run(&cluster()?),
             Command::Scale(scale) => scale.run(&cluster()?),

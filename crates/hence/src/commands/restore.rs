@@ -148,7 +148,10 @@ fn fill(cluster: &Cluster, plan: Plan, rows: Rebuilt, check: impl FnMut() -> Res
         }
         let table_bytes = hence_ledger::Tuning::default().table_bytes;
         rows.supply(cluster, |donor| Supply::restore(map, donor, plan.into(), table_bytes), check)?;
-        cluster.edit(Edit::EndRestore).map(drop)
+        for (app, _) in cluster.edit(Edit::EndRestore)?.apps.iter().filter(|(_, app)| app.jobs_paused) {
+            eprintln!("The jobs of {app} are paused, until `hence jobs {app} --resume`");
+        }
+        anyhow::Ok(())
     };
     fill().context("the restore is unfinished, and goes on when you run this again")
 }

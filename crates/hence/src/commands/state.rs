@@ -51,6 +51,7 @@ impl State {
         let Some(name) = family else {
             let kinds = families
                 .iter()
+                .filter(|(name, _)| !hence_jobs::Hidden::has_name(name))
                 .map(|(name, family)| (name.as_str(), format!("{:?}", family.kind).to_lowercase()));
             return Ok(serde_json::Value::from_iter(kinds).to_string());
         };
@@ -71,15 +72,19 @@ impl State {
             _ => Selector::Whole,
         };
         let want = Want { key: Key { family, id: id.into() }, selector };
-        let value = cluster
-            .run(hence_store::Lookup::new(&status, want), |machine| machine.outcome())?
-            .map_err(failed)?;
-        Ok(to_json(&value, limit))
+        Ok(to_json(&look_up(cluster, &status, vec![want])?[0], limit))
     }
 }
 
+/// Reads at the frontier of a status.
+pub fn look_up(cluster: &Cluster, status: &Status, wants: Vec<Want>) -> Result<Vec<Value>> {
+    cluster
+        .run(hence_store::Lookup::of_all(status, wants), |machine| machine.values())?
+        .map_err(|why| anyhow!(why))
+}
+
 /// A status whose frontier has passed all that `hence call` has seen and written from this folder.
-fn status_after_calls(cluster: &Cluster) -> Result<Status> {
+pub fn status_after_calls(cluster: &Cluster) -> Result<Status> {
     let tokens = crate::cluster::read_file(&cluster.dir.join(SESSION))?.unwrap_or_default();
     let mut status = cluster.status()?;
     let seen = Signer::new(&status.map.secret).read(tokens.as_bytes()).unwrap_or_default().view.ceiling();

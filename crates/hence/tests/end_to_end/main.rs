@@ -26,6 +26,7 @@ mod harness;
 mod hostile;
 mod identity;
 mod imports;
+mod jobs;
 mod ledger_disks;
 mod lost_history;
 mod lost_ids;

@@ -19,11 +19,11 @@ struct Computed {
 impl Engine {
     /// Returns what the manifest is to say of a function, and its body with the checks that its options ask for.
     pub(super) fn apply_options(&self, mutation: bool, options: Ref, body: Ref) -> Attempt<(Function, Js)> {
-        let [access, schema, barrier, guard] = if mutation {
-            self.options(options, ["access", "args", "barrier", "guard"])?
+        let [access, schema, barrier, guard, every, cron] = if mutation {
+            self.options(options, ["access", "args", "barrier", "guard", "every", "cron"])?
         } else {
             let [access, schema] = self.options(options, ["access", "args"])?;
-            [access, schema, Js::UNDEFINED, Js::UNDEFINED]
+            [access, schema, Js::UNDEFINED, Js::UNDEFINED, Js::UNDEFINED, Js::UNDEFINED]
         };
         let has_schema = self.is_schema(schema.get())?;
         let (guard, computed) = self.guard(guard.get(), has_schema)?;
@@ -33,7 +33,7 @@ impl Engine {
             guard,
             computes_guard: computed.is_some(),
             access: self.access(access.get())?,
-            timer: None,
+            timer: self.timer(every.get(), cron.get())?,
         };
         let is_plain = !has_schema && computed.is_none();
         Ok((

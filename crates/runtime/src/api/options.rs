@@ -15,7 +15,7 @@ impl Native {
             Native::Mutation | Native::Declare(_) | Native::LookUp { .. } => 2,
             Native::Read(_, Read::Get | Read::GetMany | Read::Size) | Native::Write(_, Write::Delete) => 2,
             Native::Merge(_) | Native::Write(_, Write::Revise | Write::Remove | Write::PutField) => 4,
-            Native::Read(..) | Native::Write(..) | Native::Call => 3,
+            Native::Read(..) | Native::Write(..) | Native::Call | Native::Schedule => 3,
             _ => usize::MAX,
         }
     }

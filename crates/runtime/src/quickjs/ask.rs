@@ -19,7 +19,7 @@ impl Vm {
     /// Takes over what QuickJS returned.
     #[inline]
     pub(super) fn own(&self, raw: sys::JSValue) -> Attempt<Js> {
-        if raw.tag == sys::JS_TAG_EXCEPTION.into() { Err(Thrown) } else { Ok(self.adopt(raw)) }
+        if raw.tag == i64::from(sys::JS_TAG_EXCEPTION) { Err(Thrown) } else { Ok(self.adopt(raw)) }
     }
 
     #[inline]

@@ -165,7 +165,7 @@ impl Js {
     }
 
     pub(super) fn as_module(&self) -> *mut sys::JSModuleDef {
-        assert_eq!(self.get().tag, sys::JS_TAG_MODULE.into());
+        assert_eq!(self.get().tag, i64::from(sys::JS_TAG_MODULE));
         self.payload.cast()
     }
 

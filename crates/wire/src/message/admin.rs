@@ -112,6 +112,10 @@ pub enum Edit {
         max: Option<u32>,
         idle: Option<Duration>,
     },
+    PauseJobs {
+        app: Text,
+        paused: bool,
+    },
     /// It is refused if the settings are no longer `from`, as it would undo the change.
     Settings {
         from: Box<Settings>,

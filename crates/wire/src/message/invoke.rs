@@ -8,6 +8,7 @@ use hence_causal::{Time, View};
 use hence_lattice::{Json, Text, Write};
 use serde::{Deserialize, Serialize};
 
+use super::dispatch::Step;
 use super::span::Span;
 use crate::Address;
 use crate::auth::{Caller, Secrets, SecretsId};
@@ -87,6 +88,8 @@ pub struct Request {
     pub key: Option<IdempotencyKey>,
     /// The code no longer exports this mutation. Nothing is run, and the answer is the key's receipt.
     pub retired: Option<RetiredMutation>,
+    /// The step of a job or a timer that it takes. No client waits for such a request.
+    pub step: Option<Box<Step>>,
     /// What most machines' wall clocks said when the call arrived. Zero if the gateway has not heard.
     pub date: Time,
     /// The version of the gateway's roster.

@@ -6,6 +6,7 @@ pub mod archive;
 mod changes;
 pub mod control;
 pub mod council;
+pub mod dispatch;
 pub mod fleet;
 pub mod import;
 pub mod invoke;
@@ -65,4 +66,6 @@ conversations! {
     Admin(admin::Admin),
     /// The continuous backup's writer, and a controller or a ledger.
     Archive(archive::Archive),
+    /// A dispatcher or an operator, and a gateway.
+    Dispatch(dispatch::Dispatch),
 }

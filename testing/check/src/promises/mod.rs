@@ -10,6 +10,7 @@ mod errands;
 mod exactly_once;
 mod guards;
 mod imports;
+mod jobs;
 mod merge;
 mod one_snapshot;
 mod progress;
@@ -52,6 +53,7 @@ pub const PROMISES: &[Promise] = &[
     promise("late writes", errands::late_writes, "With `onlySeen`, a remove or a put overrules just what its token had seen."),
     promise("large values", merge::crowd::check, "Sets and maps of thousands of elements are as exact as small ones."),
     promise("feed", merge::feed::check, "All entries are kept, in one order that respects causes."),
+    promise("jobs", jobs::check, "A job exists just if its request's writes do, sees them, and counts exactly once."),
     promise("imports", imports::check, "An import replaces its keys at one moment, and no later request misses it."),
     promise("restores", restores::check, "A restored cluster has one snapshot: all that was acknowledged by its date, and nothing sent later."),
     promise("convergence", convergence::check, "Replicas are identical within 10 s of healing, or 30 s of a lost disk."),

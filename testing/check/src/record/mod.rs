@@ -5,6 +5,7 @@ mod caller;
 mod errands;
 mod generate;
 mod http;
+mod jobs;
 mod restored;
 mod room;
 
@@ -123,6 +124,7 @@ impl Clients {
                 let errands = Rc::new(Errands::new(run, caller.clone(), &target, &keys)?);
                 errands.open(&mut tasks, &mut rng);
                 browsers::open(&errands, &mut tasks, &mut rng);
+                let jobs = jobs::Jobs::open(&errands, &mut tasks);
                 loop {
                     std::mem::take(&mut tasks).join_all().await;
                     while caller.is_waiting() {
@@ -132,6 +134,7 @@ impl Clients {
                     let Some(()) = audits_wanted.recv().await else { return Ok(()) };
                     rooms.iter().for_each(|room| room.audit(&mut tasks));
                     errands.audit(&mut tasks);
+                    jobs.audit(&mut tasks);
                     browsers::audit(&errands, &mut tasks);
                 }
             })

@@ -44,7 +44,10 @@ fn log(plan: &Plan, history: &History) -> Verdict {
     let oldest = plan.images.iter().map(|image| image.snapshot).min().ok_or("there is no image")?;
     let stored =
         plan.records(oldest).map(|record| record.map(|it| it.stamp())).collect::<Result<Vec<_>, _>>()?;
-    let expected = Vec::from_iter(published(history, oldest, plan.cut).map(|(stamp, _)| stamp));
+    let steps = history.jobs.iter().flat_map(|jobs| jobs.stamps());
+    let steps = steps.filter(|stamp| oldest < stamp.time() && stamp.time() <= plan.cut);
+    let requests = published(history, oldest, plan.cut).map(|(stamp, _)| stamp);
+    let expected = Vec::from_iter(BTreeSet::from_iter(requests.chain(steps)));
     if let Some(import) = expected.iter().find(|stamp| stamp.ledger() == IMPORTS) {
         return Err(format!("an image is from before the import at {:?}", import.time()).into());
     }

@@ -12,6 +12,7 @@ mod durability;
 mod exactly_once;
 mod guards;
 mod imports;
+mod jobs;
 mod model;
 mod records;
 mod sessions;
@@ -26,7 +27,7 @@ type Verdict = Result<(), String>;
 type Checker = fn(&Model) -> Verdict;
 
 /// Causes come before their symptoms, so that a failure is named for the promise that broke first.
-const CHECKERS: [(&str, Checker); 10] = [
+const CHECKERS: [(&str, Checker); 11] = [
     ("exactly once", exactly_once::check),
     ("durability", durability::check),
     ("causality", causality::check),
@@ -34,6 +35,7 @@ const CHECKERS: [(&str, Checker); 10] = [
     ("guards", guards::check),
     ("barriers", barriers::check),
     ("imports", imports::check),
+    ("jobs", jobs::check),
     ("values", values::check),
     ("convergence", convergence::check),
     ("closed times", closed_times::check),

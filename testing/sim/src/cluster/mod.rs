@@ -220,7 +220,11 @@ impl Cluster {
                     let store = hence_store::Store::simulated(identity, disks().store);
                     let copy = node.open_copy(&disks().map);
                     let saved = copy.latest().cloned();
-                    let keeper = MapKeeper::new(store.charging(charge), id, copy);
+                    let keeper = MapKeeper::new(
+                        hence_dispatcher::Dispatcher::beside(store.charging(charge)),
+                        id,
+                        copy,
+                    );
                     world.start(host, address, HistoryCheck::new(keeper, id, saved));
                 }
                 Role::Relay => world.start(host, address, hence_relay::Relay::new(identity, seed)),

@@ -54,18 +54,20 @@ impl Cluster {
     }
 
     pub fn deploy(&mut self) -> Option<()> {
-        static MANIFEST: OnceLock<Manifest> = OnceLock::new();
+        static MANIFESTS: [OnceLock<Manifest>; 2] = [const { OnceLock::new() }; 2];
         self.deploys += 1;
-        let bundle = Arc::new(workload::bundle(self.deploys));
+        let bundle = Arc::new(workload::bundle(self.deploys, self.plan.jobs));
         let load =
             || hence_runtime::Runtime::load(APP, &bundle, LIMITS).expect("the app loads").manifest().clone();
-        let manifest = MANIFEST.get_or_init(load).clone();
+        let manifest = MANIFESTS[usize::from(self.plan.jobs)].get_or_init(load).clone();
         self.edit(Edit::Deploy { app: APP.into(), bundle, manifest, allow_loss: Vec::new() })
     }
 
     /// The number of each deploy so far.
     pub fn deployed_code(&self) -> BTreeMap<map::CodeId, u32> {
-        (1..=self.deploys).map(|number| (hence_control::code_id(&workload::bundle(number)), number)).collect()
+        (1..=self.deploys)
+            .map(|number| (hence_control::code_id(&workload::bundle(number, self.plan.jobs)), number))
+            .collect()
     }
 
     /// From a minimum of zero, the last executor goes within a pause between requests.

@@ -8,7 +8,7 @@ impl History {
     /// Keeps the requests, and the records and the runs up to `cut`. The checkers then demand that the
     /// new cluster has exactly those, and applies none of their requests again. Every token is void.
     pub fn go_back_to(&mut self, cut: Time) {
-        let History { requests, sends, mut runs, mut records, mut imports, complaints, .. } =
+        let History { requests, sends, mut runs, mut records, mut imports, jobs, complaints, .. } =
             std::mem::replace(self, History::new());
         records.retain(|stamp, _| stamp.time() <= cut);
         // A record whose run had seen more than the cut is left without one, which fails every checker.
@@ -21,5 +21,7 @@ impl History {
         self.requests = requests;
         self.records = records;
         self.imports = imports;
+        self.jobs = jobs;
+        self.jobs.iter_mut().for_each(|jobs| jobs.go_back_to(cut));
     }
 }

@@ -58,6 +58,7 @@ fn sent(sends: &[(View, u16)]) -> History {
             seen: token.clone(),
             key: None,
             retired: None,
+            step: None,
             date: Time::ZERO,
             roster: 0,
             time_left: Duration::ZERO,

@@ -188,7 +188,8 @@ impl Simulation {
             self.await_until(self.now() + TO_CONVERGE, Self::is_restored)?;
         }
         self.round(length)?;
-        self.await_until(self.now() + TO_CONVERGE, Self::is_restored)
+        self.await_until(self.now() + TO_CONVERGE, Self::is_restored)?;
+        self.resume_jobs(cut)
     }
 
     /// Nodes crash meanwhile. The nemesis takes aim by the ledgers' members and the ranges, and so comes later.

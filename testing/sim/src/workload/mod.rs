@@ -24,8 +24,9 @@ use program::{Function, Program};
 pub const APP: &str = "steps";
 
 /// The app, as deployed for the `version`th time.
-pub fn bundle(version: u32) -> Bundle {
-    Bundle::of(format!("const VERSION = {version};\n{}", include_str!("app.js")))
+pub fn bundle(version: u32, has_jobs: bool) -> Bundle {
+    let jobs = if has_jobs { include_str!("jobs.js") } else { "" };
+    Bundle::of(format!("const VERSION = {version};\n{jobs}{}", include_str!("app.js")))
 }
 
 /// One seed's clients.

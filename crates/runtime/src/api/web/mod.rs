@@ -40,15 +40,9 @@ pub fn is_web_global(name: &str) -> bool {
     GROUPS.iter().any(|group| group.globals.contains(&name))
 }
 
-fn has_word(code: &str, word: &str) -> bool {
-    let is_letter = |it: char| it.is_ascii_alphanumeric() || it == '_';
-    memchr::memmem::find_iter(code.as_bytes(), word)
-        .any(|at| !code[..at].ends_with(is_letter) && !code[at + word.len()..].starts_with(is_letter))
-}
-
 impl Engine {
     pub(super) fn install_web_globals(&self) -> Attempt<()> {
-        let is_named = |name: &&str| self.app.bundle.modules.iter().any(|it| has_word(&it.code, name));
+        let is_named = |name: &&str| self.app.has_word(name);
         for group in GROUPS.iter().filter(|group| group.globals.iter().any(is_named)) {
             let natives = self.vm.object()?;
             for &(name, method) in group.natives {

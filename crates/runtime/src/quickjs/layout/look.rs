@@ -67,7 +67,7 @@ impl<'a> Ref<'a> {
     #[inline]
     pub(super) fn object(self) -> Option<*mut Object> {
         // SAFETY: the tag says which part of the union is set.
-        (self.raw().tag == sys::JS_TAG_OBJECT.into()).then(|| unsafe { self.raw().u.ptr.cast() })
+        (self.raw().tag == i64::from(sys::JS_TAG_OBJECT)).then(|| unsafe { self.raw().u.ptr.cast() })
     }
 
     #[inline]
@@ -187,7 +187,7 @@ impl<'a> Ref<'a> {
     /// Of a string that holds its own characters, in one piece.
     #[inline]
     pub fn characters(self) -> Option<Characters<'a>> {
-        if self.raw().tag != sys::JS_TAG_STRING.into() {
+        if self.raw().tag != i64::from(sys::JS_TAG_STRING) {
             return None;
         }
         // SAFETY: the string is alive, and does not change while there is a reference to it.

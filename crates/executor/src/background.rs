@@ -1,0 +1,103 @@
+//! `ctx.schedule`, and the requests that take a step of a scheduled job or of a timer. `hence_jobs` has the design.
+//!
+//! Invariant: whatever such a request saves, its record replaces the state that the step came from. So a function that
+//! throws, is gone, or needs another guard is not an outcome here, but a step of another kind.
+
+use hence_causal::{Time, rules};
+use hence_jobs::{MAX_JOBS_A_REQUEST, steps};
+use hence_lattice::{Json, Write};
+use hence_runtime::Host;
+use hence_wire::failure::Failure;
+use hence_wire::map::Manifest;
+use hence_wire::message::dispatch::Task;
+use hence_wire::message::invoke::Outcome;
+use rand::Rng;
+
+use crate::claim;
+use crate::job::{CallId, Job, JobId, Work};
+
+impl Work {
+    /// Adds a job to a call's writes, and returns its id.
+    pub(crate) fn add_job(
+        &mut self,
+        call: CallId,
+        function: &str,
+        arguments: Json,
+        at: Option<u64>,
+    ) -> Result<String, String> {
+        let request =
+            self.calls.get(&call).and_then(|call| self.jobs.get(&call.job)).ok_or("the call is over")?;
+        let (scope, manifest) = (&request.scope, request.run.manifest.as_ref());
+        let guard = manifest.and_then(|manifest| manifest.functions.get(function)?.guard.as_ref());
+        let guard = guard.map(|name| claim::guard(name, &arguments, &scope.caller));
+        let mut random = [0; 16];
+        self.random.fill_bytes(&mut random);
+        let id = uuid::Builder::from_random_bytes(random).into_uuid();
+        let task = Task { function: function.into(), arguments, user: scope.caller.user.clone() };
+        let write = self.job_writer.schedule(id, task, guard, at, scope.now.as_millis());
+        self.write(call, write).map(|()| id.to_string())
+    }
+
+    /// Fails a run that has scheduled too many jobs. They may come from calls on several executors.
+    pub(crate) fn limit_jobs(&self, outcome: Outcome, writes: &mut Vec<Write>) -> Outcome {
+        if writes.len() <= MAX_JOBS_A_REQUEST || self.job_writer.count_scheduled(writes) <= MAX_JOBS_A_REQUEST
+        {
+            return outcome;
+        }
+        writes.retain(crate::old_tokens::is_undecided);
+        Outcome::Threw(format!(
+            "a request may schedule at most {MAX_JOBS_A_REQUEST} jobs: have one of them schedule more"
+        ))
+    }
+
+    /// If a request takes a step, adds the step's writes to its function's and returns the outcome to save.
+    pub(crate) fn conclude_step(
+        &mut self,
+        id: JobId,
+        outcome: &Outcome,
+        writes: &mut Vec<Write>,
+    ) -> Option<Outcome> {
+        let request = self.jobs.get_mut(&id)?;
+        let (step, failure) = (request.step.as_deref()?, Failure::of(outcome));
+        assert!(failure.is_none() || writes.is_empty(), "a job that threw has writes");
+        request.run.barrier &= failure.is_none();
+        let (function, arguments) = (request.root.function.clone(), request.root.arguments.clone());
+        let task = Task { function, arguments, user: request.scope.caller.user.clone() };
+        writes.extend(self.job_writer.conclude(step, task, failure, request.scope.now.as_millis()));
+        Some(
+            steps::Saved { starter: step.starter, threw: matches!(failure, Some(Failure::Error { .. })) }
+                .outcome(),
+        )
+    }
+}
+
+impl Job {
+    /// The least that its `ctx.now()` may be.
+    pub(crate) fn earliest(&self) -> Time {
+        self.step.as_ref().filter(|_| rules::holds(685)).map_or(Time::ZERO, |step| step.action.earliest())
+    }
+
+    /// Whether its guard is the one that is stored with its step.
+    pub(crate) fn has_stored_guard(&self) -> bool {
+        self.step.is_some() && rules::holds(683)
+    }
+
+    /// Gives a request that takes a step its guard. Returns an outcome if its function is not to be run.
+    pub(crate) fn begin_step(&mut self, manifest: &Manifest) -> Option<Outcome> {
+        let step = self.step.as_deref()?;
+        self.scope.guard = step.progress.guard.map(|guard| guard.as_u128());
+        self.moves = step.progress.moves;
+        if !step.action.runs_function() {
+            return Some(Outcome::Returned("null".into()));
+        }
+        let Some(declared) = manifest.functions.get(&self.root.function).filter(|it| it.mutation) else {
+            return Some(Outcome::Threw(format!(
+                "the app no longer has a mutation named {}",
+                self.root.function
+            )));
+        };
+        let name = declared.guard.as_ref().filter(|_| !declared.computes_guard && self.has_stored_guard())?;
+        let needed = claim::guard(name, &self.root.arguments, &self.scope.caller);
+        (self.scope.guard != Some(needed)).then(|| Failure::Moved(needed).into())
+    }
+}

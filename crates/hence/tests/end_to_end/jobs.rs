@@ -1,0 +1,225 @@
+//! Jobs and timers, and `hence jobs`.
+
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
+
+use serde_json::{Value, json};
+
+use crate::harness::{Client, Cluster, eventually, fails, succeeds};
+
+const APP: &str = include_str!("../apps/jobs/index.ts");
+
+fn serving(options: &str) -> (Cluster, Client) {
+    let cluster = Cluster::unstarted();
+    cluster.up(options);
+    let client = cluster.deploy(&cluster.write_app("jobs", APP));
+    (cluster, client)
+}
+
+fn with_timers(cluster: &Cluster, tick: &str, tock: &str) -> PathBuf {
+    cluster.write_app("jobs", &APP.replace("/* tick */", tick).replace("/* tock */", tock))
+}
+
+/// How many are due, wait for later, and have failed.
+fn counts(cluster: &Cluster) -> [u64; 3] {
+    let counts: Value = serde_json::from_str(&cluster.run_until_it_succeeds("jobs jobs --json")).unwrap();
+    assert!(counts["due"] != 0 || counts["oldest_due_ms"] == 0, "{counts}");
+    ["due", "later", "failed"].map(|name| counts[name].as_u64().unwrap())
+}
+
+#[track_caller]
+fn await_counts(cluster: &Cluster, wanted: [u64; 3]) {
+    eventually(&format!("`hence jobs` counts {wanted:?}"), || (counts(cluster) == wanted).then_some(()));
+}
+
+/// Each request is sent twice.
+fn add_later(client: &mut Client, ids: std::ops::Range<u32>, spread: u32) {
+    for first in ids.step_by(1000).flat_map(|first| [first; 2]) {
+        client
+            .send("addLater", &first.to_string(), json!({"first": first, "count": 1000, "spread": spread}))
+            .ok();
+    }
+}
+
+#[track_caller]
+fn assert_each_counts_once(cluster: &Cluster, client: &mut Client, count: u32) {
+    let mut tally = |first| client.call("tally", json!({"first": first, "count": 1000})).ok();
+    for first in (0..count).step_by(1000) {
+        eventually("every job has run", || (tally(first)[0] == 0).then_some(()));
+    }
+    await_counts(cluster, [0, 0, 0]);
+    (0..count).step_by(1000).for_each(|first| assert_eq!(tally(first), json!([0, 1000, 0])));
+}
+
+fn await_note(client: &Client, id: &str) -> Value {
+    eventually("the job has run", || {
+        Some(client.stranger().call("read", json!(id)).ok()).filter(|it| !it.is_null())
+    })
+}
+
+#[test]
+fn each_of_100_000_jobs_counts_once_while_nodes_die_and_across_a_restart() {
+    let (cluster, mut client) = serving("--storage 6 --gateways 2");
+    cluster.run("scale jobs --min 3");
+    let kill = |role: &str, count: usize| {
+        let victims = Vec::from_iter(cluster.nodes(role).into_iter().take(count));
+        victims.iter().for_each(|node| node.kill());
+        victims
+    };
+    let mut dead = Vec::new();
+    for (round, (role, count)) in (0..).zip([("executor", 2), ("gateway", 1), ("store", 2), ("executor", 3)])
+    {
+        add_later(&mut client, 20_000 * round..20_000 * (round + 1), 8000);
+        dead.extend(kill(role, count).into_iter().filter(|_| role != "executor"));
+    }
+    dead.iter().for_each(|node| drop(cluster.run(&format!("node start {}", node.id))));
+    cluster.wait_until_whole();
+    add_later(&mut client, 80_000..100_000, 8000);
+    cluster.run("down");
+    cluster.up("");
+    assert_each_counts_once(&cluster, &mut client, 100_000);
+    cluster.wait_until_whole();
+}
+
+#[test]
+fn jobs_go_on_past_a_frozen_store_and_gateway_whose_waking_repeats_none() {
+    let (cluster, mut client) = serving("--storage 6 --gateways 3");
+    cluster.run("scale jobs --min 3");
+    add_later(&mut client, 0..4000, 3000);
+    client.gateways = cluster.status().gateways[..2].into();
+    let frozen = [cluster.nodes("store").remove(0), cluster.nodes("gateway").pop().unwrap()];
+    frozen.iter().for_each(|node| node.freeze());
+    assert_each_counts_once(&cluster, &mut client, 4000);
+    frozen.iter().for_each(|node| node.signal(libc::SIGCONT));
+    cluster.wait_until_whole();
+    add_later(&mut client, 4000..5000, 1000);
+    assert_each_counts_once(&cluster, &mut client, 5000);
+}
+
+#[test]
+fn a_job_wakes_its_app_and_has_its_cause_its_user_and_its_guard() {
+    let (cluster, mut client) = serving("--storage 3");
+    client.call("lineUp", json!(50)).ok();
+    eventually("all have had their turns", || (await_note(&client, "line") == 50).then_some(()));
+
+    cluster.run("scale jobs --idle-s 1");
+    cluster.run("jobs jobs --pause");
+    succeeds(cluster.command("call jobs reportLater --user ada").arg(r#"{"delay": 700, "length": 65000}"#));
+    await_counts(&cluster, [1, 0, 0]);
+    cluster.wait_for_executors(0);
+    cluster.run("jobs jobs --resume");
+    await_counts(&cluster, [0, 0, 0]);
+    assert_eq!(
+        await_note(&client, "report"),
+        json!({"cause": "seen", "user": "ada", "isOnTime": true, "length": 65000})
+    );
+
+    client.call("reportLater", json!({"delay": 86_400_000, "length": 1})).ok();
+    await_counts(&cluster, [0, 1, 0]);
+}
+
+#[test]
+fn what_cannot_be_scheduled_is_refused_and_leaves_no_job() {
+    let (cluster, mut client) = serving("--storage 3");
+    for (how, complaint) in [
+        ("throws", "no"),
+        ("query", "a mutation that the app exports"),
+        ("name", "a mutation that the app exports"),
+        ("date", "Unix milliseconds"),
+        ("never", "Unix milliseconds"),
+        ("option", "no option \"delay\""),
+        ("large", "larger than 65536 bytes"),
+        ("many", "at most 1000 jobs"),
+        ("memo", "not a function"),
+        ("inQuery", "a query cannot write"),
+    ] {
+        let answer = client.call("misuse", json!(how));
+        assert!(answer.thrown().contains(complaint), "{how}: {answer:?}");
+    }
+    add_later(&mut client, 0..1000, 0);
+    assert_each_counts_once(&cluster, &mut client, 1000);
+
+    for (options, complaint) in [
+        ("every: 0.5", "whole number"),
+        ("every: '5s'", "whole number"),
+        ("cron: '* * * * * *'", "five fields"),
+        ("every: 5, cron: '* * * * *'", "not both"),
+    ] {
+        let refusal = fails(cluster.command("deploy").arg(with_timers(&cluster, options, "")));
+        assert!(refusal.contains(complaint), "{refusal}");
+    }
+}
+
+#[test]
+fn a_timer_runs_once_a_period_and_once_for_all_that_it_missed() {
+    let (cluster, client) = serving("--storage 3");
+    let runs =
+        |id| serde_json::from_value::<Vec<u64>>(client.stranger().call("runsOf", json!(id)).ok()).unwrap();
+    let now = || UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let deployed = now();
+    cluster.deploy(&with_timers(&cluster, "every: 200", "cron: '* * * * *'"));
+    eventually("it has run a few times", || (runs("tick").len() > 3).then_some(()));
+    cluster.run("down");
+    std::thread::sleep(Duration::from_secs(1));
+    cluster.up("");
+    let restarted = now();
+    eventually("it goes on", || (runs("tick")[3] > restarted).then_some(()));
+    let first_minute = eventually("a minute has begun", || runs("tock").pop()) / 60_000;
+    assert!(first_minute > deployed / 60_000);
+    let ticks = runs("tick");
+    assert!(ticks.is_sorted_by(|later, earlier| later / 200 > earlier / 200), "{ticks:?}");
+
+    cluster.deploy(&with_timers(&cluster, "", ""));
+    cluster.run("scale jobs --idle-s 1");
+    cluster.wait_for_executors(0);
+}
+
+/// Ten tries take over eight minutes, so this imports jobs that have had nine.
+#[test]
+fn a_job_that_keeps_throwing_or_has_lost_its_function_fails_and_can_be_retried_or_discarded() {
+    let (cluster, mut client) = serving("--storage 3");
+    let [throws, gone] = [2, 4].map(uuid::Uuid::from_u128);
+    let lines = [(throws, "report"), (gone, "gone")].map(|(id, function)| {
+        let task = json!({"function": function, "arguments": "{}", "user": null});
+        let job = json!({"task": task, "progress": {"guard": null, "moves": 0, "tries": 9}});
+        json!({"family": "$jobs", "id": format!("${:04x}", id.as_u128()), "value": {format!("{:016}/{id}/9", 1): job}})
+            .to_string()
+    });
+    std::fs::write(cluster.scratch.path().join("jobs.jsonl"), lines.join("\n")).unwrap();
+    cluster.run("import jobs jobs.jsonl");
+    await_counts(&cluster, [0, 0, 2]);
+    assert_eq!(client.call("read", json!("report")).ok(), Value::Null);
+
+    let failed: Vec<Value> = serde_json::from_str(&cluster.run("jobs jobs --failed --json")).unwrap();
+    let find = |id: uuid::Uuid| failed.iter().find(|job| job["id"] == id.to_string()).unwrap();
+    assert_eq!(find(throws)["data"], json!({"lacks": "cause"}));
+    assert_eq!(find(gone)["error"], "the app no longer has a mutation named gone");
+    assert!(cluster.run("jobs jobs --failed").contains(&gone.to_string()));
+
+    cluster.run(&format!("jobs jobs --discard {gone}"));
+    assert!(cluster.refuses(&format!("jobs jobs --retry {gone}")).contains("no failed job"));
+    cluster.run(&format!("jobs jobs --retry {throws}"));
+    await_counts(&cluster, [0, 1, 0]);
+    client.call("note", json!({"id": "cause", "value": "mended"})).ok();
+    assert_eq!(await_note(&client, "report")["cause"], "mended");
+    await_counts(&cluster, [0, 0, 0]);
+}
+
+#[test]
+fn a_restored_cluster_has_its_jobs_paused_and_then_runs_each_once() {
+    let (old, mut client) = serving("--storage 3 --ledgers 2");
+    old.back_up();
+    add_later(&mut client, 0..3000, 20_000);
+    old.wait_until_backed_up();
+    crate::restores::destroy(&old);
+
+    let (new, mut client) = old.restore(&client, "--storage 4");
+    assert!(new.run("jobs jobs").contains("paused"));
+    let mut not_run = || client.call("tally", json!({"first": 0, "count": 3000})).ok()[0].as_u64().unwrap();
+    let before = not_run();
+    await_counts(&new, [before, 0, 0]);
+    assert_eq!(not_run(), before);
+    new.run("jobs jobs --resume");
+    add_later(&mut client, 0..4000, 20_000);
+    assert_each_counts_once(&new, &mut client, 4000);
+}

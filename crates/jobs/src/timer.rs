@@ -1,0 +1,100 @@
+//! Mutations that run by themselves: `every` and `cron`.
+//!
+//! A timer keeps the date of its last run, in the same record as that run's writes, and is next due when a later period
+//! begins. So no period has two runs that count, and any number of missed ones give one.
+
+use chrono::DateTime;
+use croner::Cron;
+use croner::parser::{CronParser, Seconds, Year};
+use hence_wire::map::Timer;
+use hence_wire::message::dispatch::{Action, Progress};
+use serde::{Deserialize, Serialize};
+
+/// A timer's register. This is part of the disk format. The default is that of one that has never run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct State {
+    /// How many steps it has taken.
+    pub steps: u64,
+    /// The date of the last, in milliseconds since 1970.
+    pub last: u64,
+    /// When to try again, unless the next period begins sooner.
+    pub retry_at: Option<u64>,
+    pub progress: Progress,
+}
+
+impl State {
+    pub fn parse(json: &str) -> Option<State> {
+        serde_json::from_str(json).ok()
+    }
+
+    /// What its next step does, and the date from which that is due.
+    pub fn next(&self, timer: &Timer) -> (Action, u64) {
+        let next_period = match timer {
+            // Times from before its first deploy were not missed.
+            Timer::Cron(_) if self.steps == 0 => return (Action::SetTimer, 0),
+            Timer::Every(_) if self.steps == 0 => Some(0),
+            Timer::Cron(pattern) => parse_cron(pattern).ok().and_then(|cron| next_match(&cron, self.last)),
+            Timer::Every(period) => self.last.saturating_add(1).checked_next_multiple_of(*period),
+        };
+        let at = next_period.into_iter().chain(self.retry_at).fold(crate::MAX_DATE, u64::min);
+        (Action::RunTimer { at }, at)
+    }
+}
+
+/// Says what is wrong with a pattern, for its developer.
+pub fn check_cron(pattern: &str) -> Result<(), String> {
+    next_match(&parse_cron(pattern)?, 0).map(drop).ok_or_else(|| "no date matches it".into())
+}
+
+fn parse_cron(pattern: &str) -> Result<Cron, String> {
+    let parser = CronParser::builder().seconds(Seconds::Disallowed).year(Year::Disallowed).build();
+    parser.parse(pattern).map_err(|error| error.to_string())
+}
+
+fn next_match(cron: &Cron, after: u64) -> Option<u64> {
+    let after = DateTime::from_timestamp((after / 1000) as i64, 0)?;
+    cron.find_next_occurrence(&after, false).ok()?.timestamp_millis().try_into().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A Friday, at 08:00 UTC.
+    const NOW: u64 = 1_800_000_000_000;
+    const HOUR: u64 = 3_600_000;
+
+    fn due(timer: Timer, last: u64, retry_at: Option<u64>) -> u64 {
+        State { steps: 1, last, retry_at, ..State::default() }.next(&timer).1
+    }
+
+    #[test]
+    fn a_timer_is_due_when_a_later_period_begins() {
+        let cron = |pattern: &str| Timer::Cron(pattern.into());
+        for timer in [Timer::Every(HOUR), cron("0 * * * *")] {
+            let dates = [NOW - 1, NOW, NOW + 999, NOW + HOUR - 1].map(|last| due(timer.clone(), last, None));
+            assert_eq!(dates, [NOW, NOW + HOUR, NOW + HOUR, NOW + HOUR]);
+            assert_eq!(
+                [1, 2 * HOUR].map(|it| due(timer.clone(), NOW, Some(NOW + it))),
+                [NOW + 1, NOW + HOUR]
+            );
+        }
+        assert_eq!(due(cron("30 9 * * MON"), NOW, None), NOW + 73 * HOUR + HOUR / 2);
+        // As in every cron, a day of the month and one of the week are alternatives.
+        assert_eq!(due(cron("0 8 16 * MON"), NOW, None), NOW + 24 * HOUR);
+    }
+
+    #[test]
+    fn a_pattern_has_five_fields_and_some_date() {
+        assert_eq!(check_cron("*/5 0-6 29 2 *"), Ok(()));
+        for bad in ["", "* * * *", "* * * * * *", "60 * * * *", "*/0 * * * *", "0 0 30 2 *", "é * * * *"] {
+            assert!(check_cron(bad).is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn what_has_been_stored_still_reads() {
+        let json = r#"{"steps":1,"last":2,"retry_at":3,"progress":{"guard":null,"moves":0,"tries":4}}"#;
+        assert_eq!(&*crate::to_json(&State::parse(json).unwrap()), json);
+    }
+}

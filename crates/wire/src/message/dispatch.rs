@@ -1,0 +1,115 @@
+//! Starting jobs: a dispatcher, or an operator's command, asks a gateway to take one step of one job.
+
+use std::sync::Arc;
+
+use hence_causal::{StartId, Time};
+use hence_lattice::{Json, Text};
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::auth::User;
+use crate::map::NodeId;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Dispatch {
+    /// Safe to send any number of times, from anywhere.
+    Start {
+        id: u64,
+        order: Box<Order>,
+    },
+    /// The step is saved, as started by this node, or else may not be.
+    Ended {
+        id: u64,
+        result: Result<NodeId, NotSaved>,
+    },
+    /// A gateway answers only while it could start a step.
+    Ping,
+    Pong,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum NotSaved {
+    /// The gateway has no lease. Another may have.
+    NotReady,
+    /// The reason is for an operator.
+    Refused(String),
+}
+
+/// A step, with all that it needs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Order {
+    pub app: Text,
+    pub task: Task,
+    pub step: Step,
+    /// A store has said that the step had not been taken at this snapshot.
+    pub snapshot: Time,
+    /// The cluster's latest start, when it did.
+    pub start: StartId,
+}
+
+/// What a job calls. It is stored as JSON, under these names.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Task {
+    pub function: Text,
+    pub arguments: Json,
+    pub user: Option<Arc<User>>,
+}
+
+/// What a job's earlier steps have left for the next. It is stored as JSON, under these names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The guard that the step is taken under, whatever its function now declares. This type has 128 bits that JSON keeps.
+    pub guard: Option<Uuid>,
+    /// How many steps in a row have done nothing but change the guard.
+    pub moves: u8,
+    /// How many times running the function has thrown.
+    pub tries: u32,
+}
+
+/// One change of a job's or a timer's stored state, which is one record.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Step {
+    pub action: Action,
+    /// How many steps came before it.
+    pub number: u64,
+    pub progress: Progress,
+    /// The node of the dispatcher that asks for it.
+    pub starter: NodeId,
+}
+
+/// Dates are in milliseconds since 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Action {
+    /// Unless it `is_timed`, `at` is only when it was scheduled, and no clock can delay it.
+    Run {
+        job: Uuid,
+        at: u64,
+        is_timed: bool,
+    },
+    /// These two are for a job that has failed.
+    Retry {
+        job: Uuid,
+    },
+    Discard {
+        job: Uuid,
+    },
+    RunTimer {
+        at: u64,
+    },
+    /// Notes the date from which a `cron` counts, and runs nothing.
+    SetTimer,
+}
+
+impl Action {
+    /// The least that `ctx.now()` may be.
+    pub fn earliest(self) -> Time {
+        match self {
+            Action::Run { at, is_timed: true, .. } | Action::RunTimer { at } => Time::from_millis(at),
+            _ => Time::ZERO,
+        }
+    }
+
+    pub fn runs_function(self) -> bool {
+        matches!(self, Action::Run { .. } | Action::RunTimer { .. })
+    }
+}

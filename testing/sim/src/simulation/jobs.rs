@@ -1,0 +1,62 @@
+//! Every job and timer that is due must be run, without anyone's help. After a restore none is, until an operator says so.
+
+use std::time::Duration;
+
+use hence_causal::Time;
+use hence_wire::message::admin::Edit;
+
+use super::{Simulation, TO_CONVERGE, TO_REPAIR};
+use crate::workload::APP;
+use crate::{Failure, Focus};
+
+/// A job that was refused just before the healing waits for 5 s, and so may the job that it schedules.
+const TO_RUN: Duration = Duration::from_secs(15);
+
+/// The series whose faults a seed has.
+pub fn faults_of(seed: u64) -> Focus {
+    use Focus::*;
+    [All, All, All, Restores, All, Images, All, Repairs, All, Caches, LedgerReads][seed as usize % 11]
+}
+
+impl Simulation {
+    /// Waits until all has run that was due at the last audit.
+    pub(super) fn await_jobs(&mut self) -> Result<(), Failure> {
+        let Some(date) = self.cluster.history.borrow().jobs.as_ref().map(|jobs| jobs.date) else {
+            return Ok(());
+        };
+        self.await_until(self.now() + TO_RUN, |this| {
+            this.audit()?;
+            let history = this.cluster.history.borrow();
+            let jobs = history.jobs.as_ref().expect("it had them before");
+            // Clocks that were wrong may have been put back since.
+            let date = date.min(jobs.date).as_millis();
+            match (jobs.waiting().into_iter().filter(|&at| at <= date).count(), jobs.timer_due() <= date) {
+                (0, false) => Ok(()),
+                (count, timer) => {
+                    Err(format!("{count} jobs are overdue, and whether the timer is is {timer}"))
+                }
+            }
+        })
+    }
+
+    /// For a cluster that has been restored to `cut`, and has then served clients for a round.
+    pub(super) fn resume_jobs(&mut self, cut: Time) -> Result<(), Failure> {
+        let last_run = |jobs: &crate::history::jobs::Jobs| jobs.reports.keys().next_back().copied();
+        let Some(last) = self.cluster.history.borrow().jobs.as_ref().map(last_run) else { return Ok(()) };
+        if last.is_some_and(|stamp| stamp.time() > cut) {
+            return Err(Failure::new(
+                "jobs",
+                format!("one ran at {last:?}, though a restore leaves them paused"),
+            ));
+        }
+        self.await_until(self.now() + TO_REPAIR, Self::is_settled)?;
+        self.cluster.edit(Edit::PauseJobs { app: APP.into(), paused: false });
+        self.await_until(self.now() + TO_CONVERGE, Self::is_settled)?;
+        self.await_jobs()
+    }
+
+    /// As [`Simulation::await_jobs`], unless they are paused.
+    pub(super) fn await_running_jobs(&mut self) -> Result<(), Failure> {
+        if self.plan.jobs && !self.cluster.map().apps[APP].jobs_paused { self.await_jobs() } else { Ok(()) }
+    }
+}
