@@ -26,6 +26,7 @@ pub use cache::{
     Residency, advise_needed, advise_random, advise_unneeded, open_file_limit, read_without_waiting,
     write_behind,
 };
+pub use cpu::{CoreTimes, thread_time};
 pub use direct::{Extent, open_direct, read_directly, read_from_device, read_patiently};
 pub use format::Format;
 pub use salvage::{Patience, is_read_error, read_salvaging};

@@ -11,31 +11,73 @@
 //! Holding back pays only if it gathers something. A client that waits for each answer, or a trickle of
 //! requests, brings one at a time, and is then never made to wait.
 //!
-//! Under heavy load the window stretches, up to twice its length. Each batch costs its executor about two
-//! requests' worth of cold caches, and a machine that is nearly full gains more from that than it loses to the wait.
+//! Under load the window **stretches**. Each batch costs its executor about two requests' worth of cold caches, and every
+//! later hop a wake-up, so a machine that is nearly full gains more from large batches than it loses to the wait. Stretched
+//! windows end at multiples of their length, so that the batches of a gateway's several threads merge.
 
 use std::time::Duration;
 
+use hence_disk::CoreTimes;
 use hence_wire::Moment;
 
 /// The window is kept while a look finds at least this many requests, on average.
 const MIN_BATCH: f32 = 1.1;
 /// That average is over about this many looks.
 const LOOKS: f32 = 32.0;
-/// The window stretches in proportion to the load, once it would gather more requests than this unstretched.
-const STRETCH_FROM: f32 = 5.0;
-const MAX_STRETCH: f32 = 2.0;
+
+/// The window is `times` as long if it would gather this `batch` unstretched, and this share of the cores is `busy`.
+struct Stretch {
+    times: u32,
+    batch: f32,
+    busy: f32,
+}
+
+/// The longest is kept for when CPU is short, as it would slow a few clients that each wait for their answers.
+const STRETCHES: [Stretch; 3] = [
+    Stretch { times: 4, batch: 3.0, busy: 0.55 },
+    Stretch { times: 2, batch: 3.0, busy: 0.35 },
+    Stretch { times: 2, batch: 7.0, busy: 0.0 },
+];
+/// A stretch is kept down to this share of its thresholds, since it makes the cores less busy.
+const HYSTERESIS: f32 = 0.85;
+const READ_CORES_EVERY: Duration = Duration::from_millis(500);
 
 pub(crate) struct Coalescing {
     window: Duration,
     /// The mean number of requests that a look would find if the window were not stretched.
     batch: f32,
+    stretch: u32,
+    /// Shifts the ends of this process's windows, so that the gateways of one host do not all wake together.
+    phase: u64,
     next_look: Moment,
+    cores: Cores,
+}
+
+/// How busy the cores are that this process may use.
+#[derive(Default)]
+struct Cores {
+    busy: f32,
+    times: CoreTimes,
+    next_reading: Moment,
+}
+
+impl Cores {
+    fn busy(&mut self, now: Moment) -> f32 {
+        if now >= self.next_reading {
+            self.next_reading = now + READ_CORES_EVERY;
+            let before = std::mem::replace(&mut self.times, CoreTimes::read());
+            let total = self.times.total.saturating_sub(before.total);
+            let busy = total.saturating_sub(self.times.idle.saturating_sub(before.idle));
+            self.busy = busy.div_duration_f32(total.max(READ_CORES_EVERY));
+        }
+        self.busy
+    }
 }
 
 impl Coalescing {
     pub fn new(window: Duration) -> Coalescing {
-        Coalescing { window, batch: 1.0, next_look: Moment(0) }
+        let phase = std::process::id().wrapping_mul(0x9e37_79b9).into();
+        Coalescing { window, batch: 1.0, stretch: 1, phase, next_look: Moment(0), cores: Cores::default() }
     }
 
     /// Returns the moment before which new work is to be left where it is.
@@ -45,16 +87,21 @@ impl Coalescing {
 
     /// Notes that a look has found this many requests.
     pub fn looked(&mut self, found: usize, now: Moment) {
-        if found > 0 {
-            self.batch += (found as f32 / self.stretch() - self.batch) / LOOKS;
-            if self.batch >= MIN_BATCH {
-                self.next_look = now + self.window.mul_f32(self.stretch());
-            }
+        if found == 0 || self.window.is_zero() {
+            return;
         }
-    }
-
-    fn stretch(&self) -> f32 {
-        (self.batch / STRETCH_FROM).clamp(1.0, MAX_STRETCH)
+        self.batch += (found as f32 / self.stretch as f32 - self.batch) / LOOKS;
+        let is_due = |stretch: &&Stretch| {
+            let share = if stretch.times <= self.stretch { HYSTERESIS } else { 1.0 };
+            self.batch >= share * stretch.batch && self.cores.busy(now) >= share * stretch.busy
+        };
+        self.stretch = STRETCHES.iter().find(is_due).map_or(1, |stretch| stretch.times);
+        if self.stretch > 1 {
+            let period = (self.window * self.stretch).as_micros() as u64;
+            self.next_look = Moment((now.0 + self.phase + 1).next_multiple_of(period) - self.phase);
+        } else if self.batch >= MIN_BATCH {
+            self.next_look = now + self.window;
+        }
     }
 }
 
@@ -76,17 +123,23 @@ mod tests {
 
     #[test]
     fn the_window_stretches_with_the_load_and_shrinks_again() {
-        let (mut coalescing, mut now) = (Coalescing::new(Duration::from_millis(1)), Moment(0));
-        let mut window = Duration::from_millis(1);
-        let mut tenths_of_a_millisecond_at = |requests_a_millisecond: u128| {
+        let (mut coalescing, mut now) = (Coalescing::new(Duration::from_millis(1)), Moment(123));
+        coalescing.cores.next_reading = Moment::NEVER;
+        let mut millis = 1;
+        let window_at = |(requests_a_millisecond, busy)| {
+            coalescing.cores.busy = busy;
             for _ in 0..500 {
-                coalescing
-                    .looked((window.as_micros().max(1000) * requests_a_millisecond / 1000) as usize, now);
-                window = coalescing.next_look().since(now);
-                now = coalescing.next_look();
+                coalescing.looked(millis as usize * requests_a_millisecond as usize, now);
+                millis = (coalescing.next_look().0.saturating_sub(now.0) / 1000).max(1);
+                now = coalescing.next_look().max(now);
             }
-            (window.as_micros() + 50) / 100
+            assert!(
+                millis == 1 || (now.0 + coalescing.phase).is_multiple_of(1000 * millis),
+                "other threads look at other moments"
+            );
+            millis
         };
-        assert_eq!([4, 50, 4].map(&mut tenths_of_a_millisecond_at), [10, 20, 10]);
+        let loads = [(4, 0.1), (50, 0.1), (4, 0.4), (4, 0.6), (4, 0.5), (2, 0.9), (50, 0.9), (4, 0.1)];
+        assert_eq!(loads.map(window_at), [1, 2, 2, 4, 4, 1, 4, 1]);
     }
 }
