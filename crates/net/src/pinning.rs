@@ -8,19 +8,24 @@
 //! machine agree without knowing of each other, and the core of one that dies is free at once. Threads without a
 //! claim, and other programs, still run on any core.
 //!
+//! **Half of the cores are kept for heavy threads.** If light ones took them all, a heavy one that came later would have to run
+//! beside a thread that cannot move out of its way. What heavy threads leave is for those without a claim.
+//!
 //! A thread that is started by a pinned one inherits its core, unless it runs a driver too.
 
 use std::fs::File;
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use hence_disk::thread_time;
 use hence_wire::Moment;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use rustix::time::{ClockId, clock_gettime};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// A thread claims a core once it uses this share of one, and keeps it down to half as much.
 const BUSY: f32 = 0.1;
+/// The same for the cores that are kept for heavy threads.
+const HEAVY: f32 = 0.35;
 /// The shortest time slice that Linux grants.
 const SHORT_SLICE: Duration = Duration::from_micros(100);
 
@@ -58,7 +63,8 @@ pub fn use_short_slices() {
 /// The calling thread's claim on a core, if it has one.
 pub(crate) struct Pinning {
     allowed: CpuSet,
-    claim: Option<File>,
+    /// With the utilization that it takes to claim that core.
+    claim: Option<(File, f32)>,
     /// When its use of CPU was last looked at, and how much it had used by then.
     reviewed: (Moment, Duration),
 }
@@ -84,14 +90,23 @@ impl Pinning {
 
     fn adjust(&mut self, utilization: f32) {
         match self.claim {
-            // The kernel favours the first cores for what it may place freely, so claims begin with the last.
             None if utilization >= BUSY => {
-                self.claim =
-                    (0..CpuSet::MAX_CPU).rev().filter(|&core| self.allowed.is_set(core)).find_map(claim);
+                let mut cores = self.cores_for(utilization);
+                self.claim = cores.find_map(|(core, threshold)| Some((claim(core)?, threshold)));
             }
-            Some(_) if utilization < BUSY / 2.0 => self.release(),
+            Some((_, threshold)) if utilization < threshold / 2.0 => self.release(),
             _ => {}
         }
+    }
+
+    /// The cores that a thread may claim, with their thresholds. The kernel favours the first cores for what it may
+    /// place freely, so claims begin with the last.
+    fn cores_for(&self, utilization: f32) -> impl Iterator<Item = (usize, f32)> + use<> {
+        let allowed = self.allowed;
+        let thresholds =
+            std::iter::repeat_n(HEAVY, allowed.count() as usize / 2).chain(std::iter::repeat(BUSY));
+        let cores = (0..CpuSet::MAX_CPU).rev().filter(move |&core| allowed.is_set(core));
+        cores.zip(thresholds).filter(move |&(_, threshold)| utilization >= threshold)
     }
 
     fn release(&mut self) {
@@ -110,13 +125,18 @@ fn claim(core: usize) -> Option<File> {
     Some(folder)
 }
 
-fn thread_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn light_threads_leave_half_of_the_cores() {
+        let mut allowed = CpuSet::new();
+        (2..7).for_each(|core| allowed.set(core));
+        let pinning = Pinning { allowed, claim: None, reviewed: (Moment(0), Duration::ZERO) };
+        let cores = |utilization| Vec::from_iter(pinning.cores_for(utilization).map(|(core, _)| core));
+        assert_eq!((cores(BUSY), cores(HEAVY)), (vec![4, 3, 2], vec![6, 5, 4, 3, 2]));
+    }
 
     #[test]
     fn a_core_has_one_claimant_until_that_goes_quiet() {
