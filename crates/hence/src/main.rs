@@ -8,6 +8,7 @@
 
 #![allow(clippy::disallowed_methods)]
 
+mod allocator;
 mod cluster;
 mod commands;
 mod key_sets;
@@ -21,7 +22,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 fn main() -> ExitCode {
     hence_net::raise_file_limit();
