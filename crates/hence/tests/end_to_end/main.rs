@@ -13,6 +13,7 @@ mod caches;
 mod calls;
 mod cold_calls;
 mod controller_restarts;
+mod copies;
 mod deploys;
 mod developing;
 mod etcd_restarts;
