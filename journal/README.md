@@ -100,6 +100,7 @@ Begin with the first two.
 | [scaling-by-cpu-time](scaling-by-cpu-time.md) | How many executors to run |
 | [sizing-a-machine](sizing-a-machine.md) | Caches from its memory, and an executor for each core |
 | [pinning-threads](pinning-threads.md) | A core for each busy thread, where the kernel left cores idle |
+| [the-hop-to-an-executor](the-hop-to-an-executor.md) | Longer windows under load, cores for each machine of a local cluster, fewer executors, and a cache before the allocator |
 | [gateway-threads](gateway-threads.md) | One gateway with several threads for HTTP, and a window that stretches |
 | [replace-at-the-same-address](replace-at-the-same-address.md) | Deaths that change no roster |
 | [local-clusters](local-clusters.md) | Starting and stopping processes with no supervisor |

@@ -64,15 +64,23 @@ impl Presence {
 
     /// The pid of every process, nodes first.
     pub fn everyone(&self) -> Vec<u32> {
-        let (mut found, mut unsearched) = (Vec::new(), Vec::from([(0, i64::MAX)]));
-        while let Some((start, end)) = unsearched.pop() {
-            if let Some((byte, pid)) = (start < end).then(|| self.holder(start, end - start)).flatten() {
-                found.push((byte, pid));
-                unsearched.extend([(start, byte), (byte + 1, end)]);
-            }
-        }
+        let mut found = Vec::from_iter(self.holders());
         found.sort_unstable();
         found.into_iter().map(|(_, pid)| pid).collect()
+    }
+
+    /// Each locked byte, and the pid that holds it.
+    pub(super) fn holders(&self) -> impl Iterator<Item = (i64, u32)> {
+        let mut unsearched = Vec::from([(0, i64::MAX)]);
+        std::iter::from_fn(move || {
+            loop {
+                let (start, end) = unsearched.pop()?;
+                if let Some((byte, pid)) = (start < end).then(|| self.holder(start, end - start)).flatten() {
+                    unsearched.extend([(start, byte), (byte + 1, end)]);
+                    return Some((byte, pid));
+                }
+            }
+        })
     }
 
     /// Whether a process in another pid namespace, which cannot be signalled, has a slot.
