@@ -186,5 +186,5 @@ These were listed with the code, and no independent check has gone through them 
 | P113 | A job takes turns on its function's guard, even if a deploy has changed that. | The same | The simulation; `jobs.rs` |
 | P114 | A timer's writes apply at most once in each period, and missed periods give one run. A `cron` does not run for a time before its first deploy. | The same | The simulation; `jobs.rs` |
 | P115 | A job that throws is tried ten times, 1, 2, 4… s apart, and is then kept until it is retried or discarded. A fault of the platform is no try. | The same | `jobs.rs`; `jobs/src/steps.rs` |
-| P116 | No job or timer starts after `hence jobs --pause` has returned. A restored cluster has the jobs of its snapshot, paused. | The same; operating (Restoring) | The simulation; `jobs.rs` |
+| P116 | No job or timer starts after `hence jobs --pause` has returned, but for those that executors had been given. A restored cluster has the jobs of its snapshot, paused. | The same; operating (Restoring) | The simulation; `jobs.rs` |
 | P117 | A busy executor gives jobs a tenth of its time. | guide (Jobs and timers) | `executor/src/run_queue.rs`; `scenario jobs` |

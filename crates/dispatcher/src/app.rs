@@ -52,6 +52,7 @@ pub struct Started {
 /// The read that the store has yet to answer.
 struct Reading {
     id: u64,
+    deadline: Moment,
     snapshot: Time,
     start: StartId,
     cursors: Vec<(Source, Field)>,
@@ -179,11 +180,16 @@ impl App {
     /// Asks the store for what is due, if there is room to start it.
     pub fn poll(&mut self, cx: &mut Context) {
         let now = cx.io.now();
+        // A store drops a read that its disk fails.
+        if self.reading.as_ref().is_some_and(|reading| now > reading.deadline) {
+            self.abandon_read();
+        }
         self.window.sweep(now, |(source, field)| self.agenda.rewind(source, *field));
         if !self.is_paused && self.reading.is_none() && now >= self.next_read && cx.gateways.is_any_usable() {
             self.read(cx);
         }
-        let is_idle = self.window.is_empty() && (self.is_paused || !self.agenda.has_more());
+        let is_idle =
+            self.window.is_empty() && self.reading.is_none() && (self.is_paused || !self.agenda.has_more());
         let next_job =
             self.agenda.next_date(cx.date).map_or(PATROL, |at| Duration::from_millis(at - cx.date));
         self.due = if is_idle { Moment::NEVER } else { now + next_job.min(PATROL) };
@@ -208,8 +214,14 @@ impl App {
         let (id, snapshot, flow) = (cx.io.random(), cx.frontier, Flow::of(&self.name, Hidden::Jobs.name()));
         let query = Query { flow, ..Query::new(snapshot, Vec::from_iter(cursors.iter().map(want))) };
         cx.io.send(Peer::At(store), Read::Get { id, query, time_left: READ_TIMEOUT }.into());
-        self.reading =
-            Some(Reading { id, snapshot, start: cx.map.starts.latest(), cursors, taken: Vec::new() });
+        self.reading = Some(Reading {
+            id,
+            deadline: cx.io.now() + READ_TIMEOUT,
+            snapshot,
+            start: cx.map.starts.latest(),
+            cursors,
+            taken: Vec::new(),
+        });
     }
 
     /// No answer to the read under way is to be used.

@@ -21,3 +21,16 @@ export const enqueue = mutation((ctx, { phase, count, delay, spread }: Batch) =>
 export const histogram = query((ctx, phase: string) =>
   lateness.getMany(ctx, Array.from({ length: LATEST + 1 }, (_, ms) => `${phase}/${ms}`)),
 );
+
+function compute() {
+  let sum = 0;
+  for (let index = 0; index < 30_000; index++) sum += index % 7;
+  return sum;
+}
+
+/** A client's call and a job that take the same time. */
+export const busyCall = query(compute);
+export const busyJob = mutation({ access: "internal" }, (ctx) => lateness.add(ctx, "busy/0", Math.sign(compute())));
+export const enqueueBusy = mutation((ctx) => {
+  for (let index = 0; index < 1000; index++) ctx.schedule(busyJob, {});
+});

@@ -48,6 +48,7 @@ impl Jobs {
         trial.measure_rate("immediate", None).await?;
         trial.measure_rate("timed", Some(500)).await?;
         trial.measure_backlog().await?;
+        trial.measure_share(idle / 2).await?;
         let took = trial.enqueue_all("waiting", waiting, Some(DAY_MS)).await?;
         show("scheduling for tomorrow", format!("{waiting} in {took:.1?}"));
         trial.measure_rate("timed, beside those", Some(500)).await?;
@@ -139,6 +140,38 @@ impl Trial {
             format!("{:.0} jobs a second", count as f64 / began.elapsed().as_secs_f64()),
         );
         Ok(())
+    }
+
+    /// One executor has clients who keep it busy, first alone and then beside a backlog of jobs.
+    async fn measure_share(&self, length: Duration) -> Result<()> {
+        let batches = (self.rate / 2000).max(1);
+        self.cluster.scale(1).await?;
+        let clients = Crowd::new(&self.cluster)?;
+        clients.start(32, Duration::ZERO, async |session| {
+            session.call::<u64>("busyCall", json!({}), "").await.map(drop)
+        });
+        let count = async || {
+            let jobs: Vec<u64> = self.crowd.session().call("histogram", json!("busy"), "").await?;
+            anyhow::Ok([clients.calls.get(), jobs[0]])
+        };
+        for (when, batches) in [("alone", 0), ("beside a backlog", batches)] {
+            for _ in 0..batches {
+                self.crowd.session().call::<()>("enqueueBusy", json!({}), "").await?;
+            }
+            tokio::time::sleep(length / 2).await;
+            let before = count().await?;
+            tokio::time::sleep(length).await;
+            let after = count().await?;
+            let [calls, jobs] =
+                [0, 1].map(|at| after[at].saturating_sub(before[at]) as f64 / length.as_secs_f64());
+            show(
+                &format!("a busy executor's clients, {when}"),
+                format!("{calls:.0} calls and {jobs:.0} jobs a second"),
+            );
+        }
+        clients.stop().await?;
+        self.cluster.scale(3).await?;
+        self.await_jobs("busy", 1000 * batches).await.map(drop)
     }
 
     /// Returns how many began each number of milliseconds late, once exactly `count` have run.
