@@ -134,7 +134,7 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 
 | | Promise | Source | Checked by |
 |---|---|---|---|
-| P75 | A caller without a key can only open connections and read `/health`. A wrong or revoked key, a forged token or bad JSON gets its status and applies nothing, during a fault too. Once a revocation has succeeded, no gateway takes that key. | SECURITY; guarantees (refusals) | refusals |
+| P75 | A caller without a key can only open connections, read `/health` and call what the app has opened to it (P99). A wrong or revoked key, a forged token or bad JSON gets its status and applies nothing, during a fault too. Once a revocation has succeeded, no gateway takes that key. | SECURITY; guarantees (refusals) | refusals |
 | P76 | An app's key can call that app and nothing else: no other app, no deploy, no state, logs or keys. | SECURITY | apps, refusals; *sandbox* |
 | P77 | A function reaches only its own app's families: no files, network, environment or other apps. An executor maps only its own app's rows, read-only. A query cannot write. | SECURITY; contract | *sandbox* |
 | P78 | Without the cluster's certificates a process can neither join, read, write nor deploy (on many machines, or with `--tls`). | operating (Security) | *strangers* |
@@ -173,6 +173,24 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 |---|---|---|---|
 | P97 | Each call, and each run of a memo, sees the app's top level as the deploy left it. What it changes there is its own, and is gone when it ends. | contract; guide (A module's variables); SECURITY | *module state*; from inside, `scripts/audit` |
 | P98 | A method or the client throws on an option that it does not know, and a deploy fails on a `tsconfig.json` or `package.json` that it cannot read. Neither goes on with another meaning. | CHANGELOG | *unknown options, unread config* |
+
+## Users and secrets
+
+These were listed with the code, and no independent check has yet gone over them.
+
+| | Promise | Source | Checked by |
+|---|---|---|---|
+| P99 | A function runs only for the callers that its `access` names, and by default only for the app's key. Only that key can send `Hence-User`. A bad credential is a 401, even at a function that is open to anyone. | guide (Users) | `users/access.rs` |
+| P100 | A JWT is taken only with a good signature by one of the app's present keys, the right `iss` and `aud`, and within its dates, however often it was taken before. A 401 says why. | guide (Users) | `users/access.rs` |
+| P101 | Once `hence auth` has succeeded, no gateway takes any other key, even one that was frozen. Keys at a URL are followed, with a controller down too, and the last ones stay while it cannot be read. | guide (Users) | `users/faults.rs`, `users/rotation.rs` |
+| P102 | `ctx.user` is the request's own user in all its calls, on any executor. A memo sees no user and no secret. | guide (Users; Secrets) | `users/access.rs`, `users/faults.rs` |
+| P103 | Nobody gets another user's outcome, or a 409 for another's key. A retry with a renewed JWT gets the first outcome. | guide (Users) | `users/access.rs`, `users/faults.rs` |
+| P104 | One user's flood of a function holds up another user by a few calls at most, and gets no other user refused. *Callers with no credential count as one user, and each gateway counts by itself.* | guide (Users); flow control | Nothing; from inside, the gateway's `fairness.rs` |
+| P105 | A function's body sees only what its `args` has passed, as a callee too. What that refuses is a 422 with the issues. | guide (Functions) | `users/functions.rs`, for requests |
+| P106 | An `AppError` is a 422 whose `data` every retry gets. A caller without the app's key sees no other error's message or line. | guide (Errors) | `users/functions.rs`, `users/secrets.rs` |
+| P107 | Guards with one name and value exclude each other, whether that is an argument, the user or computed. A request is applied once even if its computed value changes between attempts, or its function is removed. | guide (Functions) | `users/functions.rs`, `users/faults.rs` |
+| P108 | A request that begins after `hence secret` has succeeded gets that value, in all its calls. No command, log, status or trace prints one. *Only whole values of four bytes or more are struck from what functions log and throw.* | guide (Secrets) | `users/secrets.rs`, `users/faults.rs`; nothing for traces |
+| P109 | Secrets and the settings of `hence auth` outlast a rollback, a restart and a restore. | guide (Secrets); operating (Restoring from a backup) | `users/secrets.rs` |
 
 ## Jobs and timers
 

@@ -237,8 +237,15 @@ fn the_tutorial_is_true() {
         for example in block.strip_prefix("console").unwrap_or("").split("\n$ hence ").skip(1) {
             let (line, expected) = example.split_once('\n').unwrap_or((example, ""));
             let (words, arguments) = line.split_once(" '").unwrap();
-            let mut command = cluster.command(words);
-            command.arg(arguments.trim_end_matches('\''));
+            let (mut command, quoted) =
+                (cluster.command(words.trim_end_matches("<<<")), arguments.trim_end_matches('\''));
+            if words.ends_with("<<<") {
+                let input = cluster.scratch.path().join("input");
+                std::fs::write(&input, format!("{quoted}\n")).unwrap();
+                command.stdin(std::fs::File::open(input).unwrap());
+            } else {
+                command.arg(quoted);
+            }
             let printed = if expected.starts_with("error") {
                 crate::harness::fails(&mut command)
             } else {
