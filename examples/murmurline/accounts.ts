@@ -29,18 +29,20 @@ const credentials: StandardSchema<Credentials, Credentials> = {
 
 /** The guard goes by what the schema has made of the name, so "Ada" and "ada" cannot both win it. */
 export const createAccount = mutation({ access: "anyone", args: credentials, guard: "name" }, async (ctx, { name, password }) => {
+  const key = await signingKey(ctx);
   if (await passwords.get(ctx, name)) throw new AppError({ message: "That name is taken" });
   const salt = ctx.uuid();
   passwords.put(ctx, name, { salt, hash: await hash(password, salt) });
-  return issueToken(ctx, name);
+  return issueToken(ctx, key, name);
 });
 
 export const signIn = query({ access: "anyone", args: credentials }, async (ctx, { name, password }) => {
+  const key = await signingKey(ctx);
   const known = await passwords.get(ctx, name);
   if (!known || known.hash !== (await hash(password, known.salt))) {
     throw new AppError({ message: "The name or the password is wrong" });
   }
-  return issueToken(ctx, name);
+  return issueToken(ctx, key, name);
 });
 
 const utf8 = (text: string) => new TextEncoder().encode(text);
@@ -53,11 +55,14 @@ async function hash(password: string, salt: string) {
   return base64url(new Uint8Array(await crypto.subtle.deriveBits(algorithm, key, 256)));
 }
 
-async function issueToken(ctx: QueryContext, name: string) {
+/** It throws until the secret is set, so nobody can have passwords hashed where the page is not in use. */
+const signingKey = (ctx: QueryContext) =>
+  crypto.subtle.importKey("jwk", JSON.parse(ctx.secret("SIGNING_KEY")), "Ed25519", false, ["sign"]);
+
+async function issueToken(ctx: QueryContext, key: CryptoKey, name: string) {
   // Users of the app's key need no sign-up. The "@" keeps a newcomer from taking over one of those.
   const user = `@${name}`;
   const claims = { iss: "murmurline", aud: "murmurline", sub: user, exp: Math.floor(ctx.now() / 1000) + TOKEN_LIFE_S };
   const signed = [{ alg: "EdDSA", typ: "JWT" }, claims].map((part) => base64url(utf8(JSON.stringify(part)))).join(".");
-  const key = await crypto.subtle.importKey("jwk", JSON.parse(ctx.secret("SIGNING_KEY")), "Ed25519", false, ["sign"]);
   return { user, token: `${signed}.${base64url(new Uint8Array(await crypto.subtle.sign("Ed25519", key, utf8(signed))))}` };
 }
