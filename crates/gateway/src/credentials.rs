@@ -40,7 +40,7 @@ pub fn internal_key(map: &Map, key_hash: &[u8; 32]) -> String {
 
 /// The name by which a key or a JWT is looked up.
 pub(crate) fn hash(bearer: &str) -> [u8; 32] {
-    blake3::hash(bearer.as_bytes()).into()
+    if is_jwt(bearer) { hence_jwt::hash(bearer) } else { blake3::hash(bearer.as_bytes()).into() }
 }
 
 /// No key has a dot.
@@ -65,6 +65,11 @@ impl Keys {
 
     pub fn map_version(&self) -> u64 {
         self.map.as_ref().map_or(0, |map| map.version)
+    }
+
+    /// Whether a JWT has probably been verified before. It proves nothing, but speeds up a later [`Keys::identify`].
+    pub fn prefetch(&self, hash: &[u8; 32]) -> bool {
+        self.verdicts.prefetch(hash)
     }
 
     /// Checks the `bearer` of a call to `app`, whose [`hash`] is given. A JWT's dates are left for [`Credential::caller`].

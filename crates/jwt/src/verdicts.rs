@@ -3,56 +3,60 @@
 //! Invariant: a remembered verdict is used only if the verifier at hand would give it too. Each names what it rests on,
 //! so nothing has to be forgotten when keys change, and a rotation costs nothing for the tokens whose key stays.
 
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
+use std::sync::{RwLock, RwLockReadGuard};
 
+use quick_cache::sync::Cache;
+use ring::digest::{SHA256, digest};
+
+use crate::good_tokens::GoodTokens;
 use crate::verifier::Fingerprint;
 use crate::{BadJwt, Verified, Verifier};
 
-/// That is some 350,000 tokens with 200 bytes of claims. It is taken only as they come.
-const MAX_BYTES: u64 = 128 << 20;
-/// What a good token takes, besides its id and its claims.
-const ENTRY_BYTES: usize = 176;
-const USUAL_CLAIMS_BYTES: usize = 200;
 /// They are kept apart, so that forged tokens push no user's out.
 const MAX_BAD_TOKENS: usize = 16_384;
 
-type Hash = [u8; 32];
+pub type TokenHash = [u8; 32];
 
-#[derive(Clone)]
-struct Bytes;
-
-impl Weighter<Hash, Verified> for Bytes {
-    fn weight(&self, _: &Hash, Verified { user, .. }: &Verified) -> u64 {
-        (ENTRY_BYTES + user.id.len() + user.claims.len()) as u64
-    }
+/// SHA-256, which processors have instructions for. On so little text BLAKE3 is slower.
+pub fn hash(token: &str) -> TokenHash {
+    digest(&SHA256, token.as_bytes()).as_ref().as_chunks().0[0]
 }
 
 /// One serves all of a gateway's apps and threads.
 pub struct Verdicts {
-    good: Cache<Hash, Verified, Bytes>,
-    bad: Cache<(Hash, Fingerprint), BadJwt>,
+    good: RwLock<GoodTokens>,
+    bad: Cache<(TokenHash, Fingerprint), BadJwt>,
 }
 
 impl Default for Verdicts {
     fn default() -> Verdicts {
-        let count = MAX_BYTES as usize / (ENTRY_BYTES + USUAL_CLAIMS_BYTES);
-        Verdicts { good: Cache::with_weighter(count, MAX_BYTES, Bytes), bad: Cache::new(MAX_BAD_TOKENS) }
+        Verdicts { good: RwLock::default(), bad: Cache::new(MAX_BAD_TOKENS) }
     }
 }
 
 impl Verdicts {
-    /// Checks all but a token's dates. `hash` is its BLAKE3.
-    pub fn verify(&self, verifier: &Verifier, token: &str, hash: Hash) -> Result<Verified, BadJwt> {
-        if let Some(verified) = self.good.get(&hash).filter(|verified| verifier.agrees_with(verified)) {
+    fn good(&self) -> RwLockReadGuard<'_, GoodTokens> {
+        self.good.read().expect("a panic ends the process")
+    }
+
+    /// Whether a token has probably been verified before. If so, it is made ready for a [`Verdicts::verify`] that follows soon.
+    pub fn prefetch(&self, hash: &TokenHash) -> bool {
+        self.good().prefetch(hash)
+    }
+
+    /// Checks all but the dates of a token, whose [`hash`] is given.
+    pub fn verify(&self, verifier: &Verifier, token: &str, hash: TokenHash) -> Result<Verified, BadJwt> {
+        let holds = |verified: &Verified| verifier.agrees_with(verified);
+        if let Some(verified) = self.good().get_newer(&hash).filter(holds) {
             return Ok(verified);
         }
         if let Some(why) = self.bad.get(&(hash, verifier.fingerprint)) {
             return Err(why);
         }
-        let verdict = verifier.verify(token);
+        let older = self.good().get_older(&hash).filter(holds);
+        let verdict = older.map_or_else(|| verifier.verify(token), Ok);
         match &verdict {
-            Ok(verified) => self.good.insert(hash, verified.clone()),
+            Ok(verified) => self.good.write().expect("a panic ends the process").insert(&hash, verified),
             Err(why) => self.bad.insert((hash, verifier.fingerprint), *why),
         }
         verdict

@@ -64,7 +64,7 @@ fn fingerprint(grounds: &impl serde::Serialize) -> Fingerprint {
 }
 
 /// A token that is good for as long as its dates say.
-#[derive(Clone, Debug)]
+#[derive(Debug, serde::Serialize, serde::Deserialize)]
 pub struct Verified {
     pub(crate) user: Arc<User>,
     /// That of the key which verified it.

@@ -65,17 +65,38 @@ pub enum Handled {
 }
 
 impl Calls<'_> {
-    /// Looks at a request's credential, as soon as its head has come, and returns its hash. A new JWT is verified here,
-    /// which spreads that work over the workers' threads.
-    pub fn check_credential(&mut self, head: &Request) -> Result<[u8; 32], Stranger> {
+    /// Looks at a request's credential, as soon as its head has come.
+    pub fn check_credential(&mut self, head: &Request) -> Result<(), Stranger> {
+        let verdict = self.shows_credential(head, credentials::hash(head.bearer));
+        self.has_key = matches!(verdict, Ok(true));
+        verdict.map(drop)
+    }
+
+    /// Does what it can for the gateway, which checks every call again, and returns the bearer's hash if it has needed that.
+    /// So strangers' calls are not copied, and new JWTs are verified on as many threads as there are workers.
+    fn screen(&mut self, request: &Request) -> Result<Option<[u8; 32]>, Stranger> {
+        if !needs_key(request) || self.has_key && !credentials::is_jwt(request.bearer) {
+            return Ok(None);
+        }
+        let hash = credentials::hash(request.bearer);
+        if !(self.has_key && self.inbox.keys().prefetch(&hash)) {
+            // One user's bad JWT does not make a stranger of a load balancer.
+            self.has_key |= self.shows_credential(request, hash)?;
+        }
+        Ok(Some(hash))
+    }
+
+    /// False if the request has none, and needs none.
+    fn shows_credential(&self, head: &Request, hash: [u8; 32]) -> Result<bool, Stranger> {
         let (app, function) = match app_and_function(head.path) {
             Some((app, function)) => (app, Some(unescape(function))),
             None => (app_of_session(head.path).unwrap_or(""), None),
         };
-        let (keys, hash) = (self.inbox.keys(), credentials::hash(head.bearer));
-        let credential = keys.identify(&unescape(app), function.as_deref(), head.bearer, hash);
-        self.has_key = matches!(credential, Ok(Credential::Key { .. } | Credential::Jwt(_)));
-        credential.map(|_| hash).map_err(|problem| Stranger { map_version: keys.map_version(), problem })
+        let keys = self.inbox.keys();
+        match keys.identify(&unescape(app), function.as_deref(), head.bearer, hash) {
+            Ok(credential) => Ok(!matches!(credential, Credential::None)),
+            Err(problem) => Err(Stranger { map_version: keys.map_version(), problem }),
+        }
     }
 
     /// Refuses a request by its head alone, if its credential is no good.
@@ -92,12 +113,7 @@ impl Calls<'_> {
 
     /// Passes on a call or a health check, and answers anything else. The request may have been `waiting_since` then.
     pub fn handle(&mut self, request: Request, waiting_since: Moment) -> Handled {
-        let had_key = self.has_key;
-        let needs_check = needs_key(&request) && (!had_key || credentials::is_jwt(request.bearer));
-        let checked = needs_check.then(|| self.check_credential(&request));
-        // One user's bad JWT does not make a stranger of a load balancer.
-        self.has_key |= had_key;
-        let bearer_hash = match checked.transpose() {
+        let bearer_hash = match self.screen(&request) {
             Ok(hash) => hash,
             Err(stranger) => return Handled::Started(self.outbox.refuse_stranger(self.slot, stranger)),
         };

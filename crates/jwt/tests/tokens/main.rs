@@ -16,7 +16,7 @@ fn auth(jwks: &str) -> Auth {
 
 /// The id of a token's user, so many seconds into 1970.
 fn user_at(seconds: u64, verdicts: &Verdicts, auth: &Auth, token: &str) -> Result<String, BadJwt> {
-    let verified = verdicts.verify(&Verifier::new(auth), token, blake3::hash(token.as_bytes()).into())?;
+    let verified = verdicts.verify(&Verifier::new(auth), token, hence_jwt::hash(token))?;
     Ok(verified.user_at(Time::from_millis(1000 * seconds))?.id.to_string())
 }
 
@@ -105,4 +105,25 @@ fn a_key_set_gives_only_the_public_parts_of_its_signing_keys_however_it_was_save
     for bad in ["", "-----BEGIN PRIVATE KEY-----", r#"{"keys": "PRIVATE"}"#] {
         assert!(!read_key_set(bad.as_bytes()).unwrap_err().to_string().contains("PRIVATE"));
     }
+}
+
+#[test]
+fn a_token_is_remembered_by_its_whole_hash_for_as_long_as_it_is_used() {
+    let (verifier, verdicts) = (Verifier::new(&auth(&key_set(&[ONE]))), Verdicts::default());
+    let show = |user: &str| {
+        let token = ONE.token(user, json!({ "padding": "x".repeat(12_000) }));
+        verdicts.verify(&verifier, &token, hence_jwt::hash(&token)).map(|_| hence_jwt::hash(&token)).unwrap()
+    };
+    let recall =
+        |hash| Some(verdicts.verify(&verifier, "", hash).ok()?.user_at(Time::ZERO).unwrap().id.to_string());
+    let (busy, idle) = (show("busy"), show("idle"));
+    let mut nearly = busy;
+    nearly[31] ^= 1;
+    assert_eq!(recall(nearly), None);
+    // That is over 128 MiB.
+    for other in 0..12_000 {
+        show(&other.to_string());
+        assert_eq!(recall(busy).as_deref(), Some("busy"));
+    }
+    assert_eq!(recall(idle), None);
 }
