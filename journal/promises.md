@@ -186,7 +186,7 @@ These were listed with the code, and no independent check has yet gone over them
 | P102 | `ctx.user` is the request's own user in all its calls, on any executor. A memo sees no user and no secret. | guide (Users; Secrets) | `users/access.rs`, `users/faults.rs` |
 | P103 | Nobody gets another user's outcome, or a 409 for another's key. A retry with a renewed JWT gets the first outcome. | guide (Users) | `users/access.rs`, `users/faults.rs` |
 | P104 | One user's flood of a function holds up another user by a few calls at most, and gets no other user refused. *Callers with no credential count as one user, and each gateway counts by itself.* | guide (Users); flow control | Nothing; from inside, the gateway's `fairness.rs` |
-| P105 | A function's body sees only what its `args` has passed, as a callee too. What that refuses is a 422 with the issues. | guide (Functions) | `users/functions.rs`, for requests |
+| P105 | A function's body sees only what its `args` has passed, as a callee too. What that refuses is a 422 with the issues. | guide (Functions) | `users/functions.rs` |
 | P106 | An `AppError` is a 422 whose `data` every retry gets. A caller without the app's key sees no other error's message or line. | guide (Errors) | `users/functions.rs`, `users/secrets.rs` |
 | P107 | Guards with one name and value exclude each other, whether that is an argument, the user or computed. A request is applied once even if its computed value changes between attempts, or its function is removed. | guide (Functions) | `users/functions.rs`, `users/faults.rs` |
 | P108 | A request that begins after `hence secret` has succeeded gets that value, in all its calls. No command, log, status or trace prints one. *Only whole values of four bytes or more are struck from what functions log and throw.* | guide (Secrets) | `users/secrets.rs`, `users/faults.rs`; nothing for traces |

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use hence_causal::{LedgerId, Time};
 use hence_wire::auth::Caller;
-use hence_wire::map::USER_GUARD;
+use hence_wire::map::{COMPUTED_GUARD, USER_GUARD};
 use hence_wire::message::append::{Attempt, Claim, Issued};
 use hence_wire::message::invoke::IdempotencyKey;
 use serde_json::Value;
@@ -51,6 +51,13 @@ pub fn fingerprint_as_spelt(function: &str, arguments: &str) -> u64 {
 pub fn guard(name: &str, arguments: &str, caller: &Caller) -> u128 {
     if let Some(user) = caller.user.as_ref().filter(|_| name == USER_GUARD) {
         return guard_with_value(name, &Value::from(user.id.as_str()).to_string());
+    }
+    if name == COMPUTED_GUARD {
+        return hash(&[
+            name.as_bytes(),
+            caller.scope().unwrap_or("").as_bytes(),
+            &canonical::form(arguments),
+        ]);
     }
     let fields: BTreeMap<Name, &RawValue> = serde_json::from_str(arguments).unwrap_or_default();
     guard_with_value(

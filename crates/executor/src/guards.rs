@@ -3,7 +3,7 @@
 //! A guard names a request's receipt and chooses its ledger, so every attempt must find the same one. But a computed
 //! value may differ in a retry, after a deploy or with a renewed JWT, and the function may have gone altogether.
 //!
-//! So every attempt begins under the guard that follows from the request alone, which may be none. If the function needs
+//! So every attempt begins under the guard that follows from the request alone. If the function needs
 //! another, the outcome that is saved there is a forwarding address, [`Failure::Moved`], and the request runs again under
 //! the guard that the *saved* outcome names. A ledger keeps only the first outcome, so all attempts go the same way.
 //! If the value has changed by then, it moves again.

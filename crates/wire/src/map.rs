@@ -520,7 +520,7 @@ pub struct Declaration {
 pub struct Function {
     pub mutation: bool,
     pub barrier: bool,
-    /// The name of the argument that it guards on, or [`USER_GUARD`]. That guard names its receipts.
+    /// The name of the argument that it guards on, [`USER_GUARD`] or [`COMPUTED_GUARD`]. That guard names its receipts.
     pub guard: Option<Text>,
     /// Whether its code says which guard it needs, which may be another than that one.
     #[serde(default)]
@@ -558,6 +558,9 @@ impl Function {
 
 /// The guard whose value is the user's id.
 pub const USER_GUARD: &str = "$user";
+/// The guard under which a request finds the one that it computes. Its value is the user's id and all the arguments, so a key
+/// that is used again with others may lead to another guard, and count as new there.
+pub const COMPUTED_GUARD: &str = "{ name, value }";
 
 /// When a mutation runs by itself.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

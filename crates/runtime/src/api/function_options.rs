@@ -2,7 +2,7 @@
 
 use hence_lattice::Text;
 use hence_wire::auth::Access;
-use hence_wire::map::{Function, USER_GUARD};
+use hence_wire::map::{COMPUTED_GUARD, Function, USER_GUARD};
 
 use super::Native;
 use crate::engine::Engine;
@@ -87,7 +87,10 @@ impl Engine {
                 "a function of the arguments and the user",
             ));
         }
-        Ok((None, Some(Computed { name: self.name("a guard's name", name.get())?.into(), value })))
+        Ok((
+            Some(COMPUTED_GUARD.into()),
+            Some(Computed { name: self.name("a guard's name", name.get())?.into(), value }),
+        ))
     }
 
     fn with_checks(&self, body: Ref, schema: Ref, guard: Option<Computed>) -> Attempt<Js> {

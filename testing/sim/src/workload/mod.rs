@@ -255,7 +255,7 @@ impl Workload {
         if self.probes.contains(&request) || self.may_count_as_new(request, now, history) {
             return;
         }
-        if self.random.one_in(5) && (is_dated(key) || !self.habits.keys_expire) {
+        if self.random.one_in(5) && (is_dated(key) || !self.habits.keys_expire) && !program.has_own_guard() {
             let other = history.requests.len();
             let program = Program { request: other, ..program.clone() };
             self.open_request(Some(session), program, Some(key.clone()), now, history);

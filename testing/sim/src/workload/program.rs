@@ -26,12 +26,17 @@ pub struct Program {
 impl Program {
     /// The export of `app.js` that runs it. Some compute their guards, which makes no difference to the model.
     pub fn exported_name(&self) -> String {
-        // A request that reuses a key has the same steps, and so the same export.
-        match (self.function, self.steps.len() % 4) {
-            (Function::Guarded, 1 | 3) => "Computed".into(),
-            (Function::Mutation, 3) => "Shifting".into(),
-            (function, _) => format!("{function:?}"),
+        match self.function {
+            // A request that reuses a key has the same steps, and so the same export.
+            Function::Guarded if self.steps.len() % 2 == 1 => "Computed".into(),
+            _ if self.has_own_guard() => "Shifting".into(),
+            function => format!("{function:?}"),
         }
+    }
+
+    /// Whether no other request has its guard, so that its key would rightly count as new in another.
+    pub fn has_own_guard(&self) -> bool {
+        self.function == Function::Mutation && self.steps.len() % 4 == 3
     }
 }
 

@@ -41,6 +41,7 @@ const lowerCase = { name: "name", value: (args) => args.name.toLowerCase() };
 export const takePlain = mutation({ ...open, guard: "name" }, take);
 export const takeComputed = mutation({ ...open, guard: lowerCase }, take);
 export const takeTrimmed = mutation({ ...open, guard: "name", args: trimmed }, take);
+export const callTrimmed = mutation(open, (ctx, args) => ctx.call(takeTrimmed, args));
 export const takeThrough = mutation({ ...open, guard: lowerCase }, (ctx, { name, other = name }) =>
   ctx.call(takeComputed, { name: other }, { affinity: name }));
 export const byRole = mutation({ access: "user", guard: { name: "role", value: (_, user) => user.claims.role } }, (ctx, args) =>

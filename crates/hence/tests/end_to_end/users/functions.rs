@@ -28,9 +28,14 @@ fn an_end_user_gets_an_app_errors_data_and_nothing_of_any_other_error() {
         assert!(shown.thrown().contains("private"));
     }
 
-    let invalid = ada.call("takeTrimmed", json!({ "name": 7 }));
-    invalid.thrown();
-    assert_eq!(invalid.body["data"], json!({ "issues": [{ "message": "not text", "path": ["name", 0] }] }));
+    for function in ["takeTrimmed", "callTrimmed"] {
+        let invalid = ada.call(function, json!({ "name": 7 }));
+        invalid.thrown();
+        assert_eq!(
+            invalid.body["data"],
+            json!({ "issues": [{ "message": "not text", "path": ["name", 0] }] })
+        );
+    }
 }
 
 #[test]
@@ -49,6 +54,9 @@ fn guards_with_one_name_and_value_exclude_each_other_however_they_came_by_it() {
     assert!(stray.thrown().contains("does not hold that guard"));
     assert!(key.call("takeComputed", json!({})).thrown().contains("TypeError"));
     assert!(key.call("restless", json!({ "id": "n" })).thrown().contains("differs in every run"));
+    let reuses =
+        ["Di", "Ed", "DI"].map(|name| key.send("takeComputed", "reused", json!({ "name": name })).status);
+    assert_eq!(reuses, [200, 200, 409], "a key is scoped to its guard's value");
     // The gateway makes its key.
     assert_eq!(key.post("takeComputed", None, br#"{"name": "Cy"}"#).unwrap().ok(), true);
 
