@@ -40,11 +40,13 @@ function cpuMicros(pid) {
 
 /** Makes a call with each of the bearers, and returns each process's CPU time a call. */
 async function time(sockets, pids, bearers, status) {
+  // They are made first, or cold tokens would slow this program, and the gateway would get smaller batches of them.
+  const requests = bearers.map((bearer) => Buffer.from(`POST /v1/apps/app/call/empty HTTP/1.1\r\nAuthorization: Bearer ${bearer}\r\n\r\n`));
   const [idle, before, began] = [[...sockets], pids.map(cpuMicros), performance.now()];
-  for (const [index, bearer] of bearers.entries()) {
+  for (const [index, request] of requests.entries()) {
     while (idle.length === 0 || index > ((performance.now() - began) * RATE) / 1000) await sleep(1);
     const socket = idle.pop();
-    socket.write(`POST /v1/apps/app/call/empty HTTP/1.1\r\nAuthorization: Bearer ${bearer}\r\n\r\n`);
+    socket.write(request);
     socket.once("data", (answer) => {
       if (answer.latin1Slice(9, 12) !== String(status)) throw new Error(String(answer));
       idle.push(socket);

@@ -27,7 +27,7 @@ pub struct Call<Part> {
     pub function: Part,
     /// The app's key or a user's JWT. It is empty if there is no `Authorization`.
     pub bearer: Part,
-    /// Its hash, if an HTTP worker has needed that already.
+    /// Its hash, if it is a JWT that came through an HTTP worker.
     pub bearer_hash: Option<[u8; 32]>,
     /// The user that the app's key acts for.
     pub user: Option<Part>,

@@ -67,9 +67,12 @@ impl Keys {
         self.map.as_ref().map_or(0, |map| map.version)
     }
 
-    /// Whether a JWT has probably been verified before. It proves nothing, but speeds up a later [`Keys::identify`].
-    pub fn prefetch(&self, hash: &[u8; 32]) -> bool {
-        self.verdicts.prefetch(hash)
+    /// Does the slow part of [`Keys::identify`] in advance, for JWTs that are each given as a hash, an app and a bearer.
+    pub fn prepare(&self, mut jwts: Vec<([u8; 32], (&str, &str))>) {
+        self.verdicts.prefetch(&mut jwts);
+        for (hash, (app, bearer)) in jwts {
+            _ = self.identify(app, None, bearer, hash);
+        }
     }
 
     /// Checks the `bearer` of a call to `app`, whose [`hash`] is given. A JWT's dates are left for [`Credential::caller`].

@@ -55,18 +55,18 @@ impl Flow {
         self.running == 0 || self.running < self.window && is_within_limits && has_room(&job.request)
     }
 
-    fn run(&mut self, ticket: Ticket, job: Job) -> Turn {
+    fn count_in(&mut self, job: &Job) {
         self.running += 1;
         self.running_bytes += job.bytes();
-        Turn::Run(ticket, job)
     }
 }
 
-/// What is to become of a call.
-pub enum Turn {
-    /// It goes to its lane, and [`Fairness::finished`] must hear of its end.
-    Run(Ticket, Job),
-    Refuse(Ticket, Job),
+/// A call that waits no longer.
+pub struct Turn {
+    pub ticket: Ticket,
+    pub job: Job,
+    /// If not, it is to be refused.
+    pub is_admitted: bool,
 }
 
 #[derive(Default)]
@@ -84,21 +84,23 @@ impl Fairness {
         Some(FlowId(std::hash::BuildHasher::hash_one(&self.hasher, name)))
     }
 
-    /// Takes a new call, and returns `None` if it waits. `has_room` is whether its lane would send it at once.
-    pub fn arrive(
-        &mut self,
-        id: FlowId,
-        ticket: Ticket,
-        job: Job,
-        has_room: impl FnOnce(&Request) -> bool,
-    ) -> Option<Turn> {
+    /// Whether a new call may go to its lane now. If so, [`Fairness::finished`] must hear of its end. `has_room` is whether
+    /// the lane would send it at once.
+    pub fn admit(&mut self, id: FlowId, job: &Job, has_room: impl FnOnce(&Request) -> bool) -> bool {
         let flow = self.flows.entry(id).or_insert_with(|| Flow { window: FIRST_WINDOW, ..Flow::default() });
-        if flow.waiting.is_empty() && flow.may_run(&job, has_room) {
-            return Some(flow.run(ticket, job));
+        let is_admitted = flow.waiting.is_empty() && flow.may_run(job, has_room);
+        if is_admitted {
+            flow.count_in(job);
         }
+        is_admitted
+    }
+
+    /// Has a call wait that was not admitted, or returns it if there is no room.
+    pub fn hold_back(&mut self, id: FlowId, ticket: Ticket, job: Job) -> Option<Turn> {
+        let flow = self.flows.entry(id).or_default();
         assert!(flow.running > 0, "a call would wait with none ahead of it");
         if flow.waiting_bytes + job.bytes() > (MAX_WAITING_BYTES - self.waiting_bytes) / SHARE_OF_FREE {
-            return Some(Turn::Refuse(ticket, job));
+            return Some(Turn { ticket, job, is_admitted: false });
         }
         flow.waiting_bytes += job.bytes();
         self.waiting_bytes += job.bytes();
@@ -143,7 +145,10 @@ impl Fairness {
         // A lane goes by `arrived`: it would put this call ahead of other users', and take its wait for an overload.
         job.held_back = now.since(job.arrived);
         job.arrived = now;
-        Some(if is_late { Turn::Refuse(ticket, job) } else { flow.run(ticket, job) })
+        if !is_late {
+            flow.count_in(&job);
+        }
+        Some(Turn { ticket, job, is_admitted: !is_late })
     }
 
     /// Whether no user has a call under way.

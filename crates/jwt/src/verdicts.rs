@@ -39,9 +39,11 @@ impl Verdicts {
         self.good.read().expect("a panic ends the process")
     }
 
-    /// Whether a token has probably been verified before. If so, it is made ready for a [`Verdicts::verify`] that follows soon.
-    pub fn prefetch(&self, hash: &TokenHash) -> bool {
-        self.good().prefetch(hash)
+    /// Makes some tokens ready for a [`Verdicts::verify`] that follows soon, and keeps only those that seem to be new.
+    /// Taken together, their waits for memory overlap.
+    pub fn prefetch<T>(&self, tokens: &mut Vec<(TokenHash, T)>) {
+        let good = self.good();
+        tokens.retain(|(hash, _)| !good.prefetch(hash));
     }
 
     /// Checks all but the dates of a token, whose [`hash`] is given.

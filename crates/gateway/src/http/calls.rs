@@ -67,36 +67,15 @@ pub enum Handled {
 impl Calls<'_> {
     /// Looks at a request's credential, as soon as its head has come.
     pub fn check_credential(&mut self, head: &Request) -> Result<(), Stranger> {
-        let verdict = self.shows_credential(head, credentials::hash(head.bearer));
-        self.has_key = matches!(verdict, Ok(true));
-        verdict.map(drop)
-    }
-
-    /// Does what it can for the gateway, which checks every call again, and returns the bearer's hash if it has needed that.
-    /// So strangers' calls are not copied, and new JWTs are verified on as many threads as there are workers.
-    fn screen(&mut self, request: &Request) -> Result<Option<[u8; 32]>, Stranger> {
-        if !needs_key(request) || self.has_key && !credentials::is_jwt(request.bearer) {
-            return Ok(None);
-        }
-        let hash = credentials::hash(request.bearer);
-        if !(self.has_key && self.inbox.keys().prefetch(&hash)) {
-            // One user's bad JWT does not make a stranger of a load balancer.
-            self.has_key |= self.shows_credential(request, hash)?;
-        }
-        Ok(Some(hash))
-    }
-
-    /// False if the request has none, and needs none.
-    fn shows_credential(&self, head: &Request, hash: [u8; 32]) -> Result<bool, Stranger> {
         let (app, function) = match app_and_function(head.path) {
             Some((app, function)) => (app, Some(unescape(function))),
             None => (app_of_session(head.path).unwrap_or(""), None),
         };
         let keys = self.inbox.keys();
-        match keys.identify(&unescape(app), function.as_deref(), head.bearer, hash) {
-            Ok(credential) => Ok(!matches!(credential, Credential::None)),
-            Err(problem) => Err(Stranger { map_version: keys.map_version(), problem }),
-        }
+        let credential =
+            keys.identify(&unescape(app), function.as_deref(), head.bearer, credentials::hash(head.bearer));
+        self.has_key = matches!(credential, Ok(Credential::Key { .. } | Credential::Jwt(_)));
+        credential.map(drop).map_err(|problem| Stranger { map_version: keys.map_version(), problem })
     }
 
     /// Refuses a request by its head alone, if its credential is no good.
@@ -113,10 +92,12 @@ impl Calls<'_> {
 
     /// Passes on a call or a health check, and answers anything else. The request may have been `waiting_since` then.
     pub fn handle(&mut self, request: Request, waiting_since: Moment) -> Handled {
-        let bearer_hash = match self.screen(&request) {
-            Ok(hash) => hash,
-            Err(stranger) => return Handled::Started(self.outbox.refuse_stranger(self.slot, stranger)),
-        };
+        if needs_key(&request)
+            && !self.has_key
+            && let Err(stranger) = self.check_credential(&request)
+        {
+            return Handled::Started(self.outbox.refuse_stranger(self.slot, stranger));
+        }
         let problem = match (request.method, request.path, app_and_function(request.path)) {
             ("POST", _, Some((app, function))) => match str::from_utf8(&request.body) {
                 Ok(arguments) => {
@@ -124,7 +105,8 @@ impl Calls<'_> {
                         app: &*unescape(app),
                         function: &*unescape(function),
                         bearer: request.bearer,
-                        bearer_hash,
+                        bearer_hash: credentials::is_jwt(request.bearer)
+                            .then(|| hence_jwt::hash(request.bearer)),
                         user: request.user.as_deref(),
                         arguments: arguments.trim_start_matches('\u{feff}'),
                         session: request.session.as_deref(),

@@ -120,6 +120,18 @@ impl Outbox {
         self.batch.requests.push((ticket, Request::Abandon));
     }
 
+    /// Verifies the new JWTs among the calls that wait, so that this is done on as many threads as there are workers.
+    pub fn prepare_jwts(&self, inbox: &Inbox) {
+        let text = |range: &Range<usize>| &self.batch.text[range.clone()];
+        let jwts = Vec::from_iter(self.batch.requests.iter().filter_map(|(_, request)| match request {
+            Request::Call(call) => Some((call.bearer_hash?, (text(&call.app), text(&call.bearer)))),
+            _ => None,
+        }));
+        if !jwts.is_empty() {
+            inbox.keys().prepare(jwts);
+        }
+    }
+
     pub fn flush(&mut self) {
         if self.len() > 0 {
             // If the gateway has stopped, the process is about to end.

@@ -96,6 +96,7 @@ impl Worker {
 
     /// Gives the gateway the requests that have been read since the last call.
     pub fn hand_over(&mut self) {
+        self.outbox.prepare_jwts(&self.inboxes[self.number]);
         self.outbox.flush();
     }
 
