@@ -70,6 +70,7 @@ Begin with the first two.
 
 | Requests and executors | |
 |---|---|
+| [end-users](end-users.md) | JWTs and what they cost, computed guards that keep retries exact, and turns between users |
 | [network-driver](network-driver.md) | One thread on epoll, and connections that give up |
 | [links-and-wake-ups](links-and-wake-ups.md) | Rings in shared memory (since removed), one window in place of naps, and gateway and executor together or apart |
 | [what-each-mechanism-earns](what-each-mechanism-earns.md) | Rings, packing, huge pages and memos switched off in turn, and the two that went |

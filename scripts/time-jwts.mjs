@@ -15,8 +15,8 @@ import { promisify } from "node:util";
 const KINDS = { RS256: ["rsa", { modulusLength: 2048 }], ES256: ["ec", { namedCurve: "P-256" }], EdDSA: ["ed25519"] };
 const [program, users = 100_000, ...chosen] = process.argv.slice(2);
 const { PORT = 7700, RATE = 10_000 } = process.env;
-// A machine's speed wanders, so the kinds of call take short turns.
-const [TURNS, CALLS_A_TURN] = [25, 2000];
+// A machine's speed wanders, so the kinds of call take short turns, in no fixed order.
+const [TURNS, CALLS_A_TURN] = [150, 400];
 
 const folder = mkdtempSync(`${tmpdir()}/hence-jwts-`);
 const hence = (line) => execFileSync(program, [...line.split(" "), "--dir", `${folder}/cluster`], { encoding: "utf8", stdio: "pipe" }).trim();
@@ -84,7 +84,7 @@ for (const alg of chosen.length > 0 ? chosen : Object.keys(KINDS)) {
   const turns = [];
   for (let turn = 0; turn < TURNS; turn++) {
     turns.push({});
-    for (const [name, [bearer, status]] of Object.entries(kinds)) {
+    for (const [name, [bearer, status]] of Object.entries(kinds).sort(() => Math.random() - 0.5)) {
       turns[turn][name] = await time(sockets, pids, Array.from({ length: CALLS_A_TURN }, bearer), status);
     }
   }
