@@ -137,6 +137,11 @@ impl Auditor {
         Some(findings?.into_iter().filter_map(Result::err).collect())
     }
 
+    /// What is wrong with some ledger, if anything has been found yet.
+    pub fn first_problem(&self) -> Option<String> {
+        self.audits.iter().find_map(|audit| audit.finding.clone()?.err())
+    }
+
     fn node_at(&self, peer: Peer) -> Option<NodeId> {
         self.map.with_role(Role::Ledger).find(|&(_, address)| Peer::At(address) == peer).map(|(node, _)| node)
     }

@@ -12,6 +12,7 @@ use hence_wire::{Address, Message, Settings};
 use super::{Cluster, LOST_MAP, controllers_in};
 
 const STATUS_PATIENCE: Duration = Duration::from_secs(2);
+const AT_ONCE: Duration = Duration::from_millis(300);
 /// How long the first answer waits for others, in case its controller's map is behind.
 const SECOND_OPINIONS: Duration = Duration::from_millis(50);
 /// How long to go on asking while the best answer is provisional. A large cluster's slowest roles take most of it.
@@ -37,6 +38,13 @@ impl Cluster {
     /// The newest map that a controller has.
     pub fn controllers_map(&self) -> Result<Map> {
         Ok(Arc::unwrap_or_clone(self.reach()?.swap_remove(0).1.map))
+    }
+
+    /// The same, of those that answer at once. Controllers that are starting hold their ports, and say nothing.
+    pub fn running_controllers_map(&self) -> Result<Map> {
+        let maps = self.ask_all(&self.controllers(), AT_ONCE)?.into_iter().map(|(_, status)| status.map);
+        let newest = maps.filter(|map| self.recognize(map).is_ok()).max_by_key(|map| map.rank());
+        newest.map(Arc::unwrap_or_clone).context("no controller answers")
     }
 
     /// Returns once every live gateway has the change.
@@ -69,7 +77,7 @@ impl Cluster {
 
     /// The controllers that answer, at least one, with the newest map first.
     fn reach(&self) -> Result<Vec<(hence_net::Client, Status)>> {
-        let mut answered = self.ask_all(&self.controllers())?;
+        let mut answered = self.ask_all(&self.controllers(), STATUS_PATIENCE)?;
         if answered.is_empty() && self.description.local.is_some() {
             bail!("no controller answers; start the cluster with `hence up`");
         } else if answered.is_empty() {
@@ -80,7 +88,8 @@ impl Cluster {
                 None => {}
             }
             // Even the same ones may answer now, if they too were waiting for the registry.
-            answered = self.ask_all(&map.as_ref().map(controllers_in).unwrap_or_default())?;
+            answered =
+                self.ask_all(&map.as_ref().map(controllers_in).unwrap_or_default(), STATUS_PATIENCE)?;
         }
         // One that was cut off a moment ago may have the map already, and still think most nodes down.
         let heard = |status: &Status| status.roles.iter().filter(|role| role.up).count();
@@ -94,12 +103,16 @@ impl Cluster {
         Ok(answered)
     }
 
-    fn ask_all(&self, controllers: &[Address]) -> Result<Vec<(hence_net::Client, Status)>> {
+    fn ask_all(
+        &self,
+        controllers: &[Address],
+        timeout: Duration,
+    ) -> Result<Vec<(hence_net::Client, Status)>> {
         let (sender, answers) = mpsc::channel();
         let refusal = Arc::new(OnceLock::new());
         for &controller in controllers {
             let (sender, refusal, mut client) = (sender.clone(), refusal.clone(), self.connect(controller)?);
-            std::thread::spawn(move || match ask(&mut client, Command::Status, STATUS_PATIENCE) {
+            std::thread::spawn(move || match ask(&mut client, Command::Status, timeout) {
                 Ok(Reply::Status(status)) => _ = sender.send((client, status)),
                 Err(error)
                     if let Some(BadGreeting::OtherBuild(_)) =

@@ -3,6 +3,9 @@ use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use super::Cluster;
 
+/// An outcome may depend on more than the machine.
+const LOOK_EVERY: std::time::Duration = std::time::Duration::from_millis(100);
+
 impl Cluster {
     /// Runs a machine that is a client of the cluster, until it has an outcome.
     pub fn run<M: Machine, T>(&self, machine: M, outcome: fn(&mut M) -> Option<T>) -> Result<T> {
@@ -45,6 +48,6 @@ impl<M: Machine, F: FnMut(&mut M) -> Option<T>, T> Machine for Errand<M, F, T> {
             self.done = Some(outcome);
             self.waker.stop();
         }
-        next
+        next.min(io.now() + LOOK_EVERY)
     }
 }

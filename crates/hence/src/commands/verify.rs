@@ -1,6 +1,10 @@
 //! Whether every key and every ledger has three identical copies.
 
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
+use hence_store::Findings;
 use hence_wire::map::Role;
 use hence_wire::message::admin::Status;
 use hence_wire::message::control::Detail;
@@ -18,7 +22,16 @@ pub struct Verify {
     /// Checks that every copy is there, but compares only this percentage of the keys, and no ledger
     #[arg(long, value_name = "PERCENT", num_args = 0..=1, default_missing_value = "1", value_parser = percentage)]
     quick: Option<f64>,
+    // Off by default: whoever waits for a repair runs this again and again, and each try would read every disk through.
+    // Turn it on to list all that is wrong. See journal/a-quicker-verify.md.
+    /// Goes on to the end, though it is sure to fail
+    #[arg(long)]
+    keep_going: bool,
 }
+
+/// How long the comparisons go on once one has found a problem. A small cluster's end by then.
+const AFTER_A_PROBLEM: Duration = Duration::from_millis(500);
+const CUT_SHORT: &str = "the rest was not compared; --keep-going would do that";
 
 fn percentage(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|share| (0.0001..=100.0).contains(share)).ok_or("give one from 0.0001 to 100")
@@ -31,9 +44,19 @@ impl Verify {
         let warnings: Vec<String> = mixed_builds(&status).into_iter().chain(warnings(&status)).collect();
         let sample =
             self.quick.map_or(Sample::ALL, |percent| Sample::new(percent / 100.0, crate::random_seed()));
+        let failed_at = OnceLock::new();
+        // The lines with which a comparison ends early, if it is to.
+        let cut_short = |problem: Option<String>| {
+            let since = problem.as_ref().map(|_| failed_at.get_or_init(Instant::now)).or(failed_at.get())?;
+            (!self.keep_going && since.elapsed() > AFTER_A_PROBLEM)
+                .then(|| Vec::from_iter(problem.into_iter().chain([CUT_SHORT.into()])))
+        };
         let audit = || {
             ledger_problems(&status, self.quick.is_some(), || {
-                cluster.run(hence_ledger::Auditor::new(map.clone()), |it| it.outcome())
+                cluster.run_with(
+                    |_| hence_ledger::Auditor::new(map.clone()),
+                    |it| it.outcome().or(cut_short(it.first_problem())),
+                )
             })
         };
         let compare = |stores: &mut hence_store::Verify| {
@@ -41,7 +64,10 @@ impl Verify {
                 "Comparing the stores and the ledgers: {:.0}%",
                 100.0 * stores.progress()
             ));
-            stores.outcome()
+            let outcome = stores.outcome();
+            let problem =
+                outcome.as_ref().map_or_else(|| stores.first_problem(), |it| it.problems.first().cloned());
+            outcome.or(cut_short(problem).map(|problems| Findings { problems, ..Findings::default() }))
         };
         // At the same time, so that the verdict is about one moment however long the stores take.
         let (findings, audit, shortfall) = std::thread::scope(|scope| {
@@ -51,7 +77,9 @@ impl Verify {
             (findings, audit.join().expect("a panic aborts"), etcd.join().expect("a panic aborts"))
         });
         let findings = findings?;
-        let problems = [findings.problems, audit?].concat();
+        let mut problems = [findings.problems, audit?].concat();
+        problems.sort_by_key(|line| line == CUT_SHORT);
+        problems.dedup();
         drop(spinner);
         warnings.iter().for_each(|what| print(format!("Warning: {what}")));
         problems.iter().for_each(print);

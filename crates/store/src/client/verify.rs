@@ -87,6 +87,22 @@ impl Verify {
         running.map(|store| store.passed as f64 / store.ranges.len() as f64).reduce(f64::min).unwrap_or(0.0)
     }
 
+    /// A problem that the outcome is sure to have, if one has been found yet.
+    pub fn first_problem(&self) -> Option<String> {
+        let of_store = |store: &Replica| {
+            let name = || name(&self.map, store.node);
+            match store.survey.as_ref().map(|survey| survey.end) {
+                None => Some(format!("{} is down", name())),
+                Some(Some(Err(failure))) => Some(format!("{} {failure}", name())),
+                Some(_) => store
+                    .digests
+                    .contains(&None)
+                    .then(|| format!("there is no whole copy of a range on {}", name())),
+            }
+        };
+        self.problems.first().cloned().or_else(|| self.stores.iter().find_map(of_store))
+    }
+
     /// `None` while it goes on.
     pub fn outcome(&self) -> Option<Findings> {
         let has_begun = !self.stores.is_empty() || self.map.ranges.is_empty();
