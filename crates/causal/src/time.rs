@@ -55,6 +55,8 @@ impl Stamp {
     pub const MAX_LEDGERS: usize = 1 << LEDGER_BITS;
     /// Stands for the record that a running request has not appended yet: above all others.
     pub const UNSAVED: Stamp = Stamp(u64::MAX);
+    /// Those from here up stand for other requests' records that are read before they are saved.
+    pub const FIRST_PROVISIONAL: Stamp = Stamp((Time::MAX.0 - (1 << 44)) << LEDGER_BITS);
 
     pub fn new(time: Time, ledger: LedgerId) -> Stamp {
         assert!(time <= Time::MAX && usize::from(ledger) < Self::MAX_LEDGERS);
@@ -63,6 +65,11 @@ impl Stamp {
 
     pub fn time(self) -> Time {
         Time(self.0 >> LEDGER_BITS)
+    }
+
+    /// The same ledger's, one microsecond later.
+    pub fn next(self) -> Stamp {
+        Stamp(self.0.saturating_add(1 << LEDGER_BITS))
     }
 
     pub fn ledger(self) -> LedgerId {

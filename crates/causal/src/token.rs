@@ -6,7 +6,7 @@
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 
-use crate::{MAX_REFERENCES, Stamp, StartId, Starts, Time, View};
+use crate::{MAX_REFERENCES, StartId, Starts, Time, View};
 
 /// Plain, from a build whose stores did not mark the stamps that stand in for several inserts. A reference to one would
 /// pass for having seen them all, so all its references are traded as it is read (rule 161).
@@ -62,7 +62,7 @@ impl Signer {
     pub fn sign(&self, view: &View, token: &mut String) {
         let mut view = view.clone();
         let seen_through = view.snapshot();
-        view.keep_references(MAX_REFERENCES);
+        view.fit(MAX_REFERENCES);
         self.write(&view, seen_through, token);
     }
 
@@ -85,8 +85,8 @@ impl Signer {
             bytes.extend_from_slice(&seen_through.0.to_be_bytes());
         }
         bytes.extend_from_slice(&view.snapshot().0.to_be_bytes());
-        for stamp in view.references() {
-            bytes.extend_from_slice(&stamp.0.to_be_bytes());
+        for number in view.numbers() {
+            bytes.extend_from_slice(&number.to_be_bytes());
         }
         let mac = blake3::keyed_hash(&self.key, &bytes);
         bytes.extend_from_slice(&mac.as_bytes()[..MAC_BYTES]);
@@ -101,7 +101,8 @@ impl Signer {
         for token in header.rsplit(|&byte| byte == b',').take(wanted).map(<[u8]>::trim_ascii) {
             if !token.is_empty() {
                 let Session { view, seen, maybe_seen } = self.read_one(token)?;
-                session.view.join(&view);
+                session.view.unite(&view);
+                session.view.fit(MAX_REFERENCES);
                 session.seen.unite(&seen);
                 session.maybe_seen = session.maybe_seen.max(maybe_seen);
             }
@@ -124,8 +125,7 @@ impl Signer {
         let start = if version & WITH_START == 0 { 0 } else { next()? };
         let first = Time(next()?);
         let snapshot = if version & !WITH_START == TRADED { Time(next()?) } else { first };
-        let mut seen = View::at(first);
-        numbers.for_each(|stamp| seen.include(Stamp(stamp)));
+        let mut seen = View::from_numbers(first, numbers);
         let mut view = seen.clone();
         view.raise(snapshot);
         if *version == UNMARKED {

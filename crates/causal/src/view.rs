@@ -1,10 +1,14 @@
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use crate::{Stamp, Time};
 
-/// The most references that a token holds. Older ones are traded for a higher snapshot.
+/// The most [numbers](View::numbers) that a token has for its references. Older ones are traded for a higher snapshot.
 pub const MAX_REFERENCES: usize = 16;
+/// The most references that those may stand for.
+pub const MAX_CHAINED: usize = 250;
+
+type References = SmallVec<[Stamp; 2]>;
 
 /// A causally closed set of records: all up to a snapshot, and a few named ones above it.
 ///
@@ -14,7 +18,8 @@ pub const MAX_REFERENCES: usize = 16;
 pub struct View {
     snapshot: Time,
     /// Ascending, and all above the snapshot.
-    references: SmallVec<[Stamp; 2]>,
+    #[serde(serialize_with = "pack", deserialize_with = "unpack")]
+    references: References,
 }
 
 impl View {
@@ -31,7 +36,7 @@ impl View {
     }
 
     pub fn contains(&self, stamp: Stamp) -> bool {
-        stamp.time() <= self.snapshot || self.references.contains(&stamp)
+        stamp.time() <= self.snapshot || self.references.binary_search(&stamp).is_ok()
     }
 
     /// Whether every record of `other` is in this view.
@@ -71,10 +76,37 @@ impl View {
         }
     }
 
+    /// Trades the oldest references for a higher snapshot, if they take more than this many [numbers](View::numbers).
+    pub fn fit(&mut self, numbers: usize) {
+        self.keep_references(MAX_CHAINED);
+        let mut used = 0;
+        let newest_traded = runs(&self.references).rfind(|run| {
+            used += run.len().min(2);
+            used > numbers
+        });
+        self.raise(newest_traded.and_then(<[Stamp]>::last).map_or(Time::ZERO, |stamp| stamp.time()));
+    }
+
+    /// The references as they are stored and sent. A run of three or more consecutive stamps, such as a busy guard makes, is its
+    /// first and then how many follow. No reference is as low as such a count, as its time would be zero.
+    pub fn numbers(&self) -> impl Iterator<Item = u64> {
+        numbers(&self.references).map(|number| number.0)
+    }
+
+    /// The view with these [numbers](View::numbers).
+    pub fn from_numbers(snapshot: Time, numbers: impl Iterator<Item = u64>) -> View {
+        let mut view = View::at(snapshot);
+        view.extend(expand(numbers.map(Stamp)));
+        view
+    }
+
     /// Becomes a view that holds both, and nothing else. It may have too many references for a token.
     pub fn unite(&mut self, other: &View) {
         self.raise(other.snapshot);
-        other.references.iter().for_each(|&stamp| self.refer_to(stamp));
+        // In a chain each view mostly has the other's references already.
+        let others = &other.references[other.references.partition_point(|it| it.time() <= self.snapshot)..];
+        let shared = self.references.iter().zip(others).take_while(|(own, other)| own == other).count();
+        self.extend(others[shared..].iter().copied());
     }
 
     /// Becomes a view that holds both, and fits in a token.
@@ -82,6 +114,46 @@ impl View {
         self.unite(other);
         self.keep_references(MAX_REFERENCES);
     }
+}
+
+/// Adds records, and trades no reference.
+impl Extend<Stamp> for View {
+    fn extend<T: IntoIterator<Item = Stamp>>(&mut self, stamps: T) {
+        stamps.into_iter().for_each(|stamp| self.refer_to(stamp));
+    }
+}
+
+fn runs(references: &[Stamp]) -> impl DoubleEndedIterator<Item = &[Stamp]> {
+    references.chunk_by(|stamp, next| stamp.next() == *next)
+}
+
+fn numbers(references: &[Stamp]) -> impl Iterator<Item = Stamp> {
+    runs(references).flat_map(|run| run.chunks(MAX_CHAINED)).flat_map(|run| {
+        let second = if run.len() > 2 { Some(Stamp(run.len() as u64 - 1)) } else { run.get(1).copied() };
+        [run[0]].into_iter().chain(second)
+    })
+}
+
+fn expand(numbers: impl Iterator<Item = Stamp>) -> References {
+    let mut references = References::new();
+    for number in numbers {
+        match references.last() {
+            Some(&first) if number.0 < MAX_CHAINED as u64 => {
+                let later = std::iter::successors(Some(first.next()), |stamp| Some(stamp.next()));
+                references.extend(later.take(number.0 as usize));
+            }
+            _ => references.push(number),
+        }
+    }
+    references
+}
+
+fn pack<S: Serializer>(references: &References, serializer: S) -> Result<S::Ok, S::Error> {
+    References::from_iter(numbers(references)).serialize(serializer)
+}
+
+fn unpack<'de, D: Deserializer<'de>>(deserializer: D) -> Result<References, D::Error> {
+    Ok(expand(References::deserialize(deserializer)?.into_iter()))
 }
 
 #[cfg(test)]
@@ -105,6 +177,19 @@ pub(crate) mod tests {
     }
 
     proptest! {
+        #[test]
+        fn runs_of_stamps_take_two_numbers_and_lose_nothing(runs in prop::collection::vec((1..2000u64, 0..2u16, 1..300u64), 0..12)) {
+            let mut view = View::default();
+            for (first, ledger, length) in runs {
+                view.extend((first..first + length).map(|time| Stamp::new(Time(time), ledger)));
+            }
+            prop_assert_eq!(&View::from_numbers(Time::ZERO, view.numbers()), &view);
+            let mut fitted = view.clone();
+            fitted.fit(MAX_REFERENCES);
+            prop_assert!(fitted.holds_all_of(&view) && fitted.numbers().count() <= MAX_REFERENCES);
+            prop_assert!(fitted == view || view.numbers().count() > MAX_REFERENCES || view.references().len() > MAX_CHAINED);
+        }
+
         #[test]
         fn join_is_a_lattice(a in views(100), b in views(100), c in views(100)) {
             prop_assert_eq!(joined(&a, &a), a.clone());

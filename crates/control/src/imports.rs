@@ -173,6 +173,7 @@ impl Committer {
             barrier: true,
             only_asks: false,
             rerun_within: None,
+            link: None,
         });
         io.send(Peer::At(leader), Append::Submit { id: import.id.0, ledger: 0, attempt }.into());
         self.due = io.now() + SUBMIT_AGAIN;

@@ -343,6 +343,7 @@ impl Leases {
                 barrier: false,
                 only_asks: false,
                 rerun_within: None,
+                link: None,
             });
             if let Some(leader) = map.leader(ledger) {
                 io.send(Peer::At(leader), Append::Submit { id: *id, ledger, attempt }.into());

@@ -16,6 +16,7 @@ use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
 use hence_wire::message::invoke::{Answer, Invoke, Outcome, Refusal};
 use hence_wire::message::span::Activity;
 use hence_wire::{Io, Moment, Peer};
+use rand::Rng;
 
 use crate::job::{JobId, RootKind, Stage};
 use crate::old_tokens;
@@ -60,19 +61,30 @@ impl Executor {
             only_asks: retired.is_some() || is_undecided,
             rerun_within: Attempt::time_to_rerun(now.since(job.since), job.deadline.since(now))
                 .filter(|_| job.scope.guard.is_some()),
+            link: None,
             writes: if is_undecided { Vec::new() } else { writes },
             outcome,
         };
         self.begin_attempt(id, attempt, io);
     }
 
-    fn begin_attempt(&mut self, id: JobId, attempt: Attempt, io: &mut dyn Io) {
+    /// Nothing may follow the new attempt, as its writes are not those that were read.
+    fn replace_attempt(&mut self, id: JobId, mut attempt: Attempt, io: &mut dyn Io) {
+        self.leave_guards_queue(id);
+        attempt.link.iter_mut().for_each(|link| link.run = self.work.random.next_u64());
+        self.begin_attempt(id, attempt, io);
+    }
+
+    fn begin_attempt(&mut self, id: JobId, mut attempt: Attempt, io: &mut dyn Io) {
         let now = io.now();
         // A new name for each attempt, so that a late verdict on an earlier one is not taken for its.
         let renamed = self.work.new_id();
         let Some(mut job) = self.work.jobs.remove(&id) else { return };
         if let Some(trace) = &mut job.trace {
             trace.open(renamed, None, Activity::Append { writes: attempt.writes.len() }, now);
+        }
+        if attempt.guard.is_some() {
+            self.add_link(renamed, &mut job, &mut attempt);
         }
         job.stage = Stage::Committing(Submission::new(attempt, now));
         job.since = now;
@@ -160,15 +172,19 @@ impl Executor {
         if let Some(trace) = &mut job.trace {
             trace.close(id, io.now());
         }
-        if let (Peer::At(node), Verdict::Saved(_)) = (from, &verdict) {
+        if let (Peer::At(node), Verdict::Saved(_) | Verdict::Chained(_)) = (from, &verdict) {
             let time = io.now().since(submission.last_sent).saturating_sub(commit_time);
             job.run.waited(Some(Wait { node, resource: Resource::Commits, time }));
         }
         let (outcome, token, barrier) = match verdict {
-            Verdict::Saved(stamp) => {
+            Verdict::Saved(stamp) | Verdict::Chained(Origin { stamp, .. }) => {
                 let attempt = attempt.clone();
                 job.stage = Stage::Running;
-                self.saved(Arc::unwrap_or_clone(attempt), stamp)
+                let mut attempt = Arc::unwrap_or_clone(attempt);
+                if let Verdict::Chained(origin) = verdict {
+                    attempt.view = origin.view;
+                }
+                self.saved(id, attempt, stamp)
             }
             Verdict::Earlier { outcome, mut token, barrier } => {
                 let covers_first_attempt = barrier.is_none_or(|time| time >= token.ceiling());
@@ -178,12 +194,14 @@ impl Executor {
                 // Rule 14: the first attempt's gateway may have died before the barrier held.
                 (outcome, token, barrier.filter(|_| rules::holds(14)))
             }
-            Verdict::Behind(token) => return self.restart(id, &token, io.now()),
+            Verdict::Behind(token) => {
+                self.lost_race(id, io.now());
+                return self.restart(id, &token, io.now());
+            }
             Verdict::KeepMore(keeps) => {
-                let Attempt { outcome, mut writes, .. } = Attempt::clone(attempt);
-                keep_more(&mut writes, &keeps);
-                job.stage = Stage::Running;
-                return self.commit(id, outcome, writes, io);
+                let mut attempt = Attempt::clone(attempt);
+                keep_more(&mut attempt.writes, &keeps);
+                return self.replace_attempt(id, attempt, io);
             }
             Verdict::NotNow => return submission.put_off(io.now()),
             // The ledger is up and in reach, so there is no cause to give up.
@@ -198,7 +216,7 @@ impl Executor {
                         let claim = Claim { fingerprint, ..attempt.claim };
                         let question =
                             Attempt { claim, only_asks: true, writes: Vec::new(), ..Attempt::clone(attempt) };
-                        return self.begin_attempt(id, question, io);
+                        return self.replace_attempt(id, question, io);
                     }
                     (Verdict::KeyReused, true) => Refusal::KeyReused,
                     // The receipt has just expired.
@@ -243,18 +261,19 @@ impl Executor {
     }
 
     /// Keeps the record at hand, since the session's next request will most likely come here.
-    fn saved(&mut self, attempt: Attempt, stamp: Stamp) -> (Outcome, View, Option<Time>) {
-        let Attempt { view, writes, outcome, barrier, .. } = attempt;
+    fn saved(&mut self, id: JobId, attempt: Attempt, stamp: Stamp) -> (Outcome, View, Option<Time>) {
+        let Attempt { view, writes, outcome, barrier, link, .. } = attempt;
         assert!(
             !rules::holds(12) || !view.contains(stamp),
             "rule 12: {stamp:?} is in the view that it was written on"
         );
         let barrier = barrier.then(|| stamp.time());
-        if writes.is_empty() {
+        if writes.is_empty() && link.is_none() {
             return (outcome, view, barrier);
         }
         let origin = Origin { stamp, view };
-        let token = origin.token();
+        let token = if writes.is_empty() { origin.view.clone() } else { origin.token() };
+        self.link_saved(id, &origin);
         self.references.keep(Arc::new(Record { origin, writes }));
         (outcome, token, barrier)
     }

@@ -7,7 +7,7 @@
 //! 2. [`steps`] runs its calls, in turns that [`run_queue`] shares fairly. They read the machine's cache in place through [`host`], with their own writes laid
 //!    over it ([`overlay`]). What they miss goes to the cache server in one message ([`misses`]), and a call
 //!    with an affinity goes to another executor, view and all ([`remote`]), if that one is answering ([`callees`]).
-//!    Guarded callees take [`turns`].
+//!    Guarded callees take [`turns`], and guarded requests wait in [`guard_queues`].
 //! 3. [`commit`] hands a mutation's outcome to the ledger that its key picks ([`claim`]).
 //!
 //! Until step 3 nothing has happened that anyone else can see, and the ledger takes only one
@@ -26,6 +26,7 @@ mod cut_off;
 mod decoded;
 mod executor;
 mod folded;
+mod guard_queues;
 mod guards;
 mod host;
 mod job;

@@ -155,6 +155,7 @@ impl Directory {
         let session = call.session.unwrap_or("").as_bytes();
         let Session { view: token, seen, maybe_seen } = self.signer.read(session)?;
         let request = Request {
+            busy_guard: None,
             id: 0,
             app: name.clone(),
             code: app.code,

@@ -60,6 +60,7 @@ impl Directory {
         let key = steps::key(&order);
         let Order { app: name, task: Task { function, arguments, user }, step, .. } = order;
         Ok(Request {
+            busy_guard: None,
             id: 0,
             secrets: self.secrets_of(&name),
             app: name,

@@ -10,6 +10,7 @@ use hence_wire::{Address, Io, Moment, Peer};
 use crate::Ticket;
 use crate::copies::{self, Copies, Fingerprint, Sender};
 use crate::executors::{Executors, Search};
+use crate::lane::Lane;
 use crate::reach::Reach;
 use crate::trace::Parent;
 
@@ -59,6 +60,11 @@ impl Job {
         if let Some(IdempotencyKey::Client { sent, .. }) = &mut self.request.key {
             *sent = time - now.since(self.waiting_since);
         }
+    }
+
+    /// A call on a busy value of a guard queues at its executor. In its function's window it would hold up the other values.
+    pub fn needs_window(&self) -> bool {
+        self.request.busy_guard.is_none()
     }
 
     /// The memory that it takes.
@@ -155,6 +161,18 @@ impl Pending {
             && (self.job.sender.is_some() || self.unwanted_at < Moment::NEVER)
     }
 
+    pub fn enter_window(&mut self, lane: &mut Lane, now: Moment) {
+        if self.job.needs_window() {
+            self.window = lane.sent(now);
+        }
+    }
+
+    pub fn leave_window(&self, lane: &mut Lane) {
+        if self.job.needs_window() {
+            lane.window.release();
+        }
+    }
+
     /// When it is to be dropped, if it stays where it is.
     pub fn expiry(&self) -> Moment {
         self.job.deadline.min(if self.on.is_none() { self.unwanted_at } else { Moment::NEVER })
@@ -175,6 +193,8 @@ impl Pending {
         let mut search = Search { executors, affinity, avoid, bytes: self.job.bytes(), now, io };
         if self.failures >= FAILURES_NEARBY {
             search.onward(&reach.all, (self.job.arrived.0 as u32).wrapping_add(self.failures))
+        } else if let Some(guard) = self.job.request.busy_guard {
+            search.home_of(guard, &reach.all)
         } else if reach.has_home() {
             search.nearby(reach)
         } else {

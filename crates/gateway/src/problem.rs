@@ -54,6 +54,7 @@ fn shortage(resource: Resource) -> &'static str {
         Resource::SlowLane => "the function computes for long, and too many of its calls wait",
         Resource::Memory => "there is no room to hold more of the app's calls",
         Resource::Reads => "the function's calls miss more keys than can be read",
+        Resource::Guard => "too many calls wait for this value of the guard",
         Resource::Commits => "there are more writes than a ledger can save",
     }
 }

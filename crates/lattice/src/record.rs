@@ -168,7 +168,7 @@ impl Origin {
     /// The token of a session that has written this record.
     pub fn token(&self) -> View {
         let mut token = self.view.clone();
-        token.include(self.stamp);
+        token.extend([self.stamp]);
         token
     }
 }
@@ -187,7 +187,8 @@ impl Record {
 
     /// Roughly its size in bytes.
     pub fn weight(&self) -> usize {
-        24 + self.writes.iter().map(Write::weight).sum::<usize>()
+        let chained = self.origin.view.references().len().saturating_sub(hence_causal::MAX_REFERENCES);
+        24 + size_of::<Stamp>() * chained + self.writes.iter().map(Write::weight).sum::<usize>()
     }
 
     /// The id of the import that this record commits, if it is such a record. Stores have its writes already.

@@ -29,7 +29,8 @@ export const ponder = mutation(async (ctx, { spins }: { spins: number }) => {
 });
 
 /** Returns how many were sold before. */
-export const buy = mutation({ guard: "item" }, async (ctx, { item }: { item: string }) => {
+export const buy = mutation({ guard: "item" }, async (ctx, { item, buyer }: { item: string; buyer?: string }) => {
+  if (buyer) await text.get(ctx, buyer);
   const sold = await total.get(ctx, item);
   total.add(ctx, item, 1);
   return sold;

@@ -14,13 +14,18 @@ use crate::{Options, show, show_times};
 /// Each call's result, and how long it took.
 type Sales = Rc<RefCell<Vec<(usize, Duration)>>>;
 
-pub async fn run(options: &Options) -> Result<()> {
+pub async fn run(is_cold: bool, options: &Options) -> Result<()> {
     let cluster = Cluster::start(options, "").await?;
     cluster.scale(3).await?;
     for clients in [1, 16, 64, 250, 1000] {
         let (crowd, others, began) = (Crowd::new(&cluster)?, Crowd::new(&cluster)?, Instant::now());
-        let sales = buy(&crowd, clients, Duration::ZERO, move || format!("wanted by {clients}"));
-        let other_sales = buy(&others, 4, Duration::from_millis(10), || fastrand::u64(..).to_string());
+        let sales = buy(
+            &crowd,
+            clients,
+            Duration::ZERO,
+            move || json!({"item": format!("wanted by {clients}"), "buyer": is_cold.then(new_id)}),
+        );
+        let other_sales = buy(&others, 4, Duration::from_millis(10), || json!({"item": new_id()}));
         tokio::time::sleep(Duration::from_secs(if options.small { 1 } else { 5 })).await;
         let rate = sales.borrow().len() as f64 / began.elapsed().as_secs_f64();
         tokio::try_join!(crowd.stop(), others.stop())?;
@@ -38,17 +43,21 @@ pub async fn run(options: &Options) -> Result<()> {
     Ok(())
 }
 
+fn new_id() -> String {
+    fastrand::u64(..).to_string()
+}
+
 fn buy(
     crowd: &Rc<Crowd>,
     clients: usize,
     pause: Duration,
-    item: impl Fn() -> String + Clone + 'static,
+    arguments: impl Fn() -> serde_json::Value + Clone + 'static,
 ) -> Sales {
     let sales = Sales::default();
     let noted = sales.clone();
     crowd.start(clients, pause, async move |session| {
-        let (began, user) = (Instant::now(), fastrand::u32(..).to_string());
-        let sold = session.call("buy", json!({ "item": item() }), &user).await?;
+        let (began, user) = (Instant::now(), new_id());
+        let sold = session.call("buy", arguments(), &user).await?;
         noted.borrow_mut().push((sold, began.elapsed()));
         Ok(())
     });

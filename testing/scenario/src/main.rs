@@ -92,7 +92,11 @@ enum Scenario {
     /// A link, a machine, a store or every disk is slow, under Murmurline's load
     Slowness(slowness::Slowness),
     /// 16 to 1,000 clients call a guarded mutation on one value, and a few others on values of their own
-    Guard,
+    Guard {
+        /// Each call also reads a key that no cache has
+        #[arg(long)]
+        cold: bool,
+    },
 }
 
 fn main() -> Result<()> {
@@ -109,7 +113,7 @@ fn main() -> Result<()> {
         Scenario::Jobs(jobs) => block_on(jobs.run(&options)),
         Scenario::Evening(evening) => block_on(evening.run(&options)),
         Scenario::Slowness(slowness) => slowness.run(&options),
-        Scenario::Guard => block_on(guard::run(&options)),
+        Scenario::Guard { cold } => block_on(guard::run(cold, &options)),
     }?;
     println!("PASS");
     Ok(())

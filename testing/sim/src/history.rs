@@ -4,6 +4,7 @@
 //! stamp under which it published each record. None is taken on trust. Every read is worked out
 //! again from its view, and every view is held against what its client had been shown.
 
+mod chains;
 pub mod jobs;
 mod newcomers;
 mod restored;
@@ -37,7 +38,7 @@ pub struct History {
     pub sends: Vec<Send>,
     /// In the order that clients got them.
     pub answers: Vec<Answer>,
-    /// Every attempt of a mutation that reached a ledger, and every query that was answered.
+    /// Every attempt of a mutation that reached a ledger (or if it is [chained](chains), that counted), and every query that was answered.
     pub runs: BTreeMap<RunId, Run>,
     /// Every record that a ledger has shown to anyone.
     pub records: BTreeMap<Stamp, RunId>,
@@ -61,6 +62,7 @@ pub struct History {
     stamped: BTreeMap<Stamp, RunId>,
     /// By executor.
     unanswered: BTreeMap<Address, InHand>,
+    chained: chains::Chained,
     marks: hence_lattice::Family,
 }
 
@@ -194,6 +196,7 @@ impl History {
             complaints: Vec::new(),
             stamped: BTreeMap::new(),
             unanswered: BTreeMap::new(),
+            chained: chains::Chained::default(),
             marks: Family::Marks.stored(),
         }
     }
@@ -217,6 +220,9 @@ impl History {
             Message::Append(Append::Submit { attempt, .. } | Append::Detour { attempt, .. }) => {
                 if let Some(id) = RunId::of(&attempt.outcome) {
                     let seen = self.note_seen(id, from, &attempt.writes);
+                    if attempt.follows().is_some() {
+                        return self.chained.submitted(id, seen);
+                    }
                     // Only the first submission is sure to come while its executor has the request.
                     let seen = self.runs.remove(&id).map_or(seen, |first| first.seen);
                     self.runs.insert(
@@ -232,6 +238,10 @@ impl History {
                 if let Some(jobs) = &mut self.jobs {
                     batch.entries.iter().for_each(|entry| jobs.note_stamped(&entry.record));
                 }
+                self.chained.stamped(batch);
+            }
+            Message::Replicate(Replicate { step: Step::Tail(tail) | Step::Handover(tail), .. }) => {
+                self.chained.stamped(tail)
             }
             Message::Append(Append::Fetched(_, Some(record))) => self.note_record(record),
             // Stores that were emptied just then get such a record only in the rows of a repair.
@@ -254,7 +264,9 @@ impl History {
                     .or_default()
                     .insert((from, request.id), (number, request.seen.clone()));
             }
-            &Message::Invoke(Invoke::Reply { id, .. }) => {
+            &Message::Invoke(Invoke::Reply { id, ref reply, .. }) => {
+                self.runs
+                    .extend(reply.as_ref().ok().and_then(|it| self.chained.counted(RunId::of(&it.outcome)?)));
                 self.unanswered.entry(from).or_default().remove(&(to, id));
             }
             &Message::Publish(
@@ -351,6 +363,7 @@ impl History {
             return;
         }
         let Some(run) = self.mark(record).or(self.stamped.get(&record.stamp()).copied()) else { return };
+        self.runs.extend(self.chained.counted(run));
         if let Some(other) = self.records.insert(record.stamp(), run).filter(|&other| other != run) {
             self.complaints.push(format!("{other:?} and {run:?} share the stamp {:?}", record.stamp()));
         }

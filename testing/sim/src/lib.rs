@@ -54,6 +54,8 @@ pub enum Focus {
     Caches,
     /// Callees that share their callers' writes, in loops and side by side, on executors that die and freeze.
     Callees,
+    /// Two busy values of a guard, whose requests run on each other's unsaved writes.
+    Guards,
     /// The continuous backup, which one seed in four of the first series has too.
     Backups,
     /// A cluster that is destroyed under load, and restored under faults, to another size and perhaps an earlier moment.

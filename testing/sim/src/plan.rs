@@ -12,7 +12,7 @@ use hence_wire::codec::MAX_FRAME;
 use hence_wire::{Message, Routing, Settings};
 
 use crate::Focus;
-use crate::workload::program::Family;
+use crate::workload::program::{Family, Function};
 use crate::workload::{Habits, Mix};
 
 #[derive(Clone, Debug)]
@@ -215,6 +215,27 @@ impl Plan {
         mix.calls_one_in = random.pick(&[2, 3]);
         mix.large_values = false;
         mix.padding = random.pick(&[60, 999]);
+    }
+
+    /// Has guarded requests come faster than they can be committed one by one, among others on the same few keys.
+    pub fn focus_on_guards(&mut self, random: &mut Random) {
+        self.focus = Focus::Guards;
+        self.slow_motion = 1;
+        self.trial = false;
+        self.disk_bytes = None;
+        self.rounds = vec![random.millis(1000..2500)];
+        let habits = &mut self.habits;
+        habits.sessions = random.pick(&[8, 24, 64]);
+        habits.pause =
+            Duration::ZERO..Duration::from_millis(2000 * habits.sessions as u64 / random.pick(&[300, 600]));
+        habits.mix.ids = random.pick(&[1, 2, 4]);
+        habits.mix.large_values = false;
+        habits.mix.padding = random.pick(&[0, 60]);
+        let others = habits.mix.functions.len();
+        habits
+            .mix
+            .functions
+            .extend(std::iter::repeat_n(Function::Guarded, others * random.pick(&[1, 4, 20])));
     }
 
     /// Brings together what a race in a cache needs, and what separate draws almost never give at once: several

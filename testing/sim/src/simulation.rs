@@ -78,6 +78,7 @@ impl Simulation {
             Focus::LedgerReads => plan.focus = focus,
             Focus::Images => plan.focus_on_images(&mut random),
             Focus::Callees => plan.focus_on_callees(&mut random),
+            Focus::Guards => plan.focus_on_guards(&mut random),
             Focus::Caches => plan.focus_on_caches(&mut random),
             Focus::Deletions => plan.focus_on_deletions(&mut random),
         }

@@ -236,6 +236,7 @@ fn a_misdated_key_is_refused_within_four_seconds_at_the_slowest_heartbeats() {
         barrier: false,
         only_asks: false,
         rerun_within: None,
+        link: None,
     });
     let (executor, ledgers) = (fleet.world.add_probe("executor"), &fleet.hosts[5..17]);
     let is_refused = (0..16).any(|_| {

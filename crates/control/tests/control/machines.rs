@@ -234,6 +234,7 @@ impl Machines {
             barrier: false,
             only_asks: false,
             rerun_within: None,
+            link: None,
         });
         match self.ask(self.map(index)?.leader(0)?, Append::Submit { id: 0, ledger: 0, attempt }, 2000)? {
             Message::Append(Append::Verdict { verdict, .. }) => Some(verdict),

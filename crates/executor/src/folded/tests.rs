@@ -79,7 +79,7 @@ impl Rig {
             Arc::new(Record { origin: origin(time, time - 6), writes })
         }));
         records.iter().for_each(|record| view.include(record.stamp()));
-        let (referenced, own) = (Referenced::new(&view, records.clone()), OwnWrites::default());
+        let (referenced, own) = (Referenced::new(&view, records.clone(), &[]), OwnWrites::default());
         Rig {
             family,
             stored: value,

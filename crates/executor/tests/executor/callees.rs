@@ -79,6 +79,7 @@ impl Middle {
             function: "middle".into(),
             arguments: "{}".into(),
             scope: Scope {
+                unsaved: Vec::new(),
                 code: CODE,
                 view,
                 seen,

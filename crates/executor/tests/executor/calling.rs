@@ -178,6 +178,7 @@ fn run_watching(
         function: function.into(),
         arguments: arguments.into(),
         scope: Scope {
+            unsaved: Vec::new(),
             code: CODE,
             view,
             seen,

@@ -22,6 +22,7 @@ fn in_the_middle(io: &mut Outbox) -> (Executor, Peer, u64) {
         function: "down".into(),
         arguments: "{}".into(),
         scope: Scope {
+            unsaved: Vec::new(),
             code: CODE,
             view: View::at(FRONTIER),
             seen: View::default(),

@@ -87,6 +87,7 @@ fn removes(function: &str, seen: View, age: Duration, settings: Settings, adds: 
         function: function.into(),
         arguments: "{}".into(),
         scope: Scope {
+            unsaved: Vec::new(),
             code: CODE,
             view,
             seen,

@@ -130,6 +130,7 @@ pub fn request(executor: &mut Executor, id: u64, function: &str, io: &mut Outbox
 
 pub fn query(id: u64, function: &str) -> Request {
     Request {
+        busy_guard: None,
         id,
         app: "app".into(),
         code: CODE,
@@ -168,6 +169,7 @@ pub fn callee(view: View, id: u64, function: &str) -> Call {
         function: function.into(),
         arguments: "{}".into(),
         scope: Scope {
+            unsaved: Vec::new(),
             code: CODE,
             view,
             seen,

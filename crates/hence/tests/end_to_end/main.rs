@@ -9,6 +9,7 @@ mod bad_input;
 mod balancer;
 mod benchmark;
 mod builds;
+mod busy_guards;
 mod caches;
 mod calls;
 mod cold_calls;

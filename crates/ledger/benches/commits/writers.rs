@@ -64,6 +64,7 @@ pub fn attempt(issued: Issued, writes: Vec<Write>, io: &mut dyn Io) -> Arc<Attem
         barrier: false,
         only_asks: false,
         rerun_within: None,
+        link: None,
     })
 }
 

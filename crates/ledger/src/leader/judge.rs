@@ -35,15 +35,17 @@ pub struct PendingBatch {
 }
 
 impl PendingBatch {
+    /// An attempt `is_attached` unless it follows a [link](super::chains) that has not counted.
     pub fn judge(
         &self,
         attempt: &Attempt,
+        is_attached: bool,
         misdated: &mut MisdatedKeys,
         retention: &Retention,
         replica: &mut Replica,
         cx: &mut Context,
     ) -> io::Result<Decision> {
-        let decision = match self.weigh(attempt, misdated, retention, replica, cx)? {
+        let decision = match self.weigh(attempt, is_attached, misdated, retention, replica, cx)? {
             _ if rules::holds(4) && !replica.has_all_receipts() => Decision::Now(Verdict::NotNow),
             Decision::OnceSaved(verdict) if !rules::holds(3) => Decision::Now(verdict),
             decision => decision,
@@ -58,6 +60,7 @@ impl PendingBatch {
     fn weigh(
         &self,
         attempt: &Attempt,
+        is_attached: bool,
         misdated: &mut MisdatedKeys,
         retention: &Retention,
         replica: &mut Replica,
@@ -79,6 +82,9 @@ impl PendingBatch {
             } else {
                 Verdict::KeyExpired
             }));
+        }
+        if !is_attached {
+            return Ok(Decision::Now(Verdict::Behind(View::default())));
         }
         if attempt.only_asks {
             // Rule 265: a leader that has been replaced lacks its successor's receipts.
@@ -117,7 +123,12 @@ impl PendingBatch {
 
         let Some(guard) = *guard else { return Ok(Decision::Accept) };
         if let Some(&index) = self.guards.get(&guard) {
-            return Ok(Decision::OnceSaved(Verdict::Behind(self.entries[index].record.origin.token())));
+            let last = &self.entries[index].record.origin;
+            return Ok(if view.contains(last.stamp) {
+                Decision::Accept
+            } else {
+                Decision::OnceSaved(Verdict::Behind(last.token()))
+            });
         }
         // The stores may have a write whose receipt has been forgotten.
         let unknown = horizon.forgotten;
@@ -143,11 +154,12 @@ impl PendingBatch {
             barrier: false,
             only_asks: false,
             rerun_within: None,
+            link: None,
         };
         self.accept(attempt, stamp);
     }
 
-    pub fn accept(&mut self, attempt: Attempt, stamp: Stamp) {
+    pub fn accept(&mut self, attempt: Attempt, stamp: Stamp) -> &Origin {
         let Attempt { claim, guard, view, writes, outcome, barrier, .. } = attempt;
         self.claims.insert(claim.key, self.entries.len());
         self.guards.extend(guard.filter(|_| !writes.is_empty()).map(|guard| (guard, self.entries.len())));
@@ -155,6 +167,7 @@ impl PendingBatch {
         let entry = Entry { record, claim, guard, outcome, barrier };
         self.bytes += entry.weight();
         self.entries.push(Arc::new(entry));
+        &self.entries[self.entries.len() - 1].record.origin
     }
 }
 

@@ -31,6 +31,7 @@ pub fn attempt(key: u64, mark: u64, guard: Option<u128>, view: View) -> Attempt 
         barrier: false,
         only_asks: false,
         rerun_within: None,
+        link: None,
     }
 }
 

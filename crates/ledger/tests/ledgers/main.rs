@@ -2,6 +2,7 @@
 
 mod ageing;
 mod audits;
+mod chains;
 mod client;
 mod clocks;
 mod cluster;

@@ -41,16 +41,24 @@ pub enum Resource {
     Reads,
     /// A ledger's commits.
     Commits,
+    /// The turns on one value of a guard.
+    Guard,
 }
 
 impl Resource {
     /// Every resource, in the order of its number.
-    pub const ALL: [Resource; 5] =
-        [Resource::Cpu, Resource::SlowLane, Resource::Memory, Resource::Reads, Resource::Commits];
+    pub const ALL: [Resource; 6] = [
+        Resource::Cpu,
+        Resource::SlowLane,
+        Resource::Memory,
+        Resource::Reads,
+        Resource::Commits,
+        Resource::Guard,
+    ];
 
     /// Its name in logs, metrics and responses.
     pub fn name(self) -> &'static str {
-        ["cpu", "slow_lane", "memory", "reads", "commits"][self as usize]
+        ["cpu", "slow_lane", "memory", "reads", "commits", "guard"][self as usize]
     }
 }
 

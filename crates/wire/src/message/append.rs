@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::{LedgerId, Stamp, Time, View};
-use hence_lattice::{Family, Record, Write};
+use hence_lattice::{Family, Origin, Record, Write};
 use serde::{Deserialize, Serialize};
 
 use super::invoke::Outcome;
@@ -43,9 +43,32 @@ pub struct Attempt {
     pub only_asks: bool,
     /// If it is behind its guard, how soon its request's next attempt will come, if one will.
     pub rerun_within: Option<Duration>,
+    /// Present if the next request with its guard may run on its writes before they are saved.
+    pub link: Option<Link>,
+}
+
+/// An attempt's place in a chain of them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Link {
+    /// Random. It tells this run from all others, of its own request too.
+    pub run: u64,
+    pub follows: Option<Follows>,
+}
+
+/// What an attempt has read beyond its view.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Follows {
+    /// The link before it.
+    pub run: u64,
+    /// How many of the links up to that one its view lacks.
+    pub unsaved: usize,
 }
 
 impl Attempt {
+    pub fn follows(&self) -> Option<Follows> {
+        self.link?.follows
+    }
+
     /// The time to allow for repeating a run, unless its request would end first.
     pub fn time_to_rerun(run: Duration, time_left: Duration) -> Option<Duration> {
         /// For the verdict's way back, and the record that it names.
@@ -87,13 +110,15 @@ pub enum Issued {
 pub enum Verdict {
     /// This attempt counts, and is on three disks.
     Saved(Stamp),
+    /// The same of one that follows others, whose records its view has gained.
+    Chained(Origin),
     /// An earlier attempt counts, and is on three disks.
     Earlier {
         outcome: Outcome,
         token: View,
         barrier: Option<Time>,
     },
-    /// The guard's last record is not in the attempt's view. Join this token and run again.
+    /// The guard's last record is not in the attempt's view, or the link that it follows has not counted. Join this token and run again.
     Behind(View),
     KeyReused,
     /// The key has no receipt, but may have had one. If the key has no date, that is said of this attempt alone.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::{Time, View};
-use hence_lattice::{Json, Text, Write};
+use hence_lattice::{Json, Record, Text, Write};
 use serde::{Deserialize, Serialize};
 
 use super::dispatch::Step;
@@ -90,6 +90,8 @@ pub struct Request {
     pub retired: Option<RetiredMutation>,
     /// The step of a job or a timer that it takes. No client waits for such a request.
     pub step: Option<Box<Step>>,
+    /// What [`Refusal::BusyGuard`] has said. If present, the executor was chosen by it.
+    pub busy_guard: Option<u64>,
     /// What most machines' wall clocks said when the call arrived. Zero if the gateway has not heard.
     pub date: Time,
     /// The version of the gateway's roster.
@@ -112,6 +114,9 @@ pub enum IdempotencyKey {
 
 /// The longest that a call can lie in a gateway's sockets without the gateway's counting it.
 pub const UNNOTICED_WAIT: Duration = Duration::from_millis(1500);
+
+/// A guard's value stays [busy](Refusal::BusyGuard) until no request has wanted it for this long.
+pub const BUSY_GUARD_LASTS: Duration = Duration::from_millis(200);
 
 /// What a function did. For a mutation this is saved, and every retry gets it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -186,6 +191,8 @@ pub enum Refusal {
     StorageFull,
     /// There is no room for the request now. It is to wait at its gateway.
     Overloaded(Overloaded),
+    /// Many requests want its guard's value. It is to go to the executor that this hash picks from the whole roster.
+    BusyGuard(u64),
     /// This executor is leaving, or cannot reach what the request needs. Another may take it.
     Unavailable,
     TimedOut,
@@ -208,6 +215,7 @@ impl Refusal {
                 | TokenTooOld
                 | StorageFull
                 | Overloaded(_)
+                | BusyGuard(_)
         )
     }
 }
@@ -245,6 +253,8 @@ pub struct Scope {
     pub caller: Caller,
     pub secrets: Option<SecretsId>,
     pub view: View,
+    /// The writes of the requests just before it with its guard, which it reads as if they were in the view.
+    pub unsaved: Vec<Arc<Record>>,
     /// The part of the view that the client's own token holds. Nothing ever raises it (rule 19).
     pub seen: View,
     /// Up to this time, the token cannot tell that its client has not seen a record.
@@ -367,7 +377,11 @@ impl Roster {
     /// The executors to try for an affinity, best first; each appears at least once. Few affinities
     /// move when the roster grows or shrinks, and a dead executor's are spread over all the rest.
     pub fn choices(&self, affinity: &str) -> impl Iterator<Item = Address> {
-        let (hash, count) = (hence_lattice::Place::of(affinity).0, self.slots.len());
+        self.choices_by_hash(hence_lattice::Place::of(affinity).0)
+    }
+
+    pub fn choices_by_hash(&self, hash: u64) -> impl Iterator<Item = Address> {
+        let count = self.slots.len();
         let drawn = (0..8u64).map(move |draw| jump(hash ^ draw.wrapping_mul(0x9e37_79b9_7f4a_7c15), count));
         let swept = (0..count).map(move |step| (hash as usize % count + step) % count);
         drawn.chain(swept).filter_map(|slot| *self.slots.get(slot)?)

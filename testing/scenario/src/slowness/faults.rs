@@ -101,7 +101,7 @@ fn congest(fleet: &Fleet, machine: usize, end: Instant) -> Result<String> {
     };
     fleet.network.limit_rate(machine, Some(100))?;
     let delay = std::thread::scope(|scope| {
-        let floods = [(); 9].map(|()| scope.spawn(flood));
+        let floods = [(); 11].map(|()| scope.spawn(flood));
         sleep(Duration::from_secs(3));
         let asked = Instant::now();
         std::net::TcpStream::connect((address.as_str(), 7707))?;

@@ -169,6 +169,7 @@ impl Cluster {
             barrier: true,
             only_asks: false,
             rerun_within: None,
+            link: None,
         });
         if let Some(leader) = self.map().leader(0) {
             self.world.send(self.inspector, Peer::At(leader), Append::Submit { id: 0, ledger: 0, attempt });

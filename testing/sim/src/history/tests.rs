@@ -48,6 +48,7 @@ fn sent(sends: &[(View, u16)]) -> History {
         });
         history.sends.push(Send { request: 0, at, answers_before: send, tokens: vec![send] });
         let request = invoke::Request {
+            busy_guard: None,
             maybe_seen: Default::default(),
             id: send as u64,
             app: "steps".into(),
@@ -88,6 +89,7 @@ fn held_to(history: &mut History, covers: View) -> View {
         barrier: false,
         only_asks: false,
         rerun_within: None,
+        link: None,
     };
     let submit = Append::Submit { id: 0, ledger: 0, attempt: Arc::new(attempt) };
     overhear(history, EXECUTOR, LEDGER, Message::Append(submit));

@@ -186,6 +186,8 @@ impl Nemesis {
         };
         if matches!(plan.focus, Focus::Caches | Focus::Callees) {
             nemesis.mean_gap /= 5;
+        } else if plan.focus == Focus::Guards {
+            nemesis.mean_gap /= 2;
         }
         nemesis.plan(cluster, nemesis.mean_gap, Action::Strike);
         nemesis

@@ -142,6 +142,7 @@ impl Simulation {
             barrier: true,
             only_asks: false,
             rerun_within: None,
+            link: None,
         });
         let time = |answer| match answer {
             Message::Append(Append::Verdict { id: its, verdict, .. }) if its == id => match verdict {

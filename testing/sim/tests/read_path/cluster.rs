@@ -138,6 +138,7 @@ impl Cluster {
             barrier: false,
             only_asks: false,
             rerun_within: None,
+            link: None,
         });
         self.world.send(self.executor, self.leader, Append::Submit { id: 0, ledger: 0, attempt });
         self.answer(|message| match message {

@@ -124,6 +124,7 @@ impl Cluster {
                 barrier: false,
                 only_asks: false,
                 rerun_within: None,
+                link: None,
             });
             self.world.send(
                 self.executor,

@@ -1,0 +1,290 @@
+//! The requests for one value of a guard run one at a time, in order of arrival, and do not wait for each other's commits.
+//!
+//! Each runs on the unsaved writes of those before it, and its attempt is a **link** that names the run before. The ledger
+//! saves it only if that very run counted, so nothing here is needed for safety. When a link fails, those behind it are
+//! told so too, and all run again once the last has been judged.
+//!
+//! **While links are unsaved, no view goes above the ceiling of the queue's own.** Their stamps will be above that ceiling,
+//! so they are folded in the order in which they will be saved, and are in no snapshot. A request whose token is newer
+//! waits for the verdicts.
+//!
+//! One by one, their misses would add up. So while a queue's requests miss, each is **rehearsed** as it arrives: it runs at once,
+//! only to bring its keys into the cache, and keeps its place.
+//!
+//! Queues on two executors would spoil each other's chains. So once a value is **busy**, its requests go back to their
+//! gateways, which all send them to the same executor.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hence_causal::{MAX_CHAINED, MAX_REFERENCES, Stamp, Time, View, rules};
+use hence_lattice::{Origin, Record};
+use hence_wire::flow::Resource;
+use hence_wire::message::append::{Attempt, Follows, Link};
+use hence_wire::message::invoke::{BUSY_GUARD_LASTS, Refusal};
+use hence_wire::{Io, Moment, SecretTable};
+use rand::Rng;
+
+use crate::Executor;
+use crate::job::{Job, JobId, Run, Stage};
+
+/// Beyond this many, or this weight, the next request waits for a verdict. Each is sent along with every remote callee.
+const MAX_UNSAVED: usize = 64;
+const MAX_UNSAVED_BYTES: usize = 256 << 10;
+/// A value is busy once this many of its requests wait here, or have lost races.
+const BUSY: usize = 4;
+/// A value's further requests are refused while this many wait, or while the first of over `SHORT_QUEUE` has waited so long.
+const MAX_WAITING: usize = 2048;
+const MAX_WAIT: Duration = Duration::from_secs(1);
+const SHORT_QUEUE: usize = 128;
+/// So much of a token is left for a request's own record and the unsaved ones, which may end up in two batches.
+const NUMBERS_FOR_UNSAVED: usize = 4;
+
+/// A request's part in its guard's queue.
+#[derive(Default)]
+pub struct Place {
+    /// The guard in whose queue it waits, runs or has a link.
+    guard: Option<u128>,
+    /// Its first id, by which it keeps its rank when it runs again.
+    arrival: Option<JobId>,
+    /// The run whose writes are the last of its scope's unsaved ones.
+    follows: u64,
+    /// While it is rehearsed, the view that it came with.
+    rehearsed_from: Option<View>,
+    /// Whether its view may have the references of a chain.
+    is_chained: bool,
+    /// Its gateway has chosen this executor for the guard.
+    pub is_home: bool,
+}
+
+#[derive(Default)]
+pub struct GuardQueues {
+    by_guard: SecretTable<u128, Queue>,
+    /// The guards whose next requests may be able to run.
+    pub due: Vec<u128>,
+    next_sweep: Moment,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// By arrival.
+    waiting: BTreeMap<JobId, JobId>,
+    running: Option<JobId>,
+    /// Oldest first.
+    links: VecDeque<Unsaved>,
+    /// One of them has failed.
+    is_broken: bool,
+    /// All that its requests have run on, and those of their records that are saved.
+    view: View,
+    losses: usize,
+    rehearses_until: Moment,
+    kept_until: Moment,
+}
+
+struct Unsaved {
+    job: JobId,
+    run: u64,
+    /// Its stamp is above all real ones.
+    record: Arc<Record>,
+    bytes: usize,
+}
+
+impl Queue {
+    fn is_idle(&self) -> bool {
+        self.waiting.is_empty() && self.running.is_none() && self.links.is_empty()
+    }
+
+    fn may_run(&self, token: &View) -> bool {
+        let has_room = self.links.len() < MAX_UNSAVED
+            && self.links.iter().map(|link| link.bytes).sum::<usize>() < MAX_UNSAVED_BYTES;
+        self.links.is_empty() || (!self.is_broken && has_room && token.ceiling() <= self.view.ceiling())
+    }
+}
+
+impl Job {
+    /// Raises a mutation's view toward the `frontier`, and makes room for its own record. That is done now, so that its
+    /// token holds only what it could read (rule 68).
+    pub(crate) fn choose_mutations_view(&mut self, frontier: Time) {
+        let (view, unsaved) = (&mut self.scope.view, self.scope.unsaved.len());
+        view.raise(if unsaved == 0 { frontier } else { frontier.min(view.ceiling()) });
+        if self.place.is_chained {
+            view.keep_references(MAX_CHAINED - 1 - unsaved);
+            view.fit(MAX_REFERENCES - NUMBERS_FOR_UNSAVED);
+        } else {
+            view.keep_references(MAX_REFERENCES - 1);
+        }
+    }
+}
+
+impl Executor {
+    /// Returns whether a request may run now. If not, it has been refused, or will be admitted again in its turn.
+    pub(crate) fn take_guards_turn(&mut self, id: JobId, io: &mut dyn Io) -> bool {
+        let Some(job) = self.work.jobs.get_mut(&id) else { return false };
+        let (Some(guard), None) = (job.scope.guard, job.place.guard) else { return true };
+        let (now, is_new) = (io.now(), job.place.arrival.is_none());
+        let (arrival, is_home) = (*job.place.arrival.get_or_insert(id), job.place.is_home);
+        let queue = self.guard_queues.by_guard.entry(guard).or_default();
+        if now >= queue.kept_until {
+            queue.losses = 0;
+        }
+        if is_home || queue.waiting.len() >= BUSY {
+            queue.losses = BUSY;
+        }
+        if queue.losses >= BUSY {
+            queue.kept_until = now + BUSY_GUARD_LASTS;
+        }
+        let first = queue.waiting.values().next().and_then(|first| self.work.jobs.get(first));
+        let limit =
+            if first.is_some_and(|it| now.since(it.since) > MAX_WAIT) { SHORT_QUEUE } else { MAX_WAITING };
+        if queue.losses >= BUSY && !is_home {
+            self.refuse(id, Refusal::BusyGuard(guard as u64), io);
+        } else if is_new && queue.waiting.len() >= limit {
+            self.refuse(id, self.overloaded(Resource::Guard), io);
+        } else if let Some(job) = self.work.jobs.get_mut(&id) {
+            job.place.guard = Some(guard);
+            queue.waiting.insert(arrival, id);
+            self.guard_queues.due.push(guard);
+            let is_rehearsed =
+                is_new && now < queue.rehearses_until && (queue.waiting.len() > 1 || queue.running.is_some());
+            job.place.rehearsed_from = is_rehearsed.then(|| job.scope.view.clone());
+            job.place.is_chained = is_home;
+            return is_rehearsed;
+        }
+        false
+    }
+
+    /// Takes the end of a request's run. Returns whether that was only a rehearsal, after which it waits for its turn.
+    pub(crate) fn end_rehearsal(&mut self, id: JobId, io: &dyn Io) -> bool {
+        let Some(job) = self.work.jobs.get_mut(&id) else { return false };
+        let Some(guard) = job.place.guard else { return false };
+        if let Some(queue) = self.guard_queues.by_guard.get_mut(&guard).filter(|_| job.run.stats().misses > 0)
+        {
+            queue.rehearses_until = io.now() + BUSY_GUARD_LASTS;
+        }
+        let Some(view) = job.place.rehearsed_from.take() else { return false };
+        job.scope.view = view;
+        job.stage = Stage::Waiting;
+        job.run = Run::default();
+        self.guard_queues.due.push(guard);
+        true
+    }
+
+    /// Starts the requests whose turns have come.
+    pub(crate) fn pass_guards(&mut self, io: &mut dyn Io) {
+        while let Some(guard) = self.guard_queues.due.pop() {
+            let now = io.now();
+            if let Some(id) = self.next_in_queue(guard, now)
+                && self.admit(id, now, io).is_none()
+            {
+                self.waiting.push(id);
+            }
+            let GuardQueues { by_guard, next_sweep, .. } = &mut self.guard_queues;
+            let is_needed = |queue: &Queue| !queue.is_idle() || now < queue.kept_until;
+            if now >= *next_sweep {
+                *next_sweep = now + MAX_WAIT;
+                by_guard.retain(|_, queue| is_needed(queue));
+            } else if !by_guard.get(&guard).is_some_and(is_needed) {
+                by_guard.remove(&guard);
+            }
+        }
+    }
+
+    fn next_in_queue(&mut self, guard: u128, now: Moment) -> Option<JobId> {
+        let queue = self.guard_queues.by_guard.get_mut(&guard).filter(|queue| queue.running.is_none())?;
+        let (_, &id) = queue.waiting.first_key_value()?;
+        let job = self
+            .work
+            .jobs
+            .get_mut(&id)
+            .filter(|job| job.place.rehearsed_from.is_none() && queue.may_run(&job.scope.view))?;
+        queue.waiting.pop_first();
+        queue.running = Some(id);
+        queue.is_broken = false;
+        job.since = now;
+        job.scope.view.unite(&queue.view);
+        job.scope.unsaved = queue.links.iter().map(|link| link.record.clone()).collect();
+        job.place.follows = queue.links.back().map_or(0, |link| link.run);
+        job.place.is_chained = job.place.is_home || !queue.links.is_empty();
+        Some(id)
+    }
+
+    /// Makes a link of the attempt of a request that has run in its turn, and is now called `id`.
+    pub(crate) fn add_link(&mut self, id: JobId, job: &mut Job, attempt: &mut Attempt) {
+        let (run, unsaved) = (self.work.random.next_u64(), std::mem::take(&mut job.scope.unsaved));
+        let follows =
+            (!unsaved.is_empty()).then_some(Follows { run: job.place.follows, unsaved: unsaved.len() });
+        let Some((guard, queue)) =
+            job.place.guard.and_then(|it| Some((it, self.guard_queues.by_guard.get_mut(&it)?)))
+        else {
+            return assert!(follows.is_none(), "a request has read unsaved writes outside its guard's queue");
+        };
+        assert!(queue.running.take().is_some(), "a request has run out of its turn");
+        self.guard_queues.due.push(guard);
+        queue.view.unite(&attempt.view);
+        // Within a chain even one that writes nothing is a link, so that the chain's stamps have no gaps.
+        if follows.is_none() && attempt.writes.is_empty() {
+            return;
+        }
+        attempt.link = Some(Link { run, follows });
+        // A guard that was kept for it would hold up those that it must follow.
+        attempt.rerun_within.take_if(|_| follows.is_some());
+        // Some of those that it has read may have been saved while it ran.
+        let mut view = queue.view.clone();
+        view.extend(unsaved.iter().map(|record| record.stamp()));
+        let stamp = unsaved.last().map_or(Stamp::FIRST_PROVISIONAL, |last| last.stamp().next());
+        let record = Record { origin: Origin { stamp, view }, writes: attempt.writes.clone() };
+        queue.links.push_back(Unsaved { job: id, run, bytes: record.weight(), record: Arc::new(record) });
+    }
+
+    pub(crate) fn link_saved(&mut self, id: JobId, origin: &Origin) {
+        let Some(guard) = self.work.jobs.get(&id).and_then(|job| job.place.guard) else { return };
+        if let Some(queue) = self.guard_queues.by_guard.get_mut(&guard)
+            && queue.links.pop_front_if(|link| link.job == id).is_some()
+        {
+            queue.view.unite(&origin.token());
+            // They have seen it, though under its provisional stamp.
+            for later in queue.links.iter_mut().filter(|_| rules::holds(661)) {
+                Arc::make_mut(&mut later.record).origin.view.extend([origin.stamp]);
+            }
+        }
+    }
+
+    /// Notes that a request has lost a race to another executor's, unless it only followed one that did.
+    pub(crate) fn lost_race(&mut self, id: JobId, now: Moment) {
+        let job = self
+            .work
+            .jobs
+            .get(&id)
+            .filter(|job| job.submission().is_some_and(|it| it.attempt.follows().is_none()));
+        if let Some(queue) = job.and_then(|job| self.guard_queues.by_guard.get_mut(&job.place.guard?)) {
+            queue.losses += 1;
+            queue.kept_until = now + BUSY_GUARD_LASTS;
+        }
+    }
+
+    /// Takes a request out of its queue, as it is over or must run again.
+    pub(crate) fn leave_guards_queue(&mut self, id: JobId) {
+        let Some(job) = self.work.jobs.get_mut(&id) else { return };
+        let Some(guard) = job.place.guard.take() else { return };
+        job.scope.unsaved.clear();
+        job.place.rehearsed_from = None;
+        let Some(queue) = self.guard_queues.by_guard.get_mut(&guard) else { return };
+        queue.waiting.remove(&job.place.arrival.unwrap_or(id));
+        queue.running.take_if(|running| *running == id);
+        if let Some(at) = queue.links.iter().position(|link| link.job == id) {
+            queue.links.remove(at);
+            queue.is_broken = true;
+        }
+        self.guard_queues.due.push(guard);
+    }
+
+    /// The requests that wait behind one. If it cannot reach storage they could not either, and would find that out one by one.
+    pub(crate) fn waiting_behind(&self, id: JobId) -> Vec<JobId> {
+        let place = self.work.jobs.get(&id).and_then(|job| job.place.guard.zip(job.place.arrival));
+        let queue = place.and_then(|(guard, arrival)| {
+            self.guard_queues.by_guard.get(&guard).filter(|queue| !queue.waiting.contains_key(&arrival))
+        });
+        queue.map_or_else(Vec::new, |queue| queue.waiting.values().copied().collect())
+    }
+}
