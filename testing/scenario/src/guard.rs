@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 
 use crate::client::Crowd;
-use crate::cluster::Cluster;
+use crate::cluster::{APP, Cluster};
 use crate::{Options, show, show_times};
 
 /// Each call's result, and how long it took.
@@ -16,7 +16,9 @@ type Sales = Rc<RefCell<Vec<(usize, Duration)>>>;
 
 pub async fn run(is_cold: bool, options: &Options) -> Result<()> {
     let cluster = Cluster::start(options, "").await?;
-    cluster.scale(3).await?;
+    // By the command line alone, so that `--hence` may name an earlier release.
+    cluster.hence(&format!("scale {APP} --min 3 --max 3")).await?;
+    tokio::time::sleep(Duration::from_secs(1)).await;
     for clients in [1, 16, 64, 250, 1000] {
         let (crowd, others, began) = (Crowd::new(&cluster)?, Crowd::new(&cluster)?, Instant::now());
         let sales = buy(

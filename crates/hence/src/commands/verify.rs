@@ -33,6 +33,18 @@ pub struct Verify {
 const AFTER_A_PROBLEM: Duration = Duration::from_millis(500);
 const CUT_SHORT: &str = "the rest was not compared; --keep-going would do that";
 
+/// When the first of the comparisons found a problem.
+#[derive(Default)]
+struct Cutoff(OnceLock<Instant>);
+
+impl Cutoff {
+    /// Takes what one comparison has found so far. Returns the lines with which it ends early, if it is to.
+    fn look(&self, problem: Option<String>, now: Instant) -> Option<Vec<String>> {
+        let since = if problem.is_some() { self.0.get_or_init(|| now) } else { self.0.get()? };
+        (now > *since + AFTER_A_PROBLEM).then(|| problem.into_iter().chain([CUT_SHORT.into()]).collect())
+    }
+}
+
 fn percentage(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|share| (0.0001..=100.0).contains(share)).ok_or("give one from 0.0001 to 100")
 }
@@ -44,13 +56,8 @@ impl Verify {
         let warnings: Vec<String> = mixed_builds(&status).into_iter().chain(warnings(&status)).collect();
         let sample =
             self.quick.map_or(Sample::ALL, |percent| Sample::new(percent / 100.0, crate::random_seed()));
-        let failed_at = OnceLock::new();
-        // The lines with which a comparison ends early, if it is to.
-        let cut_short = |problem: Option<String>| {
-            let since = problem.as_ref().map(|_| failed_at.get_or_init(Instant::now)).or(failed_at.get())?;
-            (!self.keep_going && since.elapsed() > AFTER_A_PROBLEM)
-                .then(|| Vec::from_iter(problem.into_iter().chain([CUT_SHORT.into()])))
-        };
+        let cutoff = Cutoff::default();
+        let cut_short = |problem| cutoff.look(problem, Instant::now()).filter(|_| !self.keep_going);
         let audit = || {
             ledger_problems(&status, self.quick.is_some(), || {
                 cluster.run_with(
@@ -171,6 +178,16 @@ mod tests {
         assert_eq!(ledger_problems(&status, false, || Ok(Vec::new())).unwrap(), [""; 0]);
         let problems = ledger_problems(&status, false, || Ok(vec!["it lacks a copy".into()])).unwrap();
         assert_eq!(problems, ["ledger 0: node is down", "it lacks a copy"]);
+    }
+
+    #[test]
+    fn one_comparisons_problem_ends_the_other_which_never_passes_for_that() {
+        let (cutoff, began) = (Cutoff::default(), Instant::now());
+        let after = |seconds| began + Duration::from_secs(seconds);
+        assert_eq!(cutoff.look(None, after(0)), None);
+        assert_eq!(cutoff.look(Some("wrong".into()), after(60)), None);
+        assert_eq!(cutoff.look(None, after(61)).unwrap(), [CUT_SHORT]);
+        assert_eq!(cutoff.look(Some("wrong".into()), after(61)).unwrap(), ["wrong", CUT_SHORT]);
     }
 
     #[test]
