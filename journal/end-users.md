@@ -44,7 +44,7 @@ A guard names a receipt and chooses its ledger, which is why [a deploy may not c
 
 | Option | |
 |---|---|
-| Use the value, and document the hazard | A retry is applied twice: see rule 670 |
+| Use the value, and document the hazard | A retry is applied twice, as the simulation shows at seed 17 without rule 670 |
 | Refuse deploys that change the function's text | It misses helpers and claims, and a removed function's receipts cannot be found |
 | Choose the ledger by the guard's name | One ledger takes all of it, and it cannot share values with `guard: "name"` |
 | **Save the value first, as the outcome under a guard that follows from the request** | Exact, with no change to ledgers. An idle cluster's median went from 1.9 ms to 3.2 |
