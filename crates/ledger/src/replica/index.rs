@@ -8,7 +8,6 @@
 //! [linear hash table]: https://en.wikipedia.org/wiki/Linear_hashing
 
 use hence_causal::Time;
-use hence_lattice::prefetch;
 
 /// With 36 million receipts, one new key in 1,900 has the fingerprint of another, and reads a block in vain.
 pub const FINGERPRINT_BITS: u32 = 36;
@@ -24,8 +23,6 @@ const BUCKET_GROWTH: usize = 16;
 const DEAD_SHARE: usize = 16;
 /// The sweep looks at about this many entries in one call, besides those that new tables pay for.
 const SWEEP_STEP: usize = 1 << 16;
-/// How many keys' buckets are worth fetching from memory together.
-pub const KEYS_AHEAD: usize = 16;
 
 /// What the index calls a table. The number of one that has gone is used again only millions of tables later.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -97,10 +94,7 @@ impl Index {
         while self.buckets.len() * BUCKET_LOAD < self.entries {
             self.split();
         }
-        for (index, &fingerprint) in fingerprints.iter().enumerate() {
-            let ahead = |by: usize| fingerprints.get(index + by).map(|&it| &self.buckets[self.place(it)]);
-            ahead(2 * KEYS_AHEAD).into_iter().for_each(prefetch);
-            ahead(KEYS_AHEAD).and_then(|bucket| bucket.last()).into_iter().for_each(prefetch);
+        for &fingerprint in fingerprints {
             let place = self.place(fingerprint);
             let bucket = &mut self.buckets[place];
             if bucket.len() == bucket.capacity() {
@@ -114,13 +108,6 @@ impl Index {
     /// Takes a table out. Its entries go later.
     pub fn remove(&mut self, number: Number) {
         self.dead += self.tables.remove(&number).map_or(0, |table| table.entries);
-    }
-
-    /// Starts bringing some keys' buckets into the processor's cache, so that their look-ups do not wait one by one.
-    pub fn prefetch(&self, fingerprints: impl Iterator<Item = u64> + Clone) {
-        let buckets = fingerprints.filter_map(|fingerprint| self.buckets.get(self.place(fingerprint)));
-        buckets.clone().for_each(prefetch);
-        buckets.flat_map(|bucket| bucket.chunks(BUCKET_LOAD / 2)).for_each(prefetch);
     }
 
     /// The ends of the tables that may hold a key, newest first.

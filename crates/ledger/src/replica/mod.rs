@@ -26,7 +26,6 @@ use hence_causal::{Time, assert_rule, rules};
 use hence_wire::Moment;
 use hence_wire::map::Epoch;
 use hence_wire::message::replicate::{Batch, Health, Horizon, Marks, Part, Piece, Stretch};
-pub use index::KEYS_AHEAD;
 pub use log::{Log, is_in_order};
 pub use offline::Remains;
 use receipts::Receipts;

@@ -188,11 +188,6 @@ impl Receipts {
         !stretch.is_empty() && self.fits(stretch, self.open.stretch.after)
     }
 
-    /// Prepares for [`of_claim`](Receipts::of_claim) to be asked of these.
-    pub fn prefetch<'a>(&self, claims: impl Iterator<Item = &'a Claim> + Clone) {
-        self.index.prefetch(claims.map(|claim| Hashed::new(claim.key).fingerprint()));
-    }
-
     /// A search may find a table damaged and drop it: ask for the `gap` before believing this.
     pub fn of_claim(&mut self, claim: &Claim, files: &mut Files) -> io::Result<Option<Receipt>> {
         if let Some(&index) = self.open.claims.get(&claim.key) {
