@@ -33,6 +33,8 @@ const LINK_HEADROOM: usize = 4;
 const SHORT_BACKLOG: usize = 1 << 20;
 /// A call whose attempt has found no room for this long goes back to its gateway's queue.
 const MAX_WAIT_FOR_ROOM: Duration = Duration::from_secs(1);
+/// A delay that does not stand is no queue up to this: a turn each way here, and one at the leader.
+const JITTER: Duration = Duration::from_millis(20);
 
 impl Executor {
     pub(crate) fn commit(&mut self, id: JobId, outcome: Outcome, writes: Vec<Write>, io: &mut dyn Io) {
@@ -173,7 +175,13 @@ impl Executor {
             trace.close(id, io.now());
         }
         if let (Peer::At(node), Verdict::Saved(_) | Verdict::Chained(_)) = (from, &verdict) {
-            let time = io.now().since(submission.last_sent).saturating_sub(commit_time);
+            let transit = self.ledger_transits.entry(node).or_default();
+            // The verdict on an attempt that was sent twice may be for either copy.
+            let excess = match job.has_resent {
+                true => io.now().since(submission.last_sent).saturating_sub(commit_time),
+                false => transit.measure(submission.last_sent, commit_time, io.now()),
+            };
+            let time = transit.standing().max(excess.saturating_sub(JITTER));
             job.run.waited(Some(Wait { node, resource: Resource::Commits, time }));
         }
         let (outcome, token, barrier) = match verdict {

@@ -189,7 +189,7 @@ impl LedgerNode {
     fn append(&mut self, from: Peer, message: Append, io: &mut dyn Io) {
         match message {
             Append::Submit { id, ledger, attempt } => {
-                let requester = Requester { peer: from, id };
+                let requester = Requester::new(from, id, io.now());
                 let taken = self.with_participant(ledger, io, |participant, cx| {
                     Ok(participant.leader().map(|it| it.submit(requester, attempt, cx)))
                 });
@@ -203,7 +203,7 @@ impl LedgerNode {
                     .flatten()
                 {
                     Some(leader) => {
-                        self.detours.pass_on(Requester { peer: from, id }, ledger, attempt, leader, io)
+                        self.detours.pass_on(Requester::new(from, id, io.now()), ledger, attempt, leader, io)
                     }
                     None => self.append(from, Append::Submit { id, ledger, attempt }, io),
                 }

@@ -19,7 +19,7 @@ pub enum Append {
     Verdict {
         id: u64,
         verdict: Verdict,
-        /// How long a commit takes when no attempt has to queue. It is zero if none was needed.
+        /// How long the leader had the attempt, less the time that it queued. It is zero if no commit was needed.
         commit_time: Duration,
     },
 

@@ -4,6 +4,7 @@
 //! store pays for each key that it reads, and everyone pays for each message. Times are simulated, so
 //! they are the same in every run. `--nocapture` prints each second, with p99s.
 
+mod commits;
 mod lagging_caches;
 mod rig;
 mod slow_machines;
