@@ -29,18 +29,40 @@ pub struct Lag {
     moved: Moment,
     /// When it was last new, or enough for a job.
     sufficed: Moment,
-    /// Whether a job has given up waiting for it to move.
-    is_bypassed: bool,
+    /// When a job first found it too low.
+    awaited: Moment,
+    demand: Demand,
+    /// How long jobs were last all held up, and when that ended.
+    stall: (Duration, Moment),
+}
+
+/// What jobs have wanted of a higher frontier than the present one.
+#[derive(Default, PartialEq)]
+enum Demand {
+    #[default]
+    None,
+    Awaited,
+    GivenUp,
 }
 
 impl Lag {
     fn see(&mut self, frontier: Time, now: Moment) {
         if frontier != self.frontier {
+            let stall = now.since(self.sufficed.max(self.awaited));
+            if std::mem::take(&mut self.demand) == Demand::Awaited && stall > self.excused(now) {
+                self.stall = (stall, now);
+            }
             self.frontier = frontier;
             self.moved = now;
             self.sufficed = now;
-            self.is_bypassed = false;
         }
+    }
+
+    /// How much of a wait for the thread is only the burst that follows a stall. Were that taken for a queue, gateways
+    /// would send too few jobs to keep the thread busy through the next.
+    pub fn excused(&self, now: Moment) -> Duration {
+        let (length, ended) = self.stall;
+        length.saturating_sub(now.since(ended) / 2)
     }
 
     /// Counts a job that starts at `snapshot`.
@@ -55,6 +77,10 @@ impl Lag {
     /// Decides for a job that has `waited` so long for a higher frontier.
     pub fn course(&mut self, frontier: Time, waited: Duration, settings: &Settings, now: Moment) -> Course {
         self.see(frontier, now);
+        if self.demand == Demand::None {
+            self.demand = Demand::Awaited;
+            self.awaited = now;
+        }
         // A cache leaves a silent relay in half of this.
         let timeout = settings.suspect_after.max(settings.tick * 12);
         // If a frontier stands still and yet serves the other jobs, a ledger is down and this job is one of a few.
@@ -64,8 +90,10 @@ impl Lag {
             || !rules::holds(610)
         {
             // Another machine's frontier is usually ahead by only a moment.
-            self.is_bypassed |= waited >= settings.tick * 2;
-            if self.is_bypassed { Course::Bypass } else { Course::Wait }
+            if waited >= settings.tick * 2 {
+                self.demand = Demand::GivenUp;
+            }
+            if self.demand == Demand::GivenUp { Course::Bypass } else { Course::Wait }
         } else if now.since(self.sufficed) >= timeout {
             Course::Refuse
         } else {

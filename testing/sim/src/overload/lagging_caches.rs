@@ -44,6 +44,32 @@ fn rule_610_a_third_too_much_is_served_at_capacity_though_every_relay_lags() {
     });
 }
 
+/// Most requests' floors are then above their caches' frontiers, and no other relay would be quicker.
+#[test]
+fn so_it_is_if_caches_hear_their_relays_only_ten_times_a_second() {
+    simulate(|round_trip| {
+        let mut rig = Rig::warm(round_trip, USERS);
+        let start = rig.offer(&usual(0.7, USERS), SECOND).start;
+        let [within, over] = [0.7, 4.0 / 3.0].map(|share| {
+            let start = rig.cluster.world.now();
+            for _ in 0..30 {
+                rig.cluster.world.set_filter(|it| match it.message {
+                    Message::Watch(Watch::Changes { .. }) => Fate::Hold,
+                    _ => Fate::Deliver,
+                });
+                rig.offer(&usual(share, USERS), 95 * MILLISECOND);
+                rig.cluster.world.clear_filter();
+                rig.offer(&usual(share, USERS), 5 * MILLISECOND);
+            }
+            start..rig.cluster.world.now()
+        });
+        rig.finish(start);
+        assert!(rig.pages(&within).p99() > 50 * MILLISECOND, "the caches must lag: {}", rig.pages(&within));
+        assert!(rig.all(&over).answered_a_second() > 0.9 * CAPACITY, "{}", rig.all(&over));
+        rig.all(&within).assert_all_answered();
+    });
+}
+
 /// The first machine hears no relay at all. Its users are few enough for the stores to fill the other caches.
 #[test]
 fn a_stuck_cache_costs_its_users_under_a_second() {
