@@ -49,6 +49,18 @@ Four executors, three threads for HTTP, storage on other cores, 300,000 users, 3
 The gateway's own thread was a third busy, so it is not such a machine's limit. Looking together saved 3.5 µs in gateway and executors; the totals hide that, as stores varied by more.
 Light threads may now claim only half of the cores, which is near the last row. That rule itself was not measured.
 
+**Answers.** On seven machines at 12,000 requests/s each, over HTTP/2, the threads for HTTP took 63 µs a request and there were 3.9 packets a request. They woke for each batch of each executor. Now they sleep through the window while cores
+are busy. The same machine as above, over HTTP/2 at 24,000/s, six turns each:
+
+| Window | Answers | CPU | Gateway's thread; HTTP's | Median, ms | p99, ms |
+|---|---|--:|--:|--:|--:|
+| 2 ms | At once | 178 | 18.9; 39.8 | 3.8 | 9.8 |
+| 2 ms | **Once a window** | 169 | 15.7; 32.5 | 4.9 | 11.0 |
+| 4 ms | At once | 168 | 16.4; 34.7 | 6.1 | 12.9 |
+| 4 ms | **Once a window** | 162 | 15.0; 30.3 | 8.8 | 15.7 |
+
+So on a machine that is not short of CPU, 4 ms buys 4 to 5% for 3 to 5 ms of p99. That is why it is kept for one that is.
+
 **Executors.** With one for each core, they took 229 µs a request on 28 machines, and 181 with four. A fixed half would waste the machine on an app that only computes. Working out the free cores from
 the machine's load would start and stop executors as its host's other guests came and went. So beyond half, the scaler adds one only while those that run are 80% busy, which they can be only if cores are free.
 

@@ -8,6 +8,8 @@
 //! waits at most one window, where it comes in, however many hops it makes afterwards. The batch that
 //! forms there stays together on those hops, and saves their wake-ups too.
 //!
+//! A thread that only serves clients may [hold back its answers too](crate::Driver::coalesce_answers).
+//!
 //! Holding back pays only if it gathers something. A client that waits for each answer, or a trickle of
 //! requests, brings one at a time, and is then never made to wait.
 //!
@@ -32,10 +34,11 @@ struct Stretch {
     busy: f32,
 }
 
+const BUSY: f32 = 0.35;
 /// The longest is kept for when CPU is short, as it would slow a few clients that each wait for their answers.
 const STRETCHES: [Stretch; 3] = [
     Stretch { times: 4, batch: 3.0, busy: 0.55 },
-    Stretch { times: 2, batch: 3.0, busy: 0.35 },
+    Stretch { times: 2, batch: 3.0, busy: BUSY },
     Stretch { times: 2, batch: 7.0, busy: 0.0 },
 ];
 /// A stretch is kept down to this share of its thresholds, since it makes the cores less busy.
@@ -83,6 +86,11 @@ impl Coalescing {
     /// Returns the moment before which new work is to be left where it is.
     pub fn next_look(&self) -> Moment {
         self.next_look
+    }
+
+    /// Whether the window is stretched on a machine that is short of CPU.
+    pub fn is_saving_cpu(&self) -> bool {
+        self.stretch > 1 && self.cores.busy >= HYSTERESIS * BUSY
     }
 
     /// Notes that a look has found this many requests.

@@ -64,7 +64,7 @@ impl Server {
     pub fn new(gateway: Gateway, http: Http, poller: &Poller, waker: Waker) -> io::Result<Server> {
         let mut drivers = Vec::new();
         for _ in 0..http.threads.min(MAX_WORKERS) {
-            drivers.push_mut(Driver::coalescing(http.window)?).add(None, None)?;
+            drivers.push_mut(Driver::coalescing(http.window)?.coalesce_answers()).add(None, None)?;
         }
         let wakers = if drivers.is_empty() {
             vec![waker.clone()]
