@@ -78,3 +78,12 @@ A leader now tells each attempt how long it had it without its queueing (`leader
 The first form of that excused rounds of any length. A leader that is short of CPU then reported no queue while its rounds grew to seconds, and in the end nothing was answered.
 So only 30 ms beyond two empty rounds is excused. With the standing queue alone, windows then swung, and that overload had a p99 of up to 250 ms. So any delay over 20 ms counts at once.
 The price is that an overloaded ledger's writes have a p99 of about 115 ms there, where they had 75. None of this has been measured on the lab's machines.
+
+## Decoding the log again
+
+On 49 lab machines, with the sender thread and before that change, writes alone reached 75,000 a second of 180,000 that were offered. Caches fell a second or two behind, and members were replaced under load.
+In two nodes' profiles, the ledger's thread spent far more on decoding and dropping records than on encoding them, which commits alone do not explain. Only 512 KB of the log was in memory, or about
+a tenth of a second. Each fetch of an older record, and each pass for a follower that lagged, decoded whole batches from the disk.
+
+A busy ledger now keeps about 2.5 s, up to 16 MB by weight. That has a test of its reads, and no measurement on the lab's machines.
+It costs each member 60 MB at the top rate, and 9 MB at 3,600 writes a second. It costs no CPU: with 21 machines, on a busier host, 61,800 and 60,100 writes a second, against 62,300 twice without it.

@@ -12,7 +12,7 @@ pub struct Tuning {
     /// A batch, a copied piece or a message to a follower takes no more entries once it is this big.
     pub batch_bytes: usize,
     pub segment_bytes: u64,
-    /// Saved entries kept in memory for followers and fetches.
+    /// The most of the last seconds' entries that is kept in memory, for followers and fetches.
     pub recent_bytes: usize,
     /// Receipts go to disk as a table once they are this big.
     pub table_bytes: usize,
@@ -31,7 +31,7 @@ impl Default for Tuning {
             reservation: Duration::from_millis(400),
             batch_bytes: 1 << 20,
             segment_bytes: 8 << 20,
-            recent_bytes: 512 << 10,
+            recent_bytes: 16 << 20,
             table_bytes: 1 << 20,
             trim_slack: Duration::from_secs(3),
             calm: Duration::from_secs(2),

@@ -36,6 +36,10 @@ use crate::context::Context;
 const EXTENT_BYTES: u64 = 64 << 10;
 /// However large they are, entries stay in memory for as long as it usually takes to publish them.
 const PUBLISHED_WITHIN: Duration = Duration::from_millis(20);
+/// Followers and fetches fall this far behind under load, when decoding batches again would delay commits most.
+const WANTED_WITHIN: Duration = Duration::from_secs(3);
+/// Entries that are older stay only while all of them take less than this.
+const QUIET_BYTES: usize = 512 << 10;
 
 #[derive(Default)]
 pub struct Log {
@@ -153,7 +157,7 @@ impl Log {
                 damaged_at.get_or_insert(end);
             }
             end = range.end;
-            self.apply(&batch, name, range, recent_bytes);
+            self.apply(&batch, name, range, Some(recent_bytes));
             self.segments.note(name, &batch, end);
         }
         // A watermark may be stale, unread or gone, so a next frame that cannot be read may have been synced.
@@ -194,7 +198,7 @@ impl Log {
     pub fn replay(&mut self, name: Name, files: &mut Files) -> io::Result<()> {
         let bytes = files.read_whole(name)?;
         for (range, body) in name.framing().frames_past_damage(&bytes) {
-            decode(body).into_iter().for_each(|batch| self.apply(&batch, name, range.clone(), usize::MAX));
+            decode(body).into_iter().for_each(|batch| self.apply(&batch, name, range.clone(), None));
         }
         Ok(())
     }
@@ -223,11 +227,11 @@ impl Log {
     /// Returns once the batch is synced.
     pub fn append(&mut self, batch: &Batch, cx: &mut Context) -> io::Result<()> {
         let (file, bytes) = self.segments.write(batch, cx)?;
-        self.apply(batch, file, bytes, cx.tuning.recent_bytes);
+        self.apply(batch, file, bytes, Some(cx.tuning.recent_bytes));
         Ok(())
     }
 
-    fn apply(&mut self, batch: &Batch, file: Name, bytes: Range<u64>, recent_limit: usize) {
+    fn apply(&mut self, batch: &Batch, file: Name, bytes: Range<u64>, recent_limit: Option<usize>) {
         if batch.after > self.last {
             // The gap may be a lost segment, and that may have cut off what was not yet saved.
             // Only a new epoch does that, so within one the later batch can say what was (rule 320).
@@ -261,9 +265,13 @@ impl Log {
             self.recent_bytes += weight;
             self.recent.push_back(Recent { time: entry.time(), weight, entry: entry.clone() });
         }
+        let Some(recent_limit) = recent_limit else { return };
         let published = self.marks.saved - PUBLISHED_WITHIN;
-        while self.recent_bytes > recent_limit
-            && let Some(oldest) = self.recent.pop_front_if(|it| it.time <= published)
+        // The reservation keeps up with the clock while nothing is written.
+        let unwanted = published.min(self.marks.reserved - WANTED_WITHIN);
+        while self.recent_bytes > recent_limit.min(QUIET_BYTES)
+            && let through = if self.recent_bytes > recent_limit { published } else { unwanted }
+            && let Some(oldest) = self.recent.pop_front_if(|it| it.time <= through)
         {
             self.recent_after = oldest.time;
             self.recent_bytes -= oldest.weight;

@@ -144,3 +144,25 @@ fn rule_600_commits_and_floors_wait_for_a_slow_sender() {
     }
     keep_step(&mut script, &mut controller, &mut stores, 60);
 }
+
+/// To read the log means to decode whole batches again, on the thread that commits, just when the cluster is behind.
+#[test]
+fn a_follower_that_is_a_second_behind_a_busy_ledger_is_served_from_memory() {
+    let mut script = Script::new(3, Tuning::default());
+    for key in 0..40 {
+        let mut attempt = script.attempt(key);
+        attempt.writes[0].op = Op::Assign(Some("7".repeat(100_000).as_str().into()));
+        stamp_of(script.ask(attempt));
+    }
+    let reads_after = |script: &mut Script, wait, name| {
+        script.wait(wait);
+        let reads = |script: &Script| script.disk(script.members()[0]).counts().reads;
+        let (before, mut follower) = (reads(script), Listener::new(script, name, &[Span::ALL]));
+        script.wait(millis(200));
+        follower.listen(script);
+        assert_eq!(follower.records, 40);
+        reads(script) - before
+    };
+    assert_eq!(reads_after(&mut script, seconds(1), "late"), 0);
+    assert!(reads_after(&mut script, seconds(3), "much later") > 0, "a quiet ledger keeps the memory");
+}
