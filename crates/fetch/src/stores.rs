@@ -131,12 +131,13 @@ impl Stores {
         store: NodeId,
         took: Duration,
         (winner, fellow): (NodeId, Duration),
-        now: Moment,
+        io: &dyn hence_wire::Io,
     ) {
+        let now = io.now();
         let was_out = self.outliers.is_slow(store, now);
         self.races.insert(store, (now + MIN_RACE_PAUSE, Duration::ZERO));
         self.outliers.add_delay(winner, Duration::ZERO, now);
-        if self.outliers.compare(store, took, fellow, now) && !was_out {
+        if !io.is_busy() && self.outliers.compare(store, took, fellow, now) && !was_out {
             tracing::warn!(
                 "store {store} is slow beside the other replicas, so it is asked last for a while"
             );

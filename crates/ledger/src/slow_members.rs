@@ -64,6 +64,9 @@ impl BatchTimes {
 
     /// Compares each member with the others' disks, once all have synced the batch.
     pub fn compare(self, health: &BTreeMap<NodeId, Health>, cx: &mut Context) {
+        if health.values().any(|member| member.is_busy) {
+            return;
+        }
         let now = cx.now();
         for &(node, took) in &self.took {
             let others = self.took.iter().filter(|(other, _)| *other != node);

@@ -39,6 +39,7 @@ mod refusals;
 mod strangers;
 mod stream;
 pub mod tls;
+mod utilization;
 mod waker;
 
 pub use client::Client;

@@ -26,7 +26,9 @@ pub struct Race {
     began: Moment,
     pause: Duration,
     last_loss: Option<Moment>,
-    /// How many rivals have been passed over, for being silent or slow.
+    /// What the relay in use last said.
+    is_own_busy: bool,
+    /// How many rivals have been passed over, for being silent, busy or slow.
     passed_over: usize,
 }
 
@@ -34,6 +36,7 @@ pub struct Race {
 struct Answer {
     came: Moment,
     frontier: Time,
+    is_busy: bool,
 }
 
 impl Answer {
@@ -49,10 +52,10 @@ impl Race {
     }
 
     /// Takes any relay's answer to a probe.
-    pub fn reached(&mut self, from: Peer, frontier: Time, now: Moment) {
+    pub fn reached(&mut self, from: Peer, frontier: Time, is_busy: bool, now: Moment) {
         let entrant = self.entrants.iter_mut().find(|(relay, _)| Peer::At(*relay) == from);
         if let Some((_, answer)) = entrant.filter(|_| frontier > Time::ZERO) {
-            answer.get_or_insert(Answer { came: now, frontier });
+            answer.get_or_insert(Answer { came: now, frontier, is_busy });
         }
     }
 
@@ -67,7 +70,7 @@ impl Race {
             return None;
         }
         let is_over = now >= self.deadline() || self.entrants.iter().all(|(_, answer)| answer.is_some());
-        is_over.then(|| self.finish(tick, now))?
+        is_over.then(|| self.finish(tick, io))?
     }
 
     /// When it must next be polled.
@@ -93,14 +96,18 @@ impl Race {
         }
     }
 
-    fn finish(&mut self, tick: Duration, now: Moment) -> Option<Address> {
-        let entrants = std::mem::take(&mut self.entrants);
+    fn finish(&mut self, tick: Duration, io: &dyn Io) -> Option<Address> {
+        let (entrants, now) = (std::mem::take(&mut self.entrants), io.now());
+        self.is_own_busy = entrants[0].1.map_or(self.is_own_busy, |answer| answer.is_busy);
+        if self.is_own_busy || io.is_busy() {
+            return None;
+        }
         let (rival, rivals_answer) = entrants[1];
         let took = |answer: Answer| {
             let lag = entrants.iter().filter_map(|(_, other)| Some(answer.lag_behind((*other)?))).max();
             answer.came.since(self.began) + lag.unwrap_or_default()
         };
-        let Some(rivals_time) = rivals_answer.map(took) else {
+        let Some(rivals_time) = rivals_answer.filter(|answer| !answer.is_busy).map(took) else {
             self.passed_over += 1;
             return None;
         };

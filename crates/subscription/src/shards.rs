@@ -124,8 +124,8 @@ impl Subscriptions {
 
     /// Takes any message from a relay. Returns whether the directory has changed.
     pub fn receive(&mut self, from: Peer, message: Watch, cache: &mut Cache, io: &mut dyn Io) -> bool {
-        if let Watch::Reached(frontier) = message {
-            self.feeds.iter_mut().for_each(|feed| feed.reached(from, frontier, io.now()));
+        if let Watch::Reached { frontier, is_busy } = message {
+            self.feeds.iter_mut().for_each(|feed| feed.reached(from, frontier, is_busy, io.now()));
             return false;
         }
         let feed = self.feeds.iter_mut().find(|feed| feed.feeds_from(from));

@@ -71,6 +71,11 @@ pub trait Io {
         Duration::ZERO
     }
 
+    /// Whether this machine's thread has lately had work for most of the time. Its delays are then put down to load.
+    fn is_busy(&self) -> bool {
+        false
+    }
+
     /// Drops the connection. Nothing more comes from it, not even `lost`.
     fn close(&mut self, peer: Peer);
 

@@ -73,6 +73,14 @@ impl World {
         }
     }
 
+    /// The same, for turns that the machine knows to be long with its own work.
+    pub fn set_load(&mut self, machine: Address, turn_time: Range<Duration>) {
+        if let Some(&port) = self.port_at.get(&machine) {
+            self.ports[port].is_loaded = !turn_time.is_empty();
+        }
+        self.set_turn_time(machine, turn_time);
+    }
+
     /// Sets the host's wall clock ahead of true time, or behind it.
     pub fn set_wall_error(&mut self, host: Host, seconds: i64) {
         let error = seconds * 1_000_000;

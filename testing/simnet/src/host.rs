@@ -84,6 +84,7 @@ pub struct Port {
     pub outbox: Vec<(Pipe, Parcel)>,
     pub offload: Offload,
     pub turn_time: Range<Duration>,
+    pub is_loaded: bool,
     /// When the turn that it is taking ends.
     pub busy_until: Option<u64>,
     /// When it wants its next turn, and the earliest timer event that is on its way.
@@ -109,6 +110,7 @@ impl Port {
             outbox: Vec::new(),
             offload: Offload::default(),
             turn_time: Range::default(),
+            is_loaded: false,
             busy_until: None,
             due: u64::MAX,
             timer: u64::MAX,

@@ -142,6 +142,10 @@ impl Io for Turn<'_> {
         Time((GENESIS + self.world.now()).0.saturating_add_signed(error))
     }
 
+    fn is_busy(&self) -> bool {
+        self.world.ports[self.port].is_loaded
+    }
+
     fn random(&mut self) -> u64 {
         self.world.random.bits()
     }

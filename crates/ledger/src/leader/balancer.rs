@@ -132,7 +132,8 @@ impl Balancer {
         let urgent = (calm && !slow.is_empty()) || !bad_disks.is_empty();
         let may_act = now >= self.calm_from && (urgent || (calm && has_the_turn(cx)));
         let idle = cx.time().since(marks.saved) > IDLE * cx.tuning.calm;
-        let for_balance = idle || detector.is_settled(SETTLING * cx.tuning.calm, now);
+        let is_busy = health.values().any(|health| health.is_busy);
+        let for_balance = idle || (!is_busy && detector.is_settled(SETTLING * cx.tuning.calm, now));
 
         self.shunned.retain(|_, until| now < *until);
         let holder = self.holder.take();

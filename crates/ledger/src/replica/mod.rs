@@ -283,6 +283,7 @@ impl Replica {
             sync: files.syncs.quickest(),
             sync_timeout: files.sync_estimate.timeout(),
             is_slow: cx.speeds.is_slow(cx.now()),
+            is_busy: cx.io.is_busy(),
             lateness: cx.speeds.wakeups.total(),
             room: files.room,
             is_cut_off: cx.uplink.is_cut_off(),

@@ -161,6 +161,23 @@ fn a_backup_whose_link_becomes_slow_is_left_but_not_one_that_has_always_been_far
 }
 
 #[test]
+fn a_member_that_lags_for_its_load_is_not_left() {
+    for place in 0..3 {
+        let mut writer = Writer::new(6);
+        let victim = writer.script.members()[place];
+        let address = writer.script.address(victim);
+        writer.script.world.set_load(address, millis(30)..millis(31));
+        writer.write_for(seconds(20));
+        assert_eq!(writer.script.epoch().number, 1);
+
+        writer.script.world.set_load(address, Default::default());
+        writer.slow_down(victim, millis(30));
+        writer.write_for(seconds(5));
+        assert!(place == 0 || !writer.script.members().contains(&victim));
+    }
+}
+
+#[test]
 fn an_idle_leader_is_not_suspected() {
     let mut writer = Writer::new(6);
     for pause in (0..400).step_by(7) {

@@ -254,6 +254,7 @@ pub struct Health {
     pub sync_timeout: Duration,
     /// Some leader has lately found it slower than the other members.
     pub is_slow: bool,
+    pub is_busy: bool,
     /// How late its turns have begun, in all.
     pub lateness: Duration,
     /// Which mutations its disk has room for.

@@ -62,7 +62,10 @@ pub enum Watch {
     Interested(Vec<Stamp>),
     /// Asks a relay for its frontier, to learn if it is worth going back to.
     Probe,
-    Reached(Time),
+    Reached {
+        frontier: Time,
+        is_busy: bool,
+    },
 
     /// The cache is fetching these from stores, and would like every change to them `after` this time.
     Add {

@@ -81,3 +81,17 @@ fn no_relay_is_left_when_all_are_late_or_the_cache_is() {
     cluster.world.run_for(Duration::from_secs(20));
     assert_eq!(moves.take(), []);
 }
+
+#[test]
+fn a_relay_that_lags_for_its_load_is_not_left_for_an_idle_one() {
+    let (mut cluster, moves) = cluster(1);
+    let turns = 50 * MILLISECOND..70 * MILLISECOND;
+    cluster.world.set_load(cluster.relay, turns.clone());
+    cluster.world.run_for(Duration::from_secs(20));
+    assert_eq!(moves.take(), []);
+
+    cluster.world.set_load(cluster.relay, Default::default());
+    cluster.world.set_turn_time(cluster.relay, turns);
+    cluster.world.run_for(Duration::from_secs(3));
+    assert_eq!(moves.take().len(), 1);
+}
