@@ -13,7 +13,8 @@ The copy went on with the backup, and the original added nothing more. A restore
 A new secret would make the copy's nodes refuse their own data.
 
 **That was not enough.** A copy passed for a move if it could not see the original, as on another machine. We had turned down the folder's inode, because it takes a move
-to another file system for a copy. But that costs a new backup, and the other mistake costs the old one. So a new inode now makes a copy too.
-Only a clone of the whole disk, on another machine that mounts the same backup, passes for the original.
+to another file system for a copy. But that costs a new backup, and the other mistake costs the old one. So a new inode now makes a copy too,
+unless it is at the same path on the same host. Without that exception, a folder that was put back from an archive lost its backup, and two tests failed.
+Only a clone of the whole machine, which mounts the same backup, passes for the original.
 
 **The tests.** `a_copy_of_a_cluster_leaves_the_originals_backup_alone`, `a_copy_that_cannot_see…` and `a_moved_cluster_goes_on_backing_up`, from end to end.

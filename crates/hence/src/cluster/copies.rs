@@ -16,34 +16,37 @@ use super::{Cluster, DESCRIPTION, Description, read_json, write_json};
 
 /// Only a copy has this file.
 pub const OWN_BACKUPS: &str = "backups.json";
-/// The [`Inode`] of the folder in which the cluster last ran.
-pub const INODE: &str = "inode.json";
+/// The [`Folder`] in which the cluster last ran.
+pub const FOLDER: &str = "folder.json";
 
-/// What a folder keeps when it is renamed, and a copy of it does not get.
 #[derive(PartialEq, Serialize, Deserialize)]
-struct Inode {
-    number: u64,
-    /// Not every file system records this.
-    created: Option<SystemTime>,
+struct Folder {
+    /// Its inode, and when that was made if the file system says. A rename keeps these, and a copy does not.
+    inode: (u64, Option<SystemTime>),
+    /// The host's name and the path. A copy that is put back there has replaced the original.
+    place: (String, String),
 }
 
 impl Cluster {
-    fn inode(&self) -> Result<Inode> {
-        let metadata = self.dir.metadata()?;
-        Ok(Inode { number: metadata.ino(), created: metadata.created().ok() })
+    fn folder(&self) -> Result<Folder> {
+        let (metadata, host) = (self.dir.metadata()?, rustix::system::uname());
+        Ok(Folder {
+            inode: (metadata.ino(), metadata.created().ok()),
+            place: (host.nodename().to_string_lossy().into(), self.dir.canonicalize()?.display().to_string()),
+        })
     }
 
     /// Notes that the cluster runs in this folder. By now the map must name no backup of another's.
     pub fn note_folder(&self) -> Result<()> {
-        let (path, inode) = (self.dir.join(INODE), self.inode()?);
-        if read_json(&path)?.as_ref() == Some(&inode) { Ok(()) } else { write_json(&path, &inode) }
+        let (path, folder) = (self.dir.join(FOLDER), self.folder()?);
+        if read_json(&path)?.as_ref() == Some(&folder) { Ok(()) } else { write_json(&path, &folder) }
     }
 
     /// Whether the cluster last ran in another folder, which may still hold it.
     pub fn is_new_copy(&self, map: &Map) -> Result<bool> {
         let Some(plan) = &self.description.local else { return Ok(false) };
-        let inode = self.inode()?;
-        if read_json::<Inode>(&self.dir.join(INODE))?.is_some_and(|last| last != inode) {
+        let (last, now) = (read_json::<Folder>(&self.dir.join(FOLDER))?, self.folder()?);
+        if last.is_some_and(|last| last.inode != now.inode && last.place != now.place) {
             return Ok(true);
         }
         let own = self.dir.canonicalize()?;
