@@ -128,3 +128,18 @@ fn a_replay_that_comes_after_later_changes_is_applied_before_them() {
     cache.fill(&key, Some((Fill { value: truth(1, 10), since: Time(10), through: Time(10) }, Time(10))));
     assert_eq!(reader.value((key.tag(), key.family, &key.id), Time(20), None), Some(truth(1, 20)));
 }
+
+/// One relay tells of an import. The cache then starts again from before it, with a relay that has yet to come to it.
+#[test]
+fn an_import_that_was_heard_of_before_a_reset_empties_the_cache_again() {
+    let ((mut cache, mut reader), key) = (cache(), key(1));
+    cache.limits = Limits { bytes: 1 << 20, unread_changes: 8 };
+    cache.reset(Time(5));
+    cache.note_import(Some(0), Time(20));
+    cache.reset(Time(10));
+    cache.expect(&key);
+    cache.fill(&key, Some((Fill { value: truth(1, 10), since: Time(10), through: Time(10) }, Time(10))));
+    cache.note_import(Some(0), Time(20));
+    cache.advance(Time(20), []);
+    assert_eq!(reader.value((key.tag(), key.family, &key.id), Time(20), None), None);
+}
