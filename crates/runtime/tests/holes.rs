@@ -93,3 +93,60 @@ fn a_number_that_no_hole_can_take_is_computed() {
         assert_eq!(app.call("main", amount), format!("[{sum},\"end\"]"));
     }
 }
+
+/// Gives a count to every built-in in every place, in a memo and outside one, where the count is not traced.
+const EVERY_BUILT_IN: &str = "
+    const receivers = [
+      (n) => [3, n, 1, 2], (n) => n, (n) => Object(n), (n) => ({ length: n, 0: n, 1: 2 }), (n) => 'a2b1c', (n) => /2|b/g,
+      (n) => new Map([[2, n], [1, 1]]), (n) => new Set([2, 0]), (n) => new Date(0), (n) => Uint8Array.of(3, 2, 1, 0),
+      (n) => Float64Array.of(3, 2, 1), (n) => new ArrayBuffer(4), (n) => new DataView(Uint8Array.from('123456789').buffer),
+      (n) => [n, 1, 2].values(), (n) => (...all) => all, (n) => 7n, (n) => new URLSearchParams('2=a&1=b'),
+      ...[Math, Number, String, Array, Object, Reflect, JSON, BigInt, Uint8Array, Float32Array].map((it) => () => it),
+      () => ({ parseInt, parseFloat, isNaN, isFinite, encodeURI, structuredClone, btoa, Array, BigInt, Error, RegExp, UTC: Date.UTC }),
+    ];
+    const lists = (n) => [
+      [], [2], [n], [n, 2], [1, n], [1, 0, n], ['2', n], [[n, 2]], [[3, 2, 1], n], [{ n }, null, 1], [{ 2: 1 }, n, n],
+      [{ length: n }], [{ valueOf: () => n }], [() => n], [(a, b) => b, n],
+    ];
+    const methodsOf = (it) => it === null ? [] : [...Object.getOwnPropertyNames(it), ...methodsOf(Object.getPrototypeOf(it))];
+    const cases = receivers.flatMap((make) => {
+      const isMethod = (name) => { try { return typeof make(0)[name] === 'function' } catch {} };
+      return methodsOf(Object(make(0))).filter((name) => isMethod(name) && !/^__|constructor|random|locale/i.test(name)).map((name) => [make, name]);
+    });
+    const shown = (it) => typeof it === 'bigint' ? `${it}` : typeof it !== 'object' || it === null || Array.isArray(it) ? it
+      : it instanceof ArrayBuffer ? [...new Uint8Array(it)] : it instanceof DataView ? shown(it.buffer)
+      : Symbol.iterator in it ? [...it] : it instanceof Date || it instanceof Number ? it : [{ ...it }, it.source, it.message];
+    const body = async (ctx, [place, list]) => {
+      const [make, name] = cases[place], n = await counters.get(ctx, 'a');
+      try {
+        const receiver = make(n);
+        return [n, shown(await receiver[name](...lists(n)[list])), shown(receiver)];
+      } catch (error) {
+        return [n, error.message];
+      }
+    };
+    const kept = memo((ctx, argument) => (console.log(), body(ctx, argument)));
+    export const count = query(() => cases.length);
+    export const add = mutation((ctx, amount) => counters.add(ctx, 'a', amount));
+    export const differences = query(async (ctx, place) => {
+      const found = [];
+      for (const list of lists(0).keys()) {
+        const [a, b] = [await kept.get(ctx, [place, list]), await body(ctx, [place, list])].map((it) => JSON.stringify(it));
+        if (a !== b) found.push([`${cases[place]}`, list, a, b]);
+      }
+      return found;
+    });";
+
+#[test]
+fn no_built_in_looks_at_a_number_unnoticed_or_tells_that_it_is_traced() {
+    let mut app = App::new(EVERY_BUILT_IN);
+    let count: usize = app.call("count", "{}").parse().unwrap();
+    assert!(count > 500, "{count}");
+    for place in (0..count).map(|place| place.to_string()) {
+        for amount in ["2", "-1", "-2", "4", "-3"] {
+            app.call("add", amount);
+            assert_eq!(app.call("differences", &place), "[]", "case {place}");
+        }
+    }
+    assert!(app.host.logs.len() < count * 15 * 5 * 3 / 4, "few results were kept");
+}
