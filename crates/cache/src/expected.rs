@@ -90,3 +90,26 @@ impl Expected {
         self.bytes = 0;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hence_causal::{Stamp, View};
+    use hence_lattice::{Family, Kind, Op, Origin};
+
+    use super::*;
+
+    #[test]
+    fn changes_before_the_cut_are_let_go() {
+        for (bytes, count, most) in [(1, 10_000, 1000), (500_000, 100, 10)] {
+            let key = &Key { family: Family::new("app", "pages", Kind::Register), id: "id".into() };
+            let (mut expected, tag) = (Expected::default(), key.tag());
+            let op = Op::Assign(Some("1".repeat(bytes).as_str().into()));
+            expected.begin(tag);
+            for time in 1..=count {
+                let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+                expected.collect(Changed { key, tag, change: &Change::new(&op, &origin) }, 2 << 20);
+            }
+            assert!(expected.by_tag[&tag].changes.len() < most);
+        }
+    }
+}

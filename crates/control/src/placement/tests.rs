@@ -380,6 +380,8 @@ fn large_and_hot_ranges_split_but_not_for_ever() {
     model.settle();
     assert_eq!(model.map.ranges.len(), 32);
     model.operations = (100e3, 200e3);
+    model.settle();
+    assert_eq!(model.map.ranges.len(), 34, "a split does not wait as a move does");
     model.run(imbalance::PATIENCE);
     model.settle();
     assert_eq!(model.map.ranges.len(), 34);
