@@ -65,8 +65,8 @@ impl Engine {
             true => self.ask_many(&question, ids, &mut missing)?,
             false => {
                 let id = self.name("an id", ids)?;
-                let trace = self.next_key().and_then(Trace::new);
-                self.depend_on(family, &id)?;
+                let trace = self.memo.next_key().and_then(Trace::new);
+                self.memo.depend_on(&self.vm, family, &id)?;
                 self.ask_or_note(&question, (0, ids, trace), &id, &mut missing)?
             }
         };
@@ -91,16 +91,16 @@ impl Engine {
         });
         let Some((plain, elements)) = plain.transpose()?.zip(elements) else {
             self.for_each_id(ids, |id, given| {
-                let trace = self.next_key().and_then(Trace::new);
-                self.depend_on(question.family, id)?;
+                let trace = self.memo.next_key().and_then(Trace::new);
+                self.memo.depend_on(&self.vm, question.family, id)?;
                 let answer = self.ask_or_note(question, (answers.len(), given, trace), id, missing);
                 answer.map(|answer| answers.push(answer))
             })?;
             return answers.finish();
         };
-        let first_key = self.next_key();
+        let first_key = self.memo.next_key();
         let trace = |place: usize| Trace::new(first_key? + place as u32);
-        plain.iter().try_for_each(|id| self.depend_on(question.family, id))?;
+        plain.iter().try_for_each(|id| self.memo.depend_on(&self.vm, question.family, id))?;
         for batch in plain.chunks(BATCH) {
             let mut found = [const { None }; BATCH];
             self.with_host(|host| {
