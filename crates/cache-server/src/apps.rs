@@ -48,16 +48,35 @@ pub struct Apps {
     apps: Table<Text, App>,
     pub executors: Table<Peer, Attached>,
     last_region: RegionId,
+    /// The size that memo tables were last given, and the last region that was there to get it.
+    memos_sized: (usize, RegionId),
 }
 
 impl Apps {
     pub fn new(regions: Regions) -> Apps {
-        Apps { regions, apps: Table::default(), executors: Table::default(), last_region: 0 }
+        Apps {
+            regions,
+            apps: Table::default(),
+            executors: Table::default(),
+            last_region: 0,
+            memos_sized: (0, 0),
+        }
     }
 
     /// Whether any app has rows here, or an executor that wants some.
     pub fn is_empty(&self) -> bool {
         self.apps.is_empty()
+    }
+
+    /// Gives each app's memo table the size that goes with their number.
+    pub fn resize_memos(&mut self, size_for: impl FnOnce(usize) -> usize) {
+        let sized @ (bytes, _) = (size_for(self.apps.len()), self.last_region);
+        if std::mem::replace(&mut self.memos_sized, sized) != sized {
+            self.apps
+                .keys()
+                .filter_map(|app| self.regions.get(app))
+                .for_each(|region| region.resize_memos(bytes));
+        }
     }
 
     pub fn region_of(&self, app: &str) -> Option<RegionId> {

@@ -8,14 +8,13 @@
 
 use std::ffi::c_void;
 use std::io;
-use std::ops::{Deref, DerefMut, Range};
+use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::ptr::null_mut;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicU64};
 
 use rustix::fs::{self, MemfdFlags, Mode, OFlags, SealFlags};
-use rustix::mm::{self, Advice, MapFlags, MprotectFlags, ProtFlags};
+use rustix::mm::{self, Advice, MapFlags, ProtFlags};
 
 pub const PAGE: usize = 4 << 10;
 pub const HUGE_PAGE: usize = 2 << 20;
@@ -118,42 +117,6 @@ impl Mapping {
         if start < end {
             advise(self.start.wrapping_byte_add(start), end - start);
         }
-    }
-}
-
-/// Zeroes of this process's own, which take memory only where they are used.
-pub struct Arena(Arc<Mapping>);
-
-impl Arena {
-    /// One of at least `bytes`.
-    pub fn new(bytes: usize) -> io::Result<Arena> {
-        let mapping = Mapping::reserve(bytes.next_multiple_of(PAGE))?;
-        // SAFETY: nothing has been lent any of it.
-        unsafe { mm::mprotect(mapping.start, mapping.bytes, MprotectFlags::READ | MprotectFlags::WRITE) }?;
-        Ok(Arena(mapping.into()))
-    }
-
-    /// Says that these bytes are about to be read at random. They soon take memory, in huge pages if the kernel will.
-    pub fn prepare(&self, bytes: Range<usize>) {
-        crate::huge_pages::request(&self.0, bytes.start..bytes.end.min(self.len()));
-    }
-}
-
-impl Deref for Arena {
-    type Target = [u8];
-
-    #[inline]
-    fn deref(&self) -> &[u8] {
-        // SAFETY: no other process has the memory, and another thread only gives the kernel advice on it.
-        unsafe { std::slice::from_raw_parts(self.0.start.cast(), self.0.bytes) }
-    }
-}
-
-impl DerefMut for Arena {
-    #[inline]
-    fn deref_mut(&mut self) -> &mut [u8] {
-        // SAFETY: as above.
-        unsafe { std::slice::from_raw_parts_mut(self.0.start.cast(), self.0.bytes) }
     }
 }
 

@@ -3,10 +3,11 @@
 //! ```text
 //! rows   │ header │ segment table │ index, at each of its sizes │ log: segments of rows │
 //! hints  │ a byte for each slot of the index │
+//! memos  │ whatever executors keep of the results of memos │
 //! ```
 //!
-//! Both files are sparse. Their layout is the same for a cache of any size, so a change of size
-//! needs nobody to map them again. Executors may write only the hints.
+//! The files are sparse. Their layout is the same for a cache of any size, so a change of size
+//! needs nobody to map them again. Executors cannot write the rows.
 
 use std::collections::BTreeMap;
 use std::io::{self, IoSlice, IoSliceMut};
@@ -28,6 +29,7 @@ use crate::{huge_pages, index};
 const SEED: usize = 0;
 const SECRET: usize = 1;
 const LAST_SEGMENT: usize = 2;
+const MEMO_BYTES: usize = 3;
 const EPOCH: usize = 8;
 const FRONTIER: usize = 16;
 const LEVELS: usize = 24;
@@ -41,35 +43,43 @@ pub const SEGMENTS: usize = LOG_WORDS / SEGMENT_WORDS;
 
 const ROWS_BYTES: usize = (LOG + LOG_WORDS) * 8;
 const HINTS_BYTES: usize = index::WORDS;
+const MAX_MEMO_BYTES: usize = 4 << 30;
 
 /// The memory that holds one app's rows on one machine.
 pub struct Region {
     rows: Arc<Mapping>,
     hints: Arc<Mapping>,
+    memos: Arc<Mapping>,
     /// Only the process that made it keeps these.
-    files: Option<[OwnedFd; 2]>,
+    files: Option<[OwnedFd; 3]>,
 }
 
 impl Region {
     /// An empty region. Its readers know `seed` and `secret`, and nobody else should be able to guess them.
     pub fn create(seed: u64, secret: u64) -> io::Result<Region> {
-        let files = [memory::create("hence-rows", ROWS_BYTES)?, memory::create("hence-hints", HINTS_BYTES)?];
+        let files = [
+            memory::create("hence-rows", ROWS_BYTES)?,
+            memory::create("hence-hints", HINTS_BYTES)?,
+            memory::create("hence-memos", MAX_MEMO_BYTES)?,
+        ];
         let region = Region { files: None, ..Region::map(&files, true)? };
         region.rows.words()[SEED].store(seed, Relaxed);
         region.rows.words()[SECRET].store(secret, Relaxed);
         Ok(Region { files: Some(files), ..region })
     }
 
-    fn map([rows, hints]: &[OwnedFd; 2], writable: bool) -> io::Result<Region> {
+    fn map([rows, hints, memos]: &[OwnedFd; 3], writable: bool) -> io::Result<Region> {
         let rows = Mapping::new(rows, ROWS_BYTES, writable)?.into();
-        Ok(Region { rows, hints: Mapping::new(hints, HINTS_BYTES, true)?.into(), files: None })
+        let memos = Mapping::new(memos, MAX_MEMO_BYTES, true)?.into();
+        Ok(Region { rows, memos, hints: Mapping::new(hints, HINTS_BYTES, true)?.into(), files: None })
     }
 
     /// Lets the process at the other end of a Unix socket read the region. It takes one byte of the stream.
     pub fn send(&self, socket: BorrowedFd) -> io::Result<()> {
-        let [rows, hints] = self.files.as_ref().ok_or_else(|| io::Error::other("the region is another's"))?;
+        let [rows, hints, memos] =
+            self.files.as_ref().ok_or_else(|| io::Error::other("the region is another's"))?;
         let rows = memory::read_only(rows)?;
-        let (files, mut space) = ([rows.as_fd(), hints.as_fd()], ANCILLARY_SPACE);
+        let (files, mut space) = ([rows.as_fd(), hints.as_fd(), memos.as_fd()], ANCILLARY_SPACE);
         let mut ancillary = SendAncillaryBuffer::new(&mut space);
         ancillary.push(SendAncillaryMessage::ScmRights(&files));
         net::sendmsg(socket, &[IoSlice::new(b"\n")], &mut ancillary, SendFlags::NOSIGNAL)?;
@@ -93,7 +103,32 @@ impl Region {
         self.rows.words()[SECRET].load(Relaxed)
     }
 
-    pub(crate) fn seed(&self) -> u64 {
+    /// Memory that every reader may write. They keep to [`Region::memo_bytes`] of it.
+    #[inline]
+    pub fn memo_words(&self) -> &[AtomicU64] {
+        self.memos.words()
+    }
+
+    #[inline]
+    pub fn memo_bytes(&self) -> usize {
+        self.rows.words()[MEMO_BYTES].load(Relaxed) as usize
+    }
+
+    /// Only the writer may call it. If that leaves less room, all that was kept is dropped.
+    pub fn resize_memos(&self, bytes: usize) {
+        let bytes = bytes.min(MAX_MEMO_BYTES) as u64;
+        if self.rows.words()[MEMO_BYTES].swap(bytes, Relaxed) > bytes {
+            self.memos.release(0..MAX_MEMO_BYTES);
+        }
+    }
+
+    /// Says that these bytes of [`Region::memo_words`] are about to be used.
+    pub fn prepare_memos(&self, bytes: std::ops::Range<usize>) {
+        huge_pages::request(&self.memos, bytes);
+    }
+
+    /// Keeps users from choosing where anything lies.
+    pub fn seed(&self) -> u64 {
         self.rows.words()[SEED].load(Relaxed)
     }
 
@@ -178,8 +213,8 @@ impl Region {
     }
 }
 
-const ANCILLARY_SPACE: [MaybeUninit<u8>; rustix::cmsg_space!(ScmRights(2))] =
-    [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+const ANCILLARY_SPACE: [MaybeUninit<u8>; rustix::cmsg_space!(ScmRights(3))] =
+    [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
 
 /// An acquiring load, in the form that is allowed on read-only memory.
 #[inline]

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! **The result is what a run would give in every snapshot from `since` to `through`.** Each handle is of no row, or of
-//! one that has its key's value in some of those snapshots.
+//! one that has its key's value in some of those snapshots. An entry says all that by itself, so any whole copy is right for good, whoever made it.
 
 use bytemuck::{Pod, Zeroable};
 use hence_cache::{Name, Reader, RowHandle};
@@ -13,6 +13,7 @@ use hence_causal::Time;
 use hence_lattice::Tag;
 use smallvec::SmallVec;
 
+use crate::Function;
 use crate::inputs::{self, Hole, Memo};
 
 /// How much longer a number may get, at the least, before its result is computed again.
@@ -27,7 +28,9 @@ type PackedHandle = [u32; 3];
 struct Head {
     since: u64,
     through: u64,
-    function: u32,
+    code: [u8; 16],
+    /// The query's place among the code's memos.
+    place: u32,
     /// These three are places in the text.
     argument_end: u32,
     keys_end: u32,
@@ -44,11 +47,12 @@ pub struct Entry<'a> {
     text: &'a mut [u8],
 }
 
-/// What a pass over an entry's handles has shown.
+/// What is known of a result in some snapshot.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Verdict {
     Holds,
-    /// It is for [`Entry::verify`] to say.
+    /// It holds, and has been given newer handles or numbers.
+    Renewed,
     InDoubt,
 }
 
@@ -73,12 +77,13 @@ impl<'a> Entry<'a> {
     }
 
     /// Lays out a result that was computed in `snapshot`. There must be room for its [size](Entry::size).
-    pub fn write(record: &mut [u8], function: u32, memo: Memo, snapshot: Time) {
+    pub fn write(record: &mut [u8], (code, place): Function, memo: Memo, snapshot: Time) {
         let keys_end = memo.argument.len() + memo.packed_keys.len();
         *bytemuck::from_bytes_mut(&mut record[..size_of::<Head>()]) = Head {
             since: snapshot.0,
             through: snapshot.0,
-            function,
+            code: code.0.to_le_bytes(),
+            place,
             argument_end: memo.argument.len() as u32,
             keys_end: keys_end as u32,
             json_end: (keys_end + memo.json.len()) as u32,
@@ -118,8 +123,9 @@ impl<'a> Entry<'a> {
     }
 
     #[inline]
-    pub fn is(&self, function: u32, argument: &str) -> bool {
-        self.head.function == function && self.text[..self.head.argument_end as usize] == *argument.as_bytes()
+    pub fn is(&self, (code, place): Function, argument: &str) -> bool {
+        (self.head.code, self.head.place) == (code.0.to_le_bytes(), place)
+            && self.text[..self.head.argument_end as usize] == *argument.as_bytes()
     }
 
     pub fn through(&self) -> Time {
@@ -137,17 +143,14 @@ impl<'a> Entry<'a> {
         }
     }
 
-    /// Whether the result is known to hold in `snapshot`, or now is because no row that it read has been replaced.
+    /// Whether the result is known to hold in `snapshot`, or does because no row that it read has been replaced.
     #[inline]
-    pub fn check_handles(&mut self, cache: &Reader, snapshot: Time) -> Verdict {
-        if self.through() < snapshot && self.handles.iter().all(|&it| cache.is_current(it.into(), snapshot)) {
-            self.head.through = snapshot.0;
-        }
-        if (self.head.since..=self.head.through).contains(&snapshot.0) {
-            Verdict::Holds
-        } else {
-            Verdict::InDoubt
-        }
+    pub fn check_handles(&self, cache: &Reader, snapshot: Time) -> Verdict {
+        let holds = match self.through() < snapshot {
+            true => self.handles.iter().all(|&handle| cache.is_current(handle.into(), snapshot)),
+            false => self.head.since <= snapshot.0,
+        };
+        if holds { Verdict::Holds } else { Verdict::InDoubt }
     }
 
     /// The tags of the first keys that [`Entry::verify`] will look up.

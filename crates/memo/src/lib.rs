@@ -14,7 +14,7 @@
 //! What changes most often is counts, and a query mostly just copies those into its result. The runtime notes where: those
 //! are the result's [holes](Hole). If only such numbers have changed, the new ones are written in, and nothing runs.
 //!
-//! The runtime gathers a run's [`Inputs`], and the executor keeps [`Memos`]. Rules 35 to 40 and 630 are theirs.
+//! The runtime gathers a run's [`Inputs`], and a machine's executors share what they keep through [`Memos`]. Rules 35 to 40, 630 and 632 are theirs.
 
 #![forbid(unsafe_code)]
 

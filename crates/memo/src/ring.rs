@@ -1,289 +1,330 @@
-//! Records by hash, in a fixed amount of memory: a circular log and an index of it, as in
-//! [MICA](https://www.usenix.org/conference/nsdi14/technical-sessions/presentation/lim).
+//! Records by hash, in memory that all of an app's executors on one machine read and write: a circular log and a lossy
+//! index of it, as in [MICA](https://www.usenix.org/conference/nsdi14/technical-sessions/presentation/lim).
 //!
-//! Finding a record takes two trips to memory, and both can be started ahead. The index grows by
-//! linear hashing, a bucket at a time, so that it never stalls and stays as dense as the log. A record that the
-//! log's head reaches is dropped, unless it has been used since the head last passed.
+//! There are no locks, and a writer may race with others, freeze or die at any instruction. So nothing in the memory is
+//! trusted. **A record is copied out, and used only if the copy has its checksum.** It is then one that some writer made whole, for
+//! that hash, though perhaps not the last. Any record may be lost.
 //!
-//! **Every slot of the index leads to the start of a whole record with that slot's hash.** Any record may be lost.
+//! Finding a record takes two trips to memory, and both can be started ahead. The index grows by linear hashing, a bucket
+//! at a time, so that it stays as dense as the log. A record that is used shortly before the log's head reaches it is appended again.
 
-use bytemuck::{Pod, Zeroable};
-use hence_cache::{Arena, HUGE_PAGE};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
-const LINE: usize = 64;
+use hence_cache::{HUGE_PAGE, Region};
+use hence_causal::rules;
+use xxhash_rust::xxh3::xxh3_64;
+
+const LINE_WORDS: usize = 8;
+const LINE: usize = 8 * LINE_WORDS;
 /// The part of the memory that the index may grow to.
 const INDEX_SHARE: usize = 16;
-/// A bucket that has yet to be split has up to twice as many, and one that is full drops a record.
+/// A bucket that has yet to be split has up to twice as many, and one that is full drops its oldest.
 const RECORDS_A_BUCKET: usize = 2;
-/// Of one append, so that a log full of records in use stalls nobody.
-const MAX_SECOND_CHANCES: usize = 16;
-/// A smaller log is left on small pages, so that an executor with little to keep stays small.
+/// A smaller log is left on small pages, so that an app with little to keep takes little.
 const MIN_HUGE_BYTES: usize = HUGE_PAGE;
-const LINES_BITS: u32 = 4;
 
-type Bucket = [Slot; LINE / size_of::<Slot>()];
+// The memory's first line has these words, and the index follows it.
+const HEAD: usize = 0;
+const APPENDS: usize = 1;
 
-/// What is kept of a key's hash. Of two records that share one, only the later is found.
-#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
-#[repr(transparent)]
-pub struct Hash(u32);
+/// A record's first words are its checksum and its length in words. The rest is its owner's.
+pub const HEADER_WORDS: usize = 2;
 
-impl Hash {
+type Line = [AtomicU64; LINE_WORDS];
+
+/// A line of the log, and the low bits of the number of the head's lap when it was there.
+#[derive(Clone, Copy)]
+struct Position(u32);
+
+impl Position {
+    const LAP_BITS: u32 = 5;
+
+    fn new(line: usize, lap: u32) -> Position {
+        Position((line as u32) << Position::LAP_BITS | lap & ((1 << Position::LAP_BITS) - 1))
+    }
+
     #[inline]
-    pub fn new(whole: u64) -> Hash {
-        Hash((whole >> (32 + LINES_BITS)) as u32)
+    fn line(self) -> usize {
+        (self.0 >> Position::LAP_BITS) as usize
+    }
+
+    #[inline]
+    fn laps_since(self, earlier: Position) -> usize {
+        self.0.wrapping_sub(earlier.0) as usize % (1 << Position::LAP_BITS)
     }
 }
 
-#[derive(Clone, Copy, Default, Pod, Zeroable)]
-#[repr(C)]
-struct Slot {
-    /// The hash, and below it how many of the record's lines to prefetch. It is zero in an empty slot.
-    hash_and_lines: u32,
-    first_line: u32,
-}
+/// The top 28 bits of a record's hash, how many of its lines to prefetch, and its position. An empty one is zero.
+#[derive(Clone, Copy)]
+pub struct Slot(u64);
 
 impl Slot {
+    const HASH_SHIFT: u32 = 36;
+
+    fn new(hash: u64, lines: usize, position: Position) -> Slot {
+        Slot(
+            hash >> Slot::HASH_SHIFT << Slot::HASH_SHIFT
+                | (lines.min(15) as u64) << 32
+                | u64::from(position.0),
+        )
+    }
+
     #[inline]
-    fn hash(self) -> Hash {
-        Hash(self.hash_and_lines >> LINES_BITS)
+    fn has(self, hash: u64) -> bool {
+        (self.0 ^ hash) >> Slot::HASH_SHIFT == 0
     }
 
     #[inline]
     fn lines(self) -> usize {
-        self.hash_and_lines as usize % (1 << LINES_BITS)
+        (self.0 >> 32) as usize % 16
+    }
+
+    #[inline]
+    fn position(self) -> Position {
+        Position(self.0 as u32)
     }
 }
 
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-struct Header {
-    hash: Hash,
-    lines: u32,
-    was_used: u64,
-}
-
-/// Where a record lies, until the next [`Ring::put`].
-#[derive(Clone, Copy, PartialEq)]
-pub struct Offset(usize);
-
-pub struct Ring {
-    index: Arena,
+/// A region's ring, as it stood when this was made.
+pub struct Ring<'a> {
+    region: &'a Region,
+    counters: &'a Line,
+    /// As large as it may grow.
+    index: &'a [Line],
+    log: &'a [Line],
     buckets: usize,
-    max_buckets: usize,
-    records: usize,
-    log: Arena,
-    capacity: usize,
-    /// Huge pages have been asked for up to here.
-    prepared: usize,
-    /// This lap's records end here.
-    head: usize,
-    /// What is left of the last lap's.
-    older: std::ops::Range<usize>,
+    head: Position,
 }
 
-impl Ring {
-    /// The memory is taken as it is used. `None` if it is too little, or cannot be had.
-    pub fn new(bytes: usize) -> Option<Ring> {
-        let lines = (bytes / LINE).min(u32::MAX as usize);
-        let buckets = Some(lines / INDEX_SHARE).filter(|&buckets| buckets > 0)?;
-        let [index, log] = [buckets, lines - buckets].map(|lines| Arena::new(lines * LINE).ok());
-        Some(Ring {
-            index: index?,
-            buckets: 1,
-            max_buckets: buckets,
-            records: 0,
-            log: log?,
-            capacity: (lines - buckets) * LINE,
-            prepared: 0,
-            head: 0,
-            older: 0..0,
-        })
+impl<'a> Ring<'a> {
+    /// `None` if the region has too little room for one.
+    #[inline]
+    pub fn of(region: &'a Region) -> Option<Ring<'a>> {
+        let (memory, lines) = (region.memo_words().as_chunks().0, region.memo_bytes() / LINE);
+        let (index, log) = memory.split_at(memory.len() / INDEX_SHARE);
+        let (counters, index): (&Line, _) = index[..lines / INDEX_SHARE].split_first()?;
+        let buckets = buckets_after(counters[APPENDS].load(Relaxed)).min(index.len());
+        let (log, head) =
+            (&log[..lines - lines / INDEX_SHARE], Position(counters[HEAD].load(Relaxed) as u32));
+        (buckets > 0).then_some(Ring { region, counters, index, log, buckets, head })
     }
 
+    /// The memory that it has come to use.
     pub fn bytes(&self) -> usize {
-        self.buckets * LINE + self.head + self.older.len()
+        (1 + self.buckets + self.age(Position(0)).min(self.log.len())) * LINE
+    }
+
+    /// How many lines have been appended since the head was there.
+    #[inline]
+    fn age(&self, position: Position) -> usize {
+        (self.head.laps_since(position) * self.log.len() + self.head.line()).wrapping_sub(position.line())
     }
 
     #[inline]
-    fn place_of(&self, hash: Hash) -> usize {
+    fn bucket_of(&self, hash: u64) -> usize {
         let span = self.buckets.next_power_of_two();
-        let place = hash.0 as usize & (span - 1);
-        if place < self.buckets { place } else { place - span / 2 }
-    }
-
-    #[inline]
-    fn bucket(&self, hash: Hash) -> &Bucket {
-        &bytemuck::cast_slice(&self.index)[self.place_of(hash)]
-    }
-
-    fn bucket_at(&mut self, place: usize) -> &mut Bucket {
-        &mut bytemuck::cast_slice_mut(&mut self.index)[place]
-    }
-
-    /// Which slot of its bucket has this hash. A branch for each would be mispredicted.
-    #[inline]
-    fn way_of(&self, hash: Hash) -> Option<usize> {
-        let is_match = |slot: &Slot| (slot.hash() == hash) & (slot.lines() > 0);
-        let matches =
-            self.bucket(hash).iter().rev().fold(0, |bits, slot| bits << 1 | u32::from(is_match(slot)));
-        (matches != 0).then(|| matches.trailing_zeros() as usize)
-    }
-
-    #[inline]
-    fn header(&mut self, Offset(at): Offset) -> &mut Header {
-        bytemuck::from_bytes_mut(&mut self.log[at..at + size_of::<Header>()])
+        let bucket = (hash >> Slot::HASH_SHIFT) as usize & (span - 1);
+        if bucket < self.buckets { bucket } else { bucket - span / 2 }
     }
 
     /// Says that [`Ring::find`] is about to be asked.
     #[inline]
-    pub fn prefetch(&self, hash: Hash) {
-        hence_lattice::prefetch(self.bucket(hash));
+    pub fn prefetch(&self, hash: u64) {
+        hence_lattice::prefetch(&self.index[self.bucket_of(hash)][0]);
     }
 
-    /// Also starts loading the record.
+    /// Where a record with this hash may be. It starts loading that.
     #[inline]
-    pub fn find(&self, hash: Hash) -> Option<Offset> {
-        let slot = self.bucket(hash)[self.way_of(hash)?];
-        let at = slot.first_line as usize * LINE;
-        (0..slot.lines()).for_each(|line| hence_lattice::prefetch(&self.log[at + line * LINE]));
-        Some(Offset(at))
+    pub fn find(&self, hash: u64) -> Option<Slot> {
+        // A branch for each slot would be mispredicted.
+        let slots = self.index[self.bucket_of(hash)].iter().map(|slot| slot.load(Relaxed));
+        let slot =
+            Slot(slots.fold(0, |found, it| std::hint::select_unpredictable(Slot(it).has(hash), it, found)));
+        let lines = self.log.get(slot.position().line()..)?.iter().take(slot.lines());
+        lines.for_each(|line| hence_lattice::prefetch(&line[0]));
+        (slot.0 != 0).then_some(slot)
     }
 
-    /// A record's bytes, which are aligned to eight.
+    /// It takes the place of the record's first word. Users choose much of a record, and a stale slot may lead into the middle
+    /// of one, so it depends on a secret.
     #[inline]
-    pub fn record(&mut self, offset: Offset) -> &mut [u8] {
-        let end = offset.0 + self.header(offset).lines as usize * LINE;
-        &mut self.log[offset.0 + size_of::<Header>()..end]
+    fn checksum(&self, hash: u64, record: &mut [u64]) -> u64 {
+        record[0] = hash ^ self.region.secret();
+        xxh3_64(bytemuck::cast_slice(record))
     }
 
+    /// Adds a copy of a slot's record to `copies`, if that is whole and has this hash.
     #[inline]
-    pub fn note_use(&mut self, offset: Offset) {
-        self.header(offset).was_used = 1;
-    }
-
-    /// Room for a record of at least `bytes`, in place of any with this hash. It must be under half of the memory.
-    pub fn put(&mut self, hash: Hash, bytes: usize) -> &mut [u8] {
-        let lines = (size_of::<Header>() + bytes).div_ceil(LINE);
-        let held = self.find(hash);
-        if let Some(held) =
-            held.filter(|&held| (lines..2 * lines).contains(&(self.header(held).lines as usize)))
-        {
-            self.note_use(held);
-            return self.record(held);
+    pub fn copy(&self, hash: u64, slot: Slot, copies: &mut Vec<u64>) -> Option<std::ops::Range<usize>> {
+        let words = self.log[slot.position().line()..].as_flattened();
+        // A length is kept beside a part of the hash, so that another record's text is seldom taken for a long one.
+        let length = (words.get(1)?.load(Relaxed) ^ hash << 32) as usize;
+        let start = copies.len();
+        copies.extend(
+            words.get(..length).filter(|_| length > HEADER_WORDS)?.iter().map(|word| word.load(Relaxed)),
+        );
+        let stated = copies[start];
+        // Rule 632: the record may be half written, or half overwritten.
+        if stated != self.checksum(hash, &mut copies[start..]) && rules::holds(632) {
+            copies.truncate(start);
+            return None;
         }
-        self.forget(hash);
-        self.make_room(lines * LINE);
-        self.prepare();
-        let offset = Offset(self.head);
-        *self.header(offset) = Header { hash, lines: lines as u32, was_used: held.is_some().into() };
-        self.publish();
-        self.record(offset)
+        Some(start..copies.len())
+    }
+
+    /// Whether the head will soon reach a record.
+    #[inline]
+    pub fn is_old(&self, slot: Slot) -> bool {
+        self.age(slot.position()) > self.log.len() / 4 * 3
+    }
+
+    /// Puts a changed copy back where it came from.
+    pub fn write_back(&self, hash: u64, slot: Slot, record: &mut [u64]) {
+        record[1] = record.len() as u64 ^ hash << 32;
+        record[0] = self.checksum(hash, record);
+        let words = self.log[slot.position().line()..].as_flattened();
+        // Lines that are not written stay in other processors' caches.
+        for (word, &new) in words.iter().zip(&*record).filter(|(word, new)| word.load(Relaxed) != **new) {
+            word.store(new, Relaxed);
+        }
+    }
+
+    /// Adds a record, whose first [`HEADER_WORDS`] are left to the ring, in place of any with this hash.
+    pub fn append(&mut self, hash: u64, record: &mut [u64]) {
+        let lines = record.len().div_ceil(LINE_WORDS);
+        let Some(position) = self.reserve(lines) else { return };
+        let slot = Slot::new(hash, lines, position);
+        self.write_back(hash, slot, record);
+        self.grow_index();
+
+        let bucket = self.bucket_of(hash);
+        let uselessness = |held: &&AtomicU64| match Slot(held.load(Relaxed)) {
+            held if held.has(hash) => (2, 0),
+            held if held.0 == 0 || self.bucket_of(held.0) != bucket => (1, 0),
+            held => (0, self.age(held.position())),
+        };
+        self.index[bucket].iter().max_by_key(uselessness).expect("a bucket has slots").store(slot.0, Relaxed);
+    }
+
+    /// Moves the head past so many lines, and says where they begin.
+    fn reserve(&mut self, lines: usize) -> Option<Position> {
+        let last_start = self.log.len().checked_sub(lines)?;
+        let start = |head: u64| match Position(head as u32) {
+            head if head.line() <= last_start => head,
+            head => Position::new(0, head.0.wrapping_add(1)),
+        };
+        let end = |head| Position::new(start(head).line() + lines, start(head).0);
+        let head =
+            self.counters[HEAD].fetch_update(Relaxed, Relaxed, |head| Some(end(head).0.into())).ok()?;
+        self.head = end(head);
+        self.prepare(start(head).line() * LINE..end(head).line() * LINE);
+        Some(start(head))
     }
 
     /// Keeps huge pages ahead of the log and the index. On small ones, each prefetch waits for a walk of the page tables.
-    fn prepare(&mut self) {
+    fn prepare(&self, reserved: std::ops::Range<usize>) {
         let ahead = |end: usize| (end + HUGE_PAGE / 2).next_multiple_of(HUGE_PAGE);
-        if self.head >= MIN_HUGE_BYTES && ahead(self.head) > self.prepared {
-            self.log.prepare(std::mem::replace(&mut self.prepared, ahead(self.head))..self.prepared);
-            self.index.prepare(0..ahead(self.buckets * LINE));
+        let [before, now] = [reserved.start, reserved.end]
+            .map(|end| if end < MIN_HUGE_BYTES { 0 } else { ahead(end) + HUGE_PAGE });
+        if before < now && self.head.laps_since(Position(0)) == 0 {
+            let log = size_of_val(self.region.memo_words()) / INDEX_SHARE;
+            self.region.prepare_memos(log + before..log + now.min(size_of_val(self.log)));
+            self.region.prepare_memos(0..ahead(self.buckets * LINE).min(size_of_val(self.index)));
         }
     }
 
-    fn make_room(&mut self, bytes: usize) {
-        let mut second_chances = 0..MAX_SECOND_CHANCES;
-        while self.head + bytes > if self.older.is_empty() { self.capacity } else { self.older.start } {
-            if self.older.is_empty() {
-                assert!(self.head > 0, "a record fits in an empty log");
-                self.older = 0..std::mem::take(&mut self.head);
-            }
-            let oldest = Offset(self.older.start);
-            let Header { hash, lines, was_used } = *self.header(oldest);
-            self.older.start += lines as usize * LINE;
-            if self.find(hash) != Some(oldest) {
-                continue;
-            }
-            self.forget(hash);
-            if was_used != 0 && second_chances.next().is_some() {
-                self.header(oldest).was_used = 0;
-                self.log.copy_within(oldest.0..self.older.start, self.head);
-                self.publish();
-            }
+    /// Counts an append, and splits a bucket if that is due. Both halves get every slot, and reuse those that are the other's.
+    fn grow_index(&mut self) {
+        let appends = self.counters[APPENDS].fetch_add(1, Relaxed);
+        let new = buckets_after(appends);
+        self.buckets = buckets_after(appends.saturating_add(1)).min(self.index.len());
+        if new < self.buckets {
+            let old = &self.index[new - self.buckets.next_power_of_two() / 2];
+            self.index[new].iter().zip(old).for_each(|(new, old)| new.store(old.load(Relaxed), Relaxed));
         }
     }
+}
 
-    fn forget(&mut self, hash: Hash) {
-        if let Some(way) = self.way_of(hash) {
-            self.bucket_at(self.place_of(hash))[way] = Slot::default();
-            self.records -= 1;
-        }
-    }
-
-    /// Indexes the record at the head, whose hash has no slot, and moves the head past it.
-    fn publish(&mut self) {
-        if self.records >= self.buckets * RECORDS_A_BUCKET && self.buckets < self.max_buckets {
-            self.split();
-        }
-        let Header { hash, lines, .. } = *self.header(Offset(self.head));
-        let first_line = (self.head / LINE) as u32;
-        self.head += lines as usize * LINE;
-        let bucket = self.bucket_at(self.place_of(hash));
-        // An empty slot, or else that of the record which the head will reach first.
-        let slot =
-            bucket.iter_mut().min_by_key(|it| (it.lines() > 0, it.first_line.wrapping_sub(first_line)));
-        let hash_and_lines = hash.0 << LINES_BITS | lines.min((1 << LINES_BITS) - 1);
-        let replaced =
-            std::mem::replace(slot.expect("a bucket has slots"), Slot { hash_and_lines, first_line });
-        self.records += usize::from(replaced.lines() == 0);
-    }
-
-    fn split(&mut self) {
-        let new = self.buckets;
-        self.buckets += 1;
-        let old = new - self.buckets.next_power_of_two() / 2;
-        for (way, slot) in std::mem::take(self.bucket_at(old)).into_iter().enumerate() {
-            if slot.lines() > 0 {
-                self.bucket_at(self.place_of(slot.hash()))[way] = slot;
-            }
-        }
-    }
+#[inline]
+fn buckets_after(appends: u64) -> usize {
+    1 + appends as usize / RECORDS_A_BUCKET
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn hash(key: u64) -> Hash {
-        Hash::new(hence_lattice::Place::of(&key.to_string()).0 * u64::from(key > 0))
+    fn region(bytes: usize) -> Region {
+        let region = Region::create(1, 2).unwrap();
+        region.resize_memos(bytes);
+        region
+    }
+
+    fn hash(key: u64) -> u64 {
+        xxh3_64(&key.to_le_bytes())
+    }
+
+    /// Each word of a record has its key and a version.
+    fn put(region: &Region, key: u64, version: u32, words: usize) {
+        Ring::of(region)
+            .unwrap()
+            .append(hash(key), &mut vec![key << 32 | u64::from(version); HEADER_WORDS + words]);
+    }
+
+    fn get(region: &Region, key: u64) -> Option<(Slot, Vec<u64>)> {
+        let (ring, mut copy) = (Ring::of(region).unwrap(), Vec::new());
+        let slot = ring.find(hash(key))?;
+        ring.copy(hash(key), slot, &mut copy)?;
+        assert!(
+            copy[HEADER_WORDS..].iter().all(|&word| word >> 32 == key && word == copy[HEADER_WORDS]),
+            "it is torn"
+        );
+        Some((slot, copy))
     }
 
     #[test]
-    fn what_is_found_is_what_was_put_last() {
-        for seed in 0..20 {
-            let mut random = fastrand::Rng::with_seed(seed);
-            let bytes = random.usize(1 << 10..200 << 10);
-            let (mut ring, mut model, mut found) = (Ring::new(bytes).unwrap(), vec![Vec::new(); 500], 0);
-            for _ in 0..20_000 {
-                let key = random.usize(..model.len());
-                if random.bool() {
-                    model[key] = vec![random.u8(..); random.usize(1..bytes / 16) >> random.u8(..6)];
-                    ring.put(hash(key as u64), model[key].len())[..model[key].len()]
-                        .copy_from_slice(&model[key]);
-                } else if let Some(offset) = ring.find(hash(key as u64)) {
-                    assert!(ring.record(offset).starts_with(&model[key]), "seed {seed}");
-                    ring.note_use(offset);
-                    found += 1;
+    fn rule_632_racing_writers_leave_only_whole_records() {
+        let region = &region(16 << 10);
+        let race = |seed| {
+            let (mut random, mut found) = (fastrand::Rng::with_seed(seed), 0);
+            for version in 0..200_000 {
+                let key = random.u64(..40);
+                match get(region, key).filter(|_| random.u8(..8) > 0) {
+                    Some((slot, mut copy)) => {
+                        copy.fill(key << 32 | u64::from(version));
+                        Ring::of(region).unwrap().write_back(hash(key), slot, &mut copy);
+                        found += 1;
+                    }
+                    None => put(region, key, version, random.usize(1..100)),
                 }
-                assert!(ring.bytes() <= bytes);
             }
-            assert!(found > 100, "seed {seed}");
+            assert!(found > 1000);
+        };
+        std::thread::scope(|scope| (0..4).for_each(|seed| _ = scope.spawn(move || race(seed))));
+    }
+
+    /// That covers whatever a writer may leave that dies, or that thaws a lap later.
+    #[test]
+    fn rule_632_any_words_anywhere_cost_only_records() {
+        let (region, mut random) = (&region(16 << 10), fastrand::Rng::with_seed(1));
+        for version in 0..50_000 {
+            let Ring { counters, index, log, .. } = Ring::of(region).unwrap();
+            let words = [&counters[..], index.as_flattened(), log.as_flattened()][random.usize(..20).min(2)];
+            words[random.usize(..words.len())].store(random.u64(..) >> random.u32(..64), Relaxed);
+            get(region, random.u64(..40));
+            let key = random.u64(..40);
+            put(region, key, version, random.usize(1..100));
+            assert!(get(region, key).is_some_and(|(_, copy)| copy[HEADER_WORDS] as u32 == version));
         }
     }
 
     #[test]
-    fn few_records_are_lost_while_there_is_room() {
-        let mut ring = Ring::new(64 << 20).unwrap();
-        (0..100_000).for_each(|key| _ = ring.put(hash(key), 400));
-        assert!((0..100_000).filter(|&key| ring.find(hash(key)).is_none()).count() < 1000);
+    fn few_recent_records_are_lost_however_often_the_log_has_wrapped() {
+        let region = &region(8 << 20);
+        for first in (0..600_000).step_by(10_000) {
+            (first..first + 10_000).for_each(|key| put(region, key, 0, 50));
+            assert!((first..first + 10_000).filter(|&key| get(region, key).is_none()).count() < 100);
+        }
     }
 }

@@ -1,19 +1,23 @@
-//! The results that one executor keeps, and the checks before one is kept or used.
+//! The results that an app's executors on one machine share, and the checks before one is kept or used.
 
-use hence_cache::{Name, Reader};
+use std::ops::Range;
+
+use hence_cache::{Name, Reader, Region};
 use hence_causal::{Time, rules};
 use hence_lattice::{Family, Tag};
-use hence_wire::Table;
 use hence_wire::map::CodeId;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Memo;
 use crate::entry::{Entry, Verdict};
-use crate::ring::{Hash, Offset, Ring};
+use crate::ring::{HEADER_WORDS, Ring, Slot};
 
 /// No one result may take more than this part of the table.
 const LARGEST_SHARE: usize = 16;
+
+/// Results are copied out and checked together until they have this many words.
+const MAX_COPIED_WORDS: usize = 4 << 10;
 
 type Batch<T> = SmallVec<[T; 32]>;
 
@@ -39,91 +43,47 @@ impl Visible<'_> {
     }
 }
 
-/// The newest result of each query and argument, within a bound on their bytes.
+/// One thread's means of using the table, which is in the cache's [`Region`] and so outlives any executor.
+#[derive(Default)]
 pub struct Memos {
-    seed: u64,
-    max_bytes: usize,
-    /// Short names for functions.
-    numbers: Table<Function, u32>,
-    /// `None` if there is no room for any result.
-    entries: Option<Ring>,
+    copies: Vec<u64>,
+}
+
+/// A result that has been copied out.
+struct Copied {
+    /// Its argument's place.
+    at: usize,
+    slot: Slot,
+    words: Range<usize>,
+    verdict: Verdict,
 }
 
 #[inline]
-fn hash(seed: u64, function: u32, argument: &str) -> Hash {
-    Hash::new(
-        xxh3_64_with_seed(argument.as_bytes(), seed)
-            ^ u64::from(function).wrapping_mul(0x9e37_79b9_7f4a_7c15),
-    )
+fn hash(region: &Region, (code, place): Function, argument: &str) -> u64 {
+    let function = (code.0 as u64 ^ u64::from(place)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    xxh3_64_with_seed(argument.as_bytes(), region.seed()) ^ function
 }
 
-/// Where the entries for these arguments are, of those that hold in the snapshot.
-///
-/// It goes over the batch in passes, each of which starts the trips to memory that the next one needs.
+/// Rule 40: another version of the code may compute something else under the same name.
 #[inline]
-fn find_all(
-    entries: &mut Ring,
-    (seed, function): (u64, u32),
-    arguments: &[&str],
-    state: &Visible,
-) -> Batch<Option<Offset>> {
-    let Visible { cache, snapshot, .. } = *state;
-    let hashes: Batch<Hash> =
-        arguments.iter().map(|it| hash(seed, function, it)).inspect(|&it| entries.prefetch(it)).collect();
-    let mut offsets: Batch<Option<Offset>> = hashes.iter().map(|&hash| entries.find(hash)).collect();
-    for (offset, argument) in offsets.iter_mut().zip(arguments) {
-        match offset.map(|it| Entry::of(entries.record(it))) {
-            Some(entry) if entry.is(function, argument) => entry.prefetch_handles(cache, snapshot),
-            _ => *offset = None,
-        }
-    }
+fn versioned((code, place): Function) -> Function {
+    (if rules::holds(40) { code } else { CodeId(0) }, place)
+}
 
-    // Rule 35: in any other snapshot, a result holds only if all that it read is the same there.
-    let (mut in_doubt, mut tags) = (Batch::new(), Batch::new());
-    for offset in offsets.iter_mut().filter(|_| rules::holds(35)) {
-        let Some(mut entry) = offset.map(|it| Entry::of(entries.record(it))) else { continue };
-        if entry.check_handles(cache, snapshot) == Verdict::InDoubt {
-            tags.extend(entry.tags_in_doubt(cache, snapshot));
-            in_doubt.push(offset);
-        }
-    }
-    cache.prefetch_heads(&tags);
-    for offset in in_doubt {
-        offset.take_if(|it| Entry::of(entries.record(*it)).verify(cache, snapshot).is_none());
-    }
-    offsets
+#[inline]
+fn entry_in(record: &mut [u64]) -> Entry<'_> {
+    Entry::of(bytemuck::cast_slice_mut(&mut record[HEADER_WORDS..]))
 }
 
 impl Memos {
-    /// Makes an empty table. The seed keeps users from choosing where entries lie.
-    pub fn new(seed: u64, max_bytes: usize) -> Memos {
-        Memos { seed, max_bytes, numbers: Table::default(), entries: Ring::new(max_bytes) }
-    }
-
-    /// The memory that the table takes.
-    pub fn bytes(&self) -> usize {
-        self.entries.as_ref().map_or(0, Ring::bytes)
-    }
-
-    /// Keeps the table within `max_bytes` from now on. A change of size empties it, and the limit moves a little whenever
-    /// a crowded machine gains or loses an executor. So the table shrinks by more than it must, and grows only by much.
-    #[inline]
-    pub fn limit_to(&mut self, max_bytes: usize) {
-        if max_bytes < self.max_bytes {
-            *self = Memos::new(self.seed, max_bytes.min(self.max_bytes / 4 * 3));
-        } else if max_bytes > self.max_bytes + self.max_bytes / 2 {
-            *self = Memos::new(self.seed, max_bytes);
-        }
-    }
-
-    fn number(&mut self, (code, place): Function) -> u32 {
-        // Rule 40: another version of the code may compute something else under the same name.
-        let code = if rules::holds(40) { code } else { CodeId(0) };
-        let next = self.numbers.len() as u32;
-        *self.numbers.entry((code, place)).or_insert(next)
+    /// The memory that a region's table takes.
+    pub fn bytes(region: &Region) -> usize {
+        Ring::of(region).as_ref().map_or(0, Ring::bytes)
     }
 
     /// Hands `found` each result that running the function on `state` would give, with its argument's place.
+    ///
+    /// It goes over the batch in passes, each of which starts the trips to memory that the next one needs.
     pub fn recall(
         &mut self,
         function: Function,
@@ -131,24 +91,75 @@ impl Memos {
         mut state: Visible,
         mut found: impl FnMut(usize, Memo),
     ) {
-        let function = self.number(function);
-        let Some(entries) = &mut self.entries else { return };
-        let offsets = find_all(entries, (self.seed, function), arguments, &state);
+        let (function, Visible { cache, snapshot, .. }) = (versioned(function), &state);
+        let (cache, snapshot) = (*cache, *snapshot);
+        let Some(mut ring) = Ring::of(cache.region()) else { return };
+        let hashes: Batch<u64> =
+            arguments.iter().map(|argument| hash(cache.region(), function, argument)).collect();
+        hashes.iter().for_each(|&hash| ring.prefetch(hash));
+        let slots: Batch<Option<Slot>> = hashes.iter().map(|&hash| ring.find(hash)).collect();
+
+        let mut rest = slots.iter().enumerate().filter_map(|(at, slot)| Some((at, (*slot)?))).peekable();
+        while rest.peek().is_some() {
+            let mut batch = Batch::new();
+            while let Some((at, slot)) = rest.next_if(|_| self.copies.len() < MAX_COPIED_WORDS) {
+                let Some(words) = ring.copy(hashes[at], slot, &mut self.copies) else { continue };
+                let entry = entry_in(&mut self.copies[words.clone()]);
+                if entry.is(function, arguments[at]) {
+                    entry.prefetch_handles(cache, snapshot);
+                    batch.push(Copied { at, slot, words, verdict: Verdict::Holds });
+                }
+            }
+            // Rule 35: in any other snapshot, a result holds only if all that it read is the same there.
+            if rules::holds(35) {
+                self.check(&mut batch, cache, snapshot);
+            }
+            for &Copied { at, slot, ref words, verdict } in
+                batch.iter().filter(|it| it.verdict != Verdict::InDoubt)
+            {
+                let record = &mut self.copies[words.clone()];
+                if ring.is_old(slot) {
+                    ring.append(hashes[at], record);
+                } else if verdict == Verdict::Renewed {
+                    ring.write_back(hashes[at], slot, record);
+                }
+                let entry = entry_in(record);
+                let memo = entry.memo();
+                // Rule 36: the cache knows nothing of the writes above a snapshot.
+                if !(rules::holds(36) && state.is_overlaid(memo)) {
+                    found(at, memo);
+                }
+            }
+            self.clear_copies();
+        }
         // The rest will be run one after another, and most queries read keys that their argument names.
-        let to_run = arguments.iter().zip(&offsets).filter(|(_, offset)| offset.is_none());
-        state
-            .cache
-            .prefetch_ids(&to_run.map(|(argument, _)| Tag::of(Family(0), argument)).collect::<Batch<_>>());
-        for (at, &offset) in offsets.iter().enumerate() {
-            let Some(offset) = offset else { continue };
-            entries.note_use(offset);
-            let entry = Entry::of(entries.record(offset));
-            let memo = entry.memo();
-            // Rule 36: the cache knows nothing of the writes above a snapshot.
-            if !(rules::holds(36) && state.is_overlaid(memo)) {
-                found(at, memo);
+        let to_run = arguments.iter().zip(&slots).filter(|(_, slot)| slot.is_none());
+        cache.prefetch_ids(&to_run.map(|(argument, _)| Tag::of(Family(0), argument)).collect::<Batch<_>>());
+    }
+
+    /// Gives each copy its verdict for `snapshot`.
+    #[inline]
+    fn check(&mut self, batch: &mut [Copied], cache: &Reader, snapshot: Time) {
+        let mut tags = Batch::new();
+        for copied in &mut *batch {
+            let entry = entry_in(&mut self.copies[copied.words.clone()]);
+            copied.verdict = entry.check_handles(cache, snapshot);
+            if copied.verdict == Verdict::InDoubt {
+                tags.extend(entry.tags_in_doubt(cache, snapshot));
             }
         }
+        cache.prefetch_heads(&tags);
+        for copied in batch.iter_mut().filter(|it| it.verdict == Verdict::InDoubt) {
+            let mut entry = entry_in(&mut self.copies[copied.words.clone()]);
+            // Requests move on to newer snapshots, so what has been found for an older one is not kept.
+            let verdict = if entry.through() < snapshot { Verdict::Renewed } else { Verdict::Holds };
+            copied.verdict = entry.verify(cache, snapshot).map_or(Verdict::InDoubt, |()| verdict);
+        }
+    }
+
+    fn clear_copies(&mut self) {
+        self.copies.clear();
+        self.copies.shrink_to(4 * MAX_COPIED_WORDS);
     }
 
     /// Keeps a result that was computed on `state` from its inputs alone. False if no such result is ever kept.
@@ -160,14 +171,23 @@ impl Memos {
         }
         let snapshot = if rules::holds(37) { state.snapshot } else { state.cache.frontier() };
 
-        let function = self.number(function);
-        let size = Entry::size(memo).filter(|&size| size <= self.max_bytes / LARGEST_SHARE);
-        let (Some(entries), Some(size)) = (&mut self.entries, size) else { return false };
-        let hash = hash(self.seed, function, memo.argument);
+        let (function, region) = (versioned(function), state.cache.region());
+        let size = Entry::size(memo).filter(|&size| size <= region.memo_bytes() / LARGEST_SHARE);
+        let (Some(mut ring), Some(size)) = (Ring::of(region), size) else { return false };
+        let hash = hash(region, function, memo.argument);
+        let held = ring.find(hash).and_then(|slot| ring.copy(hash, slot, &mut self.copies));
         // Requests move on to newer snapshots, so a result for an older one is of less use.
-        if entries.find(hash).is_none_or(|held| Entry::of(entries.record(held)).through() <= snapshot) {
-            Entry::write(entries.put(hash, size), function, memo, snapshot);
+        if held.is_none_or(|words| entry_in(&mut self.copies[words]).through() <= snapshot) {
+            self.copies.resize(HEADER_WORDS + size.div_ceil(8), 0);
+            Entry::write(
+                bytemuck::cast_slice_mut(&mut self.copies[HEADER_WORDS..]),
+                function,
+                memo,
+                snapshot,
+            );
+            ring.append(hash, &mut self.copies);
         }
+        self.clear_copies();
         true
     }
 }

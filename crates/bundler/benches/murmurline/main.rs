@@ -98,7 +98,7 @@ fn main() {
                 "{:<28} rows {} KB, memos {} KB",
                 "",
                 host.kept.cache.bytes() >> 10,
-                host.kept.memos.bytes() >> 10
+                host.kept.bytes() >> 10
             );
         }
     };

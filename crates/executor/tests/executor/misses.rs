@@ -14,7 +14,7 @@ use hence_wire::message::invoke::{Invoke, Outcome, Refusal};
 use hence_wire::message::miss::Miss;
 use hence_wire::message::read::{Unable, Want};
 use hence_wire::message::watch::Directory;
-use hence_wire::{Machine, Peer, Settings, codec};
+use hence_wire::{Machine, Peer, codec};
 
 use crate::rig::{CALLER, Outbox, address, call, connect_cache, query, request, start, start_among};
 
@@ -248,8 +248,8 @@ fn cold_with(
     let mut executor = start_among(2, 3..9, APP, limits, Box::new(log), io);
     request(&mut executor, 1, function, io);
     executor.poll(io);
-    let settings = Settings { memo_bytes: Some(1 << 20), ..Settings::default() };
-    let directory = Arc::new(Directory { settings, ..Directory::default() });
+    io.region.as_ref().unwrap().resize_memos(1 << 20);
+    let directory = Arc::new(Directory::default());
     executor.receive(Peer::At(address(1)), Miss::Ready(directory).into(), io);
     while io.sent.is_empty() {
         while executor.poll(io) == io.now {}

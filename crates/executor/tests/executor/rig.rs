@@ -37,6 +37,8 @@ pub struct Outbox {
     pub appends: Vec<Append>,
     /// What every link is said to hold.
     pub backlog: usize,
+    /// That of the executor which was started last.
+    pub region: Option<Arc<hence_cache::Region>>,
 }
 
 impl Io for Outbox {
@@ -98,6 +100,7 @@ pub fn start_at(
     let (region, mut cache) =
         (Arc::new(hence_cache::Region::create(0, 0).unwrap()), hence_cache::Cache::default());
     cache.add_region(0, region.clone());
+    io.region = Some(region.clone());
     let mut executor = Executor::new(Config {
         app: "app".into(),
         address: address(port),

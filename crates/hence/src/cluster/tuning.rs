@@ -84,7 +84,7 @@ macro_rules! flags {
 flags! {
     // For those that are off by default, `hence_wire::Settings` says what each gains and when to turn it on.
     cache_mb: cache_bytes in MEMORY, 0.., "Each serving machine's cache, which its executors share; auto is half of its memory";
-    memo_mb: memo_bytes in MEMORY, 0.., "The results of memos that each executor keeps; auto shares out a sixteenth of the machine's memory";
+    memo_mb: memo_bytes in MEMORY, 0.., "The results of memos that each app keeps on a machine; auto shares out a sixteenth of the machine's memory";
     relay_cache_mb: relay_cache_bytes in MEGABYTES, 0.., "What a relay keeps of the new rows that it may push to caches. With 0 it pushes none";
     push_limit: push_limit in SMALL_COUNT, 0.., "How many ticks may change a cached key, unread, before it is dropped";
     shards: shards in SMALL_COUNT, 0.., "How many shards relays divide the keys into, each with three relays or more; 0 follows the cluster's size";

@@ -34,7 +34,7 @@ impl Resources {
     /// Returns the memory of a node's cache and memo tables. The rest is for executors' heaps and for sockets.
     pub fn cache_memory(&self, roles: &BTreeMap<Role, Address>) -> hence_cache_server::Memory {
         let bytes = self.share(roles);
-        hence_cache_server::Memory { cache_bytes: bytes / 2, memo_bytes: bytes / 16, cores: self.cores }
+        hence_cache_server::Memory { cache_bytes: bytes / 2, memo_bytes: bytes / 16 }
     }
 
     /// Returns the memory of a node's store. The rest is mostly for the kernel's cache of its files.

@@ -34,6 +34,7 @@ mod lost_history;
 mod lost_ids;
 mod lost_ledgers;
 mod machines;
+mod memos;
 mod murmurline;
 mod offline_export;
 mod old_images;

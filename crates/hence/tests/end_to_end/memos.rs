@@ -1,0 +1,71 @@
+//! The table of memos' results that a machine's executors share.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use serde_json::json;
+
+use crate::harness::{Client, Cluster, eventually, together};
+
+const APP: &str = "import { counter, memo, mutation, query } from 'hence';
+    const likes = counter('likes');
+    const greeting = memo((ctx, name: string) => console.log(`ran for ${name}`));
+    export const greet = query((ctx, name: string) => greeting.get(ctx, name));
+
+    const describe = async (ctx, id: string) => ({ likes: await likes.get(ctx, id.slice(-1)), text: id.repeat(+id), id });
+    const card = memo(describe);
+    export const like = mutation((ctx, id: string) => likes.add(ctx, id, 7));
+    export const countWrongCards = query(async (ctx) => {
+      const ids = Array.from({ length: 100 }, () => `${Math.floor(1500 * Math.random() ** 4)}`);
+      const [kept, fresh] = await Promise.all([card.getMany(ctx, ids), Promise.all(ids.map((id) => describe(ctx, id)))]);
+      return kept.filter((it, at) => JSON.stringify(it) !== JSON.stringify(fresh[at])).length;
+    });";
+
+/// Its table holds about a quarter of the cards.
+fn one_machine() -> (Cluster, Client) {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3 --serving 1 --memo-mb 1");
+    let client = cluster.deploy(&cluster.write_app("cards", APP));
+    cluster.run("scale cards --min 3 --max 3");
+    cluster.wait_for_executors(3);
+    (cluster, client)
+}
+
+#[test]
+fn a_result_outlasts_the_executor_that_computed_it() {
+    let (cluster, mut client) = one_machine();
+    let mut greet = |name: &str| {
+        client.call("greet", json!(name)).ok();
+        let line = format!("ran for {name}");
+        eventually(&line, || Some(cluster.run("logs cards")).filter(|logs| logs.contains(&line)))
+    };
+    greet("Ada");
+    let before = greet("Bob").matches("ran for Ada").count();
+    cluster.nodes("executor").iter().for_each(|executor| executor.kill());
+    greet("Ada");
+    assert_eq!(greet("Cy").matches("ran for Ada").count(), before);
+}
+
+#[test]
+fn results_stay_right_while_the_executors_that_write_them_die_and_freeze() {
+    let (cluster, client) = one_machine();
+    let done = AtomicBool::new(false);
+    together(8, |role| {
+        let mut client = client.stranger();
+        for fault in (0..10).filter(|_| role == 0) {
+            std::thread::sleep(Duration::from_millis(200));
+            let executors = cluster.nodes("executor");
+            let Some(victim) = executors.get(fault % 3) else { continue };
+            victim.freeze();
+            std::thread::sleep(Duration::from_millis(300));
+            if fault % 2 == 0 { victim.kill() } else { victim.signal(libc::SIGCONT) }
+        }
+        done.fetch_or(role == 0, Ordering::Relaxed);
+        for round in (0..).take_while(|_| !done.load(Ordering::Relaxed)) {
+            match role {
+                1 => _ = client.call("like", json!((round % 10).to_string())).ok(),
+                _ => assert_eq!(client.call("countWrongCards", json!({})).ok(), 0),
+            }
+        }
+    });
+}
