@@ -200,3 +200,42 @@ fn a_change_to_a_large_set_does_not_write_it_again() {
     let hit = model.reader.find((key.tag(), key.family, &key.id), Time(2), &Selector::Size).unwrap();
     assert_eq!(model.reader.part(hit, &Selector::Size), Part::Number(10_001.0));
 }
+
+/// Most of its versions are then patches, whose bases are moved and evicted under them.
+#[test]
+fn a_feed_that_is_appended_to_more_than_it_is_read_gives_its_newest_entries() {
+    let mut hits = 0;
+    for seed in 0..40 {
+        let mut model = Model::new(seed);
+        let feed = model.keys.iter().position(|(key, _)| key.family.kind() == Kind::Feed).unwrap();
+        for _ in 0..4000 {
+            let index = if model.rng.bool() { feed } else { model.rng.usize(..model.keys.len()) };
+            if model.rng.u8(..10) < if index == feed { 6 } else { 1 } {
+                model.change(index);
+            } else {
+                hits += usize::from(model.read(index) && index == feed);
+            }
+        }
+    }
+    assert!(hits > 5000, "{hits}");
+}
+
+#[test]
+fn an_append_to_a_feed_that_nobody_reads_does_not_copy_it() {
+    let mut model = Model::new(0);
+    model.cache.limits = Limits { bytes: 64 << 20, unread_changes: u8::MAX };
+    let key = model.keys.iter().find(|(key, _)| key.family.kind() == Kind::Feed).unwrap().0.clone();
+    let entry = |time: u64| format!("\"{time:021}\"");
+    let mut value = Value::Feed(Box::new(Feed::new(25, 25, &vec![entry(0); 25])));
+    model.cache.expect(&key);
+    model.cache.fill(&key, Some((Fill { value: value.clone(), since: Time(1), through: Time(1) }, Time(1))));
+    let whole = model.cache.bytes();
+    for time in 2..102 {
+        let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+        let change = Change::new(&Op::Append { entry: entry(time).as_str().into(), keep: 200 }, &origin);
+        change.apply_to(&mut value);
+        model.cache.advance(Time(time), Changes::from_iter([(key.clone(), change)]).iter());
+    }
+    assert_eq!(model.reader.value((key.tag(), key.family, &key.id), Time(101), None), Some(value));
+    assert!(model.cache.bytes() < 100 * whole * 2 / 5, "{} bytes after {whole}", model.cache.bytes());
+}
