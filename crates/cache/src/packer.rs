@@ -6,7 +6,6 @@ use hence_causal::{Time, rules};
 use hence_lattice::{Change, Key, Kind, Op, Selector, Text, Value};
 
 use crate::collection::{self, Collection};
-use crate::feed::FeedRow;
 use crate::payload;
 use crate::row::{Head, Previous, Row};
 
@@ -77,22 +76,15 @@ impl Packer {
     }
 
     /// Packs the version that a change makes of `row`, unless that would be too much work.
-    pub fn change(&mut self, row: &Row, key: &Key, change: &Change, is_seldom_read: bool) -> Option<Head> {
+    pub fn change(&mut self, row: &Row, key: &Key, change: &Change) -> Option<Head> {
         let previous = Some(Previous { link: row.link(), until: change.first });
         let head = Head { since: change.last, previous, ..Head::default() };
-        let patch = Head { base: row.head().base.or(Some(row.link())), ..head };
         self.payload.clear();
         if key.family.kind() == Kind::Feed {
-            let feed = FeedRow::of(row).expect(WHOLE);
-            // A patch costs each reader another trip to memory.
-            if is_seldom_read && feed.can_patch(change) {
-                feed.append(change, true, &mut self.payload).expect(WHOLE);
-                return Some(patch);
-            }
-            let bytes = feed.bytes();
+            let bytes = row.payload().len();
             let discount = if bytes < SHORT_FEED_BYTES { SHORT_FEED_DISCOUNT } else { 1 };
             self.spend(bytes / COPYING_SPEEDUP / discount)?;
-            feed.append(change, false, &mut self.payload).expect(WHOLE);
+            payload::append(row, change, &mut self.payload, &mut self.buffer).expect(WHOLE);
             return Some(head);
         }
         let changed = |selectors, buffer: &mut _| {
@@ -108,7 +100,7 @@ impl Packer {
             let part = changed(Some(&touched), &mut self.buffer);
             let (size, names) = (collection::size(&part), names.map(Text::as_str));
             if held.pack_patch(&part, size, names, &mut self.payload, &mut self.buffer) {
-                return Some(patch);
+                return Some(Head { base: row.head().base.or(Some(row.link())), ..head });
             }
             if held.base_bytes() >= MIN_REWRITTEN_BYTES {
                 self.spend(held.base_bytes())?;

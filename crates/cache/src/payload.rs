@@ -7,13 +7,12 @@
 //! | counter | Its billionths, zigzagged, without their leading zeroes |
 //! | max | Eight bytes |
 //! | versions | Postcard |
-//! | feed | See [`crate::feed`] |
+//! | feed | Its [`Window`], then its entries as [`Items`], newest first |
 //! | set, map | See [`crate::collection`] |
 
-use hence_lattice::{Count, Items, Kind, Part, Selector, Value};
+use hence_lattice::{Change, Count, Feed, Items, Kind, Op, Part, Selector, Value, Window};
 
 use crate::collection::{self, Collection};
-use crate::feed::{self, FeedRow};
 use crate::row::{Bytes, Row};
 
 /// Appends a value's payload.
@@ -26,9 +25,37 @@ pub fn pack(value: &Value, payload: &mut Vec<u8>) {
         }
         Value::Max(number) => payload.extend(number.iter().flat_map(|number| number.to_le_bytes())),
         Value::Versions(versions) => _ = postcard::to_io(versions, payload).expect("a Vec takes every write"),
-        Value::Feed(feed) => feed::pack(feed, payload),
+        Value::Feed(feed) => pack_feed(feed.window(), feed.newest(u32::MAX), payload),
         Value::Set(_) | Value::Map(_) => collection::pack(value, payload),
     }
+}
+
+fn pack_feed<'a>(window: Window, newest: impl Iterator<Item = &'a str>, payload: &mut Vec<u8>) {
+    let mut text = String::from_utf8(std::mem::take(payload)).expect("a payload starts empty");
+    for number in [window.size, window.width.into(), window.held.into()] {
+        Items::push_number(&mut text, number);
+    }
+    newest.for_each(|entry| Items::push(&mut text, entry));
+    *payload = text.into_bytes();
+}
+
+/// A feed's window, and the entries that it holds.
+#[inline]
+fn feed(mut payload: Bytes<'_>) -> Option<(Window, Bytes<'_>)> {
+    let (size, width, held) = (payload.take_number()?, payload.take_number()?, payload.take_number()?);
+    (held <= payload.len() as u64)
+        .then_some((Window { size, width: width as u32, held: held as u32 }, payload))
+}
+
+/// The first `count` of a window's entries.
+#[inline]
+fn newest(window: Window, entries: Bytes<'_>, count: u32) -> Option<Bytes<'_>> {
+    if count >= window.held {
+        return Some(entries);
+    }
+    let mut rest = entries;
+    (0..count).try_for_each(|_| rest.take_item().map(drop))?;
+    entries.slice(0..entries.len() - rest.len())
 }
 
 #[inline]
@@ -55,9 +82,35 @@ pub fn unpack(row: &Row, selectors: Option<&[Selector]>, buffer: &mut Vec<u8>) -
             let range = payload.copy(buffer);
             Value::Versions(postcard::from_bytes(&buffer[range]).ok()?)
         }
-        Kind::Feed => Value::Feed(Box::new(FeedRow::of(row)?.unpack(buffer)?)),
+        Kind::Feed => {
+            let (window, entries) = feed(payload)?;
+            let entries: Vec<&str> = Items::new(entries.text(buffer)?, window.held as usize).collect();
+            (entries.len() == window.held as usize).then_some(())?;
+            Value::Feed(Box::new(Feed::with_window(window, &entries)))
+        }
         Kind::Set | Kind::Map => Collection::of(row)?.unpack(selectors, buffer)?,
     })
+}
+
+/// Packs a feed as it is after a change, without taking its older entries apart.
+pub fn append(row: &Row, change: &Change, payload: &mut Vec<u8>, buffer: &mut Vec<u8>) -> Option<()> {
+    let (before, entries) = feed(row.payload())?;
+    let appends = change.ops().filter_map(|op| match op {
+        Op::Append { entry, keep } => Some((&**entry, *keep)),
+        _ => None,
+    });
+    let mut window = before;
+    let added = appends.clone().map(|(_, keep)| window.append(keep)).count().min(window.held as usize);
+    pack_feed(window, appends.rev().take(added).map(|(entry, _)| entry), payload);
+    // Plain bytes are far quicker to step through than a row in place.
+    let range = entries.copy(buffer);
+    let mut dropped = &buffer[range.clone()];
+    for _ in added..window.held as usize {
+        let length = Items::read_number(|| dropped.split_off_first().copied())?;
+        dropped = dropped.get(length as usize..)?;
+    }
+    payload.extend_from_slice(&buffer[range.start..range.end - dropped.len()]);
+    Some(())
 }
 
 /// Where in a row the answer to a selector is.
@@ -65,8 +118,6 @@ pub enum Located<'a> {
     Nowhere,
     Plain(Part<'static>),
     Text(Form, Bytes<'a>),
-    /// It is so many of a feed's entries, some of which are in the row's base.
-    InPatchedFeed(u32),
     /// It has to be worked out from the [unpacked](unpack) value.
     InValue,
 }
@@ -102,7 +153,13 @@ pub fn locate<'a>(row: &Row<'a>, kind: Kind, selector: &Selector) -> Option<Loca
         Kind::Counter => Located::Plain(Part::Number(count(payload).to_number())),
         Kind::Max => Located::Plain(max(payload).map_or(Part::Absent, Part::Number)),
         Kind::Versions => Located::InValue,
-        Kind::Feed => feed::locate(row, selector)?,
+        Kind::Feed => match (feed(payload)?, selector) {
+            ((window, _), Selector::Newest(limit)) if !window.knows_newest(*limit) => Located::Nowhere,
+            ((window, entries), Selector::Newest(limit)) => {
+                Located::Text(Form::List(window.held.min(*limit) as usize), newest(window, entries, *limit)?)
+            }
+            ((window, _), _) => Located::Plain(Part::Number(window.size as f64)),
+        },
         Kind::Set | Kind::Map => collection::locate(row.region, row.address, selector)?,
     })
 }

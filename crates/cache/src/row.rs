@@ -23,8 +23,6 @@ const HAS_BASE: u64 = 1 << 9;
 const IS_UNWATCHED: u64 = 1 << 10;
 const IS_RETIRED: u64 = 1 << 11;
 const FLAG_BITS: u32 = 12;
-/// Twice this much of a base is fetched along with its head, which covers a page of a feed.
-const BASE_WORDS_AHEAD: usize = 40;
 /// How many versions back a reader looks for its snapshot.
 const MAX_VERSIONS: usize = 32;
 /// No read may be larger than a frame, so no row is. A reader that is misled copies no more than this.
@@ -113,27 +111,14 @@ impl<'a> Bytes<'a> {
     /// Copies them into `buffer`, and says where in it they are.
     #[inline]
     pub fn copy(self, buffer: &mut Vec<u8>) -> Range<usize> {
-        self.copy_at(0, buffer)
-    }
-
-    #[inline]
-    fn copy_at(self, at: usize, buffer: &mut Vec<u8>) -> Range<usize> {
         let words = &self.words[self.start / 8..self.end.div_ceil(8)];
-        if buffer.len() < at + words.len() * 8 {
-            buffer.resize(at + words.len() * 8, 0);
+        if buffer.len() < words.len() * 8 {
+            buffer.resize(words.len() * 8, 0);
         }
-        for (to, word) in buffer[at..].as_chunks_mut::<8>().0.iter_mut().zip(words) {
+        for (to, word) in buffer.as_chunks_mut::<8>().0.iter_mut().zip(words) {
             *to = word.load(Relaxed).to_le_bytes();
         }
-        at + self.start % 8..at + self.start % 8 + self.len()
-    }
-
-    /// Copies them to the end of `bytes`.
-    pub fn push_to(self, bytes: &mut Vec<u8>) {
-        let end = bytes.len();
-        let copied = self.copy_at(end, bytes);
-        bytes.copy_within(copied, end);
-        bytes.truncate(end + self.len());
+        self.start % 8..self.start % 8 + self.len()
     }
 
     /// A copy in `buffer`, if they are text.
@@ -341,12 +326,7 @@ impl<'a> Row<'a> {
 
     /// The collection that this row is a patch to.
     pub fn base(&self) -> Option<Row<'a>> {
-        let link = self.head().base?;
-        self.region.log()[link.address as usize..]
-            .chunks(BASE_WORDS_AHEAD)
-            .take(2)
-            .for_each(hence_lattice::prefetch);
-        self.follow(link)
+        self.follow(self.head().base?)
     }
 
     /// The address of the earlier version that holds for `snapshot`, if it is still there.
