@@ -14,15 +14,19 @@ const MAX_REQUESTS: usize = 32;
 
 type Request = (Weak<Mapping>, Range<usize>);
 
+static REQUESTS: LazyLock<SyncSender<Request>> = LazyLock::new(|| {
+    let (sender, requests) = sync_channel(MAX_REQUESTS);
+    _ = std::thread::Builder::new().name("cache-pages".into()).spawn(|| requests.into_iter().for_each(make));
+    sender
+});
+
+/// Starts the thread, unless it runs. That must be done early: a busy writer is pinned, and would pass its core on.
+pub fn start() {
+    LazyLock::force(&REQUESTS);
+}
+
 /// Has the whole huge pages within these bytes made soon. They take memory from then until they are released.
 pub fn request(mapping: &Arc<Mapping>, bytes: Range<usize>) {
-    static REQUESTS: LazyLock<SyncSender<Request>> = LazyLock::new(|| {
-        let (sender, requests) = sync_channel(MAX_REQUESTS);
-        _ = std::thread::Builder::new()
-            .name("cache-pages".into())
-            .spawn(|| requests.into_iter().for_each(make));
-        sender
-    });
     let pages = bytes.start.div_ceil(HUGE_PAGE)..bytes.end / HUGE_PAGE;
     if !pages.is_empty() {
         _ = REQUESTS.try_send((Arc::downgrade(mapping), pages));

@@ -57,6 +57,7 @@ pub struct Region {
 impl Region {
     /// An empty region. Its readers know `seed` and `secret`, and nobody else should be able to guess them.
     pub fn create(seed: u64, secret: u64) -> io::Result<Region> {
+        huge_pages::start();
         let files = [
             memory::create("hence-rows", ROWS_BYTES)?,
             memory::create("hence-hints", HINTS_BYTES)?,
