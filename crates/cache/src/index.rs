@@ -171,6 +171,12 @@ pub fn prefetch(region: &Region, hash: Hash) {
     hence_lattice::prefetch(&region.hints()[home]);
 }
 
+/// Starts loading only the line.
+#[inline]
+pub fn prefetch_line(region: &Region, hash: Hash) {
+    hence_lattice::prefetch(&region.slots()[Shard::of(region, hash.shard).home(hash.fingerprint)]);
+}
+
 /// The slot at a place where one once was, unless that is empty now or its shard has moved.
 #[inline]
 pub fn slot_at(region: &Region, place: usize) -> Option<Slot> {

@@ -1,5 +1,6 @@
 //! Regroups records by key, leaving out the keys that nobody watches.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use hashbrown::HashTable;
@@ -10,6 +11,7 @@ use hence_wire::secret_hash;
 
 /// How many of a fan-out's keys are looked for in memory at once.
 const AHEAD: usize = 32;
+const RECORDS_AHEAD: usize = 3;
 
 /// Knows which keys are watched.
 pub trait Interest {
@@ -21,6 +23,16 @@ pub trait Interest {
 
     /// Who watches the key of a write that has this tag, if anyone does.
     fn audience(&mut self, write: &Write, tag: Tag) -> Option<Self::Audience>;
+
+    /// Says that these records are next. Most have only a few keys in a shard, so their trips to memory can overlap
+    /// only with those of later ones.
+    fn look_ahead(&self, records: &[Arc<Record>]) {
+        let writes = records.get(RECORDS_AHEAD).into_iter().flat_map(|record| &record.writes);
+        for (family, id) in writes.flat_map(|write| write.ids.iter().map(|id| (write.family, id))).take(AHEAD)
+        {
+            self.prefetch(family, &[Tag::of(family, id)]);
+        }
+    }
 }
 
 /// What some records did to watched keys, joined into one change for each key and tick. Caches with several

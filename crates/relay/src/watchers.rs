@@ -321,13 +321,6 @@ impl Watchers {
         self.groups.iter().for_each(|group| tags.iter().for_each(|&tag| group.by_tag.prefetch(tag)));
     }
 
-    /// Likewise for the first keys of a record.
-    pub fn prefetch_record(&self, record: &Record) {
-        let tags =
-            record.writes.iter().flat_map(|write| write.ids.iter().map(|id| Tag::of(write.family, id)));
-        tags.take(PREFETCHED).for_each(|tag| self.prefetch(&[tag]));
-    }
-
     /// The slots that watch a tag.
     #[inline]
     pub fn audience(&self, tag: Tag) -> Audience {
