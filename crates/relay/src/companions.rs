@@ -5,7 +5,7 @@
 //! came with at least half of the register's misses that came with anything. Misses of the register
 //! alone are left out, because pushing removes the other kind, and would thereby erase its own reason.
 
-use hence_lattice::{Family, Key, Kind, Selector, Tag};
+use hence_lattice::{Family, Key, Kind, Record, Selector, Tag};
 use hence_wire::Table;
 use hence_wire::message::read::Want;
 use smallvec::SmallVec;
@@ -44,12 +44,18 @@ struct Sighting {
 /// Which registers are read, and what is read with them. A wrong guess costs only work.
 pub struct Companions {
     by_register: Table<Family, Counts>,
+    /// For each family that has been predicted, the register that it last came with.
+    accompanied: Table<Family, Family>,
     sightings: Box<[Option<Sighting>]>,
 }
 
 impl Default for Companions {
     fn default() -> Companions {
-        Companions { by_register: Table::default(), sightings: vec![None; SIGHTINGS].into() }
+        Companions {
+            by_register: Table::default(),
+            accompanied: Table::default(),
+            sightings: vec![None; SIGHTINGS].into(),
+        }
     }
 }
 
@@ -61,7 +67,7 @@ impl Companions {
 
     /// Learns from one read. `tags` are those of its keys.
     pub fn observe(&mut self, wants: &[Want], tags: &[Tag]) {
-        if self.by_register.len() > MAX_FAMILIES {
+        if self.by_register.len().max(self.accompanied.len()) > MAX_FAMILIES {
             *self = Companions::default();
         }
         let ids = || wants.iter().zip(tags.iter().map(|tag| tag.of_id_alone()));
@@ -89,6 +95,14 @@ impl Companions {
         }
     }
 
+    /// The registers whose companions a record changes. A reply counts itself at its parent, and is shown with that.
+    pub fn referred_to(&self, record: &Record) -> impl Iterator<Item = Key> {
+        record.writes.iter().filter_map(|write| match &write.ids[..] {
+            [id] => Some(Key { family: *self.accompanied.get(&write.family)?, id: id.clone() }),
+            _ => None,
+        })
+    }
+
     /// The reads to expect along with that of a register which is about to be pushed.
     pub fn predict(&mut self, register: &Key) -> SmallVec<[Want; 4]> {
         let Some(counts) = self.by_register.get(&register.family) else { return SmallVec::new() };
@@ -98,6 +112,7 @@ impl Companions {
             selector: candidate.selector.clone(),
         };
         let wants: SmallVec<_> = usual.map(want).collect();
+        self.accompanied.extend(wants.iter().map(|want: &Want| (want.key.family, register.family)));
         // A register that is pushed is not missed, so its first companions must be learnt from this.
         if wants.is_empty() {
             self.sight(register.family, register.tag().of_id_alone());

@@ -23,11 +23,13 @@ const MAX_READS: usize = 1 << 16;
 /// A row that is not wanted and fetched within this time is no longer worth pushing.
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// A record that puts more registers than this is loading data, and its rows are not pushed.
-const MAX_PUTS: usize = 8;
+pub const MAX_PUTS: usize = 8;
 
 struct Offer {
     /// The registers, and once they are being fetched their companions too.
     wants: Vec<Want>,
+    /// How many of the registers the record has put. Only those have their companions sent.
+    put: usize,
     progress: Progress,
     /// The caches that want the rows, and have yet to be sent them.
     waiting: Audience,
@@ -61,17 +63,24 @@ pub struct Pushes {
 }
 
 impl Pushes {
-    /// Takes the registers that the next record has put, of those that anyone reads.
-    pub fn offer<'a>(&mut self, stamp: Stamp, puts: impl ExactSizeIterator<Item = &'a Key>) {
-        if !(1..=MAX_PUTS).contains(&puts.len()) {
+    /// Takes the registers that the next record has put, of those that anyone reads, and those that it refers to.
+    pub fn offer<'a>(
+        &mut self,
+        stamp: Stamp,
+        puts: impl ExactSizeIterator<Item = &'a Key>,
+        referred: &'a [Key],
+    ) {
+        let put = puts.len();
+        if put > MAX_PUTS || put + referred.len() == 0 {
             return;
         }
         while let Some(old) = self.oldest_first.pop_front_if(|old| old.time() + TIMEOUT < stamp.time()) {
             self.offers.remove(&old);
         }
-        let wants = puts.map(|key| Want { key: key.clone(), selector: Selector::Whole }).collect();
+        let wants =
+            puts.chain(referred).map(|key| Want { key: key.clone(), selector: Selector::Whole }).collect();
         self.offers
-            .insert(stamp, Offer { wants, progress: Progress::Unwanted, waiting: Audience::default() });
+            .insert(stamp, Offer { wants, put, progress: Progress::Unwanted, waiting: Audience::default() });
         self.oldest_first.push_back(stamp);
     }
 
@@ -81,8 +90,9 @@ impl Pushes {
         offer.waiting.include(audience);
         match offer.progress {
             Progress::Unwanted => {
-                let companions =
-                    Vec::from_iter(offer.wants.iter().flat_map(|it| self.companions.predict(&it.key)));
+                let companions = Vec::from_iter(
+                    offer.wants[..offer.put].iter().flat_map(|it| self.companions.predict(&it.key)),
+                );
                 offer.wants.extend(companions);
                 offer.progress = Progress::Fetching;
                 self.to_fetch.push(stamp);
@@ -129,7 +139,9 @@ impl Pushes {
         }
         for stamp in self.to_send.drain(..) {
             let offer = self.offers.get_mut(&stamp).filter(|offer| !offer.waiting.is_empty());
-            let Some(Offer { wants, progress: Progress::Fetched(rows), waiting }) = offer else { continue };
+            let Some(Offer { wants, progress: Progress::Fetched(rows), waiting, .. }) = offer else {
+                continue;
+            };
             // The relay's own cache has added the changes that came since the stores were asked.
             let (frontier, audience) = (hot.frontier(), std::mem::take(waiting));
             let row = |want: &Want| {

@@ -3,6 +3,7 @@
 mod cluster;
 mod costs;
 mod large_cache;
+mod pushes;
 mod races;
 mod ranges;
 mod slow_relay;
