@@ -19,6 +19,7 @@ use hence_lattice::{Op, Record, Span, Text, Write};
 use hence_wire::map::NodeId;
 use hence_wire::message::append::Append;
 use hence_wire::message::archive::Archive;
+use hence_wire::message::dispatch::Dispatch;
 use hence_wire::message::invoke::{Invoke, Outcome};
 use hence_wire::message::oversee::Oversee;
 use hence_wire::message::publish::Publish;
@@ -249,6 +250,9 @@ impl History {
                 if let Piece::Records(_, entries) = &excerpt.piece {
                     entries.iter().for_each(|entry| self.note_record(&entry.record));
                 }
+            }
+            Message::Dispatch(Dispatch::Start { id, order }) if id % 16 == 1 => {
+                self.jobs.iter_mut().for_each(|jobs| jobs.orders.push(*order.clone()));
             }
             Message::Oversee(Oversee::Described { ledger, description }) => {
                 self.described.note(*ledger, from, description.whole);

@@ -189,6 +189,7 @@ impl Simulation {
         self.await_until(healed + TO_CONVERGE, |this| this.audit().map(drop))?;
         self.await_until(healed + TO_REPAIR, Self::has_imported)?;
         self.await_until(self.now() + TO_CONVERGE, Self::takes_writes)?;
+        self.repeat_old_orders();
         self.await_running_jobs()?;
         self.await_until(healed + TO_REPAIR, Self::is_settled)?;
         if nemesis.may_hide_damage() && self.plan.settings.scrub_rest < TO_CONVERGE {

@@ -8,6 +8,7 @@ use hence_jobs::queue::{Bucket, Field};
 use hence_jobs::{Hidden, timer};
 use hence_lattice::{Family, Kind, Op, Record};
 use hence_wire::map::Timer;
+use hence_wire::message::dispatch::Order;
 use serde::Deserialize;
 
 use super::RunId;
@@ -42,6 +43,8 @@ pub struct Jobs {
     timer_states: BTreeMap<Stamp, timer::State>,
     /// That of the last request to be sent to an executor.
     pub date: Time,
+    /// Some of those that dispatchers have sent.
+    pub orders: Vec<Order>,
     /// The records that leaders have sent to members, saved or not, until they are published.
     stamped: BTreeMap<Stamp, Arc<Record>>,
     families: [Family; 3],
@@ -54,6 +57,7 @@ impl Jobs {
             fields: BTreeSet::new(),
             timer_states: BTreeMap::new(),
             date: Time::ZERO,
+            orders: Vec::new(),
             stamped: BTreeMap::new(),
             families: [
                 Family::new(APP, "Reports", Kind::Register),
@@ -111,6 +115,7 @@ impl Jobs {
 
     pub fn go_back_to(&mut self, cut: Time) {
         self.stamped.clear();
+        self.orders.clear();
         self.reports.retain(|stamp, _| stamp.time() <= cut);
         self.fields.retain(|(stamp, ..)| stamp.time() <= cut);
         self.timer_states.retain(|stamp, _| stamp.time() <= cut);

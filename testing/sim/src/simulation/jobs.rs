@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use hence_causal::Time;
+use hence_wire::map::Role;
 use hence_wire::message::admin::Edit;
+use hence_wire::message::dispatch::{Dispatch, Order};
+use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
 use super::{Simulation, TO_CONVERGE, TO_REPAIR};
 use crate::workload::APP;
@@ -18,7 +21,39 @@ pub fn faults_of(seed: u64) -> Focus {
     [All, All, All, Restores, All, Images, All, Repairs, All, Caches, LedgerReads][seed as usize % 11]
 }
 
+/// Sends old orders again, as a dispatcher would that had been frozen with them. Since then there may have been deploys,
+/// failovers and restarts, and their receipts may have been forgotten.
+struct LateDispatcher {
+    orders: Vec<Order>,
+    gateways: Vec<Address>,
+}
+
+impl Machine for LateDispatcher {
+    fn receive(&mut self, _: Peer, _: Message, _: &mut dyn Io) {}
+
+    fn lost(&mut self, _: Peer, _: &mut dyn Io) {}
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        for (mut order, &gateway) in self.orders.drain(..).zip(self.gateways.iter().cycle()) {
+            order.step.starter = 0;
+            io.send(Peer::At(gateway), Dispatch::Start { id: 0, order: order.into() }.into());
+        }
+        Moment::NEVER
+    }
+}
+
 impl Simulation {
+    pub(super) fn repeat_old_orders(&mut self) {
+        let Some(orders) = self.cluster.history.borrow().jobs.as_ref().map(|jobs| jobs.orders.clone()) else {
+            return;
+        };
+        let gateways = self.cluster.map().with_role(Role::Gateway).map(|(_, address)| address).collect();
+        let host = self.cluster.world.add_host("late-dispatcher");
+        self.cluster.world.start(host, host.address(1), LateDispatcher { orders, gateways });
+        self.wait(Duration::from_millis(500));
+        self.cluster.world.kill(host);
+    }
+
     /// Waits until all has run that was due at the last audit.
     pub(super) fn await_jobs(&mut self) -> Result<(), Failure> {
         let Some(date) = self.cluster.history.borrow().jobs.as_ref().map(|jobs| jobs.date) else {
