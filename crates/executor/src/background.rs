@@ -77,11 +77,6 @@ impl Job {
         self.step.as_ref().filter(|_| rules::holds(685)).map_or(Time::ZERO, |step| step.action.earliest())
     }
 
-    /// Whether its guard is the one that is stored with its step.
-    pub(crate) fn has_stored_guard(&self) -> bool {
-        self.step.is_some() && rules::holds(683)
-    }
-
     /// Gives a request that takes a step its guard. Returns an outcome if its function is not to be run.
     pub(crate) fn begin_step(&mut self, manifest: &Manifest) -> Option<Outcome> {
         let step = self.step.as_deref()?;
@@ -96,7 +91,7 @@ impl Job {
                 self.root.function
             )));
         };
-        let name = declared.guard.as_ref().filter(|_| !declared.computes_guard && self.has_stored_guard())?;
+        let name = declared.guard.as_ref().filter(|_| !declared.computes_guard)?;
         let needed = claim::guard(name, &self.root.arguments, &self.scope.caller);
         (self.scope.guard != Some(needed)).then(|| Failure::Moved(needed).into())
     }

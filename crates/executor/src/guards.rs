@@ -38,7 +38,7 @@ impl Work {
             return Ok(());
         }
         if call.depth == 0 {
-            if !rules::holds(670) && job.is_request() {
+            if !rules::holds(670) && job.is_request() || !rules::holds(683) && job.step.is_some() {
                 job.scope.guard = Some(guard);
                 return Ok(());
             }
@@ -49,9 +49,9 @@ impl Work {
 }
 
 impl Job {
-    /// Takes the guard of this name that follows from the request, unless it has moved to another.
+    /// Takes the guard of this name that follows from the request, unless it has moved to another, or has a job's.
     pub(crate) fn take_guard(&mut self, name: Option<&str>) {
-        if self.moves == 0 && !self.has_stored_guard() {
+        if self.moves == 0 && self.step.is_none() {
             self.scope.guard = name.map(|name| claim::guard(name, &self.root.arguments, &self.scope.caller));
         }
     }

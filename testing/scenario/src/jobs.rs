@@ -44,16 +44,19 @@ impl Jobs {
         let trial = Trial { crowd: Crowd::new(&cluster)?, cluster, rate, seconds };
         let idle = if options.small { IDLE / 10 } else { IDLE };
 
-        trial.measure_idle("with no jobs", idle).await?;
+        let at_rest = trial.measure_idle("with no jobs", idle).await?;
         trial.measure_rate("immediate", None).await?;
         trial.measure_rate("timed", Some(500)).await?;
         trial.measure_backlog().await?;
         trial.measure_share(idle / 2).await?;
         let took = trial.enqueue_all("waiting", waiting, Some(DAY_MS)).await?;
         show("scheduling for tomorrow", format!("{waiting} in {took:.1?}"));
-        trial.measure_rate("timed, beside those", Some(500)).await?;
-        tokio::time::sleep(4 * idle).await;
+        // The stores have yet to fold and merge those writes.
+        let began = Instant::now();
+        while trial.cores_used(idle / 5).await? > at_rest + 0.25 && began.elapsed() < 12 * idle {}
+        show("until the stores were at rest, or the wait was given up", format!("{:.1?}", began.elapsed()));
         trial.measure_idle("with those waiting", idle).await?;
+        trial.measure_rate("timed, beside those", Some(500)).await?;
 
         let began = Instant::now();
         let counts: Value = serde_json::from_str(&trial.cluster.hence(&format!("jobs {APP} --json")).await?)?;
@@ -77,12 +80,16 @@ impl Trial {
         Ok(pids.into_iter().map(cpu_time).sum())
     }
 
-    async fn measure_idle(&self, when: &str, length: Duration) -> Result<()> {
+    async fn cores_used(&self, length: Duration) -> Result<f64> {
         let before = self.cpu().await?;
         tokio::time::sleep(length).await;
-        let cores = self.cpu().await?.saturating_sub(before).div_duration_f64(length);
+        Ok(self.cpu().await?.saturating_sub(before).div_duration_f64(length))
+    }
+
+    async fn measure_idle(&self, when: &str, length: Duration) -> Result<f64> {
+        let cores = self.cores_used(length).await?;
         show(&format!("cores used by the idle cluster, {when}"), format!("{cores:.3}"));
-        Ok(())
+        Ok(cores)
     }
 
     fn enqueue(&self, phase: &str, count: u64, delay: Option<u64>, calls: &mut JoinSet<Result<()>>) {

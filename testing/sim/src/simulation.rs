@@ -123,6 +123,9 @@ impl Simulation {
             self.trial(Self::stop_registry_in_a_move)?;
             self.trial(Self::stop_registry_in_a_failover)?;
         }
+        if self.plan.trial && self.plan.jobs {
+            self.trial(Self::cut_off_a_dispatcher)?;
+        }
         if self.plan.unattended && self.plan.slow_motion == 1 {
             self.trial(Self::restart_all_but_some)?;
         }

@@ -27,6 +27,9 @@ pub fn check(model: &Model) -> Verdict {
             return fail("missed an earlier holder of its guard");
         }
     }
+    if let Some(function) = jobs.throwers.iter().find(|&function| function != "FlakyJob") {
+        return Err(format!("{function} never throws, so a fault of the platform has counted as a try"));
+    }
     // Each request has a chain of two, so until the second has run, exactly one is stored.
     let requests = model.saved.iter().filter(|saved| saved.stamp.ledger() != IMPORTS);
     let unfinished =

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hence_causal::{Stamp, Time};
-use hence_jobs::queue::{Bucket, Field};
+use hence_jobs::queue::{Bucket, Field, Stored};
 use hence_jobs::{Hidden, timer};
-use hence_lattice::{Family, Kind, Op, Record};
+use hence_lattice::{Family, Kind, Op, Record, Text};
 use hence_wire::map::Timer;
 use hence_wire::message::dispatch::Order;
 use serde::Deserialize;
@@ -38,6 +38,8 @@ pub struct Report {
 
 pub struct Jobs {
     pub reports: BTreeMap<Stamp, Report>,
+    /// The functions whose jobs have had a try counted against them.
+    pub throwers: BTreeSet<Text>,
     /// Whether each record put or removed a field.
     fields: BTreeSet<(Stamp, Bucket, Field, bool)>,
     timer_states: BTreeMap<Stamp, timer::State>,
@@ -54,6 +56,7 @@ impl Jobs {
     pub fn new() -> Jobs {
         Jobs {
             reports: BTreeMap::new(),
+            throwers: BTreeSet::new(),
             fields: BTreeSet::new(),
             timer_states: BTreeMap::new(),
             date: Time::ZERO,
@@ -86,6 +89,8 @@ impl Jobs {
                     self.timer_states.extend(timer::State::parse(json).map(|state| (stamp, state)));
                 }
                 Op::AssignField(name, job) if write.family == jobs => {
+                    let tried = job.as_deref().and_then(Stored::parse).filter(|job| job.progress.tries > 0);
+                    self.throwers.extend(tried.map(|job| job.task.function));
                     let place = Bucket::with_id(&write.ids[0]).zip(Field::parse(name));
                     self.fields.extend(place.map(|(bucket, field)| (stamp, bucket, field, job.is_some())));
                 }

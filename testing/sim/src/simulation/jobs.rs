@@ -54,6 +54,16 @@ impl Simulation {
         self.cluster.world.kill(host);
     }
 
+    /// Its store keeps up with the ledgers, so nothing replaces it, but it reaches no gateway.
+    pub(super) fn cut_off_a_dispatcher(&mut self) {
+        let store = self.cluster.node_with_id(self.random.pick(&self.cluster.map().ranges).replicas[0]);
+        let hosts =
+            |nodes: Vec<usize>| Vec::from_iter(nodes.into_iter().map(|node| self.cluster.nodes[node].host));
+        let (store, gateways) = (hosts(Vec::from_iter(store)), hosts(self.cluster.nodes_with(Role::Gateway)));
+        self.cluster.world.note(format_args!("a trial: {store:?} has no way to a gateway"));
+        self.cluster.world.partition(&store, &gateways);
+    }
+
     /// Waits until all has run that was due at the last audit.
     pub(super) fn await_jobs(&mut self) -> Result<(), Failure> {
         let Some(date) = self.cluster.history.borrow().jobs.as_ref().map(|jobs| jobs.date) else {
