@@ -83,8 +83,10 @@ impl Agenda {
     /// Takes on a source, behind those replicas. It goes on from where the `earlier` agenda was, if that had it.
     pub fn add(&mut self, source: Source, ahead: &[NodeId], earlier: &Agenda) {
         let share = self.shares.iter().position(|share| share.standby.ahead == ahead).unwrap_or_else(|| {
+            // The map may change more often than a stall takes to show.
+            let standby = earlier.shares.iter().map(|share| &share.standby).find(|it| it.ahead == ahead);
             self.shares.push(Share {
-                standby: Standby::behind(ahead),
+                standby: standby.map_or_else(|| Standby::behind(ahead), Standby::clone),
                 queues: Default::default(),
                 unread: BTreeSet::new(),
             });
@@ -154,6 +156,11 @@ impl Agenda {
         let unread = active.into_iter().flat_map(|share| std::iter::from_fn(|| share.unread.pop_first()));
         taken.extend(unread.take(UNREAD_A_READ).map(|source| (source, Field::default())));
         taken
+    }
+
+    /// Time in which nobody may act is no stall.
+    pub fn stand_back(&mut self) {
+        self.shares.iter_mut().for_each(|share| share.standby.stand_back());
     }
 
     /// Whether any source has more in it.

@@ -105,6 +105,9 @@ impl App {
         let functions = app.manifest.functions.iter();
         self.timers = functions.filter_map(|(name, it)| Some((name.clone(), it.timer.clone()?))).collect();
         self.is_paused = app.jobs_paused || app.scale.max == 0;
+        if self.is_paused {
+            self.agenda.stand_back();
+        }
         self.abandon_read();
         let earlier = std::mem::take(&mut self.agenda);
         let buckets = Hidden::Jobs.is_used_by(app).then(Bucket::all).into_iter().flatten();

@@ -13,6 +13,7 @@ use hence_wire::map::NodeId;
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A dispatcher's part in all the keys that have the same replicas ahead of it.
+#[derive(Clone)]
 pub struct Standby {
     pub ahead: Vec<NodeId>,
     state: State,
