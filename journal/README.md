@@ -11,6 +11,7 @@ Begin with the first two.
 | [leases-without-a-disk](leases-without-a-disk.md) | Barriers, from controllers that remember nothing |
 | [admitting-members-of-etcd](admitting-members-of-etcd.md) | When a member of etcd that has restarted may vote |
 | [lost-histories](lost-histories.md) | How tokens and nodes show that every disk has gone back |
+| [jobs](jobs.md) | Jobs that count once by receipts alone, and who starts them |
 
 | Storage | |
 |---|---|
