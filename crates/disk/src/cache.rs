@@ -86,6 +86,18 @@ pub fn advise_random(file: &File) {
     advise(file, 0..0, libc::POSIX_FADV_RANDOM);
 }
 
+/// Has reads of an open file leave its time of access alone, if the kernel allows.
+pub fn skip_access_times(file: &File) {
+    // SAFETY: neither takes a pointer.
+    unsafe {
+        libc::fcntl(
+            file.as_raw_fd(),
+            libc::F_SETFL,
+            libc::fcntl(file.as_raw_fd(), libc::F_GETFL) | libc::O_NOATIME,
+        )
+    };
+}
+
 /// Starts reading an extent into the cache, and does not wait for it.
 pub fn advise_needed(file: &File, extent: Range<u64>) {
     if !extent.is_empty() {

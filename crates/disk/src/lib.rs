@@ -24,7 +24,7 @@ use std::path::Path;
 
 pub use cache::{
     Residency, advise_needed, advise_random, advise_unneeded, open_file_limit, read_without_waiting,
-    write_behind,
+    skip_access_times, write_behind,
 };
 pub use cpu::{CoreTimes, thread_time};
 pub use direct::{Extent, open_direct, read_directly, read_from_device, read_patiently};

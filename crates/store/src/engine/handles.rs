@@ -81,6 +81,7 @@ impl HandleCache {
     /// Keeps a file open, and closes others if there are too many.
     pub fn insert(&self, id: u64, file: File, length: u64) -> Arc<Handle> {
         hence_disk::advise_random(&file);
+        hence_disk::skip_access_times(&file);
         let handle = Arc::new(Handle {
             residency: Residency::of(&file, length),
             file,

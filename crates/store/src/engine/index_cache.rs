@@ -83,6 +83,12 @@ impl Segments {
         self.pinned.get(number)?.get()
     }
 
+    /// Starts loading from memory whether a segment is pinned.
+    #[inline]
+    pub fn prefetch(&self, number: usize) {
+        self.pinned.get(number).into_iter().for_each(hence_lattice::prefetch);
+    }
+
     /// A segment, if it is pinned or cached.
     pub fn get(&self, number: usize) -> Option<Arc<Segment>> {
         self.pinned(number).cloned().or_else(|| self.cache.unpinned.get(&(self.table, number)))

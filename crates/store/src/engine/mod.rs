@@ -19,6 +19,7 @@
 //! traits in `files`, so the simulation runs all of it but `real`.
 
 mod cursor;
+mod directory;
 mod files;
 mod handles;
 mod index;
