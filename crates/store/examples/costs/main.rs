@@ -118,6 +118,7 @@ fn read_feeds(rig: &mut Rig, inbox: Family, appended: &[Vec<usize>]) {
 /// One of 21 stores, when 14 million users make Murmurline's writes at this rate. It holds a seventh of all keys.
 fn mix(rig: &mut Rig, random: &mut Random, rate: usize, seconds: usize) {
     const USERS_HERE: usize = 2_000_000;
+    const SECONDS_A_ROW: usize = 600;
     const FOLLOWED_HERE: usize = 20_000;
     let (posts, last_posted) = (family("posts", Kind::Register), family("lastPosted", Kind::Max));
     let (inbox, outbox) = (family("inbox", Kind::Feed), family("outbox", Kind::Feed));
@@ -129,7 +130,7 @@ fn mix(rig: &mut Rig, random: &mut Random, rate: usize, seconds: usize) {
     rig.settle();
 
     let (mut made, mut appended) = (0, vec![Vec::new(); USERS_HERE / 100]);
-    let mut request = |random: &mut Random| {
+    let mut request = |random: &mut Random, appended: &mut [Vec<usize>]| {
         let mut writes = Vec::new();
         match random.below(48) {
             0..7 => {
@@ -160,14 +161,17 @@ fn mix(rig: &mut Rig, random: &mut Random, rate: usize, seconds: usize) {
         }
         writes
     };
-    // A thousand microseconds for each millisecond is a full core.
-    rig.measure("a millisecond", 1000.0 * seconds as f64, |rig| {
-        for _ in 0..100 * seconds {
-            rig.tick((0..rate / 100).map(|_| request(random)).filter(|writes| !writes.is_empty()));
-        }
-        rig.settle();
-    });
-    read_feeds(rig, inbox, &appended);
+    for start in (0..seconds).step_by(SECONDS_A_ROW) {
+        let length = SECONDS_A_ROW.min(seconds - start);
+        // A thousand microseconds for each millisecond is a full core.
+        rig.measure(&format!("a millisecond, from minute {}", start / 60), 1000.0 * length as f64, |rig| {
+            for _ in 0..100 * length {
+                rig.tick((0..rate / 100).map(|_| request(random, &mut appended)).filter(|it| !it.is_empty()));
+            }
+            if start + length == seconds { rig.settle() } else { rig.tick([]) }
+        });
+        read_feeds(rig, inbox, &appended);
+    }
 }
 
 /// How long a read can wait for the thread of a store that is catching up, by a ledger's window of posts at a time.
