@@ -33,11 +33,3 @@ pub use message::Message;
 pub use settings::{Routing, Settings};
 pub use space::{Room, Space};
 pub use tables::{SecretSet, SecretTable, Table, TableSet, secret_hash};
-
-/// Whether a trial is on. `HENCE_TRIALS` lists sets of trials as bits, which take turns of two seconds.
-pub fn trial(bit: u64, wall: hence_causal::Time) -> bool {
-    static SETS: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| {
-        std::env::var("HENCE_TRIALS").unwrap_or("0".into()).split(',').flat_map(str::parse).collect()
-    });
-    SETS[(wall.0 / 2_000_000) as usize % SETS.len()] & bit != 0
-}
