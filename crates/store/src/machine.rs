@@ -419,6 +419,7 @@ impl Machine for Store {
         }
         let effort = self.effort;
         let has_two_whole = self.uplink.pulse().synced_twice > Time::ZERO;
+        self.workers.may_copy_slowly = has_two_whole;
         let heartbeat = self.uplink.poll(io, || {
             let mut report =
                 self.replica.as_mut().map_or_else(Report::default, |replica| replica.report(now));

@@ -59,6 +59,9 @@ impl Lane {
 /// Threads that no request or comparison waits for have a third of the weight of one that serves.
 const NICENESS: i32 = 5;
 
+/// On a full machine, a copying thread then takes about a twentieth of a core, and gets through about 10 MB a second.
+const MAX_SLOW_COPY_DELAY: Duration = Duration::from_millis(400);
+
 /// The threads of [`Lane::Read`].
 pub const READ_THREADS: usize = 8;
 
@@ -148,6 +151,8 @@ fn added_time(lane: Lane) -> Duration {
 
 pub struct Workers {
     pool: Pool,
+    /// Whether every range has two whole replicas, so that copies may give way to requests.
+    pub may_copy_slowly: bool,
     /// The time that the threads of [`Lane::Read`] have spent on their jobs.
     reading_nanoseconds: Arc<AtomicU64>,
 }
@@ -186,11 +191,15 @@ impl Workers {
         };
         let lanes = THREADS.into_iter().enumerate().map(lane).collect();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        Workers { pool: Pool::Threads { lanes, done, cores }, reading_nanoseconds }
+        Workers { pool: Pool::Threads { lanes, done, cores }, may_copy_slowly: false, reading_nanoseconds }
     }
 
     pub fn simulated() -> Workers {
-        Workers { pool: Pool::Simulated(Vec::new()), reading_nanoseconds: Arc::default() }
+        Workers {
+            pool: Pool::Simulated(Vec::new()),
+            may_copy_slowly: false,
+            reading_nanoseconds: Arc::default(),
+        }
     }
 
     /// Queues a job. Its outcome comes from [`Workers::finished`].
@@ -198,6 +207,14 @@ impl Workers {
         match lane.max_delay() {
             Some(max_delay) => self.run_within(lane, max_delay, job),
             None => self.add(lane, Box::new(job)),
+        }
+    }
+
+    /// Queues the reading or writing of a copy's pages.
+    pub fn copy(&mut self, job: impl FnOnce() -> Result<Done> + Send + 'static) {
+        match self.may_copy_slowly {
+            true => self.run_within(Lane::Copy, MAX_SLOW_COPY_DELAY, job),
+            false => self.run(Lane::Copy, job),
         }
     }
 
