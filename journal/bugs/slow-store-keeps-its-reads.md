@@ -1,6 +1,6 @@
 # A slow store that has answered first keeps its reads
 
-**Open.** It is a delay: the run saw no wrong answer, though it ended before its last checks.
+**Fixed** by 057e8e31. It was a delay: the run saw no wrong answer, though it ended before its last checks.
 
 **How it showed.** The simulation found it, in one of 8,000 unused seeds at c746db18: `seed 15005882 fails availability: at 25.152722s an audit has no answer`.
 It fails in the same way at 742c68c9 and f69ce4a6. From 11.45 s one store takes up to 700 ms a turn, and the other two replicas of its ranges answer in 2 to 5 ms.
@@ -22,10 +22,11 @@ So each round of misses that touches the store costs up to a second, and a call 
 **Not known.** Whether it happens on real processes.
 Whether a spent budget for hedges starts it too. Whether it ends while the store stays slow. Why those reads were at so old a snapshot. How old it is: `crates/fetch` has not changed since 07a709f6, but the seed was not run there.
 
-**What to do.** Stop the slow node, as a store that cannot be reached is passed over at once. That was not tried in this seed.
+**The fix.** We had thought of an estimate for each store, with the timeout taken from a range's quickest replica. But a reader asks one replica of each range, so it has no fresh estimate of the others.
+So while the timeout is over 15 ms, a get now and then races a second replica, with a start of 5 ms. A store that takes over twice as long as the winner, and 10 ms, gets only further races until it wins one.
+Its late answers count towards its ejection, by the rule that relays and ledgers use, which catches a store that is quick between its stalls.
 
-**No fix was tried.** An estimate for each store, with the timeout taken from a range's quickest replica, might do. It must still not add hedges when all stores are slow from load.
+The first form raced each store every 100 ms. With all stores slow and few misses, that spent the whole budget for hedges, which a new test showed. The pause now doubles up to 1 s while the store wins.
 
-**Test.** `known_issue_a_slow_store_that_has_answered_first_keeps_its_reads` first replayed the seed, which stopped failing after changes elsewhere, with no fix.
-It now sets the case up, at the default settings: all replicas take 700 ms for three misses, and then only the one in the reader's zone does. Each of the next
-twenty misses still takes 702 ms or more. Without the first three, misses leave the slow store.
+**Tests.** `testing/sim/tests/read_path/slow_store.rs` has the case: all replicas take 700 ms for three misses, and then only the one in the reader's zone does. Each of the next twenty misses took 702 ms or more.
+It also has a store that slows bit by bit, one that stalls now and then, and three that are equally slow.

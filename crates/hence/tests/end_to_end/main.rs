@@ -47,6 +47,7 @@ mod restores;
 mod sender_threads;
 mod sessions;
 mod store_files;
+mod store_history;
 mod stored;
 mod strangers;
 mod strangers_over_http;
