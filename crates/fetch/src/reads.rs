@@ -366,7 +366,7 @@ impl<T> Reads<T> {
                 (0..32)
                     .zip(Stores::candidates(range))
                     .filter(|&(bit, store)| {
-                        slot.asked >> bit & 1 == 0 && (any || !self.stores.is_suspect(store))
+                        slot.asked >> bit & 1 == 0 && (any || !self.stores.has_just_failed(store, now))
                     })
                     .filter_map(|(bit, store)| Some((bit, store, site.map.address(store, Role::Store)?)))
             };

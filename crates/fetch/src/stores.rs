@@ -18,6 +18,8 @@ const RACE_FROM: Duration = Duration::from_millis(15);
 /// How often each store is then raced. The pause doubles while it wins, or races would use up the budget for hedges.
 const MIN_RACE_PAUSE: Duration = Duration::from_millis(100);
 const MAX_RACE_PAUSE: Duration = Duration::from_secs(1);
+/// Several back-offs, so that a suspect which is being probed fails again within this.
+const FAILURE_LASTS: Duration = Duration::from_millis(250);
 const LOG_EVERY: Duration = Duration::from_secs(1);
 
 /// What a reader has learnt of the stores: which to avoid, and how long an answer should take.
@@ -48,6 +50,7 @@ pub enum Rank {
 
 struct Suspect {
     hop: Hop,
+    last_failed: Moment,
     /// Whether another replica has been far quicker over the same get.
     has_lost: bool,
 }
@@ -90,6 +93,11 @@ impl Stores {
 
     pub fn is_suspect(&self, store: NodeId) -> bool {
         self.suspects.contains_key(&store)
+    }
+
+    /// Whether a hedge should pass a store over. One that is not preferred gets no chance to clear itself, so this wears off.
+    pub fn has_just_failed(&self, store: NodeId, now: Moment) -> bool {
+        self.suspects.get(&store).is_some_and(|suspect| now.since(suspect.last_failed) < FAILURE_LASTS)
     }
 
     /// Notes that a get was sent. A suspect gets one in each back-off, to show whether it has recovered.
@@ -146,8 +154,10 @@ impl Stores {
 
     /// Makes a store suspect. `why` completes a sentence that begins with the store.
     pub fn failed(&mut self, store: NodeId, why: &str, now: Moment) {
-        let new = Suspect { hop: Hop::new(MIN_TIMEOUT), has_lost: false };
-        self.suspects.entry(store).or_insert(new).hop.fail(now);
+        let new = Suspect { hop: Hop::new(MIN_TIMEOUT), last_failed: now, has_lost: false };
+        let suspect = self.suspects.entry(store).or_insert(new);
+        suspect.hop.fail(now);
+        suspect.last_failed = now;
         if now >= self.log_at {
             self.log_at = now + LOG_EVERY;
             let usual = self.all.round_trip();

@@ -140,3 +140,12 @@ fn stores_that_are_all_slow_are_given_few_more_gets_and_keep_their_readers() {
     let [own, one, other] = misses.take_gets();
     assert!(own == 1000 && one + other <= 100, "{own} {one} {other}");
 }
+
+#[test]
+fn replicas_that_were_late_long_ago_are_hedged_to_at_once() {
+    let mut misses = Misses::new();
+    (0..3).for_each(|_| _ = misses.miss([40, 500, 500]));
+    (0..1000).for_each(|_| _ = misses.miss([0; 3]));
+    let time = misses.miss([500, 0, 0]);
+    assert!(time < Duration::from_millis(15), "{time:?}");
+}
