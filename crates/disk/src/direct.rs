@@ -25,7 +25,12 @@ thread_local!(static CONTEXT: Option<Context> = Context::new());
 
 /// Opens a file for [`read_directly`], if its file system allows.
 pub fn open_direct(path: &Path) -> Option<File> {
-    OpenOptions::new().read(true).custom_flags(libc::O_DIRECT).open(path).ok()
+    OpenOptions::new()
+        .read(true)
+        .custom_flags(libc::O_DIRECT)
+        .open(path)
+        .ok()
+        .inspect(crate::skip_access_times)
 }
 
 /// The bytes of an extent, within the aligned buffer that they were read into.
