@@ -6,8 +6,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver};
-use std::sync::{Arc, Mutex};
-use std::thread::Thread;
+use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
 
 use hence_disk::budget;
@@ -108,48 +107,32 @@ enum Pool {
     Simulated(Vec<(Option<Moment>, Job, Lane)>),
 }
 
-/// A lane's jobs, or `None` once the store is gone.
-struct Queue(Mutex<Option<Waiting>>);
-
-#[derive(Default)]
-struct Waiting {
-    jobs: VecDeque<Job>,
-    /// The last to fall idle is woken first, as its stack and its heap are still in the processor's caches.
-    idle: Vec<Thread>,
+/// A lane's jobs. A channel behind a lock would wake two threads for each.
+struct Queue {
+    /// `None` once the store is gone.
+    jobs: Mutex<Option<VecDeque<Job>>>,
+    has_changed: Condvar,
 }
 
 impl Queue {
     fn add(&self, job: Job) {
-        let mut guard = self.0.lock().expect("no holder panics");
-        let waiting = guard.get_or_insert_default();
-        waiting.jobs.push_back(job);
-        let idle = waiting.idle.pop();
-        drop(guard);
-        idle.inspect(Thread::unpark);
+        self.jobs.lock().expect("no holder panics").get_or_insert_default().push_back(job);
+        self.has_changed.notify_one();
     }
 
     fn take(&self) -> Option<Job> {
-        let own = std::thread::current();
-        loop {
-            let mut guard = self.0.lock().ok()?;
-            let waiting = guard.as_mut()?;
-            // It may have woken for no reason.
-            waiting.idle.retain(|thread| thread.id() != own.id());
-            if let Some(job) = waiting.jobs.pop_front() {
-                return Some(job);
-            }
-            waiting.idle.push(own.clone());
-            drop(guard);
-            std::thread::park();
-        }
+        let is_empty = |jobs: &mut Option<VecDeque<Job>>| jobs.as_ref().is_some_and(VecDeque::is_empty);
+        self.has_changed.wait_while(self.jobs.lock().ok()?, is_empty).ok()?.as_mut()?.pop_front()
     }
 }
 
 impl Drop for Pool {
     fn drop(&mut self) {
         if let Pool::Threads { lanes, .. } = self {
-            let waiting = lanes.iter().filter_map(|lane| lane.0.lock().ok()?.take());
-            waiting.flat_map(|waiting| waiting.idle).for_each(|thread| thread.unpark());
+            for lane in lanes {
+                _ = lane.jobs.lock().map(|mut jobs| jobs.take());
+                lane.has_changed.notify_all();
+            }
         }
     }
 }
@@ -180,7 +163,8 @@ impl Workers {
         let wake = Arc::new(wake);
         let reading_nanoseconds = Arc::new(AtomicU64::new(0));
         let lane = |(lane, (name, count)): (usize, (&str, usize))| {
-            let jobs = Arc::new(Queue(Mutex::new(Some(Waiting::default()))));
+            let jobs =
+                Arc::new(Queue { jobs: Mutex::new(Some(VecDeque::new())), has_changed: Condvar::new() });
             for _ in 0..count {
                 let (jobs, report, wake) = (jobs.clone(), report.clone(), wake.clone());
                 let reading = reading_nanoseconds.clone();
