@@ -2,10 +2,11 @@
 //!
 //! Cache servers fetch their executors' misses with this, and relays the rows that they push. [`Reads`] splits
 //! a read by store, joins equal misses, and hedges or retries at other replicas. `stores` is what it has
-//! learnt of each store.
+//! learnt of each store, and `outbox` gathers the gets for each.
 
 #![forbid(unsafe_code)]
 
+mod outbox;
 mod reads;
 mod stores;
 

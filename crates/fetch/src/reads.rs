@@ -19,6 +19,7 @@ use hence_wire::map::{Map, NodeId, Range, Role};
 use hence_wire::message::read::{Fill, Query, Read, Unable, Want};
 use hence_wire::{Address, Io, Moment, Peer, SecretTable, Table, codec};
 
+use crate::outbox::Outbox;
 use crate::stores::{Rank, Stores};
 
 /// A read that has taken this long may be hedged even to a suspect. It is also the longest pause before a retry.
@@ -132,6 +133,8 @@ pub struct Reads<T> {
     /// When to ask again for what no store could give, soonest first.
     retries: BinaryHeap<Reverse<(Moment, u64)>>,
     gets: Table<u64, Get>,
+    /// The id, the query and the deadline of each that has yet to leave.
+    outbox: Outbox<(u64, Query, Moment)>,
     /// When to look at each get again, soonest first.
     hedges: BinaryHeap<Reverse<(Moment, u64)>>,
     stores: Stores,
@@ -150,6 +153,7 @@ impl<T> Default for Reads<T> {
             landed: Vec::new(),
             retries: BinaryHeap::new(),
             gets: Table::default(),
+            outbox: Outbox::default(),
             hedges: BinaryHeap::new(),
             stores: Stores::default(),
             next_id: 0,
@@ -402,15 +406,14 @@ impl<T> Reads<T> {
         for (store, address, slots) in groups {
             self.next_id += 1;
             let (id, query) = (self.next_id, pending.query.part(&slots));
-            let time_left = pending.deadline.since(now);
-            io.send(Peer::At(address), Read::Get { id, query, time_left }.into());
+            let sent = self.outbox.add(address, (id, query, pending.deadline), now);
             let is_probe = self.stores.is_suspect(store);
             self.stores.sent(store, now);
             let is_first = slots.len() <= LONG_GET && pending.slots[slots[0]].asked.is_power_of_two();
             let start = (is_first && !pending.is_large).then(|| self.stores.race(store, now)).flatten();
             let race = if start.is_some() { Race::Planned } else { Race::None };
-            self.gets.insert(id, Get { read, store, address, slots, sent: now, timeouts: 0, is_probe, race });
-            let due = now + start.unwrap_or_else(|| self.stores.timeout(0));
+            self.gets.insert(id, Get { read, store, address, slots, sent, timeouts: 0, is_probe, race });
+            let due = sent + start.unwrap_or_else(|| self.stores.timeout(0));
             self.hedges.push(Reverse((pending.deadline.min(due), id)));
         }
         if pending.slots.iter().any(Slot::is_waiting) {
@@ -457,7 +460,7 @@ impl<T> Reads<T> {
                 (Race::None, _) => Rank::Alone,
                 (Race::Planned | Race::Begun, _) => Rank::Won,
             };
-            self.stores.answered(get.store, round_trip, rank);
+            self.stores.answered(get.store, round_trip, rank, io.now());
             if let Some(pending) = needed_by {
                 pending.wait = Wait::longer(pending.wait, Some(wait));
                 // A refusal is quick to give, and beats nobody.
@@ -519,7 +522,7 @@ impl<T> Reads<T> {
         self.ask(get.read, get.slots.into_iter(), true, site, io);
     }
 
-    /// Hedges the gets that are overdue, and goes on with the reads that were waiting.
+    /// Hedges the gets that are overdue, goes on with the reads that were waiting, and sends what is due.
     pub fn poll(&mut self, site: Site, io: &mut dyn Io) {
         let now = io.now();
         while let Some(&Reverse((due, read))) = self.retries.peek()
@@ -541,6 +544,13 @@ impl<T> Reads<T> {
             self.overdue(id, site, io);
         }
         self.resume_followers(site, io);
+        self.outbox.release(self.stores.round_trip(), now, |store, (id, query, deadline)| {
+            if self.gets.get(&id).is_some_and(|get| self.pending.contains_key(&get.read)) {
+                io.send(Peer::At(store), Read::Get { id, query, time_left: deadline.since(now) }.into());
+            } else {
+                self.gets.remove(&id);
+            }
+        });
     }
 
     /// Hedges a get that has had no answer yet, or gives its read up.
@@ -607,6 +617,9 @@ impl<T> Reads<T> {
     /// When it must next be polled.
     pub fn deadline(&self) -> Moment {
         let dues = self.hedges.peek().into_iter().chain(self.retries.peek()).map(|&Reverse((due, _))| due);
-        dues.chain((!self.landed.is_empty()).then_some(Moment(0))).min().unwrap_or(Moment::NEVER)
+        dues.chain(self.outbox.deadline())
+            .chain((!self.landed.is_empty()).then_some(Moment(0)))
+            .min()
+            .unwrap_or(Moment::NEVER)
     }
 }

@@ -169,7 +169,11 @@ impl Stores {
 
     /// Takes an answer. One that another replica beat says nothing of how long a read should take. Nor does one from
     /// a store that has lost by far, unless it has been raced again.
-    pub fn answered(&mut self, store: NodeId, took: Duration, rank: Rank) {
+    pub fn answered(&mut self, store: NodeId, took: Duration, rank: Rank, now: Moment) {
+        // Only late gets are raced. Without the others, every store that is asked often would seem to be slow.
+        if matches!(rank, Rank::Won | Rank::Alone) && !self.has_lost(store) {
+            self.outliers.add_delay(store, Duration::ZERO, now);
+        }
         let has_lost = self.has_lost(store);
         if rank == Rank::Won || rank == Rank::Alone && !has_lost {
             self.all.measure(took);
@@ -190,6 +194,11 @@ impl Stores {
         let transit = self.transits.entry(store).or_default();
         transit.measure(sent, timing.held, now);
         Wait { node: store, resource: Resource::Reads, time: transit.standing() }.then(timing.wait)
+    }
+
+    /// How long a get usually takes.
+    pub fn round_trip(&self) -> Duration {
+        self.all.round_trip()
     }
 
     /// Takes a hedge from the budget, if there is one left.

@@ -83,14 +83,20 @@ impl Misses {
         Misses { cluster, replicas, ids: Box::new(ids), gets }
     }
 
-    /// Has each replica's answers take so many milliseconds from now on, and returns how long a miss then takes.
-    fn miss(&mut self, millis: [u64; 3]) -> Duration {
+    /// Has each replica's answers take so many milliseconds from now on.
+    fn delay(&mut self, millis: [u64; 3]) {
         let Cluster { world, map, .. } = &mut self.cluster;
         let cache = world.host_of(map.with_role(Role::Cache).next().unwrap().1);
         for (&store, least) in self.replicas.iter().zip(millis.map(Duration::from_millis)) {
             world.set_delay(world.host_of(store), cache, least..least + Duration::from_millis(1));
         }
-        let (post, begun) = (key("posts", Kind::Register, &self.ids.next().unwrap()), world.now());
+    }
+
+    /// Returns how long a miss takes with those delays.
+    fn miss(&mut self, millis: [u64; 3]) -> Duration {
+        self.delay(millis);
+        let (post, begun) =
+            (key("posts", Kind::Register, &self.ids.next().unwrap()), self.cluster.world.now());
         self.cluster.read(&[(&post, Selector::Whole)]).unwrap();
         self.cluster.world.now() - begun
     }
@@ -148,4 +154,29 @@ fn replicas_that_were_late_long_ago_are_hedged_to_at_once() {
     (0..1000).for_each(|_| _ = misses.miss([0; 3]));
     let time = misses.miss([500, 0, 0]);
     assert!(time < Duration::from_millis(15), "{time:?}");
+}
+
+/// Misses a key each millisecond for so many seconds. Every store's answers take 12 ms, but for one in 300,
+/// which takes 52. Returns the part of the milliseconds in which a get left, and the gets of the last ten seconds.
+fn flood(seconds: usize) -> (f64, [usize; 3]) {
+    let (mut misses, mut packets, mut random) = (Misses::new(), 0, hence_simnet::Random::new(1));
+    for count in 0..1000 * seconds {
+        let before = misses.gets.borrow().len();
+        misses.delay([(); 3].map(|()| if random.one_in(300) { 52 } else { 12 }));
+        let post = key("posts", Kind::Register, &misses.ids.next().unwrap());
+        misses.cluster.begin_read(misses.cluster.reader.frontier(), &[(&post, Selector::Whole)]);
+        misses.cluster.world.run_for(Duration::from_millis(1));
+        packets += u32::from(misses.gets.borrow().len() > before);
+        if count == 1000 * (seconds - 10) {
+            misses.take_gets();
+        }
+    }
+    (f64::from(packets) / (1000 * seconds) as f64, misses.take_gets())
+}
+
+#[test]
+fn on_a_slow_and_uneven_network_gets_share_packets_and_keep_to_their_zone() {
+    let (packets_a_miss, [own, one, other]) = flood(30);
+    assert!(packets_a_miss < 0.5, "{packets_a_miss}");
+    assert!(own > 4 * (one + other), "{own} {one} {other}");
 }
