@@ -17,6 +17,12 @@ use crate::engine::{Cell, Fault, Reader, Result, RowKey, Sink};
 pub const HEAD_BYTES: u64 = 4096;
 /// How many elements of a large collection a fold reads from the disk together.
 const ELEMENTS_A_PREFETCH: usize = 64;
+/// To look up one element of a large collection reads a block of each run, and costs about as much as to scan so many
+/// elements, or bytes.
+const ELEMENTS_A_LOOKUP: u64 = 128;
+const BYTES_A_LOOKUP: u64 = 16 << 10;
+/// Fewer lookups than this are always made, as their blocks can be fetched together.
+const MIN_LOOKUPS_A_SCAN: u64 = 8;
 /// One insert's stamp.
 const ADDS_BYTES: usize = 10;
 
@@ -165,6 +171,24 @@ impl<'a> Collection<'a> {
         Ok(())
     }
 
+    /// The stored value of each element that these deltas change, in order. `None` unless a scan is quicker than lookups.
+    fn scan_for(&self, reader: &Reader, deltas: &[Delta]) -> Result<Option<Vec<Option<Bytes>>>> {
+        let names = || by_element(deltas).map(name_of);
+        let lookups = if self.is_small() { 0 } else { names().count() as u64 };
+        if lookups < MIN_LOOKUPS_A_SCAN.max(self.size / ELEMENTS_A_LOOKUP).max(self.bytes / BYTES_A_LOOKUP) {
+            return Ok(None);
+        }
+        let (mut wanted, mut values) = (names().peekable(), Vec::new());
+        self.scan_bytes(reader, name_of(deltas), |name, value| {
+            while let Some(next) = wanted.next_if(|&next| next <= name) {
+                values.push(value.filter(|_| next == name).map(Bytes::copy_from_slice));
+            }
+            Ok(wanted.peek().is_some())
+        })?;
+        values.resize(lookups as usize, None);
+        Ok(Some(values))
+    }
+
     /// Shows `visit` each of the changes in order, and with `all` the elements between them too.
     fn changed(
         &self,
@@ -262,9 +286,10 @@ pub fn fold<T: Element>(
     let mut next = inline.next().transpose()?;
     let (mut changes, mut contested) = (Vec::new(), Vec::new());
     deltas.sort_by_key(|delta| delta.op.element());
-    let mut elements = deltas.chunk_by(|a, b| a.op.element() == b.op.element());
+    let (mut elements, mut scanned) = (by_element(&deltas), old.scan_for(reader, &deltas)?);
+    let needs_lookups = !old.is_small() && scanned.is_none();
     loop {
-        if !old.is_small() && changes.len().is_multiple_of(ELEMENTS_A_PREFETCH) && deltas.len() > 1 {
+        if needs_lookups && changes.len().is_multiple_of(ELEMENTS_A_PREFETCH) && deltas.len() > 1 {
             let upcoming = elements.clone().take(ELEMENTS_A_PREFETCH);
             reader.prefetch(upcoming.map(|deltas| head.with_part(name_of(deltas))))?;
         }
@@ -273,7 +298,10 @@ pub fn fold<T: Element>(
         while next.is_some_and(|(own, _)| own < name) {
             next = inline.next().transpose()?;
         }
-        let row = if old.is_small() { None } else { reader.get(head.with_part(name))? };
+        let row = match needs_lookups {
+            true => reader.get(head.with_part(name))?,
+            false => scanned.as_mut().and_then(|values| values[changes.len()].take()),
+        };
         let before = row.as_deref().or(next.filter(|(own, _)| *own == name).map(|(_, value)| value));
         let mut after =
             deltas.iter().copied().fold(before.map(|value| decode(reader, value)).transpose()?, T::apply);
@@ -312,6 +340,11 @@ pub fn fold<T: Element>(
         })?;
     }
     Ok(contested)
+}
+
+/// Groups deltas that are in order of element.
+fn by_element<'a, 'd>(deltas: &'a [Delta<'d>]) -> impl Iterator<Item = &'a [Delta<'d>]> + Clone {
+    deltas.chunk_by(|a, b| a.op.element() == b.op.element())
 }
 
 /// The name of the element that some deltas all change.
