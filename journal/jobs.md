@@ -42,3 +42,11 @@ The first seeds that fail without rules 680 to 686 are 0, 10, 0, 30, 0, 1 and 3.
 
 [Scaling](../docs/internals/scaling.md#jobs) has the figures. The rate was met at the first try. Ten million waiting jobs cost the dispatchers nothing, but to write them in a minute left the stores far behind:
 20 s after the last job they still used 3.8 cores, 83% of that in folds, and jobs that ran meanwhile were over a second late. A fold looked up each new field of a large map in every run.
+It now scans a collection once if it changes much of it. The scenario was changed with it, to wait for a first quiet second before it goes on, so the two rows are not alike:
+
+| | After the last of ten million | Then, 20,000 a second: late at the median, and CPU for each |
+|---|---|---|
+| Lookups | 3.8 cores, over 20 s later | Over 1 s, 959 µs; begun at once |
+| A scan | A quiet second after 14 s, and 1.7 cores in the next five | 91 ms, 259 µs |
+
+So the goal is not shown to be met. What those 1.7 cores did was not profiled, and no run waited until the stores had finished. A thousand jobs on one guard took 9 s, on two cores.
