@@ -60,6 +60,7 @@ Begin with the first two.
 |---|---|
 | [values-in-javascript](values-in-javascript.md) | How values go in and results come out |
 | [memos](memos.md) | Not running the function: results that are checked, and never parsed |
+| [memos-on-a-fleet](memos-on-a-fleet.md) | Counts written into kept results, one table a machine, and queues with a long past |
 | [isolating-calls](isolating-calls.md) | A copy-on-write top level for each call |
 | [the-webs-globals](the-webs-globals.md) | `crypto`, `URL` and the rest, at no cost to other apps, and how they compare with Node's |
 | [limits-on-functions](limits-on-functions.md) | CPU and memory limits in a shared engine |

@@ -6,7 +6,7 @@
 
 **Fix.** After 1,000 tombstones, or as many removes that are not folded yet, the read counts as cold, so a worker does it.
 
-**What stays.** The worker still goes through them all, until a merge drops them. The serving thread still lists a key's unfolded
+**What stays.** The worker still goes through them all, [once](../memos-on-a-fleet.md#a-users-past). The serving thread still lists a key's unfolded
 changes for the worker, as for any cold read. They are bounded by a quarter of the store's memory.
 
 **Tests.** `a_page_that_begins_with_very_many_removed_members_is_left_to_a_worker`, and the same for `unfolded_removes`.
