@@ -23,6 +23,9 @@ Begin with the first two.
 | [wrong-clocks](wrong-clocks.md) | Three kinds of time, and knowing an old key when the date cannot be trusted |
 | [failover-times](failover-times.md) | etcd's elections, cut-off leaders and disks that lag |
 | [a-late-member](a-late-member.md) | One timeout for frozen members and slow disks, and the write that waited 2.7 s |
+| [leaving-slow-machines](leaving-slow-machines.md) | One measure for slow links, disks and cores, and how load passed for slowness |
+| [a-busy-guard](a-busy-guard.md) | Running calls on each other's unsaved writes |
+| [a-quicker-verify](a-quicker-verify.md) | Ending a try that must fail, and what a restart really waited for |
 | [rot](rot.md) | What damage can and cannot bring back, and scrubbing |
 | [unreadable-files](unreadable-files.md) | Telling a torn write from damage, and marking formats |
 | [reading-a-ledger-again](reading-a-ledger-again.md) | Making a ledger's read errors reversible |
