@@ -85,14 +85,8 @@ impl Job {
         if !step.action.runs_function() {
             return Some(Outcome::Returned("null".into()));
         }
-        let Some(declared) = manifest.functions.get(&self.root.function).filter(|it| it.mutation) else {
-            return Some(Outcome::Threw(format!(
-                "the app no longer has a mutation named {}",
-                self.root.function
-            )));
-        };
-        let name = declared.guard.as_ref().filter(|_| !declared.computes_guard)?;
-        let needed = claim::guard(name, &self.root.arguments, &self.scope.caller);
-        (self.scope.guard != Some(needed)).then(|| Failure::Moved(needed).into())
+        let function = &self.root.function;
+        let is_gone = manifest.functions.get(function).is_none_or(|it| !it.mutation);
+        is_gone.then(|| Outcome::Threw(format!("the app no longer has a mutation named {function}")))
     }
 }

@@ -49,8 +49,9 @@ pub fn fingerprint_as_spelt(function: &str, arguments: &str) -> u64 {
 /// Names a guard within an app. Arguments that JavaScript reads as equal give the same name, however
 /// they are spelt; a missing one counts as `null`.
 pub fn guard(name: &str, arguments: &str, caller: &Caller) -> u128 {
-    if let Some(user) = caller.user.as_ref().filter(|_| name == USER_GUARD) {
-        return guard_with_value(name, &Value::from(user.id.as_str()).to_string());
+    if name == USER_GUARD {
+        let id = caller.user.as_ref().map(|user| user.id.as_str());
+        return guard_with_value(name, &Value::from(id).to_string());
     }
     if name == COMPUTED_GUARD {
         return hash(&[

@@ -13,6 +13,7 @@
 use hence_causal::{View, rules};
 use hence_wire::Moment;
 use hence_wire::failure::Failure;
+use hence_wire::map::Manifest;
 use hence_wire::message::invoke::Outcome;
 
 use crate::job::{CallId, Job, JobId, Work};
@@ -54,6 +55,16 @@ impl Job {
         if self.moves == 0 && self.step.is_none() {
             self.scope.guard = name.map(|name| claim::guard(name, &self.root.arguments, &self.scope.caller));
         }
+    }
+
+    /// The outcome of a request that earlier code has left under another guard than its function's argument names.
+    pub(crate) fn move_to_declared_guard(&self, manifest: &Manifest) -> Option<Outcome> {
+        if self.moves == 0 && self.step.is_none() {
+            return None;
+        }
+        let declared = manifest.functions.get(&self.root.function).filter(|it| !it.computes_guard)?;
+        let needed = claim::guard(declared.guard.as_ref()?, &self.root.arguments, &self.scope.caller);
+        (self.scope.guard != Some(needed)).then(|| Failure::Moved(needed).into())
     }
 
     /// The outcome of a run, given that of its first call, which may have failed only for want of a guard.

@@ -5,6 +5,7 @@ mod calling;
 mod cancelling;
 mod chains;
 mod evictions;
+mod guards;
 mod late_writes;
 mod misses;
 mod references;
