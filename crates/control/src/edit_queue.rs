@@ -63,16 +63,8 @@ impl Pending {
 
     /// Whether to undo it could lose data, or change who may call.
     fn must_be_copied(&self) -> bool {
-        self.revokes()
+        self.edit.revokes()
             || matches!(self.edit, Edit::Deploy { .. } | Edit::Rollback { .. } | Edit::AddKey { .. })
-    }
-
-    /// Whether it withdraws a key or a secret, which no gateway may use once it is done.
-    fn revokes(&self) -> bool {
-        matches!(
-            self.edit,
-            Edit::RevokeKey { .. } | Edit::Auth { .. } | Edit::RotateKeys { .. } | Edit::Secret { .. }
-        )
     }
 
     /// Rule 106. Refuses a join if another process has got the name since it was sent. If its own is still there, it asks again.
@@ -323,7 +315,7 @@ impl EditQueue {
                 }
                 // Rule 266.
                 Stage::Spreading(version)
-                    if pending.revokes()
+                    if pending.edit.revokes()
                         && may_be_missed(version, *pending.made.get_or_insert(self.serving_since)) =>
                 {
                     if !late {

@@ -135,7 +135,7 @@ impl Cluster {
 
 /// How long to go on trying an edit. A revocation may have to outwait a gateway's lease first (rule 266).
 pub(super) fn time_for(edit: &Edit, settings: &Settings) -> Duration {
-    if matches!(edit, Edit::RevokeKey { .. }) { GIVE_UP + 2 * settings.lease } else { GIVE_UP }
+    if edit.revokes() { GIVE_UP + 2 * settings.lease } else { GIVE_UP }
 }
 
 /// One command to one node. A refusal is a [`Declined`].

@@ -125,8 +125,14 @@ fn a_command_asks_the_controllers_again_after_it_has_waited_for_the_registry() {
 #[test]
 fn a_revocation_is_not_given_up_before_a_long_lease_has_been_outwaited() {
     let settings = Settings { lease: Duration::from_secs(60), ..Settings::default() };
-    let revocation = Edit::RevokeKey { app: "app".into(), label: "key".into() };
-    assert!(time_for(&revocation, &settings) > settings.lease * 5 / 4);
+    for revocation in [
+        Edit::RevokeKey { app: "app".into(), label: "key".into() },
+        Edit::Auth { app: "app".into(), auth: None },
+        Edit::Secret { app: "app".into(), name: "TOKEN".into(), value: None },
+        Edit::PauseJobs { app: "app".into(), paused: true },
+    ] {
+        assert!(time_for(&revocation, &settings) > settings.lease * 5 / 4, "{revocation:?}");
+    }
 }
 
 #[test]

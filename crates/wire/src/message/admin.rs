@@ -142,6 +142,20 @@ pub enum Edit {
     },
 }
 
+impl Edit {
+    /// Whether it withdraws a key, a secret or leave to start jobs. It is then done only once no gateway can use that (rule 266).
+    pub fn revokes(&self) -> bool {
+        matches!(
+            self,
+            Edit::RevokeKey { .. }
+                | Edit::Auth { .. }
+                | Edit::RotateKeys { .. }
+                | Edit::Secret { .. }
+                | Edit::PauseJobs { paused: true, .. }
+        )
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     Status(Status),
