@@ -11,7 +11,7 @@
 //!
 //! Invariant: a flow with calls waiting has one in its lane, whose end lets the next in.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hence_wire::message::invoke::{Answer, Request};
@@ -32,6 +32,7 @@ const MAX_WAITING_BYTES: usize = 128 << 20;
 const SHARE_OF_FREE: usize = 16;
 /// A call whose turn comes later than this is refused, as its client is sending more than can be served.
 const MAX_WAIT: Duration = Duration::from_secs(5);
+const SWEEP_EVERY: Duration = Duration::from_millis(100);
 
 /// A keyed hash of an app, a function and a user. Nothing may depend on its value.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -61,6 +62,10 @@ impl Flow {
     }
 }
 
+fn is_late(job: &Job, now: Moment) -> bool {
+    now >= job.deadline.min(job.arrived + MAX_WAIT)
+}
+
 /// A call that waits no longer.
 pub struct Turn {
     pub ticket: Ticket,
@@ -74,6 +79,7 @@ pub struct Fairness {
     hasher: std::hash::RandomState,
     flows: Table<FlowId, Flow>,
     waiting_bytes: usize,
+    next_sweep: Moment,
 }
 
 impl Fairness {
@@ -135,7 +141,7 @@ impl Fairness {
             }
             return None;
         };
-        let is_late = now >= oldest.deadline.min(oldest.arrived + MAX_WAIT);
+        let is_late = is_late(oldest, now);
         if !is_late && !flow.may_run(oldest, has_room) {
             return None;
         }
@@ -149,6 +155,18 @@ impl Fairness {
             flow.count_in(&job);
         }
         Some(Turn { ticket, job, is_admitted: !is_late })
+    }
+
+    /// The flows whose oldest calls have waited too long, and so have a [turn](Fairness::next_turn) though none has finished.
+    pub fn overdue(&mut self, now: Moment) -> Vec<FlowId> {
+        if self.waiting_bytes == 0 || now < self.next_sweep {
+            return Vec::new();
+        }
+        self.next_sweep = now + SWEEP_EVERY;
+        let by_ticket = BTreeMap::from_iter(self.flows.iter().filter_map(|(&id, flow)| {
+            flow.waiting.front().filter(|(_, job)| is_late(job, now)).map(|&(ticket, _)| (ticket, id))
+        }));
+        by_ticket.into_values().collect()
     }
 
     /// Whether no user has a call under way.

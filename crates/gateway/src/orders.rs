@@ -25,6 +25,10 @@ impl Orders {
         ticket
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     /// Tells whoever waits for a step. Returns what a client would have got, for the function's metrics.
     pub fn answer(&mut self, ticket: Ticket, answer: Result<Answer, Problem>, io: &mut dyn Io) -> Response {
         let saved =

@@ -5,6 +5,7 @@ use std::time::Duration;
 use hence_gateway::Call;
 
 use crate::rig::{MILLISECOND, Rig, call};
+use crate::stand_ins::STUCK;
 
 /// Floods one executor with ten times what it can serve, for 8 s, beside other users who together take a twentieth of it.
 /// Returns the longest that one of those waited after the first second, and how many of the flood's calls were served.
@@ -55,4 +56,28 @@ fn one_users_large_calls_leave_the_app_room_for_others() {
     let other = rig.send(Call { user: Some("ada"), arguments: &large, ..call("echo", None) });
     rig.run(2000);
     assert_eq!([rig.calls[other - 1].status, rig.calls[other].status], [Some(429), Some(200)]);
+}
+
+/// Sends a call of a user who has four others of its function under way. Those stall, as if their ledger had no leader.
+fn send_behind_stalled_calls(rig: &mut Rig) -> usize {
+    let adas = Call { user: Some("ada"), ..call("key", None) };
+    (0..4).for_each(|_| _ = rig.send(Call { arguments: STUCK, ..adas }));
+    rig.send(adas)
+}
+
+#[test]
+fn a_call_waits_behind_its_users_others_for_five_seconds_at_most() {
+    let mut rig = Rig::new(1, MILLISECOND);
+    let last = send_behind_stalled_calls(&mut rig);
+    rig.run(5500);
+    assert!(matches!(rig.calls[last].status, Some(200 | 429)));
+}
+
+#[test]
+#[should_panic(expected = "it was not served")]
+fn known_issue_a_users_stalled_calls_keep_out_those_that_could_be_served() {
+    let mut rig = Rig::new(1, MILLISECOND);
+    let last = send_behind_stalled_calls(&mut rig);
+    rig.run(5500);
+    assert!(rig.calls[last].status == Some(200), "it was not served");
 }

@@ -7,6 +7,7 @@ mod fairness;
 mod flow;
 mod http;
 mod http2;
+mod jobs;
 mod local;
 mod rig;
 mod routing;
