@@ -1,12 +1,17 @@
 //! `ctx.user` and `ctx.secret`. A memo's `ctx` has neither, since its result is shared by all users and outlives a secret.
 
 use hence_wire::auth::Secrets;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::engine::Engine;
 use crate::quickjs::{Attempt, Js, Ref};
 
 /// A shorter secret would be found in ordinary words, and be given away by where it was struck out.
 const MIN_REDACTED_BYTES: usize = 4;
+/// What `encodeURIComponent` escapes.
+#[rustfmt::skip]
+const URI_COMPONENT: &AsciiSet = &NON_ALPHANUMERIC
+    .remove(b'-').remove(b'_').remove(b'.').remove(b'!').remove(b'~').remove(b'*').remove(b'\'').remove(b'(').remove(b')');
 
 impl Engine {
     /// The object is made on first use, and then stays on its `ctx`.
@@ -34,13 +39,17 @@ impl Engine {
     }
 }
 
-/// Strikes secrets out of a line for a log, as they are and as JSON spells them.
+/// Strikes secrets out of a line for a log, as they are and as a URL, JSON or JSON within JSON spells them.
 pub fn redact(mut text: String, secrets: &Secrets) -> String {
     let mut spellings = Vec::new();
     for (name, secret) in secrets {
         let plain = secret.expose().trim();
         if (MIN_REDACTED_BYTES..=text.len()).contains(&plain.len()) {
-            spellings.extend([(plain.to_owned(), name), (crate::json::escaped(plain), name)]);
+            let json = crate::json::escaped(plain);
+            let query = String::from_iter(url::form_urlencoded::byte_serialize(plain.as_bytes()));
+            let component = utf8_percent_encode(plain, URI_COMPONENT).to_string();
+            let all = [plain.to_owned(), crate::json::escaped(&json), json, query, component];
+            spellings.extend(all.map(|spelling| (spelling, name)));
         }
     }
     // One secret may be a part of another.

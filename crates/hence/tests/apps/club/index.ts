@@ -63,6 +63,8 @@ export const revealEverywhere = query((ctx, args) =>
   Promise.all(["a", "b", "c", "d"].map((affinity) => ctx.call(reveal, args, { affinity }))));
 export const leak = mutation((ctx, { name }) => {
   console.log("leaking", ctx.secret(name), { value: ctx.secret(name) });
+  const key = ctx.secret(name);
+  console.log({ body: JSON.stringify({ key }) }, `?${new URLSearchParams({ key })}`, encodeURIComponent(key));
   console.log("x".repeat(4085) + ctx.secret(name));
   throw new Error(`bad key ${ctx.secret(name)}`);
 });
