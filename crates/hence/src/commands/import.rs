@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use hence_causal::Time;
+use hence_jobs::Hidden;
 use hence_store::import::{
     BadLine, Batch, ImportError, ImportRequest, Imported, Importer, Input, MAX_LINE_BYTES, Next, Schema,
 };
@@ -28,6 +29,8 @@ const BATCH_BYTES: usize = 4 << 20;
 const TRY_AGAIN: i32 = 75;
 /// Where there is no terminal, progress is printed this often.
 const LOG_EVERY: Duration = Duration::from_secs(10);
+const REPLACES_JOBS: &str = "it would replace jobs or timers that the app may have. Leave out the families $jobs, \
+    $failed and $timers; or, if no client has used the app here yet, run `hence jobs APP --pause` first";
 
 /// Loads an app's families from JSON lines, all at once or not at all
 ///
@@ -65,7 +68,7 @@ impl Import {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         let status = cluster.status()?;
         let (map, app) = (status.map.clone(), self.app);
-        app_named(&map, &app)?;
+        let may_replace_jobs = app_named(&map, &app)?.jobs_paused;
         if self.abort {
             let import = map.import.as_ref().filter(|import| import.app == app && !import.is_over());
             let import = import.with_context(|| format!("no import into {app} is under way"))?;
@@ -91,6 +94,7 @@ impl Import {
         let input = |waker| Files {
             paths: self.files.into(),
             may_read: true,
+            may_replace_jobs,
             is_repeatable: total_bytes.is_some(),
             threads,
             waker,
@@ -185,6 +189,8 @@ impl Progress<'_> {
 struct Files {
     paths: Arc<[PathBuf]>,
     may_read: bool,
+    /// Unrelated jobs share a key, so nobody can tell from the lines which ones an import would drop.
+    may_replace_jobs: bool,
     is_repeatable: bool,
     threads: usize,
     waker: hence_net::Waker,
@@ -204,9 +210,12 @@ struct Text {
 }
 
 impl Input for Files {
-    fn rewind(&mut self, schema: Schema, skipped: u32) -> bool {
+    fn rewind(&mut self, mut schema: Schema, skipped: u32) -> bool {
         if !std::mem::replace(&mut self.may_read, self.is_repeatable) {
             return false;
+        }
+        if !self.may_replace_jobs {
+            Hidden::ALL.iter().for_each(|hidden| schema.refuse(hidden.name(), REPLACES_JOBS));
         }
         self.read.lines.store(0, Relaxed);
         self.read.bytes.store(0, Relaxed);

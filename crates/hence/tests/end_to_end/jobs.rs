@@ -51,6 +51,13 @@ fn assert_each_counts_once(cluster: &Cluster, client: &mut Client, count: u32) {
     (0..count).step_by(1000).for_each(|first| assert_eq!(tally(first), json!([0, 1000, 0])));
 }
 
+fn import_while_paused(cluster: &Cluster, lines: &str) {
+    std::fs::write(cluster.scratch.path().join("jobs.jsonl"), lines).unwrap();
+    for command in ["jobs jobs --pause", "import jobs jobs.jsonl", "jobs jobs --resume"] {
+        cluster.run(command);
+    }
+}
+
 fn await_note(client: &Client, id: &str) -> Value {
     eventually("the job has run", || {
         Some(client.stranger().call("read", json!(id)).ok()).filter(|it| !it.is_null())
@@ -185,8 +192,7 @@ fn a_job_that_keeps_throwing_or_has_lost_its_function_fails_and_can_be_retried_o
         json!({"family": "$jobs", "id": format!("${:04x}", id.as_u128()), "value": {format!("{:016}/{id}/9", 1): job}})
             .to_string()
     });
-    std::fs::write(cluster.scratch.path().join("jobs.jsonl"), lines.join("\n")).unwrap();
-    cluster.run("import jobs jobs.jsonl");
+    import_while_paused(&cluster, &lines.join("\n"));
     await_counts(&cluster, [0, 0, 2]);
     assert_eq!(client.call("read", json!("report")).ok(), Value::Null);
 
@@ -222,4 +228,43 @@ fn a_restored_cluster_has_its_jobs_paused_and_then_runs_each_once() {
     new.run("jobs jobs --resume");
     add_later(&mut client, 0..4000, 20_000);
     assert_each_counts_once(&new, &mut client, 4000);
+}
+
+#[test]
+fn an_export_has_the_jobs_but_is_not_imported_over_those_of_an_app_in_use() {
+    let (old, mut client) = serving("--storage 3");
+    old.run("jobs jobs --pause");
+    add_later(&mut client, 0..2000, 0);
+    old.run("down");
+    old.run("export jobs out --offline");
+    let files = crate::offline_export::files_of_lines(&old.scratch.path().join("out"));
+
+    let (new, mut client) = serving("--storage 3");
+    import_while_paused(
+        &new,
+        &String::from_iter(files.iter().map(|it| std::fs::read_to_string(it).unwrap())),
+    );
+    assert_each_counts_once(&new, &mut client, 2000);
+
+    // Half are due at once, and the others long after the test.
+    client.send("addLater", "far", json!({"first": 2000, "count": 1000, "spread": 1e15})).ok();
+    await_counts(&new, [0, 500, 0]);
+    let import = new.command("import jobs").args(&files).output().unwrap();
+    assert_eq!(counts(&new), [0, 500, 0]);
+    assert!(!import.status.success() && String::from_utf8_lossy(&import.stderr).contains("--pause"));
+}
+
+#[test]
+#[should_panic(expected = "the timer has stopped")]
+fn known_issue_a_step_that_an_import_brings_back_waits_for_its_receipt_to_expire() {
+    let (cluster, client) = serving("--storage 3");
+    let runs = || client.stranger().call("runsOf", json!("tick")).ok().as_array().unwrap().len();
+    cluster.deploy(&with_timers(&cluster, "every: 100", ""));
+    eventually("it has run a few times", || (runs() > 3).then_some(()));
+    let state =
+        json!({"steps": 1, "last": 0, "retry_at": null, "progress": {"guard": null, "moves": 0, "tries": 0}});
+    import_while_paused(&cluster, &json!({"family": "$timers", "id": "tick", "value": state}).to_string());
+    let before = runs();
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(runs() > before, "the timer has stopped");
 }

@@ -50,7 +50,7 @@ impl Exported {
     }
 }
 
-fn files_of_lines(folder: &Path) -> Vec<PathBuf> {
+pub fn files_of_lines(folder: &Path) -> Vec<PathBuf> {
     let files = folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
     files.filter(|path| path.extension().is_some_and(|it| it == "jsonl")).collect()
 }

@@ -16,9 +16,9 @@ use crate::engine::pack::{MAX_NUMBER, put_chunk, put_number};
 /// There is room for the largest value and its names. A larger set, map or feed goes on several lines.
 pub const MAX_LINE_BYTES: usize = MAX_WRITE_BYTES + (1 << 20);
 
-/// The families that an import may name.
+/// The families that an import may name, and the reason for each that it may not.
 #[derive(Clone, Default)]
-pub struct Schema(BTreeMap<Text, Declared>);
+pub struct Schema(BTreeMap<Text, Result<Declared, &'static str>>);
 
 #[derive(Clone, Copy)]
 struct Declared {
@@ -71,9 +71,14 @@ impl Schema {
     pub fn of(import: &Import) -> Schema {
         let families = import.families.iter().map(|(name, declaration)| {
             let family = Family::new(&import.app, name, declaration.kind);
-            (name.clone(), Declared { family, keep: declaration.keep })
+            (name.clone(), Ok(Declared { family, keep: declaration.keep }))
         });
         Schema(families.collect())
+    }
+
+    /// Has a family's lines refused, for this reason.
+    pub fn refuse(&mut self, family: &str, why: &'static str) {
+        self.0.entry(family.into()).and_modify(|declared| *declared = Err(why));
     }
 
     /// Returns the key of a line, and appends its value to `items` as [`Line`](super::batch::Line) has it.
@@ -93,8 +98,11 @@ impl Schema {
             return Err("it must be a JSON object with a family, an id and a value".into());
         }
         let Fields { family: Name(name), id, value } = serde_json::from_str(line).map_err(explain)?;
-        let Declared { family, keep } =
-            *self.0.get(&*name).ok_or_else(|| format!("the app declares no family named {name:?}"))?;
+        let Declared { family, keep } = self
+            .0
+            .get(&*name)
+            .copied()
+            .ok_or_else(|| format!("the app declares no family named {name:?}"))??;
         id.checked()?;
         let (kind, raw, value, mut json) = (family.kind(), value, value.get(), Vec::new());
         let mut put_value = |items: &mut Vec<u8>, field: &str, value| {
