@@ -43,6 +43,8 @@ pub struct Http {
     pub threads: usize,
     /// Those threads' window for [coalescing](Driver::coalescing) wake-ups.
     pub window: Duration,
+    /// What each of them does first.
+    pub prepare_thread: fn(),
 }
 
 pub struct Server {
@@ -91,7 +93,7 @@ impl Server {
                 Worker::new(inboxes, deliveries, outbox, listener.take(), http.https.clone(), poller)?;
             server.batches.push(batches);
             match driver {
-                Some(driver) => spawn(number, driver, worker)?,
+                Some(driver) => spawn(number, driver, worker, http.prepare_thread)?,
                 None => server.own_worker = Some(worker),
             }
         }
@@ -145,10 +147,10 @@ impl Server {
     }
 }
 
-fn spawn(number: usize, mut driver: Driver, mut worker: Worker) -> io::Result<()> {
+fn spawn(number: usize, mut driver: Driver, mut worker: Worker, prepare: fn()) -> io::Result<()> {
     // A panic ends the whole node, which is right: nobody else would serve this worker's connections.
     let run = move || {
-        hence_net::use_short_slices();
+        prepare();
         driver.run_all(&mut [Tenant::Host(&mut worker)]).expect("an HTTP worker has stopped");
     };
     std::thread::Builder::new().name(format!("http-{number}")).spawn(run).map(drop)
@@ -201,7 +203,7 @@ mod tests {
         let (address, driver) = (listener.address(), Driver::new(None, None).unwrap());
         let gateway =
             Gateway::new(hence_follow::Identity { node: 1, tenure: 0, pid: 0, controllers: Vec::new() });
-        let http = Http { listener, https: None, threads: 3, window: Duration::ZERO };
+        let http = Http { listener, https: None, threads: 3, window: Duration::ZERO, prepare_thread: || {} };
         let server = Server::new(gateway, http, driver.poller(), driver.waker()).unwrap();
         let counts = || Vec::from_iter(server.inboxes.iter().map(|it| it.http2_connections.load(Relaxed)));
         // Every third is HTTP/2, so they are all dealt to one worker.

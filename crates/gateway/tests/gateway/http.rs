@@ -43,7 +43,13 @@ fn start_gateway_for(executor: Executor, https: Option<Acceptor>, threads: usize
             Driver::new(None, None).unwrap(),
             Gateway::new(Identity { node: 9, tenure: 0, pid: 0, controllers }),
         );
-        let http = Http { listener, https, threads, window: Duration::ZERO };
+        let http = Http {
+            listener,
+            https,
+            threads,
+            window: Duration::ZERO,
+            prepare_thread: hence_net::use_short_slices,
+        };
         let mut server = Server::new(gateway, http, driver.poller(), driver.waker()).unwrap();
         driver.run_all(&mut [hence_net::Tenant::Host(&mut server)])
     });
