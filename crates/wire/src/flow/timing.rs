@@ -111,11 +111,6 @@ impl OwnTurns {
         self.ended = now;
     }
 
-    /// The longest turn of late.
-    pub fn longest(&self) -> Duration {
-        self.longest
-    }
-
     /// Whether a few of this node's own turns would account for a wait.
     pub fn explain(&self, wait: &Wait) -> bool {
         wait.time / 4 <= self.longest
