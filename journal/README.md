@@ -95,6 +95,8 @@ Begin with the first two.
 | [threads-or-processes](threads-or-processes.md) | What executors cost as processes, and what a death costs as threads |
 | [throttling-by-delay](throttling-by-delay.md) | Two collapses that outlasted their cause, and what ended them |
 | [busy-callees](busy-callees.md) | Executors that waited for a core, and the chains that were run again for it |
+| [a-packed-history](a-packed-history.md) | Halving what a write costs a store |
+| [cheaper-misses](cheaper-misses.md) | Fewer packets and wake-ups for misses, and reads beside a stalled store or a refill |
 | [reads-before-catching-up](reads-before-catching-up.md) | A store whose backlog kept its reads waiting |
 | [one-flow-control](one-flow-control.md) | Replacing all of those rules with one mechanism, and where it still fails |
 | [steering-by-queues](steering-by-queues.md) | Telling a queue from distance, and bursts and faults on separate machines |
