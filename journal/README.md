@@ -137,6 +137,7 @@ Begin with the first two.
 | [promises](promises.md) | Every promise, and what checks it |
 | [fleet](fleet.md) | An earlier design on 200 machines: faults, load and cost |
 | [runs/promises-eighth-check](runs/promises-eighth-check.md) | The latest check of every promise |
+| [runs/the-read-path-checked](runs/the-read-path-checked.md) | An independent check of the speed work on memos, caches, relays and stores |
 | [runs/test-command-and-cases-after-recovery](runs/test-command-and-cases-after-recovery.md) | Four failures of the test command, the outside cases, and doubts that have no test |
 | [an-outside-check](an-outside-check.md) | Checking the promises on what clients see |
 | [runs/promises-after-the-fixes](runs/promises-after-the-fixes.md) | The first of the checks of [every promise](promises.md) since b050f8b, which that page lists |
