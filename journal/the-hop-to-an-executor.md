@@ -65,3 +65,21 @@ So on a machine that is not short of CPU, 4 ms buys 4 to 5% for 3 to 5 ms of p99
 the machine's load would start and stop executors as its host's other guests came and went. So beyond half, the scaler adds one only while those that run are 80% busy, which they can be only if cores are free.
 
 **Ejection.** Three times in that fleet a busy cache server was taken for sick. The machine's own load cannot tell them apart, as a host that steals its time looks the same. Its executors' CPU time can: a sick server starves them.
+
+## Overload: the aim was missed on a small machine
+
+The aim was to answer 90 to 98% of the most, when offered a third more. A cluster on 3 cores, whose gateway also spoke HTTP/2 on its own thread, answered at most 14,000 to 15,000 requests/s. Offered a third
+to 44% more, it answered 86% and 99% of that in two runs, and in a third 80% of what it had answered at 17,500. Offered twice as much, it answered 47 to 65%. A refusal over HTTP/2 costs the gateway about 20 µs, a fifth of
+what an answer costs its machine, so about 92% is the most to expect. Windows shrank to a few dozen calls meanwhile.
+
+**Wrong guess:** that answers waited for turns that were long with refusals, so that this much of a wait should not narrow the window. `ea104826` did that. It answered 12,000/s against 13,800 at a third more, and 8,100 against 9,100 at twice.
+A target of 20 ms in place of 10 changed the rate by −6%, +9% and +29% at three rising loads. The host's noise was as large as most of these. Cheaper refusals are the thing to try next.
+
+## Huge pages for heaps: not taken
+
+The heaps of one serving machine and three storage nodes were collapsed from outside in mid-run, and compared with their fellows before and after. Executor, gateway, cache and store each took 2 to 4% less, in one run whose driver could not keep up.
+Each page took 7 to 25 ms to collapse, and a storage node had 140. What that does to p99 was not measured.
+
+## The trained build
+
+`scripts/release` took 9.5 minutes for its first build on 32 cores, and was stopped in its second. A prototype on 282b1eab had saved 6 to 7%.
