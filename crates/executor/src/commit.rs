@@ -227,6 +227,7 @@ impl Executor {
                         return self.replace_attempt(id, question, io);
                     }
                     (Verdict::KeyReused, true) => Refusal::KeyReused,
+                    _ if let Some(refusal) = job.run.refusal_of_move => refusal,
                     // The receipt has just expired.
                     (_, true) => Refusal::Unavailable,
                     _ if matches!(job.root.kind, RootKind::Request { retired: Some(_), .. }) => {
@@ -238,13 +239,13 @@ impl Executor {
             }
             Verdict::StorageFull => return self.refuse(id, Refusal::StorageFull, io),
             Verdict::KeyExpired if matches!(attempt.claim.issued, Issued::Dated(_)) => {
-                return self.refuse(id, Refusal::KeyExpired, io);
+                return self.refuse_for_date(id, Refusal::KeyExpired, io);
             }
             // It is the call that is too old, not its key. An earlier attempt at it may have been applied.
             Verdict::KeyExpired => return self.refuse(id, Refusal::TimedOut, io),
             Verdict::Late(time) => return self.refuse(id, Refusal::Late(time), io),
             Verdict::DateUnchecked => return self.refuse(id, Refusal::DateUnchecked, io),
-            Verdict::KeyFromFuture => return self.refuse(id, Refusal::KeyFromFuture, io),
+            Verdict::KeyFromFuture => return self.refuse_for_date(id, Refusal::KeyFromFuture, io),
         };
         if let Some(Failure::Moved(guard)) = Failure::of(&outcome) {
             return self.move_to_guard(id, guard, &token, io.now());
@@ -266,6 +267,28 @@ impl Executor {
             job.from,
             Invoke::Reply { id: job.ticket, reply: Ok(answer), load: self.work.ready.load() }.into(),
         );
+    }
+
+    /// A key that has a receipt gets it, whatever its date. So if it is a move that has been refused, this first asks for one
+    /// under the guard that the move leads to.
+    fn refuse_for_date(&mut self, id: JobId, refusal: Refusal, io: &mut dyn Io) {
+        let Some(job) = self.work.jobs.get_mut(&id) else { return };
+        let Some(refused) = job.submission().map(|it| it.attempt.clone()) else { return };
+        let (Some(Failure::Moved(guard)), RootKind::Request { key: Some(key), .. }) =
+            (Failure::of(&refused.outcome), &job.root.kind)
+        else {
+            return self.refuse(id, refusal, io);
+        };
+        (job.scope.guard, job.moves, job.run.refusal_of_move) = (Some(guard), job.moves + 1, Some(refusal));
+        let question = Attempt {
+            claim: claim::claim(&self.app, key, job),
+            guard: Some(claim::app_guard(&self.app, guard)),
+            outcome: Outcome::Returned("null".into()),
+            only_asks: true,
+            link: None,
+            ..Attempt::clone(&refused)
+        };
+        self.replace_attempt(id, question, io);
     }
 
     /// Keeps the record at hand, since the session's next request will most likely come here.

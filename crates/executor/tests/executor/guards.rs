@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::{Stamp, Time, View};
+use hence_executor::Executor;
 use hence_lattice::{Origin, Record};
 use hence_runtime::Limits;
 use hence_wire::auth::Caller;
 use hence_wire::failure::Failure;
-use hence_wire::message::append::{Append, Verdict};
-use hence_wire::message::invoke::{IdempotencyKey, Invoke, Request};
+use hence_wire::message::append::{Append, Attempt, Verdict};
+use hence_wire::message::invoke::{IdempotencyKey, Invoke, Refusal, Request};
 use hence_wire::message::miss::Miss;
 use hence_wire::message::watch::Directory;
 use hence_wire::{Machine, Peer};
@@ -20,11 +21,11 @@ const APP: &str = "import { counter, mutation, query } from 'hence';
     const counts = counter('counts');
     export const look = query(() => 1);
     export const byName = mutation({ guard: 'name' }, (ctx) => counts.add(ctx, 'a', 1));
+    export const computed = mutation({ guard: { name: 'name', value: () => 1 } }, (ctx) => counts.add(ctx, 'a', 1));
     export const byUser = mutation({ access: 'anyone', guard: '$user' }, (ctx) => counts.add(ctx, 'a', 1));";
 
-/// The guard under which a call with no credential writes. Its ledger has the `earlier` outcome for its first attempt.
-fn guard_of_writes(function: &str, arguments: &str, mut earlier: Option<Failure>) -> Option<u128> {
-    let io = &mut Outbox::default();
+/// An executor that has a call with no credential.
+fn with_call(function: &str, arguments: &str, io: &mut Outbox) -> Executor {
     let mut executor = start(APP, Limits::default(), io);
     let request = Request {
         key: Some(IdempotencyKey::Client { key: "k".into(), sent: Time::ZERO }),
@@ -36,20 +37,49 @@ fn guard_of_writes(function: &str, arguments: &str, mut earlier: Option<Failure>
     executor.poll(io);
     let directory = Directory { ledgers: vec![vec![address(20)]], ..Directory::default() };
     executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(directory)).into(), io);
-    loop {
-        (0..5).for_each(|_| _ = executor.poll(io));
-        let Some(Append::Submit { id, attempt, .. }) = io.appends.pop() else { panic!("it has given up") };
-        if earlier.is_none() && !attempt.writes.is_empty() {
-            return attempt.guard;
+    executor
+}
+
+/// Gives the next attempt this verdict, and returns it.
+fn judge(executor: &mut Executor, verdict: Verdict, io: &mut Outbox) -> Arc<Attempt> {
+    (0..5).for_each(|_| _ = executor.poll(io));
+    let Some(Append::Submit { id, attempt, .. }) = io.appends.pop() else { panic!("it has given up") };
+    let verdict = Append::Verdict { id, verdict, commit_time: Duration::ZERO };
+    executor.receive(Peer::At(address(20)), verdict.into(), io);
+    attempt
+}
+
+/// The guard under which a call writes, if its ledger has the `earlier` outcome for its first attempt.
+fn guard_of_writes(function: &str, arguments: &str, earlier: Option<Failure>) -> Option<u128> {
+    let io = &mut Outbox::default();
+    let executor = &mut with_call(function, arguments, io);
+    if let Some(failure) = earlier {
+        judge(
+            executor,
+            Verdict::Earlier { outcome: failure.into(), token: View::default(), barrier: None },
+            io,
+        );
+    }
+    let mut saved = std::iter::repeat_with(|| judge(executor, Verdict::Saved(Stamp::new(Time(9), 0)), io));
+    saved.find(|attempt| !attempt.writes.is_empty())?.guard
+}
+
+#[test]
+fn a_misdated_key_is_refused_only_if_it_has_no_receipt_under_its_computed_guard() {
+    use Verdict::{KeyFromFuture, KeyReused, NoReceipt};
+    let guard = guard_of_writes("computed", "{}", None);
+    for (verdicts, expected) in
+        [(vec![KeyReused, KeyReused], Refusal::KeyReused), (vec![NoReceipt], Refusal::KeyFromFuture)]
+    {
+        let io = &mut Outbox::default();
+        let executor = &mut with_call("computed", "{}", io);
+        judge(executor, KeyFromFuture, io);
+        for verdict in verdicts {
+            let question = judge(executor, verdict, io);
+            assert!(question.only_asks && question.guard == guard);
         }
-        let verdict = match earlier.take() {
-            Some(failure) => {
-                Verdict::Earlier { outcome: failure.into(), token: View::default(), barrier: None }
-            }
-            None => Verdict::Saved(Stamp::new(Time(9), 0)),
-        };
-        let verdict = Append::Verdict { id, verdict, commit_time: Duration::ZERO };
-        executor.receive(Peer::At(address(20)), verdict.into(), io);
+        let Some((_, Invoke::Reply { reply, .. })) = io.sent.pop() else { panic!("it has no answer") };
+        assert_eq!(reply.err(), Some(expected));
     }
 }
 
