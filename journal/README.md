@@ -144,6 +144,7 @@ Begin with the first two.
 | [runs/read-errors-and-holes](runs/read-errors-and-holes.md) | An independent check of read errors, recoveries and upgrades, and of the tests that were changed with them |
 | [runs/seeds-and-cost-of-recovery](runs/seeds-and-cost-of-recovery.md) | Unused seeds of every series, five failures traced, and speed against 282b1eab |
 | [runs/backups-and-exports](runs/backups-and-exports.md) | An independent check of backing up, restoring, repairing and exporting |
+| [runs/chains-jobs-and-users](runs/chains-jobs-and-users.md) | An independent check of busy guards, jobs, users and the sender thread |
 | [simulation](simulation.md) | The whole cluster from a seed |
 | [the-test-command](the-test-command.md) | Running its programs side by side, and a quick tier |
 | [ageing-a-store](ageing-a-store.md) | Four weeks in ten seconds, and a second rewrite that they showed |
