@@ -129,6 +129,7 @@ Begin with the first two.
 | [a-cold-pages-hops](a-cold-pages-hops.md) | Misses through a relay, through one on each machine, or straight to the stores |
 | [runs/last-runs](runs/last-runs.md) | The demo, the tests and the checks, on the code as it now is |
 | [runs/twelve-machines](runs/twelve-machines.md) | The top rate for each core on separate machines, and bursts and faults again: floors missed |
+| [forty-nine-machines](runs/forty-nine-machines.md) | 49 machines against 7, and what gives way |
 | [runs/thirty-minutes-at-seventy-percent](runs/thirty-minutes-at-seventy-percent.md) | Ten windows over the limits, and p99 during folds, merges, scrubs, a copy and purges |
 | [what-causality-costs](what-causality-costs.md) | Against a build without it |
 
