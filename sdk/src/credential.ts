@@ -22,6 +22,7 @@ export class Credential {
     if (key !== undefined && token !== undefined) throw new TypeError("give a key or a token, and not both");
     if (user !== undefined && !key) throw new TypeError("only a client with the app's key can act for a user");
     // A header would lose the spaces, and so name someone else.
+    // oxlint-disable-next-line no-control-regex -- A header cannot hold these.
     if (user !== undefined && (user === "" || /^ | $|[\0-\x1f\x7f]/.test(user))) {
       throw new TypeError("a user's id cannot be empty, begin or end with a space, or have a control character");
     }

@@ -146,7 +146,8 @@ test("a given key is not sent again after the device has slept", async (t) => {
   const asleepUntil = Date.now() + 7_200_000;
   const one = await gateway(t, (response, count) => {
     t.mock.method(Date, "now", () => asleepUntil);
-    count === 1 ? response.destroy() : ok(response, "t");
+    if (count === 1) response.destroy();
+    else ok(response, "t");
   });
   await assert.rejects(client([one]).call("f", {}, { idempotencyKey: "mine" }), { applied: "unknown" });
 });

@@ -189,19 +189,9 @@ mod tests {
             (id, Node { name, zone, roles, ..Node::default() })
         };
         Map {
-            version: 1,
-            ballot: Default::default(),
-            secret: [0; 32],
-            settings: hence_wire::Settings::default(),
             nodes: (0..).zip(places).map(node).collect(),
             ledgers: vec![Epoch::default()],
-            ranges: Vec::new(),
-            restoring: None,
-            apps: BTreeMap::new(),
-            backup: None,
-            import: None,
-            starts: Default::default(),
-            recent_edits: Default::default(),
+            ..Map::new([0; 32], hence_wire::Settings::default())
         }
     }
 

@@ -19,22 +19,7 @@ use hence_wire::map::{
 use hence_wire::message::invoke::Bundle;
 
 fn first_map() -> Map {
-    let (settings, nodes, ledgers, ranges, apps) = Default::default();
-    Map {
-        version: 1,
-        ballot: Default::default(),
-        secret: [0; 32],
-        settings,
-        nodes,
-        ledgers,
-        ranges,
-        restoring: None,
-        apps,
-        backup: None,
-        import: None,
-        starts: Default::default(),
-        recent_edits: Default::default(),
-    }
+    Map::new([0; 32], Default::default())
 }
 
 /// Counts one for `writer` in the map's secret.

@@ -52,7 +52,7 @@ async function answer({ method, url, headers }) {
   return [TYPES[type], await readFile(new URL(sdk ? `../../../sdk/dist/${name}` : name, import.meta.url))];
 }
 
-if (!/^issuer/.test(await hence(["auth", APP]))) await makeSigningKey();
+if (!(await hence(["auth", APP])).startsWith("issuer")) await makeSigningKey();
 
 const server = createServer((request, response) =>
   answer(request).then(

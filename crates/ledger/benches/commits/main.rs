@@ -373,22 +373,14 @@ fn main() -> io::Result<()> {
 
     let (ledgers, ranges, apps) = (vec![Epoch::default()], Vec::new(), BTreeMap::new());
     let map = Map {
-        version: 1,
-        ballot: Default::default(),
-        secret: [0; 32],
-        settings: Settings {
-            receipt_life: Duration::from_secs(options.receipt_life_s),
-            ..Settings::default()
-        },
         nodes,
         ledgers,
         ranges,
-        restoring: None,
         apps,
-        backup: None,
-        import: None,
-        starts: Default::default(),
-        recent_edits: Default::default(),
+        ..Map::new(
+            [0; 32],
+            Settings { receipt_life: Duration::from_secs(options.receipt_life_s), ..Settings::default() },
+        )
     };
     let shared = Arc::new(Mutex::new(Shared {
         map,

@@ -132,19 +132,9 @@ impl Cluster {
         let mut world = World::new(seed);
         let controller = world.add_host("controller");
         let map = Map {
-            version: 1,
-            ballot: Default::default(),
-            secret: [7; 32],
-            settings: Settings::default(),
             nodes: [(NodeId::MAX, node("controller", 0, Role::Controller, controller))].into(),
             ledgers: vec![Epoch::default(); ledgers],
-            ranges: Vec::new(),
-            restoring: None,
-            apps: BTreeMap::new(),
-            backup: None,
-            import: None,
-            starts: Default::default(),
-            recent_edits: Default::default(),
+            ..Map::new([7; 32], Settings::default())
         };
         let registry = Rc::new(RefCell::new(Registry {
             map,
