@@ -38,4 +38,4 @@ Calls on other values took a median of 5 to 8 ms meanwhile, against 9 before; th
 - A computed guard's calls each pay a commit and a hop to find their queue. Their rate was not measured.
 - A token that would need over 16 numbers is traded, as after a join, so `onlySeen` may be refused just after such a call.
 - **Seed 2020 of `--focus guards` fails at a0af0071,** with no chain involved. A key that a wrong clock had dated two hours back was used again with other arguments, under a computed guard, and got 410 in place of 409.
-  Such a call's first receipt is named by all its arguments, so the ledger finds none, and judges the date before the call reaches the receipt that would show the reuse. Nothing was applied. It is not fixed.
+  Such a call's first receipt is named by all its arguments, so the ledger finds none, and judges the date before the call reaches the receipt that would show the reuse. Nothing was applied. dd5127ac fixed it.

@@ -26,6 +26,9 @@ fn hash(parts: &[&[u8]]) -> u128 {
 
 pub fn claim(app: &str, key: &IdempotencyKey, job: &Job) -> Claim {
     let Job { scope, moves, root: Root { function, arguments, .. }, .. } = job;
+    // A client's key is scoped to its guard's value, whether the request begins there or a schema sends it there. Its name
+    // has the guard, which a first move always changes.
+    let plain_moves = u8::from(matches!(key, IdempotencyKey::Client { .. }));
     let (key, issued) = match key {
         IdempotencyKey::Client { key, sent } => {
             let (app, guard) = (app.as_bytes(), &scope.guard.unwrap_or(0).to_le_bytes());
@@ -37,7 +40,7 @@ pub fn claim(app: &str, key: &IdempotencyKey, job: &Job) -> Claim {
         }
         IdempotencyKey::Gateway { nonce, floor } => (*nonce, Issued::After(*floor)),
     };
-    let key = if *moves == 0 { key } else { hash(&[&key.to_le_bytes(), &[*moves]]) };
+    let key = if *moves <= plain_moves { key } else { hash(&[&key.to_le_bytes(), &[*moves]]) };
     Claim { key, fingerprint: hash(&[b"", function.as_bytes(), &canonical::form(arguments)]) as u64, issued }
 }
 

@@ -8,7 +8,7 @@
 //! the guard that the *saved* outcome names. A ledger keeps only the first outcome, so all attempts go the same way.
 //! If the value has changed by then, it moves again.
 //!
-//! Invariant: each move leads to a receipt of its own, whose name has the number of moves, so no way runs in a circle.
+//! Invariant: each move leads to a receipt of its own, whose name has the new guard or the number of moves, so no way runs in a circle.
 
 use hence_causal::{View, rules};
 use hence_wire::Moment;

@@ -21,6 +21,8 @@ const APP: &str = "import { counter, mutation, query } from 'hence';
     const counts = counter('counts');
     export const look = query(() => 1);
     export const byName = mutation({ guard: 'name' }, (ctx) => counts.add(ctx, 'a', 1));
+    const lower = { '~standard': { version: 1, vendor: 'test', validate: ({ name }) => ({ value: { name: name.toLowerCase() } }) } };
+    export const lowered = mutation({ args: lower, guard: 'name' }, (ctx) => counts.add(ctx, 'a', 1));
     export const computed = mutation({ guard: { name: 'name', value: () => 1 } }, (ctx) => counts.add(ctx, 'a', 1));
     export const byUser = mutation({ access: 'anyone', guard: '$user' }, (ctx) => counts.add(ctx, 'a', 1));";
 
@@ -28,7 +30,10 @@ const APP: &str = "import { counter, mutation, query } from 'hence';
 fn with_call(function: &str, arguments: &str, io: &mut Outbox) -> Executor {
     let mut executor = start(APP, Limits::default(), io);
     let request = Request {
-        key: Some(IdempotencyKey::Client { key: "k".into(), sent: Time::ZERO }),
+        key: Some(IdempotencyKey::Client {
+            key: "01901234-abcd-7000-8000-000000000000".into(),
+            sent: Time::ZERO,
+        }),
         arguments: arguments.into(),
         caller: Caller { user: None, is_end_user: true },
         ..query(1, function)
@@ -49,8 +54,8 @@ fn judge(executor: &mut Executor, verdict: Verdict, io: &mut Outbox) -> Arc<Atte
     attempt
 }
 
-/// The guard under which a call writes, if its ledger has the `earlier` outcome for its first attempt.
-fn guard_of_writes(function: &str, arguments: &str, earlier: Option<Failure>) -> Option<u128> {
+/// The attempt that has a call's writes, if its ledger has the `earlier` outcome for its first attempt.
+fn writing_attempt(function: &str, arguments: &str, earlier: Option<Failure>) -> Arc<Attempt> {
     let io = &mut Outbox::default();
     let executor = &mut with_call(function, arguments, io);
     if let Some(failure) = earlier {
@@ -61,19 +66,37 @@ fn guard_of_writes(function: &str, arguments: &str, earlier: Option<Failure>) ->
         );
     }
     let mut saved = std::iter::repeat_with(|| judge(executor, Verdict::Saved(Stamp::new(Time(9), 0)), io));
-    saved.find(|attempt| !attempt.writes.is_empty())?.guard
+    saved.find(|attempt| !attempt.writes.is_empty()).unwrap()
+}
+
+fn guard_of_writes(function: &str, arguments: &str, earlier: Option<Failure>) -> Option<u128> {
+    writing_attempt(function, arguments, earlier).guard
+}
+
+/// So the ledger refuses all but the first as a reuse.
+#[test]
+fn one_key_names_one_receipt_under_a_guards_value_however_a_schema_came_to_that() {
+    let [first, others @ ..] = ["Ada", "ada", "ADA"]
+        .map(|name| writing_attempt("lowered", &format!(r#"{{"name":"{name}"}}"#), None));
+    for other in others {
+        assert_eq!((other.guard, other.claim.key), (first.guard, first.claim.key));
+        assert_ne!(other.claim.fingerprint, first.claim.fingerprint);
+    }
 }
 
 #[test]
 fn a_misdated_key_is_refused_only_if_it_has_no_receipt_under_its_computed_guard() {
-    use Verdict::{KeyFromFuture, KeyReused, NoReceipt};
+    use Verdict::{KeyExpired, KeyFromFuture, KeyReused, NoReceipt};
     let guard = guard_of_writes("computed", "{}", None);
-    for (verdicts, expected) in
-        [(vec![KeyReused, KeyReused], Refusal::KeyReused), (vec![NoReceipt], Refusal::KeyFromFuture)]
-    {
+    for (on_move, verdicts, expected) in [
+        (KeyFromFuture, vec![KeyReused, KeyReused], Refusal::KeyReused),
+        (KeyFromFuture, vec![NoReceipt], Refusal::KeyFromFuture),
+        (KeyExpired, vec![KeyReused, KeyReused], Refusal::KeyReused),
+        (KeyExpired, vec![NoReceipt], Refusal::KeyExpired),
+    ] {
         let io = &mut Outbox::default();
         let executor = &mut with_call("computed", "{}", io);
-        judge(executor, KeyFromFuture, io);
+        judge(executor, on_move, io);
         for verdict in verdicts {
             let question = judge(executor, verdict, io);
             assert!(question.only_asks && question.guard == guard);
