@@ -55,7 +55,7 @@ pub fn apply(edit: &ImportEdit, map: &mut Map) -> Result<(), String> {
                 id,
                 app: app.clone(),
                 name: name.clone(),
-                families: known.manifest.families.clone(),
+                families: hence_jobs::imports::families_of(known),
                 ends: vec![None; *parts as usize],
                 phase: Phase::Staging,
                 earlier: map.import.as_ref().map(Import::history).unwrap_or_default(),
@@ -91,8 +91,8 @@ fn resume(import: &mut Import, app: &App) -> Result<(), String> {
             import.app
         ));
     }
-    for (name, declared) in &app.manifest.families {
-        import.families.entry(name.clone()).or_insert_with(|| declared.clone());
+    for (name, declared) in hence_jobs::imports::families_of(app) {
+        import.families.entry(name).or_insert(declared);
     }
     Ok(())
 }

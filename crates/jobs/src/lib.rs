@@ -21,6 +21,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod imports;
 pub mod queue;
 pub mod steps;
 pub mod timer;

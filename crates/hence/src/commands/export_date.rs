@@ -21,7 +21,7 @@ use crate::terminal::wait;
 const START: &[u8] = br#"{"exported""#;
 /// A later date is refused, as nothing can undo it, and no dated key would be taken until it had come.
 const MAX_AHEAD: Duration = Duration::from_secs(60);
-const LEDGERS_HEAR_WITHIN: Duration = Duration::from_secs(60);
+pub const LEDGERS_HEAR_WITHIN: Duration = Duration::from_secs(60);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -63,17 +63,21 @@ impl ExportDate {
         }
         let date = self.read.load(SeqCst);
         let version = cluster.edit(Edit::ExpireKeys(Time::from_millis(date)))?.version;
-        wait("Expiring the exported cluster's keys", LEDGERS_HEAR_WITHIN, || {
-            let status = cluster.status()?;
-            let is_member =
-                |node| status.map.ledgers.iter().flat_map(|it| &it.members).any(|it| it.node == node);
-            let mut members = status.roles.iter().filter(|it| it.role == Role::Ledger && is_member(it.node));
-            let is_heard = status.map.version >= version && members.all(|it| it.map_version >= version);
-            Ok((!is_heard).then(|| "a ledger has not heard of it".into()))
-        })?;
+        await_ledgers("Expiring the exported cluster's keys", version, cluster)?;
         self.applied.store(date, SeqCst);
         Ok(())
     }
+}
+
+/// Returns once every member of every ledger has this version of the map.
+pub fn await_ledgers(activity: &'static str, version: u64, cluster: &Cluster) -> Result<()> {
+    wait(activity, LEDGERS_HEAR_WITHIN, || {
+        let status = cluster.status()?;
+        let is_member = |node| status.map.ledgers.iter().flat_map(|it| &it.members).any(|it| it.node == node);
+        let mut members = status.roles.iter().filter(|it| it.role == Role::Ledger && is_member(it.node));
+        let is_heard = status.map.version >= version && members.all(|it| it.map_version >= version);
+        Ok((!is_heard).then(|| "a ledger has not heard of it".into()))
+    })
 }
 
 fn date_in(line: &[u8]) -> Result<u64, String> {

@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use hence_causal::Time;
-use hence_jobs::Hidden;
 use hence_store::import::{
     BadLine, Batch, ImportError, ImportRequest, Imported, Importer, Input, MAX_LINE_BYTES, Next, Schema,
 };
@@ -20,6 +19,7 @@ use hence_wire::message::admin::Edit;
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 
 use super::export_date::ExportDate;
+use super::imported_jobs::JobsCheck;
 use crate::cluster::{Cluster, app_named};
 use crate::terminal::{print, spinner};
 
@@ -29,8 +29,6 @@ const BATCH_BYTES: usize = 4 << 20;
 const TRY_AGAIN: i32 = 75;
 /// Where there is no terminal, progress is printed this often.
 const LOG_EVERY: Duration = Duration::from_secs(10);
-const REPLACES_JOBS: &str = "it would replace jobs or timers that the app may have. Leave out the families $jobs, \
-    $failed and $timers; or, if no client has used the app here yet, run `hence jobs APP --pause` first";
 
 /// Loads an app's families from JSON lines, all at once or not at all
 ///
@@ -68,7 +66,7 @@ impl Import {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         let status = cluster.status()?;
         let (map, app) = (status.map.clone(), self.app);
-        let may_replace_jobs = app_named(&map, &app)?.jobs_paused;
+        app_named(&map, &app)?;
         if self.abort {
             let import = map.import.as_ref().filter(|import| import.app == app && !import.is_over());
             let import = import.with_context(|| format!("no import into {app} is under way"))?;
@@ -90,16 +88,16 @@ impl Import {
         let threads = self.threads.map_or(cores.min(8), |threads| threads as usize);
         let (read, began) = (Arc::new(Counts::default()), Instant::now());
         let mut progress = Progress { bar: spinner("Importing"), read: &read, total_bytes, shown: began };
-        let export = Arc::new(ExportDate::default());
+        let (export, jobs) = (Arc::new(ExportDate::default()), Arc::new(JobsCheck::default()));
         let input = |waker| Files {
             paths: self.files.into(),
             may_read: true,
-            may_replace_jobs,
             is_repeatable: total_bytes.is_some(),
             threads,
             waker,
             read: read.clone(),
             export: export.clone(),
+            jobs: jobs.clone(),
             parsed: Vec::new(),
             taken: 0,
         };
@@ -107,7 +105,9 @@ impl Import {
             |waker| Importer::new(map, request, input(waker)),
             |importer| {
                 progress.show(|| importer.activity());
-                if let Err(error) = export.expire_keys(cluster) {
+                if let Err(error) =
+                    export.expire_keys(cluster).and_then(|()| jobs.make_if_wanted(cluster, &app))
+                {
                     return Some(Err(error));
                 }
                 importer.outcome().map(|outcome| Ok((outcome, importer.unused_import())))
@@ -189,13 +189,12 @@ impl Progress<'_> {
 struct Files {
     paths: Arc<[PathBuf]>,
     may_read: bool,
-    /// Unrelated jobs share a key, so nobody can tell from the lines which ones an import would drop.
-    may_replace_jobs: bool,
     is_repeatable: bool,
     threads: usize,
     waker: hence_net::Waker,
     read: Arc<Counts>,
     export: Arc<ExportDate>,
+    jobs: Arc<JobsCheck>,
     /// What each parser has made. Dropping these ends the threads.
     parsed: Vec<Receiver<Result<Batch, String>>>,
     taken: usize,
@@ -210,12 +209,9 @@ struct Text {
 }
 
 impl Input for Files {
-    fn rewind(&mut self, mut schema: Schema, skipped: u32) -> bool {
+    fn rewind(&mut self, schema: Schema, skipped: u32) -> bool {
         if !std::mem::replace(&mut self.may_read, self.is_repeatable) {
             return false;
-        }
-        if !self.may_replace_jobs {
-            Hidden::ALL.iter().for_each(|hidden| schema.refuse(hidden.name(), REPLACES_JOBS));
         }
         self.read.lines.store(0, Relaxed);
         self.read.bytes.store(0, Relaxed);
@@ -223,9 +219,10 @@ impl Input for Files {
         let start_parser = |_| {
             let ((give, texts), (deliver, batches)) = (sync_channel(1), sync_channel(1));
             let (schema, export, waker) = (schema.clone(), self.export.clone(), self.waker.clone());
+            let jobs = self.jobs.clone();
             std::thread::spawn(move || {
                 let parsed =
-                    texts.into_iter().map(|text: Result<Text, String>| text?.parse(&schema, &export));
+                    texts.into_iter().map(|text: Result<Text, String>| text?.parse(&schema, &export, &jobs));
                 parsed.map_while(|batch| deliver.send(batch).ok()).for_each(|()| waker.wake());
                 drop(deliver);
                 waker.wake();
@@ -305,13 +302,13 @@ fn cut(path: &Path, read: &Counts, mut take: impl FnMut(Text) -> bool) -> io::Re
 }
 
 impl Text {
-    fn parse(mut self, schema: &Schema, export: &ExportDate) -> Result<Batch, String> {
+    fn parse(mut self, schema: &Schema, export: &ExportDate, jobs: &JobsCheck) -> Result<Batch, String> {
         let explain =
             |BadLine { index, why }| format!("{}, line {}: {why}", self.file, self.first_line + index);
         export.take_headers(&mut self.bytes).map_err(explain)?;
         if self.is_skipped {
             return Ok(Batch::skip(&self.bytes));
         }
-        Batch::parse(&self.bytes, schema).map_err(explain)
+        jobs.parse(&self.bytes, schema).map_err(explain)
     }
 }

@@ -135,6 +135,12 @@ impl Jobs {
     }
 }
 
+/// Whether an app has a job that waits or has failed, at the frontier of `status`.
+pub fn has_any(cluster: &Cluster, status: Status, app: &str) -> Result<bool> {
+    let reader = Reader { cluster, status, app };
+    Ok(!reader.sizes(Hidden::Jobs)?.is_empty() || !reader.sizes(Hidden::Failed)?.is_empty())
+}
+
 /// Reads one app's hidden maps, at the frontier of a status.
 struct Reader<'a> {
     cluster: &'a Cluster,

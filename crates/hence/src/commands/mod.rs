@@ -10,6 +10,7 @@ mod etcd;
 mod export;
 mod export_date;
 mod import;
+mod imported_jobs;
 mod jobs;
 mod keys;
 mod ledger;

@@ -1,6 +1,8 @@
 //! Jobs and timers, and `hence jobs`.
 
+use std::io::Write;
 use std::path::PathBuf;
+use std::process::Stdio;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::{Value, json};
@@ -51,9 +53,9 @@ fn assert_each_counts_once(cluster: &Cluster, client: &mut Client, count: u32) {
     (0..count).step_by(1000).for_each(|first| assert_eq!(tally(first), json!([0, 1000, 0])));
 }
 
-fn import_while_paused(cluster: &Cluster, lines: &str) {
+fn import_while_stopped(cluster: &Cluster, lines: &str) {
     std::fs::write(cluster.scratch.path().join("jobs.jsonl"), lines).unwrap();
-    for command in ["jobs jobs --pause", "import jobs jobs.jsonl", "jobs jobs --resume"] {
+    for command in ["scale jobs --max 0", "import jobs jobs.jsonl", "scale jobs --max 3000"] {
         cluster.run(command);
     }
 }
@@ -192,7 +194,7 @@ fn a_job_that_keeps_throwing_or_has_lost_its_function_fails_and_can_be_retried_o
         json!({"family": "$jobs", "id": format!("${:04x}", id.as_u128()), "value": {format!("{:016}/{id}/9", 1): job}})
             .to_string()
     });
-    import_while_paused(&cluster, &lines.join("\n"));
+    import_while_stopped(&cluster, &lines.join("\n"));
     await_counts(&cluster, [0, 0, 2]);
     assert_eq!(client.call("read", json!("report")).ok(), Value::Null);
 
@@ -240,7 +242,7 @@ fn an_export_has_the_jobs_but_is_not_imported_over_those_of_an_app_in_use() {
     let files = crate::offline_export::files_of_lines(&old.scratch.path().join("out"));
 
     let (new, mut client) = serving("--storage 3");
-    import_while_paused(
+    import_while_stopped(
         &new,
         &String::from_iter(files.iter().map(|it| std::fs::read_to_string(it).unwrap())),
     );
@@ -249,9 +251,40 @@ fn an_export_has_the_jobs_but_is_not_imported_over_those_of_an_app_in_use() {
     // Half are due at once, and the others long after the test.
     client.send("addLater", "far", json!({"first": 2000, "count": 1000, "spread": 1e15})).ok();
     await_counts(&new, [0, 500, 0]);
-    let import = new.command("import jobs").args(&files).output().unwrap();
-    assert_eq!(counts(&new), [0, 500, 0]);
-    assert!(!import.status.success() && String::from_utf8_lossy(&import.stderr).contains("--pause"));
+    for before in ["jobs jobs", "jobs jobs --pause", "scale jobs --max 0"] {
+        new.run(before);
+        let import = new.command("import jobs").args(&files).output().unwrap();
+        assert_eq!(counts(&new), [0, 500, 0], "after `{before}`");
+        assert!(!import.status.success() && String::from_utf8_lossy(&import.stderr).contains("$failed"));
+        // It has aborted itself unless it had sent other lines.
+        new.command("import jobs --abort").output().unwrap();
+    }
+}
+
+#[test]
+fn no_job_is_scheduled_between_an_imports_check_and_its_end() {
+    let (cluster, mut client) = serving("--storage 3");
+    // These empty every bucket, and are more than a batch, so that the check is made before the input ends.
+    let line = |id| {
+        format!("{:300}\n", json!({"family": "$jobs", "id": format!("${id:04x}"), "value": {}}).to_string())
+    };
+    let lines = String::from_iter((0..1 << 14).map(line));
+    cluster.run("jobs jobs --pause");
+    cluster.run("scale jobs --max 0");
+    let mut import = cluster.command("import jobs -").stdin(Stdio::piped()).spawn().unwrap();
+    let mut input = import.stdin.take().unwrap();
+    input.write_all(lines.as_bytes()).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    cluster.run("scale jobs --max 3000");
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_secs(3));
+        drop(input);
+    });
+    add_later(&mut client, 0..1000, 0);
+    assert!(import.wait().unwrap().success());
+    await_counts(&cluster, [1000, 0, 0]);
+    cluster.run("jobs jobs --resume");
+    assert_each_counts_once(&cluster, &mut client, 1000);
 }
 
 #[test]
@@ -263,7 +296,7 @@ fn known_issue_a_step_that_an_import_brings_back_waits_for_its_receipt_to_expire
     eventually("it has run a few times", || (runs() > 3).then_some(()));
     let state =
         json!({"steps": 1, "last": 0, "retry_at": null, "progress": {"guard": null, "moves": 0, "tries": 0}});
-    import_while_paused(&cluster, &json!({"family": "$timers", "id": "tick", "value": state}).to_string());
+    import_while_stopped(&cluster, &json!({"family": "$timers", "id": "tick", "value": state}).to_string());
     let before = runs();
     std::thread::sleep(Duration::from_secs(3));
     assert!(runs() > before, "the timer has stopped");

@@ -96,6 +96,9 @@ impl PendingBatch {
         {
             return Ok(Decision::Now(verdict));
         }
+        if hence_jobs::imports::must_wait(&attempt.writes, cx.map) {
+            return Ok(Decision::Now(Verdict::NotNow));
+        }
 
         // Rule 8: stores keep one of a member's concurrent inserts once they are older than the collapse
         // age. A remove that saw that one by reference, and not the others, would undo them all.

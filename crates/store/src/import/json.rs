@@ -78,7 +78,7 @@ impl Schema {
 
     /// Has a family's lines refused, for this reason.
     pub fn refuse(&mut self, family: &str, why: &'static str) {
-        self.0.entry(family.into()).and_modify(|declared| *declared = Err(why));
+        self.0.insert(family.into(), Err(why));
     }
 
     /// Returns the key of a line, and appends its value to `items` as [`Line`](super::batch::Line) has it.
