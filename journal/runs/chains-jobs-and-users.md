@@ -16,8 +16,7 @@ or leak, and the likeliest were tried. The check wrote none of that code, but di
 | `hence secret` and `hence auth` did not allow for a long lease before they gave up | Reading | One list of the edits that revoke |
 | A call behind its user's stalled calls waited for as long as they did, and not 5 s | A scripted gateway | A sweep |
 
-The first fix stops the accident only. An operator who pauses jobs and then imports still replaces buckets, as the refusal says.
-To merge them would take an import that adds fields to a map.
+The first fix stopped the accident only. [A second check](#a-second-check) replaced it.
 
 ## Left open
 
@@ -28,7 +27,6 @@ Each of the first three has a line among the [known issues](../../docs/known-iss
 - **An export that is imported twice** brings back steps that have receipts. 300 jobs and a timer stood still.
 - A failed `JSON.parse` of a secret quotes its first word to the app's developers. The guide says so.
 - By reading: a `cron` whose pattern a deploy changes runs at once, if the new pattern has matched since its last run.
-- By reading: where a schema lower-cases a guard's argument, one key with "Ada" and then "ada" counts twice, and gets no 409.
 
 ## Where nothing was found
 
@@ -64,3 +62,37 @@ Each of the first three has a line among the [known issues](../../docs/known-iss
 | 24369f85: callees that wait | As strict. The 422 that it pinned was a bug, and `greedySiblings` has the remote case |
 
 This check changed two tests. `a_job_that_keeps_throwing…` pauses jobs round its import, and the faults of `busy_guards.rs` moved unchanged into a function.
+
+## A second check
+
+Another independent check read the fixes and test changes above, up to 2cc64dfc, and took up what they had left.
+
+| What was wrong | How it showed | The fix |
+|---|---|---|
+| **Lost jobs.** After a pause, an import still replaced waiting jobs, and those scheduled while it ran | 1,000 jobs that were acknowledged during an import were not all there after it | The app must be stopped and have no job. Ledgers put off writes of its jobs from before that check until the import is over |
+| **One key counted twice.** A key is scoped to its guard's value, and under a lower-casing schema "Ada" and "ada" have one value. But only the first receipt's name had a move in it | A scripted ledger got two names | A client's key keeps its plain name through the first move |
+
+Waiting out the limit on a request after the stop would take 30 s, and still let a frozen executor's write in. Ledgers' closed times do not show that a round in flight has ended, so the command
+has each ledger save an empty record. Merging buckets would take an import that adds fields to a map, and was not tried.
+
+Seed 2020 of `--focus guards`, with its 410 in place of 409, fails on a build from before dd5127ac and passes after it. That commit's test now has an expired key too.
+
+| Run | Result |
+|---|---|
+| 24 seeds from 2010, `--focus guards` | Passed. A first run was cut off by its time limit |
+| The same, `--focus jobs` | **Seed 2015 fails**, before these fixes too: 14 timed jobs are overdue |
+
+In seed 2015 the clocks stay scattered, and the controllers' median keeps moving between the true date and 20 s later. The check goes by the later date. One store is mostly told the earlier, by which
+those jobs are not yet due. Why the median moves, and why no other replica stands in, were not traced. The check is unchanged, and the seed is a known issue.
+
+| Change | Verdict, by reading |
+|---|---|
+| dd5127ac: `refuse_for_date` | Sound. Its question saves nothing, and a restart clears the refusal that it keeps |
+| 4bf53962, b9e727f7, df3ce6a1, faa68384, 7b8e1ccf | Nothing found. Their tests only gain cases |
+| 5a6f87f6: `under_faults` | The same faults and assertions |
+| 07ab8248 and e614c361, which 9e22b4b5 records | The simulation only gains faults and checks. The benchmark now takes "timed, beside those" after the stores have come to rest, which is the easier case |
+| 7450fecc | Still an exact count |
+| 9b8e2cdb | It changes no test. Nothing found |
+| c010eb99 | As strict. `diff` compares the links themselves |
+
+This check changed three tests in `end_to_end/jobs.rs`, which now stop the app round an import. `an_export_has_the_jobs…` also expects a refusal after a pause and after a stop.
