@@ -129,7 +129,7 @@ Begin with the first two.
 | [a-cold-pages-hops](a-cold-pages-hops.md) | Misses through a relay, through one on each machine, or straight to the stores |
 | [runs/last-runs](runs/last-runs.md) | The demo, the tests and the checks, on the code as it now is |
 | [runs/twelve-machines](runs/twelve-machines.md) | The top rate for each core on separate machines, and bursts and faults again: floors missed |
-| [forty-nine-machines](runs/forty-nine-machines.md) | 49 machines against 7, and what gives way |
+| [runs/forty-nine-machines](runs/forty-nine-machines.md) | 49 machines against 7, and what gives way |
 | [runs/thirty-minutes-at-seventy-percent](runs/thirty-minutes-at-seventy-percent.md) | Ten windows over the limits, and p99 during folds, merges, scrubs, a copy and purges |
 | [what-causality-costs](what-causality-costs.md) | Against a build without it |
 
@@ -140,6 +140,7 @@ Begin with the first two.
 | [runs/promises-eighth-check](runs/promises-eighth-check.md) | The latest check of every promise |
 | [runs/the-read-path-checked](runs/the-read-path-checked.md) | An independent check of the speed work on memos, caches, relays and stores |
 | [runs/test-command-and-cases-after-recovery](runs/test-command-and-cases-after-recovery.md) | Four failures of the test command, the outside cases, and doubts that have no test |
+| [runs/test-command-and-cases-after-the-speed-work](runs/test-command-and-cases-after-the-speed-work.md) | Eight failures and their causes |
 | [an-outside-check](an-outside-check.md) | Checking the promises on what clients see |
 | [runs/promises-after-the-fixes](runs/promises-after-the-fixes.md) | The first of the checks of [every promise](promises.md) since b050f8b, which that page lists |
 | [runs/read-errors-and-holes](runs/read-errors-and-holes.md) | An independent check of read errors, recoveries and upgrades, and of the tests that were changed with them |

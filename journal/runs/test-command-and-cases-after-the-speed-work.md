@@ -1,0 +1,24 @@
+# The test command and the outside cases, after the speed work
+
+The host was crowded throughout, at a load of 60 to 250 on 32 cores.
+
+| Commit | What failed | Cause |
+|---|---|---|
+| 4d4c35fc | Two tests of a backup after its cluster has gone back | [A folder that was put back passed for a copy](../bugs/copy-takes-the-backup.md). Fixed by 9b8e2cdb |
+| | `a_local_cluster_is_closed_to_other_users…` | A new lock file was not among those that are closed. Fixed there too |
+| | `so_is_a_change_to_any_built_in` | It counts what a memo's `ctx` lacks, and `schedule` was new |
+| | `emptied_machines_with_every_role…` | A controller that had joined a restored registry ran on outside the newest map, unless another node had its id. Fixed by ae6fd646. The test meets that only by chance |
+| ae6fd646 | `weeks_of_writes_wear_nothing_out` | Stores were 1% over its bound on memory, and tables' footers held spare room. Fixed by 9580e813 |
+| | Seed 216 | During a deploy, two attempts moved each other between two computed guards until a 422 was saved |
+| | Seed 927 | See below. **Not fixed** |
+
+## Seed 927
+
+Three controllers restarted after their clocks had gone back, and were admitted. A fourth joined the map, and never ran. Then a message from a dead process arrived, seconds late.
+It named higher incarnations of two of the three, which therefore gave up their admission, and waited for the fourth. Calls were refused from then on. Nothing was lost, and `hence ledger recover` is made for that wait.
+That code is older than the speed work. A controller could perhaps keep its admission if the higher incarnation is only hearsay from a process that has been replaced.
+
+## The outside cases
+
+On a debug build of 9580e813, six at a time, [the same eight](test-command-and-cases-after-recovery.md) do not pass. Nor does `one_line_import_empties_every_cache`:
+no cache was emptied, but 2,016 requests were refused or lost.
