@@ -3,6 +3,7 @@
 mod ageing;
 mod backup;
 mod cluster;
+mod collections;
 mod crashes;
 mod damage;
 mod deadlines;

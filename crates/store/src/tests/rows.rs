@@ -9,7 +9,7 @@ use hence_lattice::{Family, Key, Kind, Op, Origin, Place, Record, Selector, Span
 use hence_wire::message::read::Want;
 
 use crate::compaction::{self, Collector, Limits};
-use crate::engine::{Checkpoint, Disk, Engine, Mode, Reader, Result, Rows};
+use crate::engine::{Checkpoint, Disk, Engine, Mode, Reader, Result, Rows, Sink};
 use crate::export::Export;
 use crate::fold::{Backlog, Contested, fold};
 use crate::history::{History, Unread};
@@ -38,13 +38,17 @@ pub fn fold_with_horizon(
 }
 
 pub fn fold_backlog(engine: &Engine, backlog: Backlog, base: Time, horizon: Time) -> Option<Contested> {
+    add_run(engine, base, |sink| fold(engine.version().rows(), &[backlog], horizon, sink))
+}
+
+/// Commits the rows that `write` gives, as a fold up to `base`.
+pub fn add_run<T>(engine: &Engine, base: Time, write: impl FnOnce(&mut Sink) -> Result<T>) -> T {
     let (whole, mut writer) = (Spans::from(Span::ALL), engine.writer());
-    let contested =
-        fold(engine.version().rows(), &[backlog], horizon, &mut |key, cell| writer.push(key, cell));
+    let outcome = write(&mut |key, cell| writer.push(key, cell));
     let slices = writer.finish(&whole).unwrap();
     let checkpoint = Checkpoint { cluster: 0, map_version: 0, base, whole, lineage: Default::default() };
     engine.commit(|version| version.add_fold(slices, checkpoint)).unwrap();
-    contested.unwrap()
+    outcome.unwrap()
 }
 
 /// Folds one op on each of some ids, a second after the last fold.
