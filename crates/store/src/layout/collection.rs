@@ -179,14 +179,17 @@ impl<'a> Collection<'a> {
             return Ok(None);
         }
         let (mut wanted, mut values) = (names().peekable(), Vec::new());
+        // The size leaves out tombstones, of which there may be any number.
+        let mut tombstones_left = lookups * ELEMENTS_A_LOOKUP;
         self.scan_bytes(reader, name_of(deltas), |name, value| {
             while let Some(next) = wanted.next_if(|&next| next <= name) {
                 values.push(value.filter(|_| next == name).map(Bytes::copy_from_slice));
             }
-            Ok(wanted.peek().is_some())
+            tombstones_left -= u64::from(value.is_none());
+            Ok(wanted.peek().is_some() && tombstones_left > 0)
         })?;
         values.resize(lookups as usize, None);
-        Ok(Some(values))
+        Ok((tombstones_left > 0).then_some(values))
     }
 
     /// Shows `visit` each of the changes in order, and with `all` the elements between them too.

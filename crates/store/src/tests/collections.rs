@@ -1,6 +1,6 @@
 //! Folds of large sets and maps, which look up a few changed elements and scan for many.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hence_causal::{Stamp, Time, View};
@@ -108,4 +108,23 @@ fn a_large_set_and_map_match_plain_ones_however_much_of_them_each_fold_changes()
             assert!(stored::<Adds>(&engine, Kind::Set).keys().eq(set.keys()), "seed {seed} at {now:?}");
         }
     }
+}
+
+#[test]
+fn a_few_changes_do_not_scan_all_the_removed_elements_between_them() {
+    let (disk, removed) = (MemoryDisk::default(), 900..50_000);
+    let engine = open(&disk);
+    let change = |time, numbers: Vec<u64>, value: Option<&str>| {
+        let changes = Vec::from_iter(numbers.into_iter().map(|number| (name(number), value.map(Json::from))));
+        fold_into(&engine, &[record(Time(time), &changes)]);
+    };
+    change(2, (0..removed.end + 7).collect(), Some("1"));
+    change(4, removed.clone().collect(), None);
+    let before = disk.counts().bytes_read;
+    change(6, (removed.end..removed.end + 7).chain([0]).collect(), None);
+    let read = disk.counts().bytes_read - before;
+    assert!(read < disk.bytes() / 10, "it read {read} bytes of {}", disk.bytes());
+    let left = BTreeSet::from_iter((1..removed.start).map(name));
+    assert!(stored::<Json>(&engine, Kind::Map).keys().eq(&left));
+    assert!(stored::<Adds>(&engine, Kind::Set).keys().eq(&left));
 }
