@@ -12,7 +12,7 @@ All assume [what no cluster could tell](../docs/guide/guarantees.md#what-no-clus
 - Names *in italics* are the independent checks' own scripts, which are not in this repository.
 - "Nothing" means nothing from outside: the project's other tests may have it.
 
-[The eighth check](runs/promises-eighth-check.md) has the latest verdict on each. For those that it did not try, see the [seventh](runs/promises-seventh-check.md), [sixth](runs/promises-sixth-check.md),
+[The ninth check](runs/promises-ninth-check.md) has the latest verdict on each. For those that it did not try, see the [eighth](runs/promises-eighth-check.md), [seventh](runs/promises-seventh-check.md), [sixth](runs/promises-sixth-check.md),
 [fifth](runs/promises-fifth-check.md), [fourth](runs/promises-fourth-check.md), [third](runs/promises-third-check.md), [second](runs/promises-second-check.md) and [first](runs/promises-after-the-fixes.md).
 Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P33, P41, P54, P59, P60 and P75, which this file has at 282b1eab.
 
@@ -33,7 +33,7 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 | P11 | Adding, draining, filling and removing storage, spares, and moves or splits of ranges lose nothing. Each range has three replicas, always in two zones. | operating (Day to day; Where ranges go) | durability; *drains, spares, attrition, monkey* |
 | P12 | Emptying etcd, or restoring it from a snapshot of any age, undoes nothing: no write, deploy, key, revocation, import, setting or change of nodes. Nodes that run throughout go on serving, and none founds a new cluster over its disk. | operating (Restoring etcd) | durability, refusals, "restore etcd", "take etcd back", "empty etcd"; `registry.rs` |
 | P13 | A node refuses a folder of another format and changes nothing in it. Builds that differ refuse each other. Data that 282b1eab stored opens whole, tokens included, unless a recovery was unfinished or an app was held: such a cluster is refused, unchanged. | operating (Versions); CHANGELOG | `formats.rs`, `builds.rs`, `stored/mod.rs` |
-| P14 | A deploy or rollback that would lose data (a family's kind, a lower `keep`) or break retries (a guard) is refused without `--allow-loss`, and code cannot get round that. | guide (What a deploy may not change) | *guard changed, kind changed, inner keep* |
+| P14 | A deploy or rollback that would lose data (a family's kind, a lower `keep`) or break retries (a guard, unless both are computed) is refused without `--allow-loss`, and code cannot get round that. | guide (What a deploy may not change) | *guard changed, kind changed, inner keep* |
 
 ## Causality and sessions
 
@@ -60,12 +60,12 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 | P28 | Retried requests apply their writes exactly once, even if the function is random. *The documents limit this to the receipt's life (an hour), after which a key that is no UUIDv7 counts as new; the contract agrees.* | requirements; guarantees (exactly once) | exactly once; *pauses past receipts* |
 | P29 | Every attempt with a key gets the first outcome, body included, with or without a token, for the receipt's life in elapsed time. | contract; guarantees (exactly once) | exactly once; every longer script uses its first key again at the end |
 | P30 | After the receipt's life a UUIDv7 key gets 410, and is never applied again. | contract | exactly once, with `--receipt-life-s 90` |
-| P31 | A key reused with other arguments, or for another function, gets 409 and applies nothing. A 409 means that the other arguments were applied. Arguments are compared as JSON values. | contract; guarantees (reused keys) | reused keys |
+| P31 | A key reused with other arguments, or for another function, gets 409 and applies nothing. A 409 means that the other arguments were applied. Arguments are compared as JSON values. *A key is scoped to its user and its guard's value.* | contract; guarantees (reused keys) | reused keys |
 | P32 | A mutation without a key is applied at most once. | guarantees (refusals) | refusals |
 | P33 | A 422 is never applied under its key. No fault of the platform is ever a 422, nor is a limit that was broken only because a cache was cold. Running out of the request's time is a 504. | contract; guide (Limits) | statuses, exactly once; `cold_calls.rs` |
 | P34 | After 400, 401, 403, 404, 405, 409, 410, 413, 431 or 507, that attempt applied nothing. Errors are `application/problem+json` with `code`, `detail` and `retryable`. | contract; guide (Errors) | refusals, statuses |
 | P35 | Wrong clocks never apply a write twice or lose one. A key dated as most clocks are is not refused, and mutations with other keys or none work in every case. | operating (Wall clocks); guarantees (statuses) | statuses, context; *clock glitch* |
-| P36 | The client in `sdk/` reads its own writes and never goes back however many calls run at once, keeps its key across retries, and says truly whether the writes were applied. | sdk/README | *client* |
+| P36 | The client in `sdk/` reads its own writes and never goes back however many calls run at once, keeps its key and its user across retries, and says truly whether the writes were applied. | sdk/README | *client*; for the user, only `sdk/test` |
 
 ## Values
 
@@ -136,7 +136,7 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 |---|---|---|---|
 | P75 | A caller without a key can only open connections, read `/health` and call what the app has opened to it (P99). A wrong or revoked key, a forged token or bad JSON gets its status and applies nothing, during a fault too. Once a revocation has succeeded, no gateway takes that key. | SECURITY; guarantees (refusals) | refusals |
 | P76 | An app's key can call that app and nothing else: no other app, no deploy, no state, logs or keys. | SECURITY | apps, refusals; *sandbox* |
-| P77 | A function reaches only its own app's families: no files, network, environment or other apps. An executor maps only its own app's rows, read-only. A query cannot write. | SECURITY; contract | *sandbox* |
+| P77 | A function reaches only its own app's families and secrets: no files, network, environment or other apps. An executor maps only its own app's rows, read-only, and its own app's memos. A query cannot write. | SECURITY; contract | *sandbox* |
 | P78 | Without the cluster's certificates a process can neither join, read, write nor deploy (on many machines, or with `--tls`). | operating (Security) | *strangers* |
 | P79 | The console answers only on loopback and only with its key, cannot deploy, and its key can be revoked. | SECURITY; operating (Watching it) | *sandbox* |
 | P80 | Large, deep or ambiguous requests, slow clients, and floods of connections, requests or logs are bounded, and the cluster goes on serving. | SECURITY (What is bounded) | *settings flood, chunk line feed, hostile* |
@@ -176,33 +176,54 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 
 ## Users and secrets
 
-These were listed with the code, and no independent check has yet gone over them.
+`hence-check` has no users and no secrets, so these meet only the kills and the one freeze in `users/faults.rs` and `users/rotation.rs`: no partition, wrong clock, old disk or restored etcd.
 
 | | Promise | Source | Checked by |
 |---|---|---|---|
 | P99 | A function runs only for the callers that its `access` names, and by default only for the app's key. Only that key can send `Hence-User`. A bad credential is a 401, even at a function that is open to anyone. | guide (Users) | `users/access.rs` |
-| P100 | A JWT is taken only with a good signature by one of the app's present keys, the right `iss` and `aud`, and within its dates, however often it was taken before. A 401 says why. | guide (Users) | `users/access.rs` |
+| P100 | A JWT is taken only with a good signature by one of the app's present keys, the right `iss` and `aud`, and within its dates, however often it was taken before. A 401 says why. | guide (Users) | `users/access.rs`, for EdDSA keys and `exp`; the rest from inside, in the `jwt` crate |
 | P101 | Once `hence auth` has succeeded, no gateway takes any other key, even one that was frozen. Keys at a URL are followed, with a controller down too, and the last ones stay while it cannot be read. | guide (Users) | `users/faults.rs`, `users/rotation.rs` |
 | P102 | `ctx.user` is the request's own user in all its calls, on any executor. A memo sees no user and no secret. | guide (Users; Secrets) | `users/access.rs`, `users/faults.rs` |
-| P103 | Nobody gets another user's outcome, or a 409 for another's key. A retry with a renewed JWT gets the first outcome. | guide (Users) | `users/access.rs`, `users/faults.rs` |
-| P104 | One user's flood of a function holds up another user by a few calls at most, and gets no other user refused. *Callers with no credential count as one user, and each gateway counts by itself.* | guide (Users); flow control | Nothing; from inside, the gateway's `fairness.rs` |
+| P103 | Nobody gets another user's outcome, or a 409 for another's key. A retry with a renewed JWT gets the first outcome. *Callers with no credential share their keys, as do the holders of the app's key.* | guide (Users); SECURITY | `users/access.rs`, `users/faults.rs` |
+| P104 | One user's flood of a function holds up another user by 16 calls at most, and gets no other user refused. Its excess gets `429 too_many_calls` after 5 s or past 8 MiB. *Callers with no credential count as one user, and each gateway counts by itself.* | guide (Users); flow control | Nothing; from inside, the gateway's `fairness.rs` |
 | P105 | A function's body sees only what its `args` has passed, as a callee too. What that refuses is a 422 with the issues. | guide (Functions) | `users/functions.rs` |
 | P106 | An `AppError` is a 422 whose `data` every retry gets. A caller without the app's key sees no other error's message or line. | guide (Errors) | `users/functions.rs`, `users/secrets.rs` |
-| P107 | Guards with one name and value exclude each other, whether that is an argument, the user or computed. A request is applied once even if its computed value changes between attempts, or its function is removed. | guide (Functions) | `users/functions.rs`, `users/faults.rs` |
-| P108 | A request that begins after `hence secret` has succeeded gets that value, in all its calls. No command, log, status or trace prints one. *Only whole values of four bytes or more are struck from what functions log and throw.* | guide (Secrets) | `users/secrets.rs`, `users/faults.rs`; nothing for traces |
+| P107 | Guards with one name and value exclude each other, whether that is an argument, the user or computed. A request is applied once even if its computed value changes between attempts, or its function is removed. *If a deploy changes how a value is computed, requests under the old one do not wait for those under the new.* | guide (Functions) | `users/functions.rs`, `users/faults.rs`, `busy_guards.rs` |
+| P108 | A request that begins after `hence secret` has succeeded gets that value, in all its calls. No command, log, status or trace prints one. *Only whole values of four bytes or more are struck from what functions log and throw. What a function returns, stores or gives an `AppError` is printed as it is.* | guide (Secrets) | `users/secrets.rs`, `users/faults.rs`; nothing for traces |
 | P109 | Secrets and the settings of `hence auth` outlast a rollback, a restart and a restore. | guide (Secrets); operating (Restoring from a backup) | `users/secrets.rs` |
 
 ## Jobs and timers
 
-These were listed with the code, and no independent check has gone through them yet. "The simulation" is `--focus jobs`.
+`hence-check` schedules jobs throughout its faults, but has no timer and never pauses. "The simulation" is `--focus jobs`.
 
 | | Promise | Source | Checked by |
 |---|---|---|---|
-| P110 | A job exists just if its request's writes do: once after any number of retries, and never after a 422 or from a callee that threw. | guide (Jobs and timers) | "jobs"; the simulation; `jobs.rs` |
-| P111 | A job's writes apply exactly once, through every fault that a write outlives. It wakes an app that has no executors. | The same | The same |
-| P112 | A job sees all that its request saw and wrote, and has its `ctx.user`. Whoever sees its writes sees that request's. Its `ctx.now()` is at least `at`. | The same | The same |
-| P113 | A job takes turns on its function's guard, even if a deploy has changed that. | The same | The simulation; `jobs.rs` |
-| P114 | A timer's writes apply at most once in each period, and missed periods give one run. A `cron` does not run for a time before its first deploy. | The same | The simulation; `jobs.rs` |
-| P115 | A job that throws is tried ten times, 1, 2, 4… s apart, and is then kept until it is retried or discarded. A fault of the platform is no try. | The same | `jobs.rs`; `jobs/src/steps.rs` |
-| P116 | No job or timer starts after `hence jobs --pause` has returned, but for those that executors had been given. A restored cluster has the jobs of its snapshot, paused. | The same; operating (Restoring) | The simulation; `jobs.rs` |
-| P117 | A busy executor gives jobs a tenth of its time. | guide (Jobs and timers) | `executor/src/run_queue.rs`; `scenario jobs` |
+| P110 | A job exists just if its request's writes do: once after any number of retries, and never after a 422 or from a callee that threw. | guide (Jobs and timers) | jobs; the simulation; `jobs.rs` |
+| P111 | A job's writes apply exactly once, through every fault that a write outlives. It wakes an app that has no executors. | The same; guarantees (jobs) | The same; only `jobs.rs` for waking |
+| P112 | A job sees all that its request saw and wrote, and has its `ctx.user`. Whoever sees its writes sees that request's. Its `ctx.now()` is at least `at`. | The same | The same; only `jobs.rs`, with no fault, for the user |
+| P113 | A job takes turns on its function's guard, even if a deploy has changed that. | The same | `jobs.rs`, `busy_guards.rs`; only the simulation for a deploy |
+| P114 | A timer's writes apply at most once in each period, and missed periods give one run. A `cron` does not run for a time before its first deploy. | The same | `jobs.rs`, through one restart; the simulation, for `every` |
+| P115 | A job that throws is tried ten times, 1, 2, 4… s apart, and is then kept until it is retried or discarded. A fault of the platform is no try. | The same | `jobs.rs`, for the tenth try and after; from inside, `jobs/src/steps.rs` for the waits and the simulation for faults |
+| P116 | No job or timer starts after `hence jobs --pause` has returned, but for those that executors had been given. A restored cluster has the jobs of its snapshot, paused. | The same; operating (Restoring) | `jobs.rs`, with no fault; from inside, the gateway's `jobs.rs` for a lapsed lease and the simulation for restores |
+| P117 | A busy executor gives jobs a tenth of its time. | guide (Jobs and timers) | `scenario jobs`; from inside, `executor/src/run_queue.rs` |
+| P118 | An export has an app's jobs. An import refuses them unless the app's jobs are paused. *Once they are, it drops those that the new cluster has under the same ids.* | operating (Going on without a backup) | `jobs.rs` |
+
+## Busy guards, copies and slow machines
+
+| | Promise | Source | Checked by |
+|---|---|---|---|
+| P119 | Calls on a busy value of a guard each see all before them, and none is answered until those and it are saved. Only one run of each counts. | guide (Functions) | guards; `busy_guards.rs` |
+| P120 | A busy value's queue holds up no other value, and its excess gets 429. A request or a job that has lost races for 250 ms is given a turn. | guide (Functions) | Nothing; `scenario guard` only prints the other values' latency |
+| P121 | At most two copies of a call run at a time at one gateway. Each copy of a mutation gets the first outcome, and a token that holds it. Each copy of a query has a run of its own. | flow-control; guide (HTTP) | exactly once, sessions; `copies.rs`; queries only from inside |
+| P122 | A relay, ledger's member, store or serving machine that is much slower than its fellows is left with no operator, and used again 30 s after it was last found slow. | operating (Slow machines) | `scenario slowness` only prints its effect; "throttle a ledger's leader" and "throttle a ledger's backup" judge only answers and progress |
+| P123 | Load, a single pause, or slowness that most share has nobody left. If every disk stalls, nothing fails over, and writes go on when the disks do. | operating (Slow machines) | progress, "stall every disk", for the writes; the rest from inside, in the ledger's `detector.rs` and `slow_syncs.rs` and the simulation |
+
+## Caches, memos and the web's globals
+
+| | Promise | Source | Checked by |
+|---|---|---|---|
+| P124 | An import empties only its own app's caches. | importing | `caches.rs` |
+| P125 | P26 holds of a count that is replaced in a result with no run, and of results that a machine's executors share, even if one dies while it writes. | guide (Memos) | imports; `memos.rs`; from inside, the runtime's `holes.rs` |
+| P126 | The web's globals answer as Node's do, but for the differences listed. `crypto`'s random values never repeat between calls, and a memo that uses them is not kept. Over 10,000 rounds of PBKDF2 hold up only other long calls. | guide (Differences from Node) | Nothing; from inside, the runtime's `web.rs` and the bundler's `packages/web` |
+| P127 | A file whose top-level counter or generator a mutation moves on is named once in `hence logs`. *Every call still gets the same values from it (P97).* | guide (A module's variables) | Nothing; from inside, the runtime's `isolation.rs` |
+| P128 | Forged JWTs reach neither an executor nor the issuer, and push no good token out of a gateway's memory. | SECURITY (What is bounded) | Nothing |
