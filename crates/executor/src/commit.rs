@@ -13,12 +13,12 @@ use hence_lattice::{Family, Op, Origin, Record, Write};
 use hence_wire::failure::Failure;
 use hence_wire::flow::{Resource, Wait};
 use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
-use hence_wire::message::invoke::{Answer, Invoke, Outcome, Refusal};
+use hence_wire::message::invoke::{Answer, IdempotencyKey, Invoke, Outcome, Refusal};
 use hence_wire::message::span::Activity;
 use hence_wire::{Io, Moment, Peer};
 use rand::Rng;
 
-use crate::job::{JobId, RootKind, Stage};
+use crate::job::{Job, JobId, RootKind, Stage};
 use crate::old_tokens;
 use crate::submission::Submission;
 use crate::{Executor, claim};
@@ -56,18 +56,41 @@ impl Executor {
         // An earlier attempt's outcome stands even so.
         let is_undecided = writes.iter().any(old_tokens::is_undecided);
         let attempt = Attempt {
-            claim: claim::claim(&self.app, key, job),
-            guard: job.scope.guard.map(|guard| claim::app_guard(&self.app, guard)),
-            view: job.scope.view.clone(),
             barrier: job.run.barrier && matches!(outcome, Outcome::Returned(_)),
             only_asks: retired.is_some() || is_undecided,
             rerun_within: Attempt::time_to_rerun(now.since(job.since), job.deadline.since(now))
                 .filter(|_| job.scope.guard.is_some()),
-            link: None,
             writes: if is_undecided { Vec::new() } else { writes },
             outcome,
+            ..self.question(job, key)
         };
         self.begin_attempt(id, attempt, io);
+    }
+
+    /// Asks whether a request that has yet to run has an outcome. An attempt has a new id, so the verdict is not taken for one's.
+    pub(crate) fn ask_for_receipt(&self, id: JobId, io: &mut dyn Io) -> Option<()> {
+        let (job, ledgers) = (self.work.jobs.get(&id)?, &self.link.directory()?.ledgers);
+        let RootKind::Request { key: Some(key), .. } = &job.root.kind else { return None };
+        let attempt = self.question(job, key);
+        let ledger = claim::ledger(&attempt, ledgers.len());
+        let leader = *ledgers[usize::from(ledger)].first()?;
+        io.send(Peer::At(leader), Append::Submit { id, ledger, attempt: attempt.into() }.into());
+        Some(())
+    }
+
+    /// An attempt that saves nothing.
+    fn question(&self, job: &Job, key: &IdempotencyKey) -> Attempt {
+        Attempt {
+            claim: claim::claim(&self.app, key, job),
+            guard: job.scope.guard.map(|guard| claim::app_guard(&self.app, guard)),
+            view: job.scope.view.clone(),
+            barrier: false,
+            only_asks: true,
+            rerun_within: None,
+            link: None,
+            writes: Vec::new(),
+            outcome: Outcome::Returned("null".into()),
+        }
     }
 
     /// Nothing may follow the new attempt, as its writes are not those that were read.
@@ -163,7 +186,12 @@ impl Executor {
         io: &mut dyn Io,
     ) {
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
-        let Stage::Committing(submission) = &mut job.stage else { return };
+        let Stage::Committing(submission) = &mut job.stage else {
+            if matches!(verdict, Verdict::Earlier { .. }) {
+                self.skip_guards_queue(id, io.now());
+            }
+            return;
+        };
         let attempt = &submission.attempt;
         if let (Some(leader), Peer::At(member)) = (submission.leader(), from)
             && member != leader

@@ -11,6 +11,9 @@
 //! One by one, their misses would add up. So while a queue's requests miss, each is **rehearsed** as it arrives: it runs at once,
 //! only to bring its keys into the cache, and keeps its place.
 //!
+//! A retry learns of its first outcome only after it has run, and would use up a turn. So a request that has waited long asks its
+//! ledger for a receipt. If there is one it runs at once, outside the queue. That answer is only a hint: its attempt is judged as any other.
+//!
 //! Queues on two executors would spoil each other's chains. So once a value is **busy**, its requests go back to their
 //! gateways, which all send them to the same executor.
 
@@ -54,6 +57,8 @@ pub struct Place {
     rehearsed_from: Option<View>,
     /// Whether its view may have the references of a chain.
     is_chained: bool,
+    /// It has a receipt under its present guard, and so needs no turn.
+    has_receipt: bool,
     /// Its gateway has chosen this executor for the guard.
     pub is_home: bool,
 }
@@ -80,6 +85,7 @@ struct Queue {
     losses: usize,
     rehearses_until: Moment,
     kept_until: Moment,
+    next_asking: Moment,
 }
 
 struct Unsaved {
@@ -121,7 +127,9 @@ impl Executor {
     /// Returns whether a request may run now. If not, it has been refused, or will be admitted again in its turn.
     pub(crate) fn take_guards_turn(&mut self, id: JobId, io: &mut dyn Io) -> bool {
         let Some(job) = self.work.jobs.get_mut(&id) else { return false };
-        let (Some(guard), None) = (job.scope.guard, job.place.guard) else { return true };
+        let (Some(guard), None, false) = (job.scope.guard, job.place.guard, job.place.has_receipt) else {
+            return true;
+        };
         let (now, is_new) = (io.now(), job.place.arrival.is_none());
         let (arrival, is_home) = (*job.place.arrival.get_or_insert(id), job.place.is_home);
         let queue = self.guard_queues.by_guard.entry(guard).or_default();
@@ -179,6 +187,7 @@ impl Executor {
             {
                 self.waiting.push(id);
             }
+            self.ask_for_receipts(guard, io);
             let GuardQueues { by_guard, next_sweep, .. } = &mut self.guard_queues;
             let is_needed = |queue: &Queue| !queue.is_idle() || now < queue.kept_until;
             if now >= *next_sweep {
@@ -187,6 +196,28 @@ impl Executor {
             } else if !by_guard.get(&guard).is_some_and(is_needed) {
                 by_guard.remove(&guard);
             }
+        }
+    }
+
+    /// A request asks again and again, as another copy of it may be saved meanwhile.
+    fn ask_for_receipts(&mut self, guard: u128, io: &mut dyn Io) {
+        let now = io.now();
+        let Some(queue) = self.guard_queues.by_guard.get_mut(&guard).filter(|it| now >= it.next_asking)
+        else {
+            return;
+        };
+        queue.next_asking = now + MAX_WAIT / 2;
+        let is_late = |id: &JobId| self.work.jobs.get(id).is_some_and(|job| now.since(job.since) > MAX_WAIT);
+        for id in Vec::from_iter(queue.waiting.values().copied().filter(is_late)) {
+            self.ask_for_receipt(id, io);
+        }
+    }
+
+    /// Lets a request that has a receipt run now, if it still waits for its turn.
+    pub(crate) fn skip_guards_queue(&mut self, id: JobId, now: Moment) {
+        if self.queue_of(id).is_some_and(|(queue, arrival)| queue.waiting.contains_key(&arrival)) {
+            self.restart(id, &View::default(), now);
+            self.work.jobs.get_mut(&id).into_iter().for_each(|job| job.place.has_receipt = true);
         }
     }
 
@@ -266,6 +297,7 @@ impl Executor {
     /// Takes a request out of its queue, as it is over or must run again.
     pub(crate) fn leave_guards_queue(&mut self, id: JobId) {
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
+        job.place.has_receipt = false;
         let Some(guard) = job.place.guard.take() else { return };
         job.scope.unsaved.clear();
         job.place.rehearsed_from = None;
@@ -281,10 +313,13 @@ impl Executor {
 
     /// The requests that wait behind one. If it cannot reach storage they could not either, and would find that out one by one.
     pub(crate) fn waiting_behind(&self, id: JobId) -> Vec<JobId> {
-        let place = self.work.jobs.get(&id).and_then(|job| job.place.guard.zip(job.place.arrival));
-        let queue = place.and_then(|(guard, arrival)| {
-            self.guard_queues.by_guard.get(&guard).filter(|queue| !queue.waiting.contains_key(&arrival))
-        });
-        queue.map_or_else(Vec::new, |queue| queue.waiting.values().copied().collect())
+        let queue = self.queue_of(id).filter(|(queue, arrival)| !queue.waiting.contains_key(arrival));
+        queue.map_or_else(Vec::new, |(queue, _)| queue.waiting.values().copied().collect())
+    }
+
+    /// A request's queue, and its rank there.
+    fn queue_of(&self, id: JobId) -> Option<(&Queue, JobId)> {
+        let place = &self.work.jobs.get(&id)?.place;
+        self.guard_queues.by_guard.get(&place.guard?).zip(place.arrival)
     }
 }

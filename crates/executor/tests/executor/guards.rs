@@ -10,7 +10,7 @@ use hence_runtime::Limits;
 use hence_wire::auth::Caller;
 use hence_wire::failure::Failure;
 use hence_wire::message::append::{Append, Attempt, Verdict};
-use hence_wire::message::invoke::{IdempotencyKey, Invoke, Refusal, Request};
+use hence_wire::message::invoke::{IdempotencyKey, Invoke, Outcome, Refusal, Request};
 use hence_wire::message::miss::Miss;
 use hence_wire::message::watch::Directory;
 use hence_wire::{Machine, Peer};
@@ -24,6 +24,7 @@ const APP: &str = "import { counter, mutation, query } from 'hence';
     const lower = { '~standard': { version: 1, vendor: 'test', validate: ({ name }) => ({ value: { name: name.toLowerCase() } }) } };
     export const lowered = mutation({ args: lower, guard: 'name' }, (ctx) => counts.add(ctx, 'a', 1));
     export const computed = mutation({ guard: { name: 'name', value: () => 1 } }, (ctx) => counts.add(ctx, 'a', 1));
+    export const slowly = mutation({ guard: 'name' }, (ctx) => ctx.call(look, {}, { affinity: 'a' }));
     export const byUser = mutation({ access: 'anyone', guard: '$user' }, (ctx) => counts.add(ctx, 'a', 1));";
 
 /// An executor that has a call with no credential.
@@ -119,6 +120,46 @@ fn a_caller_who_is_no_user_cannot_choose_a_users_guard() {
     let [plain, chosen] =
         ["{}", r#"{"$user":"ada"}"#].map(|arguments| guard_of_writes("byUser", arguments, None));
     assert_eq!(chosen, plain);
+}
+
+/// The first request's callee never answers. The second is new, and the third a retry.
+#[test]
+fn a_retry_that_has_a_receipt_does_not_wait_for_a_turn() {
+    let (io, ledger) = (&mut Outbox::default(), Peer::At(address(20)));
+    let mut executor = start(APP, Limits::default(), io);
+    let request = |id: u64, function| {
+        let key = Some(IdempotencyKey::Client { key: id.to_string().into(), sent: Time::ZERO });
+        Invoke::Request(Request { key, ..query(id, function) }).into()
+    };
+    let mut deliver = |from, message, io: &mut Outbox| {
+        executor.receive(from, message, io);
+        (0..5).for_each(|_| _ = executor.poll(io));
+        Vec::from_iter(io.appends.drain(..).map(|append| match append {
+            Append::Submit { id, attempt, .. } => (id, attempt),
+            other => panic!("{other:?}"),
+        }))
+    };
+    let verdict = |id, verdict| Append::Verdict { id, verdict, commit_time: Duration::ZERO }.into();
+    let first = || Outcome::Returned("7".into());
+    let earlier = || Verdict::Earlier { outcome: first(), token: View::default(), barrier: None };
+    let ready = || {
+        Miss::Ready(Arc::new(Directory { ledgers: vec![vec![address(20)]], ..Directory::default() })).into()
+    };
+
+    deliver(CALLER, request(1, "slowly"), io);
+    deliver(Peer::At(address(1)), ready(), io);
+    assert!([2, 3].into_iter().all(|id| deliver(CALLER, request(id, "byName"), io).is_empty()));
+    io.now = io.now + Duration::from_millis(1100);
+    let [(new, _), (retry, question)] = deliver(CALLER, request(4, "byName"), io).try_into().unwrap();
+    assert!(question.only_asks);
+    assert!(deliver(ledger, verdict(new, Verdict::NoReceipt), io).is_empty());
+    let [(id, attempt)] = deliver(ledger, verdict(retry, earlier()), io).try_into().unwrap();
+    assert!(attempt.claim == question.claim && attempt.link.is_none());
+    deliver(ledger, verdict(id, earlier()), io);
+    let Some((_, Invoke::Reply { id: 3, reply: Ok(answer), .. })) = io.sent.pop() else {
+        panic!("it has no answer")
+    };
+    assert_eq!(answer.outcome, first());
 }
 
 /// The session has made one call, which was the last of a chain. Another ledger's outage holds the frontier back.
