@@ -137,7 +137,8 @@ Begin with the first two.
 |---|---|
 | [promises](promises.md) | Every promise, and what checks it |
 | [fleet](fleet.md) | An earlier design on 200 machines: faults, load and cost |
-| [runs/promises-eighth-check](runs/promises-eighth-check.md) | The latest check of every promise |
+| [runs/promises-eighth-check](runs/promises-eighth-check.md) | The last check of every promise in one undivided run |
+| [runs/promises-ninth-check](runs/promises-ninth-check.md) | The latest check of every promise |
 | [runs/the-read-path-checked](runs/the-read-path-checked.md) | An independent check of the speed work on memos, caches, relays and stores |
 | [runs/test-command-and-cases-after-recovery](runs/test-command-and-cases-after-recovery.md) | Four failures of the test command, the outside cases, and doubts that have no test |
 | [runs/test-command-and-cases-after-the-speed-work](runs/test-command-and-cases-after-the-speed-work.md) | Eight failures and their causes |
