@@ -81,7 +81,8 @@ impl Job {
     pub(crate) fn begin_step(&mut self, manifest: &Manifest) -> Option<Outcome> {
         let step = self.step.as_deref()?;
         self.scope.guard = step.progress.guard.map(|guard| guard.as_u128());
-        self.moves = step.progress.moves;
+        self.moves = step.progress.moves.into();
+        self.own_moves.values = step.progress.moves;
         if !step.action.runs_function() {
             return Some(Outcome::Returned("null".into()));
         }

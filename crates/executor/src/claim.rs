@@ -28,7 +28,7 @@ pub fn claim(app: &str, key: &IdempotencyKey, job: &Job) -> Claim {
     let Job { scope, moves, root: Root { function, arguments, .. }, .. } = job;
     // A client's key is scoped to its guard's value, whether the request begins there or a schema sends it there. Its name
     // has the guard, which a first move always changes.
-    let plain_moves = u8::from(matches!(key, IdempotencyKey::Client { .. }));
+    let plain_moves = u32::from(matches!(key, IdempotencyKey::Client { .. }));
     let (key, issued) = match key {
         IdempotencyKey::Client { key, sent } => {
             let (app, guard) = (app.as_bytes(), &scope.guard.unwrap_or(0).to_le_bytes());
@@ -40,7 +40,8 @@ pub fn claim(app: &str, key: &IdempotencyKey, job: &Job) -> Claim {
         }
         IdempotencyKey::Gateway { nonce, floor } => (*nonce, Issued::After(*floor)),
     };
-    let key = if *moves <= plain_moves { key } else { hash(&[&key.to_le_bytes(), &[*moves]]) };
+    let count = &moves.to_le_bytes()[..if *moves < 256 { 1 } else { 4 }];
+    let key = if *moves <= plain_moves { key } else { hash(&[&key.to_le_bytes(), count]) };
     Claim { key, fingerprint: hash(&[b"", function.as_bytes(), &canonical::form(arguments)]) as u64, issued }
 }
 

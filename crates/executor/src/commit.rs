@@ -212,6 +212,7 @@ impl Executor {
             let time = transit.standing().max(excess.saturating_sub(JITTER));
             job.run.waited(Some(Wait { node, resource: Resource::Commits, time }));
         }
+        let is_own = !matches!(verdict, Verdict::Earlier { .. });
         let (outcome, token, barrier) = match verdict {
             Verdict::Saved(stamp) | Verdict::Chained(Origin { stamp, .. }) => {
                 let attempt = attempt.clone();
@@ -276,7 +277,7 @@ impl Executor {
             Verdict::KeyFromFuture => return self.refuse_for_date(id, Refusal::KeyFromFuture, io),
         };
         if let Some(Failure::Moved(guard)) = Failure::of(&outcome) {
-            return self.move_to_guard(id, guard, &token, io.now());
+            return self.move_to_guard(id, guard, is_own, &token, io.now());
         }
         let Some(mut job) = self.remove_job(id) else { return };
         assert!(

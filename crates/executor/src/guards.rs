@@ -8,7 +8,13 @@
 //! the guard that the *saved* outcome names. A ledger keeps only the first outcome, so all attempts go the same way.
 //! If the value has changed by then, it moves again.
 //!
+//! Two live attempts that need different guards could move each other on without end, as a move is quicker than a run. So
+//! one that has saved a move, and then meets another's, pauses to let its rival finish, for twice as long each time.
+//! Others' moves never count against an attempt.
+//!
 //! Invariant: each move leads to a receipt of its own, whose name has the new guard or the number of moves, so no way runs in a circle.
+
+use std::time::Duration;
 
 use hence_causal::{View, rules};
 use hence_wire::Moment;
@@ -20,9 +26,23 @@ use crate::job::{CallId, Job, JobId, Work};
 use crate::{Executor, claim};
 
 /// A value that is new in every run, as a random one is, ends its request after this many.
-const MAX_MOVES: u8 = 8;
+const MAX_VALUES: u8 = 8;
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const MAX_PAUSE: Duration = Duration::from_secs(2);
 const UNSETTLED: &str =
     "the guard's value differs in every run: it must follow from the arguments and the user";
+
+/// One attempt's part in its request's moves.
+#[derive(Default)]
+pub struct OwnMoves {
+    /// The guard that it last lacked, and how often that has changed.
+    needed: Option<u128>,
+    pub values: u8,
+    /// Whether it saved the latest move.
+    has_saved: bool,
+    pause: Duration,
+    pub paused_until: Option<Moment>,
+}
 
 /// What a caller is told whose callee needs another guard.
 pub fn not_held(function: &str, guard: &str) -> String {
@@ -68,27 +88,33 @@ impl Job {
     }
 
     /// The outcome of a run, given that of its first call, which may have failed only for want of a guard.
-    pub(crate) fn outcome_of_run(&self, outcome: Outcome) -> Outcome {
+    pub(crate) fn outcome_of_run(&mut self, outcome: Outcome) -> Outcome {
         let guard = match Failure::of(&outcome) {
             Some(Failure::Moved(guard)) => Some(guard),
             Some(Failure::Error { .. }) => self.run.needed_guard,
             None => None,
         };
-        match guard {
-            Some(_) if self.moves >= MAX_MOVES => Outcome::Threw(UNSETTLED.into()),
-            Some(guard) => Failure::Moved(guard).into(),
-            None => outcome,
+        let Some(guard) = guard else { return outcome };
+        let own = &mut self.own_moves;
+        if own.needed.replace(guard) != Some(guard) {
+            own.values = own.values.saturating_add(1);
         }
+        if own.values > MAX_VALUES { Outcome::Threw(UNSETTLED.into()) } else { Failure::Moved(guard).into() }
     }
 }
 
 impl Executor {
-    /// Runs a request again, under the guard that its saved outcome names.
-    pub(crate) fn move_to_guard(&mut self, id: JobId, guard: u128, token: &View, now: Moment) {
+    /// Runs a request again, under the guard that its saved outcome names, after a pause if it has a live rival.
+    pub(crate) fn move_to_guard(&mut self, id: JobId, guard: u128, is_own: bool, token: &View, now: Moment) {
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
-        debug_assert!(job.moves < MAX_MOVES, "a request is moving in a circle");
+        let (own, mut start) = (&mut job.own_moves, now);
+        if std::mem::replace(&mut own.has_saved, is_own) && !is_own {
+            own.pause = (2 * own.pause).clamp(FIRST_PAUSE, MAX_PAUSE);
+            start = now + own.pause;
+            own.paused_until = Some(start);
+        }
         job.scope.guard = Some(guard);
         job.moves += 1;
-        self.restart(id, token, now);
+        self.restart(id, token, start);
     }
 }

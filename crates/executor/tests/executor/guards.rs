@@ -1,5 +1,6 @@
 //! Which guard a function's writes are saved under, and what a busy guard's tokens cost.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -113,6 +114,36 @@ fn a_retry_that_earlier_code_has_sent_to_another_guard_comes_back_to_its_functio
     let [fresh, moved] = [None, Some(Failure::Moved(7))]
         .map(|earlier| guard_of_writes("byName", r#"{"name":"Ada"}"#, earlier));
     assert_eq!(moved, fresh);
+}
+
+fn rivals_move() -> Verdict {
+    Verdict::Earlier { outcome: Failure::Moved(7).into(), token: View::default(), barrier: None }
+}
+
+#[test]
+fn a_retry_follows_any_number_of_others_moves_and_then_writes() {
+    let io = &mut Outbox::default();
+    let executor = &mut with_call("computed", "{}", io);
+    let receipts: BTreeSet<_> = (0..300).map(|_| judge(executor, rivals_move(), io).claim.key).collect();
+    assert_eq!(receipts.len(), 300);
+    let [moved, wrote] = [9, 10].map(|time| judge(executor, Verdict::Saved(Stamp::new(Time(time), 0)), io));
+    assert!(matches!(Failure::of(&moved.outcome), Some(Failure::Moved(_))));
+    assert_eq!((wrote.writes.len(), wrote.guard), (1, guard_of_writes("computed", "{}", None)));
+}
+
+#[test]
+fn an_attempt_gives_way_to_a_rival_that_moves_it_on_from_its_own_guard() {
+    let io = &mut Outbox::default();
+    let executor = &mut with_call("computed", "{}", io);
+    for pause in [50, 100, 200] {
+        judge(executor, Verdict::Saved(Stamp::new(Time(pause), 0)), io);
+        assert!(!judge(executor, rivals_move(), io).writes.is_empty());
+        io.now = io.now + Duration::from_millis(pause - 1);
+        (0..5).for_each(|_| _ = executor.poll(io));
+        assert!(io.appends.is_empty(), "it has not given way");
+        io.now = io.now + Duration::from_millis(25);
+    }
+    assert!(judge(executor, rivals_move(), io).writes.is_empty());
 }
 
 #[test]
