@@ -9,14 +9,15 @@ The host was crowded throughout, at a load of 60 to 250 on 32 cores.
 | | `so_is_a_change_to_any_built_in` | It counts what a memo's `ctx` lacks, and `schedule` was new |
 | | `emptied_machines_with_every_role…` | A controller that had joined a restored registry ran on outside the newest map, unless another node had its id. Fixed by ae6fd646. The test meets that only by chance |
 | ae6fd646 | `weeks_of_writes_wear_nothing_out` | Stores were 1% over its bound on memory, and tables' footers held spare room. Fixed by 9580e813 |
-| | Seed 216 | During a deploy, two attempts moved each other between two computed guards until a 422 was saved |
-| | Seed 927 | See below. **Not fixed** |
+| | Seed 216 | During a deploy, two attempts moved each other between two computed guards until a 422 was saved. [Fixed](../bugs/attempts-move-each-other-on.md) by 4fb3cf88 |
+| | Seed 927 | See below |
 
 ## Seed 927
 
 Three controllers restarted after their clocks had gone back, and were admitted. A fourth joined the map, and never ran. Then a message from a dead process arrived, seconds late.
 It named higher incarnations of two of the three, which therefore gave up their admission, and waited for the fourth. Calls were refused from then on. Nothing was lost, and `hence ledger recover` is made for that wait.
-That code is older than the speed work. A controller could perhaps keep its admission if the higher incarnation is only hearsay from a process that has been replaced.
+That code is older than the speed work. Incarnations were ordered by the wall clock, and a restart of all had forgotten the highest. They are now ordered first by the map's era, which each cold start raises.
+In the seed the same message then arrives, and changes nothing. The test command runs that seed, and there is no other test of this.
 
 ## The outside cases
 

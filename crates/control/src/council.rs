@@ -158,8 +158,8 @@ impl Council {
         self.own.incarnations.get(&self.own.node) != Some(&self.own.incarnation)
     }
 
-    /// Claims an incarnation above all that it has heard of, if it needs one. The wall clock only makes it likely that
-    /// this is above those that it has not heard of too.
+    /// Claims an incarnation above all that it has heard of, if it needs one. The era and the wall clock only make it likely
+    /// that this is above those that it has not heard of too.
     pub fn claim(&mut self, io: &mut dyn Io) {
         if !self.is_superseded() || io.now() < self.next_claim {
             return;
@@ -167,8 +167,12 @@ impl Council {
         if self.own.incarnation != Incarnation::default() {
             self.next_claim = io.now() + CLAIM_AGAIN;
         }
-        let last = self.own.incarnations.get(&self.own.node).map_or(0, |last| last.number);
-        self.own.incarnation = Incarnation { number: io.wall().0.max(last + 1), nonce: io.random() };
+        let last = self.own.incarnations.get(&self.own.node).copied().unwrap_or_default();
+        self.own.incarnation = Incarnation {
+            era: self.own.promised.era.max(last.era),
+            number: io.wall().0.max(last.number + 1),
+            nonce: io.random(),
+        };
         self.note_incarnation(self.own.node, self.own.incarnation);
     }
 

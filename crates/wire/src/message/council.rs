@@ -11,6 +11,8 @@ use crate::map::NodeId;
 /// One process's claim to be a certain controller. The greater supersedes the lesser.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Incarnation {
+    /// The latest that the process knew of. It orders processes across a cold start, even if the clocks have gone back.
+    pub era: u64,
     pub number: u64,
     /// Random, so that no two processes make the same claim.
     pub nonce: u64,
