@@ -14,11 +14,16 @@ There was no undivided run, so the [eighth check's](promises-eighth-check.md) la
 | 166c9111 | 594855 | `--share 1/3`: 131,818 operations, 18 minutes | 3 | **Failed** progress (c) |
 | 166c9111 | 594855 | `--share 2/3`: 109,967 operations, 18 minutes | 3 | Passed |
 | 166c9111 | 594855 | `--share 3/3`: 118,065 operations, 15 minutes | 4 | **Failed** progress (a, b) |
-| 7e6f5d01, with the fix to `scan_for` | 1253 | `--share 3/3` | 4 | Stopped after two minutes and not judged, to make room for the fix to (a) |
+| 7e6f5d01, with 34f2da47 | 1253 | `--share 3/3` | 4 | Stopped after two minutes and not judged, to make room for the fix to (a) |
+| 2cc64dfc, with 34f2da47 and 13025e65 | 594855 | `--share 3/3`: 159,210 operations, 13 minutes | 4 | Passed |
+| The same | 594855 | `--share 1/3`: 240,721 operations, 13 minutes | 6, shared with other tests | Passed |
+| The same | 210415 | `--receipt-life-s 90 --only "past its receipts"`, the fault that the shares leave out | 4 | Passed |
+
+The two failed shares were run once more, to check the fix to (a). They had more CPU to spare, so their passing does not clear (b) or (c).
 
 ## The failures
 
-**(a) A retry of a guarded call waited 18 s, of the 15 allowed** (P55). Fixed. During "jump all wall clocks", clients replay old writes. An executor learnt that a request had a receipt only from the verdict on its attempt.
+**(a) A retry of a guarded call waited 18 s, of the 15 allowed** (P55). Fixed in 13025e65. During "jump all wall clocks", clients replay old writes. An executor learnt that a request had a receipt only from the verdict on its attempt.
 Since [a guard's calls run one at a time](../a-busy-guard.md), each replay and each copy of it used up a whole turn, with up to nine remote callees. The queues grew until 146 attempts had taken over 25 s.
 Now a request that has waited for a second asks its ledger for a receipt, and runs outside the queue if there is one. The test is `a_retry_that_has_a_receipt_does_not_wait_for_a_turn`.
 
@@ -53,7 +58,7 @@ It is no slower than it was. On idle local clusters of the same shape, on three 
 |---|---|
 | **Broken** | P55 (a, b, c), P66 (b) |
 | **Missed**, but not judged | P56 (d) |
-| Held | P1 to P3, P5, P8, P15 to P21, P23 to P25, P27 to P29, P31, P32, P34, P35, P37 to P40, P42, P43, P45 to P47, P50, P52, P54, P57, P64, P67 |
+| Held | P1 to P3, P5, P8, P15 to P21, P23 to P25, P27 to P32, P34, P35, P37 to P40, P42, P43, P45 to P47, P50, P52, P54, P57, P64, P67 |
 | Held, in the part that was tried | P6, P10 to P12, P22, P26, P33, P41, P48, P49 (small ledgers), P51, P58, P59, P61, P63, P65, P73, P75, P76, P81 to P86, P89, P91, P92, P94, P96, P110 to P112, P119, P121, P123, P125 |
 | Not tried | The rest |
 
@@ -73,6 +78,6 @@ P118 to P128 are new. Nothing checks P120 or P126 to P128 from outside, and noth
 That test caught each of five mistakes that were put into `scan_for` on purpose.
 
 **It could be very slow**, as it chose by a size that leaves out tombstones. Eight changes at the two ends of a map with a million removed fields took 390 to 740 ms in every fold until a compaction, where lookups took 0.5 to 1.9 ms.
-The scan now gives up after 128 tombstones for each change, and that fold takes 0.5 to 1.0 ms. These are from the test profile, on a disk in memory.
+Since 34f2da47 the scan gives up after 128 tombstones for each change, and that fold takes 0.5 to 1.0 ms. These are from the test profile, on a disk in memory.
 
-Two unit tests failed on the way. The new one for tombstones first expected its names in the wrong order. `weeks_of_writes_wear_nothing_out` went over its bound on memory, by the same bytes with and without that fix; 9580e813 is for that.
+Two unit tests failed on the way. The new one for tombstones first expected its names in the wrong order. `weeks_of_writes_wear_nothing_out` went over its bound on memory, by the same bytes with and without that fix; 9580e813 mended that. All the store's 194 pass on 59cfdf36.
