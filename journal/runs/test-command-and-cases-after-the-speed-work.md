@@ -11,6 +11,7 @@ The host was crowded throughout, at a load of 60 to 250 on 32 cores.
 | ae6fd646 | `weeks_of_writes_wear_nothing_out` | Stores were 1% over its bound on memory, and tables' footers held spare room. Fixed by 9580e813 |
 | | Seed 216 | During a deploy, two attempts moved each other between two computed guards until a 422 was saved. [Fixed](../bugs/attempts-move-each-other-on.md) by 4fb3cf88 |
 | | Seed 927 | See below |
+| a07ffb3b | `a_backup_that_cannot_give_every_write…` | Going by the logs, the test went on when two stores had found their damage, and the third then reported before it had. It now waits for all three |
 
 ## Seed 927
 
@@ -21,5 +22,5 @@ In the seed the same message then arrives, and changes nothing. The test command
 
 ## The outside cases
 
-On a debug build of 9580e813, six at a time, [the same eight](test-command-and-cases-after-recovery.md) do not pass. Nor does `one_line_import_empties_every_cache`:
+On a debug build of 9580e813, six at a time, 129 of 138 pass. [The same eight](test-command-and-cases-after-recovery.md) do not pass. Nor does `one_line_import_empties_every_cache`:
 no cache was emptied, but 2,016 requests were refused or lost.

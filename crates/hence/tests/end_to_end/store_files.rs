@@ -101,7 +101,13 @@ pub fn lose_victim(cluster: &Cluster, harm: impl Fn(&Path)) {
     stores.iter().for_each(|node| node.kill());
     folders.iter().for_each(|folder| harm(folder));
     stores.iter().for_each(|node| _ = cluster.run(&format!("node start {}", node.id)));
-    eventually("it is missed", || (cluster.run("storage lost victim") == "victim").then_some(()));
+    // A store that has yet to report may at first say that it has the victim, until it has read its files.
+    eventually("every store misses it", || {
+        let said = cluster.command("storage lost victim").output().unwrap();
+        let doubts = String::from_utf8_lossy(&said.stderr);
+        assert!(said.status.success(), "{doubts}");
+        (said.stdout == b"victim\n" && !doubts.contains("there may be one on")).then_some(())
+    });
 }
 
 #[test]
