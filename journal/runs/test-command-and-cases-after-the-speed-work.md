@@ -24,3 +24,9 @@ In the seed the same message then arrives, and changes nothing. The test command
 
 On a debug build of 9580e813, six at a time, 129 of 138 pass. [The same eight](test-command-and-cases-after-recovery.md) do not pass. Nor does `one_line_import_empties_every_cache`:
 no cache was emptied, but 2,016 requests were refused or lost.
+
+## What an independent check of the last changes left open
+
+- A store that has just started may report a copy as whole until it has read the damaged block. `hence storage recover` then finds nothing to repair. The test that met this now waits, and none pins it.
+- A test of scaling is weaker since 6812aefd: it allows 5 s for eight executors, and not 600 ms.
+- Builds from a456fc58 until 694c1ac2 named the receipts of computed guards differently. None was released, and a retry across an upgrade from one could apply twice.
