@@ -142,7 +142,7 @@ Begin with the first two.
 | [runs/promises-ninth-check](runs/promises-ninth-check.md) | The latest check of every promise |
 | [runs/the-read-path-checked](runs/the-read-path-checked.md) | An independent check of the speed work on memos, caches, relays and stores |
 | [runs/test-command-and-cases-after-recovery](runs/test-command-and-cases-after-recovery.md) | Four failures of the test command, the outside cases, and doubts that have no test |
-| [runs/test-command-and-cases-after-the-speed-work](runs/test-command-and-cases-after-the-speed-work.md) | Ten failures and their causes |
+| [runs/test-command-and-cases-after-the-speed-work](runs/test-command-and-cases-after-the-speed-work.md) | Eleven failures, of which one is not traced |
 | [an-outside-check](an-outside-check.md) | Checking the promises on what clients see |
 | [runs/promises-after-the-fixes](runs/promises-after-the-fixes.md) | The first of the checks of [every promise](promises.md) since b050f8b, which that page lists |
 | [runs/read-errors-and-holes](runs/read-errors-and-holes.md) | An independent check of read errors, recoveries and upgrades, and of the tests that were changed with them |
