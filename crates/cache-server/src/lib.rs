@@ -5,6 +5,8 @@
 //! one stream of ticks and changes however many executors it runs, a change is applied once for all of
 //! them, and an executor that starts finds the cache as warm as its neighbours have left it.
 //!
+//! It also tells the gateway when something that a live query has read is written (`waits`).
+//!
 //! An executor may be running hostile code. It is served only the app whose region it was handed, and
 //! only that app's families (`apps`).
 
@@ -16,6 +18,7 @@ mod memory;
 mod misses;
 mod nearest;
 mod server;
+mod waits;
 
 pub use memory::Memory;
 pub use server::CacheServer;

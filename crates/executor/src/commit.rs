@@ -291,6 +291,7 @@ impl Executor {
             time_left: job.deadline.since(io.now()),
             stats: job.run.stats(),
             spans: job.take_spans(io),
+            reads: Default::default(),
         };
         io.send(
             job.from,

@@ -176,6 +176,7 @@ impl Directory {
             roster: 0,
             time_left: self.map.settings.request_limit.min(call.timeout.unwrap_or(Duration::MAX)),
             traced: false,
+            live: None,
         };
         if app.scale.max == 0 { Err(Problem::Stopped) } else { Ok(request) }
     }

@@ -82,6 +82,7 @@ impl Directory {
             roster: 0,
             time_left: self.map.settings.request_limit,
             traced: false,
+            live: None,
         })
     }
 }

@@ -21,6 +21,7 @@ mod relay;
 mod source;
 mod tag_table;
 mod unsent;
+mod wakes;
 mod watchers;
 
 pub use relay::Relay;

@@ -92,10 +92,19 @@ impl Recent {
     /// Finds the records in `(after, through]` that write any of these tags, in order. If it cannot tell that far
     /// back, it begins later. It returns the time after which it has left none out.
     pub fn writing(&self, tags: &[Tag], after: Time, through: Time) -> (Time, Vec<&Arc<Record>>) {
+        let (after, writes) = self.written(tags, after, through);
+        let mut stamps = Vec::from_iter(writes.into_iter().map(|(_, stamp)| stamp));
+        stamps.sort_unstable();
+        stamps.dedup();
+        (after, stamps.into_iter().filter_map(|stamp| self.get(stamp)).collect())
+    }
+
+    /// Does as [`Recent::writing`], but gives each write's tag and stamp, in no order.
+    pub fn written(&self, tags: &[Tag], after: Time, through: Time) -> (Time, Vec<(Tag, Stamp)>) {
         let Some(oldest) = self.indexes.front().filter(|_| through <= self.frontier) else {
             return (through, Vec::new());
         };
-        let (after, mut stamps) = (after.max(oldest.after).max(self.after).min(through), Vec::new());
+        let (after, mut found) = (after.max(oldest.after).max(self.after).min(through), Vec::new());
         // Any number of keys may share a tag, and each would find all the writes to the others.
         let mut tags = tags.to_vec();
         tags.sort_unstable();
@@ -107,15 +116,11 @@ impl Recent {
             }
             for &tag in &tags {
                 let from = writes.partition_point(|(other, _)| other.0 < tag.0);
-                stamps.extend(
-                    writes[from..].iter().map_while(|&(other, stamp)| (other == tag).then_some(stamp)),
-                );
+                found.extend(writes[from..].iter().copied().take_while(|&(other, _)| other == tag));
             }
         }
-        stamps.retain(|stamp| after < stamp.time() && stamp.time() <= through);
-        stamps.sort_unstable();
-        stamps.dedup();
-        (after, stamps.into_iter().filter_map(|stamp| self.get(stamp)).collect())
+        found.retain(|(_, stamp)| after < stamp.time() && stamp.time() <= through);
+        (after, found)
     }
 
     /// Every record after `time`, if they are all still here.

@@ -75,6 +75,12 @@ impl Subscriptions {
         self.feeds.len()
     }
 
+    /// The shard whose relay this is.
+    pub fn shard_fed_by(&self, relay: Peer) -> Option<Shard> {
+        let index = self.feeds.iter().position(|feed| feed.feeds_from(relay))?;
+        Some(Shard { index, count: self.feeds.len() })
+    }
+
     /// `None` until the cache has a frontier.
     pub fn directory(&self) -> Option<&Arc<Directory>> {
         self.directory.as_ref().filter(|_| self.is_fed())

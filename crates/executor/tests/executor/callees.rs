@@ -88,6 +88,7 @@ impl Middle {
                 guard: None,
                 roster,
                 traced: false,
+                live: None,
                 caller: Default::default(),
                 secrets: None,
             },
@@ -178,6 +179,7 @@ fn wrote(id: usize) -> Returned {
         stats: Stats::default(),
         executors: Vec::new(),
         spans: Vec::new(),
+        reads: Default::default(),
     }
 }
 

@@ -187,6 +187,7 @@ fn run_watching(
             guard,
             roster: 1,
             traced: false,
+            live: None,
             caller: Default::default(),
             secrets: None,
         },

@@ -31,6 +31,7 @@ fn in_the_middle(io: &mut Outbox) -> (Executor, Peer, u64) {
             guard: None,
             roster: 1,
             traced: false,
+            live: None,
             caller: Default::default(),
             secrets: None,
         },

@@ -96,6 +96,7 @@ fn removes(function: &str, seen: View, age: Duration, settings: Settings, adds: 
             guard: None,
             roster: 1,
             traced: false,
+            live: None,
             caller: Default::default(),
             secrets: None,
         },

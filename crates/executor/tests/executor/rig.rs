@@ -149,6 +149,7 @@ pub fn query(id: u64, function: &str) -> Request {
         roster: 1,
         time_left: Duration::from_secs(30),
         traced: false,
+        live: None,
         caller: Default::default(),
         secrets: None,
     }
@@ -181,6 +182,7 @@ pub fn callee(view: View, id: u64, function: &str) -> Call {
             guard: None,
             roster: 1,
             traced: false,
+            live: None,
             caller: Default::default(),
             secrets: None,
         },

@@ -238,8 +238,15 @@ impl Machine for Executor {
                 wait: Some(Wait { node: CULPRIT, resource: self.bottleneck, time }),
                 ..Stats::default()
             };
-            let answer =
-                Answer { outcome, token: request.token, barrier, time_left, stats, spans: Vec::new() };
+            let answer = Answer {
+                outcome,
+                token: request.token,
+                barrier,
+                time_left,
+                stats,
+                spans: Vec::new(),
+                reads: Default::default(),
+            };
             io.send(to, Invoke::Reply { id: request.id, reply: Ok(answer), load: self.load() }.into());
         }
         self.queue.front().map_or(Moment::NEVER, |&(done, ..)| done)

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::dispatch::Step;
 use super::span::Span;
+use super::wake::ReadSet;
 use crate::Address;
 use crate::auth::{Caller, Secrets, SecretsId};
 use crate::flow::{Overloaded, Wait};
@@ -99,6 +100,17 @@ pub struct Request {
     pub time_left: Duration,
     /// Whether the answer is to carry spans.
     pub traced: bool,
+    /// Present if it is a run of a live query, whose answer is to carry its read set.
+    pub live: Option<LiveView>,
+}
+
+/// Which view a run of a live query reads.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LiveView {
+    /// The newest that holds its token, as for any request.
+    Newest,
+    /// Its token and no more, as other queries of its batch have read that.
+    Exact,
 }
 
 /// Names a mutation, in all its attempts.
@@ -146,6 +158,7 @@ pub struct Answer {
     pub time_left: Duration,
     pub stats: Stats,
     pub spans: Vec<Span>,
+    pub reads: ReadSet,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -264,6 +277,7 @@ pub struct Scope {
     pub guard: Option<u128>,
     pub roster: u64,
     pub traced: bool,
+    pub live: Option<LiveView>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -282,6 +296,7 @@ pub struct Returned {
     /// Where it and its own callees ran.
     pub executors: Vec<Address>,
     pub spans: Vec<Span>,
+    pub reads: ReadSet,
 }
 
 /// An app's code, ready to run: ES modules that import `hence`, and each other by name.

@@ -19,6 +19,7 @@ mod scatter;
 mod shipment;
 pub mod span;
 pub mod survey;
+pub mod wake;
 pub mod watch;
 
 use serde::{Deserialize, Serialize};
@@ -68,4 +69,8 @@ conversations! {
     Archive(archive::Archive),
     /// A dispatcher or an operator, and a gateway.
     Dispatch(dispatch::Dispatch),
+    /// Gateway and cache server, about live queries.
+    Wait(wake::Wait),
+    /// Cache server and relay, about the same.
+    Wake(wake::Wake),
 }

@@ -64,6 +64,7 @@ fn sent(sends: &[(View, u16)]) -> History {
             roster: 0,
             time_left: Duration::ZERO,
             traced: false,
+            live: None,
             caller: Default::default(),
             secrets: None,
         };

@@ -1,0 +1,109 @@
+//! How a live query that waits at a gateway learns that something it read has changed.
+//!
+//! The gateway gives the query's read set to a cache server ([`Wait`]), which has its relays report writes to those
+//! keys ([`Wake`]). Only tags and times travel, so this does not depend on what is cached.
+
+use hence_causal::Time;
+use hence_lattice::{Tag, Text};
+use serde::{Deserialize, Serialize};
+
+use crate::map::Map;
+
+/// Between a gateway and a cache server. A connection's waits end with it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Wait {
+    /// Opens a connection, with the cluster's [`gateway_secret`].
+    Open(u128),
+    /// Asks for `Woken` once any of these keys is written above `snapshot`. It replaces an earlier wait with this id.
+    Begin {
+        id: u64,
+        app: Text,
+        snapshot: Time,
+        tags: Vec<Tag>,
+    },
+    End(u64),
+    /// A key has been written at `time`. Unless that `is_certain`, one may have been by then, and another `Woken` may follow.
+    Woken {
+        id: u64,
+        time: Time,
+        is_certain: bool,
+    },
+    /// Asks for `Fed`, which a server does not send while a relay leaves its requests unanswered.
+    Probe,
+    /// The cache's frontier.
+    Fed(Time),
+}
+
+/// Between a cache server and a relay, on a connection that has a [subscription](super::watch::Watch::Subscribe).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Wake {
+    /// The tags are all in the subscription's span.
+    Add {
+        id: u64,
+        tags: Vec<Tag>,
+    },
+    /// Every write to those tags `after` this time is among these, or will come in a `Written`.
+    Added {
+        id: u64,
+        after: Time,
+        writes: Vec<(Tag, Time)>,
+    },
+    Written(Vec<(Tag, Time)>),
+    Remove(Vec<Tag>),
+}
+
+/// Tells gateways from executors, which have no map, and must not learn when other apps' keys are written.
+pub fn gateway_secret(map: &Map) -> u128 {
+    let key = blake3::derive_key("hence waits", &map.secret);
+    u128::from_le_bytes(*key.first_chunk().expect("a key has 32 bytes"))
+}
+
+/// The keys that a run has read. It stops growing soon after it has too many.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReadSet(Vec<Tag>);
+
+impl ReadSet {
+    /// The most keys that one live query may read.
+    pub const MAX_KEYS: usize = 10_000;
+
+    /// Adds a key, which it may have already.
+    #[cold]
+    pub fn add(&mut self, tag: Tag) {
+        if self.0.len() >= 2 * ReadSet::MAX_KEYS {
+            self.compact();
+        }
+        self.0.push(tag);
+    }
+
+    /// Adds a callee's keys.
+    pub fn include(&mut self, other: ReadSet) {
+        other.0.into_iter().for_each(|tag| self.add(tag));
+    }
+
+    fn compact(&mut self) {
+        self.0.sort_unstable();
+        self.0.dedup();
+        self.0.truncate(ReadSet::MAX_KEYS + 1);
+    }
+
+    /// Each tag once. `None` if there are too many.
+    pub fn into_tags(mut self) -> Option<Vec<Tag>> {
+        self.compact();
+        Some(self.0).filter(|tags| tags.len() <= ReadSet::MAX_KEYS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_different_keys_count_towards_the_limit() {
+        let read = |keys: usize| {
+            let mut reads = ReadSet::default();
+            (0..7 * keys).for_each(|read| reads.add(Tag((read % keys) as u64)));
+            reads.into_tags().map(|tags| tags.len())
+        };
+        assert_eq!([1, 10_000, 10_001, 50_000].map(read), [Some(1), Some(10_000), None, None]);
+    }
+}
