@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{Client, Cluster, eventually, fails, succeeds};
 
-const APP: &str = include_str!("../apps/jobs/index.ts");
+pub const APP: &str = include_str!("../apps/jobs/index.ts");
 
 fn serving(options: &str) -> (Cluster, Client) {
     let cluster = Cluster::unstarted();
@@ -30,7 +30,7 @@ fn counts(cluster: &Cluster) -> [u64; 3] {
 }
 
 #[track_caller]
-fn await_counts(cluster: &Cluster, wanted: [u64; 3]) {
+pub fn await_counts(cluster: &Cluster, wanted: [u64; 3]) {
     eventually(&format!("`hence jobs` counts {wanted:?}"), || (counts(cluster) == wanted).then_some(()));
 }
 

@@ -3,9 +3,11 @@
 //! Each archive in `tests/stored` has a stopped local cluster, and the [`Facts`] that its clients had been told.
 //! An archive is never changed. A release that changes a format adds its own, with `recording`.
 
+mod apps;
 mod backup;
 mod recording;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -20,6 +22,9 @@ const FACTS: &str = "facts.json";
 #[derive(Default, Serialize, Deserialize)]
 pub struct Facts {
     app_key: String,
+    /// Those of any apps beside the contract, by name.
+    #[serde(default)]
+    other_app_keys: BTreeMap<String, String>,
     /// The oldest first.
     tokens: Vec<String>,
     /// Steps for the contract app's `read`, and what each gave at the end.

@@ -14,7 +14,9 @@ use serde_json::{Value, json};
 use super::{FACTS, Facts, Receipt, archive};
 use crate::harness::{Client, Cluster, eventually, succeeds, uuid_v7};
 use crate::store_files::{flip, lose_victim, store_folders, wait_until_committed, wait_until_trimmed};
+use crate::users;
 
+pub const SECRET: &str = "kept across an upgrade";
 pub const IMPORT: &str = "import contract lines.jsonl --name first";
 
 /// Folds and trims come within seconds.
@@ -185,6 +187,33 @@ fn busy() {
     recording.write_round(1);
     recording.keep_receipts(1);
     recording.pack("busy");
+}
+
+/// One app has a secret and an issuer's keys, another has jobs that are paused, and a backup has them all.
+#[test]
+#[ignore = "it writes an archive"]
+fn apps() {
+    let mut recording = Recording::start(&format!("--ledgers 2 {LASTING_RECEIPTS}"));
+    recording.write_round(0);
+    recording.keep_receipts(0);
+    recording.import();
+    let cluster = &recording.cluster;
+    cluster.back_up();
+
+    let club = cluster.deploy(&cluster.write_app("club", users::SOURCE));
+    users::trust(cluster, &[users::ONE]);
+    users::set_secret(cluster, "TOKEN", SECRET);
+
+    let mut jobs = cluster.deploy(&cluster.write_app("jobs", crate::jobs::APP));
+    cluster.run("jobs jobs --pause");
+    jobs.call("addLater", json!({"first": 0, "count": 20, "spread": 0})).ok();
+    jobs.call("reportLater", json!({"delay": 3_153_600_000_000_u64, "length": 1})).ok();
+    recording.facts.other_app_keys = [("club".into(), club.key), ("jobs".into(), jobs.key)].into();
+
+    recording.write_round(1);
+    recording.keep_receipts(1);
+    recording.cluster.wait_until_backed_up();
+    recording.pack("apps");
 }
 
 /// A ledger is lost and recovered, an id is discarded and then salvaged, and a receipt's life passes.

@@ -15,9 +15,9 @@ use serde_json::{Value, json};
 
 use crate::harness::{Client, Cluster, succeeds};
 
-const SOURCE: &str = include_str!("../../apps/club/index.ts");
-const ONE: SigningKey = SigningKey(1);
-const TWO: SigningKey = SigningKey(2);
+pub const SOURCE: &str = include_str!("../../apps/club/index.ts");
+pub const ONE: SigningKey = SigningKey(1);
+pub const TWO: SigningKey = SigningKey(2);
 const AUTH: &str = "auth club --issuer issuer --audience audience --jwks";
 
 /// A cluster whose app takes tokens signed with [`ONE`], and a client with the app's key.
@@ -31,12 +31,12 @@ fn club() -> (Cluster, Client) {
     (cluster, client)
 }
 
-fn trust(cluster: &Cluster, keys: &[SigningKey]) {
+pub fn trust(cluster: &Cluster, keys: &[SigningKey]) {
     std::fs::write(cluster.scratch.path().join("jwks.json"), key_set(keys)).unwrap();
     cluster.run(&format!("{AUTH} jwks.json"));
 }
 
-fn set_secret(cluster: &Cluster, name: &str, value: &str) {
+pub fn set_secret(cluster: &Cluster, name: &str, value: &str) {
     let path = cluster.scratch.path().join("secret");
     std::fs::write(&path, value).unwrap();
     let printed = succeeds(cluster.command(&format!("secret club {name}")).stdin(File::open(path).unwrap()));
@@ -53,7 +53,7 @@ fn signed_in(client: &Client, user: &str, claims: Value) -> Client {
 
 /// The status of a call for users, which must be the same at each of the client's gateways.
 #[track_caller]
-fn status_everywhere(client: &Client, key: SigningKey) -> u16 {
+pub fn status_everywhere(client: &Client, key: SigningKey) -> u16 {
     let user = bearing(client, key.token("ada", json!({})));
     let at = |gateway: &String| {
         Client { gateways: vec![gateway.clone()], ..user.clone() }.call("user", json!({})).status
