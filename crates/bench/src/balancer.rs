@@ -1,7 +1,7 @@
 //! Which gateway a request goes to, chosen as a load balancer that hashes `Hence-Affinity` would.
 //!
 //! Each affinity ranks the gateways in an order of its own (rendezvous hashing), and takes the first
-//! that is neither down nor far busier than the rest. So a user stays where their data is cached, a
+//! that is healthy, and neither down nor far busier than the rest. So a user stays where their data is cached, a
 //! lost gateway's users spread over all the others, and no hot user or slow machine gathers a queue.
 //!
 //! Machines differ in speed, and the slowest would set everyone's p99. So each gateway has a weight,
@@ -16,6 +16,8 @@ use xxhash_rust::xxh3::xxh3_64;
 const SLACK: usize = 4;
 /// A gateway that is down gets one request after this long, to see whether it is back.
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
+/// A gateway is left once it has failed this many health checks in a row.
+const FALL: u8 = 2;
 const WEIGH_EVERY: Duration = Duration::from_secs(1);
 /// Users who move find a cold cache, which adds load at first. So weights move slowly, and not at all
 /// for a small difference or while every machine has room.
@@ -33,6 +35,7 @@ struct Standing {
     owed: Cell<usize>,
     answered: Cell<Option<Instant>>,
     down_until: Cell<Option<Instant>>,
+    failed_checks: Cell<u8>,
 }
 
 pub struct Balancer {
@@ -84,6 +87,7 @@ impl Balancer {
             owed: Cell::new(0),
             answered: Cell::new(None),
             down_until: Cell::new(None),
+            failed_checks: Cell::new(0),
         };
         Balancer {
             gateways: urls.iter().map(standing).collect(),
@@ -105,6 +109,11 @@ impl Balancer {
         }
     }
 
+    /// Takes the result of a health check.
+    pub fn checked(&self, gateway: usize, passed: bool) {
+        self.gateways[gateway].failed_checks.update(|count| if passed { 0 } else { count.saturating_add(1) });
+    }
+
     /// Each call with the same route goes further down its ranking, and in the end round again.
     pub fn choose(&self, route: &mut Route, now: Instant) -> Attempt<'_> {
         if now >= self.weighed.get() + WEIGH_EVERY {
@@ -115,7 +124,8 @@ impl Balancer {
         let merit = |(_, gateway): &(usize, &Standing)| {
             let (score, is_up) =
                 (route.score(gateway), gateway.down_until.get().is_none_or(|end| now >= end));
-            (is_up, route.tried.is_none_or(|tried| score < tried), gateway.owed.get() < most, score)
+            let is_untried = route.tried.is_none_or(|tried| score < tried);
+            (is_up, gateway.failed_checks.get() < FALL, is_untried, gateway.owed.get() < most, score)
         };
         let (index, gateway) = self.gateways.iter().enumerate().max_by_key(merit).expect("there is a URL");
         route.tried = Some(route.score(gateway));
@@ -186,6 +196,20 @@ mod tests {
             loads = [users[0] / 25, users[1] / 25, users[2] * 2 / 25].map(|load: u32| load as u8);
         }
         assert!(loads.iter().all(|load| (43..=55).contains(load)), "{loads:?}");
+    }
+
+    #[test]
+    fn an_unhealthy_gateway_is_left_unless_all_are() {
+        let balancer = balancer();
+        let choose = || balancer.choose(&mut Route::of("ada"), Instant::now()).gateway;
+        let home = choose();
+        let stays = [false, false, true, false, false].map(|passed| {
+            balancer.checked(home, passed);
+            choose() == home
+        });
+        assert_eq!(stays, [true, false, true, true, false]);
+        (0..150).chain(0..150).for_each(|gateway| balancer.checked(gateway, false));
+        assert_eq!(choose(), home);
     }
 
     #[test]

@@ -1,9 +1,11 @@
 //! Retries, as the reference asks of a client: the same key again, at any gateway.
 
 use std::cell::Cell;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use tokio::task::JoinSet;
 
 use crate::Target;
 use crate::balancer::{Balancer, Route};
@@ -12,6 +14,9 @@ use crate::http::{Gateway, Request, Response};
 /// The longest that the platform works on a request.
 const GIVE_UP: Duration = Duration::from_secs(30);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// As in `deploy/haproxy.cfg`.
+const CHECK_EVERY: Duration = Duration::from_millis(500);
+const CHECK_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// Why a request has no final answer. Whether it was applied is unknown.
 #[derive(Debug)]
@@ -39,6 +44,24 @@ impl Client {
             retries: Cell::new(0),
             held_back: Cell::new(0),
         })
+    }
+
+    /// Checks the gateways' health as a load balancer does, until the result is dropped.
+    #[must_use]
+    pub fn check_health(self: &Rc<Self>) -> JoinSet<()> {
+        let mut checks = JoinSet::new();
+        for index in (0..self.gateways.len()).filter(|_| self.gateways.len() > 1) {
+            let (client, mut connection) = (self.clone(), Default::default());
+            checks.spawn_local(async move {
+                loop {
+                    let check = client.gateways[index].is_healthy(&mut connection);
+                    let passed = matches!(tokio::time::timeout(CHECK_TIMEOUT, check).await, Ok(Ok(true)));
+                    client.balancer.checked(index, passed);
+                    tokio::time::sleep(CHECK_EVERY).await;
+                }
+            });
+        }
+        checks
     }
 
     /// An attempt is abandoned after `patience`, which then doubles.

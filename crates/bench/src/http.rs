@@ -109,6 +109,9 @@ impl std::ops::AddAssign for Stats {
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
 
+#[derive(Default)]
+pub struct HealthConnection(Option<Box<dyn Stream>>);
+
 /// One thread's connections to one gateway.
 pub struct Gateway {
     address: String,
@@ -176,6 +179,18 @@ impl Gateway {
             Err(_) => self.idle.borrow_mut().clear(),
         }
         result
+    }
+
+    /// Asks `/health` whether the gateway wants calls, on the connection that is `kept` for that.
+    pub async fn is_healthy(&self, kept: &mut HealthConnection) -> io::Result<bool> {
+        let mut stream = match kept.0.take() {
+            Some(stream) => stream,
+            None => self.connect().await?,
+        };
+        let request = format!("GET /health HTTP/1.1\r\nHost: {}\r\n\r\n", self.address);
+        let response = exchange(&mut stream, request.into()).await?;
+        kept.0 = Some(stream);
+        Ok(response.status == 200)
     }
 
     async fn connect(&self) -> io::Result<Box<dyn Stream>> {

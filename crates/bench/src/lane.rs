@@ -88,7 +88,7 @@ pub struct Lane {
     pub args: Args,
     pub part: Part,
     pub population: Population,
-    pub client: Client,
+    pub client: Rc<Client>,
     /// In the nonces of this run's posts.
     pub run: u16,
     pub start: Instant,
@@ -117,7 +117,7 @@ impl Lane {
         let mut lane = Lane {
             args: args.clone(),
             part,
-            client: Client::new(&args.target, args.drivers.connections)?,
+            client: Rc::new(Client::new(&args.target, args.drivers.connections)?),
             run: (run.start_ms / 1000 % u64::from(u16::MAX)) as u16 + 1,
             start,
             end: start + schedule.length(),
@@ -223,6 +223,7 @@ impl Lane {
     }
 
     async fn run(self: Rc<Self>, schedule: &Schedule, bar: &ProgressBar) -> Result<Report> {
+        let _checks = self.client.check_health();
         let probe = spawn_local(probe::watch_visibility(self.clone()));
         let effort = spawn_local(self.clone().watch_effort(bar.clone()));
         let traffic = &self.args.traffic;

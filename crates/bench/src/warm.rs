@@ -26,6 +26,7 @@ pub fn visit_all(args: &Args) -> Result<()> {
 
 async fn visit_part(args: &Args, part: Part) -> Result<()> {
     let client = Rc::new(Client::new(&args.target, args.drivers.loaders * 2)?);
+    let _checks = client.check_health();
     let population = Rc::new(Population::new(&args.data));
     // The most active come last, so they are the ones who stay if the caches cannot hold everyone.
     let slots_left = Rc::new(Cell::new(part.size(args.present_users())));
