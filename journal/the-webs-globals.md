@@ -54,4 +54,5 @@ A cluster with one executor, and its client, on two cores of a busy host; 4 s ea
 | `url.host = "a:x"` | Keeps the port | Drops it |
 | `url.pathname = "\t\\"` | `//` | `/` |
 
-Node's parser, Ada, has a crate, which was not tried: it is C++, so every build would need a second compiler and every executor its library.
+The first two were faults of the `url` crate. So the parser is now Ada, which is Node's own, though it is C++ and the program then needs `libstdc++`. With it, seeds 1 to 11 differ from Node 20 in three ways: the third and fourth rows, and a
+space at the end of a `mailto:` path, which Ada escapes. As we read the standard, Ada is right in each, and the test leaves them out. What loading the library adds to an executor's start was not measured by itself.

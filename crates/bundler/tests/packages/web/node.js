@@ -10,7 +10,7 @@ const text = () =>
   some(below(5), () => one(..."aZ09 +&=?#%/\\.:@;,'\"<>{}[]`~!*()-_\t", "é", "中", "😀", "%41", "%2e", "%zz", "%ff", "..", "word")).join("");
 const host = () =>
   one("example.com", "WWW.Example.ORG.", "bücher.de", "例え.jp", "xn--nxasmq6b.com", "localhost", "127.0.0.1", "0x7f.1", "1.2.3.256", "[::1]", "[2001:DB8:0::1]", "a_b.c", "", text());
-const url = () =>
+const anyUrl = () =>
   [
     one("https://", "https://", "HTTP://", "http:", " wss://", "ftp://", "postgres://", "mailto:", "", "//"),
     one("", "", "", `${text()}@`, `ada:${text()}@`), host(), one("", "", "", ":443", ":8080", ":", ":65536"),
@@ -19,17 +19,21 @@ const url = () =>
 const step = () => one(["get", one("a", text())], ["getAll", "a"], ["has", "a", "1"], ["sort"], [one("set", "append", "delete"), one("a", text()), one("1", text())]);
 const chunk = () => some(below(5), () => one([below(256)], [0xef, 0xbb, 0xbf], [0xf0, 0x9f], [0x98, 0x80], [0x3d, 0xd8], [0, 0xde], [65])).flat();
 
-// Where the two parsers are known to differ: a third slash at the start, and a port that is no number given to `host`.
-// Other seeds find a few more such corners. See journal/the-webs-globals.md.
-const isUndisputed = ({ text, part, value }) => !/^\/\/[/\\]/.test(text) && !(part === "host" && /^[^[]*:.*:/.test(value));
+// Node 20 departs from the URL Standard in two ways, for schemes that are not the web's. It does not escape a space at the
+// end of the path, and it empties a path that `..` should leave as `/`.
+function url() {
+  const drawn = anyUrl(), path = URL.parse(drawn)?.pathname;
+  return path?.endsWith(" ") || (path === "" && /\/(\.|%2e){2}/.test(drawn)) ? url() : drawn;
+}
 
 async function draw() {
   return {
-    url: some(5000, () => one({ text: url() }, { text: one(url(), text()), base: "https://a.b/c/d?e#f" })).filter(isUndisputed),
+    url: some(5000, () => one({ text: url() }, { text: one(url(), text()), base: "https://a.b/c/d?e#f" })),
     setter: some(2000, () => {
       const [part, value] = one(["protocol", one("http", "ws:", "x")], ["hostname", host()], ["host", `${host()}:81`], ["port", one("", "443", "1x", "70000")], ["href", url()], [one("username", "password", "pathname", "search", "hash"), text()]);
       return { text: "https://u:p@a.b:8/c?d#e", part, value };
-    }).filter(isUndisputed),
+      // Node 20 drops the port if `host` is given one that is no number, and the standard keeps it.
+    }).filter(({ part, value }) => !(part === "host" && /^[^[]*:.*:/.test(value))),
     zod: some(2000, url),
     params: some(1000, () => ({ query: `a=1&${text()}&a=${text()}`, steps: some(4, step) })),
     encode: some(1000, () => ({ units: some(below(6), () => one(below(256), below(65536), 0xd83d, 0xde00)), room: below(12) })),

@@ -65,6 +65,11 @@ export const leak = mutation((ctx, { name }) => {
   console.log("leaking", ctx.secret(name), { value: ctx.secret(name) });
   const key = ctx.secret(name);
   console.log({ body: JSON.stringify({ key }) }, `?${new URLSearchParams({ key })}`, encodeURIComponent(key));
+  try {
+    JSON.parse(key);
+  } catch (error) {
+    console.log(`${error}`);
+  }
   console.log("x".repeat(4085) + ctx.secret(name));
   throw new Error(`bad key ${ctx.secret(name)}`);
 });

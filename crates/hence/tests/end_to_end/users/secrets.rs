@@ -16,6 +16,7 @@ fn nothing_prints_a_secret_even_if_a_function_logs_or_throws_it() {
         Some(cluster.run("logs club")).filter(|it| it.contains("bad key"))
     });
     assert!(printed.contains(r#"leaking [secret TOKEN] {"value":"[secret TOKEN]"}"#), "{printed}");
+    assert!(printed.contains("unexpected token: '[part of secret TOKEN]'"), "{printed}");
     assert_eq!(cluster.run("secret club"), "TOKEN");
     printed.extend(
         ["status", "status --json", "logs", "settings", "state club", "auth club"].map(|it| cluster.run(it)),

@@ -1,6 +1,6 @@
-//! `URL` and `URLSearchParams`, by the [URL Standard](https://url.spec.whatwg.org).
+//! `URL` and `URLSearchParams`, by the [URL Standard](https://url.spec.whatwg.org). The parser is Ada, which is Node's.
 
-use url::{Url, form_urlencoded, quirks};
+use ada_url::Url;
 
 use super::{Arguments, Group};
 use crate::quickjs::{Attempt, Js};
@@ -27,33 +27,37 @@ fn escapable(arguments: &Arguments, index: usize) -> Attempt<String> {
 fn parse(arguments: &Arguments) -> Attempt<Option<Url>> {
     let text = escapable(arguments, 0)?;
     Ok(match arguments.get(1).type_of() {
-        crate::quickjs::Type::Undefined => Url::parse(&text).ok(),
-        _ => Url::parse(&escapable(arguments, 1)?).and_then(|base| base.join(&text)).ok(),
+        crate::quickjs::Type::Undefined => Url::parse(text, None).ok(),
+        _ => Url::parse(text, Some(&escapable(arguments, 1)?)).ok(),
     })
 }
 
 /// In the order of `PARTS` in the script.
 fn parts(arguments: &Arguments, url: &Url) -> Attempt<Js> {
-    use quirks::{hash, host, hostname, href, password, pathname, port, protocol, search, username};
-    let (vm, origin) = (&arguments.engine.vm, quirks::origin(url));
-    let parts = [href, protocol, username, password, host, hostname, port, pathname, search, hash];
-    vm.array_of(parts.iter().map(|part| part(url)).chain([&*origin]).map(|part| vm.string(part)))
+    let (vm, origin) = (&arguments.engine.vm, url.origin());
+    #[rustfmt::skip]
+    let parts = [
+        url.href(), url.protocol(), url.username(), url.password(), url.host(), url.hostname(), url.port(),
+        url.pathname(), url.search(), url.hash(), &origin,
+    ];
+    vm.array_of(parts.map(|part| vm.string(part)))
 }
 
 /// `(href, part, value)` gives the new parts. A value that a part cannot have changes nothing.
 fn change(arguments: &Arguments) -> Attempt<Js> {
-    let Ok(mut url) = Url::parse(&arguments.text(0)?) else { return Ok(Js::NULL) };
-    let value = escapable(arguments, 2)?;
+    let Ok(mut url) = Url::parse(arguments.text(0)?, None) else { return Ok(Js::NULL) };
+    let text = escapable(arguments, 2)?;
+    let value = Some(&*text);
     match &*arguments.text(1)? {
-        "protocol" => _ = quirks::set_protocol(&mut url, &value),
-        "username" => _ = quirks::set_username(&mut url, &value),
-        "password" => _ = quirks::set_password(&mut url, &value),
-        "host" => _ = quirks::set_host(&mut url, &value),
-        "hostname" => _ = quirks::set_hostname(&mut url, &value),
-        "port" => _ = quirks::set_port(&mut url, &value),
-        "pathname" => quirks::set_pathname(&mut url, &value),
-        "search" => quirks::set_search(&mut url, &value),
-        _ => quirks::set_hash(&mut url, &value),
+        "protocol" => _ = url.set_protocol(&text),
+        "username" => _ = url.set_username(value),
+        "password" => _ = url.set_password(value),
+        "host" => _ = url.set_host(value),
+        "hostname" => _ = url.set_hostname(value),
+        "port" => _ = url.set_port(value),
+        "pathname" => _ = url.set_pathname(value),
+        "search" => url.set_search(value),
+        _ => url.set_hash(value),
     }
     parts(arguments, &url)
 }
