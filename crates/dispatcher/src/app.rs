@@ -74,6 +74,8 @@ pub struct App {
     pub timer_states: Family,
     timers: BTreeMap<Text, Timer>,
     is_paused: bool,
+    /// Whether a step of one of its jobs is known to be saved.
+    has_run_job: bool,
     agenda: Agenda,
     window: Window,
     reading: Option<Reading>,
@@ -91,6 +93,7 @@ impl App {
             timer_states: Hidden::Timers.family(name),
             timers: BTreeMap::new(),
             is_paused: false,
+            has_run_job: false,
             agenda: Agenda::default(),
             window: Window::default(),
             reading: None,
@@ -162,6 +165,7 @@ impl App {
     pub fn ended(&mut self, started: Started, result: Option<Result<NodeId, NotSaved>>, cx: &mut Context) {
         let (now, target) = (cx.io.now(), cx.map.settings.request_limit / PROMPT);
         self.window.end(&started.step, matches!(result, Some(Ok(_))), started.sent, target, now);
+        self.has_run_job |= matches!((&result, &started.step.0), (Some(Ok(_)), Source::Bucket(_)));
         self.due = now;
         let (name, may_log) = (&self.name, now >= self.next_log);
         match (result, self.agenda.standby(&started.step.0)) {
@@ -316,7 +320,8 @@ impl App {
         if self.window.holds(&id) || reading.taken.contains(&id) {
             return;
         }
-        let step = Step { action, number: id.1.step, progress, starter: cx.node };
+        let step =
+            Step { action, number: id.1.step, progress, starter: cx.node, may_be_first: !self.has_run_job };
         let order =
             Order { app: self.name.clone(), task, step, snapshot: reading.snapshot, start: reading.start };
         self.window.start(id.clone());

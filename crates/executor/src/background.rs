@@ -3,18 +3,43 @@
 //! Invariant: whatever such a request saves, its record replaces the state that the step came from. So a function that
 //! throws, is gone, or needs another guard is not an outcome here, but a step of another kind.
 
+use std::time::Duration;
+
 use hence_causal::{Time, rules};
 use hence_jobs::{MAX_JOBS_A_REQUEST, steps};
 use hence_lattice::{Json, Write};
 use hence_runtime::Host;
+use hence_wire::Io;
 use hence_wire::failure::Failure;
 use hence_wire::map::Manifest;
 use hence_wire::message::dispatch::Task;
 use hence_wire::message::invoke::Outcome;
 use rand::Rng;
 
-use crate::claim;
-use crate::job::{CallId, Job, JobId, Work};
+use crate::job::{CallId, Job, JobId, Stage, Work};
+use crate::{Executor, claim};
+
+/// A step's function is stopped with this part of the limit on a request left, so that its failure can still be saved.
+const TIME_TO_SAVE: u32 = 15;
+/// Any more between two patrols was a freeze, which is not held against a job.
+const MAX_PATROL_GAP: Duration = Duration::from_millis(100);
+
+impl Executor {
+    /// Counts a try against each job that is about to time out, if its own function took most of that time.
+    pub(crate) fn patrol_steps(&mut self, io: &mut dyn Io) {
+        let now = io.now();
+        let gap = now.since(std::mem::replace(&mut self.last_patrol, now)).min(MAX_PATROL_GAP);
+        let Some(limit) = self.link.directory().map(|it| it.settings.request_limit) else { return };
+        for id in self.jobs_where(|job| job.step.is_some() && matches!(job.stage, Stage::Running)) {
+            let Some(job) = self.work.jobs.get_mut(&id) else { continue };
+            job.step_time += gap;
+            if job.step_time > limit / 2 && job.deadline.since(now) < limit / TIME_TO_SAVE {
+                let complaint = format!("the job ran out of a request's {} s", limit.as_secs_f32());
+                self.fail_run(id, Outcome::Threw(complaint), io);
+            }
+        }
+    }
+}
 
 impl Work {
     /// Adds a job to a call's writes, and returns its id.

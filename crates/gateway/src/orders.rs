@@ -1,9 +1,9 @@
 //! The steps of jobs that dispatchers ask for. Each becomes a request like any other, in a lane of its own.
 
 use hence_causal::{Time, View, rules};
-use hence_jobs::steps;
+use hence_jobs::{steps, timer};
 use hence_wire::auth::Caller;
-use hence_wire::message::dispatch::{Dispatch, NotSaved, Order, Task};
+use hence_wire::message::dispatch::{Action, Dispatch, NotSaved, Order, Task};
 use hence_wire::message::invoke::{Answer, Outcome, Request};
 use hence_wire::{Io, Peer, Table};
 
@@ -60,6 +60,12 @@ impl Directory {
             return Err("the app may have no executors");
         } else if !self.map.starts.has_view(order.start, &token) {
             return Err("the cluster has restarted");
+        }
+        let declared = || app.manifest.functions.get(&order.task.function)?.timer.as_ref();
+        if let Action::RunTimer { schedule, .. } | Action::SetTimer { schedule } = order.step.action
+            && declared().map(timer::schedule) != Some(schedule)
+        {
+            return Err("a deploy has changed the timer");
         }
         let key = steps::key(&order);
         let Order { app: name, task: Task { function, arguments, user }, step, .. } = order;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::queue::{Bucket, Field, LastFailure, Stored};
-use crate::{Hidden, timer};
+use crate::{Hidden, imports, timer};
 
 /// A job that has thrown this often has failed. A timer waits for its next period.
 pub const MAX_TRIES: u32 = 10;
@@ -22,7 +22,7 @@ pub fn key(order: &Order) -> IdempotencyKey {
     let Order { app, task, step, snapshot, .. } = order;
     let job = match step.action {
         Action::Run { job, .. } | Action::Retry { job } | Action::Discard { job } => job,
-        Action::RunTimer { .. } | Action::SetTimer => Uuid::nil(),
+        Action::RunTimer { .. } | Action::SetTimer { .. } => Uuid::nil(),
     };
     let mut hasher = blake3::Hasher::new();
     hasher.update(b"step").update(job.as_bytes()).update(&step.number.to_le_bytes());
@@ -60,6 +60,7 @@ pub struct Writer {
     jobs: Family,
     failed: Family,
     timers: Family,
+    mark: Write,
 }
 
 /// What follows a run whose writes did not count.
@@ -87,7 +88,7 @@ impl Next {
 impl Writer {
     pub fn new(app: &str) -> Writer {
         let [jobs, failed, timers] = Hidden::ALL.map(|hidden| hidden.family(app));
-        Writer { jobs, failed, timers }
+        Writer { jobs, failed, timers, mark: imports::write_mark(app) }
     }
 
     /// The write that makes a job. With no date `at` it is due at once.
@@ -136,19 +137,26 @@ impl Writer {
                         self.write_failed(job, Some(&Stored { task, progress, failure }))
                     }
                 });
-                [removal].into_iter().chain(successor).collect()
+                let mark = step.may_be_first.then(|| self.mark.clone());
+                [removal].into_iter().chain(successor).chain(mark).collect()
             }
             Action::Retry { job } => {
                 let progress = Progress { tries: 0, ..step.progress };
                 vec![self.write_failed(job, None), self.enqueue(next_field(job, 0), false, task, progress)]
             }
             Action::Discard { job } => vec![self.write_failed(job, None)],
-            Action::RunTimer { .. } | Action::SetTimer => {
+            Action::RunTimer { schedule, .. } | Action::SetTimer { schedule } => {
                 let (progress, retry_at) = match next {
                     Some(Next { progress, pause: Some(pause) }) => (progress, Some(now + pause)),
                     _ => (Progress { guard: step.progress.guard, ..Progress::default() }, None),
                 };
-                let state = timer::State { steps: step.number + 1, last: now, retry_at, progress };
+                let state = timer::State {
+                    steps: step.number + 1,
+                    last: now,
+                    retry_at,
+                    progress,
+                    schedule: Some(schedule),
+                };
                 let op = Op::Assign(Some(crate::to_json(&state)));
                 vec![Write { family: self.timers, op, ids: [task.function].into() }]
             }
@@ -174,7 +182,8 @@ mod tests {
             let (name, stored) = field_of(&put);
             let Field { at, step: number, .. } = Field::parse(name).unwrap();
             let action = Action::Run { job, at, is_timed: Bucket::with_id(&put.ids[0]).unwrap().is_timed() };
-            let step = Step { action, number, progress: stored.unwrap().progress, starter: 1 };
+            let step =
+                Step { action, number, progress: stored.unwrap().progress, starter: 1, may_be_first: false };
             let mut writes =
                 writer.conclude(&step, task(), Some(Failure::Error { message: "no", data: None }), at);
             assert_eq!((field_of(&writes[0]), &writes[0].ids), ((name, None), &put.ids));
@@ -185,7 +194,13 @@ mod tests {
         let failed = field_of(&put).1.unwrap();
         assert_eq!((put.family, failed.failure.unwrap().message), (writer.failed, "no".into()));
 
-        let retry = Step { action: Action::Retry { job }, number: 10, progress: failed.progress, starter: 0 };
+        let retry = Step {
+            action: Action::Retry { job },
+            number: 10,
+            progress: failed.progress,
+            starter: 0,
+            may_be_first: false,
+        };
         let writes = writer.conclude(&retry, task(), None, 0);
         assert_eq!((field_of(&writes[0]), &writes[0].ids), ((field_of(&put).0, None), &put.ids));
         assert_eq!(field_of(&writes[1]).1.unwrap().progress, Progress::default());

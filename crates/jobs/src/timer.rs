@@ -20,6 +20,14 @@ pub struct State {
     /// When to try again, unless the next period begins sooner.
     pub retry_at: Option<u64>,
     pub progress: Progress,
+    /// The [`schedule`] under which the last step was taken.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub schedule: Option<u32>,
+}
+
+/// Tells one `every` or `cron` from another. This is part of the disk format.
+pub fn schedule(timer: &Timer) -> u32 {
+    u32::from_le_bytes(blake3::hash(crate::to_json(timer).as_bytes()).as_bytes().as_chunks().0[0])
 }
 
 impl State {
@@ -29,15 +37,24 @@ impl State {
 
     /// What its next step does, and the date from which that is due.
     pub fn next(&self, timer: &Timer) -> (Action, u64) {
+        let schedule = schedule(timer);
+        let is_new = self.steps == 0 || self.schedule.is_some_and(|last| last != schedule);
         let next_period = match timer {
-            // Times from before its first deploy were not missed.
-            Timer::Cron(_) if self.steps == 0 => return (Action::SetTimer, 0),
+            // Times from before this pattern was deployed were not missed.
+            Timer::Cron(_) if is_new => return (Action::SetTimer { schedule }, 0),
             Timer::Every(_) if self.steps == 0 => Some(0),
             Timer::Cron(pattern) => parse_cron(pattern).ok().and_then(|cron| next_match(&cron, self.last)),
             Timer::Every(period) => self.last.saturating_add(1).checked_next_multiple_of(*period),
         };
         let at = next_period.into_iter().chain(self.retry_at).fold(crate::MAX_DATE, u64::min);
-        (Action::RunTimer { at }, at)
+        (Action::RunTimer { at, schedule }, at)
+    }
+
+    /// Whether any of its steps may have run the function. A `cron`'s first does not.
+    pub fn has_run(&self, timer: Option<&Timer>) -> bool {
+        let is_cron =
+            |timer: &Timer| matches!(timer, Timer::Cron(_)) && self.schedule == Some(schedule(timer));
+        self.steps > u64::from(timer.is_some_and(is_cron))
     }
 }
 
@@ -82,6 +99,17 @@ mod tests {
         assert_eq!(due(cron("30 9 * * MON"), NOW, None), NOW + 73 * HOUR + HOUR / 2);
         // As in every cron, a day of the month and one of the week are alternatives.
         assert_eq!(due(cron("0 8 16 * MON"), NOW, None), NOW + 24 * HOUR);
+    }
+
+    #[test]
+    fn a_new_pattern_counts_from_its_deploy_and_not_from_the_last_run() {
+        let daily = Timer::Cron("0 4 * * *".into());
+        for (before, runs) in
+            [(Timer::Cron("0 4 1 1 *".into()), false), (Timer::Every(HOUR), false), (daily.clone(), true)]
+        {
+            let state = State { steps: 5, last: NOW, schedule: Some(schedule(&before)), ..State::default() };
+            assert_eq!(state.next(&daily).0.runs_function(), runs);
+        }
     }
 
     #[test]

@@ -17,10 +17,11 @@ fn a_gateway_whose_lease_has_run_out_starts_no_job_from_its_queue() {
             app: "app".into(),
             task: Task { function: "key".into(), arguments: "{}".into(), user: None },
             step: Step {
-                action: Action::RunTimer { at: 0 },
+                action: Action::Run { job: Default::default(), at: 0, is_timed: false },
                 number: 0,
                 progress: Progress::default(),
                 starter: 1,
+                may_be_first: false,
             },
             snapshot: Time::ZERO,
             start: 0,

@@ -1,4 +1,4 @@
-//! Lets an import have lines of jobs and timers only if its app has no job. See [`hence_jobs::imports`].
+//! Lets an import have lines of jobs and timers only where none is lost by it, or runs twice. See [`hence_jobs::imports`].
 //!
 //! No batch with such a line is sent before the check, as a command that resumes does not parse what the stores have.
 
@@ -8,22 +8,36 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use anyhow::Result;
 use hence_causal::{LedgerId, Time};
-use hence_jobs::Hidden;
+use hence_jobs::{Hidden, imports, timer};
+use hence_lattice::{Key, Selector, Value};
 use hence_store::import::{BadLine, Batch, Schema};
+use hence_wire::message::admin::Status;
+use hence_wire::message::read::Want;
 
 use super::export_date::{LEDGERS_HEAR_WITHIN, await_ledgers};
-use crate::cluster::Cluster;
+use super::state::look_up;
+use crate::cluster::{Cluster, app_named};
 use crate::terminal::wait;
 
 const REFUSAL: &str = "it could replace the app's own jobs. The families $jobs, $failed and $timers go only into an app \
     that uses them, is stopped by `hence scale APP --max 0`, and has no job that waits or has failed. Stop it, use a new \
     app, or leave those lines out";
 
+const REPEAT: &str = "this app has run jobs, so it may have run these. Use a new app, or leave out the lines of the \
+    families $jobs and $failed";
+
+/// What an app that has no job may yet be given.
+struct Allowed {
+    has_run_jobs: bool,
+    /// These keep their own states, which know of later runs.
+    timers_in_use: Vec<Key>,
+}
+
 /// Parsers ask for the check, and the command makes it.
 #[derive(Default)]
 pub struct JobsCheck {
     is_wanted: AtomicBool,
-    has_passed: OnceLock<bool>,
+    allowed: OnceLock<Option<Allowed>>,
 }
 
 impl JobsCheck {
@@ -31,29 +45,35 @@ impl JobsCheck {
     pub fn parse(&self, text: &[u8], schema: &Schema) -> Result<Batch, BadLine> {
         let mut without_jobs = schema.clone();
         Hidden::ALL.iter().for_each(|hidden| without_jobs.refuse(hidden.name(), REFUSAL));
-        match Batch::parse(text, &without_jobs) {
-            Err(bad) if bad.why == REFUSAL && self.passes() => Batch::parse(text, schema),
-            parsed => parsed,
+        let parsed = Batch::parse(text, &without_jobs);
+        let has_jobs = parsed.as_ref().is_err_and(|bad| bad.why == REFUSAL);
+        let Some(allowed) = has_jobs.then(|| self.await_check()).flatten() else { return parsed };
+        let mut schema = schema.clone();
+        schema.kept.clone_from(&allowed.timers_in_use);
+        if allowed.has_run_jobs {
+            [Hidden::Jobs, Hidden::Failed].iter().for_each(|hidden| schema.refuse(hidden.name(), REPEAT));
         }
+        Batch::parse(text, &schema)
     }
 
-    fn passes(&self) -> bool {
+    fn await_check(&self) -> Option<&Allowed> {
         self.is_wanted.store(true, SeqCst);
-        *self.has_passed.wait()
+        self.allowed.wait().as_ref()
     }
 
     pub fn make_if_wanted(&self, cluster: &Cluster, app: &str) -> Result<()> {
-        if self.is_wanted.load(SeqCst) && self.has_passed.get().is_none() {
-            _ = self.has_passed.set(can_lose_no_job(cluster, app)?);
+        if self.is_wanted.load(SeqCst) && self.allowed.get().is_none() {
+            _ = self.allowed.set(check(cluster, app)?);
         }
         Ok(())
     }
 }
 
-fn can_lose_no_job(cluster: &Cluster, app: &str) -> Result<bool> {
+/// `None` if the import could lose a job.
+fn check(cluster: &Cluster, app: &str) -> Result<Option<Allowed>> {
     let map = cluster.status()?.map;
-    if hence_jobs::imports::with_jobs(&map).is_none_or(|import| import.app != app) {
-        return Ok(false);
+    if imports::with_jobs(&map).is_none_or(|import| import.app != app) {
+        return Ok(None);
     }
     const ACTIVITY: &str = "Checking that the app has no jobs";
     await_ledgers(ACTIVITY, map.version, cluster)?;
@@ -67,5 +87,20 @@ fn can_lose_no_job(cluster: &Cluster, app: &str) -> Result<bool> {
         status = cluster.status()?;
         Ok((status.frontier < saved).then(|| "the frontier is behind".into()))
     })?;
-    Ok(!super::jobs::has_any(cluster, status, app)?)
+    let allowed = read_past_runs(cluster, &status, app)?;
+    Ok((!super::jobs::has_any(cluster, status, app)?).then_some(allowed))
+}
+
+fn read_past_runs(cluster: &Cluster, status: &Status, app: &str) -> Result<Allowed> {
+    let functions = &app_named(&status.map, app)?.manifest.functions;
+    let key = |function: &str| Key { family: Hidden::Timers.family(app), id: function.into() };
+    let keys = functions.keys().map(|function| key(function)).chain([imports::mark(app)]);
+    let mut values =
+        look_up(cluster, status, keys.map(|key| Want { key, selector: Selector::Whole }).collect())?;
+    let has_run_jobs = values.pop() != Some(Value::Max(None));
+    let in_use = functions.iter().zip(values).filter_map(|((name, function), state)| {
+        let Value::Register(Some(state)) = state else { return None };
+        timer::State::parse(&state)?.has_run(function.timer.as_ref()).then(|| key(name))
+    });
+    Ok(Allowed { has_run_jobs, timers_in_use: in_use.collect() })
 }

@@ -247,8 +247,10 @@ impl Reader<'_> {
         let Some(Stored { task, progress, failure: Some(failure) }) = self.find_failed(job)? else {
             bail!("{0} has no failed job {job}; `hence jobs {0} --failed` lists them", self.app);
         };
-        let (map, step) =
-            (self.status.map.clone(), Step { action, number: failure.steps, progress, starter });
+        let (map, step) = (
+            self.status.map.clone(),
+            Step { action, number: failure.steps, progress, starter, may_be_first: false },
+        );
         let order = Order {
             app: self.app.into(),
             task,

@@ -60,6 +60,14 @@ fn import_while_stopped(cluster: &Cluster, lines: &str) {
     }
 }
 
+/// A job that is due, and has thrown so often, as an import takes it. `number` is even.
+fn line_of_job(number: u128, function: &str, arguments: Value, tries: u32) -> String {
+    let task = json!({"function": function, "arguments": arguments.to_string(), "user": null});
+    let job = json!({"task": task, "progress": {"guard": null, "moves": 0, "tries": tries}});
+    let field = format!("{:016}/{}/{tries}", 1, uuid::Uuid::from_u128(number));
+    json!({"family": "$jobs", "id": format!("${number:04x}"), "value": {field: job}}).to_string()
+}
+
 fn await_note(client: &Client, id: &str) -> Value {
     eventually("the job has run", || {
         Some(client.stranger().call("read", json!(id)).ok()).filter(|it| !it.is_null())
@@ -188,12 +196,8 @@ fn a_timer_runs_once_a_period_and_once_for_all_that_it_missed() {
 fn a_job_that_keeps_throwing_or_has_lost_its_function_fails_and_can_be_retried_or_discarded() {
     let (cluster, mut client) = serving("--storage 3");
     let [throws, gone] = [2, 4].map(uuid::Uuid::from_u128);
-    let lines = [(throws, "report"), (gone, "gone")].map(|(id, function)| {
-        let task = json!({"function": function, "arguments": "{}", "user": null});
-        let job = json!({"task": task, "progress": {"guard": null, "moves": 0, "tries": 9}});
-        json!({"family": "$jobs", "id": format!("${:04x}", id.as_u128()), "value": {format!("{:016}/{id}/9", 1): job}})
-            .to_string()
-    });
+    let lines =
+        [(throws, "report"), (gone, "gone")].map(|(id, name)| line_of_job(id.as_u128(), name, json!({}), 9));
     import_while_stopped(&cluster, &lines.join("\n"));
     await_counts(&cluster, [0, 0, 2]);
     assert_eq!(client.call("read", json!("report")).ok(), Value::Null);
@@ -288,8 +292,7 @@ fn no_job_is_scheduled_between_an_imports_check_and_its_end() {
 }
 
 #[test]
-#[should_panic(expected = "the timer has stopped")]
-fn known_issue_a_step_that_an_import_brings_back_waits_for_its_receipt_to_expire() {
+fn a_timer_goes_on_though_an_import_has_an_earlier_state_of_it() {
     let (cluster, client) = serving("--storage 3");
     let runs = || client.stranger().call("runsOf", json!("tick")).ok().as_array().unwrap().len();
     cluster.deploy(&with_timers(&cluster, "every: 100", ""));
@@ -298,6 +301,45 @@ fn known_issue_a_step_that_an_import_brings_back_waits_for_its_receipt_to_expire
         json!({"steps": 1, "last": 0, "retry_at": null, "progress": {"guard": null, "moves": 0, "tries": 0}});
     import_while_stopped(&cluster, &json!({"family": "$timers", "id": "tick", "value": state}).to_string());
     let before = runs();
-    std::thread::sleep(Duration::from_secs(3));
-    assert!(runs() > before, "the timer has stopped");
+    eventually("the timer goes on", || (runs() > before + 1).then_some(()));
+}
+
+#[test]
+fn a_job_that_has_run_is_not_imported_again() {
+    let (cluster, mut client) = serving("--storage 3");
+    import_while_stopped(&cluster, &line_of_job(2, "add", json!("0"), 0));
+    await_counts(&cluster, [0, 0, 0]);
+    cluster.run("scale jobs --max 0");
+    assert!(cluster.refuses("import jobs jobs.jsonl").contains("may have run these"));
+    cluster.run("scale jobs --max 3000");
+    assert_eq!(counts(&cluster), [0, 0, 0]);
+    let mut tally = || client.call("tally", json!({"first": 0, "count": 1})).ok();
+    eventually("it counts once", || (tally() == json!([0, 1, 0])).then_some(()));
+}
+
+#[test]
+fn a_changed_cron_does_not_run_for_a_match_before_its_deploy() {
+    let (cluster, _) = serving("--storage 3");
+    let steps =
+        || serde_json::from_str::<Value>(&cluster.run("state jobs $timers tock")).unwrap()["steps"].take();
+    // It last ran two days ago, under a pattern that has not matched since. The new one has, half a day ago.
+    let (rare, now) = ("0 0 29 2 *", UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
+    let schedule = Some(hence_jobs::timer::schedule(&hence_wire::map::Timer::Cron(rare.into())));
+    let state =
+        hence_jobs::timer::State { steps: 7, last: now - 48 * 3_600_000, schedule, ..Default::default() };
+    cluster.run("jobs jobs --pause");
+    cluster.deploy(&with_timers(&cluster, "", &format!("cron: '{rare}'")));
+    import_while_stopped(&cluster, &json!({"family": "$timers", "id": "tock", "value": state}).to_string());
+    cluster.deploy(&with_timers(&cluster, "", &format!("cron: '0 {} * * *'", (now / 3_600_000 + 12) % 24)));
+    cluster.run("jobs jobs --resume");
+    eventually("it has taken a step", || (steps() == 8).then_some(()));
+    assert_eq!(cluster.run("state jobs runs tock"), "[]");
+}
+
+#[test]
+fn a_job_that_always_runs_out_of_time_fails() {
+    let (cluster, _) = serving("--storage 3 --request-limit-s 3 --history-s 4");
+    import_while_stopped(&cluster, &line_of_job(2, "endless", json!({}), 9));
+    await_counts(&cluster, [0, 0, 1]);
+    assert!(cluster.run("jobs jobs --failed").contains("ran out of a request's 3 s"));
 }

@@ -83,6 +83,9 @@ impl Batch {
             items.clear();
             let (family, id) =
                 schema.parse(line, &mut items).map_err(|why| BadLine { index: number.into(), why })?;
+            if schema.kept.iter().any(|key| key.family == family && key.id == id) {
+                continue;
+            }
             let (place, begins) = (Place::of(&id), unsorted.len());
             Line { place, id: id.as_bytes(), family, number, items: &items }.write(&mut unsorted);
             extents.push((place, begins, unsorted.len()));

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use hence_causal::Stamp;
-use hence_lattice::{Count, Family, Kind, MAX_NAME_BYTES, MAX_WRITE_BYTES, Text, max_value_bytes};
+use hence_lattice::{Count, Family, Key, Kind, MAX_NAME_BYTES, MAX_WRITE_BYTES, Text, max_value_bytes};
 use hence_wire::import::Import;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -18,7 +18,11 @@ pub const MAX_LINE_BYTES: usize = MAX_WRITE_BYTES + (1 << 20);
 
 /// The families that an import may name, and the reason for each that it may not.
 #[derive(Clone, Default)]
-pub struct Schema(BTreeMap<Text, Result<Declared, &'static str>>);
+pub struct Schema {
+    families: BTreeMap<Text, Result<Declared, &'static str>>,
+    /// The keys whose lines are checked, and then left out.
+    pub kept: Vec<Key>,
+}
 
 #[derive(Clone, Copy)]
 struct Declared {
@@ -73,12 +77,12 @@ impl Schema {
             let family = Family::new(&import.app, name, declaration.kind);
             (name.clone(), Ok(Declared { family, keep: declaration.keep }))
         });
-        Schema(families.collect())
+        Schema { families: families.collect(), kept: Vec::new() }
     }
 
     /// Has a family's lines refused, for this reason.
     pub fn refuse(&mut self, family: &str, why: &'static str) {
-        self.0.insert(family.into(), Err(why));
+        self.families.insert(family.into(), Err(why));
     }
 
     /// Returns the key of a line, and appends its value to `items` as [`Line`](super::batch::Line) has it.
@@ -99,7 +103,7 @@ impl Schema {
         }
         let Fields { family: Name(name), id, value } = serde_json::from_str(line).map_err(explain)?;
         let Declared { family, keep } = self
-            .0
+            .families
             .get(&*name)
             .copied()
             .ok_or_else(|| format!("the app declares no family named {name:?}"))??;

@@ -75,6 +75,8 @@ pub struct Step {
     pub progress: Progress,
     /// The node of the dispatcher that asks for it.
     pub starter: NodeId,
+    /// Whether that dispatcher has yet to see any job of the app take a step.
+    pub may_be_first: bool,
 }
 
 /// Dates are in milliseconds since 1970.
@@ -93,18 +95,22 @@ pub enum Action {
     Discard {
         job: Uuid,
     },
+    /// `schedule` is a hash of the timer's `every` or `cron`.
     RunTimer {
         at: u64,
+        schedule: u32,
     },
     /// Notes the date from which a `cron` counts, and runs nothing.
-    SetTimer,
+    SetTimer {
+        schedule: u32,
+    },
 }
 
 impl Action {
     /// The least that `ctx.now()` may be.
     pub fn earliest(self) -> Time {
         match self {
-            Action::Run { at, is_timed: true, .. } | Action::RunTimer { at } => Time::from_millis(at),
+            Action::Run { at, is_timed: true, .. } | Action::RunTimer { at, .. } => Time::from_millis(at),
             _ => Time::ZERO,
         }
     }

@@ -42,6 +42,11 @@ export const nextInLine = mutation({ guard: "line" }, async (ctx, { line }: { li
 );
 export const lineUp = mutation((ctx, count: number) => idsOf({ first: 0, count }).map(() => ctx.schedule(nextInLine, { line: "line" })));
 
+export const compute = query(() => Array.from({ length: 200_000 }, Math.random).length);
+export const endless = mutation(async (ctx) => {
+  for (;;) await ctx.call(compute, {});
+});
+
 const inMemo = memo((ctx: any) => ctx.schedule(add, "0"));
 export const inQuery = query((ctx: any) => ctx.schedule(add, "0"));
 export const misuse = mutation((ctx: any, how: string) => {
