@@ -23,7 +23,7 @@ const WEIGH_EVERY: Duration = Duration::from_secs(1);
 /// for a small difference or while every machine has room.
 const GAIN: f64 = 0.15;
 const CLOSE_ENOUGH: f64 = 0.08;
-const ROOMY: f64 = 30.0;
+const ROOMY: f64 = 65.0;
 const LIGHTEST: f64 = 0.3;
 const HEAVIEST: f64 = 3.0;
 
@@ -49,13 +49,20 @@ pub struct Route {
     hash: u64,
     /// The score of the gateway that it tried last.
     tried: Option<u64>,
+    /// It waits for its own gateway, however busy that is.
+    is_patient: bool,
 }
 
 impl Route {
     /// Without an affinity, any gateway will do.
     pub fn of(affinity: &str) -> Route {
         let hash = if affinity.is_empty() { fastrand::u64(..) } else { xxh3_64(affinity.as_bytes()) };
-        Route { hash, tried: None }
+        Route { hash, tried: None, is_patient: false }
+    }
+
+    /// For work that is not timed, which should leave the user's data in the user's own cache.
+    pub fn patient(affinity: &str) -> Route {
+        Route { is_patient: true, ..Route::of(affinity) }
     }
 
     pub fn any() -> Route {
@@ -125,7 +132,13 @@ impl Balancer {
             let (score, is_up) =
                 (route.score(gateway), gateway.down_until.get().is_none_or(|end| now >= end));
             let is_untried = route.tried.is_none_or(|tried| score < tried);
-            (is_up, gateway.failed_checks.get() < FALL, is_untried, gateway.owed.get() < most, score)
+            (
+                is_up,
+                gateway.failed_checks.get() < FALL,
+                is_untried,
+                route.is_patient || gateway.owed.get() < most,
+                score,
+            )
         };
         let (index, gateway) = self.gateways.iter().enumerate().max_by_key(merit).expect("there is a URL");
         route.tried = Some(route.score(gateway));
@@ -178,6 +191,7 @@ mod tests {
         assert!(users.iter().all(|count| (850..1150).contains(count)), "{users:?}");
         let held: Vec<_> = (0..60).map(|_| balancer.choose(&mut Route::of("star"), now)).collect();
         assert_eq!(held.iter().filter(|attempt| attempt.gateway == held[0].gateway).count(), SLACK);
+        assert_eq!(balancer.choose(&mut Route::patient("star"), now).gateway, held[0].gateway);
     }
 
     #[test]
@@ -193,9 +207,9 @@ mod tests {
                 users[gateway] += 1;
                 attempt.answered(Some(loads[gateway]));
             }
-            loads = [users[0] / 25, users[1] / 25, users[2] * 2 / 25].map(|load: u32| load as u8);
+            loads = [users[0] / 15, users[1] / 15, users[2] * 2 / 15].map(|load: u32| load as u8);
         }
-        assert!(loads.iter().all(|load| (43..=55).contains(load)), "{loads:?}");
+        assert!(loads.iter().all(|load| (72..=92).contains(load)), "{loads:?}");
     }
 
     #[test]

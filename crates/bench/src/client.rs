@@ -106,7 +106,7 @@ impl Client {
         let deadline = Instant::now() + GIVE_UP * 4;
         let function = request.function;
         loop {
-            match self.call(request, Route::of(request.affinity), GIVE_UP / 3).await {
+            match self.call(request, Route::patient(request.affinity), GIVE_UP / 3).await {
                 Ok(response) if response.status == 200 => return Ok(response),
                 Ok(response) => bail!("`{function}` answered {} {}", response.status, response.text()),
                 Err(Miss::Unanswered(trouble)) => bail!("`{function}` got no answer: {trouble}"),
