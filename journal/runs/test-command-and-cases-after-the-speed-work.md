@@ -13,7 +13,7 @@ The host was crowded throughout, at a load of 60 to 250 on 32 cores.
 | | Seed 927 | See below |
 | a07ffb3b | `a_backup_that_cannot_give_every_write…` | Going by the logs, the test went on when two stores had found their damage, and the third then reported before it had. It now waits for all three |
 | 272bf56e | `a_lost_id_and_then_a_lost_ledger…` | `hence node start` found a port in use for half a second after its node was killed. The dying process is the likely holder, which was not seen. It now waits 5 s |
-| 05edeb90 | `a_date_at_which_the_folder_was_away…` | **Not traced.** The restored cluster never served. Every 10 s each store logged that the ledgers no longer have what it lacks |
+| 05edeb90 | `a_date_at_which_the_folder_was_away…` | [Traced later](../bugs/restore-ends-before-it-begins.md). The restored cluster never served. Every 10 s each store logged that the ledgers no longer have what it lacks |
 
 ## Seed 927
 

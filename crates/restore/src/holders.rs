@@ -2,9 +2,13 @@
 //!
 //! Heartbeats say that only of entire ranges, and a range may have other damage. So each store is asked to compare
 //! nothing in the spans, to which it answers with those that it lacks.
+//!
+//! The question is never about a time before that of the rebuilt rows (rule 830). An empty store is whole as of time
+//! zero until a ledger tells it otherwise, and a controller's frontier is zero until every ledger has closed a time.
 
 use std::collections::BTreeMap;
 
+use hence_causal::Time;
 use hence_lattice::Span;
 use hence_lattice::spans::Spans;
 use hence_wire::map::{NodeId, Role};
@@ -32,8 +36,8 @@ struct Question {
 }
 
 impl Holders {
-    /// Asks each replica about the part of `spans` that it should have, and is not known to.
-    pub fn ask(&mut self, spans: &Spans, status: &Status, io: &mut dyn Io) {
+    /// Asks each replica about the part of `spans` that it should have, and is not known to, at `snapshot`.
+    pub fn ask(&mut self, spans: &Spans, snapshot: Time, status: &Status, io: &mut dyn Io) {
         self.round += 1;
         self.asked.retain(|_, question| question.round + ROUNDS_AWAITED > self.round);
         let mut unknown = BTreeMap::<NodeId, Vec<Span>>::new();
@@ -49,7 +53,7 @@ impl Holders {
         for (store, spans) in unknown.into_iter().filter(|(_, spans)| !spans.is_empty()) {
             let Some(peer) = status.map.address(store, Role::Store).map(Peer::At) else { continue };
             let (id, purpose) = (io.random(), Purpose::Compare(Sample::new(0.0, 0)));
-            let begin = Survey::Begin { id, spans: spans.clone(), snapshot: status.frontier, purpose };
+            let begin = Survey::Begin { id, spans: spans.clone(), snapshot, purpose };
             io.send(peer, begin.into());
             self.asked.insert(id, Question { store, peer, spans, round: self.round });
         }

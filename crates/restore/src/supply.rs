@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_backup::Plan;
-use hence_causal::LedgerId;
+use hence_causal::{LedgerId, rules};
 use hence_lattice::spans::Spans;
 use hence_store::Lost;
 use hence_store::rebuild::Donor;
@@ -99,7 +99,9 @@ impl Supply {
 
     fn hear(&mut self, status: Status, io: &mut dyn Io) {
         self.map = status.map.clone();
-        self.holders.ask(self.donor.whole(), &status, io);
+        let snapshot =
+            if rules::holds(830) { status.frontier.max(self.donor.base()) } else { status.frontier };
+        self.holders.ask(self.donor.whole(), snapshot, &status, io);
         // A repair leaves a replica that is down or full to the cluster, which has ways to replace it.
         let can_copy = |store: NodeId| {
             let mut stores =

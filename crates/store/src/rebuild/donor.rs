@@ -28,6 +28,7 @@ const HISTORY: Duration = Duration::from_secs(2);
 /// The source of copies of some rebuilt spans. It is a part of a machine, which gives it the map.
 pub struct Donor {
     rebuild: Rebuild,
+    base: Time,
     history: History,
     /// The records of the newest generation, which the rebuilt rows lack.
     unfolded: Vec<Arc<Record>>,
@@ -51,6 +52,7 @@ impl Donor {
     fn new(rebuild: Rebuild, time: Time, workers: Workers) -> Donor {
         Donor {
             history: History::new(rebuild.rows(), time, rebuild.whole.clone()),
+            base: time,
             unfolded: Vec::new(),
             follower: Follower::replay(time, rebuild.whole.iter().collect()),
             rebuild,
@@ -58,6 +60,11 @@ impl Donor {
             workers,
             next_offer: Moment(0),
         }
+    }
+
+    /// The time up to which its rows were rebuilt.
+    pub fn base(&self) -> Time {
+        self.base
     }
 
     /// The spans that it can supply. They shrink if it meets a record whose writes are not in the log.

@@ -14,7 +14,7 @@ use hence_restore::Supply;
 use hence_simnet::{Host, Random};
 use hence_store::rebuild::{Donor, Rebuild};
 use hence_wire::import::Phase;
-use hence_wire::map::Map;
+use hence_wire::map::{Map, Role};
 use hence_wire::message::admin::Edit;
 use hence_wire::restore::Restoring;
 
@@ -24,6 +24,7 @@ use crate::cluster::Cluster;
 use crate::{Failure, check};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
+const SLOW_TURN: Duration = Duration::from_secs(1);
 
 fn failure(why: impl ToString) -> Failure {
     Failure::new("restore", why.to_string())
@@ -131,8 +132,28 @@ impl Simulation {
         cuts.push(window.earliest.time);
         let earlier = Time(self.random.pick(&cuts).0 - self.random.within(0..2));
         let is_earlier = self.random.one_in(2) && backup.plan(earlier, &Span::ALL.into()).is_ok();
-        self.restore(&backup, if is_earlier { earlier } else { window.latest.time })?;
-        self.resume_late()
+        let cut = if is_earlier { earlier } else { window.latest.time };
+        self.restore(&backup, cut)?;
+        self.resume_late()?;
+        self.restore_with_slow_ledgers(&backup, cut)
+    }
+
+    /// The command meets stores and controllers that have yet to hear from any ledger. Then the stores are slow, so that
+    /// the receipts could be sent before the rows.
+    fn restore_with_slow_ledgers(&mut self, backup: &Backup, cut: Time) -> Result<(), Failure> {
+        check::all(&self.cluster.history.borrow())?;
+        let plan = self.replace_cluster(backup, cut)?;
+        self.start_restorer(plan, Duration::ZERO);
+        for role in [Role::Ledger, Role::Store] {
+            for node in self.cluster.nodes_with(role) {
+                self.cluster.set_pace(node, Some((role, SLOW_TURN)));
+            }
+            self.wait(2 * SLOW_TURN);
+        }
+        self.cluster.heal();
+        self.await_until(self.now() + TO_REPAIR, Self::is_restored)?;
+        self.await_until(self.now() + TO_CONVERGE, |this| this.audit().map(drop))?;
+        self.resume_jobs(cut)
     }
 
     /// As if the command had died just before its end. It is run again once the ledgers have trimmed past the cut, so
@@ -158,8 +179,8 @@ impl Simulation {
         Backup::open(Arc::new(copy)).map_err(failure)
     }
 
-    /// Replaces the cluster by one of another shape that is restored to `cut`, and has that go through a round.
-    pub(super) fn restore(&mut self, backup: &Backup, cut: Time) -> Result<(), Failure> {
+    /// Replaces the cluster by an empty one of another shape, which is founded from the backup.
+    fn replace_cluster(&mut self, backup: &Backup, cut: Time) -> Result<Plan, Failure> {
         let plan = backup.plan(cut, &Span::ALL.into()).map_err(failure)?;
         self.plan.backup = None;
         self.plan.storage_nodes = self.random.pick(&[5, 6, 7, 9]);
@@ -173,17 +194,27 @@ impl Simulation {
         self.check_restored_import()?;
         let signer = Signer::new(&self.cluster.map().secret);
         self.workload.move_to(signer, self.now(), &mut self.cluster.history.borrow_mut());
-        self.await_founding()?;
+        Ok(plan)
+    }
 
-        let (length, is_rough) = (self.random.millis(1000..5000), !self.random.one_in(3));
+    fn start_restorer(&mut self, plan: Plan, calm_from: Duration) {
         self.restorer = Some(Restorer {
             random: self.random.fork(),
             plan: plan.into(),
             table_bytes: self.plan.tuning.table_bytes,
             host: None,
-            calm_from: if is_rough { self.now() + length } else { Duration::ZERO },
+            calm_from,
             next_look: self.now(),
         });
+    }
+
+    /// Replaces the cluster by one that is restored to `cut`, and has that go through a round.
+    pub(super) fn restore(&mut self, backup: &Backup, cut: Time) -> Result<(), Failure> {
+        let plan = self.replace_cluster(backup, cut)?;
+        self.await_founding()?;
+
+        let (length, is_rough) = (self.random.millis(1000..5000), !self.random.one_in(3));
+        self.start_restorer(plan, if is_rough { self.now() + length } else { Duration::ZERO });
         if !is_rough {
             self.await_until(self.now() + TO_CONVERGE, Self::is_restored)?;
         }
