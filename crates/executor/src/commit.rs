@@ -12,7 +12,7 @@ use hence_causal::{Stamp, Time, View, rules};
 use hence_lattice::{Family, Op, Origin, Record, Write};
 use hence_wire::failure::Failure;
 use hence_wire::flow::{Resource, Wait};
-use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
+use hence_wire::message::append::{Append, Attempt, Claim, CommitTime, Issued, Verdict};
 use hence_wire::message::invoke::{Answer, IdempotencyKey, Invoke, Outcome, Refusal};
 use hence_wire::message::span::Activity;
 use hence_wire::{Io, Moment, Peer};
@@ -33,8 +33,6 @@ const LINK_HEADROOM: usize = 4;
 const SHORT_BACKLOG: usize = 1 << 20;
 /// A call whose attempt has found no room for this long goes back to its gateway's queue.
 const MAX_WAIT_FOR_ROOM: Duration = Duration::from_secs(1);
-/// A delay that does not stand is no queue up to this: a turn each way here, and one at the leader.
-const JITTER: Duration = Duration::from_millis(20);
 
 impl Executor {
     pub(crate) fn commit(&mut self, id: JobId, outcome: Outcome, writes: Vec<Write>, io: &mut dyn Io) {
@@ -182,7 +180,7 @@ impl Executor {
         from: Peer,
         id: JobId,
         verdict: Verdict,
-        commit_time: Duration,
+        commit_time: CommitTime,
         io: &mut dyn Io,
     ) {
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
@@ -203,14 +201,9 @@ impl Executor {
             trace.close(id, io.now());
         }
         if let (Peer::At(node), Verdict::Saved(_) | Verdict::Chained(_)) = (from, &verdict) {
-            let transit = self.ledger_transits.entry(node).or_default();
-            // The verdict on an attempt that was sent twice may be for either copy.
-            let excess = match job.has_resent {
-                true => io.now().since(submission.last_sent).saturating_sub(commit_time),
-                false => transit.measure(submission.last_sent, commit_time, io.now()),
-            };
-            let time = transit.standing().max(excess.saturating_sub(JITTER));
-            job.run.waited(Some(Wait { node, resource: Resource::Commits, time }));
+            let wait =
+                self.ledger_queues.wait(node, commit_time, submission.last_sent, job.has_resent, io.now());
+            job.run.waited(Some(wait));
         }
         let is_own = !matches!(verdict, Verdict::Earlier { .. });
         let (outcome, token, barrier) = match verdict {

@@ -31,6 +31,7 @@ mod guards;
 mod host;
 mod job;
 mod lag;
+mod ledger_queues;
 mod memory;
 mod memos;
 mod misses;

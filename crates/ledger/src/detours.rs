@@ -8,10 +8,9 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use hence_causal::LedgerId;
-use hence_wire::message::append::{Append, Attempt, Verdict};
+use hence_wire::message::append::{Append, Attempt, CommitTime, Verdict};
 use hence_wire::{Io, Peer};
 
 use crate::leader::Requester;
@@ -53,7 +52,7 @@ impl Detours {
         &mut self,
         id: u64,
         verdict: Verdict,
-        commit_time: Duration,
+        commit_time: CommitTime,
         io: &mut dyn Io,
     ) -> Option<LedgerId> {
         let place = self.pending.binary_search_by_key(&id, |(id, ..)| *id);

@@ -51,7 +51,7 @@ fn with_call(function: &str, arguments: &str, io: &mut Outbox) -> Executor {
 fn judge(executor: &mut Executor, verdict: Verdict, io: &mut Outbox) -> Arc<Attempt> {
     (0..5).for_each(|_| _ = executor.poll(io));
     let Some(Append::Submit { id, attempt, .. }) = io.appends.pop() else { panic!("it has given up") };
-    let verdict = Append::Verdict { id, verdict, commit_time: Duration::ZERO };
+    let verdict = Append::Verdict { id, verdict, commit_time: Default::default() };
     executor.receive(Peer::At(address(20)), verdict.into(), io);
     attempt
 }
@@ -170,7 +170,7 @@ fn a_retry_that_has_a_receipt_does_not_wait_for_a_turn() {
             other => panic!("{other:?}"),
         }))
     };
-    let verdict = |id, verdict| Append::Verdict { id, verdict, commit_time: Duration::ZERO }.into();
+    let verdict = |id, verdict| Append::Verdict { id, verdict, commit_time: Default::default() }.into();
     let first = || Outcome::Returned("7".into());
     let earlier = || Verdict::Earlier { outcome: first(), token: View::default(), barrier: None };
     let ready = || {

@@ -236,7 +236,7 @@ fn a_token_that_cannot_tell_whether_it_saw_a_write_is_refused_unless_its_key_has
             let earlier =
                 Verdict::Earlier { outcome: attempt.outcome.clone(), token: token(), barrier: None };
             let verdict = if has_receipt { earlier } else { Verdict::NoReceipt };
-            let judged = Append::Verdict { id, verdict, commit_time: Duration::ZERO };
+            let judged = Append::Verdict { id, verdict, commit_time: Default::default() };
             executor.receive(Peer::At(address(20)), judged.into(), io);
             let [(_, Invoke::Reply { reply, .. })] = &io.sent[..] else { panic!("{:?}", io.sent) };
             assert_eq!(reply.as_ref().err(), (!has_receipt).then_some(&Refusal::TokenTooOld));
@@ -328,7 +328,7 @@ fn a_retry_has_seen_only_its_own_view_and_its_first_attempts() {
     let mut token = View::default();
     (100..110).for_each(|number| token.include(stamp(number)));
     let verdict = Verdict::Earlier { outcome: attempt.outcome.clone(), token: token.clone(), barrier: None };
-    let judged = Append::Verdict { id, verdict, commit_time: Duration::ZERO };
+    let judged = Append::Verdict { id, verdict, commit_time: Default::default() };
     executor.receive(Peer::At(address(20)), judged.into(), io);
     let [(_, Invoke::Reply { reply: Ok(answer), .. })] = &io.sent[..] else { panic!("{:?}", io.sent) };
     token.unite(&attempt.view);

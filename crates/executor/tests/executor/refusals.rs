@@ -113,7 +113,8 @@ fn a_refusal_is_final_only_if_the_attempt_was_sent_once() {
         }
         assert_eq!(io.appends.len(), usize::from(copies));
         let Some(Append::Submit { id, .. }) = io.appends.pop() else { panic!("nothing was submitted") };
-        let verdict = Append::Verdict { id, verdict: Verdict::KeyFromFuture, commit_time: Duration::ZERO };
+        let verdict =
+            Append::Verdict { id, verdict: Verdict::KeyFromFuture, commit_time: Default::default() };
         executor.receive(Peer::At(address(19 + copies)), verdict.into(), io);
         assert!(
             matches!(io.sent.pop(), Some((_, Invoke::Reply { reply: Err(refusal), .. })) if refusal == expected)
@@ -149,7 +150,7 @@ fn rule_260_a_request_is_saved_with_the_keep_that_its_ledger_asks_for() {
         claims.push(attempt.claim.key);
         executor.receive(
             Peer::At(address(20)),
-            Append::Verdict { id, verdict, commit_time: Duration::ZERO }.into(),
+            Append::Verdict { id, verdict, commit_time: Default::default() }.into(),
             io,
         );
     }
@@ -185,7 +186,7 @@ fn rule_87_an_attempt_that_was_told_that_its_guard_is_kept_cannot_have_been_save
             executor.poll(io);
             let Some(Append::Submit { id, .. }) = io.appends.pop() else { panic!("it has given up") };
             let Some(verdict) = verdict else { continue };
-            let verdict = Append::Verdict { id, verdict, commit_time: Duration::ZERO };
+            let verdict = Append::Verdict { id, verdict, commit_time: Default::default() };
             executor.receive(Peer::At(address(20)), verdict.into(), io);
             io.now = io.now + Duration::from_millis(6);
             executor.poll(io);
@@ -205,7 +206,7 @@ fn an_attempt_waits_for_as_long_as_its_guard_is_kept_for_another() {
         executor.poll(io);
         let Some(Append::Submit { id, attempt, .. }) = io.appends.pop() else { panic!("it has given up") };
         assert!(attempt.rerun_within.is_some());
-        let verdict = Append::Verdict { id, verdict: Verdict::GuardKept, commit_time: Duration::ZERO };
+        let verdict = Append::Verdict { id, verdict: Verdict::GuardKept, commit_time: Default::default() };
         executor.receive(Peer::At(address(20)), verdict.into(), io);
     }
 }

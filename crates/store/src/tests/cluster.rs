@@ -74,7 +74,7 @@ impl Machine for Ledger {
                         Verdict::Saved(Stamp::new(self.closed + TICK, 0))
                     }
                 };
-                io.send(from, Append::Verdict { id, verdict, commit_time: Duration::ZERO }.into());
+                io.send(from, Append::Verdict { id, verdict, commit_time: Default::default() }.into());
             }
             Message::Control(message) => _ = self.uplink.receive(from, message, io),
             _ => {}

@@ -17,6 +17,9 @@ pub struct Wakeups {
     /// How late this turn began.
     late: Duration,
     total: Duration,
+    /// When the last turn ended.
+    slept: Option<Moment>,
+    idle: Duration,
 }
 
 impl Wakeups {
@@ -27,6 +30,7 @@ impl Wakeups {
             let late = self.due.map(|due| now.since(due));
             self.late = late.filter(|&late| late > ON_TIME).unwrap_or_default();
             self.total += self.late;
+            self.idle += now.since(self.slept.unwrap_or(now));
         }
     }
 
@@ -34,6 +38,7 @@ impl Wakeups {
     pub fn sleep(&mut self, now: Moment, due: Moment) {
         self.last_turn = now.since(self.began.take().unwrap_or(now));
         self.due = Some(due.max(now));
+        self.slept = Some(now);
     }
 
     /// How late this turn began.
@@ -44,6 +49,11 @@ impl Wakeups {
     /// How late all turns have begun, this one included.
     pub fn total(&self) -> Duration {
         self.total
+    }
+
+    /// All the time between its turns so far.
+    pub fn idle(&self) -> Duration {
+        self.idle
     }
 
     /// The longest that a message which is taken `now` may have waited for this node.

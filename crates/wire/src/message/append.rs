@@ -13,20 +13,38 @@ use super::invoke::Outcome;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Append {
     /// To the ledger's leader. Safe to send again.
-    Submit { id: u64, ledger: LedgerId, attempt: Arc<Attempt> },
+    Submit {
+        id: u64,
+        ledger: LedgerId,
+        attempt: Arc<Attempt>,
+    },
     /// The same, to a backup, for when the leader does not answer. It is passed on once.
-    Detour { id: u64, ledger: LedgerId, attempt: Arc<Attempt> },
+    Detour {
+        id: u64,
+        ledger: LedgerId,
+        attempt: Arc<Attempt>,
+    },
     Verdict {
         id: u64,
         verdict: Verdict,
-        /// How long the leader had the attempt, less the time that it queued. It is zero if no commit was needed.
-        commit_time: Duration,
+        commit_time: CommitTime,
     },
 
     /// To any member of the record's ledger. The stamp is from a token, so the record was saved.
     Fetch(Stamp),
     /// `None` if this member does not hold it, or no longer.
     Fetched(Stamp, Option<Arc<Record>>),
+}
+
+/// A leader's account of an attempt. It is zero if no commit was needed.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CommitTime {
+    /// From its arrival to its verdict.
+    pub held: Duration,
+    /// The part of that which fewer attempts would have spared it.
+    pub queued: Duration,
+    /// The leader has lately had no time to spare, so attempts queue in its sockets too.
+    pub is_full: bool,
 }
 
 /// One run of a mutation. The first to reach its ledger counts.

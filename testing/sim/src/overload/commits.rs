@@ -75,3 +75,48 @@ fn a_refusal_names_the_ledger_that_is_short() {
         assert!(rig.all(&rest).p99() < 400 * MILLISECOND, "{}", rig.all(&rest));
     });
 }
+
+/// Each way between two machines takes 1 to 25 ms, and a machine's host stops it for 20 ms at a time, an eighth of the time.
+#[test]
+fn crowded_hosts_and_uneven_links_are_not_taken_for_a_queue() {
+    simulate(|round_trip| {
+        let mut rig = Rig::warm(round_trip, USERS);
+        let storage = rig.cluster.nodes_with(Role::Ledger).into_iter();
+        let storage = storage.map(|node| vec![rig.cluster.nodes[node].host]);
+        let machines = Vec::from_iter(storage.chain((0..MACHINES).map(|machine| rig.serving(machine))));
+        for machine in &machines {
+            for &to in machines.iter().flatten().filter(|host| !machine.contains(host)) {
+                for &from in machine {
+                    rig.cluster.world.set_delay(from, to, MILLISECOND..25 * MILLISECOND);
+                }
+            }
+        }
+        let (start, mut random) = (rig.offer(&WRITES, SECOND).end, hence_simnet::Random::new(1));
+        for _ in 0..200 {
+            let stopped = Vec::from_iter(machines.iter().filter(|_| random.below(8) == 0).flatten());
+            stopped.iter().for_each(|&&host| rig.cluster.world.pause(host));
+            rig.offer(&WRITES, 20 * MILLISECOND);
+            stopped.iter().for_each(|&&host| rig.cluster.world.resume(host));
+        }
+        let span = start..rig.cluster.world.now();
+        rig.finish(start);
+        rig.all(&span).assert_within(200 * MILLISECOND);
+    });
+}
+
+/// One of the two leaders takes a millisecond for each attempt, so half of all answers have met no queue.
+#[test]
+fn one_full_ledger_among_several_is_not_buried() {
+    simulate(|round_trip| {
+        let mut rig = Rig::warm(round_trip, USERS);
+        rig.cluster.world.set_cost(|message| match message {
+            Message::Append(Append::Submit { ledger: 0, .. }) => MILLISECOND,
+            _ => MESSAGE_COST,
+        });
+        let writes = [Traffic("react", 0.6 * CAPACITY, USERS)];
+        let (onset, rest) = (rig.offer(&writes, 2 * SECOND), rig.offer(&writes, 3 * SECOND));
+        rig.finish(onset.start);
+        assert!(rig.all(&rest).answered_a_second() > 1500.0, "{}", rig.all(&rest));
+        assert!(rig.all(&rest).longest() < 500 * MILLISECOND, "{}", rig.all(&rest));
+    });
+}
