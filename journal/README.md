@@ -35,6 +35,7 @@ Begin with the first two.
 | [damage-and-lost-keys](damage-and-lost-keys.md) | Read errors that pass, bad sectors, and giving up what has no good copy |
 | [other-builds](other-builds.md) | A fingerprint of the messages, which nobody has to remember |
 | [asserting-the-rules](asserting-the-rules.md) | What the ledger asserts, and what it must not |
+| [writes-on-a-fleet](writes-on-a-fleet.md) | Why writes were refused while no thread was full |
 | [ledger-commits](ledger-commits.md) | What a commit costs, and how seldom to make one |
 | [publishing-in-passes](publishing-in-passes.md) | Floors that outran the stores, and what a follower costs |
 | [publishing-on-a-sender-thread](publishing-on-a-sender-thread.md) | Making a commit cost the same with 66 storage machines as with 3 |
