@@ -1,0 +1,75 @@
+//! Times one real cache server and one real relay inside a synthetic fleet, on one core and in virtual time.
+//!
+//! A cache's work and a relay's depend on the size of the whole fleet, and processes on one host cannot show that, as
+//! each gets a sliver of a machine's load. Here those two get all of theirs. The cache's other relays are real too, but
+//! are not timed. Ledgers, stores, executors and the other caches are [stand-ins](stand_ins), which play
+//! [Murmurline's evening](traffic).
+//!
+//! Work in the process is measured, encoding included. The kernel's is [priced by the packet](meter).
+
+mod layout;
+mod meter;
+mod network;
+mod stand_ins;
+mod traffic;
+
+use std::time::Duration;
+
+use clap::Parser;
+
+use crate::layout::Layout;
+use crate::network::Network;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Times one cache server and one relay inside a synthetic fleet
+#[derive(Parser)]
+pub struct Options {
+    /// Serving machines
+    #[arg(long, default_value_t = 28)]
+    caches: u32,
+    /// Storage machines
+    #[arg(long, default_value_t = 21)]
+    relays: u32,
+    #[arg(long, default_value_t = 7)]
+    ledgers: u16,
+    /// Requests a second for each serving machine
+    #[arg(long, default_value_t = 12_000)]
+    rate: u32,
+    /// The share of its posts that a cache is filled with. All of them take 2 GB at the usual rate
+    #[arg(long, default_value_t = 0.25)]
+    fill: f64,
+    /// As for `hence up`
+    #[arg(long, default_value_t = 0)]
+    shards: u8,
+    /// How many ticks ledgers leave between two closed times
+    #[arg(long, default_value_t = 1)]
+    closing_ticks: u32,
+    /// Tells the roles that they are not busy, so that they start no sender threads
+    #[arg(long)]
+    one_thread: bool,
+    /// Virtual seconds to measure
+    #[arg(long, default_value_t = 5)]
+    seconds: u64,
+    /// Then kills a relay, whose caches move, and reports each of this many seconds
+    #[arg(long, default_value_t = 0)]
+    move_seconds: u64,
+}
+
+fn main() {
+    let options = Options::parse();
+    let mut network = Network::new(Layout::new(&options), &options);
+    network.fill();
+    network.run(Duration::from_secs(3));
+    let Options { caches, relays, rate, .. } = options;
+    println!("{caches} caches at {rate} requests/s, {relays} relays, {} shards", network.shards());
+    network.measure(Duration::from_secs(options.seconds)).print(&options);
+    if options.move_seconds > 0 {
+        network.kill_a_relay();
+    }
+    for second in 1..=options.move_seconds {
+        println!("second {second} of a move");
+        network.measure(Duration::from_secs(1)).print(&options);
+    }
+}
