@@ -62,9 +62,9 @@ pub trait Io {
     /// Bytes queued for a peer and not yet taken. A connection with too many is broken.
     fn backlog(&self, peer: Peer) -> usize;
 
-    /// Has another thread encode and write all that is sent to a caller from now on, if it can. The connection
-    /// promises what it did, but its backlog counts only what that thread has come to.
-    fn offload(&mut self, _caller: Peer) {}
+    /// Has another thread read, write, encode and decode for a peer that has been heard from, if it can. The connection
+    /// promises what it did, but its backlog counts only what that thread has come to. The next one starts afresh.
+    fn offload(&mut self, _peer: Peer) {}
 
     /// For how long the oldest message that is waiting for that thread has been.
     fn offload_lag(&self) -> Duration {

@@ -176,8 +176,8 @@ impl Io for Turn<'_> {
         self.pipe_to(peer).map_or(0, |pipe| self.world.network[pipe].backlog)
     }
 
-    fn offload(&mut self, caller: Peer) {
-        let pipe = self.pipe_to(caller);
+    fn offload(&mut self, peer: Peer) {
+        let pipe = self.pipe_to(peer);
         self.world.ports[self.port].offload.pipes.extend(pipe);
     }
 
