@@ -4,6 +4,9 @@
 //! one trip to memory. The table is in shards that double one at a time, so growing stalls nobody.
 //! A shard moves to a new place when it doubles, beside the other shards of that size.
 //!
+//! Shards go by place, so that the keys of one relay can be scanned without the rest. An app that chooses
+//! its ids to fill one shard has fewer of its own keys cached. Within a shard, lines go by a secret seed.
+//!
 //! A reader that races with a removal may fail to find an entry that is being moved up. That is
 //! only a miss.
 
@@ -12,7 +15,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use hence_causal::rules;
-use hence_lattice::Tag;
+use hence_lattice::{Place, Span, Tag};
 
 use crate::region::{Region, acquire};
 
@@ -52,7 +55,7 @@ impl Hash {
         let product = u128::from(tag.of_id_alone() ^ seed) * 0x9e37_79b9_7f4a_7c15;
         let id = ((product >> 64) as u64 ^ product as u64).wrapping_mul(0xd6e8_feb8_6659_fd93) >> 32;
         let fingerprint = (id as u32 & ((1 << ID_BITS) - 1)) | ((tag.0 >> 56) as u32) << ID_BITS;
-        Hash { shard: (id >> 24) as usize, fingerprint }
+        Hash { shard: (tag.of_id_alone() >> 24) as usize, fingerprint }
     }
 }
 
@@ -195,10 +198,19 @@ pub fn siblings(region: &Region, hash: Hash) -> impl Iterator<Item = Slot> {
 }
 
 /// How far a scan has got. It has met every entry whose probing starts before this.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 pub struct Position {
     shard: usize,
     offset: usize,
+    last_shard: usize,
+}
+
+impl Position {
+    /// Begins a scan of the shards that have any of these places.
+    pub fn start_of(span: Span) -> Position {
+        let shard_of = |place: Place| (place.0 >> (u64::BITS - SHARDS.ilog2())) as usize;
+        Position { shard: shard_of(span.first), offset: 0, last_shard: shard_of(span.last) }
+    }
 }
 
 /// Adds about `count` more entries to `found`, and returns where to go on, if there is more.
@@ -208,7 +220,7 @@ pub struct Position {
 /// entry that stays, and some twice.
 pub fn scan(region: &Region, mut at: Position, count: usize, found: &mut Vec<Slot>) -> Option<Position> {
     let mut scanned = 0;
-    while at.shard < SHARDS {
+    while at.shard <= at.last_shard {
         let shard = Shard::of(region, at.shard);
         let slot = region.slots()[shard.first + (at.offset & shard.mask)].load(Relaxed);
         scanned += 1;
@@ -216,7 +228,7 @@ pub fn scan(region: &Region, mut at: Position, count: usize, found: &mut Vec<Slo
         if slot != 0 {
             found.push(Slot(slot));
         } else if at.offset > shard.mask {
-            at = Position { shard: at.shard + 1, offset: 0 };
+            at = Position { shard: at.shard + 1, offset: 0, ..at };
         }
         // Rule 49: anywhere else, a removal could move an entry up into the part that has been scanned.
         let may_end = slot == 0 || !rules::holds(49);

@@ -8,6 +8,7 @@ use hence_cache::{Cache, Cursor, Limits, Region};
 use hence_causal::Time;
 use hence_lattice::{Count, Family, Key, Kind, Selector, Value};
 use hence_wire::message::read::{Fill, Want};
+use hence_wire::shards::Shard;
 
 const NOW: Time = Time(1);
 
@@ -46,7 +47,8 @@ fn get(cache: &Cache, number: u32) -> Option<Value> {
 fn a_scan_meets_every_entry_that_stays_while_others_come_and_go() {
     for seed in 0..10 {
         let (mut cache, mut rng) = (cache(1 << 20, 2000), Rng::with_seed(seed));
-        let (mut cursor, mut met, mut pieces) = (Some(Cursor::default()), BTreeSet::new(), 0);
+        let (mut cursor, mut met, mut pieces) =
+            (Some(Cursor::new(hence_lattice::Span::ALL)), BTreeSet::new(), 0);
         let mut staying: BTreeSet<_> = (0..2000).map(|number| key(number).tag()).collect();
         while let Some(from) = cursor {
             let (tags, next) = cache.scan(from);
@@ -60,6 +62,24 @@ fn a_scan_meets_every_entry_that_stays_while_others_come_and_go() {
         staying.retain(|&tag| cache.watches(tag));
         assert!(pieces > 10 && staying.len() > 1500, "{pieces} pieces, {} entries", staying.len());
         assert!(staying.is_subset(&met), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_scan_of_a_span_meets_all_its_keys_and_few_others() {
+    let cache = cache(1 << 30, 20_000);
+    for shard in [2, 7, 22].into_iter().flat_map(|count| (0..count).map(move |index| Shard { index, count }))
+    {
+        let first = cache.scan(Cursor::new(shard.span()));
+        let pieces = std::iter::successors(Some(first), |(_, next)| Some(cache.scan((*next)?)));
+        let met = BTreeSet::from_iter(pieces.flat_map(|(tags, _)| tags));
+        let own = BTreeSet::from_iter((0..20_000).map(|it| key(it).tag()).filter(|&tag| shard.contains(tag)));
+        assert!(
+            own.is_subset(&met) && met.len() < own.len() + 250,
+            "{shard:?}: {} of {}",
+            met.len(),
+            own.len()
+        );
     }
 }
 

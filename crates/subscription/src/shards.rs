@@ -4,6 +4,7 @@
 //! send above it is held back until it gets there.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hence_cache::Cache;
 use hence_causal::{Time, rules};
@@ -17,6 +18,8 @@ use crate::subscription::{Fed, Relays, Subscription};
 
 /// If one shard stalls until the others have this many changes waiting, the cache starts again empty.
 const MAX_HELD_CHANGES: usize = 1 << 20;
+/// About five times what it takes to scan one. Several new relays would otherwise keep the thread listing all the time.
+const PAUSE_A_LISTED_KEY: Duration = Duration::from_micros(1);
 
 /// Keeps a cache fed, whichever relays fail.
 #[derive(Default)]
@@ -26,6 +29,7 @@ pub struct Subscriptions {
     last_watch: u64,
     /// At most how many keys the relays watch that the cache has dropped without telling them.
     stale_watches: usize,
+    next_list: Moment,
     directory: Option<Arc<Directory>>,
     ranges: Ranges,
 }
@@ -238,12 +242,13 @@ impl Subscriptions {
         self.list(cache, io);
     }
 
-    /// Scans the next piece of the cache for the new relays that have had the least of their lists. When all are new, as
-    /// after a change of shards, one scan thus serves them all.
+    /// Lists some more keys to one new relay, if that is due.
     fn list(&mut self, cache: &Cache, io: &mut dyn Io) {
-        if let Some((cursor, true)) = self.feeds.iter().filter_map(|feed| feed.unlisted()).min() {
-            let (tags, next) = cache.scan(cursor);
-            self.feeds.iter_mut().for_each(|feed| feed.list(&tags, next, io));
+        let pause = if self.feeds.len() > 1 { PAUSE_A_LISTED_KEY } else { Duration::ZERO };
+        if let Some(feed) = self.feeds.iter_mut().find(|feed| feed.may_list())
+            && io.now() >= self.next_list
+        {
+            self.next_list = io.now() + pause * feed.list(cache, io) as u32;
         }
     }
 
@@ -252,6 +257,7 @@ impl Subscriptions {
         if self.is_evicting() {
             return Moment(0);
         }
-        self.feeds.iter().map(|feed| feed.next_turn()).min().unwrap_or(Moment::NEVER)
+        let list = if self.feeds.iter().any(Subscription::may_list) { self.next_list } else { Moment::NEVER };
+        self.feeds.iter().map(Subscription::next_turn).fold(list, Moment::min)
     }
 }
