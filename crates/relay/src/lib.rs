@@ -18,6 +18,7 @@ mod hot;
 mod pushes;
 mod recent;
 mod relay;
+mod requests;
 mod source;
 mod tag_table;
 mod unsent;

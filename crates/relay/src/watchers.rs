@@ -9,6 +9,7 @@ use std::time::Duration;
 use hence_cache::Interest;
 use hence_causal::{Stamp, Time, rules};
 use hence_lattice::{Family, Place, Record, Span, Tag, Write};
+use hence_wire::message::publish::Shipment;
 use hence_wire::message::watch::{Changes, Row, Watch};
 use hence_wire::{Io, Peer, Table};
 use smallvec::SmallVec;
@@ -184,6 +185,12 @@ impl Watchers {
         ids.all(|id| watcher.covers(id)).then_some((slot, watcher.frontier))
     }
 
+    /// Whether a peer has subscribed, to only some of the keys.
+    pub fn has_one_of_several_shards(&self, peer: Peer) -> bool {
+        let watcher = self.slots.get(&peer).and_then(|&slot| self.watchers[slot].as_ref());
+        watcher.is_some_and(|watcher| watcher.span != Span::ALL)
+    }
+
     /// Subscribes a peer that has every change up to `frontier`, and may have keys to [list](Watchers::list).
     pub fn add(&mut self, peer: Peer, span: Span, frontier: Time, is_listing: bool) -> Slot {
         self.remove(peer);
@@ -212,13 +219,16 @@ impl Watchers {
 
     /// Sends moving caches as many of their records as their connections take. Returns whether any are left.
     pub fn send_records(&mut self, tick: Duration, io: &mut dyn Io) -> bool {
-        let mut are_left = false;
+        let (mut are_left, mut shipments) = (false, Table::default());
         for watcher in self.watchers.iter_mut().flatten() {
             let Some(unsent) = &mut watcher.unsent else { continue };
             let room = MAX_RECORDS_BACKLOG.saturating_sub(io.backlog(watcher.peer));
             let to_keep = unsent.bytes().saturating_sub(room);
             while unsent.bytes() > to_keep {
                 let (frontier, records) = unsent.take_tick(tick);
+                // Caches that move together are sent the same ticks, and each is encoded once.
+                let stretch = Vec::from_iter(records.iter().map(Arc::as_ptr));
+                let records = shipments.entry(stretch).or_insert_with(|| Shipment::shared(records)).clone();
                 watcher.frontier = frontier;
                 io.send(watcher.peer, Watch::Records { frontier, records }.into());
             }
@@ -273,17 +283,15 @@ impl Watchers {
         true
     }
 
-    /// Takes a [`Watch::List`].
-    pub fn list(&mut self, peer: Peer, tags: &[Tag], is_last: bool, io: &mut dyn Io) {
-        let Some(&slot) = self.slots.get(&peer) else { return };
+    /// Takes a [`Watch::List`]. Returns false if the peer has not subscribed.
+    pub fn list(&mut self, peer: Peer, tags: &[Tag], is_last: bool) -> bool {
+        let Some(&slot) = self.slots.get(&peer) else { return false };
         self.watch_all(slot, tags);
         // Rule 48: only the whole list says which changes the cache can do without.
         if is_last || !rules::holds(48) {
             self.watchers[slot].iter_mut().for_each(|watcher| watcher.is_listing = false);
         }
-        if !is_last {
-            io.send(peer, Watch::Listed.into());
-        }
+        true
     }
 
     /// From now on the slot gets every change to keys with this tag.
@@ -359,7 +367,7 @@ impl Watchers {
             }
             let message = match unsent {
                 None => Watch::Changes { frontier, changes },
-                Some(0) => Watch::Records { frontier, records: Vec::new() },
+                Some(0) => Watch::Records { frontier, records: Shipment::default() },
                 Some(_) => continue,
             };
             watcher.frontier = watcher.frontier.max(frontier);

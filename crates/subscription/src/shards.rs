@@ -18,6 +18,8 @@ use crate::subscription::{Fed, Relays, Subscription};
 
 /// If one shard stalls until the others have this many changes waiting, the cache starts again empty.
 const MAX_HELD_CHANGES: usize = 1 << 20;
+/// Relays hear of dropped keys when the frontier moves, which takes no packet of its own, or else after this long.
+const FORGET_WITHIN: Duration = Duration::from_millis(50);
 /// About five times what it takes to scan one. Several new relays would otherwise keep the thread listing all the time.
 const PAUSE_A_LISTED_KEY: Duration = Duration::from_micros(1);
 
@@ -29,6 +31,8 @@ pub struct Subscriptions {
     last_watch: u64,
     /// At most how many keys the relays watch that the cache has dropped without telling them.
     stale_watches: usize,
+    /// When relays were last told what the cache has dropped.
+    forgot: Moment,
     next_list: Moment,
     directory: Option<Arc<Directory>>,
     ranges: Ranges,
@@ -181,11 +185,13 @@ impl Subscriptions {
         {
             tracing::warn!("a shard has stalled for too long, so the cache starts again empty");
             self.reset(cache, io);
+        } else if io.now().since(self.forgot) >= FORGET_WITHIN {
+            self.forget_dropped(cache, io);
         }
-        self.forget_dropped(cache, io);
     }
 
     fn forget_dropped(&mut self, cache: &mut Cache, io: &mut dyn Io) {
+        self.forgot = io.now();
         let mut dropped: Vec<Vec<Tag>> = vec![Vec::new(); self.feeds.len()];
         for tag in cache.take_dropped() {
             dropped[Shard::of(tag, self.feeds.len()).index].push(tag);

@@ -54,6 +54,12 @@ impl Shipment {
         })
     }
 
+    /// All of these records, with one encoding for all its clones.
+    pub fn shared(records: Vec<Arc<Record>>) -> Shipment {
+        let all = Wanted { after: Time::ZERO, spans: [Span::ALL].into() };
+        Shipment::divide(records, vec![all]).next().unwrap_or_default()
+    }
+
     /// Its encoded size. It is `None` for a part of records that have not been divided yet.
     pub fn bytes(&self) -> Option<usize> {
         match &self.0 {

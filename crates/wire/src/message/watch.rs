@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use hence_causal::{Stamp, Time};
-use hence_lattice::{Key, Record, Span, Tag, Text};
+use hence_lattice::{Key, Span, Tag, Text};
 use serde::{Deserialize, Serialize};
 
 pub use super::changes::{Changed, ChangedKey, Changes};
 use super::read::{Fill, Want};
+use super::shipment::Shipment;
 use crate::map::Range;
 use crate::{Address, Settings};
 
@@ -41,7 +42,7 @@ pub enum Watch {
     /// has caught up. It has every record since the last of these, and the cache picks out the changes to its own keys.
     Records {
         frontier: Time,
-        records: Vec<Arc<Record>>,
+        records: Shipment,
     },
     /// An import changes any of this app's keys at that time, and no changes will say which. It comes before any
     /// frontier, watch or row that reaches past that time, and may be repeated.
