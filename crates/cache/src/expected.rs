@@ -13,7 +13,7 @@ use hence_wire::message::watch::Changed;
 
 /// Each fill goes through all of its key's changes. There are one or two for a tick, and a fetch takes a few ticks.
 const MAX_CHANGES: usize = 256;
-const MIN_CAPACITY: usize = 512;
+const MIN_CAPACITY: usize = 1024;
 
 #[derive(Default)]
 pub struct Expected {

@@ -87,16 +87,16 @@ impl Packer {
             payload::append(row, change, &mut self.payload, &mut self.buffer).expect(WHOLE);
             return Some(head);
         }
-        let changed = |selectors, buffer: &mut _| {
+        let changed = |selectors: Option<&[Selector]>, buffer: &mut _| {
             let mut value = payload::unpack(row, selectors, buffer).expect(WHOLE);
             change.apply_to(&mut value);
             value
         };
-        let names = change.ops().filter_map(Op::element);
-        let touched: Vec<_> = names.clone().cloned().map(Selector::Element).collect();
         if let Some(held) =
             is_collection(key).then(|| Collection::of(row).expect(WHOLE)).filter(Collection::is_large)
         {
+            let names = change.ops().filter_map(Op::element);
+            let touched: Vec<_> = names.clone().cloned().map(Selector::Element).collect();
             let part = changed(Some(&touched), &mut self.buffer);
             let (size, names) = (collection::size(&part), names.map(Text::as_str));
             if held.pack_patch(&part, size, names, &mut self.payload, &mut self.buffer) {

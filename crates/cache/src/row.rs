@@ -149,9 +149,10 @@ pub struct Link {
 }
 
 impl Link {
+    #[inline]
     fn pack(self, gap: u32, bytes: &mut Vec<u8>) {
-        bytes.extend((u64::from(self.address) | u64::from(gap) << 32).to_le_bytes());
-        bytes.extend(self.id.0.to_le_bytes());
+        let words = [u64::from(self.address) | u64::from(gap) << 32, self.id.0];
+        bytes.extend_from_slice(words.map(u64::to_le_bytes).as_flattened());
     }
 }
 
@@ -184,10 +185,11 @@ impl Head {
             | self.base.map_or(0, |_| HAS_BASE)
             | if self.is_unwatched { IS_UNWATCHED } else { 0 };
         bytes.clear();
-        bytes.extend(family.0.to_le_bytes());
-        bytes.extend((self.since.0 << FLAG_BITS | flags | u64::from(self.unread_changes)).to_le_bytes());
-        bytes.extend((payload.len() as u32).to_le_bytes());
-        bytes.extend((id.len() as u16).to_le_bytes());
+        let since_and_flags = self.since.0 << FLAG_BITS | flags | u64::from(self.unread_changes);
+        let lengths = payload.len() as u64 | (id.len() as u64) << 32;
+        bytes.extend_from_slice(
+            &[family.0, since_and_flags, lengths].map(u64::to_le_bytes).as_flattened()[..HEAD_BYTES],
+        );
         bytes.extend_from_slice(id.as_bytes());
         bytes.extend_from_slice(payload);
         bytes.resize(bytes.len().next_multiple_of(8), 0);
@@ -271,6 +273,11 @@ impl<'a> Row<'a> {
         self.since_and_flags & IS_UNWATCHED != 0
     }
 
+    #[inline]
+    pub fn unread_changes(&self) -> u8 {
+        self.since_and_flags as u8
+    }
+
     /// Makes an unwatched row an ordinary one, which holds from `since` to the frontier.
     pub fn set_watched(&self, since: Time) {
         let flags = self.since_and_flags & ((1 << FLAG_BITS) - 1) & !IS_UNWATCHED;
@@ -303,7 +310,7 @@ impl<'a> Row<'a> {
         let previous = (self.since_and_flags & HAS_PREVIOUS != 0).then(|| link(self.payload_end.div_ceil(8)));
         Head {
             since: self.since(),
-            unread_changes: self.since_and_flags as u8,
+            unread_changes: self.unread_changes(),
             is_unwatched: self.is_unwatched(),
             previous: previous
                 .map(|(link, gap)| Previous { link, until: Time(self.since().0.saturating_sub(gap)) }),
