@@ -235,7 +235,8 @@ enum Way {
     Tcp,
 }
 
-/// Sends everything at once. It stops its driver when it has it all back, or loses the connection.
+/// Sends everything at once. It stops its driver when it has it all back, or loses the connection. It offloads its own
+/// end once a request for code 1 comes back.
 struct Caller {
     to: Peer,
     unsent: Vec<Message>,
@@ -246,7 +247,10 @@ struct Caller {
 }
 
 impl Machine for Caller {
-    fn receive(&mut self, _: Peer, message: Message, _: &mut dyn Io) {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        if let Message::Invoke(Invoke::AskCode(CodeId(1))) = message {
+            io.offload(from);
+        }
         self.received.push(message);
     }
 

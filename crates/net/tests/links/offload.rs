@@ -8,6 +8,12 @@ fn offload() -> Message {
     Invoke::AskCode(CodeId(0)).into()
 }
 
+fn frames(messages: &[Message]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    messages.iter().for_each(|message| hence_wire::codec::encode(message, &mut bytes));
+    bytes
+}
+
 /// It moves with a backlog one way, and a part of a frame the other.
 #[test]
 fn a_link_keeps_its_order_wherever_it_is_offloaded() {
@@ -15,11 +21,6 @@ fn a_link_keeps_its_order_wherever_it_is_offloaded() {
         let sizes = (0..24).map(|power| 1 << power).chain(0..1000);
         let mut messages = Vec::from_iter(sizes.enumerate().map(|(number, size)| code(number, size)));
         messages.insert(at, offload());
-        let frames = |messages: &[Message]| {
-            let mut bytes = Vec::new();
-            messages.iter().for_each(|message| hence_wire::codec::encode(message, &mut bytes));
-            bytes
-        };
         assert!(frames(&messages) == frames(&converse(way, messages).received), "{way:?} at {at}");
     }
 }
@@ -33,6 +34,18 @@ fn an_offloaded_link_ends_when_its_machine_hangs_up_or_halts() {
             let caller = converse(way, vec![offload(), code(0, 8 << 20), Invoke::Pong.into(), code(1, 10)]);
             assert!(caller.is_lost && caller.received.len() <= 2, "{way:?}");
         }
+    }
+}
+
+#[test]
+fn the_end_that_dialled_can_be_offloaded_too() {
+    for way in WAYS {
+        let sizes = (0..24).map(|power| 1 << power).chain(0..1000);
+        let mut messages = vec![Invoke::AskCode(CodeId(1)).into()];
+        messages.extend(sizes.enumerate().map(|(number, size)| code(number, size)));
+        assert!(frames(&messages) == frames(&converse(way, messages.clone()).received), "{way:?}");
+        messages.push(Invoke::Ping.into());
+        assert!(converse(way, messages).is_lost, "{way:?}");
     }
 }
 

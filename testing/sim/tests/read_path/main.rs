@@ -3,6 +3,7 @@
 mod cluster;
 mod costs;
 mod large_cache;
+mod many_caches;
 mod pushes;
 mod races;
 mod ranges;
