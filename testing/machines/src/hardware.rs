@@ -34,6 +34,8 @@ pub struct Condition {
     pub fails_ledger: bool,
     /// The threads of the relay and the store get no core, while the ledger's runs on.
     pub stalls_followers: bool,
+    /// The sender threads of the relay and the cache server get no core.
+    pub stalls_senders: bool,
 }
 
 impl Condition {
@@ -47,6 +49,7 @@ impl Condition {
         failing_reads_percent: 0,
         fails_ledger: false,
         stalls_followers: false,
+        stalls_senders: false,
     };
 }
 
@@ -102,6 +105,7 @@ impl Hardware {
             condition.failing_reads_percent,
             condition.fails_ledger.into(),
             condition.stalls_followers.into(),
+            condition.stalls_senders.into(),
         ];
         // In place, as the node has the file mapped.
         let file = File::options().write(true).open(&self.controls)?;

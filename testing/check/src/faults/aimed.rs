@@ -123,12 +123,10 @@ pub fn lag_relays(nemesis: &mut Nemesis) -> Result<()> {
 /// A cache holds one shard's changes back for another's relay, which is late. Meanwhile its fetches are slow, so
 /// that a key is missed again, and written, before its first miss is answered. The ledgers go on throughout.
 pub fn lag_shard_under_slow_fetches(nemesis: &mut Nemesis) -> Result<()> {
-    let set_shards = |nemesis: &Nemesis, shards: u64| {
-        nemesis.cluster.hence(&["settings", "--shards", &shards.to_string()])
-    };
-    let shards = nemesis.cluster.shards()?;
-    set_shards(nemesis, shards.max(2))?;
-    nemesis.hold();
+    super::caches::with_shards(nemesis, lag_shard)
+}
+
+fn lag_shard(nemesis: &mut Nemesis) -> Result<()> {
     let ranges = nemesis.cluster.machines_of_ranges()?;
     for _ in 0..30 {
         // All replicas of a range, or a fetch would turn to another.
@@ -144,7 +142,7 @@ pub fn lag_shard_under_slow_fetches(nemesis: &mut Nemesis) -> Result<()> {
         nemesis.tamper(&slow[..1], Condition::SOUND)?;
         nemesis.pause(0.5..0.7);
     }
-    set_shards(nemesis, shards).map(drop)
+    Ok(())
 }
 
 /// The backups have given the leader up and proposed where its log ends, when it wakes with writes to save.

@@ -4,6 +4,7 @@ use anyhow::Result;
 use rustix::process::Signal;
 
 use super::aimed::*;
+use super::caches::*;
 use super::cluster::{MACHINES, Role::*};
 use super::harms::*;
 use super::images::*;
@@ -269,6 +270,9 @@ pub const KINDS: &[Kind] = &[
     fault("freeze a machine past its receipts", freeze_past_receipts).outlasts_receipts(),
     fault("drop an idle leader's large packets", drop_idle_leaders_large_packets).needs_namespaces(),
     fault("lag a shard under slow fetches", lag_shard_under_slow_fetches),
+    fault("kill shards' relays under large caches", kill_shards_relays),
+    fault("stall shards' sender threads", stall_senders),
+    fault("change the shards' number", change_shards),
     fault("add one member very many times", add_one_member_often),
     fault("read one set very many times", read_one_set_often),
     fault("miss one large value very many times", miss_one_value_often),

@@ -2,6 +2,7 @@
 //! until `hence verify` passes, so that no more is ever wrong at once than Hence promises to survive.
 
 mod aimed;
+mod caches;
 pub mod catalogue;
 mod cluster;
 mod disks;

@@ -13,7 +13,7 @@ const ALWAYS: [(&str, Fault); 2] = [
     ("slow fetches", |nemesis, cluster| nemesis.delay([(Role::Store, false), (Role::Cache, false)], cluster)),
 ];
 
-const SOMETIMES: [(&str, Fault); 11] = [
+const SOMETIMES: [(&str, Fault); 13] = [
     ("slow fetches for pushes", |it, cluster| {
         it.delay([(Role::Relay, false), (Role::Store, false)], cluster)
     }),
@@ -21,6 +21,8 @@ const SOMETIMES: [(&str, Fault); 11] = [
     ("slow to relays", |it, cluster| it.delay([(Role::Cache, true), (Role::Relay, false)], cluster)),
     ("pause a relay", |nemesis, cluster| nemesis.pause_briefly(Role::Relay, cluster)),
     ("pause a cache server", |nemesis, cluster| nemesis.pause_briefly(Role::Cache, cluster)),
+    ("a relay's sender is slow", |nemesis, cluster| nemesis.slow_sender(Role::Relay, cluster)),
+    ("a cache server's sender is slow", |nemesis, cluster| nemesis.slow_sender(Role::Cache, cluster)),
     ("kill a relay", Nemesis::kill_relay),
     ("kill a shard's relays", Nemesis::kill_shard),
     ("break a cache's subscriptions", Nemesis::break_subscriptions),
@@ -68,6 +70,15 @@ impl Nemesis {
         let (host, length) = (self.hosts_with((role, true), cluster)[0], self.random.millis(10..200));
         cluster.world.pause(host);
         self.plan(cluster, length, Action::Resume(host));
+        Some(())
+    }
+
+    fn slow_sender(&mut self, role: Role, cluster: &mut Cluster) -> Option<()> {
+        let node = self.choose(cluster.nodes_with(role))?;
+        let longest = Duration::from_millis(self.random.pick(&[5, 30, 300]));
+        cluster.world.set_offload_time(cluster.nodes[node].roles[&role], Duration::ZERO..longest);
+        let length = self.random.millis(50..300);
+        self.plan(cluster, length, Action::Recover(node));
         Some(())
     }
 
