@@ -173,3 +173,8 @@ own. The member now fetches that tail.
 
 At 493e477, the same seeds: **all 200,000 passed**, with 94 million answers and 4.8 million faults in 648 hours of simulated time. These
 are the seeds whose failures were fixed. At the rate that they found faults, another 200,000 may well find one more.
+
+## Up to c746db18
+
+The last long runs before b050f8b found about one failure in 50,000 seeds, each a stall. The many fixes since then have had over 120,000 seeds, 22,000 of them on c746db18. Those
+found five new faults that stalled a cluster, one false report of damage, one needless refusal and [one loss of data](../bugs/crowded-store-drops-sound-rows.md), all of which are fixed. The latest found [a slow store that kept its reads](../bugs/slow-store-keeps-its-reads.md), which is fixed too.
