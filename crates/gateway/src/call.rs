@@ -43,6 +43,11 @@ pub struct Call<Part> {
     pub timeout: Option<Duration>,
     /// Since when it may have been waiting, in a socket or a queue. `None` if it has only just come.
     pub waiting_since: Option<Moment>,
+    /// For how many milliseconds it may wait for another outcome than the one whose digest is `unless`.
+    pub wait: Option<Part>,
+    pub unless: Option<Part>,
+    /// It names no function, and its arguments list the queries to watch.
+    pub is_batch: bool,
 }
 
 impl<Part> Call<Part> {
@@ -60,11 +65,19 @@ impl<Part> Call<Part> {
             traceparent: self.traceparent.as_ref().map(&mut convert),
             timeout: self.timeout,
             waiting_since: self.waiting_since,
+            wait: self.wait.as_ref().map(&mut convert),
+            unless: self.unless.as_ref().map(&mut convert),
+            is_batch: self.is_batch,
         }
     }
 }
 
 impl Call<&str> {
+    /// Whether it is a [live query](crate::live).
+    pub(crate) fn is_live(&self) -> bool {
+        self.wait.is_some() || self.unless.is_some() || self.is_batch
+    }
+
     /// The size of all its parts.
     pub(crate) fn bytes(&self) -> usize {
         let mut bytes = 0;
@@ -78,6 +91,23 @@ pub struct Served {
     pub outcome: Outcome,
     pub token: String,
     pub stats: Stats,
+    /// So that a client knows to run its live queries again.
+    pub is_mutation: bool,
+    /// That of a live query's outcome.
+    pub digest: Option<String>,
+    /// A live query's time is up, and it has no outcome but the one that its client had.
+    pub is_unchanged: bool,
+}
+
+impl Served {
+    /// An answer with nothing but a token.
+    pub(crate) fn empty(token: String) -> Served {
+        Served::new(Outcome::Returned("null".into()), token, Stats::default())
+    }
+
+    pub(crate) fn new(outcome: Outcome, token: String, stats: Stats) -> Served {
+        Served { outcome, token, stats, is_mutation: false, digest: None, is_unchanged: false }
+    }
 }
 
 pub type Response = Result<Served, Problem>;
@@ -122,6 +152,13 @@ impl Directory {
             }
             _ => Ok((name, app, credential)),
         }
+    }
+
+    /// One token for all of a call's, if its credential is good.
+    pub fn join_tokens(&self, call: &Call<&str>, date: Time) -> Result<String, Problem> {
+        let (.., credential) = self.authenticate(call, None)?;
+        credential.caller(None, date)?;
+        Ok(self.signer.join(call.session.unwrap_or("").as_bytes())?)
     }
 
     /// The request that a call stands for. `nonce` makes a key for a mutation that comes without one.

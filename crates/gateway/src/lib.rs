@@ -19,6 +19,7 @@ mod gateway;
 mod http;
 mod lane;
 mod leases;
+mod live;
 mod meter;
 mod orders;
 mod pending;

@@ -44,7 +44,7 @@ impl Orders {
         let (saved, stats) = saved?;
         let outcome =
             if saved.threw { Outcome::Threw(String::new()) } else { Outcome::Returned("null".into()) };
-        Ok(Served { outcome, token: String::new(), stats })
+        Ok(Served::new(outcome, String::new(), stats))
     }
 }
 

@@ -74,6 +74,11 @@ pub struct Verified {
 }
 
 impl Verified {
+    /// The first date at which it is no good.
+    pub fn expires(&self) -> Time {
+        self.expires
+    }
+
     /// Its user, if it is valid at that date.
     pub fn user_at(&self, date: Time) -> Result<Arc<User>, BadJwt> {
         if date >= self.expires {

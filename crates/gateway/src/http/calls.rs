@@ -23,6 +23,11 @@ pub fn ticket_of_no_worker(serial: u64) -> Ticket {
     new_ticket(serial, MAX_WORKERS, 0)
 }
 
+/// It is like no worker's, and no job's.
+pub fn ticket_of_live_run(serial: u64) -> Ticket {
+    new_ticket(serial, MAX_WORKERS, 1)
+}
+
 /// Returns the number of the worker that a call came through.
 pub fn worker_of(ticket: Ticket) -> usize {
     (ticket >> SLOT_BITS) as usize % (1 << WORKER_BITS)
@@ -33,8 +38,13 @@ pub fn slot_of(ticket: Ticket) -> usize {
     (ticket % (1 << SLOT_BITS)) as usize
 }
 
-fn app_and_function(path: &str) -> Option<(&str, &str)> {
-    path.strip_prefix("/v1/apps/")?.split_once("/call/")
+/// A batch of live queries names no function.
+fn app_and_function(path: &str) -> Option<(&str, Option<&str>)> {
+    let rest = path.strip_prefix("/v1/apps/")?;
+    match rest.split_once("/call/") {
+        Some((app, function)) => Some((app, Some(function))),
+        None => Some((rest.strip_suffix("/watch")?, None)),
+    }
 }
 
 fn app_of_session(path: &str) -> Option<&str> {
@@ -68,7 +78,7 @@ impl Calls<'_> {
     /// Looks at a request's credential, as soon as its head has come.
     pub fn check_credential(&mut self, head: &Request) -> Result<(), Stranger> {
         let (app, function) = match app_and_function(head.path) {
-            Some((app, function)) => (app, Some(unescape(function))),
+            Some((app, function)) => (app, function.map(unescape)),
             None => (app_of_session(head.path).unwrap_or(""), None),
         };
         let keys = self.inbox.keys();
@@ -103,7 +113,7 @@ impl Calls<'_> {
                 Ok(arguments) => {
                     let call = Call {
                         app: &*unescape(app),
-                        function: &*unescape(function),
+                        function: &*unescape(function.unwrap_or("")),
                         bearer: request.bearer,
                         bearer_hash: credentials::is_jwt(request.bearer)
                             .then(|| hence_jwt::hash(request.bearer)),
@@ -115,6 +125,9 @@ impl Calls<'_> {
                         traceparent: request.traceparent,
                         timeout: request.timeout,
                         waiting_since: Some(waiting_since.min(self.waiting_since)),
+                        wait: request.wait,
+                        unless: request.unless,
+                        is_batch: function.is_none(),
                     };
                     return Handled::Started(self.outbox.call(self.slot, call));
                 }

@@ -28,9 +28,10 @@ use hence_wire::message::control::Control;
 use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::{Gateway, Ticket};
-pub(crate) use calls::ticket_of_no_worker;
 use calls::{MAX_WORKERS, worker_of};
+pub(crate) use calls::{ticket_of_live_run, ticket_of_no_worker};
 use queues::{Answer, Answers, Batch, Delivery, Inbox, Outbox, Request, Stranger};
+pub(crate) use response::Reply;
 use worker::Worker;
 
 const MEASURE_LOAD_EVERY: Duration = Duration::from_secs(1);

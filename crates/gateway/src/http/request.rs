@@ -44,6 +44,8 @@ pub struct Request<'a> {
     pub affinity: Option<Cow<'a, str>>,
     pub traceparent: Option<&'a str>,
     pub timeout: Option<Duration>,
+    pub wait: Option<&'a str>,
+    pub unless: Option<&'a str>,
     /// It has a `Content-Encoding`, such as gzip.
     pub is_encoded: bool,
     pub manner: Manner,
@@ -78,6 +80,10 @@ impl<'a> Request<'a> {
             self.is_encoded |= !value.eq_ignore_ascii_case(b"identity");
         } else if is("traceparent") {
             self.traceparent = str::from_utf8(value).ok();
+        } else if is("hence-wait") {
+            self.wait = Some(str::from_utf8(value).unwrap_or_default());
+        } else if is("hence-unless") {
+            self.unless = Some(str::from_utf8(value).unwrap_or_default());
         }
     }
 }

@@ -20,14 +20,17 @@ type Headers = &'static [(&'static str, &'static str)];
 /// Any page may call: it must send any credential itself, as no cookie is ever looked at.
 const CORS: Headers = &[
     ("Access-Control-Allow-Origin", "*"),
-    ("Access-Control-Expose-Headers", "Hence-Session, Hence-Stats, Hence-Load, Retry-After"),
+    (
+        "Access-Control-Expose-Headers",
+        "Hence-Session, Hence-Stats, Hence-Load, Hence-Digest, Hence-Mutation, Retry-After",
+    ),
 ];
 const PREFLIGHT: Headers = &[
     ("Access-Control-Allow-Methods", "GET, POST"),
     // The wildcard covers all others, such as those that a page's tracing adds.
     (
         "Access-Control-Allow-Headers",
-        "Authorization, Content-Type, Hence-Session, Hence-Affinity, Hence-Timeout, Hence-User, Idempotency-Key, Traceparent, Tracestate, *",
+        "Authorization, Content-Type, Hence-Session, Hence-Affinity, Hence-Timeout, Hence-User, Hence-Wait, Hence-Unless, Idempotency-Key, Traceparent, Tracestate, *",
     ),
     ("Access-Control-Max-Age", "86400"),
 ];
@@ -51,6 +54,7 @@ impl<'a> Reply<'a> {
             Err(problem) => return Reply::problem(problem),
         };
         let (status, body) = match &served.outcome {
+            _ if served.is_unchanged => (204, Cow::Borrowed("")),
             Outcome::Returned(result) => (200, Cow::Borrowed(&**result)),
             Outcome::Threw(text) => {
                 let (message, data) = Failure::read(text).parts();
@@ -92,8 +96,14 @@ impl<'a> Reply<'a> {
         }
         with_date(|date| add("Date", &[date]));
         let [a, b, c, d] = &mut [itoa::Buffer::new(); 4];
-        if let Some(Served { token, stats, .. }) = self.served {
+        if let Some(Served { token, stats, is_mutation, digest, .. }) = self.served {
             add("Hence-Session", &[token]);
+            if *is_mutation {
+                add("Hence-Mutation", &["1"]);
+            }
+            if let Some(digest) = digest {
+                add("Hence-Digest", &[digest]);
+            }
             #[rustfmt::skip]
             add("Hence-Stats", &[
                 "calls=", a.format(stats.calls),

@@ -1,0 +1,80 @@
+//! The connection to the cache server that knows when to wake this gateway's waits, and whether it still does.
+
+use std::time::Duration;
+
+use hence_causal::{Time, rules};
+use hence_wire::map::{Map, NodeId, Role};
+use hence_wire::message::wake::{Wait, gateway_secret};
+use hence_wire::{Address, Io, Moment, Peer};
+
+const PROBE_EVERY: Duration = Duration::from_millis(500);
+/// A cache that takes longer to reach the gateway's floor is stuck. A change of relay takes far less.
+const MAX_LAG: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Link {
+    server: Option<Address>,
+    failures: usize,
+    next_probe: Moment,
+    /// A floor that the cache has yet to say it has reached, and when the gateway had it.
+    awaited: Option<(Time, Moment)>,
+}
+
+/// The gateway's own machine's. One that has none takes those of its zone in turn, and then the others.
+fn choose(map: &Map, gateway: NodeId, failures: usize) -> Option<Address> {
+    map.address(gateway, Role::Cache).or_else(|| {
+        let mut all = Vec::from_iter(map.with_role(Role::Cache));
+        let scatter = |node| hence_lattice::Place::of(&format!("{gateway} {node}"));
+        all.sort_by_cached_key(|&(node, _)| (map.zone(node) != map.zone(gateway), scatter(node)));
+        Some(all[failures.checked_rem(all.len())?].1)
+    })
+}
+
+impl Link {
+    /// Connects, unless it is connected. `None` if the cluster has no cache server.
+    pub fn open(&mut self, map: &Map, gateway: NodeId, io: &mut dyn Io) -> Option<()> {
+        if self.server.is_none() {
+            self.server = choose(map, gateway, self.failures);
+            self.send(Wait::Open(gateway_secret(map)), io);
+        }
+        self.server.map(drop)
+    }
+
+    pub fn send(&self, message: Wait, io: &mut dyn Io) {
+        if let Some(server) = self.server {
+            io.send(Peer::At(server), message.into());
+        }
+    }
+
+    /// Takes the end of any connection. Returns whether it was this one.
+    pub fn lost(&mut self, peer: Address) -> bool {
+        let is_lost = self.server.take_if(|server| *server == peer).is_some();
+        self.failures += usize::from(is_lost);
+        is_lost
+    }
+
+    pub fn fed(&mut self, frontier: Time) {
+        self.awaited.take_if(|(floor, _)| *floor <= frontier);
+    }
+
+    /// Nothing waits, so nothing is expected of the server.
+    pub fn rest(&mut self) {
+        self.awaited = None;
+    }
+
+    /// Probes the server, and returns when it will again. `None` if that is stuck, and has been hung up on.
+    pub fn poll(&mut self, floor: Time, io: &mut dyn Io) -> Option<Moment> {
+        let now = io.now();
+        if self.awaited.take_if(|(_, since)| now.since(*since) >= MAX_LAG && rules::holds(799)).is_some() {
+            self.server.take().into_iter().for_each(|server| io.close(Peer::At(server)));
+            self.failures += 1;
+            return None;
+        }
+        if now >= self.next_probe {
+            self.next_probe = now + PROBE_EVERY;
+            self.awaited.get_or_insert((floor, now));
+            self.send(Wait::Probe, io);
+        }
+        Some(self.next_probe)
+    }
+}

@@ -1,0 +1,440 @@
+//! Live queries: calls that wait at their gateway until their outcome is not the one that their client has.
+//!
+//! ```text
+//! call ─► Running ── differs ──► 200 or 422
+//!          ▲  │ the same
+//!          │  ▼
+//!     Queued ◄─ Asleep ── time is up ──► 204
+//! ```
+//!
+//! A **run** is an ordinary call of each query, so leases, credentials, windows and retries all apply to it. A wait that
+//! is asleep holds nothing in any executor. Its read set is with a cache server (`link`), which says when to wake it.
+//! A needless wake costs only a run, and `quota` bounds what those take.
+//!
+//! Invariant: a wait that is asleep either has a time to run again, or its last run's read set is with a cache server
+//! that keeps up, and its app still has the code and the secrets of that run.
+
+mod link;
+mod question;
+mod quota;
+mod run;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hence_causal::{Time, rules};
+use hence_lattice::{Tag, Text};
+use hence_wire::map::{App, Map, NodeId, Role};
+use hence_wire::message::invoke::Request;
+use hence_wire::message::wake::Wait as Message;
+use hence_wire::{Address, Io, Moment, Table};
+
+use crate::call::Directory;
+use crate::credentials::Credential;
+use crate::routing::Router;
+use crate::{Call, Problem, Response, Served, Ticket};
+use link::Link;
+use question::Question;
+use quota::Quota;
+pub use run::Basis;
+use run::{Run, Verdict};
+
+/// A wait runs again at most this often, and a costly one rests for so many times what it takes.
+const MIN_RERUN_GAP: Duration = Duration::from_millis(250);
+const REST_FOR_CPU: u32 = 8;
+/// Waits that are only in doubt run this far apart, or closer if they would otherwise take longer than the next.
+const DOUBT_GAP: Duration = Duration::from_micros(500);
+const MAX_DOUBT_SPREAD: Duration = Duration::from_secs(4);
+/// A call is refused once so many of its runs in a row have been torn.
+const MAX_TORN_RUNS: u32 = 3;
+/// So many waits are seen to in one turn, so that calls are not held up.
+const WAITS_A_TURN: usize = 64;
+/// What a wait takes here and in its cache server, besides its question, and for each key that it has read.
+const WAIT_BYTES: usize = 1024;
+const KEY_BYTES: usize = 96;
+
+/// What the rest of the gateway knows at this moment.
+pub struct Context<'a> {
+    pub directory: &'a Directory,
+    pub router: &'a Router,
+    pub node: NodeId,
+    pub date: Time,
+    /// `None` once the gateway has been without a lease for too long. Until then a lapse makes it zero.
+    pub floor: Option<Time>,
+}
+
+enum State {
+    Running(Box<Run>),
+    /// With when it is to run again.
+    Asleep(Moment),
+    Queued,
+}
+
+struct Wait {
+    question: Question,
+    state: State,
+    /// When its time is up.
+    until: Moment,
+    /// Its entry among the timers, if that is not [`Moment::NEVER`].
+    timer: Moment,
+    /// The latest write that it has been woken for.
+    woken_for: Time,
+    torn_runs: u32,
+    last: Option<LastRun>,
+    next_rerun: Moment,
+}
+
+/// What is kept of a run that found nothing new.
+struct LastRun {
+    unchanged: Served,
+    snapshot: Time,
+    /// Whose quota it counts against, besides its app's.
+    end_user: Option<Text>,
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Live {
+    waits: Table<Ticket, Box<Wait>>,
+    /// The wait and the query that each call under way is for.
+    runs: Table<Ticket, (Ticket, usize)>,
+    serial: u64,
+    timers: BTreeSet<(Moment, Ticket)>,
+    quotas: BTreeMap<Text, Quota>,
+    link: Link,
+    next_doubt: Moment,
+    /// The waits whose credentials a new map may have revoked.
+    unchecked: BTreeSet<Ticket>,
+    gateways: usize,
+    /// The calls for the gateway to start, and their responses.
+    pub calls: Vec<(Ticket, Call<String>)>,
+    pub ended: Vec<(Ticket, Response, Option<Basis>)>,
+    /// For clients.
+    pub responses: Vec<(Ticket, Response)>,
+    pub reruns: u64,
+}
+
+impl Wait {
+    /// Its end user and how long its credential lasts, unless that is no good.
+    fn check_credential(&self, context: &Context) -> Result<(Option<Text>, Option<Duration>), Problem> {
+        let (.., credential) = context.directory.authenticate(&self.question.caller(), None)?;
+        let end_user = credential.caller(None, context.date)?.scope().map(Text::from);
+        let Credential::Jwt(verified) = credential else { return Ok((end_user, None)) };
+        Ok((end_user, Some(verified.expires().since(context.date))))
+    }
+}
+
+impl Live {
+    /// How many calls are waiting, or running in order to.
+    pub fn len(&self) -> usize {
+        self.waits.len()
+    }
+
+    /// Takes a call that [is live](Call::is_live). Unless it is refused, it gets one of the `responses`.
+    pub fn begin(&mut self, ticket: Ticket, call: Call<&str>, now: Moment) -> Result<(), Problem> {
+        let question = Question::of(call)?;
+        if self.waits.is_empty() {
+            self.link.rest();
+        }
+        let wait = Wait {
+            until: now + question.wait,
+            question,
+            state: State::Queued,
+            timer: Moment::NEVER,
+            woken_for: Time::ZERO,
+            torn_runs: 0,
+            last: None,
+            next_rerun: now,
+        };
+        self.waits.insert(ticket, Box::new(wait));
+        self.run(ticket);
+        Ok(())
+    }
+
+    /// Makes a request a run of a live query, if it is for one of the `calls`.
+    pub fn prepare(&self, ticket: Ticket, request: &mut Request) -> Result<(), Problem> {
+        let Some((wait, _)) = self.runs.get(&ticket) else { return Ok(()) };
+        if request.key.is_some() {
+            return Err(Problem::BadRequest("only a query can be watched, and this is a mutation"));
+        }
+        let State::Running(run) = &self.waits[wait].state else { unreachable!("a run outlasts its calls") };
+        run.prepare(request);
+        Ok(())
+    }
+
+    /// Whether a ticket is that of one of the `calls`, whose response is to be added to those that have `ended`.
+    pub fn owns(&self, ticket: Ticket) -> bool {
+        self.runs.contains_key(&ticket)
+    }
+
+    fn wait(&mut self, ticket: Ticket) -> &mut Wait {
+        self.waits.get_mut(&ticket).expect("it has not been answered")
+    }
+
+    fn set_timer(&mut self, ticket: Ticket, at: Moment) {
+        let earlier = std::mem::replace(&mut self.wait(ticket).timer, at);
+        self.timers.remove(&(earlier, ticket));
+        self.timers.extend((at < Moment::NEVER).then_some((at, ticket)));
+    }
+
+    fn run(&mut self, ticket: Ticket) {
+        self.set_timer(ticket, Moment::NEVER);
+        let wait = self.wait(ticket);
+        wait.state = State::Running(Box::new(Run::new(wait.woken_for)));
+        self.start_queries(ticket);
+    }
+
+    /// Starts as many of a run's queries as may run. Takes the run out if it is over.
+    fn start_queries(&mut self, ticket: Ticket) -> Option<Run> {
+        let Wait { question, state: State::Running(run), .. } = &mut **self.waits.get_mut(&ticket)? else {
+            return None;
+        };
+        while let Some(query) = run.next_query(question) {
+            self.serial += 1;
+            let call = crate::http::ticket_of_live_run(self.serial);
+            self.runs.insert(call, (ticket, query));
+            self.calls.push((call, question.call(query)));
+        }
+        run.is_over().then(|| std::mem::take(&mut **run))
+    }
+
+    fn take_response(
+        &mut self,
+        (call, response, basis): (Ticket, Response, Option<Basis>),
+        context: &Context,
+        io: &mut dyn Io,
+    ) {
+        let (ticket, query) = self.runs.remove(&call).expect("a call gets one response");
+        if let Wait { question, state: State::Running(run), .. } = self.wait(ticket) {
+            run.take(question, query, response, basis);
+        }
+        let Some(run) = self.start_queries(ticket) else { return };
+        let wait = self.waits.get_mut(&ticket).expect("it has just run");
+        wait.torn_runs = if run.is_torn { wait.torn_runs + 1 } else { 0 };
+        if (1..MAX_TORN_RUNS).contains(&wait.torn_runs) {
+            return self.run(ticket);
+        }
+        let is_rerun = wait.last.is_some();
+        if is_rerun {
+            self.quotas.get_mut(wait.question.app()).expect("it has waited").end_rerun();
+        }
+        // What is wrong with a batch's credential or tokens is no one query's outcome.
+        let session = match wait.question.is_batch {
+            true => context.directory.join_tokens(&wait.question.caller(), context.date),
+            false => Ok(String::new()),
+        };
+        let verdict =
+            if run.is_torn { Err(Problem::Unavailable) } else { run.conclude(&wait.question, session) };
+        match verdict {
+            Ok(Verdict::Changed(served)) => self.finish(ticket, Ok(served), io),
+            Ok(Verdict::Unchanged { served, .. }) if io.now() >= wait.until => {
+                self.finish(ticket, Ok(served), io)
+            }
+            Ok(Verdict::Unchanged { served, snapshot, tags }) => {
+                if let Err(problem) = self.park(ticket, served, snapshot, tags, context, io) {
+                    self.finish(ticket, Err(problem), io);
+                }
+            }
+            // Under overload a wait loses freshness. Refused, it would come back as a call.
+            Err(problem) if is_rerun && problem.status() == 429 && io.now() < wait.until => {
+                let due = wait.next_rerun.max(io.now() + MIN_RERUN_GAP);
+                wait.state = State::Asleep(due);
+                self.set_timer(ticket, due);
+            }
+            Err(problem) => self.finish(ticket, Err(problem), io),
+        }
+    }
+
+    /// Puts a wait to sleep until one of these keys is written above `snapshot`.
+    fn park(
+        &mut self,
+        ticket: Ticket,
+        unchanged: Served,
+        snapshot: Time,
+        tags: Vec<Tag>,
+        context: &Context,
+        io: &mut dyn Io,
+    ) -> Result<(), Problem> {
+        let wait = self.waits.get_mut(&ticket).expect("it has just run");
+        let (end_user, lasts) = wait.check_credential(context)?;
+        let (app, bytes) =
+            (Text::from(wait.question.app()), WAIT_BYTES + wait.question.bytes + KEY_BYTES * tags.len());
+        let quota = self.quotas.entry(app.clone()).or_default();
+        if let Some(last) = &mut wait.last {
+            quota.release(last.end_user.as_ref(), std::mem::take(&mut last.bytes));
+        }
+        if !quota.hold(end_user.as_ref(), bytes) {
+            return Err(Problem::TooManyWaits);
+        }
+        wait.last = Some(LastRun { unchanged, snapshot, end_user, bytes });
+        wait.state = State::Asleep(Moment::NEVER);
+        let timer = wait.until.min(lasts.map_or(Moment::NEVER, |lasts| io.now() + lasts));
+        self.set_timer(ticket, timer);
+        self.link.open(&context.directory.map, context.node, io).ok_or(Problem::CacheStuck)?;
+        self.link.send(Message::Begin { id: ticket, app, snapshot, tags }, io);
+        Ok(())
+    }
+
+    fn finish(&mut self, ticket: Ticket, response: Response, io: &mut dyn Io) {
+        self.set_timer(ticket, Moment::NEVER);
+        let wait = self.waits.remove(&ticket).expect("a call gets one response");
+        if let Some((last, quota)) = wait.last.as_ref().zip(self.quotas.get_mut(wait.question.app())) {
+            quota.release(last.end_user.as_ref(), last.bytes);
+            self.link.send(Message::End(ticket), io);
+        }
+        self.responses.push((ticket, response));
+    }
+
+    /// The client has hung up. It may still be listening, so its time is simply up.
+    pub fn abandon(&mut self, ticket: Ticket, now: Moment) {
+        let Some(wait) = self.waits.get_mut(&ticket) else { return };
+        wait.until = now;
+        if !matches!(wait.state, State::Running(_)) {
+            self.set_timer(ticket, now);
+        }
+    }
+
+    /// Takes a cache server's message.
+    pub fn receive(&mut self, message: Message, now: Moment) {
+        match message {
+            Message::Woken { id, time, is_certain } => {
+                let is_news =
+                    |wait: &&mut Box<Wait>| wait.last.as_ref().is_some_and(|last| time > last.snapshot);
+                if let Some(wait) = self.waits.get_mut(&id).filter(is_news) {
+                    wait.woken_for = wait.woken_for.max(time);
+                    self.wake(id, is_certain, now);
+                }
+            }
+            Message::Fed(frontier) => self.link.fed(frontier),
+            _ => {}
+        }
+    }
+
+    /// Has a wait run again, if it is asleep. One that is running will tell its cache server what it has seen.
+    fn wake(&mut self, ticket: Ticket, is_certain: bool, now: Moment) {
+        let gap = DOUBT_GAP.min(MAX_DOUBT_SPREAD / self.waits.len() as u32);
+        let wait = self.waits.get_mut(&ticket).expect("only a wait is woken");
+        let State::Asleep(due) = &mut wait.state else { return };
+        if is_certain {
+            *due = wait.next_rerun;
+        } else if *due == Moment::NEVER {
+            self.next_doubt = self.next_doubt.max(now) + gap;
+            *due = wait.next_rerun.max(self.next_doubt);
+        }
+        let timer = wait.timer.min(*due);
+        self.set_timer(ticket, timer);
+    }
+
+    /// Takes the end of any connection.
+    pub fn lost(&mut self, peer: Address, now: Moment) {
+        if self.link.lost(peer) && rules::holds(798) {
+            Vec::from_iter(self.waits.keys().copied()).into_iter().for_each(|it| self.wake(it, false, now));
+        }
+    }
+
+    /// Takes a new map, and the one before it.
+    pub fn follow(&mut self, map: &Map, earlier: Option<&Map>, now: Moment) {
+        self.gateways = map.with_role(Role::Gateway).count();
+        let Some(earlier) = earlier.filter(|_| !self.waits.is_empty()) else { return };
+        for (name, old) in &earlier.apps {
+            let differs = |test: &dyn Fn(&App) -> bool| map.apps.get(name).is_none_or(test);
+            let runs_otherwise =
+                differs(&|new| new.code != old.code || new.secrets != old.secrets) && rules::holds(797);
+            let admits_fewer = differs(&|new| new.auth != old.auth || !new.keys.starts_with(&old.keys));
+            if !runs_otherwise && !admits_fewer {
+                continue;
+            }
+            let waits = self.waits.iter().filter(|(_, wait)| wait.question.app() == name.as_str());
+            for ticket in Vec::from_iter(waits.map(|(&ticket, _)| ticket)) {
+                self.unchecked.extend(admits_fewer.then_some(ticket));
+                match &mut self.wait(ticket).state {
+                    _ if !runs_otherwise => {}
+                    State::Running(run) => run.is_torn = true,
+                    _ => self.wake(ticket, false, now),
+                }
+            }
+        }
+    }
+
+    /// Ends a wait that is not running if its time is up or its credential is no good, and else queues it if it is due.
+    fn review(&mut self, ticket: Ticket, context: &Context, io: &mut dyn Io) {
+        let Some(wait) = self.waits.get_mut(&ticket).filter(|it| !matches!(it.state, State::Running(_)))
+        else {
+            return;
+        };
+        let now = io.now();
+        let mut timer = match wait.check_credential(context) {
+            Err(problem) => return self.finish(ticket, Err(problem), io),
+            Ok(_) if now >= wait.until => {
+                let unchanged = wait.last.as_ref().expect("it has run").unchanged.clone();
+                return self.finish(ticket, Ok(unchanged), io);
+            }
+            Ok((_, lasts)) => wait.until.min(lasts.map_or(Moment::NEVER, |lasts| now + lasts)),
+        };
+        match wait.state {
+            State::Asleep(due) if due > now => timer = timer.min(due),
+            State::Asleep(_) => {
+                wait.state = State::Queued;
+                self.quotas.get_mut(wait.question.app()).expect("it has waited").queue.push_back(ticket);
+            }
+            _ => {}
+        }
+        self.set_timer(ticket, timer);
+    }
+
+    /// Starts the reruns that their apps can afford. Returns when the next can be.
+    fn rerun(&mut self, context: &Context, now: Moment) -> Moment {
+        let mut due = Vec::new();
+        for (app, quota) in &mut self.quotas {
+            while quota.next_rerun() <= now
+                && let Some(ticket) = quota.queue.pop_front()
+            {
+                let Some(wait) = self.waits.get_mut(&ticket) else { continue };
+                let cpu = wait.last.as_ref().expect("it has run").unchanged.stats.cpu;
+                let executors = context.router.roster(app).slots.len() / self.gateways.max(1);
+                quota.begin_rerun(cpu, executors as u32, now);
+                wait.next_rerun = now + MIN_RERUN_GAP.max(cpu * REST_FOR_CPU);
+                due.push(ticket);
+            }
+        }
+        self.reruns += due.len() as u64;
+        due.into_iter().for_each(|ticket| self.run(ticket));
+        self.quotas.values().map(Quota::next_rerun).min().unwrap_or(Moment::NEVER)
+    }
+
+    /// Ends every wait that is not running, as this gateway cannot tell when it should run.
+    fn give_up(&mut self, problem: Problem, io: &mut dyn Io) {
+        let waits = self.waits.iter().filter(|(_, wait)| !matches!(wait.state, State::Running(_)));
+        let tickets = Vec::from_iter(waits.map(|(&ticket, _)| ticket));
+        if !tickets.is_empty() {
+            tracing::warn!("ending {} live queries' waits: {}", tickets.len(), problem.describe().2);
+        }
+        tickets.into_iter().for_each(|ticket| self.finish(ticket, Err(problem.clone()), io));
+    }
+
+    /// Does what is due, and returns when more will be.
+    pub fn poll(&mut self, context: &Context, io: &mut dyn Io) -> Moment {
+        let now = io.now();
+        std::mem::take(&mut self.ended).into_iter().for_each(|ended| self.take_response(ended, context, io));
+        let mut next = Moment::NEVER;
+        match context.floor {
+            None => self.give_up(Problem::NoLease, io),
+            Some(_) if self.quotas.values().all(Quota::is_unused) => self.link.rest(),
+            Some(floor) => match self.link.poll(floor, io) {
+                Some(probe) => next = probe,
+                None => self.give_up(Problem::CacheStuck, io),
+            },
+        }
+        for _ in 0..WAITS_A_TURN {
+            let due = self.timers.first().filter(|&&(at, _)| at <= now).map(|&(_, ticket)| ticket);
+            let Some(ticket) = due.or_else(|| self.unchecked.pop_first()) else { break };
+            self.review(ticket, context, io);
+        }
+        next = next.min(self.rerun(context, now));
+        if self.unchecked.is_empty() {
+            self.timers.first().map_or(next, |&(at, _)| next.min(at))
+        } else {
+            now
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! What one app's waits may take: of the gateway's memory, and of the executors' time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use hence_lattice::Text;
+use hence_wire::{Moment, SecretTable};
+
+use crate::Ticket;
+
+/// For all of an app's waits, for those with no credential together, and for one end user's.
+const MAX_BYTES: usize = 512 << 20;
+const MAX_ANONYMOUS_BYTES: usize = 256 << 20;
+const MAX_USER_BYTES: usize = 8 << 20;
+/// Reruns get one part in so many of the executors' time.
+const TIME_SHARE: u32 = 4;
+/// They may run ahead of that by this long, so that a burst of changes is not slowed.
+const BURST: Duration = Duration::from_secs(1);
+/// So many fit in a lane's queue, even while the app has no executor.
+const MAX_RERUNNING: usize = 64;
+
+#[derive(Default)]
+pub struct Quota {
+    bytes: usize,
+    /// By the id of an end user, which is empty for those with no credential.
+    users: SecretTable<Text, usize>,
+    /// The waits that are due to run again, oldest first.
+    pub queue: VecDeque<Ticket>,
+    rerunning: usize,
+    /// When the reruns so far will have been paid for.
+    paid_at: Moment,
+}
+
+impl Quota {
+    /// Counts the memory of a wait, if there is room for it.
+    pub fn hold(&mut self, user: Option<&Text>, bytes: usize) -> bool {
+        let has_room = self.bytes + bytes <= MAX_BYTES
+            && user.is_none_or(|user| {
+                let limit = if user.is_empty() { MAX_ANONYMOUS_BYTES } else { MAX_USER_BYTES };
+                self.users.get(user).unwrap_or(&0) + bytes <= limit
+            });
+        if has_room {
+            self.bytes += bytes;
+            user.into_iter().for_each(|user| *self.users.entry(user.clone()).or_default() += bytes);
+        }
+        has_room
+    }
+
+    /// Whether no wait has been put to sleep and has yet to end.
+    pub fn is_unused(&self) -> bool {
+        self.bytes == 0
+    }
+
+    /// Undoes a [`Quota::hold`].
+    pub fn release(&mut self, user: Option<&Text>, bytes: usize) {
+        self.bytes -= bytes;
+        if let Some((user, held)) = user.and_then(|user| self.users.remove_entry(user))
+            && held > bytes
+        {
+            self.users.insert(user, held - bytes);
+        }
+    }
+
+    /// When the first in the queue may run.
+    pub fn next_rerun(&self) -> Moment {
+        if self.queue.is_empty() || self.rerunning >= MAX_RERUNNING {
+            return Moment::NEVER;
+        }
+        Moment(self.paid_at.0.saturating_sub(BURST.as_micros() as u64))
+    }
+
+    /// Counts a rerun that should take `cpu`, on a gateway that has so many `executors` to itself.
+    pub fn begin_rerun(&mut self, cpu: Duration, executors: u32, now: Moment) {
+        self.rerunning += 1;
+        self.paid_at = self.paid_at.max(now) + cpu * TIME_SHARE / executors.max(1);
+    }
+
+    pub fn end_rerun(&mut self) {
+        self.rerunning -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reruns_take_a_quarter_of_the_executors_time() {
+        let (mut quota, mut cpu) = (Quota { queue: [0].into(), ..Quota::default() }, Duration::ZERO);
+        while quota.next_rerun() < Moment(0) + Duration::from_secs(99) {
+            quota.begin_rerun(Duration::from_millis(1), 2, quota.next_rerun());
+            quota.end_rerun();
+            cpu += Duration::from_millis(1);
+        }
+        assert_eq!(cpu, Duration::from_secs(2 * 100 / 4));
+    }
+
+    #[test]
+    fn no_end_user_can_take_the_room_of_the_rest() {
+        let (mut quota, [ada, bob, nobody]) = (Quota::default(), ["ada", "bob", ""].map(Text::from));
+        let mut fill =
+            |user| std::iter::repeat_n((), 1000).take_while(|()| quota.hold(user, 1 << 20)).count();
+        assert_eq!([Some(&ada), Some(&nobody), Some(&bob), None].map(&mut fill), [8, 256, 8, 240]);
+        (0..8).for_each(|_| quota.release(Some(&ada), 1 << 20));
+        assert!(!quota.users.contains_key(&ada) && quota.hold(Some(&ada), 8 << 20));
+    }
+}

@@ -1,0 +1,180 @@
+//! One run of all a waiting call's queries.
+//!
+//! Invariant: they all read one view. The first to be answered chooses it, and only then do the others start.
+
+use std::fmt::Write;
+
+use hence_causal::{Time, View, rules};
+use hence_lattice::Tag;
+use hence_wire::message::invoke::{LiveView, Outcome, Request, Stats};
+use hence_wire::message::wake::ReadSet;
+
+use super::question::Question;
+use crate::http::Reply;
+use crate::{Problem, Response, Served};
+
+/// As many as one user may have in a lane.
+const MAX_RUNNING: usize = 16;
+/// For all of a batch together.
+const MAX_KEYS: usize = 5 * ReadSet::MAX_KEYS;
+const MAX_RESULT_BYTES: usize = 16 << 20;
+
+/// What a query's outcome rests on.
+pub struct Basis {
+    pub view: View,
+    pub reads: ReadSet,
+}
+
+#[derive(Default)]
+pub struct Run {
+    /// Its snapshot is at least this.
+    at_least: Time,
+    /// With its token.
+    view: Option<(View, String)>,
+    started: usize,
+    running: usize,
+    /// Each query that has an outcome which its client lacks, and that outcome's digest.
+    changed: Vec<(usize, Response, String)>,
+    changed_bytes: usize,
+    tags: Vec<Tag>,
+    pub stats: Stats,
+    failure: Option<Problem>,
+    /// Its queries may have run on different views or code, so it does not count.
+    pub is_torn: bool,
+}
+
+/// What a run comes to.
+pub enum Verdict {
+    Changed(Served),
+    /// With the 204 to give if that stays so.
+    Unchanged {
+        served: Served,
+        snapshot: Time,
+        tags: Vec<Tag>,
+    },
+}
+
+/// A hash of just what the client is shown, so it is the same on all gateways and tells nothing more.
+fn digest_of(reply: &Reply) -> String {
+    let hash =
+        blake3::Hasher::new().update(&reply.status.to_le_bytes()).update(reply.body.as_bytes()).finalize();
+    hash.to_hex()[..32].into()
+}
+
+impl Run {
+    pub fn new(at_least: Time) -> Run {
+        Run { at_least, ..Run::default() }
+    }
+
+    /// Takes the next query that may start.
+    pub fn next_query(&mut self, question: &Question) -> Option<usize> {
+        let room = if self.view.is_some() { MAX_RUNNING } else { 1 };
+        let is_wanted = self.started < question.queries.len() && self.failure.is_none() && !self.is_torn;
+        (is_wanted && self.running < room).then(|| {
+            self.running += 1;
+            self.started += 1;
+            self.started - 1
+        })
+    }
+
+    /// Whether it is over, once no more of its queries may start.
+    pub fn is_over(&self) -> bool {
+        self.running == 0
+    }
+
+    /// Gives its view to a request whose token has been raised to the floor.
+    pub fn prepare(&self, request: &mut Request) {
+        if let Some((view, _)) = self.view.as_ref().filter(|_| rules::holds(796)) {
+            request.token = view.clone();
+            request.live = Some(LiveView::Exact);
+        } else {
+            request.token.raise(self.at_least);
+            request.live = Some(LiveView::Newest);
+        }
+    }
+
+    /// Takes a query's response. A refusal that no retry would change is that query's outcome, if it is one of a batch.
+    pub fn take(&mut self, question: &Question, query: usize, mut response: Response, basis: Option<Basis>) {
+        self.running -= 1;
+        if let (Ok(served), Some(Basis { view, reads })) = (&response, basis) {
+            self.count(served.stats);
+            let (first, _) = self.view.get_or_insert_with(|| (view.clone(), served.token.clone()));
+            self.is_torn |= *first != view && rules::holds(796);
+            match reads.into_tags() {
+                Some(tags) => self.add_tags(tags),
+                None => response = Err(Problem::TooManyKeys),
+            }
+        }
+        if let Err(problem) = &response
+            && (problem.is_retryable() || !question.is_batch)
+        {
+            self.failure.get_or_insert_with(|| problem.clone());
+            return;
+        }
+        let reply = Reply::to_call(&response, None);
+        let digest = digest_of(&reply);
+        if question.queries[query].unless.as_ref() != Some(&digest) {
+            self.changed_bytes += reply.body.len();
+            self.changed.push((query, response, digest));
+        }
+        if self.changed_bytes > MAX_RESULT_BYTES {
+            self.failure = Some(Problem::ResultsTooLarge);
+        }
+    }
+
+    fn count(&mut self, stats: Stats) {
+        self.stats.calls += stats.calls;
+        self.stats.executors = self.stats.executors.max(stats.executors);
+        self.stats.hits = self.stats.hits.saturating_add(stats.hits);
+        self.stats.misses = self.stats.misses.saturating_add(stats.misses);
+        self.stats.cpu += stats.cpu;
+    }
+
+    fn add_tags(&mut self, tags: Vec<Tag>) {
+        // Both are sorted, which this sort takes linear time over.
+        self.tags.extend(tags);
+        self.tags.sort();
+        self.tags.dedup();
+        if self.tags.len() > MAX_KEYS {
+            self.failure = Some(Problem::TooManyKeys);
+        }
+    }
+
+    /// `session` is the client's own token, which stands for the run's if every query was refused.
+    pub fn conclude(
+        mut self,
+        question: &Question,
+        session: Result<String, Problem>,
+    ) -> Result<Verdict, Problem> {
+        assert!(self.is_over() && !self.is_torn, "only a whole run on one view may be shown");
+        if let Some(problem) = self.failure {
+            return Err(problem);
+        }
+        let (view, token) = self.view.unwrap_or((View::at(self.at_least), session?));
+        if self.changed.is_empty() {
+            let digest = question.queries[0].unless.clone().filter(|_| !question.is_batch);
+            let served = Served { digest, is_unchanged: true, stats: self.stats, ..Served::empty(token) };
+            return Ok(Verdict::Unchanged { served, snapshot: view.snapshot(), tags: self.tags });
+        }
+        if !question.is_batch {
+            let (_, response, digest) = self.changed.remove(0);
+            return Ok(Verdict::Changed(Served { digest: Some(digest), ..response? }));
+        }
+        self.changed.sort_by_key(|&(query, ..)| query);
+        let (mut changed, mut body) = (self.changed.iter().peekable(), String::new());
+        for query in 0..question.queries.len() {
+            body.push(if query == 0 { '[' } else { ',' });
+            let Some((_, response, digest)) = changed.next_if(|&&(of, ..)| of == query) else {
+                body.push_str("null");
+                continue;
+            };
+            let reply = Reply::to_call(response, None);
+            let name = if reply.status == 200 { "result" } else { "error" };
+            write!(body, r#"{{"digest":"{digest}","{name}":{}}}"#, reply.body)
+                .expect("a string takes every write");
+        }
+        body.push(']');
+        let outcome = Outcome::Returned(body.as_str().into());
+        Ok(Verdict::Changed(Served { outcome, stats: self.stats, ..Served::empty(token) }))
+    }
+}
