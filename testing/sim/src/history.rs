@@ -10,6 +10,7 @@ mod newcomers;
 mod restored;
 #[cfg(test)]
 mod tests;
+pub mod watches;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -57,6 +58,7 @@ pub struct History {
     pub described: Described,
     /// `None` unless the app has any.
     pub jobs: Option<jobs::Jobs>,
+    pub watches: Vec<watches::Watch>,
     /// What was wrong on sight.
     pub complaints: Vec<String>,
     /// Every record that a leader has sent to a member, saved or not.
@@ -194,6 +196,7 @@ impl History {
             deletions: BTreeMap::new(),
             described: Described::default(),
             jobs: None,
+            watches: Vec::new(),
             complaints: Vec::new(),
             stamped: BTreeMap::new(),
             unanswered: BTreeMap::new(),
@@ -257,7 +260,7 @@ impl History {
             Message::Oversee(Oversee::Described { ledger, description }) => {
                 self.described.note(*ledger, from, description.whole);
             }
-            Message::Invoke(Invoke::Request(request)) if request.step.is_none() => {
+            Message::Invoke(Invoke::Request(request)) if request.step.is_none() && request.live.is_none() => {
                 self.jobs.iter_mut().for_each(|jobs| jobs.date = request.date);
                 let number = request.arguments.split([':', ',']).nth(1).and_then(|first| first.parse().ok());
                 let number = number.expect("a program begins with its request");

@@ -72,6 +72,8 @@ pub enum Focus {
     Deletions,
     /// Jobs and timers, under the faults of the other series in turn.
     Jobs,
+    /// Live queries, likewise.
+    Watches,
 }
 
 /// Runs one seed. With `trace` it prints every message and fault, which changes nothing else.

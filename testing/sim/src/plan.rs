@@ -50,6 +50,8 @@ pub struct Plan {
     pub imports: bool,
     /// Whether the app has jobs and a timer.
     pub jobs: bool,
+    /// Whether some clients have live queries.
+    pub watches: bool,
     pub backup: Option<(Target, hence_backup::Tuning)>,
     pub focus: Focus,
 }
@@ -128,6 +130,7 @@ impl Plan {
             unattended: random.one_in(2),
             imports: random.one_in(3),
             jobs: false,
+            watches: false,
             backup: None,
             focus: Focus::All,
         };

@@ -10,6 +10,7 @@ mod jobs;
 mod lost_ledgers;
 mod repairs;
 mod restores;
+mod watches;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,7 @@ use crate::history::Described;
 use crate::nemesis::{Nemesis, begin_trial, stop_all_but_some};
 use crate::plan::Plan;
 use crate::workload::Workload;
+use crate::workload::watchers::{self, Watchers};
 use crate::{Failure, Focus, Summary, check};
 use imports::Importing;
 use restores::Restorer;
@@ -51,6 +53,7 @@ pub struct Simulation {
     random: Random,
     cluster: Cluster,
     workload: Workload,
+    watchers: Option<Watchers>,
     nemesis: Option<Nemesis>,
     importing: Option<Importing>,
     restorer: Option<Restorer>,
@@ -67,10 +70,15 @@ impl Simulation {
         let mut random = Random::new(seed);
         let mut plan = Plan::draw(&mut random, trace);
         plan.jobs = focus == Focus::Jobs;
-        let focus = if plan.jobs { jobs::faults_of(seed) } else { focus };
+        plan.watches = focus == Focus::Watches;
+        let focus = match focus {
+            Focus::Jobs => jobs::faults_of(seed),
+            Focus::Watches => watches::faults_of(seed),
+            _ => focus,
+        };
         match focus {
             Focus::All if seed % 4 == 1 => plan.add_backup(&mut random),
-            Focus::All | Focus::Jobs => {}
+            Focus::All | Focus::Jobs | Focus::Watches => {}
             Focus::Backups => plan.focus_on_backups(&mut random),
             Focus::Restores | Focus::Repairs | Focus::LostLedgers => {
                 plan.focus_on_using_backups(focus, &mut random)
@@ -86,11 +94,14 @@ impl Simulation {
         cluster.history.borrow_mut().jobs = plan.jobs.then(crate::history::jobs::Jobs::new);
         cluster.world.note(format_args!("{plan:?}"));
         let workload = Workload::new(plan.habits.clone(), Signer::new(&SECRET), random.fork());
+        let watchers =
+            plan.watches.then(|| Watchers::new(plan.habits.mix.clone(), Signer::new(&SECRET), random.fork()));
         Simulation {
             plan,
             random,
             cluster,
             workload,
+            watchers,
             nemesis: None,
             importing: None,
             restorer: None,
@@ -125,6 +136,9 @@ impl Simulation {
         }
         if self.plan.trial && self.plan.jobs {
             self.trial(Self::cut_off_a_dispatcher)?;
+        }
+        if self.plan.watches && self.plan.separate_relays > 0 && self.plan.slow_motion == 1 {
+            self.trial(Self::cut_off_a_cache)?;
         }
         if self.plan.unattended && self.plan.slow_motion == 1 {
             self.trial(Self::restart_all_but_some)?;
@@ -164,6 +178,7 @@ impl Simulation {
         if self.plan.imports {
             self.importing = Some(Importing::plan(self.random.fork(), &self.plan, length, &self.cluster));
         }
+        self.watch_round();
         self.nemesis = Some(Nemesis::new(self.random.fork(), &self.plan, &self.cluster));
         self.pass(length);
         let nemesis = self.nemesis.take().expect("it has just been at work");
@@ -195,6 +210,7 @@ impl Simulation {
         self.repeat_old_orders();
         self.await_running_jobs()?;
         self.await_until(healed + TO_REPAIR, Self::is_settled)?;
+        self.await_watches()?;
         if nemesis.may_hide_damage() && self.plan.settings.scrub_rest < TO_CONVERGE {
             self.verify_after_scrubs(healed + TO_REPAIR)?;
         } else {
@@ -233,6 +249,7 @@ impl Simulation {
         }
         if self.left_out.is_empty() {
             self.await_running_jobs()?;
+            self.await_watches()?;
         }
         self.on_trial = false;
         self.cluster.heal();
@@ -474,10 +491,12 @@ impl Simulation {
             }
             self.workload.clocks = self.cluster.clocks;
             let calls = self.workload.act(self.now(), &mut self.cluster.history.borrow_mut());
-            calls.into_iter().for_each(|call| self.cluster.submit(call));
+            let live = self.watchers_calls(&calls);
+            calls.into_iter().chain(live).for_each(|call| self.cluster.submit(call));
 
             let due = [
                 self.workload.next_due(),
+                self.watchers.as_ref().and_then(Watchers::next_due),
                 self.nemesis.as_ref().and_then(Nemesis::next_due),
                 self.importing.as_ref().map(Importing::next_due),
                 self.restorer.as_ref().map(Restorer::next_due),
@@ -486,7 +505,15 @@ impl Simulation {
             match self.cluster.run(next.saturating_sub(self.now())) {
                 Some(Notice::Response { send, response, shortage }) => {
                     self.cluster.world.note(format_args!("client <- send {send}: {response:?} {shortage:?}"));
-                    self.workload.receive(send, response, self.now(), &mut self.cluster.history.borrow_mut());
+                    let (now, history) = (self.now(), &mut self.cluster.history.borrow_mut());
+                    if let Some(watchers) = &mut self.watchers {
+                        if send >= watchers::FIRST_SEND {
+                            watchers.receive(send, response, now, history);
+                            continue;
+                        }
+                        response.iter().for_each(|(_, token)| watchers.latest_token.clone_from(token));
+                    }
+                    self.workload.receive(send, response, now, history);
                 }
                 Some(Notice::Proposal) => {
                     self.proposals += 1;

@@ -78,3 +78,10 @@ fn the_first_seeds_with_jobs_keep_every_promise_and_replay() {
 fn known_issue_timed_jobs_wait_while_stores_disagree_on_the_date() {
     hence_sim::run_focused(hence_sim::Focus::Jobs, 2015, false).unwrap();
 }
+
+#[test]
+fn the_first_seeds_with_live_queries_keep_every_promise_and_replay() {
+    let run = |seed| hence_sim::run_focused(hence_sim::Focus::Watches, seed, false).unwrap();
+    (0..4).for_each(|seed| assert!(run(seed).answers > 0, "seed {seed}"));
+    assert_eq!(run(4), run(4));
+}

@@ -17,17 +17,19 @@ mod model;
 mod records;
 mod sessions;
 mod values;
+mod watches;
 
 use crate::Failure;
 use crate::history::History;
 pub use backups::check as backup;
 use model::Model;
+pub use watches::are_current as are_watches_current;
 
 type Verdict = Result<(), String>;
 type Checker = fn(&Model) -> Verdict;
 
 /// Causes come before their symptoms, so that a failure is named for the promise that broke first.
-const CHECKERS: [(&str, Checker); 11] = [
+const CHECKERS: [(&str, Checker); 12] = [
     ("exactly once", exactly_once::check),
     ("durability", durability::check),
     ("causality", causality::check),
@@ -37,6 +39,7 @@ const CHECKERS: [(&str, Checker); 11] = [
     ("imports", imports::check),
     ("jobs", jobs::check),
     ("values", values::check),
+    ("watches", watches::check),
     ("convergence", convergence::check),
     ("closed times", closed_times::check),
 ];

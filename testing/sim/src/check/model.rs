@@ -114,6 +114,14 @@ impl<'a> Model<'a> {
         replay.steps(&self.history.program(run).steps)
     }
 
+    /// The same for a live query, which never throws.
+    pub fn reads_of_watch(&self, steps: &'a [Step], seen: &Records) -> Value {
+        let run = RunId { request: 0, nonce: 0 };
+        Replay { run, reading: Some((self, seen)), writes: Vec::new(), barrier: false }
+            .steps(steps)
+            .unwrap_or_default()
+    }
+
     pub fn stored(&self, family: Family, id: &str, seen: &Records) -> Value {
         self.read(family, id, &family.everything(), seen, &[])
     }

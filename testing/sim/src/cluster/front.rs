@@ -1,6 +1,7 @@
 //! A gateway without its HTTP: calls are handed to it, and its responses go to the mailbox.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use hence_follow::Identity;
@@ -10,18 +11,34 @@ use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use super::operations::BEARER;
 use super::{Cluster, Mailbox, Notice, addresses};
+use crate::workload::watchers::FIRST_SEND;
 use crate::workload::{APP, Call};
 
 pub struct Front {
     pub gateway: Gateway,
     /// They wait here for a turn, as they would in a frozen gateway's sockets. Each has the moment that it came.
     calls: Vec<(Call, Moment)>,
+    /// The sends of live queries, whose clients do nothing until they get a response or lose their connections.
+    waiting: BTreeSet<usize>,
     mailbox: Rc<RefCell<Mailbox>>,
 }
 
 impl Front {
     pub(super) fn new(identity: Identity, mailbox: Rc<RefCell<Mailbox>>) -> Front {
-        Front { gateway: Gateway::new(identity), calls: Vec::new(), mailbox }
+        Front { gateway: Gateway::new(identity), calls: Vec::new(), waiting: BTreeSet::new(), mailbox }
+    }
+
+    fn hang_up(&mut self) {
+        for send in std::mem::take(&mut self.waiting) {
+            let notice = Notice::Response { send, response: Err(Problem::Starting), shortage: None };
+            self.mailbox.borrow_mut().notices.push_back(notice);
+        }
+    }
+}
+
+impl Drop for Front {
+    fn drop(&mut self) {
+        self.hang_up();
     }
 }
 
@@ -35,7 +52,9 @@ impl Machine for Front {
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
-        for (Call { send, function, arguments, session, key, affinity, .. }, came) in self.calls.drain(..) {
+        for (Call { send, function, arguments, session, key, affinity, wait, .. }, came) in
+            self.calls.drain(..)
+        {
             let call = hence_gateway::Call {
                 app: APP,
                 function: &function,
@@ -45,12 +64,17 @@ impl Machine for Front {
                 key: key.as_deref(),
                 affinity: affinity.as_deref(),
                 waiting_since: Some(came),
+                wait,
+                is_batch: wait.is_some(),
                 ..hence_gateway::Call::default()
             };
             self.gateway.call(send as u64, call, io);
         }
         let next = self.gateway.poll(io);
         while let Some((send, response)) = self.gateway.next_response() {
+            if send as usize >= FIRST_SEND && !self.waiting.remove(&(send as usize)) {
+                continue;
+            }
             let shortage = if let Err(Problem::Overloaded(cause)) = response { Some(cause) } else { None };
             let response = response.map(|served| (served.outcome, served.token));
             let notice = Notice::Response { send: send as usize, response, shortage };
@@ -61,12 +85,25 @@ impl Machine for Front {
 }
 
 impl Cluster {
+    /// As a load balancer does once their health checks fail.
+    pub fn hang_up_on_frozen_gateways(&mut self) {
+        for gateway in addresses(&self.nodes, Role::Gateway) {
+            if self.world.is_paused(self.world.host_of(gateway)) {
+                self.world.drive(gateway, |front: &mut Front, _| front.hang_up());
+            }
+        }
+    }
+
     /// A dead gateway refuses the connection, which is as good as a 503.
     pub fn submit(&mut self, call: Call) {
         let (send, gateways) = (call.send, addresses(&self.nodes, Role::Gateway));
         let gateway = gateways[call.gateway % gateways.len()];
         self.world.note(format_args!("client -> {} {call:?}", self.world.name(self.world.host_of(gateway))));
-        if self.world.drive(gateway, |front: &mut Front, io| front.calls.push((call, io.now()))).is_none() {
+        let deliver = |front: &mut Front, io: &mut dyn Io| {
+            front.waiting.extend(call.wait.map(|_| send));
+            front.calls.push((call, io.now()));
+        };
+        if self.world.drive(gateway, deliver).is_none() {
             let notice = Notice::Response { send, response: Err(Problem::Starting), shortage: None };
             self.mailbox.borrow_mut().notices.push_back(notice);
         }

@@ -56,7 +56,7 @@ impl Cluster {
     pub fn deploy(&mut self) -> Option<()> {
         static MANIFESTS: [OnceLock<Manifest>; 2] = [const { OnceLock::new() }; 2];
         self.deploys += 1;
-        let bundle = Arc::new(workload::bundle(self.deploys, self.plan.jobs));
+        let bundle = Arc::new(workload::bundle(self.deploys, &self.plan));
         let load =
             || hence_runtime::Runtime::load(APP, &bundle, LIMITS).expect("the app loads").manifest().clone();
         let manifest = MANIFESTS[usize::from(self.plan.jobs)].get_or_init(load).clone();
@@ -66,7 +66,7 @@ impl Cluster {
     /// The number of each deploy so far.
     pub fn deployed_code(&self) -> BTreeMap<map::CodeId, u32> {
         (1..=self.deploys)
-            .map(|number| (hence_control::code_id(&workload::bundle(number, self.plan.jobs)), number))
+            .map(|number| (hence_control::code_id(&workload::bundle(number, &self.plan)), number))
             .collect()
     }
 

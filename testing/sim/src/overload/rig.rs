@@ -197,6 +197,7 @@ impl Rig {
         let detour = if self.down == Some(home) { 1 + user as usize / MACHINES % (MACHINES - 1) } else { 0 };
         request.machine = (home + detour) % MACHINES;
         self.cluster.submit(Call {
+            wait: None,
             send,
             gateway: request.machine,
             function: request.function.into(),

@@ -6,6 +6,7 @@ mod generate;
 mod probe;
 pub mod program;
 mod restored;
+pub mod watchers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -18,15 +19,17 @@ use hence_wire::message::invoke::{Bundle, Outcome};
 
 use crate::cluster::Clocks;
 use crate::history::{Answer, History, Request, Run, RunId, Send};
+use crate::plan::Plan;
 pub use generate::Mix;
 use program::{Function, Program};
 
 pub const APP: &str = "steps";
 
 /// The app, as deployed for the `version`th time.
-pub fn bundle(version: u32, has_jobs: bool) -> Bundle {
-    let jobs = if has_jobs { include_str!("jobs.js") } else { "" };
-    Bundle::of(format!("const VERSION = {version};\n{jobs}{}", include_str!("app.js")))
+pub fn bundle(version: u32, plan: &Plan) -> Bundle {
+    let watches = if plan.watches { include_str!("watches.js") } else { "" };
+    let jobs = if plan.jobs { include_str!("jobs.js") } else { "" };
+    Bundle::of(format!("const VERSION = {version};\n{jobs}{watches}{}", include_str!("app.js")))
 }
 
 /// One seed's clients.
@@ -55,6 +58,8 @@ pub struct Call {
     pub session: String,
     pub key: Option<String>,
     pub affinity: Option<String>,
+    /// Present if the arguments are a batch of live queries.
+    pub wait: Option<&'static str>,
 }
 
 /// The outcome and token of a 200 or 422, or else the problem.
@@ -125,6 +130,10 @@ impl Workload {
     /// No more requests begin. Those that are open go on until they are answered.
     pub fn stop(&mut self) {
         self.agenda.retain(|_, action| matches!(action, Action::Resend { .. }));
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.agenda.values().any(|action| matches!(action, Action::Begin { .. }))
     }
 
     pub fn open_requests(&self) -> Vec<usize> {
@@ -322,6 +331,7 @@ impl Workload {
                 .join(","),
             key: key.clone(),
             affinity: session.filter(|_| !self.random.one_in(3)).map(|session| format!("user-{session}")),
+            wait: None,
         });
         history.sends.push(Send { request, at: now, answers_before: history.answers.len(), tokens });
         self.open.insert(request, Open { session, last_send: send, gateway });
