@@ -1,5 +1,5 @@
 export { Client } from "./client.js";
-export type { Arguments, CallOptions, ClientOptions, Result } from "./client.js";
+export type { Arguments, CallOptions, ClientOptions, Result, WatchOptions } from "./client.js";
 export { HenceError } from "./error.js";
 export { newKey } from "./key.js";
 export { Session } from "./session.js";

@@ -6,6 +6,8 @@ const MAX_IN_FLIGHT = 16;
 /** Joined sessions may hold any number of tokens, but proxies and gateways take only so long a header. */
 const MAX_HEADER = 6000;
 
+type Send<T> = (tokens: string, all: boolean) => Promise<T>;
+
 /**
  * What one user has seen and written, as the tokens that prove it.
  *
@@ -41,22 +43,27 @@ export class Session {
    * Sends one request with the session's tokens, and keeps the token of its answer. If they are too many
    * to be `all` sent, the request must do nothing but have some of them joined.
    */
-  async exchange<T extends { token: string | null }>(send: (tokens: string, all: boolean) => Promise<T>): Promise<T> {
+  async exchange<T extends { token: string | null }>(send: Send<T>): Promise<T> {
     if (this.#inFlight < MAX_IN_FLIGHT) this.#inFlight++;
     else await new Promise<void>((turn) => this.#waiting.push(turn));
     try {
-      let length = 0;
-      const sent = [...this.#tokens].filter((token, i) => (length += token.length + 1) <= MAX_HEADER || i < 2);
-      const answer = await send(sent.join(","), sent.length === this.#tokens.size);
-      if (answer.token) {
-        for (const token of sent) this.#tokens.delete(token);
-        this.#tokens.add(answer.token);
-      }
-      return answer;
+      return await this.exchangeOutOfTurn(send);
     } finally {
       const next = this.#waiting.shift();
       if (next) next();
       else this.#inFlight--;
     }
+  }
+
+  /** The same, for a request that may wait so long that it must keep no other from its turn. */
+  async exchangeOutOfTurn<T extends { token: string | null }>(send: Send<T>): Promise<T> {
+    let length = 0;
+    const sent = [...this.#tokens].filter((token, i) => (length += token.length + 1) <= MAX_HEADER || i < 2);
+    const answer = await send(sent.join(","), sent.length === this.#tokens.size);
+    if (answer.token) {
+      for (const token of sent) this.#tokens.delete(token);
+      this.#tokens.add(answer.token);
+    }
+    return answer;
   }
 }

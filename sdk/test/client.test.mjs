@@ -1,22 +1,9 @@
 import assert from "node:assert/strict";
-import { once } from "node:events";
 import { readFile } from "node:fs/promises";
-import { createServer } from "node:http";
 import { test } from "node:test";
 import { Client, Session, newKey } from "../dist/index.js";
+import { client, gateway, ok, problem } from "./gateway.mjs";
 
-/** A gateway that keeps each request's headers, and lets `answer(response, count)` reply. */
-async function gateway(t, answer) {
-  const seen = [];
-  const server = createServer((request, response) => answer(response, seen.push(request.headers)));
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  t.after(() => server.close().closeAllConnections());
-  return { url: `http://127.0.0.1:${server.address().port}`, seen };
-}
-
-const client = (gateways, options) => new Client({ app: "a", key: "k", gateways: gateways.map(({ url }) => url), ...options });
-const ok = (response, token) => response.writeHead(200, { "Hence-Session": token }).end("7");
-const problem = (response, status, code, headers) => response.writeHead(status, headers).end(JSON.stringify({ code, detail: "why" }));
 const keys = (...gateways) => new Set(gateways.flatMap(({ seen }) => seen.map((headers) => headers["idempotency-key"])));
 
 test("keys are UUIDv7s of the present time", () => {

@@ -12,6 +12,9 @@ await client.call("pots", { user: "ada", text: "hello" });
 await client.call("post", { user: "ada", text: 1 });
 // @ts-expect-error: no arguments
 await client.call("post");
+client.watch("timeline", { user: "ada" }, ({ items }) => items[0].id satisfies string) satisfies () => void;
+// @ts-expect-error: the wrong type of argument
+client.watch("timeline", { user: 1 }, () => {});
 
 declare const untyped: Client;
 await untyped.call("anything");

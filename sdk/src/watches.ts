@@ -1,0 +1,134 @@
+import { HenceError } from "./error.js";
+import { sleep, unlessAborted } from "./time.js";
+
+const MAX_WATCHES = 256;
+/** A little less than proxies commonly let a request take. */
+const WAIT_MS = 55_000;
+/** It asks no more often than this, but for a new watch or the client's own write. */
+const MIN_GAP_MS = 250;
+const LONGEST_PAUSE_MS = 30_000;
+/** The longest that a mutation's caller is kept waiting for the watches. */
+const MAX_HOLD_MS = 1000;
+
+export interface Watch {
+  name: string;
+  /** As JSON. */
+  args: string;
+  onResult(result: unknown): void;
+  onError(error: HenceError): void;
+  /** Of the outcome that it was last given. */
+  digest?: string;
+}
+
+/** One for each query that was asked. It is `null` if the outcome is still the same. */
+export type Outcome = null | {
+  digest: string;
+  result?: unknown;
+  error?: { status: number; code: string; detail: string; data?: unknown };
+};
+
+/** Sends a batch to a gateway, and tries others until it gives up. There are no outcomes if none has changed. */
+type Ask = (body: string, waitMs: number, signal: AbortSignal) => Promise<Outcome[] | undefined>;
+
+/**
+ * One client's live queries. A single call waits for them all, so they share a connection, and each answer is true of
+ * one snapshot. It carries the session's tokens, so the next never goes back.
+ */
+export class Watches {
+  readonly #all = new Set<Watch>();
+  readonly #ask: Ask;
+  /** Ends the call or the pause under way. There is none while nothing is watched. */
+  #turn?: AbortController;
+  /** The call under way, if it was told not to wait. */
+  #refresh?: Promise<unknown>;
+  /** Since when the results have lacked a new watch or one of the client's writes. */
+  #staleSince?: number;
+
+  constructor(ask: Ask) {
+    this.#ask = ask;
+  }
+
+  /** Returns the function that stops it. */
+  add(watch: Watch): () => void {
+    if (this.#all.size >= MAX_WATCHES) throw new RangeError(`a client may have ${MAX_WATCHES} watches at most`);
+    this.#all.add(watch);
+    if (!this.#turn) void this.#run();
+    else if (!this.#refresh) this.#askAgain();
+    return () => {
+      if (this.#all.delete(watch) && this.#all.size === 0) this.#turn?.abort();
+    };
+  }
+
+  /** Takes word of a mutation whose token is in the session. Once this resolves, no result lacks it. */
+  async wrote(): Promise<void> {
+    // Writes in quick succession would have every answer dropped, so now and then one lets an answer arrive first.
+    const isStarved = performance.now() - (this.#staleSince ?? Infinity) > MIN_GAP_MS;
+    if (isStarved && this.#refresh) await unlessAborted(this.#refresh, AbortSignal.timeout(MAX_HOLD_MS)).catch(() => {});
+    if (this.#turn) this.#askAgain();
+  }
+
+  #askAgain(): void {
+    this.#staleSince ??= performance.now();
+    this.#turn?.abort();
+  }
+
+  async #run(): Promise<void> {
+    let [failures, nextAt] = [0, 0];
+    while (this.#all.size > 0) {
+      const { signal } = (this.#turn = new AbortController());
+      try {
+        // Even with no pause, the watches that are begun together go in one call.
+        await sleep(Math.max(0, nextAt - performance.now()), signal);
+        const watches = [...this.#all];
+        const waits = this.#staleSince === undefined && watches.every(({ digest }) => digest);
+        nextAt = waits ? performance.now() + MIN_GAP_MS : 0;
+        const exchange = this.#exchange(watches, waits ? WAIT_MS : 0, signal);
+        this.#refresh = waits ? undefined : exchange;
+        await exchange;
+        failures = 0;
+      } catch (error) {
+        nextAt = 0;
+        if (signal.aborted) continue;
+        nextAt = performance.now() + Math.min(LONGEST_PAUSE_MS, 1000 * 2 ** failures++) * (0.5 + Math.random() / 2);
+        this.#fail(error as HenceError);
+      } finally {
+        this.#refresh = undefined;
+      }
+    }
+    this.#turn = undefined;
+  }
+
+  async #exchange(watches: Watch[], waitMs: number, signal: AbortSignal): Promise<void> {
+    const item = ({ name, args, digest }: Watch) =>
+      `{"function":${JSON.stringify(name)},"args":${args},"unless":${JSON.stringify(digest ?? null)}}`;
+    const outcomes = await this.#ask(`[${watches.map(item).join(",")}]`, waitMs, signal);
+    signal.throwIfAborted();
+    this.#staleSince = undefined;
+    watches.forEach((watch, index) => {
+      if (!outcomes?.[index]) return;
+      const { digest, result, error } = outcomes[index];
+      watch.digest = digest;
+      if (!error) this.#tell(watch, () => watch.onResult(result));
+      else this.#tell(watch, () => watch.onError(new HenceError(error.detail, error.code, error.status, "no", "", error.data)));
+    });
+  }
+
+  /** Each watch is then given its next outcome even if that is the same as before, so that it knows the trouble is over. */
+  #fail(error: HenceError): void {
+    for (const watch of Array.from(this.#all)) {
+      watch.digest = undefined;
+      this.#tell(watch, () => watch.onError(error));
+    }
+  }
+
+  /** What a listener throws is reported as an event listener's is, and keeps nothing from the others. */
+  #tell(watch: Watch, listener: () => void): void {
+    try {
+      if (this.#all.has(watch)) listener();
+    } catch (error) {
+      queueMicrotask(() => {
+        throw error;
+      });
+    }
+  }
+}

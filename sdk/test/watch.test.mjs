@@ -1,0 +1,117 @@
+import assert from "node:assert/strict";
+import { EventEmitter, on, once } from "node:events";
+import { json } from "node:stream/consumers";
+import { test } from "node:test";
+import { client, gateway, ok, problem } from "./gateway.mjs";
+
+/** A queue: `next()` gives what was `put`, in order. */
+function channel() {
+  const events = new EventEmitter(), items = on(events, "item");
+  return { put: (item) => events.emit("item", item), next: async () => (await items.next()).value[0] };
+}
+
+/** A gateway that answers calls, of which `write` is a mutation, and leaves each batch for the test. */
+async function watched(t, batches = channel()) {
+  const server = await gateway(t, async (response, count) => {
+    const { url, headers } = response.req;
+    if (url.endsWith("/write")) return ok(response.setHeader("Hence-Mutation", "1"), `w${count}`);
+    if (!url.endsWith("/watch")) return ok(response, `q${count}`);
+    const answer = (token, ...outcomes) => response.writeHead(outcomes.length ? 200 : 204, { "Hence-Session": token }).end(JSON.stringify(outcomes));
+    const queries = await json(response.req).catch(() => undefined);
+    if (queries) batches.put({ queries, wait: headers["hence-wait"], session: headers["hence-session"], headers, response, answer });
+  });
+  return { ...server, next: batches.next };
+}
+
+/** Begins a watch, and gives what it is told: results, and the codes of errors. */
+function watch(t, hence, name, args) {
+  const told = channel(), stop = hence.watch(name, args, told.put, { onError: ({ code }) => told.put(code) });
+  t.after(stop);
+  return { next: told.next, stop };
+}
+
+test("a client's watches share one call, which asks again with the last token and digests", async (t) => {
+  const one = await watched(t), hence = client([one]);
+  const [a, b] = [watch(t, hence, "a", { id: 1 }), watch(t, hence, "b")];
+  const first = await one.next();
+  assert.deepEqual(first.queries, [{ function: "a", args: { id: 1 }, unless: null }, { function: "b", args: {}, unless: null }]);
+  first.answer("t1", { digest: "a1", result: 1 }, { digest: "b1", error: { status: 422, code: "function_error" } });
+  assert.deepEqual([await a.next(), await b.next()], [1, "function_error"]);
+
+  (await one.next()).answer("t2");
+  const third = await one.next();
+  assert.deepEqual([third.wait, third.session, third.queries.map(({ unless }) => unless)], ["55000", "t2", ["a1", "b1"]]);
+  third.answer("t3", null, { digest: "b2", result: null });
+  assert.equal(await b.next(), null);
+
+  const last = await one.next();
+  a.stop();
+  b.stop();
+  await once(last.response, "close");
+});
+
+test("a mutation has the wait abandoned and its token sent, and a query does not", async (t) => {
+  const one = await watched(t), hence = client([one]), a = watch(t, hence, "a");
+  (await one.next()).answer("t1", { digest: "1", result: 1 });
+  const waiting = await one.next();
+  await hence.call("read");
+  waiting.answer("t2", { digest: "2", result: 2 });
+
+  const abandoned = await one.next();
+  await hence.call("write");
+  abandoned.answer("t3", { digest: "3", result: "without the write" });
+  const refresh = await one.next();
+  assert.deepEqual([refresh.wait, refresh.session], [undefined, "w5"]);
+  refresh.answer("t4", { digest: "4", result: 4 });
+  assert.deepEqual([await a.next(), await a.next(), await a.next()], [1, 2, 4]);
+});
+
+test("writes that come faster than answers do not starve a watch, and it lacks none that has returned", async (t) => {
+  const slowly = ({ answer, session = "w0" }) => setTimeout(() => answer("t", { digest: session, result: session }), 40);
+  const hence = client([await watched(t, { put: slowly })]), lacked = [];
+  let [results, written] = [0, "w0"];
+  t.after(hence.watch("a", {}, (tokens) => (results++, tokens.split(",").includes(written) || lacked.push(written))));
+  while (results < 3) {
+    await hence.call("write");
+    written = `${hence.session}`.split(",").find((token) => token.startsWith("w"));
+  }
+  assert.deepEqual(lacked, []);
+});
+
+test("a wait moves to another gateway, and renews an expired JWT, unnoticed", async (t) => {
+  let jwt = "old";
+  const batches = channel(), hence = client([await watched(t, batches), await watched(t, batches)], { key: undefined, token: () => jwt });
+  const a = watch(t, hence, "a");
+  (await batches.next()).answer("t1", { digest: "1", result: 1 });
+  const broken = await batches.next();
+  broken.response.destroy();
+  const moved = await batches.next();
+  assert.notEqual(moved.headers.host, broken.headers.host);
+  moved.answer("t2");
+
+  const expired = await batches.next();
+  jwt = "new";
+  problem(expired.response, 401, "unauthorized");
+  const renewed = await batches.next();
+  assert.deepEqual([renewed.headers.authorization, renewed.session], ["Bearer new", "t2"]);
+  renewed.answer("t3", { digest: "2", result: 2 });
+  assert.deepEqual([await a.next(), await a.next()], [1, 2]);
+});
+
+test("a refusal is told to every watch, which then gets its result afresh", async (t) => {
+  const one = await watched(t), a = watch(t, client([one]), "a");
+  (await one.next()).answer("t1", { digest: "1", result: 1 });
+  problem((await one.next()).response, 400, "lost_history");
+  const again = await one.next();
+  assert.deepEqual([again.session, again.queries[0].unless], [undefined, null]);
+  again.answer("t2", { digest: "1", result: 1 });
+  assert.deepEqual([await a.next(), await a.next(), await a.next()], [1, "lost_history", 1]);
+});
+
+test("one watch too many, or an unknown option, is refused at once", async (t) => {
+  const hence = client([await watched(t)]);
+  assert.throws(() => hence.watch("a", {}, () => {}, { onerror() {} }), /no option "onerror"/);
+  const stops = Array.from({ length: 256 }, () => hence.watch("a", {}, () => {}));
+  assert.throws(() => hence.watch("a", {}, () => {}), /256 watches at most/);
+  stops.forEach((stop) => stop());
+});
