@@ -228,3 +228,22 @@ fn a_browser_can_read_the_balancers_own_refusal() {
         assert!(head.iter().any(|line| line.eq_ignore_ascii_case(header)), "{head:?}");
     }
 }
+
+#[test]
+fn a_live_query_waits_behind_it_and_ends_when_its_client_has_gone() {
+    let (cluster, direct) = Cluster::serving();
+    let balancer = Balancer::before(&direct.gateways[0]);
+    let mut client = balancer.client("contract", &direct.key);
+    client.call("nothing", json!({})).ok();
+    let digest = client.live("nothing", "0", "", json!({})).header("Hence-Digest").to_owned();
+    let socket = eventually("the call waits", || {
+        let mut socket = TcpStream::connect(&balancer.address).unwrap();
+        let head =
+            format!("Authorization: Bearer {}\r\nHence-Wait: 300000\r\nHence-Unless: {digest}", direct.key);
+        write!(socket, "POST /v1/apps/contract/call/nothing HTTP/1.1\r\nHost: x\r\n{head}\r\n\r\n").unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+        (socket.read(&mut [0]).is_err() && cluster.total("gateway.waits") > 0.0).then_some(socket)
+    });
+    drop(socket);
+    cluster.await_waits(0);
+}

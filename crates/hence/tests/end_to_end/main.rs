@@ -30,6 +30,7 @@ mod identity;
 mod imports;
 mod jobs;
 mod ledger_disks;
+mod live_queries;
 mod lost_history;
 mod lost_ids;
 mod lost_ledgers;

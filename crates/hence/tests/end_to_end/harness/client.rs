@@ -49,10 +49,19 @@ impl Client {
 
     /// One attempt.
     pub fn post(&mut self, function: &str, key: Option<&str>, body: &[u8]) -> Result<Answer, ureq::Error> {
+        self.request(&format!("call/{function}"), key.map(|key| ("Idempotency-Key", key)).as_slice(), body)
+    }
+
+    /// One attempt, at any of the app's paths.
+    pub fn request(
+        &mut self,
+        path: &str,
+        headers: &[(&str, &str)],
+        body: &[u8],
+    ) -> Result<Answer, ureq::Error> {
         self.gateways.rotate_left(1);
-        let mut request =
-            (self.http.post(format!("{}/v1/apps/{}/call/{function}", self.gateways[0], self.app)))
-                .header("Hence-Affinity", random().to_string());
+        let mut request = (self.http.post(format!("{}/v1/apps/{}/{path}", self.gateways[0], self.app)))
+            .header("Hence-Affinity", random().to_string());
         if !self.key.is_empty() {
             request = request.header("Authorization", format!("Bearer {}", self.key));
         }
@@ -62,14 +71,17 @@ impl Client {
         if !self.token.is_empty() {
             request = request.header("Hence-Session", &self.token);
         }
-        if let Some(key) = key {
-            request = request.header("Idempotency-Key", key);
+        for &(name, value) in headers {
+            request = request.header(name, value);
         }
         let (head, mut body) = request.send(body)?.into_parts();
-        let body = serde_json::from_slice(&body.read_to_vec()?).expect("every answer is JSON");
+        let body = match head.status.as_u16() {
+            204 => Value::Null,
+            _ => serde_json::from_slice(&body.read_to_vec()?).expect("every other answer is JSON"),
+        };
         let answer = Answer { status: head.status.as_u16(), headers: head.headers, body };
         answer.keeps_the_contract();
-        if matches!(answer.status, 200 | 422) {
+        if matches!(answer.status, 200 | 204 | 422) {
             self.token = answer.header("Hence-Session").into();
         }
         Ok(answer)
@@ -144,7 +156,7 @@ impl Answer {
         }
         if self.status == 200 {
             self.header("Content-Length");
-        } else {
+        } else if self.status != 204 {
             assert_eq!(self.header("Content-Type"), "application/problem+json");
             assert!(self.body["code"].is_string() && self.body["detail"].is_string(), "{}", self.body);
             assert_eq!(self.body["retryable"], self.retryable(), "{}", self.body);

@@ -2,6 +2,7 @@ mod backups;
 mod client;
 mod cluster;
 mod tallies;
+mod waits;
 
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -10,6 +11,7 @@ pub use client::{Client, uuid_v7};
 pub use cluster::{Cluster, fails, hence, succeeds, transcript};
 pub use hence_ports::Ports;
 pub use tallies::Tallies;
+pub use waits::Waiting;
 
 /// Waits for `check` to give a value.
 #[track_caller]

@@ -5,6 +5,7 @@ mod faults;
 mod functions;
 #[path = "../../../../jwt/tests/tokens/issuer.rs"]
 mod issuer;
+mod live_queries;
 mod rotation;
 mod secrets;
 
