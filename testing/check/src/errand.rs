@@ -59,6 +59,24 @@ pub enum Errand {
         age_ms: i64,
         counts: JobCounts,
     },
+    Watch(WatchAnswer),
+}
+
+/// A final answer to a batch of live queries, of the counters in `app/witness/watches.ts`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WatchAnswer {
+    pub id: String,
+    /// The earliest that its wait could run out.
+    pub deadline: Micros,
+    pub status: u16,
+    /// What its client had been shown, and then has.
+    pub before: [i64; 3],
+    pub counts: [i64; 3],
+    /// The writes that its token or a barrier required, and those that had been sent by its end.
+    pub owed: i64,
+    pub begun: i64,
+    /// When a stranger at its gateway saw the write that it was waiting for.
+    pub next_visible: Option<Micros>,
 }
 
 /// How often a request and each of its jobs has counted, in the order of `app/witness/jobs.ts`.

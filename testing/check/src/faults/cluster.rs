@@ -23,6 +23,7 @@ pub const ZONES: [&str; 3] = ["a", "b", "c"];
 pub const APP: &str = "witness";
 const SOURCE: &str = include_str!("../../app/witness/index.ts");
 const ERRANDS: &str = include_str!("../../app/witness/errands.ts");
+const WATCHES: &str = include_str!("../../app/witness/watches.ts");
 const JOBS: &str = include_str!("../../app/witness/jobs.ts");
 const CATALOG: &str = include_str!("../../app/witness/catalog.ts");
 const LOPSIDED: &str = include_str!("../../app/witness/lopsided.ts");
@@ -250,6 +251,7 @@ impl Cluster {
         fs::write(folder.join("index.ts"), SOURCE.replace("EDITION = 0", &format!("EDITION = {edition}")))?;
         fs::write(folder.join("errands.ts"), ERRANDS)?;
         fs::write(folder.join("jobs.ts"), JOBS)?;
+        fs::write(folder.join("watches.ts"), WATCHES)?;
         fs::write(folder.join("catalog.ts"), CATALOG)?;
         fs::write(folder.join("lopsided.ts"), LOPSIDED)?;
         self.hence(&["deploy", &folder.to_string_lossy()])

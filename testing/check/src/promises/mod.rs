@@ -17,6 +17,7 @@ mod progress;
 mod restores;
 mod sessions;
 mod statuses;
+mod watches;
 
 pub use progress::LONGEST_STALL;
 
@@ -54,6 +55,7 @@ pub const PROMISES: &[Promise] = &[
     promise("large values", merge::crowd::check, "Sets and maps of thousands of elements are as exact as small ones."),
     promise("feed", merge::feed::check, "All entries are kept, in one order that respects causes."),
     promise("jobs", jobs::check, "A job exists just if its request's writes do, sees them, and counts exactly once."),
+    promise("live queries", watches::check, "They advance together, never go back, miss no own write or barrier, and are woken."),
     promise("imports", imports::check, "An import replaces its keys at one moment, and no later request misses it."),
     promise("restores", restores::check, "A restored cluster has one snapshot: all that was acknowledged by its date, and nothing sent later."),
     promise("convergence", convergence::check, "Replicas are identical within 10 s of healing, or 30 s of a lost disk."),

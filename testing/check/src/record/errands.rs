@@ -148,6 +148,10 @@ impl Errands {
         &self.name
     }
 
+    pub fn any_gateway(&self) -> &Gateway {
+        &self.home[fastrand::usize(..self.home.len())]
+    }
+
     pub fn phase(&self) -> Phase {
         self.caller.phase()
     }

@@ -27,7 +27,7 @@ pub struct Response {
 pub struct Gateway {
     http1: hence_bench::http::Gateway,
     http2: RefCell<Option<SendRequest<Bytes>>>,
-    /// A function's name goes at its end.
+    /// That of the app.
     url: String,
     key: String,
     tls: Option<TlsConnector>,
@@ -40,7 +40,7 @@ impl Gateway {
             Ok(Gateway {
                 http1,
                 http2: RefCell::default(),
-                url: format!("{}/v1/apps/{}/call/", url.trim_end_matches('/'), target.app),
+                url: format!("{}/v1/apps/{}", url.trim_end_matches('/'), target.app),
                 key: target.key.clone().unwrap_or_default(),
                 tls: url.starts_with("https").then(|| connector(target)).transpose()?,
             })
@@ -66,18 +66,32 @@ impl Gateway {
         let Request { function, arguments, token, key, affinity } = request;
         let timeout = timeout.map(|timeout| timeout.as_millis().to_string()).unwrap_or_default();
         let headers = [
-            ("authorization", &*format!("Bearer {}", self.key)),
             ("hence-session", token),
             ("idempotency-key", key),
             ("hence-affinity", affinity),
             ("hence-timeout", &timeout),
         ];
-        let head = http::Request::post(format!("{}{function}", self.url));
-        let present = headers.into_iter().filter(|(_, value)| !value.is_empty());
+        self.post(&format!("call/{function}"), &headers, arguments).await
+    }
+
+    /// Sends a batch of live queries once, over HTTP/2.
+    pub async fn watch(&self, queries: &str, token: &str, wait: Duration) -> Result<Response> {
+        self.post(
+            "watch",
+            &[("hence-session", token), ("hence-wait", &wait.as_millis().to_string())],
+            queries,
+        )
+        .await
+    }
+
+    async fn post(&self, path: &str, headers: &[(&str, &str)], body: &str) -> Result<Response> {
+        let head = http::Request::post(format!("{}/{path}", self.url));
+        let head = head.header("authorization", format!("Bearer {}", self.key));
+        let present = headers.iter().copied().filter(|(_, value)| !value.is_empty());
         let head = present.fold(head, |head, (name, value)| head.header(name, value)).body(())?;
 
         let (response, mut stream) = self.connection(head.uri()).await?.send_request(head, false)?;
-        stream.send_data(Bytes::copy_from_slice(arguments.as_bytes()), true)?;
+        stream.send_data(Bytes::copy_from_slice(body.as_bytes()), true)?;
         let (head, mut stream) = response.await?.into_parts();
         let mut body = Vec::new();
         while let Some(chunk) = stream.data().await.transpose()? {

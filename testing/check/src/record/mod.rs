@@ -8,6 +8,7 @@ mod http;
 mod jobs;
 mod restored;
 mod room;
+mod watchers;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -124,6 +125,7 @@ impl Clients {
                 let errands = Rc::new(Errands::new(run, caller.clone(), &target, &keys)?);
                 errands.open(&mut tasks, &mut rng);
                 browsers::open(&errands, &mut tasks, &mut rng);
+                watchers::open(&errands, &mut tasks);
                 let jobs = jobs::Jobs::open(&errands, &mut tasks);
                 loop {
                     std::mem::take(&mut tasks).join_all().await;
