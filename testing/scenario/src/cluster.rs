@@ -95,6 +95,32 @@ impl Cluster {
         }
     }
 
+    /// The CPU time that all the cluster's processes have used.
+    pub async fn cpu(&self) -> Result<Duration> {
+        let status = self.status().await?;
+        let executors = status.executors.iter().filter_map(|executor| executor.berth.pid);
+        let pids = std::collections::BTreeSet::from_iter(
+            status.roles.iter().filter_map(|it| it.pid).chain(executors),
+        );
+        Ok(pids.into_iter().map(cpu_time).sum())
+    }
+
+    pub async fn cores_used(&self, length: Duration) -> Result<f64> {
+        let before = self.cpu().await?;
+        tokio::time::sleep(length).await;
+        Ok(self.cpu().await?.saturating_sub(before).div_duration_f64(length))
+    }
+
+    /// The sum of a gauge over all gateways.
+    pub async fn total(&self, gauge: &str) -> Result<f64> {
+        let gateways = self.status().await?.roles.into_iter().filter(|it| it.role == Role::Gateway);
+        Ok(gateways
+            .flat_map(|it| it.report.gauges)
+            .filter(|(name, _)| name == gauge)
+            .map(|(_, value)| value)
+            .sum())
+    }
+
     /// The executors that have a process, those that are leaving too.
     pub async fn executors(&self) -> Result<Vec<Berth>> {
         let berths = self.status().await?.executors.into_iter().map(|executor| executor.berth);
@@ -163,4 +189,16 @@ pub fn folder_with_app(source: &str) -> Result<TempDir> {
 pub fn kill(executor: &Berth) -> bool {
     // SAFETY: a signal touches none of this process's memory.
     executor.pid.is_some_and(|pid| unsafe { libc::kill(pid as libc::pid_t, libc::SIGKILL) } == 0)
+}
+
+/// Zero for a process that has ended.
+fn cpu_time(pid: u32) -> Duration {
+    let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+    // SAFETY: both are valid places for the answers.
+    unsafe {
+        if libc::clock_getcpuclockid(pid as libc::pid_t, &raw mut clock) == 0 {
+            libc::clock_gettime(clock, &raw mut time);
+        }
+    }
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

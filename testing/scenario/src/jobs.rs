@@ -53,7 +53,7 @@ impl Jobs {
         show("scheduling for tomorrow", format!("{waiting} in {took:.1?}"));
         // The stores have yet to fold and merge those writes.
         let began = Instant::now();
-        while trial.cores_used(idle / 5).await? > at_rest + 0.25 && began.elapsed() < 12 * idle {}
+        while trial.cluster.cores_used(idle / 5).await? > at_rest + 0.25 && began.elapsed() < 12 * idle {}
         show("until the stores were at rest, or the wait was given up", format!("{:.1?}", began.elapsed()));
         trial.measure_idle("with those waiting", idle).await?;
         trial.measure_rate("timed, beside those", Some(500)).await?;
@@ -70,24 +70,8 @@ impl Jobs {
 }
 
 impl Trial {
-    /// The CPU time that all the cluster's processes have used.
-    async fn cpu(&self) -> Result<Duration> {
-        let status = self.cluster.status().await?;
-        let executors = status.executors.iter().filter_map(|executor| executor.berth.pid);
-        let pids = std::collections::BTreeSet::from_iter(
-            status.roles.iter().filter_map(|it| it.pid).chain(executors),
-        );
-        Ok(pids.into_iter().map(cpu_time).sum())
-    }
-
-    async fn cores_used(&self, length: Duration) -> Result<f64> {
-        let before = self.cpu().await?;
-        tokio::time::sleep(length).await;
-        Ok(self.cpu().await?.saturating_sub(before).div_duration_f64(length))
-    }
-
     async fn measure_idle(&self, when: &str, length: Duration) -> Result<f64> {
-        let cores = self.cores_used(length).await?;
+        let cores = self.cluster.cores_used(length).await?;
         show(&format!("cores used by the idle cluster, {when}"), format!("{cores:.3}"));
         Ok(cores)
     }
@@ -113,7 +97,7 @@ impl Trial {
     /// Requests leave on time, whether or not earlier ones have been answered.
     async fn measure_rate(&self, phase: &str, delay: Option<u64>) -> Result<()> {
         let (before, requests, mut calls) =
-            (self.cpu().await?, self.rate * self.seconds / 100, JoinSet::new());
+            (self.cluster.cpu().await?, self.rate * self.seconds / 100, JoinSet::new());
         let mut pace = tokio::time::interval(Duration::from_secs(100) / self.rate as u32);
         for _ in 0..requests {
             pace.tick().await;
@@ -126,7 +110,7 @@ impl Trial {
                 .take_while(|&ms| 100 * histogram[..=ms].iter().sum::<u64>() < percent * count)
                 .count()
         };
-        let each = self.cpu().await?.saturating_sub(before) / count as u32;
+        let each = self.cluster.cpu().await?.saturating_sub(before) / count as u32;
         let [median, tail, worst] = [50, 99, 100].map(within);
         show(
             &format!("{} jobs a second, {phase}", self.rate),
@@ -194,16 +178,4 @@ impl Trial {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     }
-}
-
-/// Zero for a process that has ended.
-fn cpu_time(pid: u32) -> Duration {
-    let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
-    // SAFETY: both are valid places for the answers.
-    unsafe {
-        if libc::clock_getcpuclockid(pid as libc::pid_t, &raw mut clock) == 0 {
-            libc::clock_gettime(clock, &raw mut time);
-        }
-    }
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

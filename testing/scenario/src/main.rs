@@ -20,6 +20,7 @@ mod shrink;
 mod slowness;
 mod storage;
 mod wake;
+mod watches;
 
 use std::path::PathBuf;
 
@@ -87,6 +88,8 @@ enum Scenario {
     Wake,
     /// 20,000 jobs a second, a backlog of them, and ten million that wait
     Jobs(jobs::Jobs),
+    /// 100,000 live queries, and how soon they show a write
+    Watches(watches::Watches),
     /// Executors follow Murmurline's load through an evening, or another shape
     Evening(evening::Evening),
     /// A link, a machine, a store or every disk is slow, under Murmurline's load
@@ -111,6 +114,7 @@ fn main() -> Result<()> {
         Scenario::Rollout => block_on(rollout::run(&options)),
         Scenario::Wake => block_on(wake::run(&options)),
         Scenario::Jobs(jobs) => block_on(jobs.run(&options)),
+        Scenario::Watches(watches) => block_on(watches.run(&options)),
         Scenario::Evening(evening) => block_on(evening.run(&options)),
         Scenario::Slowness(slowness) => slowness.run(&options),
         Scenario::Guard { cold } => block_on(guard::run(cold, &options)),
