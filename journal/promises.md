@@ -208,6 +208,22 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 | P117 | A busy executor gives jobs a tenth of its time. | guide (Jobs and timers) | `scenario jobs`; from inside, `executor/src/run_queue.rs` |
 | P118 | An export has an app's jobs. An import refuses them unless the app's jobs are paused. *Once they are, it drops those that the new cluster has under the same ids.* | operating (Going on without a backup) | `jobs.rs` |
 
+## Live queries
+
+`hence-check` has watchers throughout its faults. "The simulation" is `--focus watches`.
+
+| | Promise | Source | Checked by |
+|---|---|---|---|
+| P140 | A call with `Hence-Unless` is answered once its outcome differs, however it read the key, and with 204 when its time is up. States may be skipped, but never the last. | guide (Live queries); guarantees (live queries) | live queries; the simulation; `live_queries.rs` |
+| P141 | After each delivery, a client's latest results are all true of one snapshot and one version of the code. | The same | The same |
+| P142 | They never go back, hold the client's own writes, and miss no barrier that was answered before their run began. | The same | live queries; the simulation; the client's own tests, against stand-ins |
+| P143 | A wait outlasts dead executors, an app with none, and a change of relay. A deploy, a new secret or an import wakes it. | guide (Live queries) | live queries; the simulation; `live_queries.rs`; nothing for secrets |
+| P144 | A gateway with no lease, or whose cache is stuck, ends its waits with 503 within 5 s. | The same | `live_queries.rs` and the simulation, neither for the time |
+| P145 | A wait ends with 401 once its credential has expired or been revoked. Each query of a batch has its own `access`. | The same | `users/live_queries.rs` |
+| P146 | An idle wait runs nothing. Woken ones run at most four times a second, and take at most a quarter of the executors' time. | The same | `live_queries.rs` and `scenario watches` for the first; from inside, `gateway/src/live/quota.rs` |
+| P147 | What is past a limit is refused with its code, and a digest is the same at every gateway. | The same | `live_queries.rs`; memory only from inside |
+| P148 | Waits work from any origin and behind the shipped HAProxy, and end when their clients have gone. | The same | `balancer.rs`; Murmurline's page in a browser |
+
 ## Busy guards, copies and slow machines
 
 | | Promise | Source | Checked by |
