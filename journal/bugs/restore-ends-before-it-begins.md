@@ -12,3 +12,7 @@ took its rows away. The cluster then refused every read, so no answer was wrong,
 **Why the simulation missed it.** It started the command only a second after the ledgers were founded. Each seed of `--focus restores` now ends with a second restore, in which the
 command starts at once and first the ledgers and then the stores are slow. Slow ledgers alone did not show it: the stores copied their rows while the receipts were being sent.
 Without the rule, each of the first five seeds fails.
+
+**That found a second bug,** at seed 33: a restore that never ended. A member of a ledger is not whole while it writes a piece. The command asks right after each piece, and sends another
+if the answer is no. Once the restored receipts had expired, each piece fitted again, was written, and expired again. Such pieces are now ignored.
+We first blamed other work that was queued for the disk, and the seed failed with that fixed too.

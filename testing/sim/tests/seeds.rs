@@ -66,6 +66,11 @@ fn the_first_seeds_that_restore_a_cluster_or_repair_its_rows_keep_every_promise(
 }
 
 #[test]
+fn a_restore_ends_though_its_receipts_expire_meanwhile() {
+    hence_sim::run_focused(hence_sim::Focus::Restores, 33, false).unwrap();
+}
+
+#[test]
 fn the_first_seeds_with_jobs_keep_every_promise_and_replay() {
     let run = |seed| hence_sim::run_focused(hence_sim::Focus::Jobs, seed, false).unwrap();
     (0..4).for_each(|seed| assert!(run(seed).answers > 0, "seed {seed}"));

@@ -325,6 +325,8 @@ impl Replica {
     pub fn fill(&mut self, piece: Piece, cx: &mut Context) {
         match piece {
             Piece::Records(stretch, entries) => self.log.fill(stretch, entries, cx),
+            // To write what has expired would make it seem not whole, and so be sent the same again.
+            Piece::Receipts(stretch, _) if stretch.through <= self.log.marks.horizon.forgotten => return,
             Piece::Receipts(stretch, receipts) => self.receipts.fill(stretch, &receipts, cx),
             Piece::Table(frames) => self.receipts.fill_with_table(&frames, cx),
         }
