@@ -165,6 +165,8 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 | P93 | A backup's file that is missing, changed or another backup's is named, by `hence backup verify` and by a restore, which then makes no cluster. A cluster that has gone back in time adds nothing to its backup, nor does a copy of a local cluster's folder. *The documents limit both.* | operating (Backups) | `backups.rs`, `restores.rs`, `stored/backup.rs` |
 | P94 | `hence storage delete` deletes only what it is given, and only if no store can read that after all have tried again. It is one write and a barrier, and stores keep the files. | operating (Keys with no good copy) | "lose an id on every replica"; `lost_ids.rs` |
 | P95 | `hence export --offline` changes no file. With one sound copy of each range and ledger it loses nothing, and otherwise names what is lost or may be partial. The cluster that imports it refuses old tokens, and gives 410 to UUIDv7 keys from before it. | operating (Going on without a backup) | `offline_export.rs`, `exported_keys.rs` |
+| P160 | P89 to P93 hold of a backup in a bucket, whose server may be slow, away, or lose its answers. Its keys are in no output, log or backup. A server that ignores `If-None-Match` is refused. | operating (Backups) | `buckets.rs` |
+| P161 | A clone adds nothing to a backup that has gone on since its disks were copied. *One that starts first may take it, unless it is a local cluster on a machine with other ids.* | operating (Backups) | `clones.rs` |
 | P96 | A read error decides nothing. No row or ledger's file is dropped, or set aside for good, until it has been copied elsewhere, even on a crowded disk. A ledger whose members all fail to read goes on by itself once one can. What cannot be decoded never passes for absent. | operating (Scrubbing; A ledger's damaged files); CHANGELOG | durability, "fail all stores' reads", "fail all ledgers' reads"; `ledger_disks.rs`, `store_files.rs`; nothing for a crowded disk |
 
 ## Isolation of calls

@@ -15,6 +15,10 @@ A new secret would make the copy's nodes refuse their own data.
 **That was not enough.** A copy passed for a move if it could not see the original, as on another machine. We had turned down the folder's inode, because it takes a move
 to another file system for a copy. But that costs a new backup, and the other mistake costs the old one. So a new inode now makes a copy too,
 unless it is at the same path on the same host. Without that exception, a folder that was put back from an archive lost its backup, and two tests failed.
-Only a clone of the whole machine, which mounts the same backup, passes for the original.
 
-**The tests.** `a_copy_of_a_cluster_leaves_the_originals_backup_alone`, `a_copy_that_cannot_see…` and `a_moved_cluster_goes_on_backing_up`, from end to end.
+**A clone of the whole machine** still passed for the original. The ledgers' logs told them apart only if the original had written since, and only while receipts lasted. Two things can tell.
+A clone always begins with a cold start, which has a random id and notes where the ledgers ended. So each commit now names the latest start, and a writer goes on only from one that is in
+its own history, by the test that tokens get (rule 832). The head moves every second, so that holds for an idle original too, and for good. A clone that starts before the original does is
+told by its machine's ids, if it is a local cluster. Failing both, it cannot be told from a reboot: it takes the backup, and the original says so in `hence status`.
+
+**The tests.** `a_copy_of_a_cluster_leaves_the_originals_backup_alone`, `a_copy_that_cannot_see…` and `a_moved_cluster_goes_on_backing_up`, and the two in `clones.rs`, from end to end.

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 
 use hence_causal::Time;
 use hence_wire::message::invoke::Bundle;
+use itertools::Itertools;
 
 use crate::format::{
     Commit, Contents, Entries, ImageIndex, Link, Object, ReceiptIndex, Receipts, Rows, SavedMap,
 };
+use crate::reader::COMMITS_AHEAD;
 use crate::{Backup, Result};
 
 struct Audit<'a> {
@@ -21,8 +23,9 @@ impl Backup {
     /// Checks that no object is missing or changed, and returns how many there are.
     pub fn audit(&self) -> Result<u64> {
         let mut audit = Audit { backup: self, seen: BTreeSet::new(), objects: 0 };
-        let mut commits = self.commits(self.last.oldest..=self.last.number);
-        let Err(error) = commits.try_for_each(|commit| audit.commit(&commit?)) else {
+        let batches = self.commits(self.last.oldest..=self.last.number).chunks(8 * COMMITS_AHEAD);
+        let Err(error) = batches.into_iter().try_for_each(|commits| audit.commits(commits.try_collect()?))
+        else {
             return Ok(audit.objects);
         };
         // Its writer may have removed what has expired meanwhile.
@@ -35,9 +38,13 @@ impl Backup {
 }
 
 impl Audit<'_> {
+    fn commits(&mut self, commits: Vec<Commit>) -> Result<()> {
+        self.each::<Entries>(commits.iter().flat_map(|commit| &commit.ledgers).flat_map(|part| &part.log))?;
+        commits.iter().try_for_each(|commit| self.commit(commit))
+    }
+
     fn commit(&mut self, commit: &Commit) -> Result<()> {
         self.objects += 1;
-        self.each::<Entries>(commit.ledgers.iter().flat_map(|part| &part.log))?;
         // Once cuts have expired, the commits before the window are kept only for their log.
         if self.backup.last.expired > Time::ZERO && commit.end.time < self.backup.window()?.earliest.time {
             return Ok(());
@@ -61,7 +68,8 @@ impl Audit<'_> {
     }
 
     fn each<'a, T: Object>(&mut self, links: impl IntoIterator<Item = &'a Link>) -> Result<()> {
-        links.into_iter().try_for_each(|link| self.read::<T>(link).map(drop))
+        let mut objects = self.backup.objects.get_each::<T>(COMMITS_AHEAD, links.into_iter().cloned());
+        objects.try_for_each(|object| object.map(|_| self.objects += 1))
     }
 
     /// Reads an object and goes `on` to what it names, unless that has been done.

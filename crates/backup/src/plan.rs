@@ -17,6 +17,7 @@ use itertools::Itertools;
 use crate::format::{
     Commit, Contents, Entries, Image, ImageIndex, Link, ReceiptIndex, Receipts, Rows, SavedMap,
 };
+use crate::reader::{COMMITS_AHEAD, OBJECTS_AHEAD, ahead};
 use crate::{Backup, Error, Result};
 
 /// How to restore some spans to a cut. Any number of threads may read from it at once.
@@ -76,7 +77,7 @@ impl Plan {
 
     /// An image's frames of rows, in order, as a store sent them.
     pub fn frames(&self, contents: &Contents) -> impl Iterator<Item = Result<Vec<u8>>> {
-        let parts = contents.rows.iter().map(|link| self.backup.objects.get(link));
+        let parts = self.backup.objects.get_each(OBJECTS_AHEAD, contents.rows.iter().cloned());
         parts.map_ok(|Rows(frames)| frames.into_iter().map(|frame| frame.into_vec())).flatten_ok()
     }
 
@@ -85,10 +86,11 @@ impl Plan {
     pub fn records(&self, after: Time) -> impl Iterator<Item = Result<Arc<Record>>> {
         assert!(after >= self.commit.log_start, "the log does not go back to {after:?}");
         let stamp = |entry: &Result<Entry>| entry.as_ref().ok().map(|entry| entry.record.stamp());
-        let merged = self.commits(after).map_ok(move |commit| {
-            let logs = commit.ledgers.into_iter().map(|part| self.entries(part.log, after));
-            logs.kmerge_by(move |a, b| stamp(a) < stamp(b))
+        let logs = self.commits(after).map_ok(move |commit| {
+            Vec::from_iter(commit.ledgers.into_iter().map(|part| self.entries(part.log, after)))
         });
+        let merged = ahead(COMMITS_AHEAD.div_ceil(self.commit.ledgers.len().max(1)), logs)
+            .map_ok(move |logs| logs.into_iter().kmerge_by(move |a, b| stamp(a) < stamp(b)));
         let records = merged.flatten_ok().map(|entry| Ok(entry??.record));
         records.filter_ok(|record| !record.writes.is_empty())
     }
@@ -109,11 +111,12 @@ impl Plan {
     pub fn receipts(&self, ledger: LedgerId) -> impl Iterator<Item = Result<Receipt>> {
         let (after, ledger) = (self.horizon(ledger).forgotten, usize::from(ledger));
         let early = self.early_receipts.ledgers.get(ledger).into_iter().flatten();
-        let early = early.map(|link| self.backup.objects.get(link).map(Receipts::unpack)).flatten_ok();
+        let early =
+            self.backup.objects.get_each(OBJECTS_AHEAD, early.cloned()).map_ok(Receipts::unpack).flatten_ok();
         let logged = self.commits(after.max(self.commit.log_start));
         let logged =
             logged.map_ok(move |mut commit| self.entries(commit.ledgers.swap_remove(ledger).log, after));
-        let logged = logged.flatten_ok().map(|entry| Ok(entry??.receipt()));
+        let logged = ahead(OBJECTS_AHEAD, logged).flatten_ok().map(|entry| Ok(entry??.receipt()));
         early.filter_ok(move |receipt| receipt.time > after).chain(logged)
     }
 
@@ -126,7 +129,7 @@ impl Plan {
 
     fn entries(&self, log: Vec<Link>, after: Time) -> impl Iterator<Item = Result<Entry>> {
         let wanted = Stretch { after, through: self.cut };
-        let entries = log.into_iter().map(|link| self.backup.objects.get(&link).map(Entries::unpack));
+        let entries = self.backup.objects.get_each(1, log).map_ok(Entries::unpack);
         entries.flatten_ok().filter_ok(move |entry| wanted.contains(entry.time()))
     }
 }

@@ -1,5 +1,6 @@
 //! Opening a backup, and finding things in its catalog. Nothing is handed out before its checksum has been checked.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -9,8 +10,13 @@ use hence_wire::map::Map;
 
 use crate::dates::cut_between;
 use crate::format::{Commit, Head, Label, Link, Object, Point, Window};
-use crate::storage::Storage;
+use crate::storage::{Pending, Storage};
 use crate::{Error, Flaw, Plan, Result};
+
+/// A restore reads a commit for each second of the log, and a round trip to a bucket takes tens of milliseconds.
+pub(crate) const COMMITS_AHEAD: usize = 32;
+/// The same for objects that may have megabytes each.
+pub(crate) const OBJECTS_AHEAD: usize = 4;
 
 /// A backup as it was when it was opened. Its writer may be going on meanwhile.
 #[derive(Clone)]
@@ -134,8 +140,10 @@ impl Backup {
     /// Reads commits in order, and checks that each follows from the one before.
     pub(crate) fn commits(&self, numbers: RangeInclusive<u64>) -> impl Iterator<Item = Result<Commit>> {
         let mut previous: Option<Link> = None;
-        numbers.map(move |number| {
-            let (commit, link) = self.commit(number)?;
+        let begin =
+            |number| (number != self.last.number).then(|| self.objects.begin_named(Commit::name(number)));
+        ahead(COMMITS_AHEAD, numbers.map(begin)).map(move |reading| {
+            let (commit, link) = reading.map_or_else(|| self.commit(self.last.number), |finish| finish())?;
             match previous.replace(link) {
                 Some(read) if commit.previous.as_ref() != Some(&read) => Err(Flaw::Foreign.of(&read.name)),
                 _ => Ok(commit),
@@ -153,17 +161,41 @@ pub(crate) struct Objects {
 
 impl Objects {
     pub fn open(storage: Arc<dyn Storage>) -> Result<Objects> {
-        let (label, _) = Label::unseal(&read(&*storage, Label::FOLDER)?, None, Label::FOLDER)?;
+        let (label, _) =
+            Label::unseal(&finish(storage.begin_read(Label::FOLDER), Label::FOLDER)?, None, Label::FOLDER)?;
         Ok(Objects { storage, label })
     }
 
     pub fn named<T: Object>(&self, name: &str) -> Result<(T, Link)> {
-        T::unseal(&read(&*self.storage, name)?, Some(self.label.backup), name)
+        self.begin_named(name.into())()
+    }
+
+    /// Begins to read an object. What it returns waits for that, and decodes it.
+    fn begin_named<T: Object>(&self, name: String) -> impl FnOnce() -> Result<(T, Link)> + use<T> {
+        let (reading, backup) = (self.storage.begin_read(&name), self.label.backup);
+        move || T::unseal(&finish(reading, &name)?, Some(backup), &name)
     }
 
     pub fn get<T: Object>(&self, link: &Link) -> Result<T> {
-        let (object, found) = self.named(&link.name)?;
-        if found == *link { Ok(object) } else { Err(Flaw::Foreign.of(&link.name)) }
+        self.begin_get(link.clone())()
+    }
+
+    /// Does for [`Objects::get`] what [`Objects::begin_named`] does.
+    pub fn begin_get<T: Object>(&self, link: Link) -> impl FnOnce() -> Result<T> + use<T> {
+        let finish = self.begin_named(link.name.clone());
+        move || {
+            let (object, found) = finish()?;
+            if found == link { Ok(object) } else { Err(Flaw::Foreign.of(&link.name)) }
+        }
+    }
+
+    /// Gets objects in order. From this call on, so many `more` are being read beside the one that is waited for.
+    pub fn get_each<T: Object>(
+        &self,
+        more: usize,
+        links: impl IntoIterator<Item = Link>,
+    ) -> impl Iterator<Item = Result<T>> {
+        ahead(more, links.into_iter().map(|link| self.begin_get(link))).map(|finish| finish())
     }
 
     pub fn get_or_default<T: Object + Default>(&self, link: Option<&Link>) -> Result<T> {
@@ -190,8 +222,18 @@ impl Objects {
     }
 }
 
-fn read(storage: &dyn Storage, name: &str) -> Result<Vec<u8>> {
-    storage.read(name).map_err(|error| Flaw::from(error).of(name))
+/// Takes `count` of the items at once, and from then on stays that far ahead of its consumer.
+pub(crate) fn ahead<I: Iterator>(count: usize, items: I) -> impl Iterator<Item = I::Item> {
+    let mut items = items.fuse();
+    let mut taken = VecDeque::from_iter(items.by_ref().take(count));
+    std::iter::from_fn(move || {
+        taken.extend(items.next());
+        taken.pop_front()
+    })
+}
+
+fn finish(reading: Pending<Vec<u8>>, name: &str) -> Result<Vec<u8>> {
+    reading.wait().map_err(|error| Flaw::from(error).of(name))
 }
 
 pub(crate) fn unless_missing<T>(result: Result<T>) -> Result<Option<T>> {

@@ -10,8 +10,8 @@ use ureq::http::Uri;
 pub const MAX_BYTES: u64 = 1 << 20;
 const TIMEOUT: Duration = Duration::from_secs(4);
 
-/// Whoever can change the answer can pass for any user, so it must not cross the internet in the clear.
-fn check_url(url: &str) -> Result<Uri> {
+/// Whoever can change the answer can pass for any user, so it must not cross the internet in the clear. Nor must a backup.
+pub fn check_url(url: &str) -> Result<Uri> {
     let uri: Uri = url.parse().context("it is not a URL")?;
     let is_private = |host: &str| match host.trim_matches(['[', ']']).parse() {
         Ok(IpAddr::V4(ip)) => ip.is_loopback() || ip.is_private(),

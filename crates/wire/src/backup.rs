@@ -5,6 +5,7 @@ use std::time::Duration;
 use hence_causal::Time;
 use serde::{Deserialize, Serialize};
 
+use crate::auth::Secret;
 use crate::map::NodeId;
 
 /// Where the cluster is backed up to, and how.
@@ -12,8 +13,11 @@ use crate::map::NodeId;
 pub struct Target {
     /// Random, and new each time that a backup is started. Reports of progress name it.
     pub id: u64,
-    /// A folder's absolute path.
+    /// A folder's absolute path, or `s3://BUCKET/PREFIX`.
     pub to: String,
+    /// `None` for a folder.
+    #[serde(default)]
+    pub access: Option<BucketAccess>,
     /// The id in that folder's label. Nothing is written to a folder that lacks it.
     pub label: u64,
     /// Any moment this long before the latest can be restored. What only earlier ones need is removed.
@@ -22,6 +26,17 @@ pub struct Target {
     pub renew_after: Duration,
     /// The most log that a ledger holds for a backup that is behind.
     pub hold_bytes: u64,
+}
+
+/// Where a bucket's server is, and the keys to it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BucketAccess {
+    /// `None` for Amazon's own.
+    pub endpoint: Option<String>,
+    pub region: String,
+    pub key_id: Secret,
+    pub secret_key: Secret,
+    pub session_token: Option<Secret>,
 }
 
 /// How far a backup has come. All of that is durable.

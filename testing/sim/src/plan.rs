@@ -178,6 +178,7 @@ impl Plan {
         let target = Target {
             id: 0,
             to: "backup".into(),
+            access: None,
             label: random.bits(),
             keep: millis(random.pick(&[500, 4000, 86_400_000])),
             renew_after: millis(random.pick(&[1000, 5000, 86_400_000])),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hence_causal::Time;
+use hence_causal::{StartId, Time};
 use hence_lattice::Span;
 use hence_lattice::spans::Spans;
 use hence_wire::Dates;
@@ -88,6 +88,9 @@ pub struct Commit {
     /// So have the objects that are named for a time before this, but for the maps and code of the window's cuts.
     #[serde(default)]
     pub expired: Time,
+    /// The cluster's latest cold start, unless an earlier release wrote this.
+    #[serde(default)]
+    pub start: Option<StartId>,
     /// The log has no gap after this time.
     pub log_start: Time,
     /// The previous commit's end, or else `log_start`.
@@ -124,6 +127,12 @@ impl Commit {
     pub fn map_at(&self, cut: Time) -> Result<&Link> {
         let map = self.maps.iter().rfind(|(from, _)| *from <= cut);
         map.map(|(_, link)| link).ok_or_else(|| Flaw::Damaged.of(&Commit::name(self.number)))
+    }
+
+    /// Whether the cluster with this map may have come by way of its end. A clone, or a cluster whose disks have gone back,
+    /// has begun with a cold start. That follows another start than the commit's, or found the ledgers to end earlier.
+    pub fn is_in_history_of(&self, map: &Map) -> bool {
+        self.start.is_none_or(|start| map.starts.has(start, self.end.time, |_| false))
     }
 
     /// Whether its end can be restored.

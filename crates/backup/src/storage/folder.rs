@@ -5,13 +5,11 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use super::Storage;
+use super::{MAX_OBJECT_BYTES, Storage};
 
 const OWNER_ONLY: u32 = 0o700;
 /// Begins the name of a file that is still being written.
 const UNFINISHED: &str = ".unfinished-";
-/// Far more than any object takes. No more of a file is read, so a longer one fails its checksum.
-const MAX_OBJECT_BYTES: u64 = 1 << 30;
 
 /// Each object is a file. Only [`Folder::make`] makes the folder itself, so nothing is written where a volume is not mounted.
 pub struct Folder(PathBuf);

@@ -1,14 +1,48 @@
 //! Where a backup is kept. The interface is what any object store offers: there is no append, rename or overwrite.
 
+mod bucket;
 mod folder;
 mod memory;
 
 use std::io;
+use std::sync::Arc;
 
+pub use bucket::{Bucket, SCHEME};
 pub use folder::Folder;
+use hence_wire::backup::BucketAccess;
 pub use memory::Memory;
 
+/// Far more than any object takes. No more of one is read.
+const MAX_OBJECT_BYTES: u64 = 1 << 30;
+
+/// The storage that a [`Target`](hence_wire::backup::Target) names. Nothing is touched yet.
+pub fn open(to: &str, access: Option<&BucketAccess>) -> io::Result<Arc<dyn Storage>> {
+    Ok(match access {
+        Some(access) => Arc::new(Bucket::new(to, access)?),
+        None => Arc::new(Folder::new(to)),
+    })
+}
+
+/// A call that has been begun. One that is dropped may or may not take effect.
+#[must_use]
+pub enum Pending<T> {
+    Done(io::Result<T>),
+    UnderWay(Box<dyn FnOnce() -> io::Result<T> + Send>),
+}
+
+impl<T> Pending<T> {
+    /// Blocks until it has ended.
+    pub fn wait(self) -> io::Result<T> {
+        match self {
+            Pending::Done(outcome) => outcome,
+            Pending::UnderWay(wait) => wait(),
+        }
+    }
+}
+
 /// Immutable objects, whose names are paths with `/` between their parts. Every call may block.
+///
+/// The calls that have defaults are for storage that is far away, where many must be under way at once.
 pub trait Storage: Send + Sync {
     /// Makes an object, whole or not at all, and returns once it is durable. Fails with `AlreadyExists` if the name is taken.
     fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
@@ -21,4 +55,17 @@ pub trait Storage: Send + Sync {
 
     /// Removes an object or an empty folder, if it is there.
     fn remove(&self, name: &str) -> io::Result<()>;
+
+    fn begin_create(&self, name: &str, bytes: Vec<u8>) -> Pending<()> {
+        Pending::Done(self.create(name, &bytes))
+    }
+
+    fn begin_read(&self, name: &str) -> Pending<Vec<u8>> {
+        Pending::Done(self.read(name))
+    }
+
+    /// A folder comes after all that is in it.
+    fn remove_all(&self, names: &[String]) -> io::Result<()> {
+        names.iter().try_for_each(|name| self.remove(name))
+    }
 }

@@ -2,17 +2,20 @@
 //!
 //! Nothing is written to a folder that is not this backup's, and no commit to one that lacks the commit before.
 
+use std::collections::VecDeque;
 use std::io::ErrorKind;
 use std::sync::Arc;
 
-use hence_causal::Time;
+use hence_causal::{Time, rules};
 use hence_wire::Io;
 
 use super::Failure;
 use crate::format::{Commit, Head, Label, LedgerPart, Link, Object, Point, Sealed};
 use crate::reader::{Objects, unless_missing};
-use crate::storage::Storage;
+use crate::storage::{Pending, Storage};
 use crate::{Backup, Flaw, Result};
+
+const MAX_UPLOADS: usize = 32;
 
 pub struct Catalog {
     pub objects: Objects,
@@ -21,6 +24,8 @@ pub struct Catalog {
     pub time: Time,
     /// The objects that have been put since a commit was last tried. Nothing can lead to them.
     uncommitted: Vec<String>,
+    /// Those of them that are still on their way, oldest first.
+    uploads: VecDeque<Pending<()>>,
 }
 
 /// The last commit.
@@ -35,7 +40,13 @@ struct Tip {
 impl Catalog {
     pub fn open(storage: Arc<dyn Storage>, label: Label) -> Result<Catalog, Failure> {
         let objects = Objects { storage, label };
-        let mut catalog = Catalog { objects, tip: None, time: Time::ZERO, uncommitted: Vec::new() };
+        let mut catalog = Catalog {
+            objects,
+            tip: None,
+            time: Time::ZERO,
+            uncommitted: Vec::new(),
+            uploads: VecDeque::new(),
+        };
         catalog.check_label()?;
         // A head that is missing or damaged is about to be replaced.
         let head = catalog.objects.head().ok().flatten();
@@ -90,12 +101,25 @@ impl Catalog {
         }
     }
 
-    /// Stores an object, for a later commit to name.
+    /// Begins to store an object, for a later commit to name.
     pub fn put(&mut self, object: &impl Object, io: &mut dyn Io) -> Result<Link, Failure> {
         let sealed = object.seal(self.objects.label.backup, self.time, io.random());
         self.uncommitted.push(sealed.link.name.clone());
-        self.create(&sealed)?;
+        if self.uploads.is_empty() {
+            self.check_label()?;
+        }
+        self.await_uploads(MAX_UPLOADS - 1)?;
+        match self.objects.storage.begin_create(&sealed.link.name, sealed.bytes) {
+            Pending::Done(outcome) => outcome.map_err(Failure::Unwritable)?,
+            upload => self.uploads.push_back(upload),
+        }
         Ok(sealed.link)
+    }
+
+    /// Waits until no more than so many are `left`.
+    fn await_uploads(&mut self, left: usize) -> Result<(), Failure> {
+        let awaited = self.uploads.len().saturating_sub(left);
+        self.uploads.drain(..awaited).try_for_each(Pending::wait).map_err(Failure::Unwritable)
     }
 
     /// Appends a commit that was made from the [draft](Catalog::draft).
@@ -104,6 +128,9 @@ impl Catalog {
             commit.after <= commit.end.time && self.last().is_none_or(|it| it.end.time <= commit.end.time)
         );
         self.check_tip()?;
+        if rules::holds(831) {
+            self.await_uploads(0)?;
+        }
         let sealed = commit.seal_as(self.objects.label.backup, Commit::name(commit.number));
         // It may be stored even if that seems to fail.
         let uncommitted = std::mem::take(&mut self.uncommitted);
@@ -135,7 +162,7 @@ impl Catalog {
 
     /// Removes what it can of the objects that no commit names.
     pub fn close(self) {
-        _ = self.uncommitted.iter().try_for_each(|name| self.objects.storage.remove(name));
+        _ = self.objects.storage.remove_all(&self.uncommitted);
     }
 
     fn replace_head(&self) -> Result<(), Failure> {
@@ -168,7 +195,8 @@ impl Catalog {
 
     /// That may be an earlier copy of this one.
     fn check_tip(&self) -> Result<(), Failure> {
+        let reading = self.tip.as_ref().map(|tip| self.objects.begin_get::<Commit>(tip.link.clone()));
         self.check_label()?;
-        Ok(self.tip.iter().try_for_each(|tip| self.objects.get::<Commit>(&tip.link).map(drop))?)
+        Ok(reading.map_or(Ok(()), |finish| finish().map(drop))?)
     }
 }

@@ -87,18 +87,21 @@ impl Expiry {
             self.swept = expired;
             backup().map_or(Ok(()), |backup| self.begin_sweep(&backup))?;
         }
+        let mut expired = Vec::new();
         for _ in 0..CALLS_A_SWEEP {
             match self.steps.pop() {
                 Some(Step::List { folder, depth, below }) => {
                     self.list(&objects.list(&folder)?, depth, &below)
                 }
-                Some(Step::Remove(name)) => {
-                    objects.storage.remove(&name).map_err(|it| Flaw::from(it).of(&name))?
-                }
+                Some(Step::Remove(name)) => expired.push(name),
                 None => break,
             }
         }
-        Ok(())
+        let Some(first) = expired.first() else { return Ok(()) };
+        objects
+            .storage
+            .remove_all(&expired)
+            .map_err(|error| Flaw::from(error).of(&format!("{first}, or a later one,")))
     }
 
     fn begin_sweep(&mut self, backup: &Backup) -> Result<()> {

@@ -59,15 +59,15 @@ impl Default for Tuning {
 enum Failure {
     #[error(transparent)]
     Unreadable(#[from] crate::Error),
-    #[error("the folder cannot be written to: {0}")]
+    #[error("its storage cannot be written to: {0}")]
     Unwritable(io::Error),
     #[error("the folder is not there, or is not the one that the backup was started in")]
     OtherFolder,
     #[error("another writer has taken over")]
     Overtaken,
     #[error(
-        "the backup has a history that the cluster has since lost, so nothing is added to it: keep it, and start \
-         one in another folder"
+        "the backup has a history that the cluster has since lost, or that of a clone, so nothing is added to it: keep \
+         it, and start one elsewhere"
     )]
     Diverged,
     #[error("ledger {0} gives no more of its log")]
@@ -78,8 +78,8 @@ enum Failure {
     NoRows,
 }
 
-/// Gives the storage that a [`Target::to`] names.
-pub type OpenStorage = Box<dyn Fn(&str) -> Arc<dyn Storage>>;
+/// Gives the storage that a target names.
+pub type OpenStorage = Box<dyn Fn(&Target) -> io::Result<Arc<dyn Storage>>>;
 
 /// See the module's header.
 pub struct Writer {
@@ -153,8 +153,8 @@ impl Writer {
             && io.now() >= self.stands_by_until
             && self.controllers.most_answer(io.now())
         {
-            self.session =
-                Some(Session::open((self.open)(&target.to), target, self.tuning, &self.controllers, io)?);
+            let storage = (self.open)(target).map_err(Failure::Unwritable)?;
+            self.session = Some(Session::open(storage, target, self.tuning, &self.controllers, io)?);
             self.controllers.hurry();
         }
         let Some(session) = &mut self.session else { return Ok(Moment::NEVER) };

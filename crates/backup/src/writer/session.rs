@@ -144,6 +144,10 @@ impl Session {
         io: &mut dyn Io,
     ) -> Result<Moment, Failure> {
         let now = io.now();
+        if rules::holds(832) && self.catalog.last().is_some_and(|it| !it.is_in_history_of(controllers.map()))
+        {
+            return Err(Failure::Diverged);
+        }
         // Until every ledger has answered, this may be a backup of another history.
         let is_checked = self.tails.iter().all(|tail| tail.is_broken || tail.reading.is_some());
         if is_checked && self.tails.iter().any(|tail| tail.is_broken) {
@@ -213,15 +217,16 @@ impl Session {
         };
         let Some(end) = self.cut.take_if(is_ready) else { return Ok(None) };
         let draft = self.catalog.draft();
-        let mut commit = self.complete(Commit { end, ..draft.clone() }, io)?;
+        let start = Some(controllers.map().starts.latest());
+        let mut commit = self.complete(Commit { end, start, ..draft.clone() }, io)?;
         let window = commit.window;
         // A backup that cannot drop its old end must still go on.
         let warn = |error| tracing::warn!("old parts of the backup do not expire: {error}");
         self.expiry.shorten(&mut commit, self.target.keep, || self.catalog.backup()).unwrap_or_else(warn);
         let is_idle = commit.ledgers.iter().all(|part| part.log.is_empty())
             && commit.window == window
-            && (commit.log_start, &commit.images, &commit.maps)
-                == (draft.log_start, &draft.images, &draft.maps);
+            && (commit.start, commit.log_start, &commit.images, &commit.maps)
+                == (draft.start, draft.log_start, &draft.images, &draft.maps);
         match (draft.is_restorable(), commit.is_restorable()) {
             _ if draft.previous.is_some() && commit.log_start != draft.log_start => tracing::warn!(
                 "the ledgers did not hold their log until the backup had it, so the backup takes new images"

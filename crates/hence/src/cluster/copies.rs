@@ -1,6 +1,6 @@
 //! Keeps a copy of a local cluster's folder out of the original's backups.
 //!
-//! A copy has the original's secret, so no backup can tell the two apart. Its first `hence up` can: its files are new, or, in a
+//! A copy has the original's secret, so no backup can tell the two apart. Its first `hence up` can: its files or its machine are new, or, in a
 //! file system's snapshot, the original is still where the map says. From then on the folder lists the backups that it began,
 //! and writes to no other. A move to another file system is a copy too, as nothing shows that the original has gone.
 
@@ -18,6 +18,8 @@ use super::{Cluster, DESCRIPTION, Description, read_json, write_json};
 pub const OWN_BACKUPS: &str = "backups.json";
 /// The [`Folder`] in which the cluster last ran.
 pub const FOLDER: &str = "folder.json";
+/// A clone of a whole machine has the same inodes and name. But its hypervisor gives it a new id, and often its first boot does.
+const MACHINE_IDS: [&str; 2] = ["/sys/class/dmi/id/product_uuid", "/etc/machine-id"];
 
 #[derive(PartialEq, Serialize, Deserialize)]
 struct Folder {
@@ -25,6 +27,17 @@ struct Folder {
     inode: (u64, Option<SystemTime>),
     /// The host's name and the path. A copy that is put back there has replaced the original.
     place: (String, String),
+    /// What each of the [`MACHINE_IDS`] held, if it could be read.
+    #[serde(default)]
+    machine: [Option<String>; 2],
+}
+
+impl Folder {
+    fn is_copy_of(&self, last: &Folder) -> bool {
+        let mut ids = self.machine.iter().zip(&last.machine);
+        (last.inode != self.inode && last.place != self.place)
+            || ids.any(|ids| matches!(ids, (Some(own), Some(last)) if own != last))
+    }
 }
 
 impl Cluster {
@@ -33,6 +46,7 @@ impl Cluster {
         Ok(Folder {
             inode: (metadata.ino(), metadata.created().ok()),
             place: (host.nodename().to_string_lossy().into(), self.dir.canonicalize()?.display().to_string()),
+            machine: MACHINE_IDS.map(|path| std::fs::read_to_string(path).ok().filter(|id| !id.is_empty())),
         })
     }
 
@@ -46,7 +60,7 @@ impl Cluster {
     pub fn is_new_copy(&self, map: &Map) -> Result<bool> {
         let Some(plan) = &self.description.local else { return Ok(false) };
         let (last, now) = (read_json::<Folder>(&self.dir.join(FOLDER))?, self.folder()?);
-        if last.is_some_and(|last| last.inode != now.inode && last.place != now.place) {
+        if last.is_some_and(|last| now.is_copy_of(&last)) {
             return Ok(true);
         }
         let own = self.dir.canonicalize()?;

@@ -78,7 +78,7 @@ enum Command {
     Status(status::Status),
     Console(crate::watch::console::Console),
     Verify(verify::Verify),
-    /// Keeps a continuous backup of the cluster in a folder
+    /// Keeps a continuous backup of the cluster in a folder or a bucket
     #[command(subcommand)]
     Backup(backup::Backup),
     Settings(apps::Settings),

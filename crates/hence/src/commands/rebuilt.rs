@@ -2,12 +2,10 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use hence_backup::storage::Folder;
-use hence_backup::{Backup, Plan};
+use hence_backup::Plan;
 use hence_lattice::Span;
 use hence_lattice::spans::Spans;
 use hence_restore::{Progress, Supply};
@@ -46,11 +44,6 @@ pub struct Rebuilt {
     _folder: TempDir,
     /// Tells other commands that the folder is in use.
     _lock: File,
-}
-
-pub fn open_backup(to: &Path) -> Result<Backup> {
-    ensure!(to.is_dir(), "there is no such folder on this machine");
-    Ok(Backup::open(Arc::new(Folder::new(to)))?)
 }
 
 impl Scratch {

@@ -1,12 +1,11 @@
 //! Repairing, from the backup and the ledgers' logs, the rows that no store has a good copy of.
 
-use std::path::PathBuf;
-
 use anyhow::{Context, Result, bail};
 use hence_lattice::spans::Spans;
 use hence_restore::{LogMatch, Supply};
 
-use super::rebuilt::{Scratch, open_backup};
+use super::backup::Location;
+use super::rebuilt::Scratch;
 use crate::cluster::Cluster;
 
 /// A refusal names no more spans than this.
@@ -15,9 +14,9 @@ const MAX_NAMED: usize = 5;
 /// Where a repair reads and writes.
 #[derive(clap::Args)]
 pub struct Options {
-    /// The backup's folder, as this machine sees it [default: the one that the cluster is backed up to]
+    /// The backup's folder, as this machine sees it, or s3://BUCKET/PREFIX [default: the one that the cluster is backed up to]
     #[arg(long, value_name = "TO")]
-    pub from: Option<PathBuf>,
+    pub from: Option<String>,
     #[command(flatten)]
     scratch: Scratch,
 }
@@ -26,14 +25,14 @@ pub struct Options {
 /// and then fails if that is not all.
 pub fn from_backup(cluster: &Cluster, lost: &Spans, options: &Options) -> Result<()> {
     let map = cluster.status()?.map;
-    let running = map.backup.as_ref().map(|target| PathBuf::from(&target.to));
+    let running = map.backup.as_ref().map(|target| target.to.clone());
     let to = options
         .from
         .clone()
         .or(running)
         .context("no backup is running; if there is an earlier one, name its folder with --from")?;
     let repair = || {
-        let plan = hence_restore::plan_repair(&open_backup(&to)?, &map, lost)?;
+        let plan = hence_restore::plan_repair(&Location::new(&to, map.backup.as_ref())?.open()?, &map, lost)?;
         cluster.run(LogMatch::new(map.clone(), &plan), LogMatch::outcome)??;
         options.scratch.rebuild(&cluster.dir, &plan)?.supply(
             cluster,
@@ -41,7 +40,7 @@ pub fn from_backup(cluster: &Cluster, lost: &Spans, options: &Options) -> Result
             || Ok(()),
         )
     };
-    let repaired = repair().with_context(|| format!("cannot repair from {}", to.display()))?;
+    let repaired = repair().with_context(|| format!("cannot repair from {to}"))?;
     let left = Vec::from_iter(lost.difference(&repaired).iter());
     if left.is_empty() {
         return Ok(());

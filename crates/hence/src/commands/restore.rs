@@ -3,7 +3,7 @@
 //! All that is needed is read, and so checked, before anything is founded. From then on the map says that the cluster
 //! is being restored, and from which cut, so the same command goes on with one that was interrupted.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +15,8 @@ use hence_restore::Supply;
 use hence_wire::message::admin::Edit;
 use hence_wire::restore::Restoring;
 
-use super::rebuilt::{Rebuilt, Scratch, open_backup};
+use super::backup::Location;
+use super::rebuilt::{Rebuilt, Scratch};
 use super::up::Up;
 use crate::cluster::{Cluster, RESTORE_NOTE, write_file};
 use crate::local::{Local, take_turn};
@@ -29,8 +30,8 @@ const REGISTRY_TIMEOUT: Duration = Duration::from_secs(30);
 /// started before or after this. If it is interrupted, run it again.
 #[derive(clap::Args)]
 pub struct Restore {
-    /// The folder that `hence backup start` was given
-    to: PathBuf,
+    /// The folder or s3://BUCKET/PREFIX that `hence backup start` was given
+    to: String,
     /// The date to go back to, in milliseconds since 1970; `hence backup status TO` shows the choice [default: the latest]
     #[arg(long, value_name = "MS")]
     at: Option<u64>,
@@ -43,8 +44,7 @@ pub struct Restore {
 impl Restore {
     pub fn run(self, dir: &Path) -> Result<()> {
         let prepared = self.prepare(dir);
-        let (cluster, plan, rows) =
-            prepared.with_context(|| format!("cannot restore {}", self.to.display()))?;
+        let (cluster, plan, rows) = prepared.with_context(|| format!("cannot restore {}", self.to))?;
         if cluster.description.local.is_some() {
             return self.up.run_with(dir, |cluster, started| fill(cluster, plan, rows, || started.check()));
         }
@@ -59,7 +59,7 @@ impl Restore {
 
     /// Rebuilds the rows, and founds the cluster unless an earlier run has.
     fn prepare(&self, dir: &Path) -> Result<(Cluster, Plan, Rebuilt)> {
-        let backup = open_backup(&self.to)?;
+        let backup = Location::new(&self.to, None)?.open()?;
         let chosen = self.at.map(|date_ms| backup.cut_at(date_ms)).transpose()?;
         let latest = backup.window()?.latest;
         Cluster::make_folder(dir)?;

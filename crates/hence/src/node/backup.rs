@@ -1,10 +1,9 @@
 //! The writer of the continuous backup, which runs beside each controller.
 
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 
 use anyhow::{Context, Result};
-use hence_backup::storage::Folder;
-use hence_backup::{Tuning, Writer};
+use hence_backup::{Tuning, Writer, storage};
 use hence_net::Driver;
 use hence_wire::Address;
 use hence_wire::map::NodeId;
@@ -20,8 +19,12 @@ pub fn spawn(
 ) -> Result<()> {
     let mut driver = Driver::new(None, cluster.membership())?;
     std::thread::Builder::new().name("backup".into()).spawn(move || {
-        let mut writer =
-            Writer::new(node, controller, Box::new(|to| Arc::new(Folder::new(to))), Tuning::default());
+        let mut writer = Writer::new(
+            node,
+            controller,
+            Box::new(|it| storage::open(&it.to, it.access.as_ref())),
+            Tuning::default(),
+        );
         ended.send(driver.run(&mut writer).context("the backup's writer stopped"))
     })?;
     Ok(())

@@ -19,12 +19,12 @@ pub fn now_ms() -> u64 {
 }
 
 #[track_caller]
-fn await_output(cluster: &Cluster, command: &str, words: &str) {
+pub fn await_output(cluster: &Cluster, command: &str, words: &str) {
     eventually(&format!("`{command}` says {words:?}"), || cluster.run(command).contains(words).then_some(()));
 }
 
 #[track_caller]
-fn assert_says(text: String, words: &str) {
+pub fn assert_says(text: String, words: &str) {
     assert!(text.contains(words), "{words:?} is not in {text:?}");
 }
 
@@ -299,7 +299,7 @@ fn it_is_for_its_owner_alone_and_takes_no_folder_that_holds_anything_else() {
     assert_eq!(files_in(&other.backup_folder()), files);
     assert_says(cluster.refuses("backup start cluster"), "not empty");
     assert_says(cluster.refuses("backup start cluster/cluster.json"), "Not a directory");
-    assert_says(cluster.refuses("backup start s3://bucket/prefix"), "not to a URL");
+    assert_says(cluster.refuses("backup start ftp://host/folder"), "in a folder, or in s3://");
     cluster.back_up();
     cluster.back_up();
     assert_says(cluster.refuses("backup start second"), "`hence backup stop` first");

@@ -1,11 +1,11 @@
 //! The continuous backup: its folder, which can fail, and the operator's commands for it.
 
 use std::io::{self, ErrorKind};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use hence_backup::Writer;
 use hence_backup::format::{BackupId, Label};
-use hence_backup::storage::{Memory, Storage};
+use hence_backup::storage::{Memory, Pending, Storage};
 use hence_simnet::Random;
 use hence_wire::backup::Target;
 use hence_wire::map::Role;
@@ -74,12 +74,44 @@ impl Storage for BackupFolder {
     }
 }
 
+/// The same files, as if they were in a bucket. An upload takes effect as late as it can: when it is waited for.
+struct Distant(Arc<BackupFolder>);
+
+impl Storage for Distant {
+    fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.0.create(name, bytes)
+    }
+
+    fn begin_create(&self, name: &str, bytes: Vec<u8>) -> Pending<()> {
+        let (folder, name) = (self.0.clone(), name.to_owned());
+        Pending::UnderWay(Box::new(move || {
+            let is_away =
+                matches!(*folder.condition.lock().expect("there is one thread"), Condition::Unmounted);
+            if is_away { Err(ErrorKind::TimedOut.into()) } else { folder.create(&name, &bytes) }
+        }))
+    }
+
+    fn read(&self, name: &str) -> io::Result<Vec<u8>> {
+        self.0.read(name)
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.0.list(folder)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+}
+
 impl Cluster {
     /// Starts the writer beside a node's controller, if it has one and the plan has a backup.
     pub(super) fn start_writer(&mut self, index: usize) -> Option<()> {
         let (node, folder) = (&self.nodes[index], self.backup_folder.clone());
         let (&controller, (_, tuning)) = node.roles.get(&Role::Controller).zip(self.plan.backup.as_ref())?;
-        let writer = Writer::new(node.id?, controller, Box::new(move |_| folder.clone()), *tuning);
+        let storage: Arc<dyn Storage> =
+            if index.is_multiple_of(2) { folder } else { Arc::new(Distant(folder)) };
+        let writer = Writer::new(node.id?, controller, Box::new(move |_| Ok(storage.clone())), *tuning);
         self.world.start(node.host, node.host.address(WRITER_PORT), writer);
         Some(())
     }

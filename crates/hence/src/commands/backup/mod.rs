@@ -1,8 +1,9 @@
 //! Starting and stopping the continuous backup, and saying how far it has come.
 
+mod location;
 mod verify;
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,10 +13,10 @@ use hence_causal::Time;
 use hence_wire::backup::Target;
 use hence_wire::map::{Map, Role};
 use hence_wire::message::admin::{Edit, Status};
+pub use location::Location;
 use serde::Serialize;
 
 use super::logs::date;
-use super::rebuilt::open_backup;
 use crate::cluster::Cluster;
 use crate::terminal::{print, spinner, wait};
 
@@ -33,8 +34,8 @@ pub enum Backup {
     Stop,
     /// Shows the dates between which a restore is possible
     Status {
-        /// Read the backup in this folder, and ask no cluster
-        to: Option<PathBuf>,
+        /// Read the backup in this folder or s3://BUCKET/PREFIX, and ask no cluster
+        to: Option<String>,
         /// For programs: {"earliest_ms", "latest_ms"}, in milliseconds since 1970
         #[arg(long)]
         json: bool,
@@ -43,10 +44,13 @@ pub enum Backup {
 }
 
 /// Starts a backup, and returns once it can be restored from. It then goes on by itself
+///
+/// A bucket's keys are taken from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and its server from AWS_REGION and, unless it
+/// is Amazon's, AWS_ENDPOINT_URL. The cluster keeps them.
 #[derive(clap::Args)]
 pub struct Start {
-    /// A folder that is new, empty or has this cluster's backup. Controllers must see it at the same path
-    to: PathBuf,
+    /// A folder, which controllers must see at the same path, or s3://BUCKET/PREFIX. It must be new, empty or this cluster's backup
+    to: String,
     /// How far back it can be restored. Older files are removed
     #[arg(long, value_name = "S", default_value_t = 7 * 86_400, value_parser = clap::value_parser!(u32).range(1..))]
     keep_s: u32,
@@ -66,7 +70,7 @@ impl Backup {
             Backup::Stop => stop(&Cluster::open(dir)?),
             Backup::Status { to, json } => {
                 let (earliest_ms, latest_ms) = match to {
-                    Some(to) => stored_window(&to).with_context(|| format!("cannot use {}", to.display()))?,
+                    Some(to) => stored_window(&to).with_context(|| format!("cannot use {to}"))?,
                     None => reported_window(&Cluster::open(dir)?)?,
                 };
                 if json {
@@ -84,20 +88,22 @@ impl Backup {
 
 impl Start {
     fn run(self, cluster: &Cluster) -> Result<()> {
-        ensure!(!self.to.to_string_lossy().contains("://"), "a backup goes to a folder, and not to a URL");
-        let path: PathBuf = std::path::absolute(&self.to)?.components().collect();
-        let to = path.to_str().context("the folder's path must be UTF-8")?;
         let before = cluster.status()?;
         let running = before.map.backup.as_ref();
-        if let Some(other) = running.filter(|running| running.to != to) {
+        let location = Location::new(&self.to, running)?;
+        let to = &location.to;
+        if let Some(other) = running.filter(|running| running.to != *to) {
             bail!("the cluster is being backed up to {}: `hence backup stop` first", other.to);
         }
-        let label =
-            claim(cluster, &path, &before.map).with_context(|| format!("cannot back up to {to}"))?.backup.0;
+        let label = claim(cluster, &location, &before.map)
+            .with_context(|| format!("cannot back up to {to}"))?
+            .backup
+            .0;
         let running = running.filter(|running| running.label == label);
         let target = Target {
             id: running.map_or_else(crate::random_seed, |running| running.id),
             to: to.into(),
+            access: location.access.clone(),
             label,
             keep: Duration::from_secs(self.keep_s.into()),
             renew_after: Duration::from_secs(self.renew_s.into()),
@@ -114,19 +120,21 @@ impl Start {
     }
 }
 
-/// Gives a new folder its label, or checks the one that it has.
-fn claim(cluster: &Cluster, path: &Path, map: &Map) -> Result<Label> {
-    let folder = Folder::new(path);
-    let names = folder.list("")?;
+/// Gives a new backup its label, or checks the one that it has.
+fn claim(cluster: &Cluster, location: &Location, map: &Map) -> Result<Label> {
+    let storage = &*location.storage;
+    let names = storage.list("")?;
     let label = if names.iter().any(|name| name == Label::FOLDER) {
-        Label::unseal(&folder.read(Label::FOLDER)?, None, Label::FOLDER)?.0
+        Label::unseal(&storage.read(Label::FOLDER)?, None, Label::FOLDER)?.0
     } else {
         // A file system's root has a `lost+found` from the start.
         ensure!(names.iter().all(|name| name == "lost+found"), "it is not empty, and holds no backup");
         let label = Label { backup: BackupId(crate::random_seed()), cluster: Label::cluster_of(map) };
         cluster.note_own_backup(label.backup.0)?;
-        folder.make()?;
-        folder.create(Label::FOLDER, &label.sealed().bytes)?;
+        if location.access.is_none() {
+            Folder::new(&location.to).make()?;
+        }
+        storage.create(Label::FOLDER, &label.sealed().bytes)?;
         label
     };
     ensure!(label.cluster == Label::cluster_of(map), "it holds the backup of another cluster");
@@ -134,12 +142,30 @@ fn claim(cluster: &Cluster, path: &Path, map: &Map) -> Result<Label> {
         !cluster.is_originals_backup(label.backup.0)?,
         "this cluster is a copy, and that is the original's backup; choose a new folder"
     );
+    if location.access.is_some() {
+        check_create_only(storage)?;
+    }
     // One that cannot be opened is mended or refused by the writer, which reads only the end of the catalog.
-    if let Some(backup) = open_backup(path).ok().filter(|backup| backup.window().is_ok()) {
+    if let Some(backup) = location.open().ok().filter(|backup| backup.window().is_ok()) {
         let _spinner = spinner("Checking the backup that is there");
         backup.audit()?;
     }
     Ok(label)
+}
+
+/// All that keeps two writers from making two histories is that the storage refuses to replace an object.
+fn check_create_only(storage: &dyn Storage) -> Result<()> {
+    let name = format!("probe-{}", crate::random_hex::<8>());
+    storage.create(&name, b"first")?;
+    let second = storage.create(&name, b"second");
+    storage.remove(&name)?;
+    match second {
+        Ok(()) => {
+            bail!("its server ignores If-None-Match, and so would let one writer replace another's objects")
+        }
+        Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => Ok(()),
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// Waits until all that has been acknowledged can be restored. Returns why not, if the writers keep failing.
@@ -187,8 +213,8 @@ fn stop(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
-fn stored_window(to: &Path) -> Result<(u64, u64)> {
-    let window = open_backup(to)?.window()?;
+fn stored_window(to: &str) -> Result<(u64, u64)> {
+    let window = Location::new(to, None)?.open()?.window()?;
     Ok((window.earliest.date_ms, window.latest.date_ms))
 }
 

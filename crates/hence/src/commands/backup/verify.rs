@@ -1,6 +1,6 @@
 //! Whether a backup is whole, and gives the rows that the cluster has.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -9,8 +9,9 @@ use hence_lattice::Span;
 use hence_wire::message::admin::Status;
 use hence_wire::message::survey::Digest;
 
+use super::Location;
 use crate::cluster::Cluster;
-use crate::commands::rebuilt::{Scratch, open_backup};
+use crate::commands::rebuilt::Scratch;
 use crate::terminal::{print, spinner, wait};
 
 /// How long a backup has to reach the present, at which alone the stores can be asked.
@@ -19,8 +20,8 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(20);
 /// Reads all of a backup, and rebuilds its latest rows; fails unless it is whole and they are the cluster's
 #[derive(clap::Args)]
 pub struct Verify {
-    /// The backup's folder
-    to: PathBuf,
+    /// The backup's folder, or s3://BUCKET/PREFIX
+    to: String,
     /// Ask no cluster, as for a backup that has been stopped
     #[arg(long)]
     offline: bool,
@@ -30,20 +31,23 @@ pub struct Verify {
 
 impl Verify {
     pub fn run(self, dir: &Path) -> Result<()> {
-        self.verify(dir).with_context(|| format!("the backup in {} is not verified", self.to.display()))
+        self.verify(dir).with_context(|| format!("the backup in {} is not verified", self.to))
     }
 
     fn verify(&self, dir: &Path) -> Result<()> {
-        let mut cut = open_backup(&self.to)?.window()?.latest.time;
+        let cluster = (!self.offline).then(|| Cluster::open(dir).and_then(|it| Ok((it.status()?, it))));
+        let running = cluster.iter().flatten().find_map(|(status, _)| status.map.backup.as_ref());
+        let location = Location::new(&self.to, running)?;
+        let mut cut = location.open()?.window()?.latest.time;
         let mut live = None;
-        if !self.offline {
-            let asked = Cluster::open(dir).and_then(|cluster| self.ask_stores(&cluster));
+        if let Some(cluster) = cluster {
+            let asked = cluster.and_then(|(status, cluster)| Self::ask_stores(&cluster, &status, &location));
             let (snapshot, digest) =
                 asked.context("it cannot be compared with the cluster (see --offline)")?;
             cut = snapshot;
             live = Some(digest);
         }
-        let backup = open_backup(&self.to)?;
+        let backup = location.open()?;
         let plan = backup.plan(cut, &Span::ALL.into())?;
         let scratch = if dir.is_dir() { dir.into() } else { std::env::temp_dir() };
         let rebuilt = self.scratch.rebuild(&scratch, &plan)?.rows.digest()?;
@@ -66,13 +70,13 @@ impl Verify {
     }
 
     /// The backup's latest cut, and what all the cluster's rows add up to there.
-    fn ask_stores(&self, cluster: &Cluster) -> Result<(Time, Digest)> {
-        let (status, backup) = (cluster.status()?, open_backup(&self.to)?);
+    fn ask_stores(cluster: &Cluster, status: &Status, location: &Location) -> Result<(Time, Digest)> {
+        let backup = location.open()?;
         ensure!(backup.is_of(&status.map), "it is the backup of another cluster");
         ensure!(status.map.backup.as_ref().is_some_and(|it| it.label == backup.id()), "it has been stopped");
         let mut cut = Time::ZERO;
         wait("Catching up", CATCH_UP_TIMEOUT, || {
-            cut = open_backup(&self.to)?.window()?.latest.time;
+            cut = location.open()?.window()?.latest.time;
             Ok((cut < status.frontier).then(|| "the backup is behind".into()))
         })?;
         let _spinner = spinner("Adding up the cluster's rows");

@@ -12,6 +12,10 @@ pub fn hence() -> Command {
     let program = std::env::var_os("HENCE_TEST_PROGRAM").unwrap_or(env!("CARGO_BIN_EXE_hence").into());
     let mut command = Command::new(program);
     command.env_remove("HENCE_DIR");
+    // No test may reach a developer's own buckets.
+    for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"AWS_")) {
+        command.env_remove(name);
+    }
     command
 }
 

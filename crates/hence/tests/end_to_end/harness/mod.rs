@@ -1,6 +1,7 @@
 mod backups;
 mod client;
 mod cluster;
+mod s3;
 mod tallies;
 mod waits;
 
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 pub use client::{Client, uuid_v7};
 pub use cluster::{Cluster, fails, hence, succeeds, transcript};
 pub use hence_ports::Ports;
+pub use s3::{Mishap, S3};
 pub use tallies::Tallies;
 pub use waits::Waiting;
 
