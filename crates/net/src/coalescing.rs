@@ -34,15 +34,14 @@ struct Stretch {
     busy: f32,
 }
 
-const BUSY: f32 = 0.35;
-/// The longest is kept for when CPU is short, as it would slow a few clients that each wait for their answers.
+/// The longest is kept for when CPU is short, as it saves a twentieth of that for several milliseconds of p99.
 const STRETCHES: [Stretch; 3] = [
-    Stretch { times: 4, batch: 3.0, busy: 0.55 },
-    Stretch { times: 2, batch: 3.0, busy: BUSY },
+    Stretch { times: 4, batch: 3.0, busy: 0.75 },
+    Stretch { times: 2, batch: 3.0, busy: 0.35 },
     Stretch { times: 2, batch: 7.0, busy: 0.0 },
 ];
 /// A stretch is kept down to this share of its thresholds, since it makes the cores less busy.
-const HYSTERESIS: f32 = 0.85;
+const HYSTERESIS: f32 = 0.9;
 const READ_CORES_EVERY: Duration = Duration::from_millis(500);
 
 pub(crate) struct Coalescing {
@@ -88,9 +87,9 @@ impl Coalescing {
         self.next_look
     }
 
-    /// Whether the window is stretched on a machine that is short of CPU.
+    /// Whether the window is at its longest, because the machine is short of CPU.
     pub fn is_saving_cpu(&self) -> bool {
-        self.stretch > 1 && self.cores.busy >= HYSTERESIS * BUSY
+        self.stretch == STRETCHES[0].times
     }
 
     /// Notes that a look has found this many requests.
@@ -147,7 +146,7 @@ mod tests {
             );
             millis
         };
-        let loads = [(4, 0.1), (50, 0.1), (4, 0.4), (4, 0.6), (4, 0.5), (2, 0.9), (50, 0.9), (4, 0.1)];
+        let loads = [(4, 0.1), (50, 0.1), (4, 0.7), (4, 0.8), (4, 0.7), (2, 0.9), (50, 0.9), (4, 0.1)];
         assert_eq!(loads.map(window_at), [1, 2, 2, 4, 4, 1, 4, 1]);
     }
 }
