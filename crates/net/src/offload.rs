@@ -166,7 +166,8 @@ struct Sender {
 impl Sender {
     fn run(mut self, mut driver: Driver) -> Result<(), Ended> {
         crate::use_short_slices();
-        driver.take_this_thread();
+        // No request waits for it as directly as for the threads that claim cores.
+        crate::pinning::unpin();
         loop {
             driver.turn(&mut [Tenant::Machine(&mut self)])?;
             let endpoint = &mut driver.endpoints[0];

@@ -11,7 +11,10 @@
 //! **Half of the cores are kept for heavy threads.** If light ones took them all, a heavy one that came later would have to run
 //! beside a thread that cannot move out of its way. What heavy threads leave is for those without a claim.
 //!
-//! A thread that is started by a pinned one inherits its core, unless it runs a driver too.
+//! **A claim must pay.** Another program may crowd a core, and a pinned thread cannot step aside. So one that waits longer
+//! for its core than it did while it was free lets go, and stays free for longer each time.
+//!
+//! A thread that is started by a pinned one inherits its core, unless it runs a driver too or calls [`unpin`].
 
 use std::fs::File;
 use std::sync::OnceLock;
@@ -21,11 +24,18 @@ use hence_disk::thread_time;
 use hence_wire::Moment;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
+use crate::utilization::time_in_run_queue;
+
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// A thread claims a core once it uses this share of one, and keeps it down to half as much.
 const BUSY: f32 = 0.1;
 /// The same for the cores that are kept for heavy threads.
 const HEAVY: f32 = 0.35;
+/// Waits for a core are averaged over this many reviews. A claim is given up if it adds this share of the time to them.
+const TRIAL: u32 = 4;
+const MAX_ADDED_WAITING: f32 = 0.03;
+/// The most reviews for which a thread then stays free.
+const MAX_REST: u32 = 64;
 /// The shortest time slice that Linux grants.
 const SHORT_SLICE: Duration = Duration::from_micros(100);
 
@@ -60,41 +70,85 @@ pub fn use_short_slices() {
     }
 }
 
+/// Lets the calling thread run on any of the process's cores.
+pub(crate) fn unpin() {
+    ALLOWED.get().inspect(|allowed| _ = sched_setaffinity(None, allowed));
+}
+
 /// The calling thread's claim on a core, if it has one.
 pub(crate) struct Pinning {
     allowed: CpuSet,
-    /// With the utilization that it takes to claim that core.
-    claim: Option<(File, f32)>,
-    /// When its use of CPU was last looked at, and how much it had used by then.
-    reviewed: (Moment, Duration),
+    claim: Option<Claim>,
+    reviewed: Times,
+    /// The reviews since it last claimed or released a core, and the share of the latest that it spent waiting for one.
+    reviews: u32,
+    waiting: f32,
+    /// For how many reviews it is to stay free.
+    rest: u32,
+}
+
+struct Claim {
+    _lock: File,
+    /// The utilization that it takes to claim this core.
+    threshold: f32,
+    waiting_while_free: f32,
+}
+
+/// How long the thread had run, and waited for a core, by some moment.
+#[derive(Default)]
+struct Times {
+    at: Moment,
+    ran: Duration,
+    waited: Duration,
+}
+
+impl Times {
+    fn read(now: Moment) -> Times {
+        Times { at: now, ran: thread_time(), waited: time_in_run_queue().unwrap_or_default() }
+    }
 }
 
 impl Pinning {
+    fn new(allowed: CpuSet, reviewed: Times) -> Pinning {
+        Pinning { allowed, claim: None, reviewed, reviews: 0, waiting: 0.0, rest: 0 }
+    }
+
     /// Returns nothing if pinning is off. The thread begins free to run on any core.
     pub fn of_this_thread(now: Moment) -> Option<Pinning> {
-        let mut pinning = Pinning { allowed: *ALLOWED.get()?, claim: None, reviewed: (now, thread_time()) };
-        pinning.release();
-        Some(pinning)
+        unpin();
+        Some(Pinning::new(*ALLOWED.get()?, Times::read(now)))
     }
 
     /// Claims or releases a core, if it is time to. Returns when it must be called again, even if the thread is idle.
     pub fn review(&mut self, now: Moment) -> Moment {
-        let (then, used_then) = self.reviewed;
-        if now.since(then) >= REVIEW_EVERY {
-            let used = thread_time();
-            self.reviewed = (now, used);
-            self.adjust((used - used_then).div_duration_f32(now.since(then)));
+        let elapsed = now.since(self.reviewed.at);
+        if elapsed >= REVIEW_EVERY {
+            let then = std::mem::replace(&mut self.reviewed, Times::read(now));
+            let share = |total: Duration, before| total.saturating_sub(before).div_duration_f32(elapsed);
+            self.adjust(share(self.reviewed.ran, then.ran), share(self.reviewed.waited, then.waited));
         }
-        if self.claim.is_some() { self.reviewed.0 + REVIEW_EVERY } else { Moment::NEVER }
+        if self.claim.is_some() { self.reviewed.at + REVIEW_EVERY } else { Moment::NEVER }
     }
 
-    fn adjust(&mut self, utilization: f32) {
-        match self.claim {
-            None if utilization >= BUSY => {
-                let mut cores = self.cores_for(utilization);
-                self.claim = cores.find_map(|(core, threshold)| Some((claim(core)?, threshold)));
+    fn adjust(&mut self, utilization: f32, waiting: f32) {
+        self.reviews = self.reviews.saturating_add(1);
+        self.waiting += (waiting - self.waiting) / self.reviews.min(TRIAL) as f32;
+        match &self.claim {
+            None if utilization >= BUSY && self.reviews >= self.rest => {
+                self.claim = self.cores_for(utilization).find_map(|(core, threshold)| {
+                    Some(Claim { _lock: claim(core)?, threshold, waiting_while_free: self.waiting })
+                });
+                if self.claim.is_some() {
+                    self.reviews = 0;
+                }
             }
-            Some((_, threshold)) if utilization < threshold / 2.0 => self.release(),
+            Some(claim) if utilization < claim.threshold / 2.0 => self.release(0),
+            Some(claim)
+                if self.reviews >= TRIAL && self.waiting > claim.waiting_while_free + MAX_ADDED_WAITING =>
+            {
+                let has_lasted = self.reviews > MAX_REST;
+                self.release(if has_lasted { TRIAL } else { (4 * self.rest).clamp(TRIAL, MAX_REST) });
+            }
             _ => {}
         }
     }
@@ -109,9 +163,11 @@ impl Pinning {
         cores.zip(thresholds).filter(move |&(_, threshold)| utilization >= threshold)
     }
 
-    fn release(&mut self) {
+    fn release(&mut self, rest: u32) {
         _ = sched_setaffinity(None, &self.allowed);
         self.claim = None;
+        self.reviews = 0;
+        self.rest = rest;
     }
 }
 
@@ -133,7 +189,7 @@ mod tests {
     fn light_threads_leave_half_of_the_cores() {
         let mut allowed = CpuSet::new();
         (2..7).for_each(|core| allowed.set(core));
-        let pinning = Pinning { allowed, claim: None, reviewed: (Moment(0), Duration::ZERO) };
+        let pinning = Pinning::new(allowed, Times::default());
         let cores = |utilization| Vec::from_iter(pinning.cores_for(utilization).map(|(core, _)| core));
         assert_eq!((cores(BUSY), cores(HEAVY)), (vec![4, 3, 2], vec![6, 5, 4, 3, 2]));
     }
@@ -141,11 +197,11 @@ mod tests {
     #[test]
     fn a_core_has_one_claimant_until_that_goes_quiet() {
         let allowed = sched_getaffinity(None).unwrap();
-        let pinning = |allowed| Pinning { allowed, claim: None, reviewed: (Moment(0), Duration::ZERO) };
+        let pinning = |allowed| Pinning::new(allowed, Times::default());
         let mut first = pinning(allowed);
-        first.adjust(BUSY / 2.0);
+        first.adjust(BUSY / 2.0, 0.0);
         assert!(first.claim.is_none());
-        first.adjust(BUSY);
+        first.adjust(BUSY, 0.0);
         if first.claim.is_none() {
             return eprintln!("skipped, as a cluster on this machine has claimed every core");
         }
@@ -153,10 +209,32 @@ mod tests {
         assert_eq!(core.count(), 1);
 
         let mut second = pinning(core);
-        first.adjust(BUSY / 2.0);
-        second.adjust(1.0);
+        first.adjust(BUSY / 2.0, 0.0);
+        second.adjust(1.0, 0.0);
         assert!(first.claim.is_some() && second.claim.is_none());
-        first.adjust(0.0);
+        first.adjust(0.0, 0.0);
         assert!(first.claim.is_none() && sched_getaffinity(None).unwrap() == allowed);
+    }
+
+    #[test]
+    fn a_claim_that_lengthens_the_waits_is_mostly_done_without() {
+        // The share of 400 reviews in which a thread is pinned, if it waits for these shares of the time.
+        let pinned = |while_free, while_pinned| {
+            let mut pinning = Pinning::new(CpuSet::new(), Times::default());
+            let review = |_: &u32| {
+                pinning.adjust(1.0, if pinning.claim.is_some() { while_pinned } else { while_free });
+                // It has no real cores, which other tests may hold.
+                if pinning.claim.is_none() && pinning.reviews >= pinning.rest {
+                    let _lock = File::open("/dev/null").unwrap();
+                    pinning.claim =
+                        Some(Claim { _lock, threshold: BUSY, waiting_while_free: pinning.waiting });
+                    pinning.reviews = 0;
+                }
+                pinning.claim.is_some()
+            };
+            (0..400).filter(review).count() as f32 / 400.0
+        };
+        assert_eq!([pinned(0.4, 0.2), pinned(0.01, 0.02)], [1.0; 2]);
+        assert!(pinned(0.05, 0.2) < 0.1);
     }
 }

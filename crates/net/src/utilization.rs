@@ -32,7 +32,7 @@ pub fn is_busy(now: Moment) -> bool {
     now < LAST.get().busy_until
 }
 
-fn time_in_run_queue() -> Option<Duration> {
+pub(crate) fn time_in_run_queue() -> Option<Duration> {
     let counters = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
     counters.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
 }
