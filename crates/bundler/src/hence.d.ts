@@ -157,6 +157,8 @@ declare module "hence" {
     after?: string | null;
     /** Default: all the rest. A read that would give more than 250,000 fails the call. */
     limit?: number;
+    /** Goes from the last to the first. `after` then goes downwards too: give it the last of the previous page. */
+    reverse?: boolean;
   }
 
   /** One value for each id. Of concurrent writes, the last wins. */
@@ -229,6 +231,8 @@ declare module "hence" {
     by?: T extends object ? keyof T & string : never;
     /** More entries to merge in, in any order: for example, those of a feed of another family. */
     with?: readonly T[];
+    /** Only entries that rank strictly lower. For the next page, give the last entry, or its field `by`. */
+    below?: number | string | null;
   }
 
   // `keep` is off by default, as it destroys older entries for good. It bounds a feed's size, so give it where only the

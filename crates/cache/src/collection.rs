@@ -96,6 +96,12 @@ impl<'a> Sorted<'a> {
         Some(range.start)
     }
 
+    /// How many names are before this one, or with `None` in all.
+    fn count_before(&self, before: Option<&str>) -> Option<usize> {
+        let Some(name) = before else { return Some(self.len()) };
+        self.count_through(name)?.checked_sub(self.get(name)?.is_some().into())
+    }
+
     /// The last pair whose name is at or before `name`, if there is one.
     fn floor(&self, name: &str) -> Option<Option<(Bytes<'a>, Bytes<'a>)>> {
         self.count_through(name)?.checked_sub(1).map_or(Some(None), |index| self.pair(index).map(Some))
@@ -252,6 +258,7 @@ impl<'a> Collection<'a> {
                 let form = if self.kind == Kind::Set { Form::Members } else { Form::Entries };
                 Located::Text(form(2 * page.len()), self.elements.bytes(page)?)
             }
+            Selector::PageDown { .. } => Located::InValue,
             _ => self.size.map_or(Located::Nowhere, |size| Located::Plain(Part::Number(size as f64))),
         })
     }
@@ -303,12 +310,13 @@ impl<'a> Collection<'a> {
                     held.put(name, present(text.text(buffer)?));
                     known.as_mut()?.push(Stretch::only(name));
                 }
-                Selector::Page { after, limit } => {
-                    let Some((page, stretch)) = self.page(after.as_deref(), *limit, buffer)? else {
+                Selector::Page { after: start, limit } | Selector::PageDown { before: start, limit } => {
+                    let find =
+                        if let Selector::Page { .. } = selector { Self::page } else { Self::page_down };
+                    let Some((page, stretch)) = find(self, start.as_deref(), *limit, buffer)? else {
                         continue;
                     };
-                    let found =
-                        self.elements.copy(page, buffer)?.filter(|(name, _)| stretch.ends_after(name));
+                    let found = self.elements.copy(page, buffer)?.filter(|(name, _)| stretch.contains(name));
                     held.append(found.collect());
                     known.as_mut()?.push(stretch);
                     needs_patch = true;
@@ -343,6 +351,30 @@ impl<'a> Collection<'a> {
         if page.end < self.elements.len() {
             let next = self.elements.pair(page.end)?.0.text(buffer)?;
             wanted.end = if wanted.ends_after(next) { Some(next.into()) } else { wanted.end };
+        }
+        Some(Some((page, wanted)))
+    }
+
+    /// Does as [`Collection::page`] does, for a page in reverse order.
+    fn page_down(
+        &self,
+        before: Option<&str>,
+        limit: u32,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Option<(Range<usize>, Stretch)>> {
+        let mut wanted = Stretch::before(before);
+        if let Some(known) = &self.known {
+            let Some(last) = known.count_before(before)?.checked_sub(1) else { return Some(None) };
+            let known = known.copy(last..last + 1, buffer)?.map(|(start, end)| stretch(start, end)).next()?;
+            if !known.reaches(before) {
+                return Some(None);
+            }
+            wanted.start = known.start;
+        }
+        let end = self.elements.count_before(before)?;
+        let page = end.saturating_sub(1 + limit as usize + self.patch.len())..end;
+        if page.start > 0 {
+            wanted.start = wanted.start.max(self.elements.pair(page.start)?.0.text(buffer)?.into());
         }
         Some(Some((page, wanted)))
     }

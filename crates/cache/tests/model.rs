@@ -6,9 +6,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use hence_cache::{Cache, Limits, Reader, Region};
 use hence_causal::{Stamp, Time, View};
-use hence_lattice::{
-    Change, Count, Element, Elements, Family, Feed, Key, Kind, Op, Origin, Part, Selector, Text, Value,
-};
+use hence_lattice::{Change, Count, Family, Key, Kind, Op, Origin, Part, Selector, Text, Value};
 use hence_wire::message::read::{Fill, Want};
 use hence_wire::message::watch::Changes;
 
@@ -74,6 +72,9 @@ impl Model {
             (Kind::Feed, _) => Selector::Newest(limit),
             (Kind::Set | Kind::Map, 1) => Selector::Page { after: None, limit },
             (Kind::Set | Kind::Map, 2) => Selector::Page { after: Some(self.name()), limit },
+            (Kind::Set | Kind::Map, 3) => {
+                Selector::PageDown { before: self.rng.bool().then(|| self.name()), limit }
+            }
             (Kind::Set | Kind::Map, _) => Selector::Element(self.name()),
             _ => Selector::Whole,
         }
@@ -117,7 +118,7 @@ impl Model {
             return true;
         }
         if snapshot == self.now {
-            let value = if self.rng.u8(..30) == 0 { truth } else { least(&truth, &selector) };
+            let value = if self.rng.u8(..30) == 0 { truth } else { Value::least(&truth, &selector) };
             self.cache.expect(&key);
             self.cache.fill(
                 &key,
@@ -125,31 +126,6 @@ impl Model {
             );
         }
         false
-    }
-}
-
-fn least(whole: &Value, selector: &Selector) -> Value {
-    fn part<T: Element>(whole: &Elements<T>, selector: &Selector) -> Arc<Elements<T>> {
-        Arc::new(match selector {
-            Selector::Element(name) => Elements::one(name, whole.element(name)),
-            Selector::Page { after, limit } => {
-                let page =
-                    whole.page(after.as_deref(), *limit).map(|(name, it)| (name.into(), T::from_text(it)));
-                let page: Vec<_> = page.collect();
-                let to_the_end = page.len() < *limit as usize;
-                Elements::stretch(after.as_deref(), page, to_the_end)
-            }
-            _ => Elements::sized(whole.size().unwrap()),
-        })
-    }
-    match whole {
-        Value::Set(set) => Value::Set(part(set, selector)),
-        Value::Map(map) => Value::Map(part(map, selector)),
-        Value::Feed(feed) => {
-            let width = if let Selector::Newest(limit) = selector { *limit } else { 0 };
-            Value::Feed(Box::new(Feed::new(feed.size(), width, &Vec::from_iter(feed.newest(width)))))
-        }
-        _ => whole.clone(),
     }
 }
 

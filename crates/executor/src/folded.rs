@@ -206,10 +206,18 @@ impl Folded {
                     _ => 0,
                 };
                 let removed = names.removed.range(Stretch::after(after.as_deref()).start..).count();
-                smallvec![Selector::Page {
-                    after,
-                    limit: (limit - found as u32).saturating_add(removed as u32)
-                }]
+                smallvec![Selector::Page { after, limit: limit - found as u32 }.lengthened(removed)]
+            }
+            (Selector::PageDown { before: start, .. }, Selector::PageDown { before, limit }) => {
+                let rest = Stretch::before(before.as_deref());
+                let is_found = |&(name, _): &(&str, &str)| !rest.ends_after(name);
+                let found = match value {
+                    Value::Set(set) => set.page_down(start.as_deref(), limit).take_while(is_found).count(),
+                    Value::Map(map) => map.page_down(start.as_deref(), limit).take_while(is_found).count(),
+                    _ => 0,
+                };
+                let removed = names.removed.iter().take_while(|name| rest.ends_after(name)).count();
+                smallvec![Selector::PageDown { before, limit: limit - found as u32 }.lengthened(removed)]
             }
             (_, rest) => smallvec![rest],
         }

@@ -64,6 +64,21 @@ impl Stretch {
         Stretch { start: after.map_or_else(Text::default, successor), end: None }
     }
 
+    /// The stretch of all names that precede `before`.
+    pub fn before(before: Option<&str>) -> Stretch {
+        Stretch { start: Text::default(), end: before.map(Text::from) }
+    }
+
+    /// Whether it has the names that come just before this one, or with `None` the last.
+    pub fn reaches(&self, before: Option<&str>) -> bool {
+        let Some(before) = before else { return self.end.is_none() };
+        self.start.as_str() < before && self.end.as_ref().is_none_or(|end| before <= end.as_str())
+    }
+
+    pub fn contains(&self, name: &str) -> bool {
+        self.start.as_str() <= name && self.ends_after(name)
+    }
+
     /// Whether `name` is before its end.
     pub fn ends_after(&self, name: &str) -> bool {
         self.end.as_ref().is_none_or(|end| name < end.as_str())
@@ -118,6 +133,33 @@ impl<T: Element> Elements<T> {
         Elements::within(pack(elements), Some(vec![stretch]), None)
     }
 
+    /// The elements that precede `before`, from the last on, and whether they are all of those.
+    pub fn stretch_down(before: Option<&str>, elements: Vec<(Text, T)>, to_the_start: bool) -> Self {
+        let start = if to_the_start { Some(Text::default()) } else { elements.last().map(|it| it.0.clone()) };
+        let stretch = start.map(|start| Stretch { start, ..Stretch::before(before) });
+        Elements::within(pack(elements.into_iter().rev()), Some(Vec::from_iter(stretch)), None)
+    }
+
+    /// The least of a whole collection that answers `selector`.
+    pub(crate) fn least(&self, selector: &Selector) -> Self {
+        let copy = |(name, text): (&str, &str)| (Text::from(name), T::from_text(text));
+        let is_short = |page: &[(Text, T)]| Some(page.len() as u32) < selector.page_length();
+        match selector {
+            Selector::Element(name) => Elements::one(name, self.element(name)),
+            Selector::Page { after, limit } => {
+                let page = Vec::from_iter(self.page(after.as_deref(), *limit).map(copy));
+                let to_the_end = is_short(&page);
+                Elements::stretch(after.as_deref(), page, to_the_end)
+            }
+            Selector::PageDown { before, limit } => {
+                let page = Vec::from_iter(self.page_down(before.as_deref(), *limit).map(copy));
+                let to_the_start = is_short(&page);
+                Elements::stretch_down(before.as_deref(), page, to_the_start)
+            }
+            _ => Elements::sized(self.held.len() as u64),
+        }
+    }
+
     /// A copy of one element.
     pub fn element(&self, name: &str) -> Option<T> {
         self.get(name).map(T::from_text)
@@ -161,6 +203,32 @@ impl<T> Elements<T> {
     /// The names that follow `after`, with their elements' texts.
     pub fn page(&self, after: Option<&str>, limit: u32) -> impl Iterator<Item = (&str, &str)> + use<'_, T> {
         self.held.after(after).take(limit as usize)
+    }
+
+    /// The names that precede `before`, from the last on, with their elements' texts.
+    pub fn page_down(
+        &self,
+        before: Option<&str>,
+        limit: u32,
+    ) -> impl Iterator<Item = (&str, &str)> + use<'_, T> {
+        self.held.before(before).take(limit as usize)
+    }
+
+    pub fn knows_page_down(&self, before: Option<&str>, limit: u32) -> bool {
+        if self.known.is_none() || limit == 0 || before == Some("") {
+            return true;
+        }
+        self.known_down_to(before).is_some_and(|start| {
+            let last = || self.page_down(before, limit).nth(limit as usize - 1);
+            start.is_empty() || last().is_some_and(|(name, _)| name >= start.as_str())
+        })
+    }
+
+    /// The start of the known stretch that [reaches](Stretch::reaches) `before`, if there is one.
+    pub(crate) fn known_down_to(&self, before: Option<&str>) -> Option<&Text> {
+        let known = self.known.as_ref()?;
+        let begun = known.partition_point(|it| before.is_none_or(|before| it.start.as_str() < before));
+        known[..begun].last().filter(|stretch| stretch.reaches(before)).map(|stretch| &stretch.start)
     }
 
     pub fn knows(&self, name: &str) -> bool {
@@ -221,6 +289,13 @@ impl<T> Elements<T> {
                     pairs.extend(self.page(after.as_deref(), *limit));
                     let end = pairs.get(first + *limit as usize - 1).map(|(last, _)| successor(last));
                     known.push(Stretch { end, ..Stretch::after(after.as_deref()) });
+                }
+                Selector::PageDown { before, limit: limit @ 1.. } => {
+                    let first = pairs.len();
+                    pairs.extend(self.page_down(before.as_deref(), *limit));
+                    let start = pairs.get(first + *limit as usize - 1).map_or("", |(last, _)| last).into();
+                    known.push(Stretch { start, end: before.clone() });
+                    pairs[first..].reverse();
                 }
                 _ => {}
             }

@@ -46,8 +46,12 @@ impl Base {
 
     /// How many names are at or before `name`.
     fn count_through(&self, name: &str) -> usize {
+        self.count_while(|own| own <= name)
+    }
+
+    fn count_while(&self, is_early: impl Fn(&str) -> bool) -> usize {
         let name_at = |start: u32| Items::new(&self.items[start as usize..], 1).next();
-        self.starts.partition_point(|&start| name_at(start) <= Some(name))
+        self.starts.partition_point(|&start| name_at(start).is_none_or(&is_early))
     }
 }
 
@@ -99,6 +103,20 @@ impl PackedMap {
         let mut added = added.map(|(name, text)| (name.as_str(), &**text)).peekable();
         std::iter::from_fn(move || {
             added.next_if(|(name, _)| base.peek().is_none_or(|(next, _)| name < next)).or_else(|| base.next())
+        })
+    }
+
+    /// The pairs that precede `before`, from the last to the first.
+    pub(crate) fn before(&self, before: Option<&str>) -> impl Iterator<Item = (&str, &str)> + use<'_> {
+        let mut next = before.map_or(self.base.starts.len(), |name| self.base.count_while(|own| own < name));
+        let gone = self.gone.range(..next).rev().map(|(&start, &end)| (start, end)).chain([(0, 0)]);
+        let places = gone.flat_map(move |(start, end)| (end..std::mem::replace(&mut next, start)).rev());
+        let mut base = places.flat_map(|place| self.base.pairs(place..place + 1)).peekable();
+        let added =
+            self.added.range::<str, _>((Bound::Unbounded, before.map_or(Bound::Unbounded, Bound::Excluded)));
+        let mut added = added.rev().map(|(name, text)| (name.as_str(), &**text)).peekable();
+        std::iter::from_fn(move || {
+            added.next_if(|(name, _)| base.peek().is_none_or(|(next, _)| name > next)).or_else(|| base.next())
         })
     }
 
@@ -217,6 +235,8 @@ mod tests {
                     prop_assert_eq!(map.get(name), tree.get(name).map(String::as_str));
                     let rest = tree.iter().filter(|(other, _)| *other > name);
                     prop_assert!(map.after(Some(name)).eq(rest.map(|(name, text)| (&**name, &**text))));
+                    let rest = tree.iter().rev().filter(|(other, _)| *other < name);
+                    prop_assert!(map.before(Some(name)).eq(rest.map(|(name, text)| (&**name, &**text))));
                 }
                 let received: PackedMap = postcard::from_bytes(&postcard::to_stdvec(&map).unwrap()).unwrap();
                 prop_assert_eq!((map.len(), &received), (tree.len(), &PackedMap::from_iter(tree.clone())));

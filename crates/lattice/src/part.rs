@@ -21,6 +21,16 @@ pub enum Part<'a> {
     Entries(Items<'a>),
 }
 
+impl<'a> Part<'a> {
+    fn members<'b>(buffer: &'a mut String, page: impl Iterator<Item = (&'b str, &'b str)>) -> Part<'a> {
+        Part::Members(Items::collect(buffer, page.flat_map(|(member, _)| [member, ""])))
+    }
+
+    fn entries<'b>(buffer: &'a mut String, page: impl Iterator<Item = (&'b str, &'b str)>) -> Part<'a> {
+        Part::Entries(Items::collect(buffer, page.flat_map(|(field, json)| [field, json])))
+    }
+}
+
 /// Strings that lie end to end, each after its length.
 ///
 /// Lengths are written in ASCII bytes, six bits to each, so that the whole is one `str` and is
@@ -127,14 +137,18 @@ impl Value {
             (Value::Feed(feed), _) => size(Some(feed.size())),
             (Value::Set(set), Selector::Element(member)) => Part::Boolean(set.get(member).is_some()),
             (Value::Set(set), Selector::Page { after, limit }) => {
-                let members = set.page(after.as_deref(), *limit);
-                Part::Members(Items::collect(buffer, members.flat_map(|(member, _)| [member, ""])))
+                Part::members(buffer, set.page(after.as_deref(), *limit))
+            }
+            (Value::Set(set), Selector::PageDown { before, limit }) => {
+                Part::members(buffer, set.page_down(before.as_deref(), *limit))
             }
             (Value::Set(set), _) => size(set.size()),
             (Value::Map(map), Selector::Element(field)) => map.get(field).map_or(Part::Absent, Part::Json),
             (Value::Map(map), Selector::Page { after, limit }) => {
-                let fields = map.page(after.as_deref(), *limit);
-                Part::Entries(Items::collect(buffer, fields.flat_map(|(field, json)| [field, json])))
+                Part::entries(buffer, map.page(after.as_deref(), *limit))
+            }
+            (Value::Map(map), Selector::PageDown { before, limit }) => {
+                Part::entries(buffer, map.page_down(before.as_deref(), *limit))
             }
             (Value::Map(map), _) => size(map.size()),
         }

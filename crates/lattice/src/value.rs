@@ -19,20 +19,53 @@ pub enum Selector {
     Page { after: Option<Text>, limit: u32 },
     /// A feed's newest entries.
     Newest(u32),
+    /// Members or fields in reverse order.
+    PageDown { before: Option<Text>, limit: u32 },
 }
 
 impl Selector {
+    /// How long a page it asks for, in either direction.
+    pub fn page_length(&self) -> Option<u32> {
+        if let Selector::Page { limit, .. } | Selector::PageDown { limit, .. } = self {
+            Some(*limit)
+        } else {
+            None
+        }
+    }
+
+    /// Makes a page longer.
+    pub fn lengthened(mut self, more: usize) -> Selector {
+        if let Selector::Page { limit, .. } | Selector::PageDown { limit, .. } = &mut self {
+            *limit = limit.saturating_add(more as u32);
+        }
+        self
+    }
+
+    /// The member or field that it asks for, or next to which its page begins.
+    pub fn name(&self) -> Option<&Text> {
+        match self {
+            Selector::Element(name) => Some(name),
+            Selector::Page { after: name, .. } | Selector::PageDown { before: name, .. } => name.as_ref(),
+            _ => None,
+        }
+    }
+
+    /// Whether its page would come to this name, if it were long enough.
+    fn leads_to(&self, name: &Text) -> bool {
+        let is_down = matches!(self, Selector::PageDown { .. });
+        self.name().is_none_or(|start| if is_down { name < start } else { name > start })
+    }
+
     /// What must be known of a value so that it still answers this after `ops` are applied to it.
     pub fn before<'a>(&self, ops: impl Iterator<Item = &'a Op>) -> Vec<Selector> {
         match self {
             Selector::Size => {
                 ops.filter_map(Op::element).cloned().map(Selector::Element).chain([Selector::Size]).collect()
             }
-            Selector::Page { after, limit } => {
+            Selector::Page { .. } | Selector::PageDown { .. } => {
                 let removes = ops.filter(|op| !matches!(op, Op::Insert(_) | Op::AssignField(_, Some(_))));
-                let removed = removes.filter_map(Op::element).filter(|&name| Some(name) > after.as_ref());
-                let limit = limit.saturating_add(BTreeSet::from_iter(removed).len() as u32);
-                vec![Selector::Page { after: after.clone(), limit }]
+                let removed = removes.filter_map(Op::element).filter(|name| self.leads_to(name));
+                vec![self.clone().lengthened(BTreeSet::from_iter(removed).len())]
             }
             _ => vec![self.clone()],
         }
@@ -135,6 +168,7 @@ impl Value {
             match selector {
                 Selector::Element(name) => elements.knows(name),
                 Selector::Page { after, limit } => elements.knows_page(after.as_deref(), *limit),
+                Selector::PageDown { before, limit } => elements.knows_page_down(before.as_deref(), *limit),
                 _ => elements.size().is_some(),
             }
         }
@@ -146,8 +180,29 @@ impl Value {
         }
     }
 
+    /// The least of a whole value that a store may send for `selector`. Tests stand in for stores with it.
+    pub fn least(&self, selector: &Selector) -> Value {
+        match self {
+            Value::Set(set) => Value::Set(set.least(selector).into()),
+            Value::Map(map) => Value::Map(map.least(selector).into()),
+            Value::Feed(feed) => {
+                let width = if let Selector::Newest(limit) = selector { *limit } else { 0 };
+                Value::Feed(Feed::new(feed.size(), width, &Vec::from_iter(feed.newest(width))).into())
+            }
+            _ => self.clone(),
+        }
+    }
+
     /// What to read next, if it does not answer `selector`. A page goes on from the end of what is known.
     pub fn rest_of(&self, selector: &Selector) -> Selector {
+        if let Selector::PageDown { before, limit } = selector {
+            let start = match self {
+                Value::Set(set) => set.known_down_to(before.as_deref()),
+                Value::Map(map) => map.known_down_to(before.as_deref()),
+                _ => None,
+            };
+            return Selector::PageDown { before: start.or(before.as_ref()).cloned(), limit: *limit };
+        }
         let Selector::Page { after, limit } = selector else { return selector.clone() };
         let end = match self {
             Value::Set(set) => set.first_unknown(after.as_deref()),

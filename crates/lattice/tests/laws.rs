@@ -69,6 +69,11 @@ fn answer(value: &Value, selector: &Selector) -> Vec<String> {
                 .page(after.as_deref(), *limit)
                 .map(|(name, it)| format!("{name}={}", show(it)))
                 .collect(),
+            Selector::PageDown { before, limit } => {
+                let all = Vec::from_iter(elements.page(None, u32::MAX)).into_iter().rev();
+                let lower = all.filter(|(name, _)| before.as_deref().is_none_or(|before| *name < before));
+                lower.take(*limit as usize).map(|(name, it)| format!("{name}={}", show(it))).collect()
+            }
             _ => vec![elements.size().unwrap().to_string()],
         }
     }
@@ -127,28 +132,13 @@ fn whole(kind: Kind) -> Value {
 
 const EVERYTHING: Selector = Selector::Page { after: None, limit: u32::MAX };
 
-/// The least that a store may send for a selector.
-fn part<T: Element>(all: &Elements<T>, selector: &Selector) -> Arc<Elements<T>> {
-    Arc::new(match selector {
-        Selector::Element(name) => Elements::one(name, all.element(name)),
-        Selector::Page { after, limit } => {
-            let page: Vec<_> = all
-                .page(after.as_deref(), *limit)
-                .map(|(name, it)| (name.into(), T::from_text(it)))
-                .collect();
-            let short = page.len() < *limit as usize;
-            Elements::stretch(after.as_deref(), page, short)
-        }
-        _ => Elements::sized(all.size().unwrap()),
-    })
-}
-
 fn selectors() -> impl Strategy<Value = Selector> {
     let name = || prop::sample::select(&NAMES[..]).prop_map(Text::from);
     prop_oneof![
         Just(Selector::Size),
         name().prop_map(Selector::Element),
         (prop::option::of(name()), 0..4u32).prop_map(|(after, limit)| Selector::Page { after, limit }),
+        (prop::option::of(name()), 0..4u32).prop_map(|(before, limit)| Selector::PageDown { before, limit }),
     ]
 }
 
@@ -235,11 +225,8 @@ proptest! {
         let (before, after) = records.split_at(split.index(records.len()));
         let base = fold(whole(kind), before);
         let needed = wanted.before(after.iter().map(|record| &record.writes[0].op));
-        let mut parts = others.iter().chain(&needed).filter_map(|selector| match &base {
-            Value::Set(set) => Some(Value::Set(part(set, selector))),
-            Value::Map(map) => Some(Value::Map(part(map, selector))),
-            _ => None,
-        });
+        let parts = others.iter().chain(&needed).filter(|_| matches!(kind, Kind::Set | Kind::Map));
+        let mut parts = parts.map(|selector| base.least(selector));
         let Some(mut partial) = parts.next() else { return Ok(()) };
         parts.for_each(|part| partial.absorb(part));
         let (partial, all) = (fold(partial, after), fold(base.clone(), after));

@@ -81,7 +81,7 @@ impl Companions {
                 continue;
             };
             // A read of one element is about its reader, and says nothing of what others will want.
-            if !matches!(want.selector, Selector::Element(_) | Selector::Page { after: Some(_), .. }) {
+            if want.selector.name().is_none() {
                 self.by_register.entry(sighting.register).or_default().count(want, &mut sighting.counted);
             }
         }

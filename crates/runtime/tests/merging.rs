@@ -59,6 +59,7 @@ fn check<T: Ord + Clone>(
     let mut expected = [feeds.concat(), given.clone()].concat();
     expected.sort_by(|a, b| b.cmp(a));
     expected.dedup();
+    let all = expected.clone();
     expected.truncate(limit);
 
     let entries = |all: &Vec<T>| all.iter().map(&entry).collect::<Value>();
@@ -69,6 +70,14 @@ fn check<T: Ord + Clone>(
             let merged = merge(&mut app, feeds.len(), limit, json!({ "by": by, "with": entries(&given) }));
             assert_eq!(merged, entries(&expected));
             assert!(*feeds != distinct || app.host.rounds <= 1);
+
+            let rank = |it: &T| by.map_or_else(|| entry(it), |by| entry(it)[by].clone());
+            for below in all.iter().step_by(all.len() / 3 + 1).map(rank).filter(|it| !it.is_null()) {
+                let lower = all.iter().skip_while(|it| rank(it) != below).filter(|it| rank(it) != below);
+                let options = json!({ "by": by, "with": entries(&given), "below": below });
+                let expected = entries(&lower.take(limit).cloned().collect());
+                assert_eq!(merge(&mut app, feeds.len(), limit, options), expected);
+            }
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hence_causal::{Stamp, Time, View};
-use hence_lattice::{Elements, Family, Feed, Kind, Op, Origin, Record, Selector, Tag, Text, Value, Write};
+use hence_lattice::{Family, Kind, Op, Origin, Record, Selector, Tag, Text, Value, Write};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -24,32 +24,6 @@ struct Rig {
     /// How often all that is cached has been copied, and how many elements have been asked for.
     copies: usize,
     asked: usize,
-}
-
-/// What a store would send.
-fn excerpt(stored: &Value, part: &Selector) -> Value {
-    fn of<T: hence_lattice::Element>(all: &Elements<T>, part: &Selector) -> Arc<Elements<T>> {
-        Arc::new(match part {
-            Selector::Element(name) => Elements::one(name, all.element(name)),
-            Selector::Page { after, limit } => {
-                let page =
-                    all.page(after.as_deref(), *limit).map(|(name, it)| (name.into(), T::from_text(it)));
-                let page = Vec::from_iter(page);
-                let is_last = page.len() < *limit as usize;
-                Elements::stretch(after.as_deref(), page, is_last)
-            }
-            _ => Elements::sized(all.size().unwrap()),
-        })
-    }
-    match stored {
-        Value::Set(set) => Value::Set(of(set, part)),
-        Value::Map(map) => Value::Map(of(map, part)),
-        Value::Feed(feed) => {
-            let width = if let Selector::Newest(limit) = part { *limit } else { 0 };
-            Value::Feed(Box::new(Feed::new(feed.size(), width, &Vec::from_iter(feed.newest(width)))))
-        }
-        _ => stored.clone(),
-    }
 }
 
 fn absorb(held: &mut Option<Value>, value: Value) {
@@ -115,11 +89,11 @@ impl Rig {
             };
             let mut some = None;
             let known = parts.iter().filter(|part| all.answers(part));
-            known.for_each(|part| absorb(&mut some, excerpt(&self.stored, part)));
+            known.for_each(|part| absorb(&mut some, self.stored.least(part)));
             some
         };
         let fetched = self.fetched.as_ref();
-        let found = match slack.filter(|_| matches!(selector, Selector::Page { .. })) {
+        let found = match slack.filter(|_| selector.page_length().is_some()) {
             Some(slack) => self.own.fold_in_steps(name, mark, selector, above, fetched, slack),
             None => self.own.fold(name, mark, selector, above, cached, fetched),
         };
@@ -135,10 +109,10 @@ impl Rig {
     }
 
     fn fetch(&mut self, part: &Selector, is_cached: bool, is_copied: bool) {
-        self.asked += if let Selector::Page { limit, .. } = part { *limit as usize } else { 1 };
+        self.asked += part.page_length().unwrap_or(1) as usize;
         for (held, is_kept) in [(&mut self.cached, is_cached), (&mut self.fetched, is_copied)] {
             if is_kept {
-                absorb(held, excerpt(&self.stored, part));
+                absorb(held, self.stored.least(part));
             }
         }
     }
@@ -167,6 +141,7 @@ struct Dice {
     random: StdRng,
     kind: Kind,
     names: u64,
+    reverses: bool,
 }
 
 impl Dice {
@@ -205,6 +180,9 @@ impl Dice {
         match (self.kind, self.below(8)) {
             (Kind::Set | Kind::Map | Kind::Feed, 0) => Selector::Size,
             (Kind::Set | Kind::Map, 1..5) => Selector::Element(self.name()),
+            (Kind::Set | Kind::Map, choice) if self.reverses && self.random.next_u32().is_multiple_of(2) => {
+                Selector::PageDown { before: (choice > 5).then(|| self.name()), limit: self.below(8) as u32 }
+            }
             (Kind::Set | Kind::Map, choice) => {
                 Selector::Page { after: (choice > 5).then(|| self.name()), limit: self.below(8) as u32 }
             }
@@ -218,9 +196,14 @@ impl Dice {
 #[test]
 fn reads_of_every_kind_under_an_overlay_are_those_of_the_whole_value() {
     let others = [Kind::Register, Kind::Versions, Kind::Counter, Kind::Max, Kind::Feed];
-    for seed in 0..1500 {
+    for seed in 0..3000 {
         let kind = [Kind::Set, Kind::Map, others[seed as usize % 5]][seed as usize % 3];
-        let mut dice = Dice { random: StdRng::seed_from_u64(seed), kind, names: 4 << (seed % 7) };
+        let mut dice = Dice {
+            random: StdRng::seed_from_u64(seed),
+            kind,
+            names: 4 << (seed % 7),
+            reverses: seed >= 1500,
+        };
         let referenced = (0..dice.below(4)).map(|_| dice.ops(30)).collect();
         let mut rig = Rig::new(kind, dice.ops(2 * dice.names), referenced);
         let (most_waiting, is_stepped) = (1 + dice.below(2) * dice.below(5), dice.below(8) == 0);

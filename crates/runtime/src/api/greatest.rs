@@ -64,11 +64,35 @@ impl<'a> Ranked<'a> {
                 text => Ranked::plain(text),
             });
         }
-        let prefix = rank.parse().map_or(Class::Other.prefix(0), |number: f64| {
-            let bits = if number.is_sign_negative() { !number.to_bits() } else { number.to_bits() | 1 << 63 };
-            Class::Number.prefix(u128::from(bits) << 64)
-        });
-        Ok(Ranked { prefix, text: "", json })
+        Ok(Ranked { prefix: rank.parse().map_or(Class::Other.prefix(0), prefix_of_number), text: "", json })
+    }
+
+    #[inline]
+    pub fn is_below(&self, rank: &Rank) -> bool {
+        (self.prefix, self.text) < (rank.prefix, &rank.text)
+    }
+}
+
+#[inline]
+fn prefix_of_number(number: f64) -> u128 {
+    let bits = if number.is_sign_negative() { !number.to_bits() } else { number.to_bits() | 1 << 63 };
+    Class::Number.prefix(u128::from(bits) << 64)
+}
+
+/// A number or a string that entries may be ranked by.
+pub struct Rank {
+    prefix: u128,
+    text: String,
+}
+
+impl Rank {
+    pub fn of_number(number: f64) -> Rank {
+        // JSON has only one zero.
+        Rank { prefix: prefix_of_number(number + 0.0), text: String::new() }
+    }
+
+    pub fn of_text(text: String) -> Rank {
+        Rank { prefix: Ranked::plain(&text).prefix, text }
     }
 }
 

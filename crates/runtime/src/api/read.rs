@@ -39,11 +39,7 @@ pub struct Waiting {
 impl Waiting {
     /// What it holds outside the engine, apart from its misses.
     fn weight(&self) -> usize {
-        let name = match &self.question.selector {
-            Selector::Element(name) | Selector::Page { after: Some(name), .. } => name.len(),
-            _ => 0,
-        };
-        size_of::<Waiting>() + 2 * name
+        size_of::<Waiting>() + 2 * self.question.selector.name().map_or(0, Text::len)
     }
 }
 
@@ -181,10 +177,14 @@ impl Engine {
             Method::Size => Selector::Size,
             Method::Newest => Selector::Newest(limit(part)?),
             Method::Page => {
-                let [after, length] = self.options(part, ["after", "limit"])?;
+                let [after, length, reverse] = self.options(part, ["after", "limit", "reverse"])?;
                 let after =
                     (!after.get().is_nullish()).then(|| self.name("after", after.get())).transpose()?;
-                Selector::Page { after: after.map(Text::from), limit: limit(length.get())? }
+                let (after, limit) = (after.map(Text::from), limit(length.get())?);
+                match self.flag("reverse", reverse.get())? {
+                    true => Selector::PageDown { before: after, limit },
+                    false => Selector::Page { after, limit },
+                }
             }
         })
     }

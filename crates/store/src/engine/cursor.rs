@@ -74,6 +74,7 @@ impl Location {
 
 /// Stands at a row of a table. It never reads a block that has no row in its span, so damage
 /// elsewhere in the table is not in its way.
+#[derive(Clone)]
 pub struct Cursor {
     table: Arc<Table>,
     /// It stops after this place.
@@ -209,6 +210,60 @@ impl Cursor {
             Cell::Inline(_) => Ok(Some(self.block.shared_value())),
             Cell::Blob(blob) => reader.read_blob(blob, self.place()).map(Some),
         }
+    }
+}
+
+/// Goes backwards through the parts that one table has of a key. A block can only be decoded forwards, so it holds a
+/// cursor for each part that is left in the current one.
+pub struct PartsDown<'a> {
+    location: &'a Location,
+    /// It has only the parts that are below this one.
+    below: RowKey<'a>,
+    /// The segment and the block to read next, if any may have more.
+    next: Option<(usize, usize)>,
+    rows: Vec<Cursor>,
+}
+
+impl<'a> PartsDown<'a> {
+    /// Stands at the last part that is below this one, if there is any.
+    pub fn new(location: &'a Location, below: RowKey<'a>, reader: &Reader) -> Result<PartsDown<'a>> {
+        let (table, mut next) = (&location.table, (location.segment_number, location.block));
+        if location.is_split {
+            let number = table.find(below);
+            let number = number - usize::from(!table.begins_by(number, below.place));
+            let segment = table.segment(number, reader)?;
+            let block = segment.find(below);
+            next = (number, block.saturating_sub(usize::from(!segment.begins_by(block, below.place))));
+        }
+        let mut parts = PartsDown { location, below, next: Some(next), rows: Vec::new() };
+        parts.advance(reader).map(|()| parts)
+    }
+
+    pub fn current(&self) -> Option<&Cursor> {
+        self.rows.last()
+    }
+
+    /// Moves to the part before.
+    pub fn advance(&mut self, reader: &Reader) -> Result<()> {
+        self.rows.pop();
+        let (Location { table, segment_number, block, .. }, below) = (self.location, self.below);
+        let (first, head) = ((*segment_number, *block), RowKey { part: None, ..below });
+        while let Some((number, block)) = self.next.take_if(|_| self.rows.is_empty()) {
+            let segment = table.segment(number, reader)?;
+            let block = block.min(segment.block_count().saturating_sub(1));
+            let previous =
+                || block.checked_sub(1).map_or_else(|| (number - 1, usize::MAX), |it| (number, it));
+            self.next = ((number, block) > first).then(previous);
+            let mut row = Cursor::before(table, segment, (number, block), below.place);
+            row.begin_block(reader)?;
+            while row.block.advance().map_err(|_| row.damage())? && row.key() < below {
+                match row.key() > head {
+                    true => self.rows.push(row.clone()),
+                    false => self.next = None,
+                }
+            }
+        }
+        Ok(())
     }
 }
 

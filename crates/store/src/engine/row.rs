@@ -260,7 +260,7 @@ impl BlockEncoder {
 }
 
 /// Goes through the rows of a block.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct BlockDecoder {
     body: Bytes,
     flags: u8,

@@ -41,12 +41,12 @@ impl Gaps {
     }
 
     pub fn around(&self, name: &str) -> Option<&Gap> {
-        self.all.iter().find(|gap| gap.names.start.as_str() <= name && gap.names.ends_after(name))
+        self.all.iter().find(|gap| gap.names.contains(name))
     }
 
     /// Notes that there are only removed elements between two names, of which `None` is an end of the collection.
     #[inline]
-    pub fn add(&mut self, after: Option<&str>, before: Option<&str>, removed: usize) {
+    pub fn add(&mut self, (after, before): (Option<&str>, Option<&str>), removed: usize) {
         if removed < MIN_REMOVED {
             return;
         }
@@ -72,10 +72,7 @@ impl Gaps {
         let may_fill = between.filter(|op| rules::holds(631) && (time < self.time || !is_removal(op)));
         let mut all = Vec::new();
         for Gap { names, removed } in &self.all {
-            let within = may_fill
-                .clone()
-                .filter_map(Op::element)
-                .filter(|&name| names.start <= *name && names.ends_after(name));
+            let within = may_fill.clone().filter_map(Op::element).filter(|name| names.contains(name));
             let Some((first, last)) = within.clone().min().zip(within.max()) else {
                 all.push(Gap { names: names.clone(), removed: *removed });
                 continue;

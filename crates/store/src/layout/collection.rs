@@ -153,6 +153,29 @@ impl<'a> Collection<'a> {
         })
     }
 
+    /// Does as [`Collection::scan`] does, backwards from the last name that precedes `before`.
+    pub fn scan_down<T: Element>(
+        &self,
+        reader: &Reader,
+        before: Option<&str>,
+        mut visit: impl FnMut(&str, Option<T>) -> bool,
+    ) -> Result<()> {
+        let mut visit = |name: &[u8], value: Option<&[u8]>| {
+            Ok(visit(text(name)?, value.map(|value| decode(reader, value)).transpose()?))
+        };
+        // No text has this byte.
+        let before = before.map_or(&[u8::MAX][..], str::as_bytes);
+        if !self.is_small() {
+            return reader.parts_down(self.head.with_part(before), visit);
+        }
+        for (name, value) in pairs(Packed(&self.inline)).collect::<Result<Vec<_>>>()?.into_iter().rev() {
+            if name < before && !visit(name, Some(value))? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     fn scan_bytes(
         &self,
         reader: &Reader,

@@ -71,6 +71,15 @@ fn stored<T: Element>(engine: &Engine, kind: Kind) -> BTreeMap<Text, T> {
         true
     };
     collection.scan(&reader, "", keep).unwrap();
+    for before in [None, Some(name(0)), Some(name(NAMES / 2)), Some(name(NAMES))] {
+        let mut expected = elements.keys().rev().filter(|&name| before.as_ref().is_none_or(|it| name < it));
+        let check = |name: &str, element: Option<T>| {
+            assert!(element.is_none() || expected.next().is_some_and(|it: &Text| it == name));
+            true
+        };
+        collection.scan_down(&reader, before.as_deref(), check).unwrap();
+        assert_eq!(expected.next(), None);
+    }
     assert_eq!(collection.size, elements.len() as u64, "the size of the {kind:?}");
     elements
 }

@@ -100,6 +100,9 @@ impl Model {
         let selector = match (kind, self.random.below(4)) {
             (Kind::Set | Kind::Map | Kind::Feed, 0) => Selector::Size,
             (Kind::Set | Kind::Map, 1) => Selector::Element(element),
+            (Kind::Set | Kind::Map, choice) if self.stamps.len() % 3 == 1 => {
+                Selector::PageDown { before: (choice == 2).then_some(element), limit }
+            }
             (Kind::Set | Kind::Map, choice) => {
                 Selector::Page { after: (choice == 2).then_some(element), limit }
             }
