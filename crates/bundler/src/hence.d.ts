@@ -161,9 +161,17 @@ declare module "hence" {
     reverse?: boolean;
   }
 
+  export interface Family {
+    /**
+     * Makes a key as if it had never been written, with one small write at any size. It wipes all that this request saw,
+     * no write that saw it, and a concurrent write either for everyone or for nobody.
+     */
+    clear(ctx: MutationContext, id: string): void;
+  }
+
   /** One value for each id. Of concurrent writes, the last wins. */
   export function register<T>(name: string): RegisterFamily<T>;
-  export interface RegisterFamily<T> {
+  export interface RegisterFamily<T> extends Family {
     get(ctx: ReadContext, id: string): Promise<T | undefined>;
     getMany(ctx: ReadContext, ids: readonly string[]): Promise<(T | undefined)[]>;
     put(ctx: MutationContext, id: string, value: T): void;
@@ -184,14 +192,14 @@ declare module "hence" {
 
   /** Concurrent puts are all kept, until a put whose snapshot holds them. */
   export function versions<T>(name: string): VersionsFamily<T>;
-  export interface VersionsFamily<T> {
+  export interface VersionsFamily<T> extends Family {
     get(ctx: ReadContext, id: string): Promise<T[]>;
     put(ctx: MutationContext, id: string, value: T, options?: OverruleOptions): void;
   }
 
   /** A sum, from 0, exact to nine decimal places. */
   export function counter(name: string): CounterFamily;
-  export interface CounterFamily {
+  export interface CounterFamily extends Family {
     get(ctx: ReadContext, id: string): Promise<number>;
     getMany(ctx: ReadContext, ids: readonly string[]): Promise<number[]>;
     add(ctx: MutationContext, id: string, amount: number): void;
@@ -199,7 +207,7 @@ declare module "hence" {
 
   /** The highest number so far. */
   export function max(name: string): MaxFamily;
-  export interface MaxFamily {
+  export interface MaxFamily extends Family {
     get(ctx: ReadContext, id: string): Promise<number | undefined>;
     getMany(ctx: ReadContext, ids: readonly string[]): Promise<(number | undefined)[]>;
     raise(ctx: MutationContext, id: string, to: number): void;
@@ -207,7 +215,7 @@ declare module "hence" {
 
   /** A set of strings. An add wins over a remove whose snapshot does not hold it. */
   export function set(name: string): SetFamily;
-  export interface SetFamily {
+  export interface SetFamily extends Family {
     has(ctx: ReadContext, id: string, member: string): Promise<boolean>;
     /** Whether each of these sets has the one member. */
     hasMany(ctx: ReadContext, ids: readonly string[], member: string): Promise<boolean[]>;
@@ -219,7 +227,7 @@ declare module "hence" {
 
   /** Fields with values. Of concurrent writes to one field, the last wins. */
   export function map<T>(name: string): MapFamily<T>;
-  export interface MapFamily<T> {
+  export interface MapFamily<T> extends Family {
     get(ctx: ReadContext, id: string, field: string): Promise<T | undefined>;
     entries(ctx: ReadContext, id: string, page?: Page): Promise<[field: string, value: T][]>;
     put(ctx: MutationContext, id: string, field: string, value: T): void;
@@ -239,7 +247,7 @@ declare module "hence" {
   // newest are read. That gain was not measured. See Hence's journal/what-a-deploy-may-change.md.
   /** Entries in one order that respects causes. With `keep`, all but that many of the newest may be dropped. */
   export function feed<T>(name: string, options?: { keep?: number }): FeedFamily<T>;
-  export interface FeedFamily<T> {
+  export interface FeedFamily<T> extends Family {
     /** Newest first. Without `limit`, all of them. */
     newest(ctx: ReadContext, id: string, limit?: number): Promise<T[]>;
     /**

@@ -79,6 +79,12 @@ impl Packer {
     pub fn change(&mut self, row: &Row, key: &Key, change: &Change) -> Option<Head> {
         let previous = Some(Previous { link: row.link(), until: change.first });
         let head = Head { since: change.last, previous, ..Head::default() };
+        if change.clears() && rules::holds(812) {
+            let mut value = Value::empty(key.family.kind());
+            change.apply_to(&mut value);
+            self.pack(&value);
+            return Some(head);
+        }
         self.payload.clear();
         if key.family.kind() == Kind::Feed {
             let bytes = row.payload().len();

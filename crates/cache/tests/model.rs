@@ -54,6 +54,7 @@ impl Model {
         let json = format!("\"{}é{}\"", self.now, "x".repeat(self.rng.usize(..70))).as_str().into();
         let removes = self.rng.u8(..4) == 0;
         match kind {
+            _ if self.rng.u16(..300) == 0 => Op::Clear,
             Kind::Register => Op::Assign((!removes).then_some(json)),
             Kind::Versions => Op::Revise(json),
             Kind::Counter => Op::Add(Count(self.rng.i128(..) >> self.rng.u32(20..128))),

@@ -53,12 +53,16 @@ struct Names {
     unknown: Vec<Text>,
     /// How many ops there are.
     places: usize,
+    last_clear: Option<Place>,
 }
 
 impl Names {
     fn note(&mut self, places: impl Iterator<Item = Place>, ops: &Ops, value: &Value) {
         for place in places {
             let (op, _) = ops.get(place);
+            if let Op::Clear = op {
+                self.last_clear = Some(place);
+            }
             let Some(name) = op.element() else { continue };
             let places = self.ops.entry(name.clone()).or_default();
             if places.is_empty() && !knows(value, name) {
@@ -86,7 +90,8 @@ impl Folded {
         let needed = selector.before(ops.all(mark).map(|place| ops.get(place).0));
         let is_enough = |base: &Value| needed.iter().all(|part| base.answers(part));
         // A loop over one collection takes all that is cached of it, so as to fold each write once.
-        let cached = cached((!is_read_again).then_some(&needed)).filter(is_enough);
+        let cached =
+            ops.cleared(mark).or_else(|| cached((!is_read_again).then_some(&needed)).filter(is_enough));
         let mut value = cached.or_else(|| fetched.filter(|base| is_enough(base)).cloned()).ok_or(needed)?;
         if let (Value::Feed(feed), Selector::Newest(limit)) = (&mut value, selector) {
             feed.widen(*limit);
@@ -104,8 +109,9 @@ impl Folded {
     pub fn move_to(&mut self, mark: u32, selector: &Selector, ops: &Ops) -> bool {
         if mark < self.mark {
             let Selector::Element(name) = selector else { return false };
-            let last = self.names(ops).0.ops.get(name).and_then(|places| places.last());
-            return last.is_none_or(|place| place.is_before(mark));
+            let names = &*self.names(ops).0;
+            let last = names.ops.get(name).and_then(|places| places.last());
+            return last.into_iter().chain(&names.last_clear).all(|place| place.is_before(mark));
         }
         let marks = std::mem::replace(&mut self.mark, mark)..mark;
         if let Some(names) = &mut self.names {

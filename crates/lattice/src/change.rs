@@ -25,6 +25,9 @@ impl Change {
     /// Adds the next op by stamp.
     pub fn push(&mut self, op: &Op, origin: &Origin) {
         self.last = origin.stamp.time();
+        if let Op::Clear = op {
+            self.ops.clear();
+        }
         match (self.ops.last_mut(), op) {
             (Some((Op::Add(sum), _)), Op::Add(amount)) => *sum += *amount,
             (Some((Op::Assign(held), _)), Op::Assign(value)) => held.clone_from(value),
@@ -34,6 +37,11 @@ impl Change {
             // The other ops do not depend on their writer's view.
             _ => self.ops.push((op.clone(), Origin { stamp: origin.stamp, view: View::default() })),
         }
+    }
+
+    /// Whether nothing is left of the earlier value. Only its first op can be a clear.
+    pub fn clears(&self) -> bool {
+        matches!(self.ops.first(), Some((Op::Clear, _)))
     }
 
     /// Its ops, in the order to fold them.

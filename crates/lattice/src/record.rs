@@ -44,6 +44,8 @@ pub enum Op {
         through: Time,
         spans: Box<[Span]>,
     },
+    /// Any kind: the key is as if no earlier op had come, whether or not the writer saw it.
+    Clear,
 }
 
 /// A part of the retired [`Op::Salvage`].
@@ -100,7 +102,10 @@ impl Op {
 
     /// Whether this only takes data away. Such ops are still saved when storage is full.
     pub fn deletes(&self) -> bool {
-        matches!(self, Op::Assign(None) | Op::Remove(_) | Op::RemoveSeen(..) | Op::AssignField(_, None))
+        matches!(
+            self,
+            Op::Assign(None) | Op::Remove(_) | Op::RemoveSeen(..) | Op::AssignField(_, None) | Op::Clear
+        )
     }
 
     /// Roughly its size in bytes.

@@ -124,6 +124,7 @@ impl Value {
     /// Folds in the next op by stamp. One of another kind changes nothing, on every replica alike.
     pub fn apply(&mut self, op: &Op, origin: &Origin) {
         match (self, op) {
+            (value, Op::Clear) => value.clear(),
             (Value::Register(held), Op::Assign(value)) => held.clone_from(value),
             (Value::Versions(versions), Op::Revise(value) | Op::ReviseSeen(value, _)) => {
                 versions.revise(value, op, origin)
@@ -141,16 +142,37 @@ impl Value {
         }
     }
 
+    /// Afterwards all of it is known, however little was before.
+    fn clear(&mut self) {
+        match self {
+            Value::Register(held) => *held = None,
+            Value::Versions(versions) => *versions = Versions::default(),
+            Value::Counter(count) => *count = Count::default(),
+            Value::Max(held) => *held = None,
+            Value::Set(set) => *set = NO_MEMBERS.clone(),
+            Value::Map(map) => *map = NO_FIELDS.clone(),
+            Value::Feed(feed) => **feed = Feed::new(0, feed.window().width, &[] as &[&str]),
+        }
+    }
+
     /// Folds in the next ops. A member may have any number of inserts, so it is unpacked once for all of its ops.
     pub fn apply_all<'a>(&mut self, ops: impl IntoIterator<Item = (&'a Op, &'a Origin)>) {
         let Value::Set(set) = self else {
             return ops.into_iter().for_each(|(op, origin)| self.apply(op, origin));
         };
-        let by_member = ops.into_iter().filter_map(|(op, origin)| match op {
-            Op::Insert(member) | Op::Remove(member) | Op::RemoveSeen(member, _) => Some((member, op, origin)),
-            _ => None,
-        });
-        let mut by_member: SmallVec<[_; 2]> = by_member.collect();
+        let mut by_member = SmallVec::<[_; 2]>::new();
+        for (op, origin) in ops {
+            match op {
+                Op::Insert(member) | Op::Remove(member) | Op::RemoveSeen(member, _) => {
+                    by_member.push((member, op, origin))
+                }
+                Op::Clear => {
+                    by_member.clear();
+                    *set = NO_MEMBERS.clone();
+                }
+                _ => {}
+            }
+        }
         by_member.sort_by_key(|&(member, ..)| member);
         for ops in by_member.chunk_by(|a, b| a.0 == b.0) {
             Arc::make_mut(set).update(ops[0].0, |adds| {

@@ -40,7 +40,7 @@ fn histories() -> impl Strategy<Value = (Kind, Vec<Arc<Record>>)> {
             let origin = Origin { stamp: Stamp::new(Time(serial as u64 + 1), choice.into()), view };
             let write = Write {
                 family: Family::new("app", "f", kind),
-                op: op(kind, choice, serial),
+                op: if choice % 32 == 31 { Op::Clear } else { op(kind, choice, serial) },
                 ids: ["id".into()].into(),
             };
             records.push(Arc::new(Record { origin, writes: vec![write] }));
@@ -113,7 +113,7 @@ fn specified(kind: Kind, records: &[Arc<Record>]) -> Vec<String> {
     }
     match kind {
         Kind::Counter => vec![(tenths as f64 / 10.0).to_string()],
-        Kind::Max => vec![highest.to_string()],
+        Kind::Max => Vec::from_iter(records.first().map(|_| highest.to_string())),
         Kind::Set => members.iter().map(|name| format!("{name}=")).collect(),
         Kind::Map => {
             fields.iter().filter_map(|(name, json)| Some(format!("{name}={}", &**json.as_ref()?))).collect()
@@ -172,7 +172,8 @@ proptest! {
                 value = fold(value, &deltas.take_through(Time(frontier as u64)));
             }
         }
-        prop_assert_eq!(answer(&value, &EVERYTHING), specified(kind, &records));
+        let since_clear = records.rsplit(|record| record.writes[0].op == Op::Clear).next().unwrap();
+        prop_assert_eq!(answer(&value, &EVERYTHING), specified(kind, since_clear));
     }
 
     #[test]

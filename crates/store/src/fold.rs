@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hence_causal::{Time, View};
+use hence_causal::{Time, View, rules};
 use hence_disk::budget::{self, Pacer};
 use hence_lattice::spans::Spans;
 use hence_lattice::{Adds, Json, Kind, Op, Origin, Place, Record, Write};
@@ -81,7 +81,8 @@ pub fn fold(rows: Rows, backlogs: &[Backlog], horizon: Time, sink: &mut Sink) ->
     let chunks = &Vec::from_iter(backlogs.iter().flat_map(|backlog| backlog.journal.chunks()));
     let (entries, reader) = (sorted_entries(backlogs), Reader::new(rows, Mode::Waiting));
     let (feeds, due, visits) = Default::default();
-    let mut folder = Folder { reader, horizon, feeds, due, visits };
+    let mut folder =
+        Folder { reader, no_rows: Reader::new(Rows::default(), Mode::Waiting), horizon, feeds, due, visits };
     let (mut done, mut prefetched, mut touches, mut pacer) = (0, 0, Vec::new(), Pacer::default());
     for here in entries.chunk_by(|a, b| a.place() == b.place()) {
         pacer.tick();
@@ -153,6 +154,8 @@ fn sort(entries: &mut [Entry]) {
 
 struct Folder {
     reader: Reader,
+    /// For keys that have been cleared.
+    no_rows: Reader,
     horizon: Time,
     feeds: feed::Folder,
     due: Time,
@@ -180,29 +183,26 @@ impl Folder {
         touches.sort_by_key(|&(id, change)| (id, change.family));
         for touches in touches.chunk_by(|a, b| a.1.family == b.1.family && a.0 == b.0) {
             let (id, &Change { family, .. }) = touches[0];
-            let head = RowKey::head(place, family, id);
+            let (mut head, mut touches, mut reader) =
+                (RowKey::head(place, family, id), touches, &mut self.reader);
+            if let Some(clear) =
+                touches.iter().rposition(|(_, change)| matches!(change.delta().op, Op::Clear))
+            {
+                head.resets = rules::holds(810);
+                touches = &touches[clear + 1..];
+                reader = &mut self.no_rows;
+            }
             let deltas = touches.iter().map(|(_, change)| change.delta());
             match family.kind() {
                 Kind::Register | Kind::Counter | Kind::Max => scalar::fold(head, deltas, sink)?,
                 Kind::Feed => self.feeds.fold(head, deltas, sink)?,
-                Kind::Versions => versions::fold(&self.reader, head, deltas, sink)?,
+                Kind::Versions => versions::fold(reader, head, deltas, sink)?,
                 Kind::Map => {
-                    _ = collection::fold::<Json>(
-                        &mut self.reader,
-                        head,
-                        deltas.collect(),
-                        self.horizon,
-                        sink,
-                    )?
+                    _ = collection::fold::<Json>(reader, head, deltas.collect(), self.horizon, sink)?
                 }
                 Kind::Set => {
-                    let contested = collection::fold::<Adds>(
-                        &mut self.reader,
-                        head,
-                        deltas.collect(),
-                        self.horizon,
-                        sink,
-                    )?;
+                    let contested =
+                        collection::fold::<Adds>(reader, head, deltas.collect(), self.horizon, sink)?;
                     for (member, later) in contested {
                         self.due = self.due.max(later);
                         self.visits.push(Write { family, op: Op::Remove(member), ids: [id.into()].into() });

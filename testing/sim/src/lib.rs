@@ -74,6 +74,22 @@ pub enum Focus {
     Jobs,
     /// Live queries, likewise.
     Watches,
+    /// Clears of every kind of key, and pages in reverse, likewise.
+    Clears,
+}
+
+impl Focus {
+    /// The series whose faults a seed of this one has.
+    fn faults_of(self, seed: u64) -> Focus {
+        use Focus::*;
+        let series: &[Focus] = match self {
+            Jobs => &[All, All, All, Restores, All, Images, All, Repairs, All, Caches, LedgerReads],
+            Clears => &[All, Caches, Callees, Guards, All, Restores, Caches, Repairs, All, Images, Deletions],
+            Watches => &[All, Caches, All, Callees, All, Caches, Images],
+            _ => &[self],
+        };
+        series[seed as usize % series.len()]
+    }
 }
 
 /// Runs one seed. With `trace` it prints every message and fault, which changes nothing else.

@@ -70,15 +70,12 @@ impl Simulation {
         let mut random = Random::new(seed);
         let mut plan = Plan::draw(&mut random, trace);
         plan.jobs = focus == Focus::Jobs;
-        plan.watches = focus == Focus::Watches;
-        let focus = match focus {
-            Focus::Jobs => jobs::faults_of(seed),
-            Focus::Watches => watches::faults_of(seed),
-            _ => focus,
-        };
+        plan.watches = focus == Focus::Watches || focus == Focus::Clears && seed % 11 < 2;
+        plan.habits.mix.clears_one_in = (focus == Focus::Clears).then(|| random.pick(&[4, 12, 50]));
+        let focus = focus.faults_of(seed);
         match focus {
             Focus::All if seed % 4 == 1 => plan.add_backup(&mut random),
-            Focus::All | Focus::Jobs | Focus::Watches => {}
+            Focus::All | Focus::Jobs | Focus::Watches | Focus::Clears => {}
             Focus::Backups => plan.focus_on_backups(&mut random),
             Focus::Restores | Focus::Repairs | Focus::LostLedgers => {
                 plan.focus_on_using_backups(focus, &mut random)

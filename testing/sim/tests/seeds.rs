@@ -90,3 +90,8 @@ fn the_first_seeds_with_live_queries_keep_every_promise_and_replay() {
     (0..4).for_each(|seed| assert!(run(seed).answers > 0, "seed {seed}"));
     assert_eq!(run(4), run(4));
 }
+
+#[test]
+fn the_first_seeds_with_clears_keep_every_promise() {
+    (0..4).for_each(|seed| _ = hence_sim::run_focused(hence_sim::Focus::Clears, seed, false).unwrap());
+}

@@ -142,6 +142,7 @@ struct Dice {
     kind: Kind,
     names: u64,
     reverses: bool,
+    clears: bool,
 }
 
 impl Dice {
@@ -159,6 +160,7 @@ impl Dice {
         let (name, number, choice) = (self.name(), self.below(1000), self.below(6));
         let (json, seen) = (number.to_string().as_str().into(), Box::new(View::at(Time(self.below(10)))));
         match self.kind {
+            _ if self.clears && number < 8 => Op::Clear,
             Kind::Register => Op::Assign((choice > 0).then_some(json)),
             Kind::Versions if choice > 0 => Op::ReviseSeen(json, seen),
             Kind::Versions => Op::Revise(json),
@@ -203,6 +205,7 @@ fn reads_of_every_kind_under_an_overlay_are_those_of_the_whole_value() {
             kind,
             names: 4 << (seed % 7),
             reverses: seed >= 1500,
+            clears: seed >= 2200,
         };
         let referenced = (0..dice.below(4)).map(|_| dice.ops(30)).collect();
         let mut rig = Rig::new(kind, dice.ops(2 * dice.names), referenced);

@@ -91,7 +91,7 @@ fn an_unreadable_log_is_kept_reported_and_copied_again() {
 /// If this fails, a type in the ledgers' files has changed. Say in `folder_format` whether the old ones still decode.
 #[test]
 fn a_ledger_takes_a_folder_of_the_format_that_its_own_extends() {
-    for earlier in ["3-9443fc1165872ba3", "3-966c5c00e9a0df73", "3-3444ae7c60abf342"] {
+    for earlier in ["3-9443fc1165872ba3", "3-966c5c00e9a0df73", "3-3444ae7c60abf342", "3-fefc7d62855463c1"] {
         let folder = tempfile::tempdir().unwrap();
         hence_disk::Format::new(earlier).claim(folder.path()).unwrap();
         hence_ledger::folder_format().claim(folder.path()).unwrap();

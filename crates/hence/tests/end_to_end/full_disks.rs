@@ -18,7 +18,7 @@ const VALUE_BYTES: usize = 20_000;
 const VALUES_A_BATCH: usize = 25;
 
 /// Text that no engine can compress by much.
-fn value(batch: usize, index: usize) -> String {
+pub fn value(batch: usize, index: usize) -> String {
     let mut random = fastrand::Rng::with_seed((batch * VALUES_A_BATCH + index) as u64);
     (0..VALUE_BYTES).map(|_| random.alphanumeric()).collect()
 }
@@ -34,7 +34,7 @@ fn deletes(batch: usize) -> Value {
 }
 
 /// Makes one attempt, and gives its status and code.
-fn try_to_write(client: &mut Client, key: &str, steps: Value) -> Option<(u16, Value)> {
+pub fn try_to_write(client: &mut Client, key: &str, steps: Value) -> Option<(u16, Value)> {
     let answer = client.post("write", Some(key), json!({ "steps": steps }).to_string().as_bytes()).ok()?;
     Some((answer.status, answer.body["code"].clone()))
 }

@@ -13,6 +13,7 @@ mod builds;
 mod busy_guards;
 mod caches;
 mod calls;
+mod clears;
 mod clones;
 mod cold_calls;
 mod controller_restarts;

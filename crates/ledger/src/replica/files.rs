@@ -42,7 +42,8 @@ pub fn folder_format() -> hence_disk::Format {
     let version = format!("{LAYOUT}-{shape:016x}");
     match version.as_str() {
         // It only added last variants to `Op` and to `Issued`, and files that may be missing.
-        "3-fefc7d62855463c1" => hence_disk::Format::new(version)
+        "3-598e31130d526626" => hence_disk::Format::new(version)
+            .extending("3-fefc7d62855463c1")
             .extending("3-9443fc1165872ba3")
             .extending("3-966c5c00e9a0df73")
             .extending("3-3444ae7c60abf342"),

@@ -22,6 +22,7 @@ pub enum Method {
     Remove,
     PutField,
     DeleteField,
+    Clear,
     Append { keep: u64 },
     AppendMany { keep: u64 },
 }
@@ -95,6 +96,7 @@ impl Engine {
             },
             Method::PutField => Op::AssignField(name("a field")?, Some(json(second)?)),
             Method::DeleteField => Op::AssignField(name("a field")?, None),
+            Method::Clear => self.options(first, []).map(|[]| Op::Clear)?,
             Method::Append { keep } | Method::AppendMany { keep } => Op::Append { entry: json(first)?, keep },
         })
     }

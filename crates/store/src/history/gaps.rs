@@ -68,6 +68,9 @@ impl Gaps {
         let is_removal =
             |op: &Op| matches!(op, Op::Remove(_) | Op::RemoveSeen(..) | Op::AssignField(_, None));
         let between = changes.between(time.min(self.time), time.max(self.time));
+        if time < self.time && between.clone().any(|op| matches!(op, Op::Clear)) {
+            return Gaps::none_at(time);
+        }
         // Rule 631: an element that was added since is there now, and one that was removed since was there before.
         let may_fill = between.filter(|op| rules::holds(631) && (time < self.time || !is_removal(op)));
         let mut all = Vec::new();

@@ -356,7 +356,7 @@ pub fn fold<T: Element>(
             Ok(())
         })?;
     }
-    if size > 0 || old.size > 0 {
+    if size > 0 || old.size > 0 || head.resets {
         sink(head, if size > 0 { Cell::Inline(&row) } else { Cell::Tombstone })?;
     }
     // Elements that did not change are written again only if they move into the head or out of it.

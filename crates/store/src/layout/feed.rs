@@ -87,7 +87,7 @@ pub struct FragmentWriter {
 }
 
 impl FragmentWriter {
-    /// Begins the fragment of another key.
+    /// Begins the fragment of another key. It hides older ones only by its growth, whether or not `head` resets.
     pub fn begin(&mut self, head: RowKey, growth: Growth) {
         self.head.set(head);
         self.rows = 0;
@@ -157,7 +157,7 @@ impl Folder {
         });
         let one = |keep: u64| Growth { count: keep.min(1), limit: keep.min(MAX_NUMBER) };
         let growth = appends.clone().fold(Growth::NONE, |growth, (.., keep)| growth.after(one(keep)));
-        self.writer.begin(head, growth);
+        self.writer.begin(head, if head.resets { growth.settled() } else { growth });
         for (stamp, json, _) in appends.take(growth.count as usize) {
             self.entry.clear();
             put_entry(&mut self.entry, stamp, json.as_bytes());

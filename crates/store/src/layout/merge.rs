@@ -166,6 +166,7 @@ impl Merger {
             kind @ (Kind::Counter | Kind::Max) => {
                 let mut number = Number::new(kind);
                 rows.try_for_each(|row| number.add_older(row.cell()?))?;
+                self.has_dropped |= self.is_bottom && number.is_empty();
                 number.write(key, sink)?;
             }
             _ => match newest.cell()? {

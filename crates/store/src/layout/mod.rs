@@ -9,6 +9,8 @@
 //! | versions | their stamps | one for each value | replaces | the head |
 //! | set, map | a size, all of a small one | one for each element of a large one | replaces | the head and the element |
 //!
+//! A clear, like an import, gives its key a head that **resets** it: that hides every row of it in older runs, however many.
+//!
 //! No row is much larger than one value, so a key of any size can be merged, copied and compared in
 //! bounded memory. Once all runs are merged, a key that holds nothing has no rows, and the rows are a
 //! function of the keys' ops alone, whichever folds those came in. The one exception is how many old
@@ -43,6 +45,7 @@ pub fn counts(write: &Write) -> bool {
         Op::Raise(_) => Kind::Max,
         Op::Insert(_) | Op::Remove(_) | Op::RemoveSeen(..) => Kind::Set,
         Op::AssignField(..) => Kind::Map,
+        Op::Clear => write.family.kind(),
         // The write of a bulk record has no ids.
         Op::Append { .. }
         | Op::Import(_)

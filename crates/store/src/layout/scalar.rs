@@ -37,6 +37,11 @@ impl Number {
         Ok(())
     }
 
+    /// Whether it is that of a key that was never written.
+    pub fn is_empty(self) -> bool {
+        matches!(self, Number::Sum(Count(0)) | Number::Highest(None))
+    }
+
     /// Writes it as a head, unless it would change nothing.
     pub fn write(self, head: RowKey, sink: &mut Sink) -> Result<()> {
         match self {

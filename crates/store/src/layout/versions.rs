@@ -55,7 +55,7 @@ pub fn fold<'a>(
         Put::Stored(name) => (name, None),
         Put::New(json) => (stamp, Some(json)),
     }));
-    sink(head, Cell::Inline(&Vec::from_iter(new.iter().flat_map(|(stamp, _)| stamp.0.to_be_bytes()))))?;
+    write_head(head, new.iter().map(|(stamp, _)| stamp.0.to_be_bytes()), sink)?;
     let is_gone = |stamp: &Stamp| new.binary_search_by_key(stamp, |(own, _)| *own).is_err();
     let gone = old.into_iter().filter(is_gone).map(|stamp| (stamp, Cell::Tombstone));
     let added = new.iter().filter_map(|&(stamp, json)| Some((stamp, Cell::Inline(json?.as_bytes()))));
@@ -65,7 +65,11 @@ pub fn fold<'a>(
 /// Writes the rows for versions that one import brings. Their stamps count up from its provisional one.
 pub fn write_imported(head: RowKey, first: Stamp, values: Packed, sink: &mut Sink) -> Result<()> {
     let named = || (first.0..).map(u64::to_be_bytes).zip(values.take(Stamp::MAX_LEDGERS));
-    let stamps = Vec::from_iter(named().flat_map(|(stamp, _)| stamp));
-    sink(head, if stamps.is_empty() { Cell::Tombstone } else { Cell::Inline(&stamps) })?;
+    write_head(head, named().map(|(stamp, _)| stamp), sink)?;
     named().try_for_each(|(stamp, json)| sink(head.with_part(&stamp), Cell::Inline(json)))
+}
+
+fn write_head(head: RowKey, stamps: impl Iterator<Item = [u8; 8]>, sink: &mut Sink) -> Result<()> {
+    let stamps = Vec::from_iter(stamps.flatten());
+    sink(head, if stamps.is_empty() { Cell::Tombstone } else { Cell::Inline(&stamps) })
 }

@@ -84,6 +84,9 @@ impl Model {
             let ids = (0..self.random.within(1..4)).map(|_| self.id()).collect();
             writes.push(Write { family: family(kind), op, ids });
         }
+        if self.stamps.len() % 53 == 11 {
+            writes.insert(1, Write { op: Op::Clear, ..writes[0].clone() });
+        }
         for Write { family, op, ids } in &writes {
             for id in ids {
                 let key = Key { family: *family, id: id.clone() };

@@ -151,17 +151,24 @@ impl<'a> Model<'a> {
             (Family::Feed, _) => json!(edits.len().min(FEED_KEEPS)),
             (Family::Set | Family::Map, _) => {
                 let elements = self.elements(edits);
-                let page = |after: &'_ Option<Text>, limit: &u32| {
-                    let later = elements.iter().filter(|(name, _)| Some(**name) > after.as_deref());
-                    later.take(*limit as usize).collect::<Vec<_>>()
+                let page = |after: &'_ Option<Text>, limit: &u32, reverse: &bool| {
+                    let (mut all, after) = (Vec::from_iter(&elements), after.as_deref());
+                    all.retain(|(name, _)| {
+                        after.is_none_or(|after| **name != after && (**name < after) == *reverse)
+                    });
+                    if *reverse {
+                        all.reverse();
+                    }
+                    all.truncate(*limit as usize);
+                    all
                 };
                 match part {
                     Part::Has { name } => json!(elements.contains_key(name.as_str())),
                     Part::Field { name } => json!(elements.get(name.as_str())),
-                    Part::Members { after, limit } => {
-                        page(after, limit).iter().map(|(name, _)| **name).collect()
+                    Part::Members { after, limit, reverse } => {
+                        page(after, limit, reverse).iter().map(|(name, _)| **name).collect()
                     }
-                    Part::Entries { after, limit } => json!(page(after, limit)),
+                    Part::Entries { after, limit, reverse } => json!(page(after, limit, reverse)),
                     _ => json!(elements.len()),
                 }
             }

@@ -9,17 +9,11 @@ use hence_wire::message::dispatch::{Dispatch, Order};
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
 use super::{Simulation, TO_CONVERGE, TO_REPAIR};
+use crate::Failure;
 use crate::workload::APP;
-use crate::{Failure, Focus};
 
 /// A job that was refused just before the healing waits for 5 s, and so may the job that it schedules.
 const TO_RUN: Duration = Duration::from_secs(15);
-
-/// The series whose faults a seed has.
-pub fn faults_of(seed: u64) -> Focus {
-    use Focus::*;
-    [All, All, All, Restores, All, Images, All, Repairs, All, Caches, LedgerReads][seed as usize % 11]
-}
 
 /// Sends old orders again, as a dispatcher would that had been frozen with them. Since then there may have been deploys,
 /// failovers and restarts, and their receipts may have been forgotten.

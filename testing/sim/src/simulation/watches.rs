@@ -4,13 +4,7 @@ use hence_wire::map::Role;
 
 use super::{Simulation, TO_CONVERGE};
 use crate::workload::Call;
-use crate::{Failure, Focus, check};
-
-/// The series whose faults a seed has.
-pub fn faults_of(seed: u64) -> Focus {
-    use Focus::*;
-    [All, Caches, All, Callees, All, Caches, Images][seed as usize % 7]
-}
+use crate::{Failure, check};
 
 impl Simulation {
     /// Has some clients watch what a round will write only after many of its faults, its import included.

@@ -15,8 +15,8 @@ const families = {
   Feed: feed("Feed", { keep: 12 }),
 };
 
-function read(ctx, family, id, { kind, name, after, limit }) {
-  const page = { after: after ?? undefined, limit };
+function read(ctx, family, id, { kind, name, after, limit, reverse }) {
+  const page = { after: after ?? undefined, limit, reverse };
   switch (kind) {
     case "Whole": return family.get(ctx, id);
     case "Has": return family.has(ctx, id, name);
@@ -59,6 +59,7 @@ function write(ctx, family, id, { kind, name, amount }, value, nonce) {
     case "PutField": return family.put(ctx, id, name, value);
     case "DeleteField": return family.delete(ctx, id, name);
     case "Append": return family.append(ctx, id, value);
+    case "Clear": return family.clear(ctx, id);
   }
 }
 

@@ -26,6 +26,8 @@ pub struct Mix {
     pub large_values: bool,
     /// Of every four reads, how many go through memos.
     pub memos_in_four: usize,
+    /// One write in this many is a clear. Half of all pages then go in reverse.
+    pub clears_one_in: Option<usize>,
 }
 
 impl Mix {
@@ -53,6 +55,7 @@ impl Mix {
             padding: random.pick(&[0, 0, 0, 0, 60, 999]),
             large_values: random.one_in(6),
             memos_in_four: random.pick(&[0, 1, 3]),
+            clears_one_in: None,
         }
     }
 
@@ -134,7 +137,7 @@ impl Generator<'_> {
             } else {
                 let (family, ids) = (self.family(), self.ids());
                 let write = writes && !self.random.one_in(3);
-                steps.push(if write { self.write(family, ids) } else { self.read(family, ids) });
+                steps.push(if write { self.write_or_clear(family, ids) } else { self.read(family, ids) });
             }
         }
         steps
@@ -193,11 +196,12 @@ impl Generator<'_> {
         if family == Family::Feed && self.random.one_in(4) {
             return Step::Merge { ids, limit };
         }
+        let reverse = self.mix.clears_one_in.is_some() && self.random.one_in(2);
         let part = match (family, self.random.below(3)) {
             (Family::Set | Family::Feed, 0) => Part::Size,
-            (Family::Set, 1) => Part::Members { after, limit },
+            (Family::Set, 1) => Part::Members { after, limit, reverse },
             (Family::Set, _) => Part::Has { name: self.name() },
-            (Family::Map, 0) => Part::Entries { after, limit },
+            (Family::Map, 0) => Part::Entries { after, limit, reverse },
             (Family::Map, _) => Part::Field { name: self.name() },
             (Family::Feed, _) => Part::Newest { limit },
             _ => Part::Whole,
@@ -207,6 +211,14 @@ impl Generator<'_> {
             return Step::Memo { family, ids, part, nested, looks_at_clock };
         }
         Step::Read { family, ids, part }
+    }
+
+    /// Not for calls that run side by side, as their order would matter.
+    fn write_or_clear(&mut self, family: Family, ids: Vec<Text>) -> Step {
+        match self.mix.clears_one_in.is_some_and(|count| self.random.one_in(count)) {
+            true => Step::Write { family, ids, change: Change::Clear, tag: 0 },
+            false => self.write(family, ids),
+        }
     }
 
     fn write(&mut self, family: Family, ids: Vec<Text>) -> Step {

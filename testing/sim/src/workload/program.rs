@@ -119,8 +119,8 @@ impl Family {
     /// The read that shows all of a key.
     pub fn everything(self) -> Part {
         match self {
-            Family::Set => Part::Members { after: None, limit: 1000 },
-            Family::Map => Part::Entries { after: None, limit: 1000 },
+            Family::Set => Part::Members { after: None, limit: 1000, reverse: false },
+            Family::Map => Part::Entries { after: None, limit: 1000, reverse: false },
             Family::Feed => Part::Newest { limit: 1000 },
             _ => Part::Whole,
         }
@@ -134,8 +134,8 @@ pub enum Part {
     Has { name: Text },
     Field { name: Text },
     Size,
-    Members { after: Option<Text>, limit: u32 },
-    Entries { after: Option<Text>, limit: u32 },
+    Members { after: Option<Text>, limit: u32, reverse: bool },
+    Entries { after: Option<Text>, limit: u32, reverse: bool },
     Newest { limit: u32 },
 }
 
@@ -170,6 +170,6 @@ pub enum Change {
         name: Text,
     },
     Append,
-    /// Forgets all that came before. Only an import does this.
+    /// Forgets all that came before. An import begins so too.
     Clear,
 }

@@ -39,7 +39,7 @@ async function play(ctx: any, { steps }: Script) {
   const results = [];
   for (const step of steps) {
     const result = await take(ctx, step);
-    if (!/\.(put|delete|add|raise|remove|append|appendMany)$/.test(step[0])) results.push(result);
+    if (!/\.(put|delete|clear|add|raise|remove|append|appendMany)$/.test(step[0])) results.push(result);
   }
   return results;
 }
