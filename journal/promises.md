@@ -167,6 +167,8 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 | P95 | `hence export --offline` changes no file. With one sound copy of each range and ledger it loses nothing, and otherwise names what is lost or may be partial. The cluster that imports it refuses old tokens, and gives 410 to UUIDv7 keys from before it. | operating (Going on without a backup) | `offline_export.rs`, `exported_keys.rs` |
 | P160 | P89 to P93 hold of a backup in a bucket, whose server may be slow, away, or lose its answers. Its keys are in no output, log or backup. A server that ignores `If-None-Match` is refused. | operating (Backups) | `buckets.rs` |
 | P161 | A clone adds nothing to a backup that has gone on since its disks were copied. *One that starts first may take it, unless it is a local cluster on a machine with other ids.* | operating (Backups) | `clones.rs` |
+| P162 | `hence export` gives every key of an app at one snapshot, with all that was acknowledged before it began, or else nothing. | operating (Exporting an app) | `online_export.rs`; from inside, `--focus backups` |
+| P163 | `hence upgrade` stops nothing unless the new build opens every folder and loads every app. No client that retries gets a failure. | operating (Upgrading) | `upgrades.rs` |
 | P96 | A read error decides nothing. No row or ledger's file is dropped, or set aside for good, until it has been copied elsewhere, even on a crowded disk. A ledger whose members all fail to read goes on by itself once one can. What cannot be decoded never passes for absent. | operating (Scrubbing; A ledger's damaged files); CHANGELOG | durability, "fail all stores' reads", "fail all ledgers' reads"; `ledger_disks.rs`, `store_files.rs`; nothing for a crowded disk |
 
 ## Isolation of calls

@@ -7,6 +7,6 @@ while `hence status` said that it was serving. A rollback to that code exited wi
 
 **It is open.** No fix was built, as each that was considered is worse than the wait. To run the old code as before gives its wrong answer again.
 A 422 would be saved under each call's key, for a failure that the upgrade caused, and so outlast the deploy that mends it. A warning in `hence status` needs executors to report their loads, which they do not.
-The guide's "Versions" now says to try each app on the new build first.
+`hence upgrade` now loads each app on the new build first, and stops nothing if one fails.
 
 **The test** is `known_issue_deployed_code_that_a_new_build_refuses_leaves_its_calls_waiting`.

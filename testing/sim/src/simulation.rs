@@ -10,6 +10,7 @@ mod jobs;
 mod lost_ledgers;
 mod repairs;
 mod restores;
+mod scans;
 mod watches;
 
 use std::sync::Arc;

@@ -7,17 +7,15 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use anyhow::Result;
-use hence_causal::{LedgerId, Time};
 use hence_jobs::{Hidden, imports, timer};
 use hence_lattice::{Key, Selector, Value};
 use hence_store::import::{BadLine, Batch, Schema};
 use hence_wire::message::admin::Status;
 use hence_wire::message::read::Want;
 
-use super::export_date::{LEDGERS_HEAR_WITHIN, await_ledgers};
+use super::export_date::await_ledgers;
 use super::state::look_up;
 use crate::cluster::{Cluster, app_named};
-use crate::terminal::wait;
 
 const REFUSAL: &str = "it could replace the app's own jobs. The families $jobs, $failed and $timers go only into an app \
     that uses them, is stopped by `hence scale APP --max 0`, and has no job that waits or has failed. Stop it, use a new \
@@ -75,18 +73,8 @@ fn check(cluster: &Cluster, app: &str) -> Result<Option<Allowed>> {
     if imports::with_jobs(&map).is_none_or(|import| import.app != app) {
         return Ok(None);
     }
-    const ACTIVITY: &str = "Checking that the app has no jobs";
-    await_ledgers(ACTIVITY, map.version, cluster)?;
-    // Whatever a ledger took before it heard is stamped below an empty record that it saves now.
-    let mut status = cluster.status()?;
-    let mut saved = Time::ZERO;
-    for ledger in 0..map.ledgers.len() as LedgerId {
-        saved = saved.max(super::lost::append(cluster, ledger, Vec::new(), status.frontier)?);
-    }
-    wait(ACTIVITY, LEDGERS_HEAR_WITHIN, || {
-        status = cluster.status()?;
-        Ok((status.frontier < saved).then(|| "the frontier is behind".into()))
-    })?;
+    await_ledgers("Checking that the app has no jobs", map.version, cluster)?;
+    let status = super::scans::status_after_all_writes(cluster)?;
     let allowed = read_past_runs(cluster, &status, app)?;
     Ok((!super::jobs::has_any(cluster, status, app)?).then_some(allowed))
 }

@@ -20,12 +20,14 @@ mod machines;
 mod rebuilt;
 mod repair;
 mod restore;
+mod scans;
 mod secret;
 mod state;
 mod status;
 mod storage;
 mod top;
 mod up;
+mod upgrade;
 mod verify;
 
 use std::path::PathBuf;
@@ -75,6 +77,7 @@ enum Command {
     Up(up::Up),
     /// Stops every process of a local cluster, and keeps its data
     Down,
+    Upgrade(upgrade::Upgrade),
     Status(status::Status),
     Console(crate::watch::console::Console),
     Verify(verify::Verify),
@@ -123,6 +126,7 @@ impl Hence {
             Command::Bench(bench) => bench.run(&dir),
             Command::Up(up) => up.run(&dir),
             Command::Down => up::down(&dir),
+            Command::Upgrade(upgrade) => upgrade.run(&dir),
             Command::Status(status) => status.run(&cluster()?),
             Command::Console(console) => console.run(&cluster()?),
             Command::Verify(verify) => verify.run(&cluster()?),

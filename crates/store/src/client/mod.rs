@@ -4,9 +4,11 @@ mod errand;
 mod list;
 mod lookup;
 mod lost;
+mod scan;
 mod verify;
 
 pub use list::List;
 pub use lookup::Lookup;
 pub use lost::Lost;
+pub use scan::{Page, Scan};
 pub use verify::{Findings, Verify};

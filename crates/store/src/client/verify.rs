@@ -12,10 +12,8 @@ use hence_wire::message::admin::Status;
 use hence_wire::message::survey::{Content, Digest, Purpose, Sample};
 use hence_wire::{Io, Machine, Message, Moment, Peer};
 
-use super::errand::{Errand, Failure};
+use super::errand::{Errand, Failure, MAX_RANGES_A_SURVEY};
 
-/// This bounds the size of a question. A store with more ranges is sent several at once.
-const MAX_RANGES_A_SURVEY: usize = 512;
 /// How often all stores are asked again at a later snapshot, because one no longer had the last.
 const MAX_RESTARTS: u32 = 5;
 

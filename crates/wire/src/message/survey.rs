@@ -50,6 +50,40 @@ pub enum Purpose {
     Copy,
     Compare(Sample),
     List(Family),
+    /// Answered with rows, as a copy is. But it never stops short, and leaves out no span.
+    Scan(Selection),
+}
+
+/// What a scan is for. Its families are a Bloom filter with one hash, so it has one size, and lets a few others through.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Selection {
+    families: [u64; 8],
+    /// Otherwise each key comes as one row, with no value.
+    pub has_values: bool,
+}
+
+impl Selection {
+    pub const ALL: Selection = Selection { families: [u64::MAX; 8], has_values: true };
+
+    pub fn rows_of(families: impl IntoIterator<Item = Family>) -> Selection {
+        let mut words = [0; 8];
+        families.into_iter().map(Selection::bit).for_each(|(word, bit)| words[word] |= bit);
+        Selection { families: words, has_values: true }
+    }
+
+    pub fn keys_of(families: impl IntoIterator<Item = Family>) -> Selection {
+        Selection { has_values: false, ..Selection::rows_of(families) }
+    }
+
+    pub fn may_have(&self, family: Family) -> bool {
+        let (word, bit) = Selection::bit(family);
+        self.families[word] & bit != 0
+    }
+
+    /// A family's high bits are a hash already.
+    fn bit(family: Family) -> (usize, u64) {
+        ((family.0 >> 61) as usize, 1 << (family.0 >> 55 & 63))
+    }
 }
 
 /// Picks the same part of a span on every replica. Places are hashes, so the keys in it are a random sample.

@@ -89,7 +89,8 @@ impl Simulation {
         if self.plan.disk_bytes.is_none() {
             self.outlast_an_outage()?;
         }
-        self.refuse_another_history(BackupId(target.label))
+        self.refuse_another_history(BackupId(target.label))?;
+        self.try_scan()
     }
 
     /// While its storage is away, the cluster serves, and the ledgers hold their log. So no moment is lost to the backup.

@@ -102,12 +102,7 @@ impl Report {
         );
         let unapplied = BTreeSet::from_iter(self.parts.iter().flat_map(|part| &part.unapplied_imports));
         lines.extend(unapplied.iter().map(|it| format!("Lost: some keys lack the import of {}", date(it.0))));
-        if !self.split_versions.is_empty() {
-            lines.push(format!(
-                "{} keys have more versions than one line may have. An import keeps only those of a key's last line",
-                self.split_versions.len()
-            ));
-        }
+        lines.extend(super::finding_of_split_versions(self.split_versions.len()));
         lines.push(match self.whole {
             true => "Nothing is known to be lost".into(),
             false => format!("This is no causal snapshot: a write may show without its cause. {FILE} has each span and time"),

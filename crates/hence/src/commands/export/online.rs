@@ -1,0 +1,56 @@
+//! An export from a running cluster's stores, at one snapshot.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::mpsc::{Receiver, sync_channel};
+
+use anyhow::{Context, Result};
+use hence_store::Page;
+use hence_store::jsonl::Summary;
+use hence_wire::message::admin::Status;
+use hence_wire::message::survey::Selection;
+
+use super::{Draft, Export, Written, finding_of_split_versions, finish_part, thread_count};
+use crate::cluster::Cluster;
+use crate::commands::scans::{self, status_after_all_writes};
+use crate::terminal::spinner;
+
+pub fn write(export: &Export, cluster: &Cluster) -> Result<Written> {
+    scans::with_retries(|| {
+        let status = status_after_all_writes(cluster)?;
+        let (draft, _spinner) = (Draft::new(export, &status.map)?, spinner("Exporting"));
+        let summaries = write_snapshot(cluster, &status, &draft).context("nothing was exported")?;
+        let finding = finding_of_split_versions(summaries.iter().map(|it| it.split_versions.len()).sum());
+        Ok((draft, summaries.iter().map(|it| it.keys).sum(), Vec::from_iter(finding)))
+    })
+}
+
+/// Each stream's pages go to one thread. While that is behind, the stores wait.
+fn write_snapshot(cluster: &Cluster, status: &Status, draft: &Draft) -> Result<Vec<Summary>> {
+    let selection =
+        Selection::rows_of(draft.outputs.iter().flat_map(|(_, families)| families.keys().copied()));
+    std::thread::scope(|scope| {
+        let (senders, receivers): (Vec<_>, Vec<_>) = (0..thread_count()).map(|_| sync_channel(4)).unzip();
+        let threads =
+            Vec::from_iter(receivers.into_iter().map(|pages| scope.spawn(|| write_pages(pages, draft))));
+        let send = move |page: Page| {
+            senders[page.stream % senders.len()].send(page).ok().context("a writer has failed")
+        };
+        let scanned = scans::scan(cluster, status, selection, send);
+        let written = threads.into_iter().map(|it| it.join().expect("a panic ends the process"));
+        let summaries = written.collect::<Result<Vec<_>>>()?;
+        scanned.map(|()| summaries.into_iter().flatten().flatten().collect())
+    })
+}
+
+fn write_pages(pages: Receiver<Page>, draft: &Draft) -> Result<Vec<Vec<Summary>>> {
+    let mut parts = BTreeMap::new();
+    for page in pages {
+        let part = match parts.entry(page.stream) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(draft.begin_part(page.stream)?),
+        };
+        part.iter_mut().try_for_each(|lines| page.write_to(lines))?;
+    }
+    parts.into_values().map(finish_part).collect()
+}

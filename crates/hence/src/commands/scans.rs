@@ -1,0 +1,61 @@
+//! Going through some families' keys at a snapshot that has every write so far.
+
+use anyhow::Result;
+use hence_causal::{LedgerId, Time};
+use hence_store::{Page, Scan};
+use hence_wire::message::admin::Status;
+use hence_wire::message::survey::Selection;
+
+use super::export_date::LEDGERS_HEAR_WITHIN;
+use super::lost::append;
+use crate::cluster::{Cluster, in_parallel};
+use crate::terminal::wait;
+
+const MAX_TRIES: usize = 3;
+/// Time for controllers to notice a store that has failed or returned.
+const BETWEEN_TRIES: std::time::Duration = std::time::Duration::from_secs(2);
+
+/// The stores could not give a snapshot, though they may give a later one.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}; see `hence status`")]
+struct Interrupted(String);
+
+/// A status whose frontier is past all that any ledger has taken, as that is stamped below an empty record which it saves now.
+pub fn status_after_all_writes(cluster: &Cluster) -> Result<Status> {
+    let mut status = cluster.status()?;
+    let ledgers = Vec::from_iter(0..status.map.ledgers.len() as LedgerId);
+    let times = in_parallel(&ledgers, |&ledger| append(cluster, ledger, Vec::new(), status.frontier));
+    let saved = times.into_iter().try_fold(Time::ZERO, |latest, time| time.map(|time| latest.max(time)))?;
+    wait("Catching up", LEDGERS_HEAR_WITHIN, || {
+        status = cluster.status()?;
+        Ok((status.frontier < saved).then(|| "the frontier is behind".into()))
+    })?;
+    Ok(status)
+}
+
+/// Has `take` take each page, at the frontier of `status`.
+pub fn scan(
+    cluster: &Cluster,
+    status: &Status,
+    selection: Selection,
+    mut take: impl FnMut(Page) -> Result<()>,
+) -> Result<()> {
+    let outcome = |scan: &mut Scan| match scan.take_pages().into_iter().try_for_each(&mut take) {
+        Ok(()) => scan.outcome().map(|outcome| Ok(outcome.map_err(Interrupted)?)),
+        Err(error) => Some(Err(error)),
+    };
+    cluster.run_with(|_| Scan::new(status, selection), outcome)?
+}
+
+/// Begins `work` again, a few times, if stores fail its scan.
+pub fn with_retries<T>(mut work: impl FnMut() -> Result<T>) -> Result<T> {
+    for _ in 1..MAX_TRIES {
+        let outcome = work();
+        let Some(Interrupted(why)) = outcome.as_ref().err().and_then(|error| error.downcast_ref()) else {
+            return outcome;
+        };
+        eprintln!("Beginning again, as {why}");
+        std::thread::sleep(BETWEEN_TRIES);
+    }
+    work()
+}

@@ -1,0 +1,106 @@
+//! `hence upgrade`: restarts a cluster on this build, once it has found that this build can take it over.
+//!
+//! Builds with other messages refuse each other, so it asks no node. It reads the registry and the nodes' folders, and changes
+//! neither until every check has passed.
+
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use hence_registry::Backend;
+use hence_runtime::{Limits, Runtime};
+use hence_wire::map::{CodeId, Map, Node, Role};
+
+use super::apps::short;
+use super::up::{Up, check_upgrade};
+use crate::cluster::{Cluster, maps};
+use crate::node::{check_formats, role_name};
+use crate::terminal::{print, spinner};
+
+/// Checks every folder and loads every app with this build, and only then restarts the cluster on it
+///
+/// Run it with the new program. Clients that retry see a pause, and no failure.
+#[derive(clap::Args)]
+pub struct Upgrade {
+    /// Only check. On many machines, do this on each before you restart any
+    #[arg(long)]
+    check: bool,
+    /// The data folders of this machine's `hence join`s [default: those of a local cluster]
+    #[arg(long, value_name = "FOLDER", num_args = 1.., requires = "check")]
+    data: Vec<PathBuf>,
+}
+
+impl Upgrade {
+    pub fn run(self, dir: &Path) -> Result<()> {
+        let cluster = Cluster::open(dir)?;
+        if self.check {
+            return self.check(&cluster);
+        }
+        ensure!(
+            cluster.description.local.is_some(),
+            "this cluster is on many machines: run `hence upgrade --check --data FOLDER` on each, and then restart \
+             every `hence join` together"
+        );
+        let mut stopped = Instant::now();
+        Up::restart(dir, || self.check(&cluster).map(|()| stopped = Instant::now()))?;
+        print(format!("Serving on this build, after {:.1} s", stopped.elapsed().as_secs_f64()));
+        Ok(())
+    }
+
+    fn check(&self, cluster: &Cluster) -> Result<()> {
+        let checking = spinner("Checking folders and apps");
+        let checked =
+            self.nodes(cluster).and_then(|nodes| Ok((check_nodes_and_apps(cluster, &nodes)?, nodes.len())));
+        let (map, folders) =
+            checked.context("this build cannot take over the cluster, which is as it was")?;
+        drop(checking);
+        print(format!("This build opens {folders} nodes' folders, and loads {} apps", map.apps.len()));
+        Ok(())
+    }
+
+    fn nodes(&self, cluster: &Cluster) -> Result<Vec<Node>> {
+        match &cluster.description.local {
+            Some(plan) if self.data.is_empty() => Ok(plan.nodes(&cluster.dir).collect()),
+            _ => self.data.iter().map(|folder| node_in(folder)).collect(),
+        }
+    }
+}
+
+/// Stands for the node whose folder this is, with the roles that have data there.
+fn node_in(folder: &Path) -> Result<Node> {
+    let name = crate::node::name_in(folder)?
+        .with_context(|| format!("{} is no node's data folder", folder.display()))?;
+    let roles = [Role::Ledger, Role::Store].into_iter().filter(|&role| folder.join(role_name(role)).exists());
+    let roles = roles.map(|role| (role, hence_wire::map::nowhere(0, role))).collect();
+    Ok(Node { name, dir: folder.display().to_string(), roles, ..Node::default() })
+}
+
+fn check_nodes_and_apps(cluster: &Cluster, nodes: &[Node]) -> Result<Map> {
+    nodes.iter().try_for_each(check_formats)?;
+    let mut sources = vec![cluster.registry()?];
+    let map = maps::newest(&*sources[0], nodes)?.context("neither the registry nor any folder has a map")?;
+    ensure!(map.restoring.is_none(), "a restore is unfinished");
+    check_upgrade(&map, nodes)?;
+
+    sources.extend(nodes.iter().map(|node| maps::map_copy(node, maps::CONTROLLERS_COPY)));
+    for (name, app) in &map.apps {
+        load(name, app.code, &sources)
+            .with_context(|| format!("{name} does not load, so mend and deploy it first"))?;
+        for earlier in &app.earlier {
+            if let Err(error) = load(name, earlier.code, &sources) {
+                eprintln!(
+                    "Do not roll {name} back to {}, which does not load: {error:#}",
+                    short(earlier.code)
+                );
+            }
+        }
+    }
+    Ok(map)
+}
+
+/// Runs the code's top level, as an executor will.
+fn load(app: &str, code: CodeId, sources: &[Box<dyn Backend>]) -> Result<()> {
+    let bundle = sources.iter().find_map(|source| source.code(code).ok().flatten());
+    let bundle = bundle.context("its code cannot be read from the registry")?;
+    Runtime::load(app, &bundle, Limits::default()).map(drop).map_err(|error| anyhow!(error))
+}

@@ -1,0 +1,69 @@
+//! `hence export`, from a cluster that is serving.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::backups::assert_says;
+use crate::harness::{Cluster, Tallies, succeeds};
+use crate::offline_export::files_of_lines;
+use crate::restores::{read_every_kind, write_every_kind};
+
+/// The value of each line of a new export, by its family and id. No key may have two.
+#[track_caller]
+pub fn export(cluster: &Cluster, app: &str, name: &str) -> BTreeMap<String, Value> {
+    cluster.run(&format!("export {app} {name}"));
+    let files = files_of_lines(&cluster.scratch.path().join(name));
+    let text = String::from_iter(files.iter().map(|file| fs::read_to_string(file).unwrap()));
+    let mut values = BTreeMap::new();
+    for line in text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()) {
+        if let Some((family, id)) = line["family"].as_str().zip(line["id"].as_str()) {
+            assert_eq!(values.insert(format!("{family}/{id}"), line["value"].clone()), None, "{line}");
+        }
+    }
+    values
+}
+
+#[test]
+fn it_is_one_snapshot_with_every_acknowledged_write_though_stores_die() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 5 --ledgers 2");
+    write_every_kind(&mut client, 1);
+    let mut last = String::new();
+    Tallies::during(&client.stranger(), || {
+        for round in 1..=6 {
+            if round % 3 == 0 {
+                cluster.wait_until_whole();
+                cluster.nodes("store")[0].kill();
+            }
+            client.write((0..20).map(|id| json!(["counter.add", format!("round-{id}"), 1])).collect());
+            last = format!("out-{round}");
+            let values = export(&cluster, "contract", &last);
+            (0..20).for_each(|id| assert_eq!(values[&format!("counter/round-{id}")], round));
+            for (key, tally) in values.iter().filter(|(key, _)| key.contains("tally")) {
+                assert_eq!(values[&key.replace("tally", "twin")], *tally, "a request is there in part");
+            }
+        }
+    });
+
+    let (new, new_client) = Cluster::serving_with("--storage 3");
+    succeeds(new.command("import contract").args(files_of_lines(&cluster.scratch.path().join(last))));
+    assert!(read_every_kind(&new_client) == read_every_kind(&client));
+    assert!(Tallies::counts(&new_client).iter().any(|&count| count > 0));
+}
+
+#[test]
+fn it_has_one_apps_keys_and_replaces_nothing() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 3");
+    write_every_kind(&mut client, 1);
+    let source = "import { counter, mutation } from 'hence';
+        const counts = counter('counter');
+        export const add = mutation((ctx) => counts.add(ctx, 'own', 1));";
+    let mut other = cluster.deploy(&cluster.write_app("other", source));
+    assert_eq!(export(&cluster, "other", "none"), BTreeMap::new());
+    other.call("add", json!({})).ok();
+    fs::create_dir(cluster.scratch.path().join("out")).unwrap();
+    assert_eq!(export(&cluster, "other", "out"), [("counter/own".into(), json!(1))].into());
+    assert_says(cluster.refuses("export contract out"), "exists already");
+    assert_says(cluster.refuses("export unknown second"), "there is no app");
+}

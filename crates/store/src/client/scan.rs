@@ -1,0 +1,203 @@
+//! Reads all the rows of some families from the stores, at one snapshot.
+//!
+//! One replica of every range is asked at the start, and holds on to that snapshot's files, so a scan may take far longer
+//! than the history lasts. If a store fails, other replicas go on from the very row that it had come to, provided that they
+//! still have the snapshot. That works because fully merged rows are the same on every replica.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hence_causal::{Time, rules};
+use hence_lattice::spans::Spans;
+use hence_lattice::{Key, Place, Span};
+use hence_wire::map::{Map, NodeId, Role};
+use hence_wire::message::admin::Status;
+use hence_wire::message::survey::{Content, Digest, Purpose, Selection};
+use hence_wire::{Io, Machine, Message, Moment, Peer};
+
+use super::errand::{Errand, MAX_RANGES_A_SURVEY};
+use crate::engine::pack::text;
+use crate::engine::{FORMAT, Result, Sink};
+use crate::export::read_page;
+use crate::jsonl::Lines;
+use crate::survey::add_to_digest;
+
+/// See the module's header.
+pub struct Scan {
+    map: Arc<Map>,
+    snapshot: Time,
+    selection: Selection,
+    /// The stores that are not to be asked, and why.
+    failed: BTreeMap<NodeId, String>,
+    /// What no store is being asked for.
+    unassigned: Vec<Stream>,
+    surveys: Vec<(NodeId, Errand, Stream)>,
+    streams: usize,
+    pages: Vec<Page>,
+    failure: Option<String>,
+}
+
+/// Some spans whose rows are handed out in order.
+struct Stream {
+    number: usize,
+    spans: Spans,
+    /// The place of the last row that was handed out, and how many have been there.
+    handed: (Place, usize),
+    /// The same for the rows that the current survey has sent.
+    received: (Place, usize),
+}
+
+/// The next rows of one stream.
+pub struct Page {
+    /// Pages with the same number have their rows in order, and no key is in two streams.
+    pub stream: usize,
+    frame: Bytes,
+    /// So many of its first rows have been in earlier pages.
+    repeated: usize,
+}
+
+impl Scan {
+    /// Reads at the frontier that `status` has.
+    pub fn new(status: &Status, selection: Selection) -> Scan {
+        let down = status.roles.iter().filter(|it| it.role == Role::Store && !it.up);
+        Scan {
+            map: status.map.clone(),
+            snapshot: status.frontier,
+            selection,
+            failed: down.map(|it| (it.node, "is down".into())).collect(),
+            unassigned: vec![Stream::new(0, Span::ALL.into())],
+            surveys: Vec::new(),
+            streams: 1,
+            pages: Vec::new(),
+            failure: status.map.ranges.is_empty().then(|| "the cluster has no ranges yet".into()),
+        }
+    }
+
+    /// The pages that have come. No store sends more than one further page between two turns.
+    pub fn take_pages(&mut self) -> Vec<Page> {
+        std::mem::take(&mut self.pages)
+    }
+
+    /// `None` while it goes on, or has pages to take.
+    pub fn outcome(&self) -> Option<Result<(), String>> {
+        let is_done = self.unassigned.is_empty() && self.surveys.is_empty() && self.pages.is_empty();
+        self.failure.clone().map(Err).or(is_done.then_some(Ok(())))
+    }
+
+    /// Shares the rest of a stream among stores. The part that begins where it has come to goes on as that stream.
+    fn assign(&mut self, stream: Stream, io: &mut dyn Io) -> Result<(), String> {
+        let rest = stream.spans.intersection(&Span { first: stream.handed.0, ..Span::ALL }.into());
+        let mut shares = BTreeMap::<NodeId, Vec<Span>>::new();
+        for range in self.map.ranges.iter().filter(|range| rest.overlaps(range.span)) {
+            let usable = range.replicas.iter().filter(|node| !self.failed.contains_key(node));
+            let node = usable.min_by_key(|node| shares.get(node).map_or(0, Vec::len));
+            let node = node.ok_or_else(|| self.explain(&range.replicas))?;
+            shares.entry(*node).or_default().extend(rest.within(range.span));
+        }
+        for (node, share) in shares {
+            let address = self.map.address(node, Role::Store).ok_or("a range's store is not in the map")?;
+            for spans in share.chunks(MAX_RANGES_A_SURVEY) {
+                let mut part = Stream::new(self.streams, spans.iter().copied().collect());
+                if rest.iter().next().is_some_and(|it| it.first == spans[0].first) {
+                    part = Stream { number: stream.number, handed: stream.handed, ..part };
+                } else {
+                    self.streams += 1;
+                }
+                let errand =
+                    Errand::new(address, spans.into(), self.snapshot, Purpose::Scan(self.selection), io);
+                self.surveys.push((node, errand, part));
+            }
+        }
+        Ok(())
+    }
+
+    fn explain(&self, replicas: &[NodeId]) -> String {
+        let told = |node: &NodeId| format!("{} {}", self.map.nodes[node].name, self.failed[node]);
+        format!("no store gives a range: {}", Vec::from_iter(replicas.iter().map(told)).join(", "))
+    }
+}
+
+impl Stream {
+    fn new(number: usize, spans: Spans) -> Stream {
+        Stream { number, spans, handed: (Place(0), 0), received: (Place(0), 0) }
+    }
+
+    fn next_page(&mut self, frame: Bytes) -> Result<Page> {
+        let mut repeated = 0;
+        read_page(frame.clone(), &mut |row, _| {
+            self.received = (row.place, 1 + if row.place == self.received.0 { self.received.1 } else { 0 });
+            repeated += usize::from(self.received <= self.handed && rules::holds(833));
+            Ok(())
+        })?;
+        self.handed = self.handed.max(self.received);
+        Ok(Page { stream: self.number, frame, repeated })
+    }
+}
+
+impl Machine for Scan {
+    fn receive(&mut self, _from: Peer, message: Message, io: &mut dyn Io) {
+        for (_, errand, stream) in &mut self.surveys {
+            let page = match errand.receive(&message, io) {
+                Some(Content::Rows { format: FORMAT, frame, .. }) => {
+                    stream.next_page(Bytes::copy_from_slice(frame)).ok()
+                }
+                Some(_) => None,
+                None => continue,
+            };
+            match page {
+                Some(page) => self.pages.push(page),
+                None => self.failure = Some("a store has sent rows that cannot be read".into()),
+            }
+        }
+    }
+
+    fn lost(&mut self, peer: Peer, _io: &mut dyn Io) {
+        self.surveys.iter_mut().for_each(|(_, errand, _)| errand.lost(peer));
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        while let Some(stream) = self.unassigned.pop() {
+            self.failure = self.failure.take().or_else(|| self.assign(stream, io).err());
+        }
+        let next = self.surveys.iter_mut().map(|(_, errand, _)| errand.poll(io)).min();
+        for (node, errand, stream) in self.surveys.extract_if(.., |(_, errand, _)| errand.end.is_some()) {
+            if let Some(Err(failure)) = errand.end {
+                self.failed.insert(node, failure.to_string());
+                self.unassigned.push(stream);
+            }
+        }
+        if self.unassigned.is_empty() { next.unwrap_or(Moment::NEVER) } else { io.now() }
+    }
+}
+
+impl Page {
+    fn rows(&self, sink: &mut Sink) -> Result<()> {
+        let mut repeats = 0..self.repeated;
+        read_page(self.frame.clone(), &mut |row, cell| {
+            if repeats.next().is_some() { Ok(()) } else { sink(row, cell) }
+        })
+    }
+
+    /// Each stream needs `lines` of its own.
+    pub fn write_to(&self, lines: &mut Lines<impl std::io::Write>) -> Result<()> {
+        self.rows(&mut |row, cell| lines.push(row, cell))
+    }
+
+    /// The keys that it has rows of.
+    pub fn keys(&self) -> Result<BTreeSet<Key>> {
+        let mut keys = BTreeSet::new();
+        self.rows(&mut |row, _| {
+            text(row.id).map(|id| _ = keys.insert(Key { family: row.family, id: id.into() }))
+        })?;
+        Ok(keys)
+    }
+
+    /// Counts its rows as a comparison does.
+    pub fn add_to(&self, digest: &mut Digest) -> Result<()> {
+        self.rows(&mut |row, cell| {
+            add_to_digest(digest, row, cell);
+            Ok(())
+        })
+    }
+}
