@@ -46,9 +46,12 @@ pub struct Options {
     /// How many ticks ledgers leave between two closed times
     #[arg(long, default_value_t = 1)]
     closing_ticks: u32,
-    /// Tells the roles that they are not busy, so that they start no sender threads
+    /// Refuses the roles their sender threads
     #[arg(long)]
     one_thread: bool,
+    /// Tells the cache server that it has never been busy, so that it keeps its links to stores on its own thread
+    #[arg(long)]
+    not_busy: bool,
     /// Virtual seconds to measure
     #[arg(long, default_value_t = 5)]
     seconds: u64,

@@ -10,12 +10,15 @@ use crate::Options;
 /// with the read that went with it. The split is a guess.
 const SENDING: Duration = Duration::from_micros(20);
 const RECEIVING: Duration = Duration::from_micros(8);
+/// What it costs each of two threads when one wakes the other, by a cluster of real processes in a virtual machine.
+const HANDING_OVER: Duration = Duration::from_micros(7);
 
 #[derive(Clone, Copy, Default)]
 pub struct Thread {
     pub worked: Duration,
     pub sent: u32,
     pub received: u32,
+    pub handovers: u32,
     pub bytes: usize,
 }
 
@@ -34,7 +37,7 @@ impl Thread {
     }
 
     fn total(&self) -> Duration {
-        self.worked + SENDING * self.sent + RECEIVING * self.received
+        self.worked + SENDING * self.sent + RECEIVING * self.received + HANDING_OVER * self.handovers
     }
 }
 

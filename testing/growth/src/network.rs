@@ -35,6 +35,7 @@ struct Port {
     /// Where in `sent` each flush came.
     flushes: Vec<usize>,
     offloaded: TableSet<Peer>,
+    has_sender: bool,
     is_busy: bool,
 }
 
@@ -59,7 +60,7 @@ impl Io for Port {
         0
     }
     fn offload(&mut self, peer: Peer) {
-        self.offloaded.insert(peer);
+        self.offloaded.extend(self.has_sender.then_some(peer));
     }
     fn is_busy(&self) -> bool {
         self.is_busy
@@ -86,6 +87,12 @@ impl Real {
         self.port.offloaded.contains(&peer).into()
     }
 
+    fn hand_over(&mut self, mut peers: impl Iterator<Item = Peer>) {
+        if peers.any(|peer| self.port.offloaded.contains(&peer)) {
+            self.threads.iter_mut().for_each(|thread| thread.handovers += 1);
+        }
+    }
+
     /// Takes a turn if it has reason to. Returns the messages of each packet that it sends.
     fn turn(&mut self, now: Moment) -> BTreeMap<(usize, Peer), Vec<Message>> {
         self.port.now = now;
@@ -102,6 +109,7 @@ impl Real {
                 }
             });
         }
+        self.hand_over(messages.iter().map(|(from, _)| *from));
         if !messages.is_empty() || self.deadline <= now {
             self.deadline = self.threads[0].time(|| {
                 messages.into_iter().for_each(|(from, it)| self.machine.receive(from, it, &mut self.port));
@@ -112,6 +120,7 @@ impl Real {
         for (place, (to, message)) in self.port.sent.drain(..).enumerate() {
             packets.entry((flushes.partition_point(|&end| end <= place), to)).or_default().push(message);
         }
+        self.hand_over(packets.keys().map(|(_, to)| *to));
         packets
     }
 }
@@ -138,7 +147,8 @@ impl Network {
         let region = regions.open(APP, || 1).expect("there is memory");
         let identity = |node| Identity { node, tenure: 0, pid: 1, controllers: Vec::new() };
         let real = |mut machine: Box<dyn Machine>| {
-            let mut port = Port { is_busy: !options.one_thread, ..Port::default() };
+            let mut port =
+                Port { has_sender: !options.one_thread, is_busy: !options.not_busy, ..Port::default() };
             machine.receive(Peer::At(cache), Control::Map(layout.map.clone()).into(), &mut port);
             Real { machine, port, deadline: Moment(0), inbox: BTreeMap::new(), threads: Threads::default() }
         };
