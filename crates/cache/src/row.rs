@@ -151,8 +151,8 @@ pub struct Link {
 impl Link {
     #[inline]
     fn pack(self, gap: u32, bytes: &mut Vec<u8>) {
-        let words = [u64::from(self.address) | u64::from(gap) << 32, self.id.0];
-        bytes.extend_from_slice(words.map(u64::to_le_bytes).as_flattened());
+        bytes.extend_from_slice(&(u64::from(self.address) | u64::from(gap) << 32).to_le_bytes());
+        bytes.extend_from_slice(&self.id.0.to_le_bytes());
     }
 }
 
@@ -186,10 +186,12 @@ impl Head {
             | if self.is_unwatched { IS_UNWATCHED } else { 0 };
         bytes.clear();
         let since_and_flags = self.since.0 << FLAG_BITS | flags | u64::from(self.unread_changes);
-        let lengths = payload.len() as u64 | (id.len() as u64) << 32;
-        bytes.extend_from_slice(
-            &[family.0, since_and_flags, lengths].map(u64::to_le_bytes).as_flattened()[..HEAD_BYTES],
-        );
+        let mut head = [0; HEAD_BYTES];
+        head[..8].copy_from_slice(&family.0.to_le_bytes());
+        head[8..16].copy_from_slice(&since_and_flags.to_le_bytes());
+        head[16..20].copy_from_slice(&(payload.len() as u32).to_le_bytes());
+        head[20..].copy_from_slice(&(id.len() as u16).to_le_bytes());
+        bytes.extend_from_slice(&head);
         bytes.extend_from_slice(id.as_bytes());
         bytes.extend_from_slice(payload);
         bytes.resize(bytes.len().next_multiple_of(8), 0);

@@ -117,11 +117,16 @@ impl TagTable {
     }
 
     pub fn set(&mut self, tag: Tag, bit: usize) {
+        self.set_all(tag, 1 << bit);
+    }
+
+    /// Sets these bits, of which there must be at least one.
+    pub fn set_all(&mut self, tag: Tag, bits: u64) {
         let hash = scatter(self.seed, tag);
         let piece = &mut self.pieces[piece_of(hash)];
         let slot = &mut piece.slots[piece.find(hash, tag)];
         piece.len += usize::from(slot.1 == 0);
-        *slot = (tag, slot.1 | 1 << bit);
+        *slot = (tag, slot.1 | bits);
         if 4 * piece.len > 3 * piece.slots.len() {
             piece.resize(self.seed);
         }

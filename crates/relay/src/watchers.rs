@@ -73,13 +73,15 @@ impl Audience {
     }
 
     fn slots(&self) -> impl Iterator<Item = Slot> {
-        self.0.iter().enumerate().flat_map(|(group, &word)| {
-            let rests = std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)));
-            rests
-                .take_while(|&rest| rest != 0)
-                .map(move |rest| group * GROUP + rest.trailing_zeros() as usize)
-        })
+        self.0.iter().enumerate().flat_map(|(group, &word)| bits(word).map(move |bit| group * GROUP + bit))
     }
+}
+
+/// The places of the bits that are set.
+#[inline]
+fn bits(word: u64) -> impl Iterator<Item = usize> {
+    let rests = std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)));
+    rests.take_while(|&rest| rest != 0).map(|rest| rest.trailing_zeros() as usize)
 }
 
 struct Watcher {
@@ -182,7 +184,7 @@ impl Watchers {
     pub fn find<'a>(&self, peer: Peer, mut ids: impl Iterator<Item = &'a str>) -> Option<(Slot, Time)> {
         let slot = *self.slots.get(&peer)?;
         let watcher = self.watchers[slot].as_ref()?;
-        ids.all(|id| watcher.covers(id)).then_some((slot, watcher.frontier))
+        ids.all(|id| watcher.covers(|| Place::of(id))).then_some((slot, watcher.frontier))
     }
 
     /// Whether a peer has subscribed, to only some of the keys.
@@ -381,16 +383,20 @@ impl Watchers {
 
     /// Queues a row for those of `audience` that do not watch its key, and says how many they are.
     pub fn queue_row(&mut self, row: &Arc<Row>, audience: &Audience) -> u64 {
-        let (tag, mut queued) = (row.key.tag(), 0);
-        for slot in audience.without(&self.audience(tag)).slots() {
-            let Some(watcher) = self.watchers[slot].as_mut().filter(|it| it.covers(&row.key.id)) else {
-                continue;
-            };
-            watcher.rows.push(row.clone());
-            queued += 1;
+        let (tag, place, mut queued) = (row.key.tag(), Place::of(&row.key.id), 0);
+        let groups = self.groups.iter_mut().zip(self.watchers.chunks_mut(GROUP));
+        for ((group, watchers), &word) in groups.zip(&audience.0).filter(|(_, word)| **word != 0) {
+            let mut sent = 0;
+            for bit in bits(word & !group.by_tag.get(tag)) {
+                if let Some(watcher) = watchers[bit].as_mut().filter(|it| it.covers(|| place)) {
+                    watcher.rows.push(row.clone());
+                    sent |= 1 << bit;
+                }
+            }
+            queued += u64::from(u64::count_ones(sent));
             // Rule 41: a pushed row is watched from the moment that it is sent.
-            if rules::holds(41) {
-                self.watch(slot, tag);
+            if sent != 0 && rules::holds(41) {
+                group.by_tag.set_all(tag, sent);
             }
         }
         queued
@@ -408,8 +414,8 @@ impl Watchers {
 
 impl Watcher {
     /// Rule 46: the relay may not be following any other key, now or later.
-    fn covers(&self, id: &str) -> bool {
-        self.span == Span::ALL || !rules::holds(46) || self.span.contains(Place::of(id))
+    fn covers(&self, place: impl FnOnce() -> Place) -> bool {
+        self.span == Span::ALL || !rules::holds(46) || self.span.contains(place())
     }
 }
 

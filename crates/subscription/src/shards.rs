@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use hence_cache::Cache;
 use hence_causal::{Time, rules};
-use hence_lattice::Tag;
+use hence_lattice::{Kind, Tag};
 use hence_wire::message::read::{Fill, Query, Unable};
-use hence_wire::message::watch::{Changed, Changes, Directory, Ranges, Watch};
+use hence_wire::message::watch::{Directory, Ranges, Watch};
 use hence_wire::shards::Shard;
 use hence_wire::{Io, Moment, Peer, Settings};
 
-use crate::subscription::{Fed, Relays, Subscription};
+use crate::subscription::{Fed, Held, Relays, Subscription};
 
 /// If one shard stalls until the others have this many changes waiting, the cache starts again empty.
 const MAX_HELD_CHANGES: usize = 1 << 20;
@@ -164,25 +164,28 @@ impl Subscriptions {
         let reached = reached.flatten().filter(|_| !self.is_evicting());
         if let Some(reached) = reached.filter(|&reached| reached > cache.frontier()) {
             let frontier = self.whole_changes_through(reached).max(cache.frontier());
-            let due = || self.held().filter(|it| it.change.last <= frontier);
-            cache.advance(frontier, due());
+            let mut due = Vec::with_capacity(self.held().map(|held| held.changes.len()).sum());
+            self.held()
+                .for_each(|held| due.extend(held.changes.iter().filter(|it| it.change.last <= frontier)));
             // Every relay has passed the frontier, so each has its part of these records.
             let mut stamps = Vec::new();
             if self.feeds.len() > 1 {
-                stamps.extend(due().flat_map(|it| it.change.additions()));
+                let collections = due
+                    .iter()
+                    .filter(|it| matches!(it.key.family.kind(), Kind::Feed | Kind::Set | Kind::Map));
+                stamps.extend(collections.flat_map(|it| it.change.additions()));
                 stamps.sort_unstable();
                 stamps.dedup();
             }
+            cache.advance(frontier, due);
             // All this reaches a relay in one packet.
             self.forget_dropped(cache, io);
             self.feeds.iter_mut().for_each(|feed| feed.end_tick(&stamps, io));
             for held in self.feeds.iter_mut().map(|feed| &mut feed.held) {
-                held.iter_mut().for_each(|changes| changes.retain(|it| it.change.last > frontier));
-                held.retain(|changes| !changes.is_empty());
+                held.retain(|held| held.latest > frontier);
+                held.iter_mut().for_each(|held| held.changes.retain(|it| it.change.last > frontier));
             }
-        } else if self.feeds.iter().flat_map(|feed| &feed.held).map(Changes::len).sum::<usize>()
-            > MAX_HELD_CHANGES
-        {
+        } else if self.held().map(|held| held.changes.len()).sum::<usize>() > MAX_HELD_CHANGES {
             tracing::warn!("a shard has stalled for too long, so the cache starts again empty");
             self.reset(cache, io);
         } else if io.now().since(self.forgot) >= FORGET_WITHIN {
@@ -199,17 +202,19 @@ impl Subscriptions {
         self.feeds.iter_mut().zip(dropped).for_each(|(feed, tags)| feed.forget(tags, io));
     }
 
-    fn held(&self) -> impl Iterator<Item = Changed<'_>> {
-        self.feeds.iter().flat_map(|feed| &feed.held).flat_map(Changes::iter)
+    fn held(&self) -> impl Iterator<Item = &Held> {
+        self.feeds.iter().flat_map(|feed| &feed.held)
     }
 
     /// The latest time, up to `time`, that falls within no joined change. Relays join only within a tick and
     /// nearly always stop on one, so this is nearly always `time` itself.
     fn whole_changes_through(&self, mut time: Time) -> Time {
         // Rule 47: a joined change cannot be cut, so no frontier may have a part of one below it.
-        while let Some(cut) =
-            self.held().map(|it| it.change).find(|it| rules::holds(47) && it.first <= time && time < it.last)
-        {
+        let astride = |time| {
+            let later = self.held().filter(|held| held.latest > time).flat_map(|held| held.changes.iter());
+            later.map(|it| it.change).find(|it| it.first <= time && time < it.last)
+        };
+        while let Some(cut) = astride(time).filter(|_| rules::holds(47)) {
             let Some(before) = cut.first.0.checked_sub(1) else { return Time::ZERO };
             time = Time(before);
         }
