@@ -26,6 +26,8 @@ pub struct Race {
     began: Moment,
     pause: Duration,
     last_loss: Option<Moment>,
+    /// Whether a sender thread reads the answers. If not, a busy cache finds its relay's behind a backlog of changes.
+    has_sender: bool,
     /// What the relay in use last said.
     is_own_busy: bool,
     /// How many rivals have been passed over, for being silent, busy or slow.
@@ -47,6 +49,10 @@ impl Answer {
 }
 
 impl Race {
+    pub fn new(has_sender: bool) -> Race {
+        Race { has_sender, ..Race::default() }
+    }
+
     pub fn is_slow(&self, relay: Address, now: Moment) -> bool {
         self.outliers.is_slow(relay, now)
     }
@@ -99,7 +105,7 @@ impl Race {
     fn finish(&mut self, tick: Duration, io: &dyn Io) -> Option<Address> {
         let (entrants, now) = (std::mem::take(&mut self.entrants), io.now());
         self.is_own_busy = entrants[0].1.map_or(self.is_own_busy, |answer| answer.is_busy);
-        if self.is_own_busy || io.is_busy() {
+        if self.is_own_busy || (io.is_busy() && !self.has_sender) {
             return None;
         }
         let (rival, rivals_answer) = entrants[1];

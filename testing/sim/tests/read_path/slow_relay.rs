@@ -83,6 +83,20 @@ fn no_relay_is_left_when_all_are_late_or_the_cache_is() {
 }
 
 #[test]
+fn a_busy_cache_of_a_fleet_leaves_a_slow_relay_and_no_other() {
+    let (mut cluster, moves) = cluster(2);
+    let cache = cluster.map.with_role(Role::Cache).next().unwrap().1;
+    for longest in [100, 30, 5] {
+        cluster.world.set_load(cache, Duration::ZERO..longest * MILLISECOND);
+        cluster.world.run_for(Duration::from_secs(20));
+        assert_eq!(moves.take(), [], "with turns of up to {longest} ms");
+    }
+    let relay = cluster.world.host_of(cluster.relay);
+    stutter(&mut cluster, relay, 5);
+    assert_eq!(moves.take().len(), 1);
+}
+
+#[test]
 fn a_relay_that_lags_for_its_load_is_not_left_for_an_idle_one() {
     let (mut cluster, moves) = cluster(1);
     let turns = 50 * MILLISECOND..70 * MILLISECOND;
