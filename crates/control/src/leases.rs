@@ -6,9 +6,12 @@
 //! cleared the stamp, or it granted the lease afterwards, with a floor above the stamp.
 //!
 //! Renewals alone would clear every stamp in time. A gateway that holds a barrier hurries that up: as
-//! soon as the frontier has passed the stamp, the controller asks every holder to raise its floor, and
-//! tells the waiting gateway when all have. So a barrier takes one round trip more than its publication,
-//! and an app without barriers pays for none of it.
+//! soon as the frontier has passed the stamp, the controller asks every holder to raise its floor, in a [round](crate::rounds),
+//! and tells the waiting gateway when all have. An app without barriers pays for none of it.
+//!
+//! **A holder's floor counts only on that holder's own word** (rule 770). Other gateways may carry the word, however late, since
+//! it names one process, whose floor never falls. They may carry back what was cleared too, which also stays true. Only a
+//! renewal, which nobody carries, makes a holder or extends a lease.
 //!
 //! A controller that starts knows neither whom it leased to nor what it cleared. So it clears
 //! nothing until any such lease has run out, and grants nothing until its floor has passed a
@@ -32,8 +35,11 @@ use hence_lattice::Json;
 use hence_wire::map::Map;
 use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
 use hence_wire::message::control::Control;
+use hence_wire::message::floors::{FloorReport, Round};
 use hence_wire::message::invoke::Outcome;
 use hence_wire::{Io, Moment, Peer, Table};
+
+use crate::rounds::{self, Contact, Rounds};
 
 const PROBE_AGAIN: Duration = Duration::from_millis(50);
 /// The floor trails the frontier, so that it is a snapshot that executors have already reached.
@@ -42,8 +48,7 @@ const TRAILING_TICKS: f32 = 2.0;
 const TRAILING_TICKS_FOR_A_BARRIER: f32 = 0.5;
 
 struct Holder {
-    /// The connection of its last renewal.
-    peer: Peer,
+    contact: Contact,
     floor: Time,
     expires: Moment,
 }
@@ -82,9 +87,10 @@ pub struct Leases {
     holders: Table<u64, Holder>,
     /// The times that holders wait to see cleared, each with its holder.
     awaited: BTreeSet<(Time, u64)>,
-    /// The last floor that holders were asked to raise theirs to, and when they may be asked again.
-    raised: Time,
-    next_raise: Moment,
+    /// The last time that a holder waits for a round to say is cleared.
+    awaited_in_rounds: Time,
+    rounds: Rounds,
+    last_round: Round,
     /// Whether an awaited time may have been cleared since `poll` last looked.
     may_have_cleared: bool,
     /// The highest time that this process has cleared. It is kept only to check grants against.
@@ -113,8 +119,9 @@ impl Leases {
             aged_floor: Time::ZERO,
             holders: Table::default(),
             awaited: BTreeSet::new(),
-            raised: Time::ZERO,
-            next_raise: Moment(0),
+            awaited_in_rounds: Time::ZERO,
+            rounds: Rounds::default(),
+            last_round: Round::default(),
             may_have_cleared: false,
             cleared: Time::ZERO,
         }
@@ -184,7 +191,7 @@ impl Leases {
 
     pub fn renew(
         &mut self,
-        peer: Peer,
+        contact: Contact,
         holder: u64,
         council: u64,
         asked: Moment,
@@ -197,8 +204,8 @@ impl Leases {
         self.holders.retain(|_, holder| now < holder.expires);
         let granted = self.granted_floor();
         // One that has a lease may go on using it, and never see this grant.
-        let holder = self.holders.entry(holder).or_insert(Holder { peer, floor: granted, expires: now });
-        *holder = Holder { peer, floor: holder.floor.max(floor), expires: now + self.lease };
+        let holder = self.holders.entry(holder).or_insert(Holder { contact, floor: granted, expires: now });
+        *holder = Holder { contact, floor: holder.floor.max(floor), expires: now + self.lease };
         self.may_have_cleared = true;
         Some(Control::Grant {
             council,
@@ -218,11 +225,17 @@ impl Leases {
         self.may_have_cleared = true;
     }
 
-    /// Takes a holder's word that it starts no request below `floor`. Its lease is not extended.
-    pub fn floor_raised(&mut self, holder: u64, floor: Time) {
-        if let Some(holder) = self.holders.get_mut(&holder) {
-            holder.floor = holder.floor.max(floor);
-            self.may_have_cleared = true;
+    /// Takes a holder's word for its floor. Its lease is not extended.
+    pub fn floor_raised(&mut self, FloorReport { holder, floor, awaited }: FloorReport) {
+        let is_grouped = rounds::are_grouped(self.holders.len());
+        let Some(holder) = self.holders.get_mut(&holder) else { return };
+        holder.floor = holder.floor.max(floor);
+        self.may_have_cleared = true;
+        if let Some(time) = awaited.filter(|_| is_grouped) {
+            self.awaited_in_rounds = self.awaited_in_rounds.max(time);
+        }
+        if is_grouped && !hence_causal::rules::holds(770) {
+            self.holders.values_mut().for_each(|other| other.floor = other.floor.max(floor));
         }
     }
 
@@ -248,9 +261,10 @@ impl Leases {
     /// Makes floors of the frontiers that have trailed for long enough. Returns when a barrier next needs that.
     fn raise_own_floor(&mut self, tick: Duration, now: Moment) -> Moment {
         while let Some(&(came, frontier)) = self.fresh.front() {
-            let is_awaited = self.awaits_between(self.floor, self.frontier);
-            let ripe =
-                came + tick.mul_f32(if is_awaited { TRAILING_TICKS_FOR_A_BARRIER } else { TRAILING_TICKS });
+            let is_awaited =
+                self.awaits_between(self.floor, self.frontier) || self.awaited_in_rounds > self.floor;
+            let ticks = if is_awaited { TRAILING_TICKS_FOR_A_BARRIER } else { TRAILING_TICKS };
+            let ripe = came + tick.mul_f32(ticks) + rounds::cache_lag(self.holders.len());
             if now < ripe {
                 return if is_awaited { ripe } else { Moment::NEVER };
             }
@@ -269,28 +283,34 @@ impl Leases {
     /// Returns when to call it again.
     pub fn hurry_barriers(&mut self, map: &Map, io: &mut dyn Io) -> Moment {
         let (now, floor) = (io.now(), self.granted_floor());
-        let Some(term) = self.term.filter(|_| !self.awaited.is_empty() && self.is_granting()) else {
+        let (council, last) = (self.council, self.last_round);
+        let is_awaited = !self.awaited.is_empty() || self.awaited_in_rounds > last.cleared;
+        let Some(term) = self.term.filter(|_| is_awaited && self.is_granting()) else {
             return Moment::NEVER;
         };
         if std::mem::take(&mut self.may_have_cleared) {
             let time = self.clear(now);
             for (_, holder) in self.awaited.extract_if(..=(time, u64::MAX), |_| true) {
                 if let Some(holder) = self.holders.get(&holder) {
-                    io.send(holder.peer, Control::Cleared { council: self.council, term, time }.into());
+                    io.send(holder.contact.peer, Control::Cleared { council, term, time }.into());
                 }
             }
         }
-        if !self.awaits_between(self.raised, floor) {
+        if !self.awaits_between(last.floor, floor) && self.awaited_in_rounds <= last.cleared {
             return Moment::NEVER;
         }
-        if now < self.next_raise {
-            return self.next_raise;
+        if now < self.rounds.due() {
+            return self.rounds.due();
         }
-        self.raised = floor;
-        self.next_raise = now + map.shortest_raise();
-        for holder in self.holders.values().filter(|holder| holder.floor < floor) {
-            io.send(holder.peer, Control::RaiseFloor(floor).into());
+        let cleared = self.clear(now);
+        if (floor, cleared) == (last.floor, last.cleared) {
+            return Moment::NEVER;
         }
+        self.last_round =
+            Round { floor, council, term, cleared, has_sequel: self.awaited_in_rounds > cleared };
+        let is_for_all = self.awaited_in_rounds > last.cleared || rounds::are_grouped(self.holders.len());
+        let asked = self.holders.values().filter(|holder| is_for_all || holder.floor < floor);
+        self.rounds.begin(self.last_round, asked.map(|it| it.contact).collect(), map.settings.tick, io);
         // If another controller has raised them all already, none will answer.
         self.may_have_cleared = true;
         now

@@ -27,6 +27,7 @@ mod map_keeper;
 mod map_writer;
 mod news;
 mod placement;
+mod rounds;
 mod starts;
 
 pub use agent::{Agent, AgentConfig, Equip, Launch, Launched, Launcher, Processes, Processors};

@@ -7,7 +7,8 @@
 //! whichever gateway takes the next request has raised its floor already, or has no lease.
 //!
 //! A barrier waits for every gateway to learn a floor and then to report it. Renewals would do that, but
-//! they are rare. So a gateway that holds a barrier tells the controllers, which then ask all gateways at once.
+//! they are rare. So a gateway that holds a barrier tells the controllers, which then ask all gateways in a round.
+//! While rounds go on, it tells them in its answers to those.
 //!
 //! A majority must be of one *term*: its controllers agree on which process each of them is. Otherwise a controller and
 //! its clone could be the shared member of two majorities that do not meet.
@@ -20,7 +21,10 @@ use std::time::Duration;
 use hence_causal::Time;
 use hence_wire::map::{Map, Role};
 use hence_wire::message::control::Control;
+use hence_wire::message::floors::{FloorReport, Floors, Round};
 use hence_wire::{Address, Io, Moment, Peer};
+
+use crate::delegate::Delegate;
 
 /// A lease outlasts several lost renewals, and a barrier whose own messages are lost waits for two.
 /// With many gateways this gives way to [`Map::shortest_renewal`].
@@ -47,6 +51,8 @@ struct Granted {
     term: u64,
     until: Moment,
     cleared: Time,
+    /// Until then it expects another round.
+    in_rounds_until: Moment,
 }
 
 impl Granted {
@@ -59,6 +65,8 @@ impl Granted {
 
 #[derive(Default)]
 pub struct Leases {
+    address: Option<Address>,
+    delegate: Delegate,
     council: u64,
     map_version: u64,
     era: u64,
@@ -67,8 +75,9 @@ pub struct Leases {
     controllers: BTreeMap<Address, Granted>,
     /// When a renewal was last sent to any controller. It is kept only to check leases against.
     last_asked: Moment,
-    /// The time that controllers were last asked to clear.
-    awaited: Option<Time>,
+    /// The times of the first and the last barrier that are held.
+    first_awaited: Option<Time>,
+    last_awaited: Option<Time>,
     next_renewal: Moment,
     floor: Time,
     /// The two of these that a majority has granted.
@@ -77,7 +86,8 @@ pub struct Leases {
 }
 
 impl Leases {
-    pub fn follow(&mut self, map: &Map) {
+    pub fn follow(&mut self, map: &Map, address: Option<Address>) {
+        self.address = address;
         self.length = map.settings.lease - map.settings.lease / SLACK;
         self.renewal = map.shortest_renewal().max(map.settings.lease / RENEWALS_A_LEASE);
         self.next_renewal = Moment(0);
@@ -119,12 +129,34 @@ impl Leases {
         assert!(runs_from_asking, "rule 16: a lease starts later than it was asked for");
     }
 
-    /// Raises the floor as a controller asks, and tells it so.
-    pub fn raise_floor(&mut self, controller: Peer, holder: u64, floor: Time, io: &mut dyn Io) {
-        if hence_causal::rules::holds(15) {
-            self.floor = self.floor.max(floor);
+    /// Takes its part in a controller's round.
+    pub fn receive(&mut self, from: Peer, message: Floors, holder: u64, io: &mut dyn Io) {
+        match (from, message) {
+            (Peer::At(controller), Floors::Begin { round, others }) => {
+                let own = self.raise_floor(controller, round, holder, io.now());
+                self.delegate.begin(controller, round, own, &others, io);
+            }
+            (_, Floors::Raise { controller, round }) => {
+                let report = self.raise_floor(controller, round, holder, io.now());
+                io.send(from, Floors::Raised { controller, report }.into());
+            }
+            (_, Floors::Raised { controller, report }) => self.delegate.hear(controller, report),
+            _ => {}
         }
-        io.send(controller, Control::FloorRaised { holder, floor: self.floor }.into());
+    }
+
+    fn raise_floor(&mut self, controller: Address, round: Round, holder: u64, now: Moment) -> FloorReport {
+        if let Some(granted) = self.controllers.get_mut(&controller) {
+            granted.in_rounds_until = if round.has_sequel { now + self.renewal } else { now };
+            if hence_causal::rules::holds(15) {
+                self.floor = self.floor.max(round.floor);
+            }
+            // A grant may have overtaken it, and a word from an earlier term would void that.
+            if granted.term == round.term {
+                self.hear_cleared(controller, round.council, round.term, round.cleared);
+            }
+        }
+        FloorReport { holder, floor: self.floor, awaited: self.last_awaited.filter(|&it| it > self.cleared) }
     }
 
     /// Takes a controller's word that it has cleared a time.
@@ -169,21 +201,28 @@ impl Leases {
         self.cleared
     }
 
-    /// Renews if that is due, and returns when it next is. `awaited` is the time of the earliest barrier that is held.
-    pub fn poll(&mut self, holder: u64, awaited: Option<Time>, io: &mut dyn Io) -> Moment {
+    /// Renews if that is due, and returns when it next needs a turn. `awaited` are the times of the barriers that are held.
+    pub fn poll(
+        &mut self,
+        holder: u64,
+        awaited: impl Iterator<Item = Time> + Clone,
+        io: &mut dyn Io,
+    ) -> Moment {
         if !hence_causal::rules::holds(hence_causal::rules::CAUSALITY) {
             return Moment::NEVER;
         }
-        if let Some(time) = awaited.filter(|_| awaited != self.awaited) {
-            self.awaited = awaited;
-            for &controller in self.controllers.keys() {
+        let (now, first) = (io.now(), awaited.clone().min());
+        self.last_awaited = awaited.max();
+        if let Some(time) = first.filter(|_| first != self.first_awaited) {
+            self.first_awaited = first;
+            for (&controller, _) in self.controllers.iter().filter(|(_, it)| now >= it.in_rounds_until) {
                 io.send(Peer::At(controller), Control::AwaitClearing { holder, time }.into());
             }
         }
-        if io.now() >= self.next_renewal {
+        if now >= self.next_renewal {
             self.next_renewal = self.renew(holder, io);
         }
-        self.next_renewal
+        self.next_renewal.min(self.delegate.poll(now, io))
     }
 
     /// Asks the controllers in turn, so that each report carries a floor that another has only just granted.
@@ -197,7 +236,8 @@ impl Leases {
             if granted.asked.is_none_or(|asked| now >= turn_after(asked)) {
                 granted.asked = Some(now);
                 self.last_asked = now;
-                let renew = Control::Renew { holder, council: self.council, asked: now, floor: self.floor };
+                let (address, council, floor) = (self.address, self.council, self.floor);
+                let renew = Control::Renew { holder, address, council, asked: now, floor };
                 io.send(Peer::At(controller), renew.into());
             }
             next = next.min(turn_after(now));

@@ -10,6 +10,7 @@ mod call;
 mod code;
 mod copies;
 mod credentials;
+mod delegate;
 mod executors;
 mod fairness;
 mod functions;

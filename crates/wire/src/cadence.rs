@@ -20,8 +20,6 @@ const LONGEST_OF_OTHERS: Duration = Duration::from_millis(500);
 const RENEWALS_A_TICK: f64 = 2.5;
 /// However many gateways there are, a lease survives a renewal that is lost or late.
 const RENEWALS_A_LEASE: u32 = 3;
-/// A controller asks about this many gateways in a tick to raise their floors, however many barriers wait.
-const RAISES_A_TICK: u32 = 4;
 
 impl Role {
     /// Whether a fleet may have one on every executor machine. These know nothing of ledgers or ranges.
@@ -41,11 +39,6 @@ impl Map {
         let roles = self.nodes.values().flat_map(|node| node.roles.keys());
         let alike = roles.filter(|other| other.is_numerous() == role.is_numerous()).count();
         (HEARTBEAT * alike.div_ceil(HEARD_IN_A_HEARTBEAT) as u32).clamp(HEARTBEAT, longest)
-    }
-
-    /// The least time between a controller's requests that all gateways raise their floors.
-    pub fn shortest_raise(&self) -> Duration {
-        self.settings.tick * (self.with_role(Role::Gateway).count() as u32 / RAISES_A_TICK)
     }
 
     /// The least time between a gateway's renewals with one controller.

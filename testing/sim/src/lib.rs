@@ -56,6 +56,8 @@ pub enum Focus {
     Callees,
     /// Two busy values of a guard, whose requests run on each other's unsaved writes.
     Guards,
+    /// Barriers, through so many gateways that they raise their floors in groups.
+    Barriers,
     /// The continuous backup, which one seed in four of the first series has too.
     Backups,
     /// A cluster that is destroyed under load, and restored under faults, to another size and perhaps an earlier moment.

@@ -242,6 +242,21 @@ impl Plan {
             .extend(std::iter::repeat_n(Function::Guarded, others * random.pick(&[1, 4, 20])));
     }
 
+    /// Has barriers come singly, or so fast that rounds never stop.
+    pub fn focus_on_barriers(&mut self, random: &mut Random) {
+        self.focus = Focus::Barriers;
+        self.slow_motion = 1;
+        self.disk_bytes = None;
+        self.gateways = random.pick(&[5, 7, 10, 13]);
+        self.rounds = vec![random.millis(2000..5000)];
+        let habits = &mut self.habits;
+        habits.sessions = random.pick(&[8, 24]);
+        habits.pause = Duration::ZERO..Duration::from_millis(20 * habits.sessions as u64);
+        habits.mix.large_values = false;
+        habits.mix.padding = 0;
+        habits.mix.functions.extend(std::iter::repeat_n(Function::Barrier, random.pick(&[1, 10])));
+    }
+
     /// Brings together what a race in a cache needs, and what separate draws almost never give at once: several
     /// shards, relays that lag apart from the stores, and a few busy keys that are dropped and missed again.
     pub fn focus_on_caches(&mut self, random: &mut Random) {

@@ -85,6 +85,7 @@ impl Simulation {
             Focus::Images => plan.focus_on_images(&mut random),
             Focus::Callees => plan.focus_on_callees(&mut random),
             Focus::Guards => plan.focus_on_guards(&mut random),
+            Focus::Barriers => plan.focus_on_barriers(&mut random),
             Focus::Caches => plan.focus_on_caches(&mut random),
             Focus::Deletions => plan.focus_on_deletions(&mut random),
         }

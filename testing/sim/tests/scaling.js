@@ -18,6 +18,8 @@ export const react = mutation(async (ctx, { user, viral }) => {
   reactions.add(ctx, id, 1);
 });
 
+export const hide = mutation({ barrier: true }, (ctx, { user }) => replies.add(ctx, user, 1));
+
 export const timeline = query(async (ctx, { user, viral }) => {
   await show(ctx, [viral, ...(await inbox.newest(ctx, user, 3))]);
 });

@@ -55,7 +55,7 @@ const TIERS: [Tier; 5] = [
 const TICK: Duration = Duration::from_millis(40);
 /// A busy relay or store takes turns of up to this long, and writes to each peer once in each.
 const TURN: Duration = Duration::from_millis(3);
-/// Calls a second to each serving machine.
+/// Calls a second to each serving machine, but for barriers.
 const MIX: [(&str, usize); 4] = [("post", 18), ("react", 102), ("cold", 50), ("timeline", 60)];
 const FOLLOWERS: usize = 100;
 /// A post's followers whose inboxes are cached, and the users of one machine whose inboxes are.
@@ -71,6 +71,23 @@ const APP: &str = "app";
 const BEARER: &str = "a key";
 const LIMITS: hence_runtime::Limits =
     hence_runtime::Limits { cpu: Duration::MAX, memory_bytes: 128 << 20, result_bytes: 4 << 20, slice: None };
+
+/// A fleet, and what it is up against.
+#[derive(Clone, Copy)]
+struct Setup {
+    machines: usize,
+    /// As in the settings.
+    shards: u8,
+    tick: Duration,
+    /// How many each serving machine is sent in a second.
+    barriers: usize,
+    /// Whether round trips take 2 to 13 ms, and hosts stop their machines for a tenth of the time.
+    is_crowded: bool,
+}
+
+const SMALL: Setup = Setup { machines: 60, shards: 0, tick: TICK, barriers: 4, is_crowded: false };
+/// The longest that a crowded host stops a machine for.
+const MAX_STEAL_MS: u64 = 30;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Traffic {
@@ -91,11 +108,15 @@ struct Answers {
     failed: u64,
     timelines: u64,
     timelines_that_waited: u64,
+    barrier_waits: Vec<Duration>,
 }
 
 /// A gateway that calls itself.
 struct Clients {
     gateway: Gateway,
+    mix: Vec<(&'static str, usize)>,
+    /// When each barrier that is under way was called.
+    barriers: Table<u64, Moment>,
     machine: usize,
     machines: usize,
     random: Random,
@@ -107,9 +128,9 @@ struct Clients {
 impl Clients {
     fn call(&mut self, io: &mut dyn Io) {
         let random = &mut self.random;
-        let mut draw = random.below(MIX.iter().map(|(_, rate)| rate).sum());
+        let mut draw = random.below(self.mix.iter().map(|(_, rate)| rate).sum());
         let is_drawn = |&(_, rate): &(_, usize)| draw.checked_sub(rate).map(|rest| draw = rest).is_none();
-        let function = MIX.into_iter().find(is_drawn).map_or("", |(function, _)| function);
+        let function = self.mix.iter().copied().find(is_drawn).map_or("", |(function, _)| function);
         let cached = |machine: usize, random: &mut Random| {
             format!("user{}", machine * CACHED_USERS + random.below(CACHED_USERS))
         };
@@ -141,6 +162,7 @@ impl Clients {
             ..hence_gateway::Call::default()
         };
         self.calls += 1;
+        self.barriers.extend((function == "hide").then(|| (2 * self.calls, io.now())));
         // A timeline's ticket is odd.
         self.gateway.call(2 * self.calls + u64::from(function == "timeline"), call, io);
     }
@@ -158,7 +180,7 @@ impl Machine for Clients {
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
         if io.now() >= self.next_call {
             let load = self.answers.borrow().load;
-            let rate = MIX.iter().map(|&(_, rate)| rate).sum::<usize>() * load.max(TRICKLE) / 100;
+            let rate = self.mix.iter().map(|&(_, rate)| rate).sum::<usize>() * load.max(TRICKLE) / 100;
             self.next_call =
                 io.now() + self.random.span(&(Duration::ZERO..Duration::from_secs(2) / rate as u32));
             if load > 0 {
@@ -171,6 +193,7 @@ impl Machine for Clients {
             match response {
                 Ok(served) if matches!(served.outcome, hence_wire::message::invoke::Outcome::Returned(_)) => {
                     answers.served += 1;
+                    answers.barrier_waits.extend(self.barriers.remove(&id).map(|it| io.now().since(it)));
                     answers.timelines += id & 1;
                     answers.timelines_that_waited += id & u64::from(served.stats.misses > 0);
                 }
@@ -212,7 +235,10 @@ impl Launcher for Starter {
 }
 
 struct Fleet {
+    setup: Setup,
     world: World,
+    /// Each machine, and until when its host has stopped it.
+    hosts: Vec<(Host, Duration)>,
     registry: hence_registry::Memory,
     /// Each machine's index in [`TIERS`].
     tiers: Table<IpAddr, usize>,
@@ -222,10 +248,14 @@ struct Fleet {
 }
 
 impl Fleet {
-    /// A fleet of `size` machines, with an executor on each that serves. `shards` is as in the settings.
-    fn start(size: usize, shards: u8) -> Fleet {
-        let mut world =
-            World::with_config(1, hence_simnet::Config { decode: false, ..hence_simnet::Config::default() });
+    /// A fleet with an executor on each machine that serves.
+    fn start(setup: Setup) -> Fleet {
+        let Setup { machines: size, shards, tick, .. } = setup;
+        let mut config = hence_simnet::Config { decode: false, ..hence_simnet::Config::default() };
+        if setup.is_crowded {
+            config.delay = Duration::from_micros(1000)..Duration::from_micros(6500);
+        }
+        let mut world = World::with_config(1, config);
         let mut counts = TIERS.map(|tier| (size * tier.percent).div_ceil(300) * 3);
         counts[0] = 5;
         counts[4] = size - counts.iter().sum::<usize>();
@@ -239,11 +269,20 @@ impl Fleet {
             tiers.insert(host.address(0).ip(), tier);
             hosts.push(host);
         }
-        let settings = Settings { tick: TICK, shards, routing: Routing::Local, ..Settings::default() };
+        let settings = Settings { tick, shards, routing: Routing::Local, ..Settings::default() };
         let map = hence_control::found([7; 32], settings, counts[1], nodes);
         let (sender, orders) = mpsc::channel();
         let registry = hence_registry::Memory::new(map.clone());
-        let mut fleet = Fleet { world, registry, tiers, orders, executors: 0, answers: Rc::default() };
+        let mut fleet = Fleet {
+            setup,
+            hosts: hosts.iter().map(|&host| (host, Duration::ZERO)).collect(),
+            world,
+            registry,
+            tiers,
+            orders,
+            executors: 0,
+            answers: Rc::default(),
+        };
         fleet.start_roles(&map, &hosts, &sender);
         fleet.install_app(&map, counts[4]);
         fleet
@@ -272,6 +311,8 @@ impl Fleet {
                     Role::Gateway => {
                         let clients = Clients {
                             gateway: Gateway::new(me),
+                            mix: [&MIX[..], &[("hide", self.setup.barriers)]].concat(),
+                            barriers: Table::default(),
                             machine: index % machines,
                             machines,
                             random: world.random().fork(),
@@ -340,6 +381,9 @@ impl Fleet {
     fn run_for(&mut self, span: Duration) {
         for _ in 0..span.as_millis() {
             self.world.run_for(Duration::from_millis(1));
+            if self.setup.is_crowded {
+                self.steal();
+            }
             for ((host, regions), Launch { app, listen: address, cache_server }) in self.orders.try_iter() {
                 let region = regions.open(&app, || self.world.random().bits()).expect("there is memory");
                 let mut seed = [0; 32];
@@ -360,6 +404,19 @@ impl Fleet {
             }
         }
         assert_eq!(self.world.take_halts().first().map(|(_, reason)| reason), None);
+    }
+
+    /// Stops and resumes machines, once in each millisecond.
+    fn steal(&mut self) {
+        let now = self.world.now();
+        for (host, until) in self.hosts.iter_mut().filter(|(_, until)| now >= *until) {
+            if self.world.is_paused(*host) {
+                self.world.resume(*host);
+            } else if self.world.random().one_in(9 * MAX_STEAL_MS as usize / 2) {
+                *until = now + self.world.random().millis(1..MAX_STEAL_MS);
+                self.world.pause(*host);
+            }
+        }
     }
 
     /// Starts the load, and counts answers from when the caches have filled.
@@ -404,16 +461,17 @@ struct Outcome {
     relay_intake: Traffic,
     /// The percentage of timelines that missed the cache.
     waited: u64,
+    barriers_p99: Duration,
 }
 
 /// Runs a fleet and prints what it measured. Every call must be served.
-fn measure(size: usize, shards: u8) -> Outcome {
-    let mut fleet = Fleet::start(size, shards);
+fn measure(setup: Setup) -> Outcome {
+    let (mut fleet, size) = (Fleet::start(setup), setup.machines);
     fleet.run_for(Duration::from_secs(2));
     fleet.warm_up();
     let traffic = fleet.listen();
 
-    let (answers, map) = (fleet.answers.take(), fleet.registry.map());
+    let (mut answers, map) = (fleet.answers.take(), fleet.registry.map());
     let waited = 100 * answers.timelines_that_waited / answers.timelines.max(1);
     println!(
         "{size} machines, {} ledgers, {} shards: {} calls served, {waited}% of timelines waited",
@@ -421,7 +479,12 @@ fn measure(size: usize, shards: u8) -> Outcome {
         map.shards(),
         answers.served
     );
-    let mut outcome = Outcome { busiest: Default::default(), relay_intake: Traffic::default(), waited };
+    answers.barrier_waits.sort_unstable();
+    let barriers = answers.barrier_waits.len();
+    let [median, barriers_p99] = [50, 99].map(|percent| answers.barrier_waits[barriers * percent / 100]);
+    println!("  {barriers} barriers: median {median:.0?}, p99 {barriers_p99:.0?}");
+    let mut outcome =
+        Outcome { busiest: Default::default(), relay_intake: Traffic::default(), waited, barriers_p99 };
     for (index, Tier { name, roles, budget, .. }) in TIERS.iter().enumerate() {
         let machines = || traffic.iter().filter(|(ip, _)| fleet.tiers[ip] == index).map(|(_, with)| with);
         let most = |part: &dyn Fn(&[Traffic]) -> u64| machines().map(|with| part(with)).max().unwrap_or(0);
@@ -451,8 +514,8 @@ fn with_stack<T: Send + 'static>(run: impl FnOnce() -> T + Send + 'static) -> T 
     thread.expect("a thread starts").join().expect("the fleet serves its load")
 }
 
-fn measured(size: usize, shards: u8) -> Outcome {
-    with_stack(move || measure(size, shards))
+fn measured(setup: Setup) -> Outcome {
+    with_stack(move || measure(setup))
 }
 
 fn assert_within_budgets(outcome: &Outcome) {
@@ -460,16 +523,17 @@ fn assert_within_budgets(outcome: &Outcome) {
         |(tier, it): &(&Tier, Traffic)| it.packets > tier.budget.packets || it.bytes > tier.budget.bytes;
     let over: Vec<_> = TIERS.iter().zip(outcome.busiest).filter(is_over).map(|(tier, _)| tier.name).collect();
     assert!(over.is_empty(), "over their budgets: {over:?}");
+    assert!(outcome.barriers_p99 <= Duration::from_millis(500), "barriers wait too long");
 }
 
 #[test]
 fn a_small_fleet_keeps_to_its_budgets() {
-    assert_within_budgets(&measured(60, 0));
+    assert_within_budgets(&measured(SMALL));
 }
 
 #[test]
 fn with_two_shards_a_relay_takes_in_fewer_writes_and_new_rows_are_still_pushed() {
-    let [whole, half] = [1, 2].map(|shards| measured(60, shards));
+    let [whole, half] = [1, 2].map(|shards| measured(Setup { shards, ..SMALL }));
     assert!(half.relay_intake.bytes < whole.relay_intake.bytes * 7 / 10);
     assert!(whole.waited < 10 && half.waited < 10);
 }
@@ -478,7 +542,7 @@ fn with_two_shards_a_relay_takes_in_fewer_writes_and_new_rows_are_still_pushed()
 /// follows a moment after it. New rows must then be reaching caches again.
 fn followed_after(fault: fn(&mut Fleet, &Map)) -> Vec<f64> {
     with_stack(move || {
-        let mut fleet = Fleet::start(60, 2);
+        let mut fleet = Fleet::start(Setup { shards: 2, ..SMALL });
         fleet.run_for(Duration::from_secs(2));
         fleet.answers.borrow_mut().load = TRICKLE;
         fleet.run_for(Duration::from_secs(2));
@@ -536,5 +600,11 @@ fn caches_that_were_cut_off_come_back_to_their_own_shards_relays() {
 #[ignore = "takes minutes; scripts/scaling runs it"]
 fn a_fleet_of_any_size_keeps_to_its_budgets() {
     let number = |name| std::env::var(name).ok().map(|text| text.parse().expect("a number"));
-    assert_within_budgets(&measured(number("MACHINES").unwrap_or(200), number("SHARDS").unwrap_or(0) as u8));
+    assert_within_budgets(&measured(Setup {
+        machines: number("MACHINES").unwrap_or(200),
+        shards: number("SHARDS").unwrap_or(0) as u8,
+        tick: number("TICK_MS").map_or(TICK, |millis| Duration::from_millis(millis as u64)),
+        barriers: number("BARRIERS").unwrap_or(SMALL.barriers),
+        is_crowded: number("CROWDED") == Some(1),
+    }));
 }

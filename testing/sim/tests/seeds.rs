@@ -35,6 +35,13 @@ fn so_do_the_first_that_focus_on_callees() {
 }
 
 #[test]
+fn so_do_the_first_that_focus_on_barriers_and_they_replay_too() {
+    let run = |seed| hence_sim::run_focused(hence_sim::Focus::Barriers, seed, false).unwrap();
+    (0..3).for_each(|seed| assert!(run(seed).answers > 0, "seed {seed}"));
+    assert_eq!(run(3), run(3));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     assert_eq!(hence_sim::run(8, false), hence_sim::run(8, false));
 }

@@ -216,7 +216,7 @@ impl Machines {
     /// The term in which a machine's controller grants a lease, if it does.
     pub fn grant(&mut self, index: usize) -> Option<u64> {
         let council = self.map(index)?.council();
-        let renew = Control::Renew { holder: 1, council, asked: Moment(0), floor: Time::MAX };
+        let renew = Control::Renew { holder: 1, address: None, council, asked: Moment(0), floor: Time::MAX };
         match self.ask(self.controller(index), renew, 20)? {
             Message::Control(Control::Grant { term, .. }) => Some(term),
             other => panic!("not a grant: {other:?}"),

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use hence_gateway::Call;
 use hence_wire::Peer;
-use hence_wire::message::control::Control;
+use hence_wire::message::floors::{Floors, Round};
 
 use crate::rig::{MILLISECOND, Rig, call};
 use crate::stand_ins::{BARRIER, Controller};
@@ -42,7 +42,8 @@ fn one_controller_can_raise_the_floor_between_renewals() {
     let mut rig = Rig::new(1, Duration::ZERO);
     let gateway = Peer::At(rig.gateway);
     rig.world.drive(rig.controllers[1], |_: &mut Controller, io| {
-        io.send(gateway, Control::RaiseFloor(BARRIER).into())
+        let round = Round { floor: BARRIER, ..Round::default() };
+        io.send(gateway, Floors::Begin { round, others: Vec::new() }.into())
     });
     rig.run(5);
     rig.offer(1, 5);

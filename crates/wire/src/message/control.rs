@@ -52,6 +52,8 @@ pub enum Control {
     /// `holder` is random, and new each time the gateway starts. `council` is [`Map::council`].
     Renew {
         holder: u64,
+        /// Where other gateways reach it, unless it has been removed from the map.
+        address: Option<crate::Address>,
         council: u64,
         asked: Moment,
         floor: Time,
@@ -71,17 +73,10 @@ pub enum Control {
         cleared: Time,
     },
     /// A gateway holds a barrier's answer until this time is cleared, and asks for that to be soon.
-    /// This and the next three only hurry what renewals would bring about anyway, so any may be lost.
+    /// This and its answer only hurry what renewals would bring about anyway, so either may be lost.
     AwaitClearing {
         holder: u64,
         time: Time,
-    },
-    /// A controller asks a gateway to raise its floor to this, and to say so.
-    RaiseFloor(Time),
-    /// A gateway starts no request below `floor`.
-    FloorRaised {
-        holder: u64,
-        floor: Time,
     },
     /// The answer to `AwaitClearing`. It says what a grant's `cleared` does, and is no lease.
     Cleared {

@@ -8,6 +8,7 @@ pub mod control;
 pub mod council;
 pub mod dispatch;
 pub mod fleet;
+pub mod floors;
 pub mod import;
 pub mod invoke;
 pub mod miss;
@@ -61,6 +62,8 @@ conversations! {
     Stage(import::Stage),
     /// Any node and a controller.
     Control(control::Control),
+    /// Controller and gateway, or two gateways.
+    Floors(floors::Floors),
     /// Controller and agent.
     Fleet(fleet::Fleet),
     /// An operator and a controller or agent.

@@ -7,6 +7,7 @@
 
 mod backups;
 mod clocks;
+mod gateways;
 mod images;
 mod network;
 mod processes;
@@ -146,6 +147,10 @@ impl Nemesis {
             kinds.truncate(random.pick(&[0, 0, 1, 3]));
             let is_aimed = |name: &str| name.ends_with("an executor") || name == "broken connections";
             kinds.extend(KINDS.iter().filter(|(name, _)| is_aimed(name)));
+        }
+        if plan.focus == Focus::Barriers {
+            kinds.truncate(random.pick(&[0, 1, 3, 6]));
+            kinds.extend(gateways::kinds(&mut random));
         }
         if plan.focus == Focus::LedgerReads {
             kinds.truncate(random.pick(&[0, 1, 3, 6]));
