@@ -28,6 +28,7 @@ use crate::imports::{self, Committer};
 use crate::leases::Leases;
 use crate::liveness::Liveness;
 use crate::map_copy::MapCopy;
+use crate::map_sender::MapSender;
 use crate::news::News;
 use crate::placement;
 use crate::starts::History;
@@ -40,6 +41,7 @@ const PAUSE: Duration = Duration::from_millis(500);
 pub struct ControllerState {
     node: NodeId,
     pub map: Arc<Map>,
+    map_sender: MapSender,
     /// Whether most controllers have it on their disks, but for its ledgers and ranges.
     pub is_saved: bool,
     /// The first map in which this controller saw the present council.
@@ -82,6 +84,7 @@ impl ControllerState {
         retirements.adopt(&map, io.now());
         ControllerState {
             node,
+            map_sender: MapSender::new(map.clone()),
             is_saved: false,
             council_since: map.version,
             news: News::of(&map),
@@ -127,6 +130,7 @@ impl ControllerState {
             self.leases.require(&map);
             self.edit_queue.serving_since = io.now();
         }
+        self.map_sender.follow(&map);
         self.liveness.adopt(&map);
         self.fleet.adopt(&map);
         self.retirements.adopt(&map, io.now());
@@ -138,15 +142,15 @@ impl ControllerState {
     pub fn announce(&mut self, map: &Arc<Map>, io: &mut dyn Io) {
         let newcomer = map.nodes.len() > self.map.nodes.len() && map.council() == self.map.council();
         let for_gateways = self.news.after(&self.map, map).of_serving == map.version;
+        self.map_sender.follow(map);
         for node_role in self.liveness.node_roles() {
             let hurried = match node_role.heartbeat.role {
                 Role::Controller => false,
                 role if role.is_numerous() => for_gateways && role == Role::Gateway,
                 _ => !newcomer,
             };
-            if let (true, Some(peer)) = (hurried, node_role.peer) {
-                node_role.sent_version = map.version;
-                io.send(peer, Control::Map(map.clone()).into());
+            if hurried {
+                self.map_sender.send(node_role, io);
             }
         }
     }
@@ -171,11 +175,11 @@ impl ControllerState {
         let (node_role, before) = self.liveness.record(from, heartbeat, now);
         // Its guide sends it the map. The others do only if that has not worked.
         let needed = if role.is_numerous() && !needs_latest { self.news.of_nodes } else { self.map.version };
-        let stuck = std::mem::replace(&mut node_role.behind, needed > map_version);
-        let my_turn = guide.is_none() || guide == own_address || stuck;
-        if my_turn && needed > map_version.max(node_role.sent_version) {
-            node_role.sent_version = self.map.version;
-            io.send(from, Control::Map(self.map.clone()).into());
+        let (behind, turn) = (node_role.behind, self.map_sender.guides_turn(node_role));
+        node_role.behind = (needed > map_version).then(|| behind.unwrap_or(now));
+        let is_stuck = behind.map_or(guide.is_none() && turn.is_zero(), |since| now >= since + turn);
+        if (guide == own_address || is_stuck) && needed > map_version.max(node_role.sent_version) {
+            self.map_sender.send(node_role, io);
         }
         let mut pulse = Pulse { asked: sent, sent: now, ..self.pulse.clone() };
         pulse.is_slow = role == Role::Gateway && self.gateways.is_slow(node, now);

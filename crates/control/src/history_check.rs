@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use hence_follow::Patcher;
 use hence_wire::cadence::HEARTBEAT;
 use hence_wire::map::{Map, NodeId, Role};
 use hence_wire::message::control::Control;
@@ -14,6 +15,7 @@ use hence_wire::{Io, Machine, Message, Moment, Peer};
 pub struct HistoryCheck<M> {
     role: M,
     node: NodeId,
+    patcher: Patcher,
     latest: Option<Arc<Map>>,
     /// The last map before the latest start, which may yet find the ledgers to have ended short of it.
     earlier: Option<Arc<Map>>,
@@ -23,7 +25,7 @@ pub struct HistoryCheck<M> {
 
 impl<M> HistoryCheck<M> {
     pub fn new(role: M, node: NodeId, saved: Option<Arc<Map>>) -> HistoryCheck<M> {
-        HistoryCheck { role, node, latest: saved, earlier: None, foreign: None }
+        HistoryCheck { role, node, patcher: Patcher::default(), latest: saved, earlier: None, foreign: None }
     }
 }
 
@@ -36,6 +38,7 @@ fn has_come_from(map: &Map, earlier: &Map) -> bool {
 
 impl<M: Machine> Machine for HistoryCheck<M> {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        let Some(message) = self.patcher.expand(from, message, io) else { return };
         if let Message::Control(Control::Map(map)) = &message {
             let has_diverged = |own: &Arc<Map>| !has_come_from(map, own) && !has_come_from(own, map);
             if self.foreign.is_some() || self.latest.iter().chain(&self.earlier).any(has_diverged) {

@@ -24,6 +24,7 @@ mod leases;
 mod liveness;
 mod map_copy;
 mod map_keeper;
+mod map_sender;
 mod map_writer;
 mod news;
 mod placement;

@@ -28,8 +28,8 @@ pub struct NodeRole {
     pub peer: Option<Peer>,
     /// The newest map sent on this connection.
     pub sent_version: u64,
-    /// Whether its last heartbeat showed that it needs a newer map.
-    pub behind: bool,
+    /// Since when its heartbeats have shown the same map, though it needs a newer one.
+    pub behind: Option<Moment>,
     heard: Moment,
 }
 
@@ -99,7 +99,10 @@ impl Liveness {
     ) -> (&mut NodeRole, Option<Heartbeat>) {
         let key = (heartbeat.role, heartbeat.node);
         let before = self.node_roles.remove(&key).filter(|before| before.peer == Some(peer));
-        let (sent_version, behind) = before.as_ref().map_or((0, false), |it| (it.sent_version, it.behind));
+        let sent_version = before.as_ref().map_or(0, |it| it.sent_version);
+        let behind = before
+            .as_ref()
+            .and_then(|it| it.behind.filter(|_| it.heartbeat.map_version == heartbeat.map_version));
         let node_role = NodeRole { heartbeat, peer: Some(peer), sent_version, behind, heard: now };
         (self.node_roles.entry(key).or_insert(node_role), before.map(|before| before.heartbeat))
     }

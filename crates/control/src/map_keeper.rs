@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use hence_follow::Patcher;
 use hence_wire::ballot::Rank;
 use hence_wire::map::{CodeId, NodeId, Role};
 use hence_wire::message::control::Control;
@@ -21,6 +22,7 @@ const ASK_AGAIN: Duration = Duration::from_secs(1);
 pub struct MapKeeper<M> {
     role: M,
     node: NodeId,
+    patcher: Patcher,
     copy: MapCopy,
     /// The last map whose apps and code it has saved, or failed to.
     done: Rank,
@@ -38,7 +40,17 @@ impl<M> MapKeeper<M> {
     pub fn new(role: M, node: NodeId, copy: MapCopy) -> MapKeeper<M> {
         let done = copy.rank();
         let requesters = BTreeMap::new();
-        MapKeeper { role, node, copy, done, is_awaited: false, source: None, asked: None, requesters }
+        MapKeeper {
+            role,
+            node,
+            patcher: Patcher::default(),
+            copy,
+            done,
+            is_awaited: false,
+            source: None,
+            asked: None,
+            requesters,
+        }
     }
 
     fn answer(&self, above: Option<Rank>) -> Message {
@@ -75,6 +87,7 @@ impl<M> MapKeeper<M> {
 
 impl<M: Machine> Machine for MapKeeper<M> {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        let Some(message) = self.patcher.expand(from, message, io) else { return };
         match &message {
             Message::Control(Control::AskCopy { above }) => return io.send(from, self.answer(*above)),
             Message::Invoke(Invoke::Code(id, Some(bundle))) => {

@@ -27,9 +27,7 @@ impl News {
         let skipped = new.version != old.version + 1 || new.ballot.era != old.ballot.era;
         if skipped || (old.apps != new.apps && Keeps::of(old) != Keeps::of(new)) {
             News::of(new)
-        } else if (&old.apps, &old.settings, &old.starts, old.council())
-            != (&new.apps, &new.settings, &new.starts, new.council())
-        {
+        } else if !new.serves_as(old) {
             News { of_keeps: self.of_keeps, ..News::of(new) }
         } else if old.nodes != new.nodes {
             News { of_nodes: new.version, ..self }

@@ -3,9 +3,11 @@
 
 mod date;
 mod follower;
+mod patcher;
 mod tail;
 mod uplink;
 
 pub use follower::{Advance, Follower};
+pub use patcher::Patcher;
 pub use tail::{Tail, Tailed};
 pub use uplink::{Identity, Uplink};

@@ -29,6 +29,12 @@ impl Role {
 }
 
 impl Map {
+    /// Whether a gateway treats calls alike under both maps. Operators' commands wait until gateways have any other change.
+    pub fn serves_as(&self, other: &Map) -> bool {
+        (&self.apps, &self.settings, &self.starts, self.council())
+            == (&other.apps, &other.settings, &other.starts, other.council())
+    }
+
     /// The time between a role's heartbeats.
     pub fn heartbeat(&self, role: Role) -> Duration {
         let longest = match role {

@@ -165,7 +165,7 @@ impl Host for Server {
 
 impl Machine for Server {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
-        let is_map = matches!(message, Message::Control(Control::Map(_)));
+        let is_map = matches!(message, Message::Control(Control::Map(_) | Control::Patch(_)));
         self.gateway.receive(from, message, io);
         if let Some(keys) = self.gateway.keys().filter(|_| is_map) {
             self.inboxes.iter().for_each(|inbox| inbox.set_keys(keys.clone()));

@@ -9,6 +9,7 @@ use hence_lattice::{Span, Text};
 use serde::{Deserialize, Serialize};
 
 use super::council::{CopyState, Gossip};
+use super::patch::Patch;
 use crate::ballot::Rank;
 use crate::map::{Epoch, Map, NodeId, Role};
 use crate::{Moment, Room, Space};
@@ -22,6 +23,10 @@ pub enum Control {
     Pulse(Pulse),
     /// One that most controllers have voted for.
     Map(Arc<Map>),
+    /// The same, for a role that has an earlier one.
+    Patch(Patch),
+    /// A patch did not lead on from the sender's map, so it asks for the whole.
+    AskMap,
 
     Gossip(Box<Gossip>),
     /// A controller asks another, or a storage node, what it has. With a rank, it asks for any map above that.

@@ -13,6 +13,7 @@ pub mod import;
 pub mod invoke;
 pub mod miss;
 pub mod oversee;
+pub mod patch;
 pub mod publish;
 pub mod read;
 pub mod replicate;

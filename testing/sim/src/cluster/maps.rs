@@ -10,6 +10,7 @@ use hence_registry::Backend;
 use hence_wire::ballot::Rank;
 use hence_wire::map::Map;
 use hence_wire::message::admin::Edit;
+use hence_wire::message::patch::Patch;
 
 use super::{Cluster, Operator};
 use crate::workload::APP;
@@ -40,6 +41,12 @@ impl SentMaps {
             }
         }
         Ok(())
+    }
+
+    /// The same for the map that a patch gives. One that leads on from no map that was sent gives none to any node.
+    pub fn note_patch(&mut self, patch: &Patch) -> Result<(), String> {
+        let map = self.0.values().rev().find_map(|base| patch.apply(base));
+        map.map_or(Ok(()), |map| self.note(&map))
     }
 
     pub fn newest(&self) -> Option<&Map> {

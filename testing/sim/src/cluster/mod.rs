@@ -453,6 +453,9 @@ fn tap(world: &mut World, focus: Focus, history: Rc<RefCell<History>>, mailbox: 
             Message::Control(Control::Map(map)) => {
                 history.borrow_mut().complaints.extend(mailbox.borrow_mut().maps.note(map).err());
             }
+            Message::Control(Control::Patch(patch)) => {
+                history.borrow_mut().complaints.extend(mailbox.borrow_mut().maps.note_patch(patch).err());
+            }
             message => history.borrow_mut().overhear(envelope.from, envelope.to, message),
         }
         Fate::Deliver
