@@ -125,11 +125,9 @@ impl Agent {
     /// Done with each heartbeat, so that what it sends shares that packet.
     fn round(&mut self, io: &mut dyn Io) {
         let elapsed = io.now().since(std::mem::replace(&mut self.last_round, io.now()));
-        let busy =
-            self.supervisor.cpu_used().into_iter().map(|(app, used)| (app, used.div_duration_f32(elapsed)));
-        let (agent, busy, machine_busy) =
-            (self.uplink.node(), busy.collect(), self.supervisor.launcher().machine_busy());
-        let load = Fleet::Load { agent, busy, machine_busy };
+        let busy = Vec::from_iter(self.supervisor.cores_busy(elapsed, io.now()));
+        let machine_busy = self.supervisor.launcher().machine_busy();
+        let load = Fleet::Load { agent: self.uplink.node(), busy, machine_busy };
         let gateways = self.uplink.map().into_iter().flat_map(|map| map.with_role(Role::Gateway));
         for (_, gateway) in gateways.filter(|(_, gateway)| gateway.ip() == self.host) {
             io.send(Peer::At(gateway), load.clone().into());

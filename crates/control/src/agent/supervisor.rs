@@ -42,6 +42,8 @@ const PINGS_UNTIL_FROZEN: u32 = 4;
 /// One that has never been seen to work has nothing to lose, and the next machine may be as bad.
 const PINGS_UNTIL_STILLBORN: u32 = 2;
 const PINGS_UNTIL_STUCK: u32 = 60;
+/// An executor that was ready for less than this share of a round is taken to have been idle for the rest of that share.
+const MIN_SHARE_OF_A_ROUND: f32 = 0.8;
 
 struct Executor {
     app: Text,
@@ -49,6 +51,7 @@ struct Executor {
     /// The launcher's id for it, from `start` until `Exited`.
     process: Option<u64>,
     launched: Moment,
+    ready_since: Moment,
     /// When it is next to be launched, pinged, drained or killed.
     due: Moment,
     drained: bool,
@@ -133,6 +136,7 @@ impl Supervisor {
         let Some(executor) = self.executors.get_mut(&port_of(id)) else { return };
         executor.berth.pid = Some(pid);
         executor.cpu = self.launcher.cpu(id);
+        executor.ready_since = io.now();
         if executor.berth.stage != Stage::Leaving {
             (executor.berth.stage, executor.due) = (Stage::Serving, io.now() + PING_EVERY);
         }
@@ -168,13 +172,17 @@ impl Supervisor {
         }
     }
 
-    /// By app, the CPU time used since this was last asked.
-    pub fn cpu_used(&mut self) -> BTreeMap<Text, Duration> {
-        let mut used = BTreeMap::<Text, Duration>::new();
+    /// By app, the cores kept busy since this was last asked, a `round` ago. The time that an executor took to start is left
+    /// out, or those that have just been added would never seem full.
+    pub fn cores_busy(&mut self, round: Duration, now: Moment) -> BTreeMap<Text, f32> {
+        let mut used = BTreeMap::<Text, f32>::new();
         for executor in self.executors.values_mut() {
             if let (Some(id), Some(_)) = (executor.process, executor.berth.pid) {
                 let total = self.launcher.cpu(id).max(executor.cpu);
-                *used.entry(executor.app.clone()).or_default() += total - executor.cpu;
+                let span =
+                    now.since(executor.ready_since).max(round.mul_f32(MIN_SHARE_OF_A_ROUND)).min(round);
+                *used.entry(executor.app.clone()).or_default() +=
+                    (total - executor.cpu).div_duration_f32(span);
                 executor.cpu = total;
             }
         }
@@ -209,6 +217,7 @@ impl Supervisor {
                 berth: Berth { slot, address, pid: None, stage: Stage::Starting },
                 process: None,
                 launched: now,
+                ready_since: now,
                 due: self.start_after,
                 drained: false,
                 cpu: Duration::ZERO,

@@ -157,8 +157,8 @@ impl Plan {
         self.place_orphans(steps, offers);
         let vacant = self.slots.iter().filter(|slot| !matches!(slot, Slot::On(_))).count();
         if vacant == 0 {
-            // A machine's first executor does not wait for a step.
-            while self.even_out(offers, |to, from| to == Worth::First && from != Worth::First) {}
+            // A slot that is worth more to another machine does not wait for a step.
+            while self.even_out(offers, |to, from| to < from) {}
         }
         if steps && vacant == 0 {
             (0..=count / 100).for_each(|_| _ = self.even_out(offers, |_, _| true));

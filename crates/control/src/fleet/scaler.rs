@@ -20,6 +20,8 @@ use hence_wire::map::{NodeId, Scale};
 const HEADROOM: f32 = 8.0;
 /// Beyond half of the cores, there are only so many that each keeps this share of one busy.
 const NEARLY_FULL: f32 = 0.8;
+/// Above this share they are full, and their CPU time hides how much work is waiting. Each core then gets one.
+const FULL: f32 = 0.95;
 /// The fleet stays as large as it had to be at any time in this long.
 const MEMORY: Duration = Duration::from_secs(10);
 /// A leaving executor's users miss the cache on their next one. To spread those misses, a step
@@ -42,6 +44,8 @@ pub struct Load {
     pub calls: Calls,
     /// The cores that its executors have kept busy.
     pub busy: f32,
+    /// How many of them are serving.
+    pub serving: u32,
     /// Load alone never asks for more executors than this.
     pub cores: u32,
 }
@@ -50,7 +54,9 @@ impl Load {
     fn executors(self) -> u32 {
         let busy = if self.calls == Calls::Backlog { self.busy.max(1.0) } else { self.busy };
         // The second is the spare that takes over from one that dies.
-        let carried = self.cores.div_ceil(2).max(2).max((busy / NEARLY_FULL).ceil() as u32);
+        let half = self.cores.div_ceil(2).max(2);
+        let are_full = self.busy > FULL * self.serving.max(half) as f32;
+        let carried = if are_full { self.cores } else { half.max((busy / NEARLY_FULL).ceil() as u32) };
         ((busy * HEADROOM).ceil() as u32).min(carried).min(self.cores).max(1)
     }
 }
@@ -111,7 +117,8 @@ impl Scaler {
         });
         let busy = machines.values().map(|load| load.busy).sum();
         let cores = machines.values().map(|load| load.cores).sum();
-        let overall = self.overall.observe(Load { calls, busy, cores }, scale.idle, now);
+        let serving = machines.values().map(|load| load.serving).sum();
+        let overall = self.overall.observe(Load { calls, busy, serving, cores }, scale.idle, now);
         let local = self.local.values().map(|(_, count)| count).sum();
 
         let wanted = overall.max(local).max(scale.min).min(scale.max);

@@ -114,23 +114,28 @@ fn the_fleet_follows_the_load_from_zero_and_back() {
 }
 
 #[test]
-fn a_machine_that_gets_calls_has_an_executor_at_once_and_more_than_half_of_its_cores_only_if_they_are_full() {
+fn a_machine_that_gets_calls_has_an_executor_at_once_and_a_loaded_one_has_one_for_each_core() {
     let mut cluster = Cluster::scaled(0, 100);
     cluster.local_load([0.0, 0.0, 0.01], ms(40));
     assert_eq!(cluster.serving_by_machine(), [0, 0, 1]);
     cluster.local_load([0.0, 0.01, 0.01], ms(40));
     assert_eq!(cluster.serving_by_machine(), [0, 1, 1]);
-    cluster.local_load([0.0, 0.01, 3.0], ms(600));
-    assert_eq!(cluster.serving_by_machine()[2], CORES as usize / 2);
-    cluster.local_load([0.0, 0.01, 3.0], ms(5000));
-    assert_eq!(cluster.serving_by_machine()[2], CORES as usize / 2);
-    // The other machines have slots to spare, which move at one a second.
-    cluster.local_load([0.0, 0.01, 8.0], ms(5000));
+    cluster.local_load([0.0, 0.01, 5.0], ms(600));
     assert_eq!(cluster.serving_by_machine()[2], CORES as usize);
     cluster.local_load([0.0, 0.01, 0.0], ms(20_000));
     assert_eq!(cluster.serving_by_machine(), [0, 1, 0]);
     cluster.local_load([0.0; 3], ms(8000));
     assert_eq!(cluster.running(), 0);
+}
+
+#[test]
+fn a_machine_has_executors_for_more_than_half_of_its_cores_only_once_those_are_full() {
+    let mut cluster = Cluster::scaled(0, 100);
+    cluster.local_load([0.0, 0.01, 0.01], ms(80));
+    for (cores, span, executors) in [(3.0, 600, CORES / 2), (3.0, 5000, CORES / 2), (8.0, 600, CORES)] {
+        cluster.local_load([0.0, 0.01, cores], ms(span));
+        assert_eq!(cluster.serving_by_machine()[2], executors as usize, "under {cores} cores of load");
+    }
 }
 
 #[test]
