@@ -1,11 +1,10 @@
 use std::time::Duration;
 
 use hence_gateway::Call;
-use hence_wire::Peer;
-use hence_wire::message::floors::{Floors, Round};
+use hence_wire::message::floors::Round;
 
 use crate::rig::{MILLISECOND, Rig, call};
-use crate::stand_ins::{BARRIER, Controller};
+use crate::stand_ins::BARRIER;
 
 #[test]
 fn a_barrier_is_answered_once_a_majority_has_cleared_it() {
@@ -40,11 +39,7 @@ fn one_controller_can_raise_the_floor() {
 #[test]
 fn one_controller_can_raise_the_floor_between_renewals() {
     let mut rig = Rig::new(1, Duration::ZERO);
-    let gateway = Peer::At(rig.gateway);
-    rig.world.drive(rig.controllers[1], |_: &mut Controller, io| {
-        let round = Round { floor: BARRIER, ..Round::default() };
-        io.send(gateway, Floors::Begin { round, others: Vec::new() }.into())
-    });
+    rig.begin_round(1, Round { floor: BARRIER, ..Round::default() }, &[]);
     rig.run(5);
     rig.offer(1, 5);
     assert_eq!(rig.seen(0)[0].token.snapshot(), BARRIER);

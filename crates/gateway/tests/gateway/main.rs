@@ -10,6 +10,7 @@ mod http2;
 mod jobs;
 mod local;
 mod rig;
+mod rounds;
 mod routing;
 mod stand_ins;
 mod starts;

@@ -6,6 +6,7 @@ use hence_causal::Time;
 use hence_wire::flow::{Overloaded, Resource, Wait};
 use hence_wire::map::{App, AppKey, CodeId, Function, Manifest, Map, Node, Role, Scale};
 use hence_wire::message::control::{Control, Demand, Pulse};
+use hence_wire::message::floors::{FloorReport, Floors};
 use hence_wire::message::invoke::{
     Answer, Bundle, IdempotencyKey, Invoke, Load, Outcome, Refusal, Request, Roster, Stats,
 };
@@ -73,7 +74,10 @@ pub struct Controller {
     pub floor: Time,
     pub cleared: Time,
     pub demands: Vec<Demand>,
-    awaited: Option<(Peer, Time)>,
+    /// The connection of the last renewal.
+    pub gateway: Option<Peer>,
+    pub reports: Vec<Vec<FloorReport>>,
+    pub awaited: Option<(Peer, Time)>,
 }
 
 impl Controller {
@@ -87,6 +91,8 @@ impl Controller {
             floor: Time::ZERO,
             cleared: Time::ZERO,
             demands: Vec::new(),
+gateway: None,
+reports: Vec::new(),
             awaited: None,
         }
     }
@@ -111,6 +117,7 @@ impl Machine for Controller {
                 }
             }
             Message::Control(Control::Renew { council, asked, .. }) => {
+self.gateway = Some(from);
                 // No real controller clears a time above the floor that it grants (rule 15).
                 let floor = self.floor.max(self.cleared);
                 let map_version = self.map.version;
@@ -122,6 +129,7 @@ impl Machine for Controller {
                 );
             }
             Message::Control(Control::AwaitClearing { time, .. }) => self.awaited = Some((from, time)),
+Message::Floors(Floors::Reports(reports)) => self.reports.push(reports),
             Message::Control(Control::Demand(demand)) => self.demands.push(demand),
             Message::Invoke(Invoke::AskCode(code)) => {
                 io.send(from, Invoke::Code(code, Some(Arc::new(Bundle::of("")))).into())
