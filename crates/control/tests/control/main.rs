@@ -10,6 +10,7 @@ mod imports;
 mod leases;
 mod machines;
 mod names;
+mod patches;
 mod pulses;
 mod restores;
 mod stand_ins;
