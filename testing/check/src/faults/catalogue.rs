@@ -6,6 +6,7 @@ use rustix::process::Signal;
 use super::aimed::*;
 use super::caches::*;
 use super::cluster::{MACHINES, Role::*};
+use super::gateways::part_gateways;
 use super::harms::*;
 use super::images::*;
 use super::imports::*;
@@ -188,6 +189,7 @@ pub const KINDS: &[Kind] = &[
     fault("strand gateways, reset controllers", |nemesis| strand_gateway(nemesis, restart_controllers))
         .needs_namespaces()
         .may_stop_service(),
+    fault("part gateways under barriers", part_gateways).needs_namespaces().may_stop_service(),
     fault("outlast requests' time limit", outlast_requests).may_stop_service(),
     fault("kill a serving machine", |nemesis| signal_serving_machines(nemesis, 1, Signal::KILL)),
     fault("kill two serving machines", |nemesis| signal_serving_machines(nemesis, 2, Signal::KILL)),

@@ -60,6 +60,9 @@ pub struct Layout {
     /// How many executors the app has, on three machines
     #[arg(long, default_value_t = 6)]
     pub executors: usize,
+    /// How many gateways those machines have. From five, they raise their floors in groups
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(3..=30))]
+    pub gateways: u16,
 }
 
 pub struct Node {
@@ -176,7 +179,14 @@ impl Cluster {
             .into_iter()
             .chain(apart.into_iter().map(|role| (role, 6..9)))
             .flat_map(|(role, machines)| machines.map(move |machine| (role, machine)));
-        let nodes = places.map(node).collect::<Result<_>>()?;
+        let mut nodes = places.map(node).collect::<Result<Vec<_>>>()?;
+        for number in 3..layout.gateways {
+            let machine = 6 + usize::from(number % 3);
+            let mut further =
+                Node::new(&folder, format!("gateway-{machine}-{number}"), Role::Gateway, machine)?;
+            further.port = Role::Etcd.port() - 10 * number;
+            nodes.push(further);
+        }
         let mut cluster = Cluster { nodes, network: Network::new(MACHINES)?, layout, program, folder };
         fs::create_dir_all(cluster.folder.join("logs"))?;
         let registry = format!("etcds://{}", cluster.addresses(Role::Etcd).join(","));
@@ -322,7 +332,7 @@ impl Cluster {
 
     fn addresses(&self, role: Role) -> Vec<String> {
         let nodes = self.nodes.iter().filter(|node| node.role == role);
-        nodes.map(|node| format!("{}:{}", self.network.address(node.machine), role.port())).collect()
+        nodes.map(|node| format!("{}:{}", self.network.address(node.machine), node.port)).collect()
     }
 
     pub fn insist<T>(&self, attempt: impl Fn(&Cluster) -> Result<T>) -> Result<T> {

@@ -6,6 +6,7 @@ mod caches;
 pub mod catalogue;
 mod cluster;
 mod disks;
+mod gateways;
 mod harms;
 mod images;
 pub mod imports;
@@ -24,6 +25,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use hence_machines::{hardware, network, process};
+use itertools::Itertools;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
@@ -214,7 +216,8 @@ impl<'a> Nemesis<'a> {
 
     /// Some of the machines that have this role.
     fn machines_with(&mut self, count: usize, role: Role) -> Vec<usize> {
-        self.any(count, role).into_iter().map(|place| self.cluster.nodes[place].machine).collect()
+        let nodes = self.any(usize::MAX, role).into_iter();
+        nodes.map(|place| self.cluster.nodes[place].machine).unique().take(count).collect()
     }
 
     fn any_zone(&mut self) -> Vec<usize> {
