@@ -20,8 +20,9 @@ function showPlots({ nodes, leaders }) {
   const live = nodes.filter((node) => node.up);
   const readings = (name) => live.map((node) => node.gauges[name]).filter(Number.isFinite);
   // Counters start again with their gateway, so each is compared with its own last reading.
+  const earlier = new Map(before.nodes.map(({ id, pid, gauges }) => [`${id} ${pid}`, gauges]));
   const growth = (name) => {
-    const last = (node) => before.nodes.find((old) => old.id === node.id && old.pid === node.pid)?.gauges[name];
+    const last = ({ id, pid }) => earlier.get(`${id} ${pid}`)?.[name];
     return live.reduce((sum, node) => sum + (node.gauges[name] - last(node) || 0), 0);
   };
   const refused = growth("gateway.shed_total") + growth("gateway.failed_total");
@@ -39,7 +40,10 @@ function showPlots({ nodes, leaders }) {
   plots.lag.add(worst && lag(worst), worst && `held by ledger ${ledger}, on ${leaders[ledger] ?? "no node"}`);
 }
 
-function showNodes({ nodes }) {
+/** Of a large cluster, it lists only so many nodes in a zone, and only those that are sick. */
+const MAX_SICK = 6;
+
+function showNodes({ nodes, overview }) {
   const row = (name, up, details) =>
     element(
       "div",
@@ -49,10 +53,18 @@ function showNodes({ nodes }) {
     );
   const card = (zone) => {
     const here = nodes.filter((node) => node.zone === zone);
-    const rows = here.filter((node) => !node.app).map(({ id, up, draining, spare, roles, ledgers, ranges }) => {
+    const sick = here.filter((node) => !node.app && (!node.up || node.stuck));
+    const groups = (overview?.groups ?? []).filter((group) => group.zone === zone);
+    const rows = groups.map(({ roles, nodes, up, ranges }) =>
+      row(`${whole(up)} of ${counted(nodes, "node")}`, up === nodes, [roles.join(", "), ranges > 0 && counted(ranges, "range")]),
+    );
+    const listed = overview ? sick.slice(0, MAX_SICK) : here.filter((node) => !node.app);
+    for (const { id, up, stuck, draining, spare, roles, ledgers, ranges } of listed) {
       const holds = [ledgers.length > 0 && `ledger ${ledgers.join(", ")}`, ranges > 0 && counted(ranges, "range")];
-      return row(id, up, [!up && "down", draining && "draining", spare && "spare", roles.join(", "), ...holds]);
-    });
+      const state = [stuck ? "stuck" : !up && "down", draining && "draining", spare && "spare"];
+      rows.push(row(id, up && !stuck, [...state, roles.join(", "), ...holds]));
+    }
+    if (sick.length > listed.length) rows.push(row(`and ${whole(sick.length - listed.length)} more`, false, ["see `hence status --all`"]));
     const executors = here.filter((node) => node.app && node.up);
     const apps = [...new Set(executors.map((node) => node.app))];
     if (apps.length > 0) rows.push(row(counted(executors.length, "executor"), true, apps));
@@ -111,9 +123,11 @@ for (;;) {
   const second = new Promise((wake) => setTimeout(wake, 1000));
   try {
     const status = await ask("status");
-    const textContent = status.serving ? `Serving at ${status.gateways.join(", ")}` : "Not serving";
+    const { gateways, waiting_for, warnings } = status.overview ?? { ...status, gateways: status.gateways.join(", ") };
+    const textContent = status.serving ? `Serving at ${gateways}` : "Not serving";
     Object.assign($("#verdict"), { className: status.serving ? "" : "bad", textContent });
-    $("#complaints").replaceChildren(...status.waiting_for.map((line) => element("li", {}, line)));
+    const complaints = [...waiting_for, ...warnings.map((line) => `Warning: ${line}`)];
+    $("#complaints").replaceChildren(...complaints.map((line) => element("li", {}, line)));
     [showPlots, showNodes, showApp].forEach((show) => show(status));
     $("main").hidden = false;
     before = status;

@@ -297,7 +297,7 @@ impl Fleet {
             let load = |node, agent: &Agent| scaler::Load {
                 calls: called.machines.get(node).copied().unwrap_or_default(),
                 busy: agent.busy.iter().find(|(app, _)| app == name).map_or(0.0, |(_, cores)| *cores),
-serving: agent.berths(name).filter(|berth| berth.stage == Stage::Serving).count() as u32,
+                serving: agent.berths(name).filter(|berth| berth.stage == Stage::Serving).count() as u32,
                 cores: if self.ejections.contains(*node) { 0 } else { agent.roll.cores },
             };
             let present = self.agents.iter().filter(|(_, agent)| now < agent.gone_at);

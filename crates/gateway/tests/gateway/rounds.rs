@@ -47,7 +47,9 @@ fn a_delegate_passes_on_what_each_member_has_said_and_nothing_of_a_silent_one() 
         let others = Vec::from_iter((0..=silent).map(|_| rig.world.add_probe("member")));
         rig.begin_round(0, rig.round(Time::ZERO), &others);
         rig.run(10);
-        let [(delegate, Message::Floors(Floors::Raise { controller, .. }))] = rig.world.received(others[0])[..] else {
+        let [(delegate, Message::Floors(Floors::Raise { controller, .. }))] =
+            rig.world.received(others[0])[..]
+        else {
             panic!("the member was not asked")
         };
         let report = FloorReport { holder: 1, floor: Time(5), awaited: None };

@@ -91,8 +91,8 @@ impl Controller {
             floor: Time::ZERO,
             cleared: Time::ZERO,
             demands: Vec::new(),
-gateway: None,
-reports: Vec::new(),
+            gateway: None,
+            reports: Vec::new(),
             awaited: None,
         }
     }
@@ -117,7 +117,7 @@ impl Machine for Controller {
                 }
             }
             Message::Control(Control::Renew { council, asked, .. }) => {
-self.gateway = Some(from);
+                self.gateway = Some(from);
                 // No real controller clears a time above the floor that it grants (rule 15).
                 let floor = self.floor.max(self.cleared);
                 let map_version = self.map.version;
@@ -129,7 +129,7 @@ self.gateway = Some(from);
                 );
             }
             Message::Control(Control::AwaitClearing { time, .. }) => self.awaited = Some((from, time)),
-Message::Floors(Floors::Reports(reports)) => self.reports.push(reports),
+            Message::Floors(Floors::Reports(reports)) => self.reports.push(reports),
             Message::Control(Control::Demand(demand)) => self.demands.push(demand),
             Message::Invoke(Invoke::AskCode(code)) => {
                 io.send(from, Invoke::Code(code, Some(Arc::new(Bundle::of("")))).into())

@@ -17,6 +17,7 @@ mod ledger;
 mod logs;
 mod lost;
 mod machines;
+mod overview;
 mod rebuilt;
 mod repair;
 mod restore;

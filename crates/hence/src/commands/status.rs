@@ -6,6 +6,7 @@ use hence_wire::map::Role;
 use hence_wire::message::admin;
 use serde::Serialize;
 
+use super::overview::Overview;
 use super::{backup, ledger};
 use crate::cluster::{
     Cluster, complaints, lack_of_controllers, obstacle_to_serving, obstacle_to_writing, stuck_roles, warnings,
@@ -20,6 +21,9 @@ pub struct Status {
     /// For programs; it lists every executor too
     #[arg(long)]
     json: bool,
+    /// List every node of a large cluster, in place of a summary
+    #[arg(long)]
+    all: bool,
 }
 
 #[derive(Default, Serialize)]
@@ -34,14 +38,16 @@ pub struct Report {
     backup: Option<backup::Summary>,
     waiting_for: Vec<String>,
     warnings: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    overview: Option<Overview>,
 }
 
 #[derive(Default, Serialize)]
-struct Process {
-    id: String,
-    roles: Vec<&'static str>,
-    zone: String,
-    up: bool,
+pub(super) struct Process {
+    pub id: String,
+    pub roles: Vec<&'static str>,
+    pub zone: String,
+    pub up: bool,
     /// Its process runs, but one of its roles is silent, or no relay feeds its cache.
     stuck: bool,
     pid: Option<u32>,
@@ -54,8 +60,8 @@ struct Process {
     /// It is in reserve, and holds data only while the controllers find that the others need help.
     spare: bool,
     /// The ledgers that it is a member of, and how many ranges it answers for.
-    ledgers: Vec<usize>,
-    ranges: usize,
+    pub ledgers: Vec<usize>,
+    pub ranges: usize,
     gauges: serde_json::Map<String, serde_json::Value>,
 }
 
@@ -78,8 +84,10 @@ impl Status {
         };
         if self.json {
             print(serde_json::to_string(&report)?);
-        } else {
+        } else if self.all {
             report.show();
+        } else {
+            report.with_overview().show();
         }
         Ok(())
     }
@@ -157,6 +165,7 @@ impl From<&admin::Status> for Report {
                 .chain(ledger::advice(status))
                 .collect(),
             backup: backup::Summary::of(status),
+            overview: None,
             warnings: warnings(status).into_iter().chain(backup::Summary::warning(status)).collect(),
         }
     }
@@ -174,6 +183,22 @@ impl From<&hence_wire::map::Node> for Process {
             spare: node.spare,
             ..Process::default()
         }
+    }
+}
+
+impl Process {
+    pub fn state(&self) -> &'static str {
+        match self {
+            Process { stuck: true, .. } => "STUCK",
+            Process { up: false, .. } => "DOWN",
+            Process { spare: true, .. } => "spare",
+            Process { draining: true, .. } => "draining",
+            _ => "up",
+        }
+    }
+
+    pub fn disk_used(&self) -> Option<f64> {
+        self.gauges.get("store.disk_used_ratio")?.as_f64()
     }
 }
 
@@ -232,30 +257,40 @@ impl Report {
         report
     }
 
-    fn show(&self) {
-        let headings = |words: &str| vec![words.split(' ').map(String::from).collect::<Vec<_>>()];
+    /// Adds what people are shown of a large cluster.
+    pub fn with_overview(self) -> Report {
+        let nodes = Vec::from_iter(self.nodes.iter().filter(|node| node.app.is_none()));
+        Report { overview: Overview::of(&nodes, &self.gateways, &self.waiting_for, &self.warnings), ..self }
+    }
+
+    fn show_nodes(&self) {
         let mut nodes = headings("NODE ZONE ROLES STATE PID LEDGERS RANGES DISK");
         for node in self.nodes.iter().filter(|node| node.app.is_none()) {
-            let state = match node {
-                Process { stuck: true, .. } => "STUCK",
-                Process { up: false, .. } => "DOWN",
-                Process { spare: true, .. } => "spare",
-                Process { draining: true, .. } => "draining",
-                _ => "up",
-            };
-            let disk = node.gauges.get("store.disk_used_ratio").and_then(serde_json::Value::as_f64);
             nodes.push(vec![
                 node.id.clone(),
                 node.zone.clone(),
                 node.roles.join(","),
-                state.into(),
+                node.state().into(),
                 node.pid.map(|pid| pid.to_string()).unwrap_or_default(),
                 node.ledgers.iter().map(usize::to_string).collect::<Vec<_>>().join(","),
-                if node.ranges > 0 { node.ranges.to_string() } else { String::new() },
-                disk.map(|share| format!("{:.0}%", 100.0 * share)).unwrap_or_default(),
+                unless_zero(node.ranges),
+                percent(node.disk_used()),
             ]);
         }
         table(&nodes);
+    }
+
+    fn show(&self) {
+        let (gateways, waiting_for, warnings) = match &self.overview {
+            Some(overview) => {
+                overview.show_nodes();
+                (overview.gateways.clone(), &overview.waiting_for, &overview.warnings)
+            }
+            None => {
+                self.show_nodes();
+                (self.gateways.join(" "), &self.waiting_for, &self.warnings)
+            }
+        };
         if !self.apps.is_empty() {
             let mut apps = headings("APP CODE EXECUTORS BOUNDS");
             apps.extend(self.apps.iter().map(|App { name, code, executors, min, max, .. }| {
@@ -264,13 +299,21 @@ impl Report {
             print("");
             table(&apps);
         }
-        print(if self.serving {
-            format!("\nServing at {}", self.gateways.join(" "))
-        } else {
-            "\nNot serving".into()
-        });
-        self.waiting_for.iter().for_each(|what| print(format!("  - {what}")));
+        print(if self.serving { format!("\nServing at {gateways}") } else { "\nNot serving".into() });
+        waiting_for.iter().for_each(|what| print(format!("  - {what}")));
         self.backup.iter().for_each(print);
-        self.warnings.iter().for_each(|what| print(format!("Warning: {what}")));
+        warnings.iter().for_each(|what| print(format!("Warning: {what}")));
     }
+}
+
+pub(super) fn headings(words: &str) -> Vec<Vec<String>> {
+    vec![words.split(' ').map(String::from).collect()]
+}
+
+pub(super) fn unless_zero(count: usize) -> String {
+    if count > 0 { count.to_string() } else { String::new() }
+}
+
+pub(super) fn percent(share: Option<f64>) -> String {
+    share.map(|share| format!("{:.0}%", 100.0 * share)).unwrap_or_default()
 }

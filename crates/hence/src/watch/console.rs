@@ -71,7 +71,9 @@ pub fn answer(request: &Request, dir: &Path) -> Response {
         "/page.js" => return page!("page.js", "text/javascript"),
         "/plot.js" => return page!("plot.js", "text/javascript"),
         // Only from controllers. A node that opened and closed the file of presences would lose its own.
-        "/api/status" => |cluster, _| Ok(serde_json::to_string(&Report::from(&cluster.status()?))?),
+        "/api/status" => {
+            |cluster, _| Ok(serde_json::to_string(&Report::from(&cluster.status()?).with_overview())?)
+        }
         "/api/state" => |cluster, body| serde_json::from_slice::<State>(body)?.read(cluster),
         "/api/call" => |cluster, body| serde_json::from_slice::<Call>(body)?.send(cluster),
         "/api/top" => {
