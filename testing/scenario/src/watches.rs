@@ -96,7 +96,7 @@ impl Watches {
         show_times("from sending a write until its watch shows it", &mut board.delays.take());
         show(
             "CPU for a write and its update",
-            format!("{:.0?}", (cluster.cpu().await? - cpu) / (rate * seconds)),
+            format!("{:.2?}", (cluster.cpu().await? - cpu) / (rate * seconds)),
         );
 
         let next = folder_with_app(&format!("{SOURCE} export const next = query(() => 1);"))?;

@@ -14,6 +14,8 @@ const MAX_LAG: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub struct Link {
     server: Option<Address>,
+    /// How many of the gateway's waits have been asleep.
+    waits: usize,
     failures: usize,
     next_probe: Moment,
     /// A floor that the cache has yet to say it has reached, and when the gateway had it.
@@ -57,13 +59,23 @@ impl Link {
         self.awaited.take_if(|(floor, _)| *floor <= frontier);
     }
 
-    /// Nothing waits, so nothing is expected of the server.
-    pub fn rest(&mut self) {
-        self.awaited = None;
+    /// Counts a wait that is going to sleep for the first time.
+    pub fn count_in(&mut self) {
+        self.waits += 1;
+    }
+
+    /// Ends such a wait. After the last, nothing is expected of the server.
+    pub fn end(&mut self, id: u64, io: &mut dyn Io) {
+        self.waits -= 1;
+        self.awaited.take_if(|_| self.waits == 0);
+        self.send(Wait::End(id), io);
     }
 
     /// Probes the server, and returns when it will again. `None` if that is stuck, and has been hung up on.
     pub fn poll(&mut self, floor: Time, io: &mut dyn Io) -> Option<Moment> {
+        if self.waits == 0 {
+            return Some(Moment::NEVER);
+        }
         let now = io.now();
         if self.awaited.take_if(|(_, since)| now.since(*since) >= MAX_LAG && rules::holds(799)).is_some() {
             self.server.take().into_iter().for_each(|server| io.close(Peer::At(server)));

@@ -18,6 +18,7 @@ mod link;
 mod question;
 mod quota;
 mod run;
+mod wait;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -30,7 +31,6 @@ use hence_wire::message::wake::Wait as Message;
 use hence_wire::{Address, Io, Moment, Table};
 
 use crate::call::Directory;
-use crate::credentials::Credential;
 use crate::routing::Router;
 use crate::{Call, Problem, Response, Served, Ticket};
 use link::Link;
@@ -38,6 +38,7 @@ use question::Question;
 use quota::Quota;
 pub use run::Basis;
 use run::{Run, Verdict};
+use wait::{LastRun, State, Wait};
 
 /// A wait runs again at most this often, and a costly one rests for so many times what it takes.
 const MIN_RERUN_GAP: Duration = Duration::from_millis(250);
@@ -49,9 +50,6 @@ const MAX_DOUBT_SPREAD: Duration = Duration::from_secs(4);
 const MAX_TORN_RUNS: u32 = 3;
 /// So many waits are seen to in one turn, so that calls are not held up.
 const WAITS_A_TURN: usize = 64;
-/// What a wait takes here and in its cache server, besides its question, and for each key that it has read.
-const WAIT_BYTES: usize = 1024;
-const KEY_BYTES: usize = 96;
 
 /// What the rest of the gateway knows at this moment.
 pub struct Context<'a> {
@@ -61,36 +59,6 @@ pub struct Context<'a> {
     pub date: Time,
     /// `None` once the gateway has been without a lease for too long. Until then a lapse makes it zero.
     pub floor: Option<Time>,
-}
-
-enum State {
-    Running(Box<Run>),
-    /// With when it is to run again.
-    Asleep(Moment),
-    Queued,
-}
-
-struct Wait {
-    question: Question,
-    state: State,
-    /// When its time is up.
-    until: Moment,
-    /// Its entry among the timers, if that is not [`Moment::NEVER`].
-    timer: Moment,
-    /// The latest write that it has been woken for.
-    woken_for: Time,
-    torn_runs: u32,
-    last: Option<LastRun>,
-    next_rerun: Moment,
-}
-
-/// What is kept of a run that found nothing new.
-struct LastRun {
-    unchanged: Served,
-    snapshot: Time,
-    /// Whose quota it counts against, besides its app's.
-    end_user: Option<Text>,
-    bytes: usize,
 }
 
 #[derive(Default)]
@@ -114,16 +82,6 @@ pub struct Live {
     pub reruns: u64,
 }
 
-impl Wait {
-    /// Its end user and how long its credential lasts, unless that is no good.
-    fn check_credential(&self, context: &Context) -> Result<(Option<Text>, Option<Duration>), Problem> {
-        let (.., credential) = context.directory.authenticate(&self.question.caller(), None)?;
-        let end_user = credential.caller(None, context.date)?.scope().map(Text::from);
-        let Credential::Jwt(verified) = credential else { return Ok((end_user, None)) };
-        Ok((end_user, Some(verified.expires().since(context.date))))
-    }
-}
-
 impl Live {
     /// How many calls are waiting, or running in order to.
     pub fn len(&self) -> usize {
@@ -131,21 +89,16 @@ impl Live {
     }
 
     /// Takes a call that [is live](Call::is_live). Unless it is refused, it gets one of the `responses`.
-    pub fn begin(&mut self, ticket: Ticket, call: Call<&str>, now: Moment) -> Result<(), Problem> {
-        let question = Question::of(call)?;
-        if self.waits.is_empty() {
-            self.link.rest();
-        }
-        let wait = Wait {
-            until: now + question.wait,
-            question,
-            state: State::Queued,
-            timer: Moment::NEVER,
-            woken_for: Time::ZERO,
-            torn_runs: 0,
-            last: None,
-            next_rerun: now,
-        };
+    pub fn begin(
+        &mut self,
+        ticket: Ticket,
+        call: Call<&str>,
+        directory: &Directory,
+        date: Time,
+        now: Moment,
+    ) -> Result<(), Problem> {
+        let mut wait = Wait::new(Question::of(call)?, directory, date, now)?;
+        wait.hold(0, self.quotas.entry(call.app.into()).or_default())?;
         self.waits.insert(ticket, Box::new(wait));
         self.run(ticket);
         Ok(())
@@ -256,19 +209,13 @@ impl Live {
         io: &mut dyn Io,
     ) -> Result<(), Problem> {
         let wait = self.waits.get_mut(&ticket).expect("it has just run");
-        let (end_user, lasts) = wait.check_credential(context)?;
-        let (app, bytes) =
-            (Text::from(wait.question.app()), WAIT_BYTES + wait.question.bytes + KEY_BYTES * tags.len());
-        let quota = self.quotas.entry(app.clone()).or_default();
-        if let Some(last) = &mut wait.last {
-            quota.release(last.end_user.as_ref(), std::mem::take(&mut last.bytes));
-        }
-        if !quota.hold(end_user.as_ref(), bytes) {
-            return Err(Problem::TooManyWaits);
-        }
-        wait.last = Some(LastRun { unchanged, snapshot, end_user, bytes });
+        let (timer, app) =
+            (wait.end(context.directory, context.date, io.now())?, Text::from(wait.question.app()));
+        wait.hold(tags.len(), self.quotas.get_mut(&app).expect("it has begun"))?;
         wait.state = State::Asleep(Moment::NEVER);
-        let timer = wait.until.min(lasts.map_or(Moment::NEVER, |lasts| io.now() + lasts));
+        if wait.last.replace(LastRun { unchanged, snapshot }).is_none() {
+            self.link.count_in();
+        }
         self.set_timer(ticket, timer);
         self.link.open(&context.directory.map, context.node, io).ok_or(Problem::CacheStuck)?;
         self.link.send(Message::Begin { id: ticket, app, snapshot, tags }, io);
@@ -278,9 +225,9 @@ impl Live {
     fn finish(&mut self, ticket: Ticket, response: Response, io: &mut dyn Io) {
         self.set_timer(ticket, Moment::NEVER);
         let wait = self.waits.remove(&ticket).expect("a call gets one response");
-        if let Some((last, quota)) = wait.last.as_ref().zip(self.quotas.get_mut(wait.question.app())) {
-            quota.release(last.end_user.as_ref(), last.bytes);
-            self.link.send(Message::End(ticket), io);
+        wait.release(self.quotas.get_mut(wait.question.app()).expect("it has begun"));
+        if wait.last.is_some() {
+            self.link.end(ticket, io);
         }
         self.responses.push((ticket, response));
     }
@@ -363,19 +310,19 @@ impl Live {
             return;
         };
         let now = io.now();
-        let mut timer = match wait.check_credential(context) {
+        let mut timer = match wait.end(context.directory, context.date, now) {
             Err(problem) => return self.finish(ticket, Err(problem), io),
             Ok(_) if now >= wait.until => {
                 let unchanged = wait.last.as_ref().expect("it has run").unchanged.clone();
                 return self.finish(ticket, Ok(unchanged), io);
             }
-            Ok((_, lasts)) => wait.until.min(lasts.map_or(Moment::NEVER, |lasts| now + lasts)),
+            Ok(end) => end,
         };
         match wait.state {
             State::Asleep(due) if due > now => timer = timer.min(due),
             State::Asleep(_) => {
                 wait.state = State::Queued;
-                self.quotas.get_mut(wait.question.app()).expect("it has waited").queue.push_back(ticket);
+                self.quotas.get_mut(wait.question.app()).expect("it has waited").enqueue(ticket, wait.cpu());
             }
             _ => {}
         }
@@ -387,10 +334,10 @@ impl Live {
         let mut due = Vec::new();
         for (app, quota) in &mut self.quotas {
             while quota.next_rerun() <= now
-                && let Some(ticket) = quota.queue.pop_front()
+                && let Some(ticket) = quota.dequeue()
             {
                 let Some(wait) = self.waits.get_mut(&ticket) else { continue };
-                let cpu = wait.last.as_ref().expect("it has run").unchanged.stats.cpu;
+                let cpu = wait.cpu();
                 let executors = context.router.roster(app).slots.len() / self.gateways.max(1);
                 quota.begin_rerun(cpu, executors as u32, now);
                 wait.next_rerun = now + MIN_RERUN_GAP.max(cpu * REST_FOR_CPU);
@@ -419,7 +366,6 @@ impl Live {
         let mut next = Moment::NEVER;
         match context.floor {
             None => self.give_up(Problem::NoLease, io),
-            Some(_) if self.quotas.values().all(Quota::is_unused) => self.link.rest(),
             Some(floor) => match self.link.poll(floor, io) {
                 Some(probe) => next = probe,
                 None => self.give_up(Problem::CacheStuck, io),

@@ -1,4 +1,7 @@
 //! What one app's waits may take: of the gateway's memory, and of the executors' time.
+//!
+//! Reruns queue by what they cost, and each queue gets the same share of that time. So a backlog of costly ones does not
+//! stand before a cheap one.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,14 +21,27 @@ const TIME_SHARE: u32 = 4;
 const BURST: Duration = Duration::from_secs(1);
 /// So many fit in a lane's queue, even while the app has no executor.
 const MAX_RERUNNING: usize = 64;
+/// Where each queue but the first begins.
+const COSTS: [Duration; 3] =
+    [Duration::from_millis(1), Duration::from_millis(10), Duration::from_millis(100)];
+
+#[derive(Default)]
+struct Queue {
+    /// Oldest first.
+    waits: VecDeque<Ticket>,
+    /// Its virtual time, as in fair queueing.
+    used: Duration,
+}
 
 #[derive(Default)]
 pub struct Quota {
     bytes: usize,
     /// By the id of an end user, which is empty for those with no credential.
     users: SecretTable<Text, usize>,
-    /// The waits that are due to run again, oldest first.
-    pub queue: VecDeque<Ticket>,
+    /// The waits that are due to run again.
+    queues: [Queue; COSTS.len() + 1],
+    /// The virtual time at which the latest rerun began.
+    used: Duration,
     rerunning: usize,
     /// When the reruns so far will have been paid for.
     paid_at: Moment,
@@ -46,11 +62,6 @@ impl Quota {
         has_room
     }
 
-    /// Whether no wait has been put to sleep and has yet to end.
-    pub fn is_unused(&self) -> bool {
-        self.bytes == 0
-    }
-
     /// Undoes a [`Quota::hold`].
     pub fn release(&mut self, user: Option<&Text>, bytes: usize) {
         self.bytes -= bytes;
@@ -61,9 +72,24 @@ impl Quota {
         }
     }
 
-    /// When the first in the queue may run.
+    fn queue_for(&mut self, cpu: Duration) -> &mut Queue {
+        &mut self.queues[COSTS.partition_point(|&least| least <= cpu)]
+    }
+
+    /// Adds a wait whose run should take `cpu`.
+    pub fn enqueue(&mut self, wait: Ticket, cpu: Duration) {
+        let (used, queue) = (self.used, self.queue_for(cpu));
+        queue.used = queue.used.max(used);
+        queue.waits.push_back(wait);
+    }
+
+    pub fn dequeue(&mut self) -> Option<Ticket> {
+        self.queues.iter_mut().filter(|it| !it.waits.is_empty()).min_by_key(|it| it.used)?.waits.pop_front()
+    }
+
+    /// When the next may run.
     pub fn next_rerun(&self) -> Moment {
-        if self.queue.is_empty() || self.rerunning >= MAX_RERUNNING {
+        if self.queues.iter().all(|it| it.waits.is_empty()) || self.rerunning >= MAX_RERUNNING {
             return Moment::NEVER;
         }
         Moment(self.paid_at.0.saturating_sub(BURST.as_micros() as u64))
@@ -72,6 +98,8 @@ impl Quota {
     /// Counts a rerun that should take `cpu`, on a gateway that has so many `executors` to itself.
     pub fn begin_rerun(&mut self, cpu: Duration, executors: u32, now: Moment) {
         self.rerunning += 1;
+        self.used = self.queue_for(cpu).used;
+        self.queue_for(cpu).used += cpu;
         self.paid_at = self.paid_at.max(now) + cpu * TIME_SHARE / executors.max(1);
     }
 
@@ -86,13 +114,28 @@ mod tests {
 
     #[test]
     fn reruns_take_a_quarter_of_the_executors_time() {
-        let (mut quota, mut cpu) = (Quota { queue: [0].into(), ..Quota::default() }, Duration::ZERO);
+        let (mut quota, mut cpu) = (Quota::default(), Duration::ZERO);
+        quota.enqueue(0, cpu);
         while quota.next_rerun() < Moment(0) + Duration::from_secs(99) {
             quota.begin_rerun(Duration::from_millis(1), 2, quota.next_rerun());
             quota.end_rerun();
             cpu += Duration::from_millis(1);
         }
         assert_eq!(cpu, Duration::from_secs(2 * 100 / 4));
+    }
+
+    #[test]
+    fn cheap_reruns_pass_a_backlog_of_costly_ones_and_do_not_starve_it() {
+        let (mut quota, costs) = (Quota::default(), [Duration::from_micros(100), Duration::from_millis(10)]);
+        (0..1000).for_each(|_| quota.enqueue(1, costs[1]));
+        (0..1000).for_each(|_| quota.enqueue(0, costs[0]));
+        let mut runs = [0; 2];
+        for _ in 0..505 {
+            let kind = quota.dequeue().unwrap() as usize;
+            quota.begin_rerun(costs[kind], 1, Moment(0));
+            runs[kind] += 1;
+        }
+        assert_eq!(runs, [500, 5]);
     }
 
     #[test]

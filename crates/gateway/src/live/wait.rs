@@ -1,0 +1,93 @@
+//! What a gateway keeps of one waiting call.
+
+use std::time::Duration;
+
+use hence_causal::Time;
+use hence_lattice::Text;
+use hence_wire::Moment;
+
+use super::question::Question;
+use super::quota::Quota;
+use super::run::Run;
+use crate::call::Directory;
+use crate::credentials::Credential;
+use crate::{Problem, Served};
+
+/// What a wait takes here and in its cache server, besides its question, and for each key that it has read.
+const WAIT_BYTES: usize = 1024;
+const KEY_BYTES: usize = 96;
+
+pub enum State {
+    Running(Box<Run>),
+    /// With when it is to run again.
+    Asleep(Moment),
+    Queued,
+}
+
+pub struct Wait {
+    pub question: Question,
+    pub state: State,
+    /// When its time is up.
+    pub until: Moment,
+    /// Its entry among the timers, if that is not [`Moment::NEVER`].
+    pub timer: Moment,
+    /// The latest write that it has been woken for.
+    pub woken_for: Time,
+    pub torn_runs: u32,
+    pub last: Option<LastRun>,
+    pub next_rerun: Moment,
+    /// Whose quota it counts against, besides its app's, and by how much.
+    end_user: Option<Text>,
+    bytes: usize,
+}
+
+/// What is kept of a run that found nothing new.
+pub struct LastRun {
+    pub unchanged: Served,
+    pub snapshot: Time,
+}
+
+impl Wait {
+    /// Fails if its credential is no good.
+    pub fn new(question: Question, directory: &Directory, date: Time, now: Moment) -> Result<Wait, Problem> {
+        let (.., credential) = directory.authenticate(&question.caller(), None)?;
+        Ok(Wait {
+            end_user: credential.caller(None, date)?.scope().map(Text::from),
+            bytes: 0,
+            until: now + question.wait,
+            question,
+            state: State::Queued,
+            timer: Moment::NEVER,
+            woken_for: Time::ZERO,
+            torn_runs: 0,
+            last: None,
+            next_rerun: now,
+        })
+    }
+
+    /// When its time is up or its JWT expires. Fails if its credential is no longer good.
+    pub fn end(&self, directory: &Directory, date: Time, now: Moment) -> Result<Moment, Problem> {
+        let (.., credential) = directory.authenticate(&self.question.caller(), None)?;
+        credential.caller(None, date)?;
+        let Credential::Jwt(verified) = credential else { return Ok(self.until) };
+        Ok(self.until.min(now + verified.expires().since(date)))
+    }
+
+    /// What its last run took.
+    pub fn cpu(&self) -> Duration {
+        self.last.as_ref().map_or(Duration::ZERO, |last| last.unchanged.stats.cpu)
+    }
+
+    /// Counts the memory that it takes with a read set of so many keys, in place of what it took before.
+    pub fn hold(&mut self, keys: usize, quota: &mut Quota) -> Result<(), Problem> {
+        self.release(quota);
+        let bytes = WAIT_BYTES + self.question.bytes + KEY_BYTES * keys;
+        let has_room = quota.hold(self.end_user.as_ref(), bytes);
+        self.bytes = if has_room { bytes } else { 0 };
+        has_room.then_some(()).ok_or(Problem::TooManyWaits)
+    }
+
+    pub fn release(&self, quota: &mut Quota) {
+        quota.release(self.end_user.as_ref(), self.bytes);
+    }
+}
