@@ -180,15 +180,15 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 
 ## Users and secrets
 
-`hence-check` has no users and no secrets, so these meet only the kills and the one freeze in `users/faults.rs` and `users/rotation.rs`: no partition, wrong clock, old disk or restored etcd.
+`hence-check` has users throughout its faults, but no secrets. Those meet only the kills in `users/faults.rs`: no partition, wrong clock, old disk or restored etcd.
 
 | | Promise | Source | Checked by |
 |---|---|---|---|
 | P99 | A function runs only for the callers that its `access` names, and by default only for the app's key. Only that key can send `Hence-User`. A bad credential is a 401, even at a function that is open to anyone. | guide (Users) | `users/access.rs` |
-| P100 | A JWT is taken only with a good signature by one of the app's present keys, the right `iss` and `aud`, and within its dates, however often it was taken before. A 401 says why. | guide (Users) | `users/access.rs`, for EdDSA keys and `exp`; the rest from inside, in the `jwt` crate |
-| P101 | Once `hence auth` has succeeded, no gateway takes any other key, even one that was frozen. Keys at a URL are followed, with a controller down too, and the last ones stay while it cannot be read. | guide (Users) | `users/faults.rs`, `users/rotation.rs` |
-| P102 | `ctx.user` is the request's own user in all its calls, on any executor. A memo sees no user and no secret. | guide (Users; Secrets) | `users/access.rs`, `users/faults.rs` |
-| P103 | Nobody gets another user's outcome, or a 409 for another's key. A retry with a renewed JWT gets the first outcome. *Callers with no credential share their keys, as do the holders of the app's key.* | guide (Users); SECURITY | `users/access.rs`, `users/faults.rs` |
+| P100 | A JWT is taken only with a good signature by one of the app's present keys, the right `iss` and `aud`, and within its dates, however often it was taken before. A 401 says why. | guide (Users) | users and `users/access.rs`, for EdDSA keys and `exp`; the rest from inside, in the `jwt` crate |
+| P101 | Once `hence auth` has succeeded, no gateway takes any other key, even one that was frozen. Keys at a URL are followed, with a controller down too, and the last ones stay while it cannot be read. | guide (Users) | users, in "rotate users' keys"; `users/faults.rs`, `users/rotation.rs` |
+| P102 | `ctx.user` is the request's own user in all its calls, on any executor. A memo sees no user and no secret. | guide (Users; Secrets) | users; `users/access.rs`, `users/faults.rs` |
+| P103 | Nobody gets another user's outcome, or a 409 for another's key. A retry with a renewed JWT gets the first outcome. *Callers with no credential share their keys, as do the holders of the app's key.* | guide (Users); SECURITY | users; `users/access.rs`, `users/faults.rs` |
 | P104 | One user's flood of a function holds up another user by 16 calls at most, and gets no other user refused. Its excess gets `429 too_many_calls` after 5 s or past 8 MiB. *Callers with no credential count as one user, and each gateway counts by itself.* | guide (Users); flow control | Nothing; from inside, the gateway's `fairness.rs` |
 | P105 | A function's body sees only what its `args` has passed, as a callee too. What that refuses is a 422 with the issues. | guide (Functions) | `users/functions.rs` |
 | P106 | An `AppError` is a 422 whose `data` every retry gets. A caller without the app's key sees no other error's message or line. | guide (Errors) | `users/functions.rs`, `users/secrets.rs` |

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::history::Micros;
+use crate::users::UserEvent;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -60,6 +61,7 @@ pub enum Errand {
         counts: JobCounts,
     },
     Watch(WatchAnswer),
+    User(UserEvent),
 }
 
 /// A final answer to a batch of live queries, of the counters in `app/witness/watches.ts`.

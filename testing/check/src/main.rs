@@ -20,6 +20,7 @@ mod promises;
 mod record;
 mod remote;
 mod run;
+mod users;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

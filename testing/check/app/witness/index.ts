@@ -10,6 +10,7 @@ export * from "./catalog";
 export * from "./errands";
 export * from "./jobs";
 export * from "./lopsided";
+export * from "./users";
 export * from "./watches";
 
 /** Writer, the number of the write, and a random draw that differs between attempts. */

@@ -17,6 +17,7 @@ use super::membership::*;
 use super::registry::*;
 use super::restores::*;
 use super::slowness::{stall_every_disk, throttle};
+use super::users::*;
 use super::{Nemesis, disks};
 use crate::history::{Bound, Micros, SECOND, Service};
 
@@ -141,6 +142,12 @@ pub const KINDS: &[Kind] = &[
         .may_stop_writes(),
     fault("mayhem", mayhem).needs_namespaces().may_stop_service(),
     fault("deploy and roll back", deploy_and_roll_back),
+    fault("rotate users' keys, gateways frozen", rotate_behind_frozen_gateways),
+    fault("rotate users' keys, gateways cut off", |nemesis| strand_gateway(nemesis, rotate_users_keys))
+        .needs_namespaces(),
+    fault("rotate users' keys, and restore etcd", |nemesis| restore_old_registry(nemesis, rotate_users_keys))
+        .may_stop_service()
+        .loses_disks(),
     fault("restart gateways without etcd", restart_gateways_without_etcd),
     fault("restore etcd from an old copy", |nemesis| restore_old_registry(nemesis, |_| Ok(())))
         .may_stop_service()

@@ -17,12 +17,14 @@ use super::hardware::{self, Hardware};
 use super::network::Network;
 use super::process::{output_of, spawn};
 use crate::record::{NEIGHBOUR, OtherKeys};
+use crate::users::{STEADY_KEY, SigningKey, key_set};
 
 pub const MACHINES: usize = 12;
 pub const ZONES: [&str; 3] = ["a", "b", "c"];
 pub const APP: &str = "witness";
 const SOURCE: &str = include_str!("../../app/witness/index.ts");
 const ERRANDS: &str = include_str!("../../app/witness/errands.ts");
+const USERS: &str = include_str!("../../app/witness/users.ts");
 const WATCHES: &str = include_str!("../../app/witness/watches.ts");
 const JOBS: &str = include_str!("../../app/witness/jobs.ts");
 const CATALOG: &str = include_str!("../../app/witness/catalog.ts");
@@ -224,12 +226,26 @@ impl Cluster {
         self.hence(&["key", APP, "--revoke", label]).map(drop)
     }
 
+    /// Has the app take the JWTs of this key and of the steady one, and no others.
+    pub fn trust(&self, key: u8) -> Result<()> {
+        let (mut keys, path) = (vec![STEADY_KEY, key], self.folder.join("jwks.json"));
+        keys.dedup();
+        fs::write(&path, key_set(&Vec::from_iter(keys.into_iter().map(SigningKey))))?;
+        let jwks = path.to_string_lossy();
+        self.hence(&["auth", APP, "--issuer", "issuer", "--audience", "audience", "--jwks", &jwks]).map(drop)
+    }
+
     pub fn other_keys(&self) -> Result<OtherKeys> {
+        self.trust(STEADY_KEY)?;
         let key = self.hence(&["key", APP, "--new"])?;
         self.revoke(&key)?;
         // A gateway is not promised to hear of that at once.
         std::thread::sleep(Duration::from_secs(1));
-        Ok(OtherKeys { neighbour_key: Some(self.hence(&["key", NEIGHBOUR])?), revoked_key: Some(key) })
+        Ok(OtherKeys {
+            neighbour_key: Some(self.hence(&["key", NEIGHBOUR])?),
+            revoked_key: Some(key),
+            takes_jwts: true,
+        })
     }
 
     /// Runs a command against the cluster, and returns what it printed.
@@ -261,6 +277,7 @@ impl Cluster {
         fs::write(folder.join("index.ts"), SOURCE.replace("EDITION = 0", &format!("EDITION = {edition}")))?;
         fs::write(folder.join("errands.ts"), ERRANDS)?;
         fs::write(folder.join("jobs.ts"), JOBS)?;
+        fs::write(folder.join("users.ts"), USERS)?;
         fs::write(folder.join("watches.ts"), WATCHES)?;
         fs::write(folder.join("catalog.ts"), CATALOG)?;
         fs::write(folder.join("lopsided.ts"), LOPSIDED)?;

@@ -18,6 +18,7 @@ mod registry;
 mod restores;
 mod slowness;
 mod status;
+mod users;
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -57,6 +58,8 @@ pub struct Nemesis<'a> {
     generation: i64,
     /// A key of the app that no client uses, for a later fault to revoke.
     spare_key: Option<String>,
+    /// The key of users' JWTs that the app was last told to trust.
+    users_key: u8,
 }
 
 impl<'a> Nemesis<'a> {
@@ -71,6 +74,7 @@ impl<'a> Nemesis<'a> {
             frozen_executors: vec![],
             generation: 0,
             spare_key: None,
+            users_key: crate::users::STEADY_KEY,
         }
     }
 

@@ -17,6 +17,7 @@ mod progress;
 mod restores;
 mod sessions;
 mod statuses;
+mod users;
 mod watches;
 
 pub use progress::LONGEST_STALL;
@@ -61,6 +62,7 @@ pub const PROMISES: &[Promise] = &[
     promise("convergence", convergence::check, "Replicas are identical within 10 s of healing, or 30 s of a lost disk."),
     promise("statuses", statuses::check, "Every answer is one that the reference allows, and no fault is a 422."),
     promise("refusals", errands::refusals, "A call that breaks a rule gets its status and applies nothing; a keyless one applies once."),
+    promise("users", users::check, "A JWT is taken just if a trusted key signed it, and nobody gets another user's outcome."),
     promise("apps", errands::apps, "A token carries causes from one app to another, and no state is shared."),
     promise("progress", progress::check, "Service goes on where that is promised, and resumes after every fault."),
 ];

@@ -163,11 +163,23 @@ impl Errands {
     /// Sends the request with one key until it gets a 200, and returns its result and token. Any other final
     /// answer is a mishap, and so is having none long after the run has ended.
     pub async fn insist<T: DeserializeOwned>(&self, request: Request<'_>) -> Option<(T, String)> {
-        let (key, began) = (uuid::Uuid::now_v7().to_string(), Instant::now());
+        self.insist_as(|| None, Request { key: &uuid::Uuid::now_v7().to_string(), ..request }).await
+    }
+
+    /// The same, with the request's own key. Each attempt has the `jwt` that is made for it, or else the app's key.
+    pub async fn insist_as<T: DeserializeOwned>(
+        &self,
+        jwt: impl Fn() -> Option<String>,
+        request: Request<'_>,
+    ) -> Option<(T, String)> {
+        let attempt = async || match jwt() {
+            Some(jwt) => self.any_gateway().send_as(&jwt, request).await.ok(),
+            None => send(&self.home, request).await,
+        };
+        let began = Instant::now();
         let mut complaint = "no final answer".to_owned();
         while !self.caller.is_stopping() || began.elapsed() < GIVE_UP {
-            match timeout(COUNT_LIFE, send(&self.home, Request { key: &key, ..request })).await.ok().flatten()
-            {
+            match timeout(COUNT_LIFE, attempt()).await.ok().flatten() {
                 None | Some(Response { status: 429 | 500.., .. }) => sleep(Duration::from_millis(50)).await,
                 Some(Response { status, token, body }) => match serde_json::from_str(&body) {
                     Ok(result) if status == 200 => return Some((result, token)),

@@ -71,12 +71,19 @@ impl Gateway {
             ("hence-affinity", affinity),
             ("hence-timeout", &timeout),
         ];
-        self.post(&format!("call/{function}"), &headers, arguments).await
+        self.post(&self.key, &format!("call/{function}"), &headers, arguments).await
+    }
+
+    /// Sends the request once over HTTP/2, with another credential than the app's key.
+    pub async fn send_as(&self, bearer: &str, request: Request<'_>) -> Result<Response> {
+        let headers = [("hence-session", request.token), ("idempotency-key", request.key)];
+        self.post(bearer, &format!("call/{}", request.function), &headers, request.arguments).await
     }
 
     /// Sends a batch of live queries once, over HTTP/2.
     pub async fn watch(&self, queries: &str, token: &str, wait: Duration) -> Result<Response> {
         self.post(
+            &self.key,
             "watch",
             &[("hence-session", token), ("hence-wait", &wait.as_millis().to_string())],
             queries,
@@ -84,9 +91,9 @@ impl Gateway {
         .await
     }
 
-    async fn post(&self, path: &str, headers: &[(&str, &str)], body: &str) -> Result<Response> {
+    async fn post(&self, bearer: &str, path: &str, headers: &[(&str, &str)], body: &str) -> Result<Response> {
         let head = http::Request::post(format!("{}/{path}", self.url));
-        let head = head.header("authorization", format!("Bearer {}", self.key));
+        let head = head.header("authorization", format!("Bearer {bearer}"));
         let present = headers.iter().copied().filter(|(_, value)| !value.is_empty());
         let head = present.fold(head, |head, (name, value)| head.header(name, value)).body(())?;
 

@@ -8,6 +8,7 @@ mod http;
 mod jobs;
 mod restored;
 mod room;
+mod users;
 mod watchers;
 
 use std::collections::BTreeMap;
@@ -54,6 +55,9 @@ pub struct OtherKeys {
     /// A key of the app that has been revoked
     #[arg(long)]
     pub revoked_key: Option<String>,
+    /// Whether the app trusts the keys in [`crate::users`]. Anyone can sign with those, so only a cluster of the check's own does
+    #[arg(skip)]
+    pub takes_jwts: bool,
 }
 
 /// What the clients mostly do. A fault may ask for whatever would show its harm.
@@ -125,6 +129,9 @@ impl Clients {
                 let errands = Rc::new(Errands::new(run, caller.clone(), &target, &keys)?);
                 errands.open(&mut tasks, &mut rng);
                 browsers::open(&errands, &mut tasks, &mut rng);
+                if keys.takes_jwts {
+                    users::open(&errands, &mut tasks);
+                }
                 watchers::open(&errands, &mut tasks);
                 let jobs = jobs::Jobs::open(&errands, &mut tasks);
                 loop {
