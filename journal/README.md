@@ -12,6 +12,7 @@ Begin with the first two.
 | [admitting-members-of-etcd](admitting-members-of-etcd.md) | When a member of etcd that has restarted may vote |
 | [lost-histories](lost-histories.md) | How tokens and nodes show that every disk has gone back |
 | [jobs](jobs.md) | Jobs that count once by receipts alone, and who starts them |
+| [live-queries](live-queries.md) | Calls that wait for a change, and who wakes them |
 
 | Storage | |
 |---|---|
