@@ -189,7 +189,7 @@ impl Live {
                 }
             }
             // Under overload a wait loses freshness. Refused, it would come back as a call.
-            Err(problem) if is_rerun && problem.status() == 429 && io.now() < wait.until => {
+            Err(problem) if is_rerun && problem.status() == 429 && io.now() + MIN_RERUN_GAP < wait.until => {
                 let due = wait.next_rerun.max(io.now() + MIN_RERUN_GAP);
                 wait.state = State::Asleep(due);
                 self.set_timer(ticket, due);
