@@ -52,7 +52,7 @@ impl Layout {
         map.ranges =
             (0..count).map(|index| Range::new(Shard { index, count }.span(), replicas(index))).collect();
         Layout {
-            closing: map.settings.tick * closing_ticks,
+            closing: closing_ticks.map_or_else(|| map.closing_interval(), |ticks| map.settings.tick * ticks),
             cache: relays,
             relays: map.relays_by_shard(),
             map: Arc::new(map),

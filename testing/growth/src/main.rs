@@ -43,9 +43,9 @@ pub struct Options {
     /// As for `hence up`
     #[arg(long, default_value_t = 0)]
     shards: u8,
-    /// How many ticks ledgers leave between two closed times
-    #[arg(long, default_value_t = 1)]
-    closing_ticks: u32,
+    /// How many ticks ledgers leave between two closed times [default: as many as real ones would]
+    #[arg(long)]
+    closing_ticks: Option<u32>,
     /// Refuses the roles their sender threads
     #[arg(long)]
     one_thread: bool,
