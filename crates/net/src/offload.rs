@@ -9,7 +9,8 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::mpsc::{self, TryRecvError};
 use std::thread;
 use std::time::Duration;
@@ -18,6 +19,10 @@ use hence_wire::{Io, Machine, Message, Moment, Peer, Table};
 
 use crate::links::{Link, Links, count};
 use crate::{Counters, Driver, Ended, Membership, Tenant, Waker, now};
+
+/// The sender waits while its machine has yet to take this much, so that peers see a backlog as they would without it.
+const MAX_UNTAKEN_BYTES: u64 = 4 << 20;
+const UNTAKEN_PAUSE: Duration = Duration::from_micros(500);
 
 /// Links are named by the machine's tokens.
 #[allow(clippy::large_enum_variant, reason = "nearly all are sends")]
@@ -60,7 +65,9 @@ impl Remote {
 pub(crate) struct Offload {
     unflushed: Vec<Command>,
     commands: mpsc::Sender<Vec<Command>>,
-    pub arrivals: mpsc::Receiver<Arrival>,
+    arrivals: mpsc::Receiver<Arrival>,
+    /// About how many bytes those came in.
+    untaken: Arc<AtomicU64>,
     sender: WakeOnDrop,
     /// When each flush was made, from the oldest that is not known to be written.
     flushes: VecDeque<Moment>,
@@ -87,6 +94,7 @@ impl Offload {
             unflushed: Vec::new(),
             commands,
             arrivals,
+            untaken: Arc::default(),
             sender: WakeOnDrop(driver.waker()),
             flushes: VecDeque::new(),
             written: Arc::default(),
@@ -96,6 +104,9 @@ impl Offload {
         let sender = Sender {
             commands: its_commands,
             arrivals: its_arrivals,
+            untaken: offload.untaken.clone(),
+            counters: offload.counters.clone(),
+            passed_on: 0,
             machine,
             written: offload.written.clone(),
             peers: Table::default(),
@@ -121,6 +132,14 @@ impl Offload {
 
     pub fn close(&mut self, token: u64) {
         self.unflushed.push(Command::Close(token));
+    }
+
+    pub fn take_arrivals(&self) -> impl Iterator<Item = Arrival> {
+        // Room is made only afterwards, or a quick sender could keep this from ever ending.
+        let bytes = self.untaken.load(SeqCst);
+        let arrivals = Vec::from_iter(self.arrivals.try_iter());
+        self.untaken.fetch_sub(bytes, SeqCst);
+        arrivals.into_iter()
     }
 
     /// Hands over what is queued, and adds the sender's traffic to the machine's. It fails if the sender has stopped.
@@ -153,6 +172,10 @@ impl Offload {
 struct Sender {
     commands: mpsc::Receiver<Vec<Command>>,
     arrivals: mpsc::Sender<Arrival>,
+    untaken: Arc<AtomicU64>,
+    counters: Arc<Counters>,
+    /// How many bytes it had received when it last passed a message on.
+    passed_on: u64,
     machine: Waker,
     written: Arc<AtomicUsize>,
     /// What each of the machine's tokens is called here.
@@ -216,7 +239,12 @@ impl Sender {
         });
     }
 
-    fn pass_on(&self, peer: Peer, message: Option<Message>) {
+    fn pass_on(&mut self, peer: Peer, message: Option<Message>) {
+        while self.untaken.load(SeqCst) > MAX_UNTAKEN_BYTES && Arc::strong_count(&self.untaken) > 1 {
+            thread::sleep(UNTAKEN_PAUSE);
+        }
+        let received = self.counters.bytes_received.load(Relaxed);
+        self.untaken.fetch_add(received - std::mem::replace(&mut self.passed_on, received), SeqCst);
         // It fails only once the machine has gone.
         _ = self.arrivals.send((self.adopted[&peer].0, message));
         self.machine.wake();

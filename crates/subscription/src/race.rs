@@ -26,8 +26,6 @@ pub struct Race {
     began: Moment,
     pause: Duration,
     last_loss: Option<Moment>,
-    /// Whether a sender thread reads the answers. If not, a busy cache finds its relay's behind a backlog of changes.
-    has_sender: bool,
     /// What the relay in use last said.
     is_own_busy: bool,
     /// How many rivals have been passed over, for being silent, busy or slow.
@@ -49,10 +47,6 @@ impl Answer {
 }
 
 impl Race {
-    pub fn new(has_sender: bool) -> Race {
-        Race { has_sender, ..Race::default() }
-    }
-
     pub fn is_slow(&self, relay: Address, now: Moment) -> bool {
         self.outliers.is_slow(relay, now)
     }
@@ -65,8 +59,15 @@ impl Race {
         }
     }
 
-    /// Returns the relay to move to, if the first of `relays`, which is in use, has been found slow.
-    pub fn poll(&mut self, relays: &[Address], tick: Duration, io: &mut dyn Io) -> Option<Address> {
+    /// Returns the relay to move to, if the first of `relays`, which is in use, has been found slow. It may have
+    /// a `backlog` if this cache is busy, behind which its answer would wait.
+    pub fn poll(
+        &mut self,
+        relays: &[Address],
+        tick: Duration,
+        backlog: bool,
+        io: &mut dyn Io,
+    ) -> Option<Address> {
         let now = io.now();
         if self.entrants.first().is_none_or(|(relay, _)| *relay != relays[0]) {
             self.entrants.clear();
@@ -76,7 +77,7 @@ impl Race {
             return None;
         }
         let is_over = now >= self.deadline() || self.entrants.iter().all(|(_, answer)| answer.is_some());
-        is_over.then(|| self.finish(tick, io))?
+        is_over.then(|| self.finish(tick, backlog, io))?
     }
 
     /// When it must next be polled.
@@ -102,10 +103,10 @@ impl Race {
         }
     }
 
-    fn finish(&mut self, tick: Duration, io: &dyn Io) -> Option<Address> {
+    fn finish(&mut self, tick: Duration, backlog: bool, io: &dyn Io) -> Option<Address> {
         let (entrants, now) = (std::mem::take(&mut self.entrants), io.now());
         self.is_own_busy = entrants[0].1.map_or(self.is_own_busy, |answer| answer.is_busy);
-        if self.is_own_busy || (io.is_busy() && !self.has_sender) {
+        if self.is_own_busy || (backlog && io.is_busy()) {
             return None;
         }
         let (rival, rivals_answer) = entrants[1];

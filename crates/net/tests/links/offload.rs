@@ -49,6 +49,49 @@ fn the_end_that_dialled_can_be_offloaded_too() {
     }
 }
 
+/// Takes long turns. Once it has had every message, it answers with the most that it had in one turn.
+#[derive(Default)]
+struct Sluggard {
+    in_this_turn: usize,
+    most: usize,
+}
+
+impl Machine for Sluggard {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        io.offload(from);
+        self.in_this_turn += 1;
+        self.most = self.most.max(self.in_this_turn);
+        if let Message::Invoke(Invoke::Ping) = message {
+            io.send(from, code(self.most, 0));
+        }
+    }
+
+    fn lost(&mut self, _: Peer, _: &mut dyn Io) {}
+
+    fn poll(&mut self, _: &mut dyn Io) -> Moment {
+        self.in_this_turn = 0;
+        #[allow(clippy::disallowed_methods, reason = "it stands for work")]
+        std::thread::sleep(Duration::from_millis(150));
+        Moment::NEVER
+    }
+}
+
+#[test]
+fn a_sender_reads_only_a_few_megabytes_ahead_of_its_machine() {
+    let listener = Listener::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let mut client = Client::new(listener.address(), None).unwrap();
+    let mut driver = Driver::new(Some(listener), None).unwrap();
+    let waker = driver.waker();
+    std::thread::spawn(move || driver.run(&mut Sluggard::default()));
+    (0..40).for_each(|number| client.send(code(number, 1 << 20)));
+    client.send(Invoke::Ping);
+    let Message::Invoke(Invoke::Code(CodeId(megabytes), _)) = client.receive(4 * PATIENCE).unwrap() else {
+        panic!()
+    };
+    assert!(megabytes <= 8, "{megabytes} MB in one turn");
+    waker.stop();
+}
+
 /// Sends a caller more than its socket will hold, and says when it sees a backlog, and when it loses the caller.
 struct Flood {
     caller: Option<Peer>,
