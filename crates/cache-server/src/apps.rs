@@ -112,11 +112,18 @@ impl Apps {
     }
 
     /// `None` if the peer is not attached. A family that the app may not have is left out, so its reads are refused.
-    pub fn declare(&mut self, peer: Peer, families: &[(Text, Kind)], cache: &mut Cache) -> Option<()> {
+    pub fn declare(
+        &mut self,
+        peer: Peer,
+        families: &[(Text, Kind)],
+        namespace: Option<Text>,
+        cache: &mut Cache,
+    ) -> Option<()> {
         let name = &self.executors.get(&peer)?.app;
         let app = self.apps.get_mut(name)?;
+        let namespace = namespace.as_ref().filter(|it| hence_wire::deletion::is_namespace_of(name, it));
         for (family, kind) in families {
-            let family = Family::new(name, family, *kind);
+            let family = Family::new(namespace.unwrap_or(name), family, *kind);
             if app.families < MAX_FAMILIES && cache.region_of(family).is_none() {
                 app.families += usize::from(cache.add_family(app.region, family));
             }

@@ -57,7 +57,7 @@ fn attach(app: &str, region: &Region) -> Miss {
 }
 
 fn declare() -> Miss {
-    Miss::Declare(vec![("posts".into(), Kind::Register)])
+    Miss::Declare(vec![("posts".into(), Kind::Register)], None)
 }
 
 fn read(app: &str) -> Miss {
@@ -92,7 +92,8 @@ fn a_read_that_is_refused_leaves_the_connection_open() {
 fn an_app_with_too_many_families_is_refused_only_reads_of_the_excess() {
     let mut machine = Machine::start();
     let attach = attach("ours", &machine.ours);
-    let many = Miss::Declare((0..1 << 16).map(|name| (name.to_string().into(), Kind::Register)).collect());
+    let many =
+        Miss::Declare((0..1 << 16).map(|name| (name.to_string().into(), Kind::Register)).collect(), None);
     let messages = [attach, declare(), many, declare(), read("ours"), read_of("ours", "65535")];
     assert_eq!(machine.refusals(messages), Some(1));
 }

@@ -70,6 +70,7 @@ struct Found {
 
 pub struct App {
     name: Text,
+    pub namespace: Text,
     pub jobs: Family,
     pub timer_states: Family,
     timers: BTreeMap<Text, Timer>,
@@ -86,11 +87,12 @@ pub struct App {
 }
 
 impl App {
-    pub fn new(name: &Text) -> App {
+    pub fn new(name: &Text, namespace: &str) -> App {
         App {
             name: name.clone(),
-            jobs: Hidden::Jobs.family(name),
-            timer_states: Hidden::Timers.family(name),
+            namespace: namespace.into(),
+            jobs: Hidden::Jobs.family(namespace),
+            timer_states: Hidden::Timers.family(namespace),
             timers: BTreeMap::new(),
             is_paused: false,
             has_run_job: false,
@@ -322,8 +324,14 @@ impl App {
         }
         let step =
             Step { action, number: id.1.step, progress, starter: cx.node, may_be_first: !self.has_run_job };
-        let order =
-            Order { app: self.name.clone(), task, step, snapshot: reading.snapshot, start: reading.start };
+        let order = Order {
+            app: self.name.clone(),
+            namespace: self.namespace.clone(),
+            task,
+            step,
+            snapshot: reading.snapshot,
+            start: reading.start,
+        };
         self.window.start(id.clone());
         cx.gateways.send(order, Started { app: self.name.clone(), step: id, sent: cx.io.now() }, cx.io);
     }

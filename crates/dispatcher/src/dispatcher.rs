@@ -110,9 +110,11 @@ impl<S: Tailed> Dispatcher<S> {
                 Some(Place::of(&source.id())).filter(|&place| self.whole.contains(place))?,
             )
         };
-        self.apps.retain(|name, _| map.apps.get(name).is_some_and(hence_jobs::are_used_by));
+        self.apps.retain(|name, app| {
+            map.apps.get(name).is_some_and(hence_jobs::are_used_by) && app.namespace == map.namespace(name)
+        });
         for (name, declared) in map.apps.iter().filter(|(_, app)| hence_jobs::are_used_by(app)) {
-            let app = self.apps.entry(name.clone()).or_insert_with(|| App::new(name));
+            let app = self.apps.entry(name.clone()).or_insert_with(|| App::new(name, map.namespace(name)));
             self.app_of_family.extend([app.jobs, app.timer_states].map(|family| (family, name.clone())));
             if earlier.as_ref().is_none_or(|earlier| earlier.apps.get(name) != Some(declared)) {
                 app.follow(declared, ahead);

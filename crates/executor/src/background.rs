@@ -3,6 +3,7 @@
 //! Invariant: whatever such a request saves, its record replaces the state that the step came from. So a function that
 //! throws, is gone, or needs another guard is not an outcome here, but a step of another kind.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use hence_causal::{Time, rules};
@@ -42,6 +43,12 @@ impl Executor {
 }
 
 impl Work {
+    /// The one for a job that is running.
+    fn job_writer(&self, id: JobId) -> Cow<'_, steps::Writer> {
+        let namespace = self.jobs.get(&id).and_then(|job| job.run.manifest.as_ref()?.namespace.as_ref());
+        namespace.map_or(Cow::Borrowed(&self.usual_job_writer), |it| Cow::Owned(steps::Writer::new(it)))
+    }
+
     /// Adds a job to a call's writes, and returns its id.
     pub(crate) fn add_job(
         &mut self,
@@ -59,13 +66,15 @@ impl Work {
         self.random.fill_bytes(&mut random);
         let id = uuid::Builder::from_random_bytes(random).into_uuid();
         let task = Task { function: function.into(), arguments, user: scope.caller.user.clone() };
-        let write = self.job_writer.schedule(id, task, guard, at, scope.now.as_millis());
+        let write =
+            self.job_writer(self.calls[&call].job).schedule(id, task, guard, at, scope.now.as_millis());
         self.write(call, write).map(|()| id.to_string())
     }
 
     /// Fails a run that has scheduled too many jobs. They may come from calls on several executors.
-    pub(crate) fn limit_jobs(&self, outcome: Outcome, writes: &mut Vec<Write>) -> Outcome {
-        if writes.len() <= MAX_JOBS_A_REQUEST || self.job_writer.count_scheduled(writes) <= MAX_JOBS_A_REQUEST
+    pub(crate) fn limit_jobs(&self, id: JobId, outcome: Outcome, writes: &mut Vec<Write>) -> Outcome {
+        if writes.len() <= MAX_JOBS_A_REQUEST
+            || self.job_writer(id).count_scheduled(writes) <= MAX_JOBS_A_REQUEST
         {
             return outcome;
         }
@@ -82,13 +91,14 @@ impl Work {
         outcome: &Outcome,
         writes: &mut Vec<Write>,
     ) -> Option<Outcome> {
-        let request = self.jobs.get_mut(&id)?;
+        self.jobs.get(&id)?.step.as_ref()?;
+        let (writer, request) = (self.job_writer(id).into_owned(), self.jobs.get_mut(&id)?);
         let (step, failure) = (request.step.as_deref()?, Failure::of(outcome));
         assert!(failure.is_none() || writes.is_empty(), "a job that threw has writes");
         request.run.barrier &= failure.is_none();
         let (function, arguments) = (request.root.function.clone(), request.root.arguments.clone());
         let task = Task { function, arguments, user: request.scope.caller.user.clone() };
-        writes.extend(self.job_writer.conclude(step, task, failure, request.scope.now.as_millis()));
+        writes.extend(writer.conclude(step, task, failure, request.scope.now.as_millis()));
         Some(
             steps::Saved { starter: step.starter, threw: matches!(failure, Some(Failure::Error { .. })) }
                 .outcome(),

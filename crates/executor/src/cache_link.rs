@@ -91,7 +91,7 @@ impl CacheLink {
         if !declared.contains(&code) {
             declared.push(code);
             let families = manifest.families.iter().map(|(name, family)| (name.clone(), family.kind));
-            io.send(server, Miss::Declare(families.collect()).into());
+            io.send(server, Miss::Declare(families.collect(), manifest.namespace.clone()).into());
         }
         io.send(server, read.into());
     }

@@ -79,8 +79,11 @@ impl Executor {
     /// An attempt that saves nothing.
     fn question(&self, job: &Job, key: &IdempotencyKey) -> Attempt {
         Attempt {
-            claim: claim::claim(&self.app, key, job),
-            guard: job.scope.guard.map(|guard| claim::app_guard(&self.app, guard)),
+            claim: claim::claim(self.programs.namespace(job.scope.code), key, job),
+            guard: job
+                .scope
+                .guard
+                .map(|guard| claim::app_guard(self.programs.namespace(job.scope.code), guard)),
             view: job.scope.view.clone(),
             barrier: false,
             only_asks: true,
@@ -304,8 +307,8 @@ impl Executor {
         };
         (job.scope.guard, job.moves, job.run.refusal_of_move) = (Some(guard), job.moves + 1, Some(refusal));
         let question = Attempt {
-            claim: claim::claim(&self.app, key, job),
-            guard: Some(claim::app_guard(&self.app, guard)),
+            claim: claim::claim(self.programs.namespace(job.scope.code), key, job),
+            guard: Some(claim::app_guard(self.programs.namespace(job.scope.code), guard)),
             outcome: Outcome::Returned("null".into()),
             only_asks: true,
             link: None,

@@ -48,6 +48,11 @@ impl Programs {
         self.loaded.iter().map(|program| program.runtime.overbilled()).sum()
     }
 
+    /// That of code which has been loaded for a job, and so is kept for as long as the job lasts.
+    pub fn namespace(&self, code: CodeId) -> &str {
+        self.find(code).expect("a job is admitted only once its code is loaded").manifest.namespace(&self.app)
+    }
+
     pub fn bundle(&self, code: CodeId) -> Option<Arc<Bundle>> {
         self.find(code).map(|program| program.bundle.clone())
     }

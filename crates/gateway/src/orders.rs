@@ -51,7 +51,9 @@ impl Orders {
 impl Directory {
     /// The request that takes a step. Its function's `access` does not apply, and the executor sees whether it exists.
     pub fn request_for(&self, order: Order, date: Time) -> Result<Request, &'static str> {
-        let app = self.map.apps.get(&order.app).ok_or("there is no such app")?;
+        let app =
+            self.map.apps.get(&order.app).filter(|it| it.manifest.namespace(&order.app) == order.namespace);
+        let app = app.ok_or("there is no such app")?;
         // Rule 682. The job is in this snapshot, and so is all that its scheduler saw and wrote.
         let token = if rules::holds(682) { View::at(order.snapshot) } else { View::default() };
         if app.jobs_paused && order.step.action.runs_function() {

@@ -42,7 +42,7 @@ pub fn with_jobs(map: &Map) -> Option<&Import> {
 /// Whether a ledger must put these writes off until an import is over.
 pub fn must_wait(writes: &[Write], map: &Map) -> bool {
     with_jobs(map).is_some_and(|import| {
-        let hidden = Hidden::ALL.map(|hidden| hidden.family(&import.app));
+        let hidden = Hidden::ALL.map(|hidden| hidden.family(map.namespace(&import.app)));
         writes.iter().any(|write| hidden.contains(&write.family))
     })
 }

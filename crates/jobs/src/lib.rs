@@ -62,8 +62,8 @@ impl Hidden {
         if self == Hidden::Timers { Kind::Register } else { Kind::Map }
     }
 
-    pub fn family(self, app: &str) -> Family {
-        Family::new(app, self.name(), self.kind())
+    pub fn family(self, namespace: &str) -> Family {
+        Family::new(namespace, self.name(), self.kind())
     }
 
     /// Its entry in a manifest.

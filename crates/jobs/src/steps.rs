@@ -19,14 +19,14 @@ const FIRST_PAUSE: u64 = 1000;
 
 /// The idempotency key of every attempt at a step. This is part of the disk format.
 pub fn key(order: &Order) -> IdempotencyKey {
-    let Order { app, task, step, snapshot, .. } = order;
+    let Order { namespace, task, step, snapshot, .. } = order;
     let job = match step.action {
         Action::Run { job, .. } | Action::Retry { job } | Action::Discard { job } => job,
         Action::RunTimer { .. } | Action::SetTimer { .. } => Uuid::nil(),
     };
     let mut hasher = blake3::Hasher::new();
     hasher.update(b"step").update(job.as_bytes()).update(&step.number.to_le_bytes());
-    hasher.update(app.as_bytes()).update(&[0]).update(task.function.as_bytes());
+    hasher.update(namespace.as_bytes()).update(&[0]).update(task.function.as_bytes());
     if !rules::holds(680) {
         hasher.update(&step.starter.to_le_bytes());
     }
@@ -56,6 +56,7 @@ impl Saved {
 }
 
 /// Makes the writes to one app's hidden families.
+#[derive(Clone)]
 pub struct Writer {
     jobs: Family,
     failed: Family,

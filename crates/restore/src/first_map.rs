@@ -22,6 +22,7 @@ pub fn first_map(empty: Map, plan: &Plan, rows: &Rebuild, restoring: Restoring) 
         ledgers: vec![Epoch { start: plan.cut, ..Epoch::default() }; plan.map.ledgers.len()],
         restoring: Some(restoring),
         apps,
+        deletions: plan.map.deletions.clone(),
         import: plan.map.import.clone().map(|import| concluded(import, rows)),
         ..empty
     }

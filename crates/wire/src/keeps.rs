@@ -18,7 +18,8 @@ impl Keeps {
         for (name, app) in &map.apps {
             let declared = app.manifest.families.iter().chain(&app.retired.families);
             for (family, feed) in declared.filter(|(_, it)| it.kind == Kind::Feed) {
-                let keep = keeps.entry(Family::new(name, family, Kind::Feed)).or_default();
+                let keep =
+                    keeps.entry(Family::new(app.manifest.namespace(name), family, Kind::Feed)).or_default();
                 *keep = feed.keep.max(*keep);
             }
         }

@@ -11,6 +11,7 @@ pub mod cadence;
 mod closing;
 pub mod codec;
 mod dates;
+pub mod deletion;
 pub mod failure;
 pub mod flow;
 pub mod import;

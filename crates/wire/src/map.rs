@@ -73,6 +73,8 @@ pub struct Map {
     pub restoring: Option<crate::restore::Restoring>,
     pub apps: BTreeMap<Text, App>,
     #[serde(default)]
+    pub deletions: crate::deletion::Deletions,
+    #[serde(default)]
     pub backup: Option<crate::backup::Target>,
     #[serde(default)]
     pub import: Option<Import>,
@@ -97,6 +99,7 @@ impl Map {
             ranges: Vec::new(),
             restoring: None,
             apps: BTreeMap::new(),
+            deletions: Default::default(),
             backup: None,
             import: None,
             starts: Default::default(),
@@ -203,6 +206,11 @@ impl Map {
     pub fn named_code(&self) -> BTreeSet<CodeId> {
         let earlier = self.apps.values().flat_map(|app| &app.earlier).map(|deploy| deploy.code);
         self.apps.values().map(|app| app.code).chain(earlier).collect()
+    }
+
+    /// See [`Manifest::namespace()`].
+    pub fn namespace<'a>(&'a self, app: &'a str) -> &'a str {
+        self.apps.get(app).map_or(app, |it| it.manifest.namespace(app))
     }
 
     pub fn leader(&self, ledger: LedgerId) -> Option<Address> {
@@ -505,6 +513,16 @@ pub struct RetiredMutation {
 pub struct Manifest {
     pub functions: BTreeMap<Text, Function>,
     pub families: BTreeMap<Text, Declaration>,
+    /// Its app's [namespace](crate::deletion), if that is not the app's name.
+    #[serde(default)]
+    pub namespace: Option<Text>,
+}
+
+impl Manifest {
+    /// What stands for its `app` in the names of families, guards and receipts.
+    pub fn namespace<'a>(&'a self, app: &'a str) -> &'a str {
+        self.namespace.as_deref().unwrap_or(app)
+    }
 }
 
 /// How a bundle declares a family.

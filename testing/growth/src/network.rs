@@ -164,7 +164,7 @@ impl Network {
         network.run(Duration::from_secs(1));
         let stand_ins = &mut network.stand_ins;
         stand_ins.tell_cache(Miss::Attach { app: APP.into(), secret: region.secret() });
-        stand_ins.tell_cache(Miss::Declare(FAMILIES.map(|(name, kind)| (name.into(), kind)).into()));
+        stand_ins.tell_cache(Miss::Declare(FAMILIES.map(|(name, kind)| (name.into(), kind)).into(), None));
         stand_ins.subscribe(1..=stand_ins.layout.fed_and_moving().0);
         network.run(Duration::from_millis(200));
         network

@@ -40,7 +40,8 @@ pub struct Maps {
 
 /// Whether two maps differ in what a restore takes from them.
 pub fn restores_differently(one: &Map, other: &Map) -> bool {
-    (&one.apps, &one.settings, &one.import) != (&other.apps, &other.settings, &other.import)
+    one.deletions != other.deletions
+        || (&one.apps, &one.settings, &one.import) != (&other.apps, &other.settings, &other.import)
 }
 
 impl From<SavedMap> for Maps {

@@ -243,7 +243,12 @@ impl Fleet {
         }
 
         let mut changed = Vec::new();
-        for name in map.apps.keys() {
+        // One that has been deleted stays until gateways have heard that its last executor has gone.
+        self.apps.retain(|name, app| {
+            map.apps.contains_key(name) || app.roster.as_ref().is_some_and(|it| !it.slots.is_empty())
+        });
+        let deleted = Vec::from_iter(self.apps.keys().filter(|name| !map.apps.contains_key(*name)).cloned());
+        for name in map.apps.keys().chain(&deleted) {
             let roster = self.roster(name, now);
             let running = self.present(now).flat_map(|(_, agent)| agent.berths(name));
             let running =
@@ -292,7 +297,8 @@ impl Fleet {
     /// Every controller does this, so that the next to lead knows the recent load.
     fn scale(&mut self, map: &Map, now: Moment) {
         for (name, app) in &mut self.apps {
-            let Some(deployed) = map.apps.get(name) else { continue };
+            let scale =
+                map.apps.get(name).map_or(Scale { min: 0, max: 0, idle: Duration::ZERO }, |it| it.scale);
             let called = self.called.remove(name).unwrap_or_default();
             let load = |node, agent: &Agent| scaler::Load {
                 calls: called.machines.get(node).copied().unwrap_or_default(),
@@ -303,8 +309,8 @@ impl Fleet {
             let present = self.agents.iter().filter(|(_, agent)| now < agent.gone_at);
             let machines = present.map(|(node, agent)| (*node, load(node, agent))).collect();
             // A shorter wait than a few of the gateways' reports could end between two of them.
-            let idle = deployed.scale.idle.max(MISSED * self.heartbeat);
-            app.scaler.observe(Scale { idle, ..deployed.scale }, called.anywhere, &machines, now);
+            let idle = scale.idle.max(MISSED * self.heartbeat);
+            app.scaler.observe(Scale { idle, ..scale }, called.anywhere, &machines, now);
         }
         self.called.clear();
     }

@@ -15,6 +15,7 @@ fn a_gateway_whose_lease_has_run_out_starts_no_job_from_its_queue() {
         rig.world.drive(rig.executors[0], |executor: &mut Executor, _| executor.refusal = Some(BUSY));
         let order = Order {
             app: "app".into(),
+            namespace: "app".into(),
             task: Task { function: "key".into(), arguments: "{}".into(), user: None },
             step: Step {
                 action: Action::Run { job: Default::default(), at: 0, is_timed: false },

@@ -51,6 +51,7 @@ pub fn map(controllers: &[Address]) -> Map {
     Map {
         version: 1,
         ballot: Default::default(),
+        deletions: Default::default(),
         secret: [7; 32],
         settings: Settings::default(),
         nodes: (1..).zip(controllers.iter().map(node)).collect(),

@@ -73,6 +73,7 @@ pub fn warnings(status: &Status) -> Vec<String> {
         warnings.extend(role.report.warnings.iter().map(|what| format!("{name}: {what}")));
     }
     warnings.extend(unfinished_import(&status.map));
+    warnings.extend(status.map.deletions.unfinished.iter().map(|(app, deletion)| deletion.advice(app)));
     warnings
         .extend(lost_keys(status, &Lost::of(status)).map(|lost| format!("{lost}; see `hence storage lost`")));
     warnings

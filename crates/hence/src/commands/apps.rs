@@ -71,7 +71,9 @@ pub enum Purpose {
 /// Says what was deployed.
 pub fn deploy(cluster: &Cluster, app: &str, code: (Bundle, Manifest), purpose: Purpose) -> Result<String> {
     let _spinner = spinner(format!("Deploying {app}"));
-    let (mut bundle, manifest) = code;
+    let (mut bundle, mut manifest) = code;
+    manifest.namespace = cluster.controllers_map()?.deletions.namespace_for(app);
+    bundle.manifest = Some(manifest.clone());
     bundle.is_for_dev = matches!(purpose, Purpose::Developing);
     let allow_loss = match purpose {
         Purpose::Serving { allow_loss } => allow_loss,
@@ -80,7 +82,14 @@ pub fn deploy(cluster: &Cluster, app: &str, code: (Bundle, Manifest), purpose: P
     let functions = manifest.functions.keys().map(|name| name.as_str()).collect::<Vec<_>>().join(", ");
     let map =
         cluster.edit(Edit::Deploy { app: app.into(), bundle: Arc::new(bundle), manifest, allow_loss })?;
-    Ok(format!("Deployed {app} {}: {functions}", short(app_named(&map, app)?.code)))
+    let deployed = app_named(&map, app)?;
+    let mut report = format!("Deployed {app} {}: {functions}", short(deployed.code));
+    for name in hence_control::dropped_families(deployed) {
+        report += &format!(
+            "\nIt no longer declares {name}, whose data stays until `hence delete {app} --family {name}`"
+        );
+    }
+    Ok(report)
 }
 
 pub fn short(code: CodeId) -> String {

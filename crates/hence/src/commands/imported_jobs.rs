@@ -81,8 +81,9 @@ fn check(cluster: &Cluster, app: &str) -> Result<Option<Allowed>> {
 
 fn read_past_runs(cluster: &Cluster, status: &Status, app: &str) -> Result<Allowed> {
     let functions = &app_named(&status.map, app)?.manifest.functions;
-    let key = |function: &str| Key { family: Hidden::Timers.family(app), id: function.into() };
-    let keys = functions.keys().map(|function| key(function)).chain([imports::mark(app)]);
+    let namespace = status.map.namespace(app);
+    let key = |function: &str| Key { family: Hidden::Timers.family(namespace), id: function.into() };
+    let keys = functions.keys().map(|function| key(function)).chain([imports::mark(namespace)]);
     let mut values =
         look_up(cluster, status, keys.map(|key| Want { key, selector: Selector::Whole }).collect())?;
     let has_run_jobs = values.pop() != Some(Value::Max(None));

@@ -156,7 +156,8 @@ impl Reader<'_> {
         parts: impl Iterator<Item = (Bucket, Selector)>,
         mut visit: impl FnMut(Bucket, &Selector, &Elements<Json>) -> Option<Selector>,
     ) -> Result<()> {
-        let (family, mut unread) = (hidden.family(self.app), Vec::from_iter(parts));
+        let (family, mut unread) =
+            (hidden.family(self.status.map.namespace(self.app)), Vec::from_iter(parts));
         while !unread.is_empty() {
             let parts = unread.split_off(unread.len().saturating_sub(BUCKETS_A_READ));
             let wants =
@@ -253,6 +254,7 @@ impl Reader<'_> {
         );
         let order = Order {
             app: self.app.into(),
+            namespace: self.status.map.namespace(self.app).into(),
             task,
             step,
             snapshot: self.status.frontier,

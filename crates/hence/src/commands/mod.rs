@@ -5,6 +5,7 @@ mod auth;
 mod backup;
 mod bench;
 mod call;
+mod delete;
 mod develop;
 mod etcd;
 mod export;
@@ -72,6 +73,7 @@ enum Command {
     Jobs(jobs::Jobs),
     Import(import::Import),
     Export(export::Export),
+    Delete(delete::Delete),
     Scale(apps::Scale),
     Bench(Box<bench::Bench>),
 
@@ -123,6 +125,7 @@ impl Hence {
             Command::Jobs(jobs) => jobs.run(&cluster()?),
             Command::Import(import) => import.run(&cluster()?),
             Command::Export(export) => export.run(&cluster()?),
+            Command::Delete(delete) => delete.run(&cluster()?),
             Command::Scale(scale) => scale.run(&cluster()?),
             Command::Bench(bench) => bench.run(&dir),
             Command::Up(up) => up.run(&dir),

@@ -32,10 +32,14 @@ pub struct State {
 impl State {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         let (has_family, has_id) = (self.family.is_some(), self.id.is_some());
-        let json = self.read(cluster)?;
+        let (app, json) = (self.app.clone(), self.read(cluster)?);
         if !has_family {
             let families: BTreeMap<String, String> = serde_json::from_str(&json)?;
-            table(&Vec::from_iter(families.into_iter().map(|(name, kind)| vec![name, kind])));
+            let map = cluster.status()?.map;
+            let dropped = hence_control::dropped_families(app_named(&map, &app)?).map(|name| {
+                (name.to_string(), format!("dropped, and kept until `hence delete {app} --family {name}`"))
+            });
+            table(&Vec::from_iter(families.into_iter().chain(dropped).map(|(name, kind)| vec![name, kind])));
         } else if !has_id {
             serde_json::from_str::<Vec<String>>(&json)?.iter().for_each(print);
         } else {
@@ -47,7 +51,8 @@ impl State {
     /// The families with their kinds, a family's ids, or a value, as JSON.
     pub fn read(self, cluster: &Cluster) -> Result<String> {
         let (State { app, family, id, limit }, status) = (self, status_after_calls(cluster)?);
-        let families = &app_named(&status.map, &app)?.manifest.families;
+        let deployed = app_named(&status.map, &app)?;
+        let families = &deployed.manifest.families;
         let Some(name) = family else {
             let kinds = families
                 .iter()
@@ -58,7 +63,7 @@ impl State {
         let kind = families.get(name.as_str()).map(|family| family.kind);
         let kind =
             kind.with_context(|| format!("there is no family {name}; `hence state {app}` lists them"))?;
-        let family = Family::new(&app, &name, kind);
+        let family = Family::new(status.map.namespace(&app), &name, kind);
         let failed = |why: String| anyhow!("{why}; see `hence status`");
 
         let Some(id) = id else {

@@ -18,6 +18,7 @@ mod clones;
 mod cold_calls;
 mod controller_restarts;
 mod copies;
+mod deleted_apps;
 mod deploys;
 mod developing;
 mod etcd_restarts;

@@ -71,10 +71,10 @@ impl<'a> Visitor<'a> for Entries<'a> {
 }
 
 impl Schema {
-    /// The families of an import's app.
-    pub fn of(import: &Import) -> Schema {
+    /// The families of an import's app, which has that namespace.
+    pub fn of(import: &Import, namespace: &str) -> Schema {
         let families = import.families.iter().map(|(name, declaration)| {
-            let family = Family::new(&import.app, name, declaration.kind);
+            let family = Family::new(namespace, name, declaration.kind);
             (name.clone(), Ok(Declared { family, keep: declaration.keep }))
         });
         Schema { families: families.collect(), kept: Vec::new() }

@@ -387,7 +387,11 @@ mod tests {
         sender.targets.insert(1, target);
         let line = format!(r#"{{"family":"f","id":"a","value":"{}"}}"#, "x".repeat(4 << 20));
         for _ in 0..12 {
-            assert!(sender.push(Batch::parse(line.as_bytes(), &Schema::of(&import)).unwrap()).is_ok());
+            assert!(
+                sender
+                    .push(Batch::parse(line.as_bytes(), &Schema::of(&import, &import.app)).unwrap())
+                    .is_ok()
+            );
         }
         let mut io = Stalled(0);
         sender.poll(&mut io);

@@ -141,7 +141,8 @@ fn what_an_import_has_staged_and_prepared_outlasts_a_crash_at_any_operation() {
             format!("{{\"family\":\"family\",\"id\":\"{id}\",\"value\":\"{value}\"}}\n")
         };
         let text = String::from_iter((20 * batch..20 * batch + 25).map(line));
-        let lines = Batch::parse(text.as_bytes(), &Schema::of(&import)).unwrap().piece(&all).into();
+        let lines =
+            Batch::parse(text.as_bytes(), &Schema::of(&import, &import.app)).unwrap().piece(&all).into();
         let (from, to) = (position(batch), position(batch + 1));
         Stage::Piece(Piece { import: import.id, part: 0, from, to, spans: vec![Span::ALL], lines })
     };

@@ -219,7 +219,7 @@ fn rule_360_a_command_learns_how_its_import_ended_though_others_have_begun() {
 
 #[test]
 fn a_map_with_a_field_twice_is_refused() {
-    let schema = Schema::of(&import(Time::ZERO, None, Phase::Staging));
+    let schema = Schema::of(&import(Time::ZERO, None, Phase::Staging), "test");
     let line = br#"{"family": "map", "id": "a", "value": {"x": 1, "y": 2, "\u0078": 3}}"#;
     assert!(Batch::parse(line, &schema).is_err_and(|bad| bad.why.contains("twice")));
 }

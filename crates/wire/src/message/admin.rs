@@ -122,6 +122,7 @@ pub enum Edit {
         to: Box<Settings>,
     },
     Import(ImportEdit),
+    Deletion(crate::deletion::DeletionEdit),
     /// Raises [`Settings::keys_expired_through`].
     ExpireKeys(Time),
     /// Says that every store and ledger has what the backup held.
@@ -149,6 +150,7 @@ impl Edit {
             self,
             Edit::RevokeKey { .. }
                 | Edit::Auth { .. }
+                | Edit::Deletion(_)
                 | Edit::RotateKeys { .. }
                 | Edit::Secret { .. }
                 | Edit::PauseJobs { paused: true, .. }

@@ -39,6 +39,8 @@ pub enum NotSaved {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Order {
     pub app: Text,
+    /// That of the app whose job it is. Another may have its name by now.
+    pub namespace: Text,
     pub task: Task,
     pub step: Step,
     /// A store has said that the step had not been taken at this snapshot.

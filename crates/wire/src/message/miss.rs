@@ -22,7 +22,8 @@ pub enum Miss {
     Ready(Arc<Directory>),
     /// The names of families that later reads may ask for. The server hashes them with the app's name
     /// itself, so an executor cannot name another app's.
-    Declare(Vec<(Text, Kind)>),
+    /// The second field is the [`Manifest`](crate::map::Manifest)'s namespace.
+    Declare(Vec<(Text, Kind)>, Option<Text>),
     /// Asks for `Reached` once the frontier is at this time. It replaces an earlier request for a higher one.
     Await(Time),
     Reached,

@@ -103,7 +103,7 @@ impl Cluster {
         world.send(
             executor,
             server,
-            Miss::Declare(families.iter().map(|&(it, kind)| (it.into(), kind)).collect()),
+            Miss::Declare(families.iter().map(|&(it, kind)| (it.into(), kind)).collect(), None),
         );
         world.run_for(Duration::from_secs(1));
         let (map, relay) = (registry.map(), relay.get().expect("the cache has subscribed"));

@@ -65,7 +65,7 @@ impl Cluster {
         let (executor, server) =
             (world.add_probe("executor"), Peer::At(map.with_role(Role::Cache).next().unwrap().1));
         world.send(executor, server, Miss::Attach { app: "app".into(), secret: region.secret() });
-        world.send(executor, server, Miss::Declare(vec![("counts".into(), Kind::Counter)]));
+        world.send(executor, server, Miss::Declare(vec![("counts".into(), Kind::Counter)], None));
         world.run_for(Duration::from_secs(1));
         let reader = Reader::new(region);
         let keys: Vec<_> =

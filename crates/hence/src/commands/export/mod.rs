@@ -80,7 +80,7 @@ impl Export {
 
 impl Draft {
     fn new(export: &Export, map: &Map) -> Result<Draft> {
-        let (app, namespace) = (app_named(map, &export.app)?, &export.app);
+        let (app, namespace) = (app_named(map, &export.app)?, map.namespace(&export.app));
         keep_new_files_private();
         let beside = || TempDir::with_prefix_in("unfinished-export-", export.parent());
         let folder = beside().with_context(|| format!("cannot write in {}", export.parent().display()))?;
