@@ -17,8 +17,7 @@ pub struct CoreTimes {
 impl CoreTimes {
     /// Reads them. If the kernel keeps none, they are zero.
     pub fn read() -> CoreTimes {
-        // The calling thread may be pinned to one core. A node's main thread never is.
-        let allowed = rustix::thread::sched_getaffinity(Some(rustix::process::getpid())).ok();
+        let allowed = process_cores();
         let is_allowed =
             |core| allowed.is_none_or(|set| core < rustix::thread::CpuSet::MAX_CPU && set.is_set(core));
         CoreTimes::parse(&std::fs::read_to_string("/proc/stat").unwrap_or_default(), is_allowed)
@@ -39,6 +38,16 @@ impl CoreTimes {
         }
         CoreTimes { cores: times.cores.max(1), ..times }
     }
+}
+
+/// The calling thread may be pinned to one core. A node's main thread never is.
+fn process_cores() -> Option<rustix::thread::CpuSet> {
+    rustix::thread::sched_getaffinity(Some(rustix::process::getpid())).ok()
+}
+
+/// Lets the calling thread run on any of its node's cores.
+pub fn use_all_cores() {
+    process_cores().inspect(|cores| _ = rustix::thread::sched_setaffinity(None, cores));
 }
 
 /// The CPU time that the calling thread has used.

@@ -26,7 +26,7 @@ pub use cache::{
     Residency, advise_needed, advise_random, advise_unneeded, open_file_limit, read_without_waiting,
     skip_access_times, write_behind,
 };
-pub use cpu::{CoreTimes, thread_time};
+pub use cpu::{CoreTimes, thread_time, use_all_cores};
 pub use direct::{Extent, open_direct, read_directly, read_from_device, read_patiently};
 pub use format::Format;
 pub use salvage::{Patience, is_read_error, read_salvaging};

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver};
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use hence_disk::budget;
@@ -68,6 +68,9 @@ pub const READ_THREADS: usize = 8;
 /// Among how many threads a job of [`Lane::Import`] shares its work, at most.
 const MAX_IMPORT_THREADS: usize = 8;
 
+/// How long a thread waits for another job before it ends.
+const KEEP_ALIVE: Duration = if cfg!(test) { Duration::from_millis(2) } else { Duration::from_secs(20) };
+
 const THREADS: [(&str, usize); 8] = [
     ("store-write", 1),
     ("store-merge", 1),
@@ -107,22 +110,65 @@ enum Pool {
     Simulated(Vec<(Option<Moment>, Job, Lane)>),
 }
 
-/// A lane's jobs. A channel behind a lock would wake two threads for each.
+/// A lane's jobs and threads. A channel behind a lock would wake two threads for each job.
+///
+/// Most lanes are idle for hours, so a thread is started only for a job that finds none free, and ends once it has long had none.
 struct Queue {
-    /// `None` once the store is gone.
-    jobs: Mutex<Option<VecDeque<Job>>>,
+    name: &'static str,
+    max_threads: usize,
+    is_nice: bool,
+    /// Runs a job, and reports its outcome.
+    perform: Box<dyn Fn(Job) + Send + Sync>,
+    state: Mutex<QueueState>,
     has_changed: Condvar,
 }
 
+#[derive(Default)]
+struct QueueState {
+    jobs: VecDeque<Job>,
+    threads: usize,
+    /// Those of them that wait for a job.
+    idle: usize,
+}
+
 impl Queue {
-    fn add(&self, job: Job) {
-        self.jobs.lock().expect("no holder panics").get_or_insert_default().push_back(job);
+    fn state(&self) -> MutexGuard<'_, QueueState> {
+        self.state.lock().expect("no holder panics")
+    }
+
+    fn add(self: &Arc<Queue>, job: Job) {
+        let mut state = self.state();
+        state.jobs.push_back(job);
+        if state.jobs.len() > state.idle && state.threads < self.max_threads {
+            let queue = self.clone();
+            let started = std::thread::Builder::new().name(self.name.into()).spawn(move || queue.work());
+            state.threads += usize::from(started.is_ok());
+            assert!(state.threads > 0, "cannot start a thread: {started:?}");
+        }
+        drop(state);
         self.has_changed.notify_one();
     }
 
+    fn work(&self) {
+        // The serving thread may have been pinned when it started this one.
+        hence_disk::use_all_cores();
+        if self.is_nice {
+            // SAFETY: it takes no pointers. On Linux it affects only the calling thread.
+            unsafe { libc::nice(NICENESS) };
+        }
+        std::iter::from_fn(|| self.take()).for_each(&self.perform);
+    }
+
+    /// Returns `None` to a thread that is to end.
     fn take(&self) -> Option<Job> {
-        let is_empty = |jobs: &mut Option<VecDeque<Job>>| jobs.as_ref().is_some_and(VecDeque::is_empty);
-        self.has_changed.wait_while(self.jobs.lock().ok()?, is_empty).ok()?.as_mut()?.pop_front()
+        let mut state = self.state();
+        state.idle += 1;
+        let waited = self.has_changed.wait_timeout_while(state, KEEP_ALIVE, |state| state.jobs.is_empty());
+        let (mut state, _) = waited.expect("no holder panics");
+        state.idle -= 1;
+        let job = state.jobs.pop_front();
+        state.threads -= usize::from(job.is_none());
+        job
     }
 }
 
@@ -130,8 +176,7 @@ impl Drop for Pool {
     fn drop(&mut self) {
         if let Pool::Threads { lanes, .. } = self {
             for lane in lanes {
-                _ = lane.jobs.lock().map(|mut jobs| jobs.take());
-                lane.has_changed.notify_all();
+                _ = lane.state.lock().map(|mut state| state.jobs.clear());
             }
         }
     }
@@ -162,32 +207,20 @@ impl Workers {
         let (report, done) = mpsc::channel();
         let wake = Arc::new(wake);
         let reading_nanoseconds = Arc::new(AtomicU64::new(0));
-        let lane = |(lane, (name, count)): (usize, (&str, usize))| {
-            let jobs =
-                Arc::new(Queue { jobs: Mutex::new(Some(VecDeque::new())), has_changed: Condvar::new() });
-            for _ in 0..count {
-                let (jobs, report, wake) = (jobs.clone(), report.clone(), wake.clone());
-                let reading = reading_nanoseconds.clone();
-                let timed = move |job: Job| {
-                    let began = Instant::now();
-                    let done = job();
-                    if lane == Lane::Read as usize {
-                        reading.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
-                    }
-                    done
-                };
-                let work = move || {
-                    if lane < Lane::Compare as usize {
-                        // SAFETY: it takes no pointers. On Linux it affects only the calling thread.
-                        unsafe { libc::nice(NICENESS) };
-                    }
-                    while jobs.take().is_some_and(|job| report.send(timed(job)).is_ok()) {
-                        wake();
-                    }
-                };
-                std::thread::Builder::new().name(name.into()).spawn(work).expect("a thread can be started");
-            }
-            jobs
+        let lane = |(lane, (name, max_threads))| {
+            let (report, wake, reading) = (report.clone(), wake.clone(), reading_nanoseconds.clone());
+            let perform = Box::new(move |job: Job| {
+                let began = Instant::now();
+                let done = job();
+                if lane == Lane::Read as usize {
+                    reading.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
+                }
+                if report.send(done).is_ok() {
+                    wake();
+                }
+            });
+            let (is_nice, state) = (lane < Lane::Compare as usize, Mutex::default());
+            Arc::new(Queue { name, max_threads, is_nice, perform, state, has_changed: Condvar::new() })
         };
         let lanes = THREADS.into_iter().enumerate().map(lane).collect();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -281,5 +314,33 @@ impl Workers {
     pub fn reading_time(&self) -> Option<Duration> {
         let total = Duration::from_nanos(self.reading_nanoseconds.load(Relaxed));
         matches!(self.pool, Pool::Threads { .. }).then(|| total / READ_THREADS as u32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::*;
+
+    #[test]
+    fn a_lane_uses_all_its_threads_at_need_and_loses_no_job_as_they_end() {
+        let mut workers = Workers::threads(|| {});
+        for pause in (0..40).map(|tenths| KEEP_ALIVE * tenths / 20) {
+            let all_running = Arc::new(Barrier::new(READ_THREADS + 1));
+            for all_running in std::iter::repeat_n(all_running.clone(), READ_THREADS) {
+                workers.run(Lane::Read, move || {
+                    all_running.wait();
+                    Ok(Done::Nothing)
+                });
+            }
+            all_running.wait();
+            std::thread::sleep(pause);
+        }
+        let Pool::Threads { lanes, done, .. } = &workers.pool else { unreachable!() };
+        while lanes.iter().any(|lane| lane.state().threads > 0) {
+            std::thread::sleep(KEEP_ALIVE);
+        }
+        assert_eq!(done.try_iter().count(), 40 * READ_THREADS);
     }
 }
