@@ -4,7 +4,6 @@
 //! on a folder that has been emptied. Nodes are stopped by killing them: a crash must lose nothing
 //! anyway, and so recovery is the one path that every restart takes.
 
-pub mod partition;
 mod plan;
 mod presence;
 

@@ -70,7 +70,7 @@ impl Presence {
     }
 
     /// Each locked byte, and the pid that holds it.
-    pub(super) fn holders(&self) -> impl Iterator<Item = (i64, u32)> {
+    fn holders(&self) -> impl Iterator<Item = (i64, u32)> {
         let mut unsearched = Vec::from([(0, i64::MAX)]);
         std::iter::from_fn(move || {
             loop {
