@@ -55,7 +55,12 @@ pub fn pin_busy_threads() {
 
 /// Lets the calling thread preempt others when it wakes, without giving it a larger share of the time.
 /// Threads and processes that it starts are not affected, and Linux before 6.12 ignores this.
+///
+/// It goes with pinning. Where busy threads outnumber the cores, they would only interrupt each other.
 pub fn use_short_slices() {
+    if ALLOWED.get().is_none() {
+        return;
+    }
     // SAFETY: all zeros are valid attributes, and the kernel reads only as many bytes as `size` says.
     unsafe {
         let attributes = libc::sched_attr {
