@@ -34,9 +34,9 @@ struct Stretch {
     busy: f32,
 }
 
-/// The longest is kept for when CPU is short, as it saves a twentieth of that for several milliseconds of p99.
+/// The longest is kept for when CPU is short, as it saves 2 to 5% of that for several milliseconds of p99.
 const STRETCHES: [Stretch; 3] = [
-    Stretch { times: 4, batch: 3.0, busy: 0.75 },
+    Stretch { times: 4, batch: 3.0, busy: 0.85 },
     Stretch { times: 2, batch: 3.0, busy: 0.35 },
     Stretch { times: 2, batch: 7.0, busy: 0.0 },
 ];
@@ -146,7 +146,7 @@ mod tests {
             );
             millis
         };
-        let loads = [(4, 0.1), (50, 0.1), (4, 0.7), (4, 0.8), (4, 0.7), (2, 0.9), (50, 0.9), (4, 0.1)];
+        let loads = [(4, 0.1), (50, 0.1), (4, 0.8), (4, 0.9), (4, 0.8), (2, 0.9), (50, 0.9), (4, 0.1)];
         assert_eq!(loads.map(window_at), [1, 2, 2, 4, 4, 1, 4, 1]);
     }
 }
