@@ -22,6 +22,9 @@ pub struct Sample {
     pub written_bytes: f64,
     /// Shared pages are counted once among those who share them, mapped files too.
     pub memory_bytes: Option<f64>,
+    /// The heaps of each kind of process, and the caches that they share.
+    #[serde(default)]
+    pub memory_parts: BTreeMap<String, f64>,
     pub roles: BTreeMap<String, Threads>,
     pub machine: Machine,
 }
@@ -81,7 +84,7 @@ pub fn run(roots: &[i32]) -> Result<()> {
             _ = add_process(&mut sample, process, &mut totals);
         }
         if second % MEMORY_EVERY_S == 0 {
-            sample.memory_bytes = Some(processes.iter().filter_map(|(it, _)| memory(it)).sum::<u64>() as f64);
+            processes.iter().for_each(|(process, _)| _ = add_memory(&mut sample, process));
         }
         if !totals.before.is_empty() {
             writeln!(std::io::stdout(), "{}", serde_json::to_string(&sample)?)?;
@@ -134,7 +137,15 @@ fn role_of(thread: &str) -> &str {
     thread.split(['-', ' ']).next().filter(|&name| name != "hence").unwrap_or("executor")
 }
 
-fn memory(process: &Process) -> Option<u64> {
-    let rollup = process.smaps_rollup().ok()?.memory_map_rollup;
-    rollup.iter().next()?.extension.map.get("Pss").copied()
+fn add_memory(sample: &mut Sample, process: &Process) -> Result<()> {
+    let rollup = process.smaps_rollup()?.memory_map_rollup;
+    let bytes = |name| rollup.iter().filter_map(|it| it.extension.map.get(name)).sum::<u64>() as f64;
+    let threads = Vec::from_iter(process.tasks()?.filter_map(|task| Some(task.ok()?.stat().ok()?.comm)));
+    let kinds = [("store", "storage"), ("agent", "serving"), ("controller", "controllers")];
+    let kind = kinds.into_iter().find(|(role, _)| threads.iter().any(|thread| thread.contains(role)));
+    *sample.memory_bytes.get_or_insert_default() += bytes("Pss");
+    for (part, name) in [(kind.map_or("executors", |it| it.1), "Pss_Anon"), ("caches", "Pss_Shmem")] {
+        *sample.memory_parts.entry(part.into()).or_default() += bytes(name);
+    }
+    Ok(())
 }

@@ -1,5 +1,6 @@
 //! Prints what a run cost for each request that was answered.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -66,6 +67,7 @@ impl Report {
         ensure!(!costs.machines.is_empty(), "nothing was recorded during the run");
         if self.windows {
             print_windows(&recordings, start, &windows, &costs.dearest_roles());
+            print_memory(&recordings, start, &windows);
         }
         print(&costs);
         if let Some(out) = self.out {
@@ -99,6 +101,22 @@ fn print_windows(recordings: &[Vec<Sample>], start: u64, windows: &[Window], rol
         ];
         let times = [costs.cpu].into_iter().chain(roles.iter().map(|role| costs.ran(role)));
         print_row(first.into_iter().chain(times.map(|time| format!("{:.1}", time / requests_per_s))));
+    }
+}
+
+/// Prints a row for each window in which memory was read.
+fn print_memory(recordings: &[Vec<Sample>], start: u64, windows: &[Window]) {
+    let parts = BTreeSet::from_iter(recordings.iter().flatten().flat_map(|it| it.memory_parts.keys()));
+    print_row(["MB at s".into()].into_iter().chain(parts.iter().map(|&part| part.clone())));
+    for window in windows {
+        let span = start + window.at_s..start + window.at_s + window.seconds;
+        let is_reading = |it: &&Sample| span.contains(&it.second) && !it.memory_parts.is_empty();
+        let last = Vec::from_iter(recordings.iter().filter_map(|samples| samples.iter().rfind(is_reading)));
+        let bytes = |part| last.iter().filter_map(|it| it.memory_parts.get(part)).sum::<f64>();
+        if let Some(reading) = last.first() {
+            let sizes = parts.iter().map(|&part| format!("{:.0}", bytes(part) / MB));
+            print_row([(reading.second - start).to_string()].into_iter().chain(sizes));
+        }
     }
 }
 
