@@ -141,7 +141,7 @@ fn add_memory(sample: &mut Sample, process: &Process) -> Result<()> {
     let rollup = process.smaps_rollup()?.memory_map_rollup;
     let bytes = |name| rollup.iter().filter_map(|it| it.extension.map.get(name)).sum::<u64>() as f64;
     let threads = Vec::from_iter(process.tasks()?.filter_map(|task| Some(task.ok()?.stat().ok()?.comm)));
-    let kinds = [("store", "storage"), ("agent", "serving"), ("controller", "controllers")];
+    let kinds = [("store", "storage"), ("agent", "serving"), ("controller", "control")];
     let kind = kinds.into_iter().find(|(role, _)| threads.iter().any(|thread| thread.contains(role)));
     *sample.memory_bytes.get_or_insert_default() += bytes("Pss");
     for (part, name) in [(kind.map_or("executors", |it| it.1), "Pss_Anon"), ("caches", "Pss_Shmem")] {
