@@ -155,12 +155,33 @@ impl ControllerState {
         }
     }
 
-    pub fn heartbeat(&mut self, from: Peer, mut heartbeat: Heartbeat, io: &mut dyn Io) {
-        let (now, own_address) = (io.now(), self.map.address(self.node, Role::Controller));
+    /// A version from an earlier era may be that of a map which the controllers have forgotten, so it counts as none.
+    fn discount_earlier_era(&mut self, heartbeat: &mut Heartbeat) {
         if heartbeat.era < self.map.ballot.era && hence_causal::rules::holds(514) {
-            // Its version may be that of a map which the controllers have forgotten, so it counts as having none.
             self.earlier_version = self.earlier_version.max(std::mem::take(&mut heartbeat.map_version));
         }
+    }
+
+    /// Takes a heartbeat from the gateway of its node, which is sent any map that it asks for.
+    pub fn carried_heartbeat(&mut self, from: Peer, mut heartbeat: Heartbeat, io: &mut dyn Io) {
+        self.discount_earlier_era(&mut heartbeat);
+        if self.map.has_replaced(heartbeat.node, heartbeat.tenure) {
+            return;
+        }
+        if let Detail::AwaitsMap(version) = heartbeat.report.detail
+            && let Some(gateway) = self.liveness.node_role(heartbeat.node, Role::Gateway)
+            && gateway.heartbeat.guide == self.map.address(self.node, Role::Controller)
+            && (gateway.sent_version.max(gateway.heartbeat.map_version) + 1..=self.map.version)
+                .contains(&version)
+        {
+            self.map_sender.send(gateway, io);
+        }
+        self.liveness.record(from, heartbeat, io.now());
+    }
+
+    pub fn heartbeat(&mut self, from: Peer, mut heartbeat: Heartbeat, io: &mut dyn Io) {
+        let (now, own_address) = (io.now(), self.map.address(self.node, Role::Controller));
+        self.discount_earlier_era(&mut heartbeat);
         let Heartbeat { node, tenure, role, map_version, sent, guide, .. } = heartbeat;
         if self.map.has_replaced(node, tenure) {
             // Its word is not the node's, and the map will stop it.

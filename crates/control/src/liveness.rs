@@ -123,6 +123,10 @@ impl Liveness {
         });
     }
 
+    pub fn node_role(&mut self, node: NodeId, role: Role) -> Option<&mut NodeRole> {
+        self.node_roles.get_mut(&(role, node))
+    }
+
     pub fn node_roles(&mut self) -> impl Iterator<Item = &mut NodeRole> {
         self.node_roles.values_mut()
     }

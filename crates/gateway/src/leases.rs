@@ -19,6 +19,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hence_causal::Time;
+use hence_follow::Uplink;
 use hence_wire::map::{Map, Role};
 use hence_wire::message::control::Control;
 use hence_wire::message::floors::{FloorReport, Floors, Round};
@@ -26,9 +27,6 @@ use hence_wire::{Address, Io, Moment, Peer};
 
 use crate::delegate::Delegate;
 
-/// A lease outlasts several lost renewals, and a barrier whose own messages are lost waits for two.
-/// With many gateways this gives way to [`Map::shortest_renewal`].
-const RENEWALS_A_LEASE: u32 = 10;
 /// This part of a lease goes unused, in case this clock runs slower than the controller's.
 const SLACK: u32 = 16;
 
@@ -89,7 +87,7 @@ impl Leases {
     pub fn follow(&mut self, map: &Map, address: Option<Address>) {
         self.address = address;
         self.length = map.settings.lease - map.settings.lease / SLACK;
-        self.renewal = map.shortest_renewal().max(map.settings.lease / RENEWALS_A_LEASE);
+        self.renewal = map.renewal();
         self.next_renewal = Moment(0);
         self.map_version = map.version;
         self.era = map.ballot.era;
@@ -206,6 +204,7 @@ impl Leases {
         &mut self,
         holder: u64,
         awaited: impl Iterator<Item = Time> + Clone,
+        uplink: &mut Uplink,
         io: &mut dyn Io,
     ) -> Moment {
         if !hence_causal::rules::holds(hence_causal::rules::CAUSALITY) {
@@ -220,13 +219,13 @@ impl Leases {
             }
         }
         if now >= self.next_renewal {
-            self.next_renewal = self.renew(holder, io);
+            self.next_renewal = self.renew(holder, uplink, io);
         }
         self.next_renewal.min(self.delegate.poll(now, io))
     }
 
     /// Asks the controllers in turn, so that each report carries a floor that another has only just granted.
-    fn renew(&mut self, holder: u64, io: &mut dyn Io) -> Moment {
+    fn renew(&mut self, holder: u64, uplink: &mut Uplink, io: &mut dyn Io) -> Moment {
         let period = self.renewal.as_micros().max(1) as u64;
         let (now, count, mut next) = (io.now(), self.controllers.len() as u64, Moment::NEVER);
         for (turn, (&controller, granted)) in (0..).zip(&mut self.controllers) {
@@ -239,6 +238,7 @@ impl Leases {
                 let (address, council, floor) = (self.address, self.council, self.floor);
                 let renew = Control::Renew { holder, address, council, asked: now, floor };
                 io.send(Peer::At(controller), renew.into());
+                uplink.flush(controller, io);
             }
             next = next.min(turn_after(now));
         }

@@ -7,6 +7,7 @@
 mod app;
 mod busy_guards;
 mod call;
+mod carrier;
 mod code;
 mod copies;
 mod credentials;

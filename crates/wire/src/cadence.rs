@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use crate::map::{Map, Role};
+use crate::Address;
+use crate::map::{Map, NodeId, Role};
 
 /// That of controllers at any size, and of all roles in a small cluster.
 pub const HEARTBEAT: Duration = Duration::from_millis(250);
@@ -19,7 +20,9 @@ const LONGEST_OF_OTHERS: Duration = Duration::from_millis(500);
 /// between freshness and messages.
 const RENEWALS_A_TICK: f64 = 2.5;
 /// However many gateways there are, a lease survives a renewal that is lost or late.
-const RENEWALS_A_LEASE: u32 = 3;
+const MIN_RENEWALS_A_LEASE: u32 = 3;
+/// With few, it outlasts several, and a barrier whose own messages are lost waits for two.
+const MAX_RENEWALS_A_LEASE: u32 = 10;
 
 impl Role {
     /// Whether a fleet may have one on every executor machine. These know nothing of ledgers or ranges.
@@ -47,9 +50,17 @@ impl Map {
         (HEARTBEAT * alike.div_ceil(HEARD_IN_A_HEARTBEAT) as u32).clamp(HEARTBEAT, longest)
     }
 
-    /// The least time between a gateway's renewals with one controller.
-    pub fn shortest_renewal(&self) -> Duration {
-        let gateways = self.with_role(Role::Gateway).count() as u32;
-        (self.settings.tick * gateways).div_f64(RENEWALS_A_TICK).min(self.settings.lease / RENEWALS_A_LEASE)
+    /// The time between a gateway's renewals with one controller.
+    pub fn renewal(&self) -> Duration {
+        let (gateways, lease) = (self.with_role(Role::Gateway).count() as u32, self.settings.lease);
+        let fair = (self.settings.tick * gateways).div_f64(RENEWALS_A_TICK);
+        fair.clamp(lease / MAX_RENEWALS_A_LEASE, lease / MIN_RENEWALS_A_LEASE)
+    }
+
+    /// The gateway whose renewals carry all that a node's numerous roles regularly tell the controllers. There is one from
+    /// the size at which heartbeats begin to stretch.
+    pub fn carrier(&self, node: NodeId) -> Option<Address> {
+        self.address(node, Role::Gateway)
+            .filter(|_| self.heartbeat(Role::Gateway) > self.renewal().max(HEARTBEAT))
     }
 }

@@ -27,6 +27,8 @@ pub struct Plan {
     pub gateways: usize,
     /// Whether every gateway has executors on its own machine, and not just every other one.
     pub all_gateways_have_agents: bool,
+    /// Whether each agent's node has a gateway too.
+    pub agents_have_gateways: bool,
     pub ledgers: usize,
     pub settings: Settings,
     pub tuning: hence_ledger::Tuning,
@@ -116,6 +118,7 @@ impl Plan {
             separate_relays: random.pick(&[0, 0, 0, 0, 0, 0, 3, 6, 9]),
             gateways: random.pick(&[2, 2, 3]),
             all_gateways_have_agents: false,
+            agents_have_gateways: false,
             ledgers: random.pick(&[1, 2, 2, 3, 4]),
             settings,
             tuning: hence_ledger::Tuning::drawn(random.bits()),
@@ -255,6 +258,11 @@ impl Plan {
         habits.mix.large_values = false;
         habits.mix.padding = 0;
         habits.mix.functions.extend(std::iter::repeat_n(Function::Barrier, random.pick(&[1, 10])));
+        if random.one_in(3) {
+            // So many that they carry the heartbeats of agents and cache servers.
+            self.gateways = 24;
+            self.agents_have_gateways = true;
+        }
     }
 
     /// Brings together what a race in a cache needs, and what separate draws almost never give at once: several

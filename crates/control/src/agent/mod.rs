@@ -58,7 +58,7 @@ pub struct Agent {
     assignment: Assignment,
     /// Whose assignment it is, and when that came.
     leader: Option<(NodeId, Peer, Moment)>,
-    /// Controllers that have had a roll since their connection last broke.
+    /// The controllers, or the carrier, that have had a roll since their connection last broke.
     informed: BTreeSet<Peer>,
     tend_due: Moment,
     last_round: Moment,
@@ -106,6 +106,10 @@ impl Agent {
         self.informed.iter().for_each(|&controller| io.send(controller, message.clone().into()));
     }
 
+    fn forget_leader(&mut self, through: Peer) {
+        self.leader.take_if(|(_, peer, _)| *peer == through);
+    }
+
     fn take_events(&mut self, io: &mut dyn Io) {
         while let Some(event) = self.supervisor.launcher().next() {
             match event {
@@ -129,10 +133,10 @@ impl Agent {
         let machine_busy = self.supervisor.launcher().machine_busy();
         let load = Fleet::Load { agent: self.uplink.node(), busy, machine_busy };
         let gateways = self.uplink.map().into_iter().flat_map(|map| map.with_role(Role::Gateway));
-        for (_, gateway) in gateways.filter(|(_, gateway)| gateway.ip() == self.host) {
-            io.send(Peer::At(gateway), load.clone().into());
+        let local = gateways.filter(|(_, gateway)| gateway.ip() == self.host).map(|(_, at)| Peer::At(at));
+        for &peer in self.informed.union(&local.collect()) {
+            io.send(peer, load.clone().into());
         }
-        self.tell_controllers(load, io);
         self.rounds += 1;
         self.tend_due = io.now();
     }
@@ -168,6 +172,7 @@ impl Machine for Agent {
                 self.leader = Some((controller, from, now));
                 (self.assignment, self.tend_due) = (assignment, now);
             }
+            (Message::Fleet(Fleet::LeaderLost), _) => self.forget_leader(from),
             (Message::Invoke(Invoke::Pong), Peer::At(executor)) => self.supervisor.pong(executor),
             (Message::Admin(Admin::Ask { id, command }), _) => {
                 let reply = match *command {
@@ -182,7 +187,7 @@ impl Machine for Agent {
 
     fn lost(&mut self, peer: Peer, _io: &mut dyn Io) {
         self.informed.remove(&peer);
-        self.leader.take_if(|(_, leader, _)| *leader == peer);
+        self.forget_leader(peer);
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
@@ -216,6 +221,7 @@ impl Machine for Agent {
             ],
             ..Report::default()
         });
+        self.informed.retain(|&peer| self.uplink.reports_to(peer));
         heartbeat.min(roll_due).min(self.tend_due)
     }
 }

@@ -180,7 +180,7 @@ impl Fleet {
                     (agent.busy, agent.machine_busy, agent.gone_at) = (busy, machine_busy, gone_at);
                 }
             }
-            fleet::Fleet::Assign { .. } => {}
+            fleet::Fleet::Assign { .. } | fleet::Fleet::LeaderLost => {}
         }
     }
 

@@ -20,6 +20,8 @@ pub enum Control {
     /// Answered with a `Pulse`. The controller also sends the map, now and whenever it changes,
     /// if it has one newer than `map_version` in a way that concerns the role.
     Heartbeat(Heartbeat),
+    /// An agent's or a cache server's, from its [carrier](Map::carrier), which has answered it.
+    Carried(Heartbeat),
     Pulse(Pulse),
     /// One that most controllers have voted for.
     Map(Arc<Map>),

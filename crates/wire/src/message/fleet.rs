@@ -19,6 +19,8 @@ pub enum Fleet {
         controller: NodeId,
         assignment: Assignment,
     },
+    /// A gateway has lost the controller whose assignments it passed on.
+    LeaderLost,
     /// To every controller, when it changes and now and then.
     Roll(Roll),
     /// By app, how many cores this agent's executors have kept busy since the last of these. The

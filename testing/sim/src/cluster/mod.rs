@@ -387,7 +387,8 @@ impl Node {
 
 /// Ports tell roles apart in a trace: 1 gateway, 2 relay, 3 ledger, 4 store, 5 controller, 6 agent, 7 cache, 8 backup.
 fn lay_out(plan: &Plan, world: &mut World) -> Vec<Node> {
-    let control = &[Role::Controller, Role::Agent, Role::Cache][..];
+    let control = [Role::Controller, Role::Agent, Role::Cache, Role::Gateway];
+    let control = &control[..3 + usize::from(plan.agents_have_gateways)];
     let (relays, storage): (_, &[Role]) = if plan.separate_relays > 0 {
         (plan.separate_relays, &[Role::Ledger, Role::Store])
     } else {
@@ -400,7 +401,7 @@ fn lay_out(plan: &Plan, world: &mut World) -> Vec<Node> {
         ("relay", &[Role::Relay], 15 * ZONES, relays),
         ("gateway", &[Role::Gateway], 20 * ZONES, plan.gateways),
         ("storage", storage, plan.storage_nodes, 2),
-        ("control", control, 30 * ZONES + 1, 1),
+        ("control", &control[..3], 30 * ZONES + 1, 1),
     ];
     let mut nodes = Vec::new();
     for (kind, roles, first, count) in groups {
@@ -426,6 +427,9 @@ fn lay_out(plan: &Plan, world: &mut World) -> Vec<Node> {
                 pid: 0,
             });
         }
+    }
+    if plan.agents_have_gateways {
+        return nodes;
     }
     // Every other gateway has an agent's address, so that its executors count as local. They still fail apart.
     let agents = addresses(&nodes, Role::Agent);

@@ -1,4 +1,4 @@
-// The part of a social app's traffic that crosses the network. See scaling.rs.
+// The part of a social app's traffic that crosses the network. See main.rs.
 import { counter, feed, mutation, query, register } from "hence";
 
 const posts = register("posts");

@@ -7,6 +7,8 @@
 //!
 //! `scripts/scaling` runs any size. `docs/internals/scaling.md` has the results.
 
+mod carriers;
+
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::net::IpAddr;
@@ -340,7 +342,7 @@ impl Fleet {
     }
 
     fn install_app(&mut self, map: &Map, executors: usize) {
-        let bundle = Arc::new(Bundle::of(include_str!("scaling.js")));
+        let bundle = Arc::new(Bundle::of(include_str!("app.js")));
         let manifest =
             hence_runtime::Runtime::load(APP, &bundle, LIMITS).expect("the app loads").manifest().clone();
         let key = AppKey {
