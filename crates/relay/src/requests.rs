@@ -15,6 +15,8 @@ use hence_wire::{Io, Moment, Peer};
 
 /// About five times what it takes to watch one.
 const PAUSE_A_LISTED_TAG: Duration = Duration::from_nanos(500);
+/// With a longer tick, a row that is pushed only with the next would too often be read first.
+const MAX_TICK_FOR_HELD_PUSHES: Duration = Duration::from_millis(10);
 
 /// The requests that wait for the next tick.
 #[derive(Default)]
@@ -22,8 +24,11 @@ pub struct Deferred(Vec<(Peer, Watch)>);
 
 impl Deferred {
     /// Whether no read waits for the answer to this.
-    pub fn may_hold(message: &Watch) -> bool {
-        matches!(message, Watch::Add { .. } | Watch::Forget(_) | Watch::Interested(_))
+    pub fn may_hold(message: &Watch, tick: Duration) -> bool {
+        match message {
+            Watch::Interested(_) => tick <= MAX_TICK_FOR_HELD_PUSHES,
+            _ => matches!(message, Watch::Add { .. } | Watch::Forget(_)),
+        }
     }
 
     pub fn push(&mut self, from: Peer, message: Watch) {
