@@ -19,9 +19,6 @@ use hence_wire::message::read::{Query, Unable, Want};
 use hence_wire::message::watch::Watch;
 use hence_wire::{Address, Message, Peer, Settings};
 
-const LAYOUT: [(usize, Role); 5] =
-    [(1, Role::Cache), (6, Role::Relay), (3, Role::Ledger), (6, Role::Store), (3, Role::Controller)];
-
 pub fn key(name: &str, kind: Kind, id: &str) -> Key {
     Key { family: Family::new("app", name, kind), id: id.into() }
 }
@@ -72,9 +69,15 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn found(shards: u8, families: &[(&str, Kind)]) -> Cluster {
+        Cluster::with_stores(6, shards, families)
+    }
+
+    pub fn with_stores(stores: usize, shards: u8, families: &[(&str, Kind)]) -> Cluster {
+        let layout =
+            [(1, Role::Cache), (6, Role::Relay), (3, Role::Ledger), (stores, Role::Store), (3, Role::Controller)];
         let (mut world, mut hosts, mut nodes) = (World::new(1), Vec::new(), Vec::new());
         for (role, number) in
-            LAYOUT.into_iter().flat_map(|(count, role)| (0..count).map(move |it| (role, it)))
+            layout.into_iter().flat_map(|(count, role)| (0..count).map(move |it| (role, it)))
         {
             let (name, zone) = (format!("{role:?}{number}"), format!("zone{}", number % 3));
             let host = world.add_host(&name);

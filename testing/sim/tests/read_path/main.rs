@@ -9,3 +9,4 @@ mod races;
 mod ranges;
 mod slow_relay;
 mod slow_store;
+mod stalls;

@@ -1,0 +1,116 @@
+//! Cold pages on a fleet whose hosts are busy. Each trip of a page takes as long as the slowest of its stores.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use hence_lattice::{Kind, Selector};
+use hence_simnet::{Fate, Host, Random};
+use hence_wire::Message;
+use hence_wire::map::Role;
+use hence_wire::message::miss::Miss;
+use hence_wire::message::read::{Query, Read, Want};
+
+use crate::cluster::{Cluster, key};
+
+const STEP: Duration = Duration::from_micros(250);
+/// How many ids a page reads in each of its trips.
+const TRIPS: [usize; 2] = [1, 4];
+
+/// What the hosts of the stores do to them.
+#[derive(Clone, Copy)]
+struct Hosts {
+    stores: usize,
+    /// One host in eight stalls for this share of the time, and the others for a quarter of that.
+    stolen: f64,
+    /// The mean length of a stall.
+    stall: Duration,
+}
+
+#[derive(Debug)]
+struct Figures {
+    /// The pages' median, 90th, 99th and 99.9th percentile.
+    percentiles: [Duration; 4],
+    gets_a_page: f64,
+    packets_a_page: f64,
+}
+
+fn exponential(random: &mut Random, mean: Duration) -> Duration {
+    mean.mul_f64(-(random.within(1..1 << 30) as f64 / f64::from(1 << 30)).ln())
+}
+
+/// Begins a page each millisecond. A packet takes 1 ms, and 1.5 more on average.
+fn cold_pages(hosts: Hosts, seconds: u32) -> Figures {
+    let mut cluster = Cluster::with_stores(hosts.stores, 1, &[("posts", Kind::Register)]);
+    let on = |role| Vec::from_iter(cluster.map.with_role(role).map(|(_, at)| cluster.world.host_of(at)));
+    let (cache, stores): (Host, _) = (on(Role::Cache)[0], on(Role::Store));
+    let gets = Rc::<RefCell<Vec<_>>>::default();
+    let seen = gets.clone();
+    cluster.world.set_filter(move |envelope| {
+        seen.borrow_mut()
+            .extend(matches!(envelope.message, Message::Read(Read::Get { .. })).then_some(envelope.to));
+        Fate::Deliver
+    });
+
+    let (mut random, mut changes) = (Random::new(1), vec![Duration::ZERO; stores.len()]);
+    let (mut pages, mut times, mut counts) = (BTreeMap::new(), Vec::new(), [0; 2]);
+    for step in 0..u64::from(4000 * seconds) {
+        let (now, world) = (cluster.world.now(), &mut cluster.world);
+        for (number, (&store, change)) in stores.iter().zip(&mut changes).enumerate() {
+            for (from, to) in [(cache, store), (store, cache)].into_iter().filter(|_| step % 16 == 0) {
+                let delay = Duration::from_millis(1) + exponential(&mut random, Duration::from_micros(1500));
+                world.set_delay(from, to, delay..delay + STEP);
+            }
+            let stolen = if number % 8 == 0 { hosts.stolen } else { hosts.stolen / 4.0 };
+            if now < *change || stolen == 0.0 {
+                continue;
+            } else if world.is_paused(store) || step == 0 {
+                world.resume(store);
+                *change = now + exponential(&mut random, hosts.stall.mul_f64(1.0 / stolen - 1.0));
+            } else {
+                world.pause(store);
+                *change = now + exponential(&mut random, hosts.stall);
+            }
+        }
+        let mut due = Vec::from_iter((step % 4 == 0).then_some((step, now, 0)));
+        for (_, message) in world.received(cluster.executor) {
+            if let Message::Miss(Miss::Filled { id, values, .. }) = message {
+                values.expect("a stall fails no read");
+                let (begun, trips) = pages.remove(&id).expect("it is answered once");
+                due.push((id, begun, trips));
+            }
+        }
+        for (id, begun, trips) in due {
+            let Some(&ids) = TRIPS.get(trips) else {
+                times.push(now - begun);
+                continue;
+            };
+            let post = |number| key("posts", Kind::Register, &format!("{id}.{trips}.{number}"));
+            let wants = (0..ids).map(|number| Want { key: post(number), selector: Selector::Whole });
+            // A fleet's frontier is the lowest of many relays', so stores have nearly always reached it.
+            let query = Query::new(cluster.reader.frontier() - Duration::from_millis(10), Vec::from_iter(wants));
+            world.send(cluster.executor, cluster.server, Miss::Read { id, query, copies: false });
+            pages.insert(id, (begun, trips + 1));
+        }
+        world.run_for(STEP);
+        let gets = gets.take();
+        counts[0] += gets.len();
+        counts[1] += BTreeSet::from_iter(gets).len();
+    }
+    times.sort();
+    let [gets_a_page, packets_a_page] = counts.map(|count| count as f64 / times.len() as f64);
+    let percentiles = [500, 900, 990, 999].map(|rank| times[times.len() * rank / 1000]);
+    Figures { percentiles, gets_a_page, packets_a_page }
+}
+
+#[test]
+#[ignore = "it prints the table of journal/a-cold-pages-tail.md"]
+fn table() {
+    for stores in [21, 66] {
+        for (stolen, millis) in [(0.0, 0), (0.1, 8), (0.1, 30), (0.3, 30)] {
+            let figures = cold_pages(Hosts { stores, stolen, stall: Duration::from_millis(millis) }, 20);
+            println!("{stores} stores, {stolen} stolen in stalls of {millis} ms: {figures:.2?}");
+        }
+    }
+}
