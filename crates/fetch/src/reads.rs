@@ -599,7 +599,10 @@ impl<T> Reads<T> {
         }
         get.timeouts += 1;
         self.hedges.push(Reverse((pending.deadline.min(now + timeout), id)));
-        self.stores.failed(get.store, "is overdue", now);
+        match get.timeouts {
+            1 => self.stores.suspect(get.store, now),
+            _ => self.stores.failed(get.store, "is overdue", now),
+        }
         // When all stores are suspect the cause is load, and hedging would add to it.
         let is_last_resort = now.since(pending.begun) > LAST_RESORT && self.stores.try_hedge();
         if is_last_resort || get.is_probe || self.stores.try_hedge() {

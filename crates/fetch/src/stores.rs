@@ -11,8 +11,8 @@ use hence_wire::flow::{Hop, Outliers, Resource, Timing, Transit, Wait};
 use hence_wire::map::{Map, NodeId, Range};
 use hence_wire::{Address, Moment, Table};
 
-/// A healthy store answers well within this.
-const MIN_TIMEOUT: Duration = Duration::from_millis(5);
+use crate::timeout::{MIN_TIMEOUT, Timeout};
+
 /// While the timeout is over this, a hedge comes too late to keep a page quick.
 const RACE_FROM: Duration = Duration::from_millis(15);
 /// How often each store is then raced. The pause doubles while it wins, or races would use up the budget for hedges.
@@ -26,6 +26,7 @@ const LOG_EVERY: Duration = Duration::from_secs(1);
 pub struct Stores {
     /// The estimate and the budget are shared, so that each store is judged against the others.
     all: Hop,
+    timeout: Timeout,
     /// The stores that have been overdue, lost or unable, and have not given a prompt answer since.
     suspects: Table<NodeId, Suspect>,
     outliers: Outliers<NodeId>,
@@ -59,6 +60,7 @@ impl Default for Stores {
     fn default() -> Stores {
         Stores {
             all: Hop::new(MIN_TIMEOUT),
+            timeout: Timeout::default(),
             suspects: Table::default(),
             outliers: Outliers::default(),
             races: Table::default(),
@@ -111,15 +113,15 @@ impl Stores {
         self.suspects.get(&store).is_some_and(|suspect| suspect.has_lost)
     }
 
-    /// How much of a start a get has on a second replica, if it is to race one.
+    /// How much of a start a get has on a second replica, if it is to race one. No page waits to probe a suspect.
     pub fn race(&mut self, store: NodeId, now: Moment) -> Option<Duration> {
         let (due, pause) = self.races.get(&store).copied().unwrap_or_default();
-        let is_due = due <= now && self.all.timeout() > RACE_FROM;
+        let is_due = due <= now && self.timeout(0) > RACE_FROM;
         if is_due {
             let pause = (2 * pause).clamp(MIN_RACE_PAUSE, MAX_RACE_PAUSE);
             self.races.insert(store, (now + pause, pause));
         }
-        (is_due || self.has_lost(store)).then_some(MIN_TIMEOUT)
+        if self.is_suspect(store) { Some(Duration::ZERO) } else { is_due.then_some(MIN_TIMEOUT) }
     }
 
     /// How long a get may take that a `fellow` has answered in so long, before its store has lost by far.
@@ -152,12 +154,17 @@ impl Stores {
         }
     }
 
-    /// Makes a store suspect. `why` completes a sentence that begins with the store.
-    pub fn failed(&mut self, store: NodeId, why: &str, now: Moment) {
+    /// Makes a store suspect. On an uneven network every store is late now and then, so that is not logged.
+    pub fn suspect(&mut self, store: NodeId, now: Moment) {
         let new = Suspect { hop: Hop::new(MIN_TIMEOUT), last_failed: now, has_lost: false };
         let suspect = self.suspects.entry(store).or_insert(new);
         suspect.hop.fail(now);
         suspect.last_failed = now;
+    }
+
+    /// The same, for more than lateness. `why` completes a sentence that begins with the store.
+    pub fn failed(&mut self, store: NodeId, why: &str, now: Moment) {
+        self.suspect(store, now);
         if now >= self.log_at {
             self.log_at = now + LOG_EVERY;
             let usual = self.all.round_trip();
@@ -178,10 +185,13 @@ impl Stores {
         if rank == Rank::Won || rank == Rank::Alone && !has_lost {
             self.all.measure(took);
         }
+        if !has_lost {
+            self.timeout.measure(took, &self.all);
+        }
         let is_prompt = match rank {
             Rank::Beaten(fellow) => took <= Stores::allowance(fellow),
             Rank::Alone | Rank::Unneeded if has_lost => false,
-            _ => took <= self.all.timeout_after(1),
+            _ => took <= self.timeout(1),
         };
         if is_prompt {
             self.suspects.remove(&store);
@@ -208,6 +218,6 @@ impl Stores {
 
     /// How long a get may take, if it has been overdue so many times already.
     pub fn timeout(&self, earlier: u32) -> Duration {
-        self.all.timeout_after(earlier)
+        self.timeout.after(earlier, &self.all)
     }
 }

@@ -64,14 +64,19 @@ impl Hop {
     /// How long an answer may take before it is overdue. This grows with load, so a peer that is
     /// merely busy is not given up on.
     pub fn timeout(&self) -> Duration {
-        let usual = self.estimate.map_or(Duration::ZERO, |it| it.mean + it.deviation * 4);
-        // A `Moment` counts whole microseconds, and one that is a timeout later must be overdue.
-        Duration::from_micros(usual.min(MAX_TIMEOUT).max(self.min_timeout).as_micros() as u64)
+        self.timeout_after(0)
     }
 
     /// The timeout for work that has already timed out `earlier` times, here or elsewhere.
     pub fn timeout_after(&self, earlier: u32) -> Duration {
-        self.timeout() * (1 << earlier.min(10))
+        let usual = self.estimate.map_or(Duration::ZERO, |it| it.mean + it.deviation * 4);
+        Hop::doubled(usual.min(MAX_TIMEOUT).max(self.min_timeout), earlier)
+    }
+
+    /// What a first timeout becomes for work that has timed out `earlier` times.
+    pub fn doubled(first: Duration, earlier: u32) -> Duration {
+        // A `Moment` counts whole microseconds, and one that is a timeout later must be overdue.
+        Duration::from_micros(first.as_micros() as u64) * (1 << earlier.min(10))
     }
 
     /// The peer has done what it was asked. That ends any back-off, and pays toward a hedge.

@@ -73,8 +73,13 @@ impl Cluster {
     }
 
     pub fn with_stores(stores: usize, shards: u8, families: &[(&str, Kind)]) -> Cluster {
-        let layout =
-            [(1, Role::Cache), (6, Role::Relay), (3, Role::Ledger), (stores, Role::Store), (3, Role::Controller)];
+        let layout = [
+            (1, Role::Cache),
+            (6, Role::Relay),
+            (3, Role::Ledger),
+            (stores, Role::Store),
+            (3, Role::Controller),
+        ];
         let (mut world, mut hosts, mut nodes) = (World::new(1), Vec::new(), Vec::new());
         for (role, number) in
             layout.into_iter().flat_map(|(count, role)| (0..count).map(move |it| (role, it)))

@@ -180,3 +180,12 @@ fn on_a_slow_and_uneven_network_gets_share_packets_and_keep_to_their_zone() {
     assert!(packets_a_miss < 0.5, "{packets_a_miss}");
     assert!(own > 4 * (one + other), "{own} {one} {other}");
 }
+
+#[test]
+fn no_miss_waits_to_probe_a_store_that_has_stalled() {
+    let mut misses = Misses::new();
+    (0..3).for_each(|_| _ = misses.miss([2000, 0, 0]));
+    let times = Vec::from_iter((0..300).map(|_| misses.miss([2000, 0, 0])));
+    assert!(misses.take_gets()[0] > 10, "the store is still probed");
+    assert!(times.iter().all(|&time| time < Duration::from_millis(5)), "{times:?}");
+}

@@ -89,7 +89,8 @@ fn cold_pages(hosts: Hosts, seconds: u32) -> Figures {
             let post = |number| key("posts", Kind::Register, &format!("{id}.{trips}.{number}"));
             let wants = (0..ids).map(|number| Want { key: post(number), selector: Selector::Whole });
             // A fleet's frontier is the lowest of many relays', so stores have nearly always reached it.
-            let query = Query::new(cluster.reader.frontier() - Duration::from_millis(10), Vec::from_iter(wants));
+            let query =
+                Query::new(cluster.reader.frontier() - Duration::from_millis(10), Vec::from_iter(wants));
             world.send(cluster.executor, cluster.server, Miss::Read { id, query, copies: false });
             pages.insert(id, (begun, trips + 1));
         }
@@ -105,9 +106,17 @@ fn cold_pages(hosts: Hosts, seconds: u32) -> Figures {
 }
 
 #[test]
+fn stalls_add_little_to_the_tail_and_hedges_little_to_the_load() {
+    let figures = |stolen| cold_pages(Hosts { stores: 21, stolen, stall: Duration::from_millis(30) }, 10);
+    let (steady, stalling) = (figures(0.0), figures(0.1));
+    assert!(stalling.percentiles[2] < steady.percentiles[2].mul_f64(1.2), "{steady:?} {stalling:?}");
+    assert!(stalling.gets_a_page < 4.8 && stalling.packets_a_page < 3.6, "{stalling:?}");
+}
+
+#[test]
 #[ignore = "it prints the table of journal/a-cold-pages-tail.md"]
 fn table() {
-    for stores in [21, 66] {
+    for stores in [3, 21, 66] {
         for (stolen, millis) in [(0.0, 0), (0.1, 8), (0.1, 30), (0.3, 30)] {
             let figures = cold_pages(Hosts { stores, stolen, stall: Duration::from_millis(millis) }, 20);
             println!("{stores} stores, {stolen} stolen in stalls of {millis} ms: {figures:.2?}");

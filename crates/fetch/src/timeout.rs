@@ -1,0 +1,69 @@
+//! When a get is late enough to be hedged: once it has taken longer than nearly all others.
+//!
+//! TCP's timeout, of a mean and four deviations, grows with each stall, which is just when a hedge would help. A
+//! percentile hardly moves for a stall, and also bounds what hedges cost.
+
+use std::time::Duration;
+
+use hence_wire::flow::Hop;
+
+/// A healthy store answers well within this.
+pub const MIN_TIMEOUT: Duration = Duration::from_millis(5);
+/// A read must have time left to try the other replicas.
+const MAX_TIMEOUT: Duration = Duration::from_secs(1);
+/// The share of gets that are hedged on an uneven network. The rest of the budget for hedges is left for stalls.
+const LATE: f64 = 0.06;
+/// One answer moves the percentile by at most this part of itself.
+const GAIN: f64 = 0.02;
+
+/// A running percentile of the gets' round trips.
+pub struct Timeout(Duration);
+
+impl Default for Timeout {
+    fn default() -> Timeout {
+        Timeout(MIN_TIMEOUT)
+    }
+}
+
+impl Timeout {
+    /// Takes a round trip. A percentile falls slowly, so it is kept near the `recent` ones, which may all be shorter.
+    pub fn measure(&mut self, took: Duration, recent: &Hop) {
+        let step = if took > self.0 { 1.0 - LATE } else { -LATE };
+        self.0 = self.0.mul_f64(1.0 + GAIN * step).clamp(MIN_TIMEOUT, recent.timeout() * 2);
+    }
+
+    /// How long a get may take, if it has been overdue so many times already. It may always take a little longer than
+    /// the `recent` ones did.
+    pub fn after(&self, earlier: u32, recent: &Hop) -> Duration {
+        Hop::doubled(self.0.max(recent.round_trip() * 5 / 4).min(MAX_TIMEOUT), earlier)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The timeout in ms after each phase, which repeats some round trips until there have been so many.
+    fn timeouts<const N: usize>(phases: [(&[u64], usize); N]) -> [u128; N] {
+        let (mut timeout, mut recent) = (Timeout::default(), Hop::new(MIN_TIMEOUT));
+        phases.map(|(millis, count)| {
+            for took in millis.iter().copied().cycle().take(count).map(Duration::from_millis) {
+                recent.measure(took);
+                timeout.measure(took, &recent);
+            }
+            timeout.after(0, &recent).as_millis()
+        })
+    }
+
+    #[test]
+    fn rare_stalls_do_not_raise_it() {
+        let mut millis = [4, 6, 8, 10].repeat(10);
+        millis[20] = 80;
+        assert!(matches!(timeouts([(&millis, 2000)]), [9..=11]));
+    }
+
+    #[test]
+    fn it_follows_a_change_of_all_round_trips_within_tens_of_answers() {
+        assert!(matches!(timeouts([(&[1], 1000), (&[100], 15), (&[1], 60)]), [5, 100..=125, 5..=7]));
+    }
+}
