@@ -62,6 +62,8 @@ pub struct Store {
     next_full_turn: Moment,
     /// Its memory, unless the settings say.
     default_memory: u64,
+    /// Whether the cluster is large enough that most packets bring one get.
+    is_in_a_fleet: bool,
 }
 
 impl Store {
@@ -113,6 +115,7 @@ impl Store {
             has_removed_set_aside: false,
             next_full_turn: Moment(0),
             default_memory: 1 << 30,
+            is_in_a_fleet: false,
         }
     }
 
@@ -362,6 +365,10 @@ impl Machine for Store {
         }
         match (message, self.replica.as_mut().filter(|_| !self.is_closing)) {
             (Message::Read(Read::Get { id, query, time_left }), replica) => {
+                // A get then waits for two more threads to wake, so a link moves only if gets would queue here instead.
+                if self.is_in_a_fleet && io.is_busy() {
+                    io.offload(from);
+                }
                 let get = Get::new(from, id, query, time_left, io.now());
                 match replica {
                     Some(_) => self.server.receive(get, &self.uplink, io),
@@ -376,6 +383,9 @@ impl Machine for Store {
             }
             (Message::Control(message), replica) => {
                 let changed = self.uplink.receive(from, message, io);
+                if changed {
+                    self.is_in_a_fleet = self.uplink.map().is_some_and(|map| map.shards() > 1);
+                }
                 match (replica, self.uplink.map().filter(|_| changed)) {
                     (Some(replica), Some(map)) if replica.has_diverged_from(map) => self.is_closing = true,
                     (Some(replica), Some(map)) => replica.adopt(map.clone()),
