@@ -117,3 +117,135 @@ impl Chains {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+    use std::sync::Arc;
+
+    use hence_causal::{Stamp, Time, View};
+    use hence_lattice::{Count, Kind, Op, Origin, Record, Write};
+
+    use super::*;
+
+    const COUNTS: Family = Family(Kind::Counter as u64);
+
+    struct Rig {
+        chains: Chains,
+        journal: Journal,
+        sampled: Vec<u64>,
+    }
+
+    impl Rig {
+        fn new(chains: Chains) -> Rig {
+            Rig { chains, journal: Journal::default(), sampled: Vec::new() }
+        }
+
+        /// Adds a record that touches these keys. Returns the number of its first touch.
+        fn touch(&mut self, family: Family, ids: impl IntoIterator<Item = u64>) -> u64 {
+            let (first, ids) = (self.journal.end(), ids.into_iter().map(|id| id.to_string().into()));
+            let origin = Origin { stamp: Stamp::new(Time(1 + first), 0), view: View::default() };
+            let writes = vec![Write { family, op: Op::Add(Count(1)), ids: ids.collect() }];
+            self.journal.extend_with([&Arc::new(Record { origin, writes })], |first, touches, changes| {
+                self.chains.link(first, touches, changes, &mut self.sampled)
+            });
+            first
+        }
+
+        /// A key's touches from `floor` on, newest first.
+        fn touches(&self, family: Family, id: u64, floor: u64) -> Vec<u64> {
+            let id = id.to_string();
+            let all = self.chains.walk((family, &id), floor, &self.journal);
+            all.filter_map(|(number, is_own)| is_own.then_some(number)).collect()
+        }
+    }
+
+    /// The first two numbers for which `locate` gives the same bucket and tag.
+    fn collision(locate: impl Fn(u64) -> (usize, u16)) -> [u64; 2] {
+        let mut seen = BTreeMap::new();
+        (0..).find_map(|number| Some([seen.insert(locate(number), number)?, number])).unwrap()
+    }
+
+    #[test]
+    fn keys_that_share_a_bucket_and_a_tag_are_told_apart() {
+        let chains = Chains::default();
+        let family = |number: u64| Family::new("app", &number.to_string(), Kind::Counter);
+        let by_id = collision(|id| chains.locate(COUNTS, &id.to_string())).map(|id| (COUNTS, id));
+        let by_family = collision(|number| chains.locate(family(number), "7")).map(|it| (family(it), 7));
+        for [one, other] in [by_id, by_family] {
+            let mut rig = Rig::new(Chains::default());
+            let numbers = [one, other, one].map(|(family, id)| rig.touch(family, [id]));
+            assert_eq!(rig.touches(one.0, one.1, 0), [numbers[2], numbers[0]]);
+            assert_eq!(rig.touches(other.0, other.1, 0), [numbers[1]]);
+        }
+    }
+
+    #[test]
+    fn keys_that_are_alike_spread_over_the_buckets_and_the_tags() {
+        let chains = Chains::new(1000 * MEMORY_A_BUCKET, b"secret");
+        let of_ids = |number| chains.locate(COUNTS, &format!("user:{number:0300}"));
+        let of_short_ids = |number: u64| chains.locate(COUNTS, &number.to_string());
+        let of_families =
+            |number: u64| chains.locate(Family::new("app", &number.to_string(), Kind::Set), "a");
+        for locate in [&of_ids as &dyn Fn(u64) -> _, &of_short_ids, &of_families] {
+            let (distinct, mut sizes) = (BTreeSet::from_iter((0..100_000).map(locate)), [0; 1000]);
+            distinct.iter().for_each(|&(bucket, _)| sizes[bucket] += 1);
+            assert!(distinct.len() > 99_800, "{} keys have tags of their own", distinct.len());
+            assert!(sizes.iter().all(|size| (55..150).contains(size)), "{sizes:?}");
+        }
+    }
+
+    #[test]
+    fn ids_that_fill_one_clusters_bucket_do_not_fill_anothers() {
+        let [one, other] = [b"one", b"two"].map(|secret| Chains::new(0, secret));
+        let ids = (0u64..).map(|id| id.to_string()).filter(|id| one.locate(COUNTS, id).0 == 0).take(256);
+        assert!(BTreeSet::from_iter(ids.map(|id| other.locate(COUNTS, &id).0)).len() > 128);
+    }
+
+    #[test]
+    fn a_table_of_any_size_finds_every_touch_while_the_journal_grows_and_forgets() {
+        for chains in [Chains::default(), Chains::default().sized_for(0), Chains::new(1 << 30, b"secret")] {
+            let (mut rig, mut random) = (Rig::new(chains), hence_simnet::Random::new(1));
+            let (mut expected, mut floor) = (vec![Vec::new(); 3000], 0);
+            for _ in 0..300 {
+                let start = random.within(0..500);
+                let ids = start..start + random.pick(&[1, 2, AHEAD as u64 + 1, 2500]);
+                let first = rig.touch(COUNTS, ids.clone());
+                ids.zip(first..).for_each(|(id, number)| expected[id as usize].insert(0, number));
+                if random.one_in(10) {
+                    rig.journal.seal();
+                } else if random.one_in(40) {
+                    floor = first;
+                    rig.journal.forget_before(floor);
+                    expected.iter_mut().for_each(|numbers| numbers.retain(|&number| number >= floor));
+                }
+                for id in [start, random.within(0..3000)] {
+                    assert_eq!(rig.touches(COUNTS, id, floor), expected[id as usize]);
+                }
+            }
+            assert!(floor > 0, "nothing was forgotten");
+        }
+    }
+
+    #[test]
+    fn a_busy_key_is_sampled_regularly_and_its_count_spills_into_nothing() {
+        let mut rig = Rig::new(Chains::default());
+        (0..3 * CHECK_EVERY).for_each(|_| _ = rig.touch(COUNTS, [7]));
+        assert_eq!(rig.sampled, [1, 2, 3].map(|round| (round * CHECK_EVERY - 1) as u64));
+        assert!(rig.touches(COUNTS, 7, 0).into_iter().eq((0..3 * CHECK_EVERY as u64).rev()));
+    }
+
+    #[test]
+    fn a_chain_ends_at_a_touch_that_is_too_far_back_to_name() {
+        let mut rig = Rig::new(Chains::default());
+        let mut number = rig.touch(COUNTS, [7]);
+        let (touches, changes) = rig.journal.chunks().next().unwrap();
+        let backs = [u32::MAX.into(), (1 << 32) + 5].map(|distance: u64| {
+            let mut touches = touches.to_vec();
+            number += distance;
+            rig.chains.link(number, &mut touches, changes, &mut Vec::new());
+            touches[0].back
+        });
+        assert_eq!((backs, rig.chains.newest(COUNTS, "7")), ([u32::MAX, 0], Some(number)));
+    }
+}
