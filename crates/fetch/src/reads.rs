@@ -439,7 +439,7 @@ impl<T> Reads<T> {
     ) {
         let Some(get) = self.gets.remove(&id) else { return };
         if let Some(winner) = get.race.winner() {
-            self.stores.compare(get.store, io.now().since(get.sent), winner, io);
+            self.stores.compare(get.store, io.now().since(get.sent), winner, io.now());
         }
         let failure = results.iter().find_map(|result| match result {
             Err(Unable::Behind) => Some("is behind"),
@@ -564,7 +564,7 @@ impl<T> Reads<T> {
                 self.stores.lost_by_far(get.store, now);
                 self.hedges.push(Reverse((get.sent + allowance + MAX_LATENESS, id)));
             } else if waited >= allowance + MAX_LATENESS {
-                self.stores.compare(get.store, waited, winner, io);
+                self.stores.compare(get.store, waited, winner, io.now());
                 self.gets.remove(&id);
             }
             return;

@@ -136,18 +136,18 @@ impl Stores {
     }
 
     /// Notes that a store `took` so long, or longer, over a get that the `winner` answered first, in so long.
+    /// That is fair however busy this reader is, as its own delays fall on both.
     pub fn compare(
         &mut self,
         store: NodeId,
         took: Duration,
         (winner, fellow): (NodeId, Duration),
-        io: &dyn hence_wire::Io,
+        now: Moment,
     ) {
-        let now = io.now();
         let was_out = self.outliers.is_slow(store, now);
         self.races.insert(store, (now + MIN_RACE_PAUSE, Duration::ZERO));
         self.outliers.add_delay(winner, Duration::ZERO, now);
-        if !io.is_busy() && self.outliers.compare(store, took, fellow, now) && !was_out {
+        if self.outliers.compare(store, took, fellow, now) && !was_out {
             tracing::warn!(
                 "store {store} is slow beside the other replicas, so it is asked last for a while"
             );

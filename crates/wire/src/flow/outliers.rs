@@ -5,8 +5,8 @@
 //! task. So a slow link, a slow disk and a stolen core are one case, and the worse it is the sooner it is found.
 //! A peer is **ejected** once its debt is more than a move is worth, and far more than its fellows'.
 //!
-//! - Load is no debt, as it would move with the work, and a move adds to it. So callers note no delay while they or the peer
-//!   are [busy](crate::Io::is_busy).
+//! - Load is no debt, as it would move with the work, and a move adds to it. So where a move is dear, callers note no delay
+//!   while they or the peer are [busy](crate::Io::is_busy).
 //! - One pause, however long, ejects nobody. That is for a failure detector.
 //! - Peers that are all slow, or all erratic, are never told apart.
 //! - No more than half are out at once.

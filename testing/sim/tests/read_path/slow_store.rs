@@ -189,3 +189,14 @@ fn no_miss_waits_to_probe_a_store_that_has_stalled() {
     assert!(misses.take_gets()[0] > 10, "the store is still probed");
     assert!(times.iter().all(|&time| time < Duration::from_millis(5)), "{times:?}");
 }
+
+#[test]
+fn a_busy_cache_leaves_a_store_that_keeps_stalling() {
+    let mut misses = Misses::new();
+    let (_, cache) = misses.cluster.map.with_role(Role::Cache).next().unwrap();
+    misses.cluster.world.set_load(cache, Duration::ZERO..Duration::from_millis(1));
+    (0..2000).for_each(|count| _ = misses.miss([if count % 300 < 100 { 300 } else { 0 }, 0, 0]));
+    misses.take_gets();
+    (0..100).for_each(|_| _ = misses.miss([0; 3]));
+    assert_eq!(misses.take_gets()[0], 0);
+}
