@@ -365,8 +365,8 @@ impl Machine for Store {
         }
         match (message, self.replica.as_mut().filter(|_| !self.is_closing)) {
             (Message::Read(Read::Get { id, query, time_left }), replica) => {
-                // A get then waits for two more threads to wake, so a link moves only if gets would queue here instead.
-                if self.is_in_a_fleet && io.is_busy() {
+                // Its packets are then half of a get's work. Two more wake-ups cost it a tenth of a millisecond.
+                if self.is_in_a_fleet {
                     io.offload(from);
                 }
                 let get = Get::new(from, id, query, time_left, io.now());

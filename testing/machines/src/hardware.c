@@ -45,7 +45,7 @@ static int is_follower(void) {
 // The kernel cuts a long name short, to something like "gateway+cache-s".
 static int is_sender(void) {
     char name[16];
-    return !prctl(PR_GET_NAME, name) && strstr(name, "-s") && (strstr(name, "relay") || strstr(name, "cache"));
+    return !prctl(PR_GET_NAME, name) && strstr(name, "-s") && (strstr(name, "relay") || strstr(name, "cache") || strstr(name, "store"));
 }
 
 // Every role reads the clock in each turn.

@@ -34,7 +34,7 @@ pub struct Condition {
     pub fails_ledger: bool,
     /// The threads of the relay and the store get no core, while the ledger's runs on.
     pub stalls_followers: bool,
-    /// The sender threads of the relay and the cache server get no core.
+    /// The sender threads of the relay, the store and the cache server get no core.
     pub stalls_senders: bool,
 }
 

@@ -35,7 +35,7 @@ pub fn kill_shards_relays(nemesis: &mut Nemesis) -> Result<()> {
     with_shards(nemesis, kill_relays_under_large_caches)
 }
 
-/// A node's relay or cache server runs on, while the thread that has its sockets does not. Some stalls only make
+/// A node's relay, store or cache server runs on, while the thread that has its sockets does not. Some stalls only make
 /// caches lag, with values that no relay watches yet. The longer ones have them change relay.
 pub fn stall_senders(nemesis: &mut Nemesis) -> Result<()> {
     with_shards(nemesis, |nemesis| {

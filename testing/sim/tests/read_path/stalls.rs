@@ -114,6 +114,26 @@ fn stalls_add_little_to_the_tail_and_hedges_little_to_the_load() {
 }
 
 #[test]
+fn misses_go_round_stores_whose_sender_threads_have_stalled() {
+    let mut cluster = Cluster::found(2, &[("posts", Kind::Register)]);
+    let map = cluster.map.clone();
+    let (cache, _) = map.with_role(Role::Cache).next().unwrap();
+    for (_, at) in
+        map.with_role(Role::Store).filter(|(store, _)| map.nodes[store].zone == map.nodes[&cache].zone)
+    {
+        cluster.world.set_offload_time(at, Duration::from_secs(5)..Duration::from_secs(6));
+    }
+    let mut times = Vec::from_iter((0..200).map(|id| {
+        let begun = cluster.world.now();
+        cluster.read(&[(&key("posts", Kind::Register, &id.to_string()), Selector::Whole)]).unwrap();
+        (cluster.world.now() - begun).as_millis()
+    }));
+    assert!(times[0] >= 5, "the first miss has not met a sender thread");
+    times.sort();
+    assert!(times[190] < 5 && times[199] < 15, "{times:?}");
+}
+
+#[test]
 #[ignore = "it prints the table of journal/a-cold-pages-tail.md"]
 fn table() {
     for stores in [3, 21, 66] {
