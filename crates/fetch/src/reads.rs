@@ -460,7 +460,7 @@ impl<T> Reads<T> {
                 (Race::None, _) => Rank::Alone,
                 (Race::Planned | Race::Begun, _) => Rank::Won,
             };
-            self.stores.answered(get.store, round_trip, rank, io.now());
+            self.stores.answered(get.store, round_trip, timing, rank, io.now());
             if let Some(pending) = needed_by {
                 pending.wait = Wait::longer(pending.wait, Some(wait));
                 // A refusal is quick to give, and beats nobody.

@@ -113,7 +113,7 @@ impl Stores {
         self.suspects.get(&store).is_some_and(|suspect| suspect.has_lost)
     }
 
-    /// How much of a start a get has on a second replica, if it is to race one. No page waits to probe a suspect.
+    /// How much of a start a get has on a second replica, if it is to race one. A suspect has none unless stores have queues.
     pub fn race(&mut self, store: NodeId, now: Moment) -> Option<Duration> {
         let (due, pause) = self.races.get(&store).copied().unwrap_or_default();
         let is_due = due <= now && self.timeout(0) > RACE_FROM;
@@ -121,7 +121,9 @@ impl Stores {
             let pause = (2 * pause).clamp(MIN_RACE_PAUSE, MAX_RACE_PAUSE);
             self.races.insert(store, (now + pause, pause));
         }
-        if self.is_suspect(store) { Some(Duration::ZERO) } else { is_due.then_some(MIN_TIMEOUT) }
+        let of_probe =
+            self.is_suspect(store).then(|| self.timeout.for_queues()).filter(|&start| start < MIN_TIMEOUT);
+        of_probe.or((is_due || self.has_lost(store)).then_some(MIN_TIMEOUT))
     }
 
     /// How long a get may take that a `fellow` has answered in so long, before its store has lost by far.
@@ -176,7 +178,7 @@ impl Stores {
 
     /// Takes an answer. One that another replica beat says nothing of how long a read should take. Nor does one from
     /// a store that has lost by far, unless it has been raced again.
-    pub fn answered(&mut self, store: NodeId, took: Duration, rank: Rank, now: Moment) {
+    pub fn answered(&mut self, store: NodeId, took: Duration, timing: Timing, rank: Rank, now: Moment) {
         // Only late gets are raced. Without the others, every store that is asked often would seem to be slow.
         if matches!(rank, Rank::Won | Rank::Alone) && !self.has_lost(store) {
             self.outliers.add_delay(store, Duration::ZERO, now);
@@ -184,6 +186,7 @@ impl Stores {
         let has_lost = self.has_lost(store);
         if rank == Rank::Won || rank == Rank::Alone && !has_lost {
             self.all.measure(took);
+            self.timeout.measure_queue(timing.wait.map_or(Duration::ZERO, |wait| wait.time));
         }
         if !has_lost {
             self.timeout.measure(took, &self.all);

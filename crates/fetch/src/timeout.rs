@@ -2,6 +2,9 @@
 //!
 //! TCP's timeout, of a mean and four deviations, grows with each stall, which is just when a hedge would help. A
 //! percentile hardly moves for a stall, and also bounds what hedges cost.
+//!
+//! But where gets are late because they queue at the stores, a hedge only lengthens another queue. So an allowance for
+//! the queues that stores report comes on top.
 
 use std::time::Duration;
 
@@ -16,26 +19,41 @@ const LATE: f64 = 0.06;
 /// One answer moves the percentile by at most this part of itself.
 const GAIN: f64 = 0.02;
 
-/// A running percentile of the gets' round trips.
-pub struct Timeout(Duration);
+pub struct Timeout {
+    /// Of the gets' round trips.
+    percentile: Duration,
+    queues: Hop,
+}
 
 impl Default for Timeout {
     fn default() -> Timeout {
-        Timeout(MIN_TIMEOUT)
+        Timeout { percentile: MIN_TIMEOUT, queues: Hop::new(Duration::ZERO) }
     }
 }
 
 impl Timeout {
     /// Takes a round trip. A percentile falls slowly, so it is kept near the `recent` ones, which may all be shorter.
     pub fn measure(&mut self, took: Duration, recent: &Hop) {
-        let step = if took > self.0 { 1.0 - LATE } else { -LATE };
-        self.0 = self.0.mul_f64(1.0 + GAIN * step).clamp(MIN_TIMEOUT, recent.timeout() * 2);
+        let step = if took > self.percentile { 1.0 - LATE } else { -LATE };
+        self.percentile = self.percentile.mul_f64(1.0 + GAIN * step).clamp(MIN_TIMEOUT, recent.timeout() * 2);
+    }
+
+    /// Takes the time that a get has queued at its store.
+    pub fn measure_queue(&mut self, time: Duration) {
+        self.queues.measure(time);
+    }
+
+    /// How long a get may queue at a store that is no fuller than the others. Answers tell of queues as they were, and
+    /// those may be growing.
+    pub fn for_queues(&self) -> Duration {
+        2 * self.queues.timeout()
     }
 
     /// How long a get may take, if it has been overdue so many times already. It may always take a little longer than
     /// the `recent` ones did.
     pub fn after(&self, earlier: u32, recent: &Hop) -> Duration {
-        Hop::doubled(self.0.max(recent.round_trip() * 5 / 4).min(MAX_TIMEOUT), earlier)
+        let usual = self.percentile.max(recent.round_trip() * 5 / 4);
+        Hop::doubled((usual + self.for_queues()).min(MAX_TIMEOUT), earlier)
     }
 }
 
