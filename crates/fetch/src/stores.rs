@@ -209,9 +209,9 @@ impl Stores {
         Wait { node: store, resource: Resource::Reads, time: transit.standing() }.then(timing.wait)
     }
 
-    /// How long a get usually takes.
+    /// How long a get usually takes, but for its store's queue, which fewer packets would not shorten.
     pub fn round_trip(&self) -> Duration {
-        self.all.round_trip()
+        self.all.round_trip().saturating_sub(self.timeout.usual_queue())
     }
 
     /// Takes a hedge from the budget, if there is one left.

@@ -43,6 +43,11 @@ impl Timeout {
         self.queues.measure(time);
     }
 
+    /// How long gets have lately queued.
+    pub fn usual_queue(&self) -> Duration {
+        self.queues.round_trip()
+    }
+
     /// How long a get may queue at a store that is no fuller than the others. Answers tell of queues as they were, and
     /// those may be growing.
     pub fn for_queues(&self) -> Duration {
