@@ -121,9 +121,10 @@ impl Stores {
             let pause = (2 * pause).clamp(MIN_RACE_PAUSE, MAX_RACE_PAUSE);
             self.races.insert(store, (now + pause, pause));
         }
-        let of_probe =
-            self.is_suspect(store).then(|| self.timeout.for_queues()).filter(|&start| start < MIN_TIMEOUT);
-        of_probe.or((is_due || self.has_lost(store)).then_some(MIN_TIMEOUT))
+        if self.is_suspect(store) && !self.timeout.are_stores_loaded() {
+            return Some(Duration::ZERO);
+        }
+        (is_due || self.has_lost(store)).then_some(MIN_TIMEOUT)
     }
 
     /// How long a get may take that a `fellow` has answered in so long, before its store has lost by far.
@@ -186,7 +187,7 @@ impl Stores {
         let has_lost = self.has_lost(store);
         if rank == Rank::Won || rank == Rank::Alone && !has_lost {
             self.all.measure(took);
-            self.timeout.measure_queue(timing.wait.map_or(Duration::ZERO, |wait| wait.time));
+            self.timeout.measure_held(timing.held);
         }
         if !has_lost {
             self.timeout.measure(took, &self.all);
@@ -209,9 +210,9 @@ impl Stores {
         Wait { node: store, resource: Resource::Reads, time: transit.standing() }.then(timing.wait)
     }
 
-    /// How long a get usually takes, but for its store's queue, which fewer packets would not shorten.
+    /// How long a get usually takes.
     pub fn round_trip(&self) -> Duration {
-        self.all.round_trip().saturating_sub(self.timeout.usual_queue())
+        self.all.round_trip()
     }
 
     /// Takes a hedge from the budget, if there is one left.

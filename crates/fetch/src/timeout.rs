@@ -3,8 +3,8 @@
 //! TCP's timeout, of a mean and four deviations, grows with each stall, which is just when a hedge would help. A
 //! percentile hardly moves for a stall, and also bounds what hedges cost.
 //!
-//! But where gets are late because they queue at the stores, a hedge only lengthens another queue. So an allowance for
-//! the queues that stores report comes on top.
+//! But where gets are late because they queue at the stores, or are much work, a hedge only adds to that. So while
+//! stores say that they hold gets for long, TCP's timeout is used after all.
 
 use std::time::Duration;
 
@@ -22,12 +22,13 @@ const GAIN: f64 = 0.02;
 pub struct Timeout {
     /// Of the gets' round trips.
     percentile: Duration,
-    queues: Hop,
+    /// Of the part of those that was spent within stores.
+    held: Hop,
 }
 
 impl Default for Timeout {
     fn default() -> Timeout {
-        Timeout { percentile: MIN_TIMEOUT, queues: Hop::new(Duration::ZERO) }
+        Timeout { percentile: MIN_TIMEOUT, held: Hop::new(Duration::ZERO) }
     }
 }
 
@@ -38,27 +39,23 @@ impl Timeout {
         self.percentile = self.percentile.mul_f64(1.0 + GAIN * step).clamp(MIN_TIMEOUT, recent.timeout() * 2);
     }
 
-    /// Takes the time that a get has queued at its store.
-    pub fn measure_queue(&mut self, time: Duration) {
-        self.queues.measure(time);
+    /// Takes the time that a store has held a get for.
+    pub fn measure_held(&mut self, time: Duration) {
+        self.held.measure(time);
     }
 
-    /// How long gets have lately queued.
-    pub fn usual_queue(&self) -> Duration {
-        self.queues.round_trip()
-    }
-
-    /// How long a get may queue at a store that is no fuller than the others. Answers tell of queues as they were, and
-    /// those may be growing.
-    pub fn for_queues(&self) -> Duration {
-        2 * self.queues.timeout()
+    /// Whether stores hold gets for long enough to make them late.
+    pub fn are_stores_loaded(&self) -> bool {
+        self.held.timeout() > MIN_TIMEOUT / 2
     }
 
     /// How long a get may take, if it has been overdue so many times already. It may always take a little longer than
     /// the `recent` ones did.
     pub fn after(&self, earlier: u32, recent: &Hop) -> Duration {
-        let usual = self.percentile.max(recent.round_trip() * 5 / 4);
-        Hop::doubled((usual + self.for_queues()).min(MAX_TIMEOUT), earlier)
+        if self.are_stores_loaded() {
+            return recent.timeout_after(earlier);
+        }
+        Hop::doubled(self.percentile.max(recent.round_trip() * 5 / 4).min(MAX_TIMEOUT), earlier)
     }
 }
 
@@ -83,6 +80,18 @@ mod tests {
         let mut millis = [4, 6, 8, 10].repeat(10);
         millis[20] = 80;
         assert!(matches!(timeouts([(&millis, 2000)]), [9..=11]));
+    }
+
+    #[test]
+    fn it_grows_at_once_with_the_time_that_stores_report() {
+        let (mut timeout, mut recent) = (Timeout::default(), Hop::new(MIN_TIMEOUT));
+        for took in [1, 1, 1, 20].map(Duration::from_millis) {
+            recent.measure(took);
+            timeout.measure(took, &recent);
+        }
+        assert!(timeout.after(0, &recent) < Duration::from_millis(6));
+        timeout.measure_held(Duration::from_millis(19));
+        assert!(timeout.after(0, &recent) > Duration::from_millis(20));
     }
 
     #[test]
