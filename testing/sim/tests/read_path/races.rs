@@ -28,11 +28,12 @@ fn likes_after(relay_stands_in: bool) -> Option<Value> {
         vec![(post.clone(), Op::Assign(Some("1".into()))), (timeline.clone(), append)]
     };
     let like = || vec![(likes.clone(), Op::Add(Count(1)))];
-    // The relay learns that a post's likes are read with it.
+    cluster.write(publish());
+    cluster.world.run_for(millis(30));
+    // The relay learns only now that a post's likes are read with it, so it does not have this one's.
     let (other_post, other_likes) = (key("posts", register, &ids[1]), key("likes", counter, &ids[1]));
     cluster.read(&[(&other_post, Selector::Whole), (&other_likes, Selector::Whole)]).unwrap();
 
-    cluster.write(publish());
     // Other traffic, so that the ledger sends a follower that has gone back more than one message.
     let text = "1".repeat(50 << 10);
     for _ in 0..3 {
@@ -71,6 +72,9 @@ fn likes_after(relay_stands_in: bool) -> Option<Value> {
     cluster.world.clear_filter();
 
     cluster.world.run_for(Duration::from_secs(10));
+    // This has the relay push what it holds.
+    cluster.write(publish());
+    cluster.world.run_for(millis(100));
     cluster.read(&[(&likes, Selector::Whole)]).unwrap().remove(0)
 }
 
@@ -107,6 +111,12 @@ fn a_change_from_another_shards_relay_is_ignored() {
 /// The first like waits for the other shard's frontier, and the second is replayed for another miss.
 #[test]
 fn a_slow_fetch_gets_every_change_while_another_shard_lags() {
+    // A relay answers with its next tick, so the watches begin after the likes, or before them.
+    let tick = Settings::default().tick;
+    [tick / 10, tick * 2].into_iter().for_each(miss_twice_while_a_shard_lags);
+}
+
+fn miss_twice_while_a_shard_lags(pause_after_a_miss: Duration) {
     let mut cluster = Cluster::found(2, &[("likes", Kind::Counter)]);
     let mut keys = (0..).map(|id| key("likes", Kind::Counter, &id.to_string()));
     let likes = keys.find(|key| Shard::of(key.tag(), 2).index == 0).unwrap();
@@ -118,13 +128,13 @@ fn a_slow_fetch_gets_every_change_while_another_shard_lags() {
     cluster.world.set_filter(move |it| if is_fetch(&it) || lags(&it) { Fate::Hold } else { Fate::Deliver });
 
     cluster.begin_read(cluster.reader.frontier(), &[(&likes, Selector::Whole)]);
-    cluster.world.run_for(tick / 10);
+    cluster.world.run_for(pause_after_a_miss);
     let first_like = cluster.write(vec![(likes.clone(), Op::Add(Count(1)))]);
     cluster.world.run_for(tick);
     cluster.write(vec![(likes.clone(), Op::Add(Count(1)))]);
     cluster.world.run_for(tick * 3 / 2);
     cluster.begin_read(first_like, &[(&likes, Selector::Whole)]);
-    cluster.world.run_for(tick / 10);
+    cluster.world.run_for(pause_after_a_miss);
     cluster.world.set_filter(move |it| if lags(&it) { Fate::Hold } else { Fate::Deliver });
     cluster.world.run_for(tick / 2);
     cluster.world.clear_filter();
