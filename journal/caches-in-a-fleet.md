@@ -67,4 +67,4 @@ With all of it but the parents, and other roles' changes of that day, the cache 
 ## What is left
 
 A cache of 14 million keys lists them to a new relay in 1,700 round trips, reads each row for its tag, and takes the shard's whole records meanwhile. Under heavy writes that was the top of its profile.
-An index ordered by place would let it scan one shard alone.
+An index ordered by place would let it scan one shard alone, and [was built later](caches-at-the-peak.md#a-relay-dies).
