@@ -37,6 +37,7 @@ Begin with the first two.
 | [other-builds](other-builds.md) | A fingerprint of the messages, which nobody has to remember |
 | [asserting-the-rules](asserting-the-rules.md) | What the ledger asserts, and what it must not |
 | [writes-on-a-fleet](writes-on-a-fleet.md) | Why writes were refused while no thread was full |
+| [adding-ledgers](adding-ledgers.md) | Moving keys to new ledgers without copying or stopping |
 | [ledger-commits](ledger-commits.md) | What a commit costs, and how seldom to make one |
 | [publishing-in-passes](publishing-in-passes.md) | Floors that outran the stores, and what a follower costs |
 | [publishing-on-a-sender-thread](publishing-on-a-sender-thread.md) | Making a commit cost the same with 66 storage machines as with 3 |

@@ -95,15 +95,16 @@ impl Plan {
         records.filter_ok(|record| !record.writes.is_empty())
     }
 
-    /// How the copy of a ledger's log ends. The cut must be the end of a commit, as the backup's head is.
-    pub fn held(&self, ledger: LedgerId) -> Held {
+    /// How the copy of a ledger's log ends, unless that was added later. The cut must be the end of a commit, as the backup's head is.
+    pub fn held(&self, ledger: LedgerId) -> Option<Held> {
         assert_eq!(self.cut, self.commit.end.time, "a commit says only how its own log ends");
-        self.commit.ledgers[usize::from(ledger)].held(self.cut)
+        Some(self.commit.ledgers.get(usize::from(ledger))?.held(self.cut))
     }
 
     /// What a restored ledger need not hold: any record, and the receipts that had had their life.
     pub fn horizon(&self, ledger: LedgerId) -> Horizon {
-        let horizon = self.commit.ledgers[usize::from(ledger)].horizon();
+        let horizon =
+            self.commit.ledgers.get(usize::from(ledger)).map(|part| part.horizon()).unwrap_or_default();
         Horizon { trimmed: self.cut, forgotten: horizon.forgotten.min(self.cut), ..horizon }
     }
 
@@ -114,8 +115,8 @@ impl Plan {
         let early =
             self.backup.objects.get_each(OBJECTS_AHEAD, early.cloned()).map_ok(Receipts::unpack).flatten_ok();
         let logged = self.commits(after.max(self.commit.log_start));
-        let logged =
-            logged.map_ok(move |mut commit| self.entries(commit.ledgers.swap_remove(ledger).log, after));
+        let logged = logged.filter_map_ok(move |commit| commit.ledgers.into_iter().nth(ledger));
+        let logged = logged.map_ok(move |part| self.entries(part.log, after));
         let logged = ahead(OBJECTS_AHEAD, logged).flatten_ok().map(|entry| Ok(entry??.receipt()));
         early.filter_ok(move |receipt| receipt.time > after).chain(logged)
     }

@@ -66,14 +66,14 @@ impl Starts {
         self.0.last().is_some_and(|start| start.ends.iter().all(|end| end.ledger != ledger))
     }
 
-    /// Gives the latest start the end of one of so many `ledgers`, if it lacks that.
+    /// Gives the latest start the end of a ledger, if it lacks that. Only the first so many `ledgers` can have had records.
     pub fn note_end(&mut self, end: LedgerEnd, ledgers: usize) {
         let is_lacked = self.lacks_end(end.ledger);
         let Some(start) = self.0.last_mut().filter(|_| is_lacked) else { return };
         start.ends.push(end);
         // A view that trades a reference to one ledger has a snapshot that another may never have reached.
-        start.ceiling =
-            start.ends.iter().map(|end| end.reserved).max().filter(|_| start.ends.len() == ledgers);
+        let has_all = start.ends.iter().filter(|end| usize::from(end.ledger) < ledgers).count() == ledgers;
+        start.ceiling = start.ceiling.or(start.ends.iter().map(|end| end.reserved).max().filter(|_| has_all));
     }
 
     pub fn knows(&self, id: StartId) -> bool {

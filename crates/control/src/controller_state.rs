@@ -24,6 +24,7 @@ use crate::collector::Collector;
 use crate::deploys::Retirements;
 use crate::edit_queue::EditQueue;
 use crate::fleet::Fleet;
+use crate::growth::Grower;
 use crate::imports::{self, Committer};
 use crate::leases::Leases;
 use crate::liveness::Liveness;
@@ -72,6 +73,7 @@ pub struct ControllerState {
     /// When ranges were last looked at.
     placed: Moment,
     imbalance: placement::Imbalance,
+    grower: Grower,
     /// When a node last joined or left, or else when this controller started.
     nodes_changed: Moment,
     /// The highest version that any node has had from an earlier era. It takes no map until that is passed.
@@ -109,6 +111,7 @@ impl ControllerState {
             placement_due: false,
             placed: io.now(),
             imbalance: Default::default(),
+            grower: Grower::default(),
             nodes_changed: io.now(),
             earlier_version: 0,
             map,
@@ -370,6 +373,11 @@ impl ControllerState {
     pub fn advance_import(&self, now: Moment) -> Option<Map> {
         let is_due = self.placement_due && self.leads(now) && self.is_saved;
         is_due.then(|| self.committer.draft(&self.map, &self.liveness, now))?
+    }
+
+    /// The map with more ledgers, or their growth a step further, if this controller leads and that is due.
+    pub fn grow_ledgers(&mut self, now: Moment) -> Option<Map> {
+        (self.placement_due && self.leads(now)).then(|| self.grower.draft(&self.map, &self.liveness, now))?
     }
 
     /// The map with ranges better placed, if this controller leads and they can be.

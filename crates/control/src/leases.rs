@@ -352,7 +352,8 @@ impl Leases {
         }
         let Probe::Sending { id, due } = &mut self.probe else { return next_floor };
         if now >= *due && self.frontier > Time::ZERO {
-            let ledger = (io.random() % map.ledgers.len() as u64) as LedgerId;
+            // A ledger that has just been added may stamp below a frontier.
+            let ledger = (io.random() % u64::from(map.founding_ledgers())) as LedgerId;
             let key = u128::from(io.random()) << 64 | u128::from(io.random());
             let attempt = Arc::new(Attempt {
                 claim: Claim { key, fingerprint: 0, issued: Issued::Unknown },

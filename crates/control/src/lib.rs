@@ -19,6 +19,7 @@ mod deploys;
 mod edit_queue;
 mod edits;
 mod fleet;
+mod growth;
 mod history_check;
 mod imports;
 mod leases;

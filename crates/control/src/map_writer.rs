@@ -123,10 +123,12 @@ impl MapWriter {
         for (&ledger, Proposal { epoch, is_cold, due, .. }) in &self.proposals {
             let known = epoch.members.iter().all(|member| map.address(member.node, Role::Ledger).is_some());
             let notes_end = *is_cold && map.starts.lacks_end(ledger);
-            // No token is signed before every ledger has been founded.
-            if now >= *due && known && (may_note_ends || !notes_end || epoch.number == 1) {
+            // No token is signed before the cluster's first ledgers have been founded.
+            let is_founding = epoch.number == 1 && ledger < map.founding_ledgers();
+            if now >= *due && known && (may_note_ends || !notes_end || is_founding) {
                 let draft = draft.get_or_insert_with(|| map.clone());
                 draft.ledgers[usize::from(ledger)] = epoch.clone();
+                draft.restore_growths(&epoch.counts);
                 if notes_end {
                     crate::starts::note_end(draft, ledger, epoch);
                 }

@@ -22,7 +22,7 @@ pub fn note_end(map: &mut Map, ledger: LedgerId, next: &Epoch) {
     let last = next.ends.first().map_or(Time::ZERO, |end| end.last);
     map.starts.note_end(
         LedgerEnd { ledger, epoch: next.number - 1, last, reserved: next.start },
-        map.ledgers.len(),
+        map.followed_ledgers().into(),
     );
 }
 

@@ -3,10 +3,10 @@
 
 use std::collections::BTreeMap;
 
-use hence_causal::{LedgerId, Time};
+use hence_causal::Time;
 use hence_wire::auth::Caller;
 use hence_wire::map::{COMPUTED_GUARD, USER_GUARD};
-use hence_wire::message::append::{Attempt, Claim, Issued};
+use hence_wire::message::append::{Claim, Issued};
 use hence_wire::message::invoke::IdempotencyKey;
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -97,10 +97,6 @@ fn normalize(value: &mut Value) {
 /// A guard as the ledgers know it, apart from every other app's.
 pub fn app_guard(app: &str, guard: u128) -> u128 {
     hash(&[app.as_bytes(), &guard.to_le_bytes()])
-}
-
-pub fn ledger(attempt: &Attempt, ledgers: usize) -> LedgerId {
-    (attempt.guard.unwrap_or(attempt.claim.key) % ledgers as u128) as LedgerId
 }
 
 fn uuid_v7_time(key: &str) -> Option<Time> {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_causal::{Stamp, Time, View, rules};
+use hence_causal::{LedgerId, Stamp, Time, View, rules};
 use hence_lattice::{Family, Op, Origin, Record, Write};
 use hence_wire::failure::Failure;
 use hence_wire::flow::{Resource, Wait};
@@ -67,11 +67,17 @@ impl Executor {
 
     /// Asks whether a request that has yet to run has an outcome. An attempt has a new id, so the verdict is not taken for one's.
     pub(crate) fn ask_for_receipt(&self, id: JobId, io: &mut dyn Io) -> Option<()> {
-        let (job, ledgers) = (self.work.jobs.get(&id)?, &self.link.directory()?.ledgers);
+        self.ask_owner_for_receipt(id, None, io)
+    }
+
+    /// Asks that ledger, or else the first that may have it.
+    fn ask_owner_for_receipt(&self, id: JobId, ledger: Option<LedgerId>, io: &mut dyn Io) -> Option<()> {
+        let (job, directory) = (self.work.jobs.get(&id)?, self.link.directory()?);
         let RootKind::Request { key: Some(key), .. } = &job.root.kind else { return None };
         let attempt = self.question(job, key);
-        let ledger = claim::ledger(&attempt, ledgers.len());
-        let leader = *ledgers[usize::from(ledger)].first()?;
+        let ledger =
+            ledger.unwrap_or_else(|| attempt.first_ledger(directory.ledgers.len(), &directory.growths));
+        let leader = *directory.ledgers.get(usize::from(ledger))?.first()?;
         io.send(Peer::At(leader), Append::Submit { id, ledger, attempt: attempt.into() }.into());
         Some(())
     }
@@ -128,8 +134,7 @@ impl Executor {
         }
         let Stage::Committing(submission) = &mut job.stage else { return };
         let Some(directory) = self.link.directory() else { return };
-        let ledger = claim::ledger(&submission.attempt, directory.ledgers.len());
-        let members = &directory.ledgers[usize::from(ledger)];
+        let (ledger, members) = submission.ledger(directory);
         let Some(to) = submission.next_hop(members, &mut self.detours, now) else { return };
         let leader = members[0];
         let backlog = io.backlog(Peer::At(to)).max(unjudged);
@@ -150,7 +155,7 @@ impl Executor {
         };
         io.send(Peer::At(to), message.into());
         job.has_resent |= submission.leader().is_some();
-        submission.sent(leader, to, directory.settings.request_limit, now);
+        submission.sent(ledger, leader, to, directory.settings.request_limit, now);
     }
 
     /// For a large attempt that has yet to be sent, the size of those that its ledger has not judged. A leader takes all
@@ -162,8 +167,7 @@ impl Executor {
             .get(&id)?
             .submission()
             .filter(|it| it.bytes >= SHORT_BACKLOG && it.leader().is_none())?;
-        let ledgers = &self.link.directory()?.ledgers;
-        let leader = *ledgers[usize::from(claim::ledger(&own.attempt, ledgers.len()))].first()?;
+        let leader = *own.ledger(self.link.directory()?).1.first()?;
         let all = self.work.jobs.values().filter_map(|job| job.submission());
         Some(all.filter(|it| it.leader() == Some(leader)).map(|it| it.bytes).sum())
     }
@@ -188,10 +192,21 @@ impl Executor {
     ) {
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
         let Stage::Committing(submission) = &mut job.stage else {
-            if matches!(verdict, Verdict::Earlier { .. }) {
-                self.skip_guards_queue(id, io.now());
+            match verdict {
+                Verdict::Earlier { .. } => self.skip_guards_queue(id, io.now()),
+                Verdict::Moved { to, .. } => _ = self.ask_owner_for_receipt(id, Some(to), io),
+                _ => {}
             }
             return;
+        };
+        let verdict = match (verdict, submission.expiry) {
+            (Verdict::NoReceipt, Some(expiry)) => expiry.into(),
+            (Verdict::Moved { to, .. }, _) if submission.has_reached(to) => return,
+            (Verdict::Moved { to, cutover, expiry }, _) if submission.attempt.may_go_on_after(cutover) => {
+                submission.move_on(to, expiry, io.now());
+                return self.submit(id, io);
+            }
+            (verdict, _) => verdict,
         };
         let attempt = &submission.attempt;
         if let (Some(leader), Peer::At(member)) = (submission.leader(), from)
@@ -230,6 +245,10 @@ impl Executor {
             Verdict::Behind(token) => {
                 self.lost_race(id, io.now());
                 return self.restart(id, &token, io.now());
+            }
+            Verdict::Moved { cutover, .. } => {
+                self.lost_race(id, io.now());
+                return self.restart(id, &View::at(cutover), io.now());
             }
             Verdict::KeepMore(keeps) => {
                 let mut attempt = Attempt::clone(attempt);

@@ -1,9 +1,11 @@
-//! When to send an attempt to its ledger, and by way of which member.
+//! When to send an attempt to which of its key's [owners](hence_wire::growth), and by way of which member.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_wire::message::append::Attempt;
+use hence_causal::{LedgerId, rules};
+use hence_wire::message::append::{Attempt, Expiry};
+use hence_wire::message::watch::Directory;
 use hence_wire::{Address, Moment, Peer, Table, codec};
 
 const SOON: Duration = Duration::from_millis(10);
@@ -18,6 +20,10 @@ pub struct Submission {
     /// Its size in a message.
     pub bytes: usize,
     pub last_sent: Moment,
+    /// The owner that it has come to, once it has been routed. None before that one has its receipt, or ever will.
+    ledger: Option<LedgerId>,
+    /// What one of those has said, which stands unless a later one has a receipt.
+    pub expiry: Option<Expiry>,
     state: State,
     next_try: Moment,
 }
@@ -35,7 +41,39 @@ enum State {
 impl Submission {
     pub fn new(attempt: Attempt, now: Moment) -> Submission {
         let bytes = codec::size(&attempt);
-        Submission { attempt: Arc::new(attempt), bytes, last_sent: now, state: State::Unsent, next_try: now }
+        Submission {
+            attempt: Arc::new(attempt),
+            bytes,
+            last_sent: now,
+            ledger: None,
+            expiry: None,
+            state: State::Unsent,
+            next_try: now,
+        }
+    }
+
+    /// The ledger that it is to be sent to, and its members. There are none while the directory lacks that ledger.
+    pub fn ledger<'a>(&self, directory: &'a Directory) -> (LedgerId, &'a [Address]) {
+        let ledger = self
+            .ledger
+            .unwrap_or_else(|| self.attempt.first_ledger(directory.ledgers.len(), &directory.growths));
+        (ledger, directory.ledgers.get(usize::from(ledger)).map_or(&[], Vec::as_slice))
+    }
+
+    /// Whether it has come to that ledger, or beyond.
+    pub fn has_reached(&self, ledger: LedgerId) -> bool {
+        self.ledger >= Some(ledger)
+    }
+
+    /// Goes on to its key's next owner.
+    pub fn move_on(&mut self, to: LedgerId, expiry: Option<Expiry>, now: Moment) {
+        if expiry.is_some() && rules::holds(745) {
+            self.expiry = self.expiry.or(expiry);
+            Arc::make_mut(&mut self.attempt).only_asks = true;
+        }
+        self.ledger = Some(to);
+        self.state = State::Unsent;
+        self.next_try = now;
     }
 
     /// Who led when it was last sent, if that copy may yet be saved.
@@ -63,7 +101,15 @@ impl Submission {
         Some(backup.unwrap_or(first))
     }
 
-    pub fn sent(&mut self, leader: Address, member: Address, request_limit: Duration, now: Moment) {
+    pub fn sent(
+        &mut self,
+        ledger: LedgerId,
+        leader: Address,
+        member: Address,
+        request_limit: Duration,
+        now: Moment,
+    ) {
+        self.ledger = Some(ledger);
         self.state = State::Awaiting { leader, member };
         self.last_sent = now;
         self.next_try = now + UNANSWERED.min(request_limit / 3);

@@ -3,6 +3,9 @@
 //! Streams arrive in any order and may be restarted at any point. The frontier is the lowest time
 //! that all ledgers have closed, so what lies below it is complete and will never change.
 //!
+//! A ledger that has moved keys to new ones serves only those who follow them too, and their records are above all that it
+//! served before. So a follower whose map is old stands still, and misses nothing.
+//!
 //! A follower whose leader does not answer takes a **detour**: it opens a second stream from a backup, and
 //! uses that until the first works again (rule 190).
 
@@ -72,7 +75,13 @@ impl Stream {
     }
 
     /// Opens a detour through each backup in turn, for as long as nothing comes either way.
-    fn seek_detour(&mut self, ledger: LedgerId, spans: &[Span], map: &Map, io: &mut dyn Io) {
+    fn seek_detour(
+        &mut self,
+        (ledger, ledgers): (LedgerId, LedgerId),
+        spans: &[Span],
+        map: &Map,
+        io: &mut dyn Io,
+    ) {
         if self.detour_due.is_none_or(|due| io.now() < due) || !hence_causal::rules::holds(190) {
             return;
         }
@@ -84,7 +93,7 @@ impl Stream {
         let (epoch, id, after) = (epoch.number, io.random(), self.closed);
         io.send(
             Peer::At(member),
-            Publish::Detour { ledger, epoch, stream: id, after, spans: spans.into() }.into(),
+            Publish::Detour { ledger, ledgers, epoch, stream: id, after, spans: spans.into() }.into(),
         );
         self.detour = Some(Way { member, epoch, id, at: after });
     }
@@ -130,7 +139,13 @@ impl Follower {
     pub fn stop(self, io: &mut dyn Io) {
         for (ledger, stream) in (0..).zip(self.streams) {
             if let Some(Way { member: leader, id: stream, .. }) = stream.direct {
-                let end = Publish::Replay { ledger, stream, after: self.taken, spans: Vec::new() };
+                let end = Publish::Replay {
+                    ledger,
+                    ledgers: LedgerId::MAX,
+                    stream,
+                    after: self.taken,
+                    spans: Vec::new(),
+                };
                 io.send(Peer::At(leader), end.into());
             }
         }
@@ -215,6 +230,8 @@ impl Follower {
         if frontier <= self.taken {
             return None;
         }
+        // A ledger that is added must be followed from here.
+        self.from_now = false;
         let records = self.waiting.take_through(frontier);
         assert!(
             !hence_causal::rules::holds(12)
@@ -230,7 +247,11 @@ impl Follower {
     pub fn poll(&mut self, map: &Map, io: &mut dyn Io) -> Moment {
         let now = io.now();
         let start = (!self.from_now).then_some(self.taken);
-        self.streams.resize_with(map.ledgers.len(), || Stream { closed: start, ..Stream::default() });
+        // If the map has gone back to fewer ledgers, the others may have gone on past records that it has yet to get.
+        let listed = map.followed_ledgers();
+        let ledgers = listed.max(self.streams.len() as LedgerId);
+        self.trimmed |= listed < ledgers && self.spans.is_empty();
+        self.streams.resize_with(ledgers.into(), || Stream { closed: start, ..Stream::default() });
         let acknowledge = now >= self.next_acknowledgement || self.unacknowledged_bytes > WINDOW_BYTES / 4;
         if acknowledge {
             (self.next_acknowledgement, self.unacknowledged_bytes) = (now + ACKNOWLEDGE, 0);
@@ -258,15 +279,19 @@ impl Follower {
                 let id = io.random();
                 let spans = self.spans.clone();
                 let follow = match stream.closed {
-                    Some(after) if self.is_replay => Publish::Replay { ledger, stream: id, after, spans },
-                    after => Publish::Follow { ledger, epoch: epoch.number, stream: id, after, spans },
+                    Some(after) if self.is_replay => {
+                        Publish::Replay { ledger, ledgers, stream: id, after, spans }
+                    }
+                    after => {
+                        Publish::Follow { ledger, ledgers, epoch: epoch.number, stream: id, after, spans }
+                    }
                 };
                 io.send(Peer::At(leader), follow.into());
                 stream.direct = Some(Way { member: leader, epoch: epoch.number, id, at: stream.closed });
                 stream.due = now + SILENCE;
                 stream.detour_due.get_or_insert(now + DETOUR_AFTER);
             }
-            stream.seek_detour(ledger, &self.spans, map, io);
+            stream.seek_detour((ledger, ledgers), &self.spans, map, io);
             next = next.min(stream.due);
         }
         next

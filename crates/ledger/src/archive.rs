@@ -58,7 +58,9 @@ pub fn read(
             _ => Err(Unread::NotNow),
         },
     };
-    Ok(piece.map(|piece| Box::new(Excerpt { piece, horizon: marks.horizon, clock: cx.time(), leader })))
+    let ledgers = replica.entered.counts.ledgers();
+    Ok(piece
+        .map(|piece| Box::new(Excerpt { piece, horizon: marks.horizon, clock: cx.time(), leader, ledgers })))
 }
 
 /// Compares the end of a copy that is complete up to `end` with the receipts, which outlast the entries.
@@ -77,7 +79,9 @@ fn mismatch(
         let Some(Piece::Receipts(read, receipts)) = replica.oldest_piece(Part::Receipts, left, cx)? else {
             return Ok(Some(Unread::NotNow));
         };
-        if receipts.iter().any(|receipt| receipt.time != held.last) {
+        // The copy of a ledger that was added begins with its first request, and may lack empty entries before that.
+        let may_lack_some = !held.is_entry && cx.ledger >= cx.map.founding_ledgers();
+        if receipts.iter().any(|it| it.time != held.last && (it.claim.is_a_request() || !may_lack_some)) {
             return Ok(Some(Unread::Diverged));
         }
         lacks_last &= receipts.is_empty();

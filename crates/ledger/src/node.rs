@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use hence_causal::{LedgerId, Time};
+use hence_causal::{LedgerId, Time, rules};
 use hence_follow::{Identity, Uplink};
 use hence_wire::map::{Member, Role};
 use hence_wire::message::append::{Append, Verdict};
@@ -22,7 +22,7 @@ use crate::detours::Detours;
 use crate::leader::Requester;
 use crate::participant::{Participant, WantedCopy};
 use crate::registry_probe::RegistryProbe;
-use crate::replica::{Files, Replica};
+use crate::replica::{Files, Name, Replica};
 use crate::scrubber::Scrubber;
 use crate::slow_members::Speeds;
 use crate::{Disk, Tuning};
@@ -54,7 +54,10 @@ enum State {
         /// Random, and new each time the node starts.
         run: u64,
         files: Box<Files>,
+        /// By ledger. Any that the map lacks, as it has gone back, stand still until it has them again.
         participants: Vec<Participant>,
+        /// The files that it found of ledgers which no map has had yet.
+        unclaimed: Vec<Name>,
     },
     Halted,
 }
@@ -99,12 +102,13 @@ impl LedgerNode {
             clock,
             registry_probe,
             speeds,
-            state: State::Running { run, files, participants },
+            state: State::Running { run, files, participants, .. },
             ..
         } = self
         else {
             return None;
         };
+        let map = uplink.map().filter(|map| usize::from(ledger) < map.ledgers.len())?;
         let participant = participants.get_mut(usize::from(ledger))?;
         let result = act(
             participant,
@@ -117,7 +121,7 @@ impl LedgerNode {
                 registry_probe,
                 speeds,
                 uplink,
-                map: uplink.map()?,
+                map,
                 tuning,
             },
         );
@@ -140,36 +144,30 @@ impl LedgerNode {
             return Ok(());
         };
         crate::replica::check_ids_are_readable(&mut *disk)?;
-        let (mut files, names) = Files::open(disk, &map.secret, || io.random())?;
-        let run = io.random();
-        let mut participants = Vec::new();
-        for ledger in 0..map.ledgers.len() as LedgerId {
-            let its_names: Vec<_> = names.iter().copied().filter(|name| name.ledger == ledger).collect();
-            let LedgerNode {
-                ref uplink,
-                ref tuning,
-                ref mut clock,
-                ref mut registry_probe,
-                ref mut speeds,
-                ..
-            } = *self;
-            let me = Member { node: uplink.node(), disk: files.disk_id(ledger), run };
-            let mut cx = Context {
-                ledger,
-                me,
-                io,
-                files: &mut files,
-                clock,
-                registry_probe,
-                speeds,
-                uplink,
-                map,
-                tuning,
-            };
+        let (files, unclaimed) = Files::open(disk, &map.secret, || io.random())?;
+        self.scrubber = Scrubber::first_due(io.now() + map.settings.scrub_rest);
+        self.state =
+            State::Running { run: io.random(), files: Box::new(files), participants: Vec::new(), unclaimed };
+        Ok(())
+    }
+
+    /// Loads what the disk has of each ledger that is new in the map.
+    fn add_participants(&mut self, io: &mut dyn Io) -> io::Result<()> {
+        let LedgerNode { uplink, tuning, clock, registry_probe, speeds, state, .. } = self;
+        let (Some(map), State::Running { run, files, participants, unclaimed }) = (uplink.map(), state)
+        else {
+            return Ok(());
+        };
+        for ledger in participants.len() as LedgerId..map.ledgers.len() as LedgerId {
+            let its_names = Vec::from_iter(unclaimed.extract_if(.., |name| name.ledger == ledger));
+            let me = Member { node: uplink.node(), disk: files.disk_id(ledger), run: *run };
+            let mut cx =
+                Context { ledger, me, io, files, clock, registry_probe, speeds, uplink, map, tuning };
             participants.push(Participant::new(Replica::load(&its_names, &mut cx)?));
         }
-        self.scrubber = Scrubber::first_due(io.now() + map.settings.scrub_rest);
-        self.state = State::Running { run, files: Box::new(files), participants };
+        if usize::from(self.scrubber.ledger) >= map.ledgers.len() {
+            self.scrubber = Scrubber::first_due(io.now());
+        }
         Ok(())
     }
 
@@ -231,7 +229,16 @@ impl LedgerNode {
     fn publish(&mut self, from: Peer, message: Publish, io: &mut dyn Io) {
         io.offload(from);
         match message {
-            Publish::Follow { ledger, epoch, stream, after, spans } => {
+            Publish::Follow { ledger, ledgers, stream, .. }
+            | Publish::Replay { ledger, ledgers, stream, .. }
+            | Publish::Detour { ledger, ledgers, stream, .. }
+                if Some(ledgers)
+                    < self.with_participant(ledger, io, |it, _| Ok(it.replica.entered.counts.ledgers()))
+                    && rules::holds(743) =>
+            {
+                io.send(from, Publish::NotLeader { ledger, stream }.into());
+            }
+            Publish::Follow { ledger, epoch, stream, after, spans, .. } => {
                 self.clock.hear(io.now(), after.unwrap_or_default());
                 let taken = self.with_participant(ledger, io, |participant, _| {
                     Ok(participant.leader().map(|it| it.publisher.follow(from, stream, after, spans, epoch)))
@@ -240,7 +247,7 @@ impl LedgerNode {
                     io.send(from, Publish::NotLeader { ledger, stream }.into());
                 }
             }
-            Publish::Replay { ledger, stream, after, spans } => {
+            Publish::Replay { ledger, stream, after, spans, .. } => {
                 let taken = self.with_participant(ledger, io, |participant, _| {
                     Ok(participant.leader().map(|it| it.publisher.replay(from, stream, after, spans)))
                 });
@@ -248,7 +255,7 @@ impl LedgerNode {
                     io.send(from, Publish::NotLeader { ledger, stream }.into());
                 }
             }
-            Publish::Detour { ledger, epoch, stream, after, spans } => {
+            Publish::Detour { ledger, epoch, stream, after, spans, .. } => {
                 self.clock.hear(io.now(), after.unwrap_or_default());
                 self.with_participant(ledger, io, |participant, cx| {
                     Ok(participant
@@ -376,7 +383,9 @@ impl Machine for LedgerNode {
                     self.clock.hear_date(io.now(), date, probation);
                 }
                 if new_map {
-                    self.open(io).unwrap_or_else(|error| self.halt(error, io));
+                    self.open(io)
+                        .and_then(|()| self.add_participants(io))
+                        .unwrap_or_else(|error| self.halt(error, io));
                     self.each_participant(io, Participant::follow_map);
                 }
             }

@@ -52,6 +52,14 @@ impl<'a> Nodes<'a> {
         self.loads.get(&node).copied().unwrap_or(0)
     }
 
+    /// How many other ledgers a node leads.
+    fn leads(&self, node: NodeId) -> usize {
+        let led = (0..)
+            .zip(&self.map.ledgers)
+            .filter(|(_, epoch)| epoch.members.first().is_some_and(|it| it.node == node));
+        led.filter(|&(other, _): &(LedgerId, _)| other != self.ledger).count()
+    }
+
     fn draining(&self, node: NodeId) -> bool {
         self.map.nodes.get(&node).is_none_or(|node| node.draining)
     }
@@ -69,9 +77,21 @@ impl<'a> Nodes<'a> {
     }
 }
 
-/// The first members that every node would choose: ledgers are dealt out over zones and nodes.
-pub fn founders(map: &Map, ledger: LedgerId) -> Option<Trio> {
+/// Whether a ledger has been added after one that is not founded yet. Together they would choose the same nodes.
+pub fn awaits_its_turn(map: &Map, ledger: LedgerId) -> bool {
+    ledger > map.followed_ledgers() && map.ledgers[usize::from(ledger) - 1].number == 0
+}
+
+/// The first members that every node would choose. A new cluster's ledgers are dealt out over zones and nodes, and one that
+/// is added goes to those with least to do.
+pub fn founders(map: &Map, ledger: LedgerId, down: &[NodeId]) -> Option<Trio> {
     let nodes = Nodes::new(map, ledger);
+    if ledger >= map.followed_ledgers() {
+        let up = Vec::from_iter(nodes.all().filter(|node| !down.contains(node)));
+        let mut trio = choose(map, ledger, &up, |_| (), |_| false)?;
+        trio.sort_by_key(|&node| nodes.leads(node));
+        return Some(trio);
+    }
     let zones = nodes.by_zone(nodes.all().filter(|&node| !nodes.draining(node)));
     let ledger = usize::from(ledger);
     (!zones.is_empty()).then(|| {
@@ -162,16 +182,10 @@ pub fn improve(
         return Some(trio);
     }
 
-    let leads = |node| {
-        let led = (0..)
-            .zip(&map.ledgers)
-            .filter(|(_, epoch)| epoch.members.first().is_some_and(|it| it.node == node));
-        led.filter(|&(other, _): &(LedgerId, _)| other != ledger).count()
-    };
     let turns = [members, [second, third, leader], [third, leader, second]];
     turns
         .into_iter()
-        .min_by_key(|trio| (unfit(trio[0]), for_balance.then(|| leads(trio[0]))))
+        .min_by_key(|trio| (unfit(trio[0]), for_balance.then(|| nodes.leads(trio[0]))))
         .filter(|trio| *trio != members)
 }
 

@@ -19,7 +19,11 @@ pub fn first_map(empty: Map, plan: &Plan, rows: &Rebuild, restoring: Restoring) 
     Map {
         settings,
         // A key or a guard finds its receipts by a hash, so there must be as many ledgers as before.
-        ledgers: vec![Epoch { start: plan.cut, ..Epoch::default() }; plan.map.ledgers.len()],
+        ledgers: vec![
+            Epoch { start: plan.cut, counts: plan.map.counts(), ..Epoch::default() };
+            plan.map.ledgers.len()
+        ],
+        growths: plan.map.growths.clone(),
         restoring: Some(restoring),
         apps,
         deletions: plan.map.deletions.clone(),

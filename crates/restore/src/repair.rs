@@ -43,8 +43,9 @@ pub struct LogMatch {
 
 impl LogMatch {
     pub fn new(map: Arc<Map>, plan: &Plan) -> LogMatch {
-        let unmatched =
-            (0..map.ledgers.len() as LedgerId).map(|ledger| (ledger, plan.held(ledger))).collect();
+        let unmatched = (0..map.ledgers.len() as LedgerId)
+            .filter_map(|ledger| Some((ledger, plan.held(ledger)?)))
+            .collect();
         LogMatch { map, end: plan.cut, unmatched, rounds: 0, due: Moment(0), failure: None }
     }
 

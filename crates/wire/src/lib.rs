@@ -14,6 +14,7 @@ mod dates;
 pub mod deletion;
 pub mod failure;
 pub mod flow;
+pub mod growth;
 pub mod import;
 pub mod keeps;
 pub mod logs;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use crate::auth::{Access, Auth, Secrets};
 use crate::ballot::Ballot;
+use crate::growth::{Counts, Growth};
 use crate::import::Import;
 use crate::loss::Loss;
 use crate::message::replicate::Part;
@@ -65,8 +66,11 @@ pub struct Map {
     pub settings: Settings,
     /// Executors are not here: they come and go too fast.
     pub nodes: BTreeMap<NodeId, Node>,
-    /// The current epoch of each ledger, by [`LedgerId`]. Their number never changes.
+    /// The current epoch of each ledger, by [`LedgerId`]. Their number only rises, unless the map goes back.
     pub ledgers: Vec<Epoch>,
+    /// Each time that ledgers were added, the oldest first.
+    #[serde(default)]
+    pub growths: Vec<Growth>,
     /// In order, covering every place. Empty until the cluster has enough stores.
     pub ranges: Vec<Range>,
     #[serde(default)]
@@ -96,6 +100,7 @@ impl Map {
             settings,
             nodes: BTreeMap::new(),
             ledgers: Vec::new(),
+            growths: Vec::new(),
             ranges: Vec::new(),
             restoring: None,
             apps: BTreeMap::new(),
@@ -317,6 +322,9 @@ pub struct Epoch {
     /// What an earlier release has given up. Nothing adds to it.
     #[serde(default)]
     pub losses: Vec<Loss>,
+    /// The numbers of ledgers that its keys have been divided among. It takes none that they give a later owner.
+    #[serde(default)]
+    pub counts: Counts,
 }
 
 /// Begun by a founding, and by any recovery that has fewer than two members which never stopped. If the

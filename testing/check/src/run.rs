@@ -42,6 +42,9 @@ pub struct Run {
     layout: Layout,
     #[command(flatten)]
     load: Load,
+    /// Add a ledger as each fault begins
+    #[arg(long)]
+    growing: bool,
     /// Settings for `hence init`, such as: -- --ledgers 2 --cache-mb 1
     #[arg(last = true)]
     settings: Vec<String>,
@@ -76,6 +79,7 @@ fn record_under_faults(options: &Run, folder: &Path) -> Result<()> {
     let recording = Arc::new(Recording::create(&folder.join(HISTORY))?);
     let clients = Clients::start(target, keys, options.load.clone(), recording.clone())?;
     let mut nemesis = Nemesis::new(cluster, &clients, &recording, rng);
+    nemesis.grows = options.growing;
     sleep(Duration::from_secs(3));
     for fault in faults {
         if !nemesis.inflict(fault)? {

@@ -78,6 +78,8 @@ pub enum Focus {
     Watches,
     /// Clears of every kind of key, and pages in reverse, likewise.
     Clears,
+    /// Ledgers that are added under load, likewise.
+    Growth,
 }
 
 impl Focus {
@@ -88,6 +90,21 @@ impl Focus {
             Jobs => &[All, All, All, Restores, All, Images, All, Repairs, All, Caches, LedgerReads],
             Clears => &[All, Caches, Callees, Guards, All, Restores, Caches, Repairs, All, Images, Deletions],
             Watches => &[All, Caches, All, Callees, All, Caches, Images],
+            Growth => &[
+                All,
+                Guards,
+                Jobs,
+                Restores,
+                All,
+                Images,
+                Backups,
+                Repairs,
+                Barriers,
+                LedgerReads,
+                LostLedgers,
+                Watches,
+                Caches,
+            ],
             _ => &[self],
         };
         series[seed as usize % series.len()]

@@ -54,6 +54,8 @@ pub struct Plan {
     pub jobs: bool,
     /// Whether some clients have live queries.
     pub watches: bool,
+    /// Whether each round adds ledgers.
+    pub grows: bool,
     pub backup: Option<(Target, hence_backup::Tuning)>,
     pub focus: Focus,
 }
@@ -134,6 +136,7 @@ impl Plan {
             imports: random.one_in(3),
             jobs: false,
             watches: false,
+            grows: false,
             backup: None,
             focus: Focus::All,
         };

@@ -70,13 +70,15 @@ impl Simulation {
     pub fn new(focus: Focus, seed: u64, trace: bool) -> Simulation {
         let mut random = Random::new(seed);
         let mut plan = Plan::draw(&mut random, trace);
+        plan.grows = focus == Focus::Growth;
+        let focus = if plan.grows { focus.faults_of(seed) } else { focus };
         plan.jobs = focus == Focus::Jobs;
         plan.watches = focus == Focus::Watches || focus == Focus::Clears && seed % 11 < 2;
         plan.habits.mix.clears_one_in = (focus == Focus::Clears).then(|| random.pick(&[4, 12, 50]));
         let focus = focus.faults_of(seed);
         match focus {
             Focus::All if seed % 4 == 1 => plan.add_backup(&mut random),
-            Focus::All | Focus::Jobs | Focus::Watches | Focus::Clears => {}
+            Focus::All | Focus::Jobs | Focus::Watches | Focus::Clears | Focus::Growth => {}
             Focus::Backups => plan.focus_on_backups(&mut random),
             Focus::Restores | Focus::Repairs | Focus::LostLedgers => {
                 plan.focus_on_using_backups(focus, &mut random)
@@ -178,7 +180,9 @@ impl Simulation {
             self.importing = Some(Importing::plan(self.random.fork(), &self.plan, length, &self.cluster));
         }
         self.watch_round();
-        self.nemesis = Some(Nemesis::new(self.random.fork(), &self.plan, &self.cluster));
+        let nemesis = Nemesis::new(self.random.fork(), &self.plan, &self.cluster);
+        self.nemesis =
+            Some(if self.plan.grows { nemesis.with_growth(&self.cluster, length) } else { nemesis });
         self.pass(length);
         let nemesis = self.nemesis.take().expect("it has just been at work");
         self.faults += nemesis.strikes;

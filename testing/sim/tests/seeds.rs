@@ -42,6 +42,11 @@ fn so_do_the_first_that_focus_on_barriers_and_they_replay_too() {
 }
 
 #[test]
+fn so_do_the_first_that_add_ledgers() {
+    (0..8).for_each(|seed| _ = hence_sim::run_focused(hence_sim::Focus::Growth, seed, false).unwrap());
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     assert_eq!(hence_sim::run(8, false), hence_sim::run(8, false));
 }

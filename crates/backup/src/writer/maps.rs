@@ -40,7 +40,7 @@ pub struct Maps {
 
 /// Whether two maps differ in what a restore takes from them.
 pub fn restores_differently(one: &Map, other: &Map) -> bool {
-    one.deletions != other.deletions
+    (&one.deletions, &one.growths) != (&other.deletions, &other.growths)
         || (&one.apps, &one.settings, &one.import) != (&other.apps, &other.settings, &other.import)
 }
 

@@ -90,10 +90,23 @@ impl Session {
     fn start_log(&mut self, controllers: &Controllers, now: Moment) {
         let Tuning { object_bytes, .. } = self.tuning;
         self.log_start = controllers.frontier.max(self.after_head());
-        let ledgers = 0..controllers.map().ledgers.len() as u16;
+        let ledgers = 0..controllers.map().followed_ledgers();
         self.tails = ledgers.map(|ledger| Tail::new(ledger, self.log_start, object_bytes, now)).collect();
         self.images = Images::new(ImageIndex::default(), object_bytes, self.target.renew_after, now);
         self.cut = None;
+    }
+
+    /// Begins to copy the ledgers that others have moved keys to. They have no record up to the last commit, which would
+    /// else have had them.
+    fn add_tails(&mut self, now: Moment) {
+        let needed = self.tails.iter().map(|tail| tail.ledgers).max().filter(|_| rules::holds(744));
+        for ledger in self.tails.len() as u16..needed.unwrap_or(0) {
+            let tail = Tail::new(ledger, self.log_start, self.tuning.object_bytes, now);
+            self.tails.push(match self.catalog.last().filter(|last| last.log_start == self.log_start) {
+                Some(last) => tail.resuming(&Default::default(), last.end.time),
+                None => tail,
+            });
+        }
     }
 
     /// The first time of which the backup says nothing.
@@ -116,7 +129,9 @@ impl Session {
         match message {
             Message::Archive(Archive::Piece { ledger, asked, answer }) => {
                 let tail = self.tails.get_mut(usize::from(ledger));
-                tail.map_or(Ok(()), |tail| tail.receive(asked, answer, catalog, io))
+                tail.map_or(Ok(()), |tail| tail.receive(asked, answer, catalog, io))?;
+                self.add_tails(io.now());
+                Ok(())
             }
             Message::Invoke(Invoke::Code(id, bundle)) => {
                 self.maps.receive(id, bundle.as_deref(), catalog, io)

@@ -39,6 +39,8 @@ pub struct Tail {
     horizon: Horizon,
     /// There is none until a leader has agreed that its log goes on from this copy.
     pub reading: Option<Reading>,
+    /// How many ledgers the backup must copy, by this one's word.
+    pub ledgers: LedgerId,
     /// The ledger has dropped what comes next.
     pub is_broken: bool,
     /// Whom it last asked, and for how much.
@@ -107,7 +109,7 @@ impl Tail {
         };
         self.is_waiting = false;
         self.due = next_tick(now, PERIOD);
-        let Excerpt { piece, horizon, clock, leader } = match answer {
+        let Excerpt { piece, horizon, clock, leader, ledgers } = match answer {
             Ok(excerpt) => *excerpt,
             Err(Unread::Diverged) => return Err(Failure::Diverged),
             Err(why) => {
@@ -135,6 +137,7 @@ impl Tail {
             self.held = Held { last: forgotten, ..Held::default() };
         }
         self.held.matched_by = Some(leader);
+        self.ledgers = self.ledgers.max(ledgers);
         self.horizon.join(horizon);
         self.reading = Some(Reading { asked, clock });
         if through < wanted || through == self.log_start {

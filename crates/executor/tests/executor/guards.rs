@@ -10,6 +10,7 @@ use hence_lattice::{Origin, Record};
 use hence_runtime::Limits;
 use hence_wire::auth::Caller;
 use hence_wire::failure::Failure;
+use hence_wire::growth::Growth;
 use hence_wire::message::append::{Append, Attempt, Verdict};
 use hence_wire::message::invoke::{IdempotencyKey, Invoke, Outcome, Refusal, Request};
 use hence_wire::message::miss::Miss;
@@ -218,4 +219,38 @@ fn known_issue_a_query_after_a_long_chain_waits_for_the_frontier() {
             "a chain of {length} needs a snapshot that no store has"
         );
     }
+}
+
+/// The ledgers that a guarded attempt is sent to, once its first has said twice that its key moved at `cutover`.
+fn ledgers_after_a_move(cutover: Time) -> Vec<u16> {
+    let io = &mut Outbox::default();
+    let executor = &mut with_call("byName", r#"{"name":"a"}"#, io);
+    (0..5).for_each(|_| _ = executor.poll(io));
+    let Some(Append::Submit { id, .. }) = io.appends.pop() else { panic!("nothing was submitted") };
+    let growths = vec![Growth { from: 1, to: 2, cutover: None, expired_by: None }];
+    let directory =
+        Directory { ledgers: vec![vec![address(20)], vec![address(21)]], growths, ..Directory::default() };
+    executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(directory)).into(), io);
+    for _ in 0..2 {
+        let verdict = Verdict::Moved { to: 1, cutover, expiry: None };
+        executor.receive(
+            Peer::At(address(20)),
+            Append::Verdict { id, verdict, commit_time: Default::default() }.into(),
+            io,
+        );
+        (0..5).for_each(|_| _ = executor.poll(io));
+    }
+    io.appends
+        .iter()
+        .filter_map(|it| match it {
+            Append::Submit { ledger, attempt, .. } if !attempt.only_asks => Some(*ledger),
+            _ => None,
+        })
+        .collect()
+}
+
+#[test]
+fn rule_742_an_attempt_goes_on_to_an_added_ledger_only_if_it_has_seen_all_up_to_the_cutover() {
+    assert_eq!(ledgers_after_a_move(FRONTIER), [1]);
+    assert!(!ledgers_after_a_move(FRONTIER + Duration::from_millis(1)).contains(&1));
 }

@@ -56,6 +56,7 @@ pub fn map(controllers: &[Address]) -> Map {
         settings: Settings::default(),
         nodes: (1..).zip(controllers.iter().map(node)).collect(),
         ledgers: Vec::new(),
+        growths: Vec::new(),
         ranges: Vec::new(),
         restoring: None,
         apps: ["app", "other"].map(|name| (name.into(), app(name))).into(),

@@ -92,6 +92,7 @@ flags! {
     store_disk_mb: store_disk_bytes in MEGABYTES, 0.., "The most of its disk that a store counts as its own; 0 is all";
     disk_reserve_mb: disk_reserve_bytes in MEGABYTES, 0.., "What is left free on each storage disk, for the ledgers";
     store_operations: store_operations in COUNT, 1.., "Keys that a store should read and write a second, at most";
+    ledger_writes: ledger_writes in COUNT, 0.., "Ledgers are added when each has long had more writes than this a second; 0 is never";
     range_mb: range_bytes in MEGABYTES, 1.., "A larger range is split";
     tick_ms: tick in MILLISECONDS, 1.., "How often ledgers close a time: freshness against messages";
     request_limit_s: request_limit in SECONDS, 1.., "How long a request may take";

@@ -1,4 +1,4 @@
-//! Ledgers that cannot go on by themselves: what `hence status` says of them, and `hence ledger recover`.
+//! `hence ledger grow`. And ledgers that cannot go on by themselves: what `hence status` says of them, and `hence ledger recover`.
 
 use std::io::ErrorKind;
 use std::time::{Duration, Instant};
@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use hence_causal::{LedgerId, Time};
 use hence_wire::advice::{END_A_FORK, WAYS_ON};
-use hence_wire::map::{Member, NodeId, Role};
-use hence_wire::message::admin::Status;
+use hence_wire::map::{MAX_LEDGERS, Member, NodeId, Role};
+use hence_wire::message::admin::{Edit, Status};
 use hence_wire::message::control::{Detail, LedgerReport, Report};
 use hence_wire::message::oversee::Oversee;
 
@@ -21,6 +21,12 @@ const MEMBERS_HEARD_WITHIN: Duration = Duration::from_secs(5);
 /// An operator's commands for ledgers.
 #[derive(clap::Subcommand)]
 pub enum Ledger {
+    /// Adds ledgers under load, to share the writes. None can be taken away again
+    Grow {
+        /// How many there are to be in all. About one for each 10,000 writes a second
+        #[arg(value_name = "N", value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_LEDGERS)))]
+        count: LedgerId,
+    },
     /// Has ledgers, controllers and etcd go on without the members that they are waiting for
     ///
     /// Use it only when `hence status` advises it, and the disks that are left are not old copies. It
@@ -33,9 +39,35 @@ pub enum Ledger {
 }
 
 impl Ledger {
-    /// Returns once each ledger that needed help has a whole leader.
     pub fn run(self, cluster: &Cluster) -> Result<()> {
-        let Ledger::Recover { mut ledgers } = self;
+        match self {
+            Ledger::Grow { count } => Ledger::grow(count, cluster),
+            Ledger::Recover { ledgers } => Ledger::recover(ledgers, cluster),
+        }
+    }
+
+    /// Returns once new keys go straight to the new ledgers.
+    fn grow(count: LedgerId, cluster: &Cluster) -> Result<()> {
+        let held = cluster.edit(Edit::GrowLedgers { count })?.ledgers.len();
+        ensure!(held == usize::from(count), "the cluster has {held} ledgers, and none can be taken away");
+        wait("Adding ledgers", Duration::from_secs(60), || {
+            let map = cluster.status()?.map;
+            let unfounded =
+                (0..held).find(|&ledger| map.ledgers.get(ledger).is_none_or(|epoch| epoch.number == 0));
+            let is_moving = map.growths.iter().any(|growth| growth.cutover.is_none());
+            let moving = is_moving.then(|| "an older ledger has yet to move its keys".into());
+            Ok(unfounded.map(|ledger| format!("ledger {ledger} has no members yet")).or(moving))
+        })?;
+        print(if count == 1 {
+            "1 ledger takes all writes".into()
+        } else {
+            format!("{count} ledgers share the writes")
+        });
+        Ok(())
+    }
+
+    /// Returns once each ledger that needed help has a whole leader.
+    fn recover(mut ledgers: Vec<LedgerId>, cluster: &Cluster) -> Result<()> {
         if cluster.release_voters()? {
             await_ledgers(cluster)?;
         }

@@ -94,7 +94,7 @@ enum Command {
     /// Adds and drains the nodes that hold ledgers and stores
     #[command(subcommand)]
     Storage(storage::Storage),
-    /// Decides what a ledger cannot decide by itself
+    /// Adds ledgers, or decides what one cannot decide by itself
     #[command(subcommand)]
     Ledger(ledger::Ledger),
 

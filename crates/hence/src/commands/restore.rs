@@ -86,7 +86,7 @@ impl Restore {
         let ledgers = plan.map.ledgers.len();
         ensure!(
             self.up.ledgers.is_none_or(|wanted| usize::from(wanted) == ledgers),
-            "its cluster's number of ledgers is {ledgers} for good; leave out --ledgers"
+            "its cluster's number of ledgers is {ledgers}; leave out --ledgers, and use `hence ledger grow` afterwards"
         );
         cluster.description.ledgers = ledgers as u16;
         let settings =

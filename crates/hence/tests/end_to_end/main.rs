@@ -4,6 +4,7 @@
 
 #![allow(clippy::disallowed_methods)]
 
+mod added_ledgers;
 mod backups;
 mod bad_input;
 mod balancer;

@@ -38,7 +38,10 @@ impl Handover {
     pub fn propose(&mut self, epoch: &Epoch, closed: Time, all_whole: bool, cx: &mut Context) {
         if cx.now() >= self.next_proposal {
             self.next_proposal = cx.now() + PROPOSE_AGAIN;
-            let epoch = recovery::successor(epoch, End::OPEN, self.members.clone(), closed, all_whole);
+            let mut epoch = recovery::successor(epoch, End::OPEN, self.members.clone(), closed, all_whole);
+            if let Some(counts) = super::ownership::next_counts(&epoch, cx) {
+                epoch.counts = counts;
+            }
             cx.uplink.propose(Amendment::NextEpoch { ledger: cx.ledger, epoch, is_cold: false }, cx.io);
         }
     }

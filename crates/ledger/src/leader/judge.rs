@@ -9,10 +9,11 @@ use std::sync::Arc;
 use hence_causal::{Stamp, View, assert_rule, rules};
 use hence_lattice::{Op, Origin, Record};
 use hence_wire::SecretTable;
-use hence_wire::message::append::{Attempt, Claim, Issued, Verdict};
+use hence_wire::message::append::{Attempt, Claim, Expiry, Issued, Verdict};
 use hence_wire::message::invoke::Outcome;
 use hence_wire::message::replicate::{Entry, Receipt};
 
+use super::ownership::Ownership;
 use crate::context::Context;
 use crate::expiry::{self, MisdatedKeys, Retention};
 use crate::replica::Replica;
@@ -41,15 +42,16 @@ impl PendingBatch {
         attempt: &Attempt,
         is_attached: bool,
         misdated: &mut MisdatedKeys,
-        retention: &Retention,
+        (retention, ownership): (&Retention, &Ownership),
         replica: &mut Replica,
         cx: &mut Context,
     ) -> io::Result<Decision> {
-        let decision = match self.weigh(attempt, is_attached, misdated, retention, replica, cx)? {
-            _ if rules::holds(4) && !replica.has_all_receipts() => Decision::Now(Verdict::NotNow),
-            Decision::OnceSaved(verdict) if !rules::holds(3) => Decision::Now(verdict),
-            decision => decision,
-        };
+        let decision =
+            match self.weigh(attempt, is_attached, misdated, (retention, ownership), replica, cx)? {
+                _ if rules::holds(4) && !replica.has_all_receipts() => Decision::Now(Verdict::NotNow),
+                Decision::OnceSaved(verdict) if !rules::holds(3) => Decision::Now(verdict),
+                decision => decision,
+            };
         if let Decision::Now(Verdict::Earlier { .. } | Verdict::KeyReused) = decision {
             let is_in_batch = self.claims.contains_key(&attempt.claim.key);
             assert_rule!(3, !is_in_batch, "a retry is told of an attempt in a batch that is not saved");
@@ -62,7 +64,7 @@ impl PendingBatch {
         attempt: &Attempt,
         is_attached: bool,
         misdated: &mut MisdatedKeys,
-        retention: &Retention,
+        (retention, ownership): (&Retention, &Ownership),
         replica: &mut Replica,
         cx: &mut Context,
     ) -> io::Result<Decision> {
@@ -75,13 +77,13 @@ impl PendingBatch {
             return Ok(Decision::Now(repeat(claim, receipt)));
         }
         let horizon = replica.marks().horizon;
-        if expiry::may_be_forgotten(claim.issued, &horizon, retention, cx) {
-            let is_undated = matches!(claim.issued, Issued::Undated { .. });
-            return Ok(Decision::Now(if is_undated {
-                Verdict::Late(cx.time())
-            } else {
-                Verdict::KeyExpired
-            }));
+        let expiry =
+            expiry::may_be_forgotten(claim.issued, &horizon, retention, cx).then(|| match claim.issued {
+                Issued::Undated { .. } => Expiry::Late(cx.time()),
+                _ => Expiry::KeyExpired,
+            });
+        if let Some(verdict) = ownership.redirection(attempt, expiry, cx).or(expiry.map(Verdict::from)) {
+            return Ok(Decision::Now(verdict));
         }
         if !is_attached {
             return Ok(Decision::Now(Verdict::Behind(View::default())));

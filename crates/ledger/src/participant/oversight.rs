@@ -70,6 +70,7 @@ impl Participant {
             Duty::Backing(_) | Duty::LeaderElect { .. } | Duty::Pleading(_) => {}
             Duty::Leading(leader) => {
                 closed = leader.closed;
+                report.leading.push(leader.ownership.report(closed, &mut self.replica, cx));
                 let mut gauge =
                     |name: &str, value| report.gauges.push((format!("ledger_{ledger}_{name}").into(), value));
                 gauge("commit_seconds", leader.typical_round().as_secs_f64());

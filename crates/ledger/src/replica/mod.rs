@@ -68,9 +68,9 @@ impl Replica {
         replica.entered = epoch;
         if replica.entered.number < replica.log.epoch {
             // All that is known of the log's epoch is its number, and what it must have come from.
-            let Epoch { start, forced, ceilings, .. } = replica.entered;
+            let Epoch { start, forced, ceilings, counts, .. } = replica.entered;
             replica.entered =
-                Epoch { number: replica.log.epoch, start, forced, ceilings, ..Epoch::default() };
+                Epoch { number: replica.log.epoch, start, forced, ceilings, counts, ..Epoch::default() };
         }
         replica.is_blank = replica.entered.number == 0 || (is_blank && rules::holds(130));
         if disk.is_some_and(|disk| disk != cx.files.labelled_disk_id(cx.ledger)) {

@@ -48,11 +48,18 @@ impl Remains {
                 |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", folder.display()));
             Disk::open(folder.clone(), map).map_err(named)
         };
-        let disks: Vec<Disk> = folders.iter().map(open).try_collect()?;
-        let ledger = |(index, epoch)| {
-            Ledger::of(&Vec::from_iter(disks.iter().map(|disk: &Disk| &disk.logs[index])), epoch, reached)
+        let mut disks: Vec<Disk> = folders.iter().map(open).try_collect()?;
+        // The map may be from before ledgers were added.
+        let used = disks.iter().filter_map(|disk| disk.logs.iter().rposition(|log| log.last > Time::ZERO));
+        let count = used.map(|ledger| ledger + 1).fold(map.followed_ledgers().into(), usize::max);
+        disks.iter_mut().for_each(|disk| disk.logs.resize_with(count, Log::default));
+        let ledger = |index: usize| {
+            let logs = Vec::from_iter(disks.iter().map(|disk| &disk.logs[index]));
+            let is_shown = reached > map.unfollowed_through(index as LedgerId);
+            let epoch = map.ledgers.get(index).cloned().unwrap_or_default();
+            Ledger::of(&logs, &epoch, if is_shown { reached } else { Time::ZERO })
         };
-        let ledgers = map.ledgers.iter().enumerate().map(ledger).collect();
+        let ledgers = (0..count).map(ledger).collect();
         Ok(Remains { disks: disks.into_iter().map(Mutex::new).collect(), ledgers })
     }
 
@@ -100,7 +107,7 @@ impl Disk {
             let names = Vec::from_iter(names.iter().copied().filter(|name| name.ledger == ledger));
             Log::read_files(&names, &mut files, 0).map(|(log, _)| log)
         };
-        let logs = (0..map.ledgers.len() as LedgerId).map(load).try_collect()?;
+        let logs = (0..=names.iter().map(|name| name.ledger).max().unwrap_or(0)).map(load).try_collect()?;
         Ok(Disk { folder, files, logs })
     }
 

@@ -21,7 +21,7 @@ use super::files::Files;
 use super::frames::{Kind, Name};
 use super::index::{Index, Number};
 use super::log::Log;
-use super::table::{Hashed, Table};
+use super::table::{Hashed, Table, dates_of};
 use super::{above, gaps};
 use crate::context::Context;
 
@@ -90,6 +90,13 @@ impl Receipts {
     /// The tables that end after `time`, oldest first.
     pub fn after(&self, time: Time) -> impl DoubleEndedIterator<Item = &Table> {
         self.tables.range(above(time)).map(|(_, (table, _))| table)
+    }
+
+    /// Covers the dates of all the UUIDv7 keys that it holds.
+    pub fn dates(&self) -> impl Iterator<Item = Stretch> {
+        self.after(Time::ZERO)
+            .flat_map(|table| table.summary.dates.stretches())
+            .chain(dates_of(&self.open.receipts))
     }
 
     /// For how long all of a table's receipts have surely been held, here or elsewhere.

@@ -105,11 +105,7 @@ impl Table {
         }
         let sums = Sums { receipts: sum_of_hashes(receipts), blocks: sum_of_blocks(&bytes, &offsets) };
         name.framing().append(&sums, &mut bytes);
-        let dates = receipts.iter().filter_map(|receipt| match receipt.claim.issued {
-            Issued::Dated(date) => Some(Dates::point(date)),
-            Issued::Unknown | Issued::After(_) | Issued::Undated { .. } => None,
-        });
-        let summary = Summary { stretch, dates: expiry::cover(dates, cx), offsets, guards };
+        let summary = Summary { stretch, dates: expiry::cover(dates_of(receipts), cx), offsets, guards };
         let packed = fingerprints.iter().flat_map(|it| it.to_le_bytes().into_iter().take(FINGERPRINT_BYTES));
         name.framing().append(&ByteBuf::from(Vec::from_iter(packed)), &mut bytes);
         name.framing().append(&summary, &mut bytes);
@@ -215,6 +211,14 @@ impl Table {
         let belongs = |block: &Vec<Receipt>| block.iter().all(|it| self.summary.stretch.contains(it.time));
         self.name.framing().frames(bytes).map_while(move |(_, body)| decode(body).filter(belongs))
     }
+}
+
+/// The dates of those that have UUIDv7 keys.
+pub fn dates_of(receipts: &[Receipt]) -> impl Iterator<Item = Stretch> {
+    receipts.iter().filter_map(|receipt| match receipt.claim.issued {
+        Issued::Dated(date) => Some(Dates::point(date)),
+        Issued::Unknown | Issued::After(_) | Issued::Undated { .. } => None,
+    })
 }
 
 /// Leaves out the frames' headers, which differ from file to file.

@@ -185,7 +185,7 @@ fn a_backup_serves_what_its_dead_leader_had_closed_and_nothing_that_was_in_fligh
 /// Opens a detour from `after`, and returns what comes of it in a second.
 fn detour(script: &mut Script, backup: NodeId, epoch: u64, after: Time) -> Published {
     let (after, spans) = (Some(after), vec![Span::ALL]);
-    script.tell(backup, Publish::Detour { ledger: 0, epoch, stream: epoch, after, spans });
+    script.tell(backup, Publish::Detour { ledger: 0, ledgers: 1, epoch, stream: epoch, after, spans });
     script.wait(seconds(1));
     script.published()
 }

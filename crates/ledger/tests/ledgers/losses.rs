@@ -194,7 +194,14 @@ fn a_follower_within_what_an_earlier_release_gave_up_is_told_that_it_is_trimmed(
 }
 
 fn follow(script: &mut Script, epoch: u64, after: Time) -> Published {
-    let follow = Publish::Follow { ledger: 0, epoch, stream: 0, after: Some(after), spans: vec![Span::ALL] };
+    let follow = Publish::Follow {
+        ledger: 0,
+        ledgers: 1,
+        epoch,
+        stream: 0,
+        after: Some(after),
+        spans: vec![Span::ALL],
+    };
     script.tell(script.members()[0], follow);
     script.wait(millis(100));
     script.published()

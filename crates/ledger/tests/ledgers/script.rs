@@ -188,7 +188,14 @@ impl Script {
     pub fn follow(&mut self, spans: Vec<Span>) {
         self.tell(
             self.members()[0],
-            Publish::Follow { ledger: 0, epoch: u64::MAX, stream: 0, after: Some(Time::ZERO), spans },
+            Publish::Follow {
+                ledger: 0,
+                ledgers: 1,
+                epoch: u64::MAX,
+                stream: 0,
+                after: Some(Time::ZERO),
+                spans,
+            },
         );
     }
 

@@ -21,6 +21,7 @@ impl Listener {
         let (address, leader) = (script.world.add_probe(name), script.address(script.members()[0]));
         let follow = Publish::Follow {
             ledger: 0,
+            ledgers: 1,
             stream: 0,
             after: Some(Time::ZERO),
             spans: spans.to_vec(),

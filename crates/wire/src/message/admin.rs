@@ -76,6 +76,10 @@ pub enum Edit {
         /// The families that may change their kind or keep less.
         allow_loss: Vec<Text>,
     },
+    /// Adds ledgers, if there are fewer than this.
+    GrowLedgers {
+        count: hence_causal::LedgerId,
+    },
     /// Forgets the deploys that the app could roll back to, so that their code is deleted.
     Prune {
         app: Text,

@@ -105,9 +105,32 @@ impl Attempt {
 pub struct Claim {
     /// A hash of the app, the guard and the idempotency key.
     pub key: u128,
-    /// A hash of the function's name and arguments.
+    /// A hash of the function's name and arguments. It is zero if there is no function.
     pub fingerprint: u64,
     pub issued: Issued,
+}
+
+impl Claim {
+    /// Whether it is for a function's outcome, and so belongs to its key's ledger. The platform's own records may go to any.
+    pub fn is_a_request(&self) -> bool {
+        self.fingerprint != 0
+    }
+}
+
+/// Why a key that has no receipt cannot be taken for new.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Expiry {
+    KeyExpired,
+    Late(Time),
+}
+
+impl From<Expiry> for Verdict {
+    fn from(expiry: Expiry) -> Verdict {
+        match expiry {
+            Expiry::KeyExpired => Verdict::KeyExpired,
+            Expiry::Late(time) => Verdict::Late(time),
+        }
+    }
 }
 
 /// What a key says of when it was made, by which it is refused once its receipt has been forgotten.
@@ -156,4 +179,11 @@ pub enum Verdict {
     NotNow,
     /// The guard is kept for another request, which may take long. Nothing was saved. Send it again.
     GuardKept,
+    /// The key has no receipt here, and never will: it belongs `to` that ledger now, which needs a snapshot at or above the
+    /// `cutover`. If it may have had one, that ledger may only be asked, and this `expiry` stands unless it has a receipt.
+    Moved {
+        to: LedgerId,
+        cutover: Time,
+        expiry: Option<Expiry>,
+    },
 }

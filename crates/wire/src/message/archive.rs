@@ -86,6 +86,8 @@ pub struct Excerpt {
     pub clock: Time,
     /// The epoch's number, and the run of its leader's process.
     pub leader: (u64, u64),
+    /// Whoever takes this piece must copy so many ledgers at least, as this one has moved keys to them.
+    pub ledgers: LedgerId,
 }
 
 /// Why there is no piece.

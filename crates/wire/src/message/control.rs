@@ -139,6 +139,8 @@ pub struct Report {
     pub lateness: Duration,
     /// The bytes of rows that its ledgers have lately saved in fan-outs, or are about to.
     pub claims: Vec<(LedgerId, u64)>,
+    /// One for each ledger that it leads.
+    pub leading: Vec<crate::growth::LeaderReport>,
     /// What a store has ready for an import's record.
     pub prepared: Option<Prepared>,
     /// What a store has no good copy of. It is `None` until the store knows.

@@ -17,21 +17,37 @@ pub const DETOUR_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Publish {
     /// Replaces this connection's stream of the ledger. `after: None` starts at the closed time.
-    /// The follower gets the parts of records that lie in `spans`, which are sorted. `epoch` is that of its map.
-    Follow { ledger: LedgerId, epoch: u64, stream: u64, after: Option<Time>, spans: Vec<Span> },
+    /// The follower gets the parts of records that lie in `spans`, which are sorted. `epoch` is that of its map,
+    /// and it follows so many `ledgers`.
+    Follow {
+        ledger: LedgerId,
+        ledgers: LedgerId,
+        epoch: u64,
+        stream: u64,
+        after: Option<Time>,
+        spans: Vec<Span>,
+    },
     /// The same for a second stream beside that one, which goes over earlier records again. No commit waits
     /// for it. With no `spans`, it ends that stream.
-    Replay { ledger: LedgerId, stream: u64, after: Time, spans: Vec<Span> },
+    Replay { ledger: LedgerId, ledgers: LedgerId, stream: u64, after: Time, spans: Vec<Span> },
     /// The same for a stream from a backup of `epoch`, which serves it as far as it knows the leader to have closed. It
     /// replaces no other, and no commit waits for it.
-    Detour { ledger: LedgerId, epoch: u64, stream: u64, after: Option<Time>, spans: Vec<Span> },
+    Detour {
+        ledger: LedgerId,
+        ledgers: LedgerId,
+        epoch: u64,
+        stream: u64,
+        after: Option<Time>,
+        spans: Vec<Span>,
+    },
     /// Every wanted record in `after < time <= through`; there will be no other. Sent each tick,
     /// even if empty, and even if `through` has not moved.
     Records { ledger: LedgerId, stream: u64, after: Time, through: Time, records: Shipment },
     /// The follower has used the records up to `through`. `clock` is the highest time that it has
     /// heard from any ledger: this is how ledgers keep their clocks together.
     Taken { ledger: LedgerId, stream: u64, through: Time, clock: Time },
-    /// This node does not lead the ledger, or no longer, or the follower's map lacks one of its [ceilings](crate::map::Epoch::ceilings).
+    /// This node does not lead the ledger, or no longer, or the follower's map lacks one of its [ceilings](crate::map::Epoch::ceilings)
+    /// or a ledger that it has moved keys to.
     NotLeader { ledger: LedgerId, stream: u64 },
     /// The records that the follower needs next are gone.
     Trimmed { ledger: LedgerId, stream: u64 },

@@ -112,4 +112,5 @@ pub struct Directory {
     pub settings: Settings,
     /// Each ledger's members, the leader first.
     pub ledgers: Vec<Vec<Address>>,
+    pub growths: Vec<crate::growth::Growth>,
 }

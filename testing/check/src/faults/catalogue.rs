@@ -7,6 +7,7 @@ use super::aimed::*;
 use super::caches::*;
 use super::cluster::{MACHINES, Role::*};
 use super::gateways::part_gateways;
+use super::growth::add_ledgers;
 use super::harms::*;
 use super::images::*;
 use super::imports::*;
@@ -108,6 +109,10 @@ pub const KINDS: &[Kind] = &[
     fault("kill a zone", |nemesis| signal_zone(nemesis, Signal::KILL)).short(),
     fault("freeze a zone", |nemesis| signal_zone(nemesis, Signal::STOP)),
     fault("kill everything", kill_everything).may_stop_service().short(),
+    fault("add ledgers, and kill a leader", |nemesis| add_ledgers(nemesis, |it| on_leader(it, kill_node))),
+    fault("add ledgers, and freeze etcd", |nemesis| add_ledgers(nemesis, |it| freeze(it, 5, Etcd))),
+    fault("add ledgers, and kill everything", |nemesis| add_ledgers(nemesis, kill_everything))
+        .may_stop_service(),
     fault("kill everything, one disk old", kill_everything_with_old_disk).may_stop_service().loses_disks(),
     fault("wipe two disks", wipe_disks).loses_disks().short(),
     fault("corrupt two disks", |nemesis| harm_disks(nemesis, disks::corrupt)).loses_disks(),

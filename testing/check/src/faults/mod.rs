@@ -7,6 +7,7 @@ pub mod catalogue;
 mod cluster;
 mod disks;
 mod gateways;
+mod growth;
 mod harms;
 mod images;
 pub mod imports;
@@ -60,6 +61,9 @@ pub struct Nemesis<'a> {
     spare_key: Option<String>,
     /// The key of users' JWTs that the app was last told to trust.
     users_key: u8,
+    /// Whether a ledger is added as each fault begins.
+    pub grows: bool,
+    growing: Option<growth::Growing>,
 }
 
 impl<'a> Nemesis<'a> {
@@ -75,6 +79,8 @@ impl<'a> Nemesis<'a> {
             generation: 0,
             spare_key: None,
             users_key: crate::users::STEADY_KEY,
+            grows: false,
+            growing: None,
         }
     }
 
@@ -83,7 +89,8 @@ impl<'a> Nemesis<'a> {
         let began = self.recording.now();
         eprint!("{:>6.1} s  {}", began as f64 / 1e6, kind.name);
         self.service = kind.service;
-        let inflicted = (kind.inflict)(self);
+        let inflicted =
+            if self.grows { growth::add_ledgers(self, kind.inflict) } else { (kind.inflict)(self) };
         self.heal()?;
         let (healed, detail) = (self.recording.now(), std::mem::take(&mut self.victims).join(" "));
         eprintln!(": {detail} ({:.1} s)", (healed - began) as f64 / 1e6);
@@ -97,7 +104,8 @@ impl<'a> Nemesis<'a> {
             bound,
             whole_within,
         }));
-        if let Err(error) = inflicted {
+        if let Err(error) = inflicted.and(self.growing.take().map_or(Ok(()), |growing| growing.finish(self)))
+        {
             self.recording.add(&Event::Mishap(format!("{}: {error:#}", kind.name)));
         }
         let whole = self.verify(kind.whole_within);

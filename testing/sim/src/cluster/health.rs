@@ -42,6 +42,9 @@ impl Cluster {
             self.has_copies(&map, &members, Role::Ledger, holds)
                 .map_err(|why| format!("ledger {ledger} {why}: {epoch:?}"))?;
         }
+        if map.growths.iter().any(|growth| growth.cutover.is_none()) {
+            return Err("ledgers are still being added".into());
+        }
         for range in &map.ranges {
             let holds = |detail: &Detail| {
                 let Detail::Store(reports) = detail else { return false };

@@ -54,12 +54,14 @@ impl Cluster {
     }
 
     pub fn deploy(&mut self) -> Option<()> {
-        static MANIFESTS: [OnceLock<Manifest>; 2] = [const { OnceLock::new() }; 2];
+        static MANIFESTS: [OnceLock<Manifest>; 4] = [const { OnceLock::new() }; 4];
         self.deploys += 1;
         let bundle = Arc::new(workload::bundle(self.deploys, &self.plan));
         let load =
             || hence_runtime::Runtime::load(APP, &bundle, LIMITS).expect("the app loads").manifest().clone();
-        let manifest = MANIFESTS[usize::from(self.plan.jobs)].get_or_init(load).clone();
+        let manifest = MANIFESTS[usize::from(self.plan.jobs) + 2 * usize::from(self.plan.watches)]
+            .get_or_init(load)
+            .clone();
         self.edit(Edit::Deploy { app: APP.into(), bundle, manifest, allow_loss: Vec::new() })
     }
 

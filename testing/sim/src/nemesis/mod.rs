@@ -8,6 +8,7 @@
 mod backups;
 mod clocks;
 mod gateways;
+mod growth;
 mod images;
 mod network;
 mod processes;
@@ -98,6 +99,7 @@ enum Action {
     MendBackup,
     StartBackup,
     CorrectClocks,
+    AddLedgers,
 }
 
 pub struct Nemesis {
@@ -198,6 +200,15 @@ impl Nemesis {
         nemesis
     }
 
+    /// Has it add ledgers once or twice in a round of this length.
+    pub fn with_growth(mut self, cluster: &Cluster, length: Duration) -> Nemesis {
+        for _ in 0..self.random.pick(&[1, 2]) {
+            let wait = self.random.span(&(Duration::ZERO..length));
+            self.plan(cluster, wait, Action::AddLedgers);
+        }
+        self
+    }
+
     /// One that strikes only for so long, and harms no disk.
     pub fn harmless(random: Random, plan: &Plan, cluster: &Cluster, length: Duration) -> Nemesis {
         let is_harmless = |name: &str| {
@@ -254,6 +265,7 @@ impl Nemesis {
                 Action::RestartOnOldRegistry => _ = self.restart_on_old_registry(cluster),
                 Action::MendBackup => cluster.backup_folder.set(Condition::Sound),
                 Action::StartBackup => _ = cluster.start_backup(),
+                Action::AddLedgers => self.add_ledgers(cluster),
                 Action::CorrectClocks => cluster.set_all_clocks(0, true),
             }
         }
