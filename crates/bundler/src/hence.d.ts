@@ -42,8 +42,34 @@ declare module "hence" {
      * exactly once. If it throws it is tried again, ten times in all. A request may schedule 1,000, with 64 KiB of arguments each.
      */
     schedule<A>(fn: Mutation<A, unknown>, args: A, options?: ScheduleOptions): string;
+    /**
+     * Has an HTTP request sent, at least once, and gives that job's id, which goes with it as `Idempotency-Key`. It throws unless
+     * `hence allow` has named the origin. It leaves only if this request's writes count, and once every caller would see them.
+     * Silence, 408, 429 and 5xx are tried again, ten times in all. `then` runs exactly once, with `args` and the last response.
+     */
+    send(request: Outgoing): string;
+    send(request: Outgoing, then: Mutation<{ response: Incoming }, unknown>): string;
+    send<A extends { response: Incoming }>(request: Outgoing, then: Mutation<A, unknown>, args: Omit<A, "response">): string;
     /** Only for the type checker, which then keeps queries from writing. */
     readonly writes: never;
+  }
+
+  /** It may take 64 KiB as JSON. */
+  export interface Outgoing {
+    /** Redirects are not followed. */
+    url: string;
+    /** Default: POST if there is a body, and GET if not. */
+    method?: string;
+    body?: string;
+    /** `{ secret: NAME }` stands for that secret's whole value, which is filled in as the request leaves, and is not stored with it. */
+    headers?: Record<string, string | { secret: string }>;
+  }
+
+  export interface Incoming {
+    /** 0 if there was no answer. */
+    status: number;
+    /** Its first MiB, read as UTF-8. */
+    body: string;
   }
 
   export interface ScheduleOptions {
@@ -165,8 +191,11 @@ declare module "hence" {
     /**
      * Makes a key as if it had never been written, with one small write at any size. It wipes all that this request saw,
      * no write that saw it, and a concurrent write either for everyone or for nobody.
+     *
+     * With `at`, in Unix milliseconds, a job does so at that date, and until then the key reads as before. To ask again for
+     * the same date adds nothing, and to ask for another cancels nothing.
      */
-    clear(ctx: MutationContext, id: string): void;
+    clear(ctx: MutationContext, id: string, options?: { at?: number }): void;
   }
 
   /** One value for each id. Of concurrent writes, the last wins. */

@@ -3,7 +3,7 @@
 //! It keeps no jobs, only a **cursor** for each key. So its size does not depend on how many are waiting.
 //!
 //! Invariant: each of a key's jobs is at or after its cursor, or is being read, or has been started from here, unless the
-//! key is still **unread**.
+//! key is still **unread**. An expiry may also lie behind a batch that has been started.
 
 use std::collections::BTreeSet;
 
@@ -30,6 +30,10 @@ impl Source {
             Source::Timer(function) => function.clone(),
             Source::Bucket(bucket) => bucket.id(),
         }
+    }
+
+    pub fn has_expiries(&self) -> bool {
+        matches!(self, Source::Bucket(bucket) if bucket.has_expiries())
     }
 
     fn class(&self) -> Class {

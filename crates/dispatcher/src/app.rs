@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hence_causal::{StartId, Time};
+use hence_causal::{Stamp, StartId, Time};
+use hence_jobs::outgoing::Exchange;
 use hence_jobs::queue::{Bucket, Field, Stored};
-use hence_jobs::{Hidden, timer};
+use hence_jobs::{Hidden, expiry, timer};
 use hence_lattice::{Elements, Family, Json, Key, Op, Selector, Text, Value, Write};
 use hence_wire::flow::Flow;
 use hence_wire::map::{self, Map, NodeId, Role, Timer};
@@ -20,6 +21,8 @@ use crate::window::{StepId, Window};
 /// How many sources one read asks for, and how many fields of each. The last only shows where to go on.
 const SOURCES_A_READ: usize = 128;
 const PAGE: usize = 4;
+/// Pages of expiries grow with the backlog, and a read then has fewer sources, as it takes the store's own thread.
+const EXPIRIES_A_READ: usize = 4096;
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// After a read that the store could not answer.
 const READ_PAUSE: Duration = Duration::from_millis(50);
@@ -56,6 +59,7 @@ struct Reading {
     snapshot: Time,
     start: StartId,
     cursors: Vec<(Source, Field)>,
+    expiries_a_page: usize,
     /// The steps whose records have come since. The answer will still show them as due.
     taken: Vec<StepId>,
 }
@@ -77,6 +81,9 @@ pub struct App {
     is_paused: bool,
     /// Whether a step of one of its jobs is known to be saved.
     has_run_job: bool,
+    expiries_a_page: usize,
+    /// The last record that took a batch of expiries. Only the first of its fields names that step.
+    last_batch: Option<Stamp>,
     agenda: Agenda,
     window: Window,
     reading: Option<Reading>,
@@ -96,6 +103,8 @@ impl App {
             timers: BTreeMap::new(),
             is_paused: false,
             has_run_job: false,
+            expiries_a_page: PAGE,
+            last_batch: None,
             agenda: Agenda::default(),
             window: Window::default(),
             reading: None,
@@ -130,7 +139,7 @@ impl App {
     }
 
     /// Takes a write to one of its two families, which the store now has.
-    pub fn note(&mut self, write: &Write) -> Option<()> {
+    pub fn note(&mut self, write: &Write, stamp: Stamp) -> Option<()> {
         let id = write.ids.first()?;
         self.due = Moment(0);
         match &write.op {
@@ -138,7 +147,12 @@ impl App {
                 let (source, field) = (Source::Bucket(Bucket::with_id(id)?), Field::parse(name)?);
                 match job {
                     Some(_) => self.agenda.rewind(&source, field),
-                    None => self.note_taken((source, field)),
+                    None if !source.has_expiries() => self.note_taken((source, field)),
+                    None if self.last_batch.replace(stamp) != Some(stamp) => {
+                        self.agenda.rewind(&source, field);
+                        self.note_taken((source, field));
+                    }
+                    None => {}
                 }
             }
             Op::Assign(Some(state)) => {
@@ -166,8 +180,9 @@ impl App {
     /// Takes a gateway's answer, or `None` if there will be none.
     pub fn ended(&mut self, started: Started, result: Option<Result<NodeId, NotSaved>>, cx: &mut Context) {
         let (now, target) = (cx.io.now(), cx.map.settings.request_limit / PROMPT);
-        self.window.end(&started.step, matches!(result, Some(Ok(_))), started.sent, target, now);
-        self.has_run_job |= matches!((&result, &started.step.0), (Some(Ok(_)), Source::Bucket(_)));
+        let is_saved = matches!(result, Some(Ok(starter)) if starter != expiry::OUTRUN);
+        self.window.end(&started.step, is_saved, started.sent, target, now);
+        self.has_run_job |= is_saved && matches!(started.step.0, Source::Bucket(_));
         self.due = now;
         let (name, may_log) = (&self.name, now >= self.next_log);
         match (result, self.agenda.standby(&started.step.0)) {
@@ -206,8 +221,9 @@ impl App {
 
     fn read(&mut self, cx: &mut Context) {
         let Some(store) = cx.map.address(cx.node, Role::Store) else { return };
-        let cursors =
-            self.agenda.take_due(self.window.room().min(SOURCES_A_READ), cx.date, cx.down, cx.io.now());
+        let expiries_a_page = self.expiries_a_page;
+        let count = self.window.room().min(SOURCES_A_READ).min(EXPIRIES_A_READ / expiries_a_page);
+        let cursors = self.agenda.take_due(count, cx.date, cx.down, cx.io.now());
         if cursors.is_empty() {
             return;
         }
@@ -216,7 +232,8 @@ impl App {
                 Want { key: Key { family: self.timer_states, id: id.clone() }, selector: Selector::Whole }
             }
             Source::Bucket(bucket) => {
-                let selector = Selector::Page { after: Some(cursor.just_before()), limit: PAGE as u32 };
+                let limit = if bucket.has_expiries() { expiries_a_page } else { PAGE } as u32;
+                let selector = Selector::Page { after: Some(cursor.just_before()), limit };
                 Want { key: bucket.key(self.jobs), selector }
             }
         };
@@ -229,6 +246,7 @@ impl App {
             snapshot,
             start: cx.map.starts.latest(),
             cursors,
+            expiries_a_page,
             taken: Vec::new(),
         });
     }
@@ -248,9 +266,13 @@ impl App {
     /// Takes the answer that it [awaits](App::awaits).
     pub fn got(&mut self, results: &[Result<Fill, Unable>], cx: &mut Context) {
         let Some(reading) = self.reading.take() else { return };
+        self.expiries_a_page = PAGE.max(self.expiries_a_page / 2);
         for (place, (source, cursor)) in reading.cursors.iter().enumerate() {
             let rest =
                 match results.get(place).and_then(|result| result.as_ref().ok()).map(|fill| &fill.value) {
+                    Some(Value::Map(fields)) if source.has_expiries() => {
+                        self.start_batch(source, *cursor, fields, &reading, cx)
+                    }
                     Some(Value::Map(fields)) => self.start_jobs(source, *cursor, fields, &reading, cx),
                     Some(Value::Register(state)) => self.start_timer(source, state.as_deref(), &reading, cx),
                     _ => Some(*cursor),
@@ -281,9 +303,36 @@ impl App {
                 return Some(field);
             }
             let Some(Stored { task, progress, .. }) = Stored::parse(json) else { continue };
-            let action = Action::Run { job: field.job, at: field.at, is_timed };
+            let Field { job, at, .. } = field;
+            let action = match Exchange::of(&task.function, &task.arguments) {
+                Some(_) => Action::Send { job, at, is_timed },
+                None => Action::Run { job, at, is_timed },
+            };
             self.start(Found { id: (source.clone(), field), action, progress, task }, reading, cx);
         }
+        None
+    }
+
+    /// Starts the expiries that are due in a page, or else returns the first. The rest of the bucket is read once that step's
+    /// record has come, or it has been refused.
+    fn start_batch(
+        &mut self,
+        source: &Source,
+        cursor: Field,
+        fields: &Elements<Json>,
+        reading: &Reading,
+        cx: &mut Context,
+    ) -> Option<Field> {
+        let Source::Bucket(bucket) = *source else { return None };
+        let page = || fields.page(Some(&cursor.just_before()), reading.expiries_a_page as u32);
+        let (first, date) = (page().find_map(|(name, _)| Field::parse(name))?, cx.date);
+        if !self.may_start(source, first.at, true, cx) {
+            return Some(first);
+        }
+        let due = || page().take_while(|(name, _)| Field::parse(name).is_none_or(|field| field.at <= date));
+        self.expiries_a_page = self.expiries_a_page.max(2 * due().count()).min(expiry::MAX_BATCH);
+        let (action, progress, task) = expiry::batch(bucket, due(), reading.snapshot);
+        self.start(Found { id: (source.clone(), first), action, progress, task }, reading, cx);
         None
     }
 

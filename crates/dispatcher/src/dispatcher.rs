@@ -90,10 +90,11 @@ impl<S: Tailed> Dispatcher<S> {
         if is_new || self.map.is_none() {
             self.follow_map(map, node);
         }
-        for write in records.iter().flatten().flat_map(|record| &record.writes) {
+        let records = records.iter().flatten();
+        for (write, stamp) in records.flat_map(|it| it.writes.iter().map(|write| (write, it.stamp()))) {
             if let Some(app) = self.app_of_family.get(&write.family).and_then(|name| self.apps.get_mut(name))
             {
-                app.note(write);
+                app.note(write, stamp);
             }
         }
         self.frontier = frontier;

@@ -6,14 +6,15 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
-use hence_causal::{Time, rules};
-use hence_jobs::{MAX_JOBS_A_REQUEST, steps};
+use hence_causal::{Time, View, rules};
+use hence_jobs::outgoing::Exchange;
+use hence_jobs::{MAX_JOBS_A_REQUEST, expiry, steps};
 use hence_lattice::{Json, Write};
 use hence_runtime::Host;
 use hence_wire::Io;
 use hence_wire::failure::Failure;
 use hence_wire::map::Manifest;
-use hence_wire::message::dispatch::Task;
+use hence_wire::message::dispatch::{Action, Task};
 use hence_wire::message::invoke::Outcome;
 use rand::Rng;
 
@@ -71,6 +72,16 @@ impl Work {
         self.write(call, write).map(|()| id.to_string())
     }
 
+    pub(crate) fn add_expiry(
+        &mut self,
+        call: CallId,
+        expiry: &expiry::Expiry,
+        at: u64,
+    ) -> Result<(), String> {
+        let job = self.calls.get(&call).ok_or("the call is over")?.job;
+        self.write(call, self.job_writer(job).expire(expiry, at))
+    }
+
     /// Fails a run that has scheduled too many jobs. They may come from calls on several executors.
     pub(crate) fn limit_jobs(&self, id: JobId, outcome: Outcome, writes: &mut Vec<Write>) -> Outcome {
         if writes.len() <= MAX_JOBS_A_REQUEST
@@ -98,11 +109,9 @@ impl Work {
         request.run.barrier &= failure.is_none();
         let (function, arguments) = (request.root.function.clone(), request.root.arguments.clone());
         let task = Task { function, arguments, user: request.scope.caller.user.clone() };
-        writes.extend(writer.conclude(step, task, failure, request.scope.now.as_millis()));
-        Some(
-            steps::Saved { starter: step.starter, threw: matches!(failure, Some(Failure::Error { .. })) }
-                .outcome(),
-        )
+        let now = request.scope.now.as_millis();
+        writes.extend(writer.conclude(step, task, failure, now));
+        Some(steps::Saved::new(step, failure, now).outcome())
     }
 }
 
@@ -114,10 +123,24 @@ impl Job {
 
     /// Gives a request that takes a step its guard. Returns an outcome if its function is not to be run.
     pub(crate) fn begin_step(&mut self, manifest: &Manifest) -> Option<Outcome> {
-        let step = self.step.as_deref()?;
+        let step = self.step.as_deref_mut()?;
         self.scope.guard = step.progress.guard.map(|guard| guard.as_u128());
         self.moves = step.progress.moves.into();
         self.own_moves.values = step.progress.moves;
+        let is_rerun = std::mem::replace(&mut self.has_begun_step, true);
+        match step.action {
+            Action::Expire { .. } if !rules::holds(813) => {}
+            Action::Expire { .. } if is_rerun => step.starter = expiry::OUTRUN,
+            Action::Expire { read_at } => self.scope.view = View::at(read_at),
+            Action::Send { .. } => self.run.barrier = rules::holds(814),
+            Action::Sent { .. }
+                if let Some(complaint) =
+                    Exchange::of(&self.root.function, &self.root.arguments).and_then(|it| it.complaint()) =>
+            {
+                return Some(Outcome::Threw(complaint));
+            }
+            _ => {}
+        }
         if !step.action.runs_function() {
             return Some(Outcome::Returned("null".into()));
         }

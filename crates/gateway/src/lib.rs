@@ -31,6 +31,7 @@ mod reach;
 mod refusals;
 mod routing;
 mod secrets;
+mod sends;
 mod trace;
 mod window;
 
@@ -40,4 +41,5 @@ pub use functions::SharedUsage;
 pub use gateway::Gateway;
 pub use http::{Http, Server};
 pub use problem::Problem;
+pub use sends::{Delivery, Reply};
 pub use trace::Trace;

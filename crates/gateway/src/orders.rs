@@ -18,10 +18,11 @@ pub struct Orders {
 }
 
 impl Orders {
-    pub fn add(&mut self, from: Peer, id: u64) -> Ticket {
+    /// Nobody waits for a step that the gateway asks for itself.
+    pub fn add(&mut self, asker: Option<(Peer, u64)>) -> Ticket {
         self.serial += 1;
         let ticket = crate::http::ticket_of_no_worker(self.serial);
-        self.waiting.insert(ticket, (from, id));
+        self.waiting.extend(asker.map(|asker| (ticket, asker)));
         ticket
     }
 
@@ -56,7 +57,7 @@ impl Directory {
         let app = app.ok_or("there is no such app")?;
         // Rule 682. The job is in this snapshot, and so is all that its scheduler saw and wrote.
         let token = if rules::holds(682) { View::at(order.snapshot) } else { View::default() };
-        if app.jobs_paused && order.step.action.runs_function() {
+        if app.jobs_paused && order.step.action.can_be_paused() {
             return Err("the app's jobs are paused");
         } else if app.scale.max == 0 {
             return Err("the app may have no executors");

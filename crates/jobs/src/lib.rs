@@ -18,10 +18,14 @@
 //!   snapshot, and a ledger that may have forgotten a receipt from there on refuses the attempt.
 //!
 //! So an executor reads nothing of this, no cache holds it, and nobody owns a job.
+//!
+//! A request to the [outside](outgoing) is a job with steps of its own. So is an [expiry], but many of those share a step.
 
 #![forbid(unsafe_code)]
 
+pub mod expiry;
 pub mod imports;
+pub mod outgoing;
 pub mod queue;
 pub mod steps;
 pub mod timer;

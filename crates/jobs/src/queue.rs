@@ -9,20 +9,37 @@ use uuid::Uuid;
 
 /// One id of a hidden map. Ids are placed by their hashes, so an app's jobs are spread over all stores.
 ///
-/// Jobs that wait for a date are in the odd buckets. All in the even ones are due, whatever the clocks say.
+/// Jobs that wait for a date are in the odd buckets. All in the even ones are due, whatever the clocks say. Expiries have
+/// some further odd ones to themselves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Bucket(u16);
 
 impl Bucket {
     const COUNT: u16 = 1 << 14;
+    /// They are fewer, so that those which are due together mostly share a record.
+    const FOR_EXPIRIES: u16 = 1 << 10;
 
     pub fn all() -> impl Iterator<Item = Bucket> {
-        (0..Bucket::COUNT).map(Bucket)
+        let for_expiries =
+            (0..Bucket::FOR_EXPIRIES).map(|number| Bucket::of_expiry(Uuid::from_u128(number.into())));
+        (0..Bucket::COUNT).map(Bucket).chain(for_expiries)
     }
 
     /// A failed job is not timed.
     pub fn of(job: Uuid, is_timed: bool) -> Bucket {
         Bucket((job.as_u128() as u16 % Bucket::COUNT) & !1 | u16::from(is_timed))
+    }
+
+    pub fn of_expiry(job: Uuid) -> Bucket {
+        Bucket(Bucket::COUNT + 2 * (job.as_u128() as u16 % Bucket::FOR_EXPIRIES) + 1)
+    }
+
+    pub fn has_expiries(self) -> bool {
+        self.0 >= Bucket::COUNT
+    }
+
+    pub(crate) fn guard(self) -> Uuid {
+        Uuid::from_u128(self.0.into())
     }
 
     pub fn is_timed(self) -> bool {
@@ -42,13 +59,13 @@ impl Bucket {
     }
 
     /// Puts a job in a field, or with `None` deletes the field.
-    pub(crate) fn write(self, family: Family, field: impl fmt::Display, job: Option<&Stored>) -> Write {
-        let op = Op::AssignField(field.to_string().into(), job.map(crate::to_json));
+    pub(crate) fn write(self, family: Family, field: impl fmt::Display, job: Option<Json>) -> Write {
+        let op = Op::AssignField(field.to_string().into(), job);
         Write { family, op, ids: [self.id()].into() }
     }
 }
 
-/// Names one step of one job, within its bucket. No name is used twice, and they sort by date, as text too.
+/// Names one step of one job, within its bucket. Only an expiry's name may be used twice, and they sort by date, as text too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Field {
     /// In milliseconds since 1970.

@@ -1,7 +1,7 @@
 //! What a job's first write and each of its steps add to a record.
 
 use hence_causal::{Time, rules};
-use hence_lattice::{Family, Op, Write};
+use hence_lattice::{Family, Op, Text, Write};
 use hence_wire::failure::Failure;
 use hence_wire::map::NodeId;
 use hence_wire::message::dispatch::{Action, Order, Progress, Step, Task};
@@ -9,6 +9,8 @@ use hence_wire::message::invoke::{IdempotencyKey, Outcome};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use crate::expiry::{self, Expiry};
+use crate::outgoing::{self, Exchange};
 use crate::queue::{Bucket, Field, LastFailure, Stored};
 use crate::{Hidden, imports, timer};
 
@@ -22,6 +24,11 @@ pub fn key(order: &Order) -> IdempotencyKey {
     let Order { namespace, task, step, snapshot, .. } = order;
     let job = match step.action {
         Action::Run { job, .. } | Action::Retry { job } | Action::Discard { job } => job,
+        Action::Sent { job, .. } if !rules::holds(815) => Uuid::from_u128(!job.as_u128()),
+        Action::Send { job, .. } | Action::Sent { job, .. } => job,
+        Action::Expire { read_at } => {
+            Uuid::from_u64_pair(read_at.0, step.progress.guard.unwrap_or_default().as_u64_pair().1)
+        }
         Action::RunTimer { .. } | Action::SetTimer { .. } => Uuid::nil(),
     };
     let mut hasher = blake3::Hasher::new();
@@ -43,9 +50,20 @@ pub struct Saved {
     pub starter: NodeId,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub threw: bool,
+    /// The date to which a step that claims a request has moved its field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub claimed_until: Option<u64>,
 }
 
 impl Saved {
+    pub fn new(step: &Step, failure: Option<Failure>, now: u64) -> Saved {
+        Saved {
+            starter: step.starter,
+            threw: matches!(failure, Some(Failure::Error { .. })),
+            claimed_until: matches!(step.action, Action::Send { .. }).then_some(now + outgoing::CLAIM),
+        }
+    }
+
     pub fn outcome(&self) -> Outcome {
         Outcome::Returned(crate::to_json(self))
     }
@@ -58,6 +76,7 @@ impl Saved {
 /// Makes the writes to one app's hidden families.
 #[derive(Clone)]
 pub struct Writer {
+    app: Text,
     jobs: Family,
     failed: Family,
     timers: Family,
@@ -65,6 +84,7 @@ pub struct Writer {
 }
 
 /// What follows a run whose writes did not count.
+#[derive(Clone, Copy)]
 struct Next {
     progress: Progress,
     /// In milliseconds. `None` if it has had all its tries.
@@ -89,13 +109,18 @@ impl Next {
 impl Writer {
     pub fn new(app: &str) -> Writer {
         let [jobs, failed, timers] = Hidden::ALL.map(|hidden| hidden.family(app));
-        Writer { jobs, failed, timers, mark: imports::write_mark(app) }
+        Writer { app: app.into(), jobs, failed, timers, mark: imports::write_mark(app) }
     }
 
     /// The write that makes a job. With no date `at` it is due at once.
     pub fn schedule(&self, job: Uuid, task: Task, guard: Option<u128>, at: Option<u64>, now: u64) -> Write {
         let progress = Progress { guard: guard.map(Uuid::from_u128), ..Progress::default() };
         self.enqueue(Field { at: now.max(at.unwrap_or(0)), job, step: 0 }, at.is_some(), task, progress)
+    }
+
+    /// The write that has a key cleared at a date.
+    pub fn expire(&self, expiry: &Expiry, at: u64) -> Write {
+        expiry.write(self.jobs, at)
     }
 
     /// How many jobs a function's writes make.
@@ -107,39 +132,57 @@ impl Writer {
         Bucket::of(field.job, is_timed).write(
             self.jobs,
             field,
-            Some(&Stored { task, progress, failure: None }),
+            Some(crate::to_json(&Stored { task, progress, failure: None })),
         )
     }
 
     fn write_failed(&self, job: Uuid, stored: Option<&Stored>) -> Write {
-        Bucket::of(job, false).write(self.failed, job, stored)
+        Bucket::of(job, false).write(self.failed, job, stored.map(crate::to_json))
     }
 
     /// What a step writes, given how its function failed, if it did. It always replaces the state that it came from.
     pub fn conclude(&self, step: &Step, task: Task, failure: Option<Failure>, now: u64) -> Vec<Write> {
         let next = failure.map(|failure| Next::after(failure, step.progress));
         let next_field = |job, pause| Field { at: now + pause, job, step: step.number + 1 };
+        let mark = step.may_be_first.then(|| self.mark.clone());
+        let replace = |job, at, is_timed, successor: Option<Write>| {
+            let removal =
+                Bucket::of(job, is_timed).write(self.jobs, Field { at, job, step: step.number }, None);
+            Vec::from_iter([removal].into_iter().chain(successor).chain(mark.clone()))
+        };
+        let put_off = |job, is_timed: bool, task| {
+            next.zip(failure).map(|(Next { progress, pause }, failure)| match pause {
+                Some(pause) => self.enqueue(next_field(job, pause), is_timed || pause > 0, task, progress),
+                None => {
+                    let (message, data) = failure.parts();
+                    let failure = Some(LastFailure {
+                        steps: step.number + 1,
+                        at: now,
+                        message: message.into(),
+                        data: data.map(Into::into),
+                    });
+                    self.write_failed(job, Some(&Stored { task, progress, failure }))
+                }
+            })
+        };
         match step.action {
-            Action::Run { job, at, is_timed } => {
-                let removal =
-                    Bucket::of(job, is_timed).write(self.jobs, Field { at, job, step: step.number }, None);
-                let successor = next.zip(failure).map(|(Next { progress, pause }, failure)| match pause {
-                    Some(pause) => {
-                        self.enqueue(next_field(job, pause), is_timed || pause > 0, task, progress)
+            Action::Run { job, at, is_timed } => replace(job, at, is_timed, put_off(job, is_timed, task)),
+            Action::Send { job, at, is_timed } => {
+                let claim = self.enqueue(next_field(job, outgoing::CLAIM), true, task, step.progress);
+                replace(job, at, is_timed, Some(claim))
+            }
+            Action::Sent { job, at } => {
+                let successor = match Exchange::split(task) {
+                    (_, Some(then)) if next.is_none_or(|next| next.pause.is_none()) => {
+                        Some(self.enqueue(next_field(job, 0), false, then, Progress::default()))
                     }
-                    None => {
-                        let (message, data) = failure.parts();
-                        let failure = Some(LastFailure {
-                            steps: step.number + 1,
-                            at: now,
-                            message: message.into(),
-                            data: data.map(Into::into),
-                        });
-                        self.write_failed(job, Some(&Stored { task, progress, failure }))
-                    }
-                });
-                let mark = step.may_be_first.then(|| self.mark.clone());
-                [removal].into_iter().chain(successor).chain(mark).collect()
+                    (again, _) => put_off(job, true, again),
+                };
+                replace(job, at, true, successor)
+            }
+            Action::Expire { .. } if step.starter == expiry::OUTRUN => Vec::new(),
+            Action::Expire { .. } => {
+                expiry::conclude(&self.app, self.jobs, &task).into_iter().chain(mark).collect()
             }
             Action::Retry { job } => {
                 let progress = Progress { tries: 0, ..step.progress };

@@ -76,7 +76,7 @@ pub fn use_short_slices() {
 }
 
 /// Lets the calling thread run on any of the process's cores.
-pub(crate) fn unpin() {
+pub fn unpin() {
     ALLOWED.get().inspect(|allowed| _ = sched_setaffinity(None, allowed));
 }
 

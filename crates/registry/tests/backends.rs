@@ -72,6 +72,7 @@ fn running(map: &Map, code: CodeId) -> Map {
         scale,
         auth: None,
         secrets: Default::default(),
+        origins: Default::default(),
         jobs_paused: false,
     };
     Map { version: map.version + 1, apps: [("app".into(), app)].into(), ..map.clone() }

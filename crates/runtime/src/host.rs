@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::View;
+use hence_jobs::expiry::Expiry;
 use hence_lattice::{Family, Json, Kind, Part, Selector, Write};
-use hence_wire::auth::{Secrets, User};
+use hence_wire::auth::{Environment, Secrets, User};
 use hence_wire::message::invoke::Outcome;
 
 use crate::DecodedSlot;
@@ -101,8 +102,12 @@ pub trait Host {
     }
 
     /// The app's, as they were when the request began.
-    fn secrets(&self, _call: CallId) -> Option<&Secrets> {
+    fn environment(&self, _call: CallId) -> Option<&Environment> {
         None
+    }
+
+    fn secrets(&self, call: CallId) -> Option<&Secrets> {
+        self.environment(call).map(|it| &it.secrets)
     }
 
     /// Says which guard the call needs before its body runs. `value` is JSON. An error ends the call.
@@ -118,6 +123,11 @@ pub trait Host {
         _arguments: Json,
         _at: Option<u64>,
     ) -> Result<String, String> {
+        Err("this host keeps no jobs".into())
+    }
+
+    /// Adds a job to the call's writes that clears a key.
+    fn expire(&mut self, _call: CallId, _expiry: &Expiry, _at: u64) -> Result<(), String> {
         Err("this host keeps no jobs".into())
     }
 

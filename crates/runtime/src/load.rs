@@ -31,8 +31,9 @@ impl App {
     pub fn has_word(&self, word: &str) -> bool {
         let is_letter = |it: char| it.is_ascii_alphanumeric() || it == '_';
         self.bundle.modules.iter().any(|Module { code, .. }| {
+            let begins = |at: usize| word.starts_with('.') || !code[..at].ends_with(is_letter);
             memchr::memmem::find_iter(code.as_bytes(), word)
-                .any(|at| !code[..at].ends_with(is_letter) && !code[at + word.len()..].starts_with(is_letter))
+                .any(|at| begins(at) && !code[at + word.len()..].starts_with(is_letter))
         })
     }
 

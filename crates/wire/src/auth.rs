@@ -1,6 +1,6 @@
 //! Who may call an app's functions, and what the app keeps from them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -82,7 +82,17 @@ impl User {
 /// An app's secrets, by name.
 pub type Secrets = BTreeMap<Text, Secret>;
 
-/// A keyed hash of an app's [`Secrets`]. Requests carry this, and an executor asks once for what it stands for.
+/// Where an app may send requests, as in `https://example.com:8443`.
+pub type Origins = BTreeSet<Text>;
+
+/// What an operator has given an app's functions.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Environment {
+    pub secrets: Secrets,
+    pub origins: Origins,
+}
+
+/// A keyed hash of an app's [`Environment`]. Requests carry this, and an executor asks once for what it stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SecretsId(pub u128);
 

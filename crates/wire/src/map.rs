@@ -9,7 +9,7 @@ use hence_lattice::{Kind, Place, Span, Text};
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::auth::{Access, Auth, Secrets};
+use crate::auth::{Access, Auth, Origins, Secrets};
 use crate::ballot::Ballot;
 use crate::growth::{Counts, Growth};
 use crate::import::Import;
@@ -458,6 +458,8 @@ pub struct App {
     pub auth: Option<Auth>,
     #[serde(default)]
     pub secrets: Secrets,
+    #[serde(default)]
+    pub origins: Origins,
     /// None of its jobs is started.
     #[serde(default)]
     pub jobs_paused: bool,
@@ -476,6 +478,7 @@ impl App {
             scale,
             auth: None,
             secrets: Secrets::new(),
+            origins: Origins::new(),
             jobs_paused: false,
         }
     }

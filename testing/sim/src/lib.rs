@@ -80,6 +80,8 @@ pub enum Focus {
     Clears,
     /// Ledgers that are added under load, likewise.
     Growth,
+    /// Requests to the outside and keys that expire, beside jobs and under the same faults.
+    Sends,
 }
 
 impl Focus {
@@ -87,7 +89,7 @@ impl Focus {
     fn faults_of(self, seed: u64) -> Focus {
         use Focus::*;
         let series: &[Focus] = match self {
-            Jobs => &[All, All, All, Restores, All, Images, All, Repairs, All, Caches, LedgerReads],
+            Jobs | Sends => &[All, All, All, Restores, All, Images, All, Repairs, All, Caches, LedgerReads],
             Clears => &[All, Caches, Callees, Guards, All, Restores, Caches, Repairs, All, Images, Deletions],
             Watches => &[All, Caches, All, Callees, All, Caches, Images],
             Growth => &[

@@ -52,6 +52,8 @@ pub struct Plan {
     pub imports: bool,
     /// Whether the app has jobs and a timer.
     pub jobs: bool,
+    /// Whether it also sends requests, and has keys expire.
+    pub sends: bool,
     /// Whether some clients have live queries.
     pub watches: bool,
     /// Whether each round adds ledgers.
@@ -135,6 +137,7 @@ impl Plan {
             unattended: random.one_in(2),
             imports: random.one_in(3),
             jobs: false,
+            sends: false,
             watches: false,
             grows: false,
             backup: None,

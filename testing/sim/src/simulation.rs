@@ -72,13 +72,15 @@ impl Simulation {
         let mut plan = Plan::draw(&mut random, trace);
         plan.grows = focus == Focus::Growth;
         let focus = if plan.grows { focus.faults_of(seed) } else { focus };
-        plan.jobs = focus == Focus::Jobs;
+        plan.sends = focus == Focus::Sends;
+        plan.jobs = focus == Focus::Jobs || plan.sends;
+        plan.grows |= plan.sends && seed % 11 == 6;
         plan.watches = focus == Focus::Watches || focus == Focus::Clears && seed % 11 < 2;
         plan.habits.mix.clears_one_in = (focus == Focus::Clears).then(|| random.pick(&[4, 12, 50]));
         let focus = focus.faults_of(seed);
         match focus {
             Focus::All if seed % 4 == 1 => plan.add_backup(&mut random),
-            Focus::All | Focus::Jobs | Focus::Watches | Focus::Clears | Focus::Growth => {}
+            Focus::All | Focus::Jobs | Focus::Watches | Focus::Clears | Focus::Growth | Focus::Sends => {}
             Focus::Backups => plan.focus_on_backups(&mut random),
             Focus::Restores | Focus::Repairs | Focus::LostLedgers => {
                 plan.focus_on_using_backups(focus, &mut random)
@@ -92,7 +94,7 @@ impl Simulation {
             Focus::Deletions => plan.focus_on_deletions(&mut random),
         }
         let cluster = Cluster::found(&plan, &mut random);
-        cluster.history.borrow_mut().jobs = plan.jobs.then(crate::history::jobs::Jobs::new);
+        cluster.history.borrow_mut().jobs = plan.jobs.then(|| crate::history::jobs::Jobs::new(plan.sends));
         cluster.world.note(format_args!("{plan:?}"));
         let workload = Workload::new(plan.habits.clone(), Signer::new(&SECRET), random.fork());
         let watchers =
@@ -134,6 +136,9 @@ impl Simulation {
             self.trial(|this| begin_trial(&mut this.random, &mut this.cluster))?;
             self.trial(Self::stop_registry_in_a_move)?;
             self.trial(Self::stop_registry_in_a_failover)?;
+        }
+        if self.plan.trial && self.plan.sends {
+            self.outwait_claims()?;
         }
         if self.plan.trial && self.plan.jobs {
             self.trial(Self::cut_off_a_dispatcher)?;

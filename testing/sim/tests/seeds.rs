@@ -104,6 +104,13 @@ fn the_first_seeds_with_live_queries_keep_every_promise_and_replay() {
 }
 
 #[test]
+fn the_first_seeds_with_sends_and_expiries_keep_every_promise_and_replay() {
+    let run = |seed| hence_sim::run_focused(hence_sim::Focus::Sends, seed, false).unwrap();
+    (0..2).for_each(|seed| assert!(run(seed).answers > 0, "seed {seed}"));
+    assert_eq!(run(2), run(2));
+}
+
+#[test]
 fn the_first_seeds_with_clears_keep_every_promise() {
     (0..4).for_each(|seed| _ = hence_sim::run_focused(hence_sim::Focus::Clears, seed, false).unwrap());
 }

@@ -46,6 +46,7 @@ pub fn map(controllers: &[Address]) -> Map {
         scale: Scale { min: 0, max: 9, idle: Duration::ZERO },
         auth: None,
         secrets: Default::default(),
+        origins: Default::default(),
         jobs_paused: false,
     };
     Map {

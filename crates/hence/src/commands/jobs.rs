@@ -8,6 +8,7 @@ use hence_jobs::Hidden;
 use hence_jobs::queue::{Bucket, Field, Stored};
 use hence_lattice::{Elements, Json, Selector, Text, Value};
 use hence_wire::Message;
+use hence_wire::auth::Secrets;
 use hence_wire::map::{NodeId, Role};
 use hence_wire::message::admin::{Edit, Status};
 use hence_wire::message::dispatch::{Action, Dispatch, NotSaved, Order, Step};
@@ -76,8 +77,12 @@ struct Failed {
 }
 
 impl Failed {
-    fn parse(id: &str, json: &str) -> Option<Failed> {
-        let raw = |json: Json| RawValue::from_string(json.to_string()).ok();
+    /// A response may have echoed a secret into its arguments.
+    fn parse(id: &str, json: &str, secrets: &Secrets) -> Option<Failed> {
+        let raw = |json: Json| {
+            let text = hence_runtime::redact(json.to_string(), secrets);
+            RawValue::from_string(text.clone()).or_else(|_| serde_json::value::to_raw_value(&text)).ok()
+        };
         let Stored { task, failure: Some(failure), .. } = Stored::parse(json)? else { return None };
         Some(Failed {
             id: id.into(),
@@ -224,9 +229,9 @@ impl Reader<'_> {
     }
 
     fn list_failed(&self) -> Result<Vec<Failed>> {
-        let mut failed = Vec::new();
+        let (mut failed, secrets) = (Vec::new(), &app_named(&self.status.map, self.app)?.secrets);
         self.scan(Hidden::Failed, &self.sizes(Hidden::Failed)?, |_, id, json| {
-            failed.extend(Failed::parse(id, json));
+            failed.extend(Failed::parse(id, json, secrets));
             true
         })?;
         failed.sort_by_key(|job| std::cmp::Reverse(job.failed_ms));

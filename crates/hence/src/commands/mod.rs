@@ -1,5 +1,6 @@
 //! The command line. A command's `--help` is the comment on its arguments.
 
+mod allow;
 mod apps;
 mod auth;
 mod backup;
@@ -66,6 +67,7 @@ enum Command {
     Key(keys::Key),
     Auth(auth::Auth),
     Secret(secret::Secret),
+    Allow(allow::Allow),
     Call(call::Call),
     Logs(logs::Logs),
     Top(Top),
@@ -117,6 +119,7 @@ impl Hence {
             Command::Prune(prune) => prune.run(&cluster()?),
             Command::Key(key) => key.run(&cluster()?),
             Command::Auth(auth) => auth.run(&cluster()?),
+            Command::Allow(allow) => allow.run(&cluster()?),
             Command::Secret(secret) => secret.run(&cluster()?),
             Command::Call(call) => call.run(&cluster()?),
             Command::Top(top) => top.run(&cluster()?),

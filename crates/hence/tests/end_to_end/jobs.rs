@@ -61,7 +61,7 @@ fn import_while_stopped(cluster: &Cluster, lines: &str) {
 }
 
 /// A job that is due, and has thrown so often, as an import takes it. `number` is even.
-fn line_of_job(number: u128, function: &str, arguments: Value, tries: u32) -> String {
+pub fn line_of_job(number: u128, function: &str, arguments: Value, tries: u32) -> String {
     let task = json!({"function": function, "arguments": arguments.to_string(), "user": null});
     let job = json!({"task": task, "progress": {"guard": null, "moves": 0, "tries": tries}});
     let field = format!("{:016}/{}/{tries}", 1, uuid::Uuid::from_u128(number));
@@ -111,6 +111,25 @@ fn jobs_go_on_past_a_frozen_store_and_gateway_whose_waking_repeats_none() {
     cluster.wait_until_whole();
     add_later(&mut client, 4000..5000, 1000);
     assert_each_counts_once(&cluster, &mut client, 5000);
+}
+
+#[test]
+fn keys_expire_past_a_frozen_store_and_gateway_whose_waking_clears_none_again() {
+    let (cluster, mut client) = serving("--storage 6 --gateways 3");
+    for first in (0..8000).step_by(1000) {
+        client.call("addForAWhile", json!({"first": first, "count": 1000, "spread": 3000})).ok();
+    }
+    client.gateways = cluster.status().gateways[..2].into();
+    let frozen = [cluster.nodes("store").remove(0), cluster.nodes("gateway").pop().unwrap()];
+    frozen.iter().for_each(|node| node.freeze());
+    eventually("all have expired", || {
+        (client.call("tally", json!({"first": 0, "count": 8000})).ok()[0] == 8000).then_some(())
+    });
+    add_later(&mut client, 0..8000, 0);
+    assert_each_counts_once(&cluster, &mut client, 8000);
+    frozen.iter().for_each(|node| node.signal(libc::SIGCONT));
+    cluster.wait_until_whole();
+    assert_each_counts_once(&cluster, &mut client, 8000);
 }
 
 #[test]

@@ -52,6 +52,7 @@ mod restarts;
 mod restore_dates;
 mod restores;
 mod sender_threads;
+mod sends;
 mod sessions;
 mod store_files;
 mod store_history;

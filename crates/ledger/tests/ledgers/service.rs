@@ -425,6 +425,7 @@ fn deploy_a_feed(script: &mut Script, keep: u64) {
         scale: Scale { min: 0, max: 1, idle: Duration::ZERO },
         auth: None,
         secrets: Default::default(),
+        origins: Default::default(),
         jobs_paused: false,
     };
     script.edit(|map| drop(map.apps.insert("app".into(), app)));

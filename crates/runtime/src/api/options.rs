@@ -16,6 +16,7 @@ impl Native {
             Native::Read(_, Read::Get | Read::GetMany | Read::Size) | Native::Write(_, Write::Delete) => 2,
             Native::Merge(_) | Native::Write(_, Write::Revise | Write::Remove | Write::PutField) => 4,
             Native::Read(..) | Native::Write(..) | Native::Call | Native::Schedule => 3,
+            Native::Clear(_) | Native::Send => 3,
             _ => usize::MAX,
         }
     }

@@ -96,7 +96,7 @@ impl Engine {
             },
             Method::PutField => Op::AssignField(name("a field")?, Some(json(second)?)),
             Method::DeleteField => Op::AssignField(name("a field")?, None),
-            Method::Clear => self.options(first, []).map(|[]| Op::Clear)?,
+            Method::Clear => Op::Clear,
             Method::Append { keep } | Method::AppendMany { keep } => Op::Append { entry: json(first)?, keep },
         })
     }

@@ -240,6 +240,7 @@ fn with_an_import_begun() -> Cluster {
         scale: Scale { min: 0, max: 0, idle: Duration::ZERO },
         auth: None,
         secrets: Default::default(),
+        origins: Default::default(),
         jobs_paused: false,
     };
     let apps = [("test".into(), app)].into();

@@ -103,6 +103,12 @@ pub enum Edit {
         from: Auth,
         keys: Vec<PublicKey>,
     },
+    /// Lets an app send requests to an origin, or no longer.
+    Allow {
+        app: Text,
+        origin: Text,
+        allowed: bool,
+    },
     /// Sets or deletes a secret.
     Secret {
         app: Text,
@@ -157,6 +163,7 @@ impl Edit {
                 | Edit::Deletion(_)
                 | Edit::RotateKeys { .. }
                 | Edit::Secret { .. }
+                | Edit::Allow { .. }
                 | Edit::PauseJobs { paused: true, .. }
         )
     }

@@ -90,6 +90,21 @@ pub enum Action {
         at: u64,
         is_timed: bool,
     },
+    /// Takes the right to send a job's request, for a while.
+    Send {
+        job: Uuid,
+        at: u64,
+        is_timed: bool,
+    },
+    /// Saves what came of that. The gateway that sent it asks for this step.
+    Sent {
+        job: Uuid,
+        at: u64,
+    },
+    /// Clears some keys whose time has come, unless any of their bucket's has been since it was read.
+    Expire {
+        read_at: Time,
+    },
     /// These two are for a job that has failed.
     Retry {
         job: Uuid,
@@ -119,5 +134,10 @@ impl Action {
 
     pub fn runs_function(self) -> bool {
         matches!(self, Action::Run { .. } | Action::RunTimer { .. })
+    }
+
+    /// Whether it waits while an operator has paused the app's jobs.
+    pub fn can_be_paused(self) -> bool {
+        self.runs_function() || matches!(self, Action::Send { .. } | Action::Expire { .. })
     }
 }

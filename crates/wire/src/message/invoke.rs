@@ -12,7 +12,7 @@ use super::dispatch::Step;
 use super::span::Span;
 use super::wake::ReadSet;
 use crate::Address;
-use crate::auth::{Caller, Secrets, SecretsId};
+use crate::auth::{Caller, Environment, SecretsId};
 use crate::flow::{Overloaded, Wait};
 use crate::map::{CodeId, Manifest, RetiredMutation};
 
@@ -47,7 +47,7 @@ pub enum Invoke {
     Code(CodeId, Option<Arc<Bundle>>),
     /// Asked likewise. A sender that lacks them does not answer.
     AskSecrets(SecretsId),
-    Secrets(SecretsId, Arc<Secrets>),
+    Secrets(SecretsId, Arc<Environment>),
     /// Asked likewise, by an executor that has calls to place.
     AskRoster {
         app: Text,

@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 
 use super::{Model, Verdict};
-use crate::history::IMPORTS;
 use crate::history::jobs::Work;
+use crate::history::{IMPORTS, RunId};
 
 pub fn check(model: &Model) -> Verdict {
     let Some(jobs) = &model.history.jobs else { return Ok(()) };
@@ -14,7 +14,8 @@ pub fn check(model: &Model) -> Verdict {
         let fail = |what: &str| Err(format!("{:?} at {stamp:?} {what}", report.of));
         if let Some(first) = done.insert(report.of, stamp) {
             return fail(&format!("had counted at {first:?} already"));
-        } else if matches!(report.of, Work::Job(run, _) if !model.record_of.contains_key(&run)) {
+        } else if matches!(report.of, Work::Job(run, _) | Work::Answer(run) if !model.record_of.contains_key(&run))
+        {
             return fail("is of a run that did not count");
         } else if !report.saw_cause {
             return fail("did not see its cause");
@@ -30,12 +31,17 @@ pub fn check(model: &Model) -> Verdict {
     if let Some(function) = jobs.throwers.iter().find(|&function| function != "FlakyJob") {
         return Err(format!("{function} never throws, so a fault of the platform has counted as a try"));
     }
-    // Each request has a chain of two, so until the second has run, exactly one is stored.
-    let requests = model.saved.iter().filter(|saved| saved.stamp.ledger() != IMPORTS);
-    let unfinished =
-        Vec::from_iter(requests.map(|saved| saved.run).filter(|&run| !done.contains_key(&Work::Job(run, 1))));
-    match jobs.waiting().len() {
-        waiting if waiting == unfinished.len() => Ok(()),
-        waiting => Err(format!("{waiting} jobs are stored, but those of {unfinished:?} are unfinished")),
-    }
+    // Each request has a chain of two jobs, and may have a request to send. Until each has ended, exactly one is stored.
+    let stored = jobs.stored().into_iter().filter(|(bucket, _)| !bucket.has_expiries());
+    let (sends, chains): (Vec<_>, Vec<_>) =
+        stored.partition(|(_, field)| jobs.requests.contains(&field.job.as_u128()));
+    let are_stored = |count: usize, last: fn(RunId) -> Work| {
+        let runs = model.saved.iter().filter(|saved| saved.stamp.ledger() != IMPORTS).map(|saved| saved.run);
+        match Vec::from_iter(runs.map(last).filter(|work| !done.contains_key(work))) {
+            unfinished if unfinished.len() == count => Ok(()),
+            unfinished => Err(format!("{count} jobs are stored, but {unfinished:?} are unfinished")),
+        }
+    };
+    are_stored(chains.len(), |run| Work::Job(run, 1))?;
+    if jobs.has_sends { are_stored(sends.len(), Work::Answer) } else { Ok(()) }
 }

@@ -10,11 +10,13 @@ mod closed_times;
 mod convergence;
 mod durability;
 mod exactly_once;
+mod expiries;
 mod guards;
 mod imports;
 mod jobs;
 mod model;
 mod records;
+mod sends;
 mod sessions;
 mod values;
 mod watches;
@@ -29,7 +31,7 @@ type Verdict = Result<(), String>;
 type Checker = fn(&Model) -> Verdict;
 
 /// Causes come before their symptoms, so that a failure is named for the promise that broke first.
-const CHECKERS: [(&str, Checker); 12] = [
+const CHECKERS: &[(&str, Checker)] = &[
     ("exactly once", exactly_once::check),
     ("durability", durability::check),
     ("causality", causality::check),
@@ -38,6 +40,8 @@ const CHECKERS: [(&str, Checker); 12] = [
     ("barriers", barriers::check),
     ("imports", imports::check),
     ("jobs", jobs::check),
+    ("sends", sends::check),
+    ("expiries", expiries::check),
     ("values", values::check),
     ("watches", watches::check),
     ("convergence", convergence::check),

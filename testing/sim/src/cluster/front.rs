@@ -10,7 +10,9 @@ use hence_wire::map::Role;
 use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use super::operations::BEARER;
+use super::outside::Outside;
 use super::{Cluster, Mailbox, Notice, addresses};
+use crate::history::History;
 use crate::workload::watchers::FIRST_SEND;
 use crate::workload::{APP, Call};
 
@@ -21,11 +23,23 @@ pub struct Front {
     /// The sends of live queries, whose clients do nothing until they get a response or lose their connections.
     waiting: BTreeSet<usize>,
     mailbox: Rc<RefCell<Mailbox>>,
+    outside: Outside,
 }
 
 impl Front {
-    pub(super) fn new(identity: Identity, mailbox: Rc<RefCell<Mailbox>>) -> Front {
-        Front { gateway: Gateway::new(identity), calls: Vec::new(), waiting: BTreeSet::new(), mailbox }
+    pub(super) fn new(
+        identity: Identity,
+        mailbox: Rc<RefCell<Mailbox>>,
+        history: Rc<RefCell<History>>,
+    ) -> Front {
+        let mut gateway = Gateway::new(identity);
+        Front {
+            outside: Outside::new(&mut gateway, history),
+            gateway,
+            calls: Vec::new(),
+            waiting: BTreeSet::new(),
+            mailbox,
+        }
     }
 
     fn hang_up(&mut self) {
@@ -70,7 +84,8 @@ impl Machine for Front {
             };
             self.gateway.call(send as u64, call, io);
         }
-        let next = self.gateway.poll(io);
+        self.outside.respond(io.now());
+        let next = self.gateway.poll(io).min(self.outside.receive(io));
         while let Some((send, response)) = self.gateway.next_response() {
             if send as usize >= FIRST_SEND && !self.waiting.remove(&(send as usize)) {
                 continue;

@@ -15,6 +15,7 @@ mod lag;
 mod maps;
 mod operations;
 mod operator;
+mod outside;
 mod restored;
 mod stranded;
 
@@ -229,7 +230,11 @@ impl Cluster {
                 }
                 Role::Relay => world.start(host, address, hence_relay::Relay::new(identity, seed)),
                 Role::Cache => world.start(host, address, self.executors.cache_server(index, identity)),
-                Role::Gateway => world.start(host, address, Front::new(identity, self.mailbox.clone())),
+                Role::Gateway => world.start(
+                    host,
+                    address,
+                    Front::new(identity, self.mailbox.clone(), self.history.clone()),
+                ),
                 Role::Controller => world.start(
                     host,
                     address,

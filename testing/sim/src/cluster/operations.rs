@@ -23,6 +23,9 @@ impl Cluster {
     pub fn install_app(&mut self, random: &mut Random) {
         self.deploy();
         self.add_key("key", BEARER);
+        if self.plan.sends {
+            self.edit(Edit::Allow { app: APP.into(), origin: "http://outside".into(), allowed: true });
+        }
         self.scale(random);
     }
 
@@ -54,14 +57,16 @@ impl Cluster {
     }
 
     pub fn deploy(&mut self) -> Option<()> {
-        static MANIFESTS: [OnceLock<Manifest>; 4] = [const { OnceLock::new() }; 4];
+        static MANIFESTS: [OnceLock<Manifest>; 8] = [const { OnceLock::new() }; 8];
         self.deploys += 1;
         let bundle = Arc::new(workload::bundle(self.deploys, &self.plan));
         let load =
             || hence_runtime::Runtime::load(APP, &bundle, LIMITS).expect("the app loads").manifest().clone();
-        let manifest = MANIFESTS[usize::from(self.plan.jobs) + 2 * usize::from(self.plan.watches)]
-            .get_or_init(load)
-            .clone();
+        let manifest = MANIFESTS[usize::from(self.plan.jobs)
+            + 2 * usize::from(self.plan.watches)
+            + 4 * usize::from(self.plan.sends)]
+        .get_or_init(load)
+        .clone();
         self.edit(Edit::Deploy { app: APP.into(), bundle, manifest, allow_loss: Vec::new() })
     }
 

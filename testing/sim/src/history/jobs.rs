@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hence_causal::{Stamp, Time};
 use hence_jobs::queue::{Bucket, Field, Stored};
-use hence_jobs::{Hidden, timer};
+use hence_jobs::{Hidden, outgoing, timer};
 use hence_lattice::{Family, Kind, Op, Record, Text};
 use hence_wire::map::Timer;
 use hence_wire::message::dispatch::Order;
@@ -22,6 +22,8 @@ const TIMER: Timer = Timer::Every(300);
 pub enum Work {
     /// The run's own job, or at depth 1 the job of that.
     Job(RunId, u8),
+    /// What follows the response to the run's request.
+    Answer(RunId),
     /// In this period.
     Timer(u64),
 }
@@ -36,12 +38,27 @@ pub struct Report {
     pub turn: Option<(u8, u64)>,
 }
 
+/// A request that has reached the outside.
+pub struct Received {
+    pub run: RunId,
+    pub key: Vec<u8>,
+    /// How many calls clients had sent by then.
+    pub sends_before: usize,
+}
+
 pub struct Jobs {
+    /// Whether the app is that of `sends.js`.
+    pub has_sends: bool,
+    pub received: Vec<Received>,
+    /// The jobs that are requests, or were.
+    pub requests: BTreeSet<u128>,
+    /// How many keys each record has cleared.
+    pub clears: BTreeMap<Stamp, usize>,
     pub reports: BTreeMap<Stamp, Report>,
     /// The functions whose jobs have had a try counted against them.
     pub throwers: BTreeSet<Text>,
     /// Whether each record put or removed a field.
-    fields: BTreeSet<(Stamp, Bucket, Field, bool)>,
+    pub fields: BTreeSet<(Stamp, Bucket, Field, bool)>,
     timer_states: BTreeMap<Stamp, timer::State>,
     /// That of the last request to be sent to an executor.
     pub date: Time,
@@ -53,8 +70,12 @@ pub struct Jobs {
 }
 
 impl Jobs {
-    pub fn new() -> Jobs {
+    pub fn new(has_sends: bool) -> Jobs {
         Jobs {
+            has_sends,
+            received: Vec::new(),
+            requests: BTreeSet::new(),
+            clears: BTreeMap::new(),
             reports: BTreeMap::new(),
             throwers: BTreeSet::new(),
             fields: BTreeSet::new(),
@@ -78,7 +99,11 @@ impl Jobs {
     pub fn note(&mut self, record: &Record) {
         let ([reports, jobs, timers], stamp) = (self.families, record.stamp());
         let whole = self.stamped.remove(&stamp);
-        for write in &whole.as_deref().unwrap_or(record).writes {
+        let writes = &whole.as_deref().unwrap_or(record).writes;
+        if let count @ 1.. = writes.iter().filter(|write| write.op == Op::Clear).count() {
+            self.clears.entry(stamp).or_insert(count);
+        }
+        for write in writes {
             match &write.op {
                 Op::Assign(Some(json)) if write.family == reports => {
                     self.reports
@@ -89,9 +114,14 @@ impl Jobs {
                     self.timer_states.extend(timer::State::parse(json).map(|state| (stamp, state)));
                 }
                 Op::AssignField(name, job) if write.family == jobs => {
-                    let tried = job.as_deref().and_then(Stored::parse).filter(|job| job.progress.tries > 0);
-                    self.throwers.extend(tried.map(|job| job.task.function));
                     let place = Bucket::with_id(&write.ids[0]).zip(Field::parse(name));
+                    match job.as_deref().and_then(Stored::parse) {
+                        Some(job) if job.task.function == outgoing::FUNCTION => {
+                            self.requests.extend(place.map(|(_, field)| field.job.as_u128()))
+                        }
+                        Some(job) if job.progress.tries > 0 => _ = self.throwers.insert(job.task.function),
+                        _ => {}
+                    }
                     self.fields.extend(place.map(|(bucket, field)| (stamp, bucket, field, job.is_some())));
                 }
                 _ => {}
@@ -104,13 +134,20 @@ impl Jobs {
         self.fields.iter().map(|&(stamp, ..)| stamp).chain(self.timer_states.keys().copied())
     }
 
-    /// The date from which each job that is stored is due, in milliseconds.
-    pub fn waiting(&self) -> Vec<u64> {
+    pub fn stored(&self) -> BTreeSet<(Bucket, Field)> {
         let mut waiting = BTreeSet::new();
         for &(_, bucket, field, is_put) in &self.fields {
             _ = if is_put { waiting.insert((bucket, field)) } else { waiting.remove(&(bucket, field)) };
         }
-        waiting.into_iter().map(|(bucket, field)| if bucket.is_timed() { field.at } else { 0 }).collect()
+        waiting
+    }
+
+    /// The date from which each job that is stored is due, in milliseconds.
+    pub fn waiting(&self) -> Vec<u64> {
+        self.stored()
+            .into_iter()
+            .map(|(bucket, field)| if bucket.is_timed() { field.at } else { 0 })
+            .collect()
     }
 
     /// The same for the timer.
@@ -121,6 +158,7 @@ impl Jobs {
     pub fn go_back_to(&mut self, cut: Time) {
         self.stamped.clear();
         self.orders.clear();
+        self.clears.retain(|stamp, _| stamp.time() <= cut);
         self.reports.retain(|stamp, _| stamp.time() <= cut);
         self.fields.retain(|(stamp, ..)| stamp.time() <= cut);
         self.timer_states.retain(|stamp, _| stamp.time() <= cut);

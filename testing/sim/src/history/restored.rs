@@ -22,6 +22,9 @@ impl History {
         self.records = records;
         self.imports = imports;
         self.jobs = jobs;
-        self.jobs.iter_mut().for_each(|jobs| jobs.go_back_to(cut));
+        if let Some(jobs) = &mut self.jobs {
+            jobs.go_back_to(cut);
+            jobs.received.retain(|it| self.records.values().any(|run| *run == it.run));
+        }
     }
 }

@@ -78,6 +78,12 @@ impl Simulation {
         })
     }
 
+    /// Requests that were claimed by gateways which died, or which still wait for responses, must then be sent again.
+    pub(super) fn outwait_claims(&mut self) -> Result<(), Failure> {
+        self.wait(Duration::from_millis(hence_jobs::outgoing::CLAIM + 1000));
+        self.await_jobs()
+    }
+
     /// For a cluster that has been restored to `cut`, and has then served clients for a round.
     pub(super) fn resume_jobs(&mut self, cut: Time) -> Result<(), Failure> {
         let last_run = |jobs: &crate::history::jobs::Jobs| jobs.reports.keys().next_back().copied();

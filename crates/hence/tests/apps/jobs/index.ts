@@ -15,6 +15,14 @@ export const addLater = mutation((ctx, range: Range & { spread: number }) =>
   idsOf(range).forEach((id, index) => ctx.schedule(add, id, index % 2 ? { at: ctx.now() + Math.random() * range.spread } : {})),
 );
 
+/** Sets each counter to 1, until some time within `spread` milliseconds. */
+export const addForAWhile = mutation((ctx, range: Range & { spread: number }) =>
+  idsOf(range).forEach((id) => {
+    counts.add(ctx, id, 1);
+    counts.clear(ctx, id, { at: ctx.now() + Math.random() * range.spread });
+  }),
+);
+
 /** How many of the counters are at 0, at 1, and higher. */
 export const tally = query(async (ctx, range: Range) => {
   const all = await counts.getMany(ctx, idsOf(range));

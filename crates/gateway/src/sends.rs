@@ -1,0 +1,171 @@
+//! Requests to the outside, from the step that claims each to the one that saves its response. `hence_jobs::outgoing` has
+//! the design. Nothing here need outlast the gateway: a claim that comes to nothing runs out, and is made again.
+
+use std::collections::VecDeque;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
+
+use hence_jobs::outgoing::{CLAIM, Exchange, IDEMPOTENCY_KEY, Incoming};
+use hence_jobs::steps::Saved;
+use hence_lattice::Text;
+use hence_wire::map::Map;
+use hence_wire::message::dispatch::{Action, NotSaved, Order};
+use hence_wire::message::invoke::Answer;
+use hence_wire::{Moment, Table};
+
+use crate::{Problem, Ticket};
+
+/// From one app to one origin. More stay in the stores meanwhile.
+const MAX_AT_ONCE: usize = 256;
+/// After a response could not be saved.
+const PAUSE: Duration = Duration::from_millis(250);
+const LOG_EVERY: Duration = Duration::from_secs(1);
+
+/// A request that may leave now.
+pub struct Delivery {
+    pub request: http::Request<String>,
+    pub reply: Reply,
+}
+
+/// The way back for a delivery's response.
+pub struct Reply(Ticket, Sender<(Ticket, Result<Incoming, String>)>);
+
+impl Reply {
+    /// Takes the response, or why there was none. The gateway sees it in its next turn.
+    pub fn send(self, response: Result<Incoming, String>) {
+        _ = self.1.send((self.0, response));
+    }
+}
+
+/// One try at one request.
+pub struct Try {
+    /// For its next step, or the one under way.
+    pub order: Order,
+    exchange: Exchange,
+    /// By then its claim has run out.
+    deadline: Moment,
+}
+
+impl Try {
+    fn destination(&self) -> (Text, Text) {
+        (self.order.app.clone(), self.exchange.request.origin().into())
+    }
+}
+
+pub struct Sends {
+    pub deliver: Box<dyn FnMut(Delivery) + Send>,
+    replies: Sender<(Ticket, Result<Incoming, String>)>,
+    responses: Receiver<(Ticket, Result<Incoming, String>)>,
+    /// Those with a step under way, by its ticket.
+    stepping: Table<Ticket, Try>,
+    /// Those that have left, by their claims' tickets.
+    sent: Table<Ticket, Try>,
+    /// Those whose responses are to be saved, each from some moment on.
+    answered: VecDeque<(Moment, Try)>,
+    /// How many of all those there are, by app and origin.
+    counts: Table<(Text, Text), usize>,
+    next_log: Moment,
+}
+
+impl Default for Sends {
+    fn default() -> Sends {
+        let ((replies, responses), (stepping, sent, answered, counts)) = (channel(), Default::default());
+        let deliver = Box::new(|it: Delivery| it.reply.send(Err("this gateway has no way out".into())));
+        Sends { deliver, replies, responses, stepping, sent, answered, counts, next_log: Moment(0) }
+    }
+}
+
+impl Sends {
+    /// Makes room for the request that an order is to claim, if it is such an order. It must be [awaited](Sends::await_step).
+    pub fn admit(&mut self, order: &Order, now: Moment) -> Result<Option<Try>, NotSaved> {
+        let is_claim = matches!(order.step.action, Action::Send { .. });
+        let exchange = is_claim.then(|| Exchange::of(&order.task.function, &order.task.arguments));
+        let Some(exchange) = exchange.flatten() else { return Ok(None) };
+        let new = Try { order: order.clone(), exchange, deadline: now + Duration::from_millis(CLAIM) };
+        let count = self.counts.entry(new.destination()).or_default();
+        if *count == MAX_AT_ONCE {
+            return Err(NotSaved::Refused(format!("{} is slow to answer", new.exchange.request.origin())));
+        }
+        *count += 1;
+        Ok(Some(new))
+    }
+
+    /// Takes the ticket of a try's step, or `None` if that could not be started.
+    pub fn await_step(&mut self, attempt: Try, ticket: Option<Ticket>, now: Moment) {
+        match ticket {
+            Some(ticket) => _ = self.stepping.insert(ticket, attempt),
+            None if matches!(attempt.order.step.action, Action::Sent { .. }) && now < attempt.deadline => {
+                self.answered.push_back((now + PAUSE, attempt))
+            }
+            None => self.forget(&attempt),
+        }
+    }
+
+    fn forget(&mut self, attempt: &Try) {
+        let destination = attempt.destination();
+        let others = self.counts.remove(&destination).expect("it was admitted") - 1;
+        self.counts.extend((others > 0).then_some((destination, others)));
+    }
+
+    /// Takes the end of any step. A claim's answer comes only once its barrier has been cleared.
+    pub fn step_ended(&mut self, ticket: Ticket, result: &Result<Answer, Problem>, map: &Map, now: Moment) {
+        let Some(mut attempt) = self.stepping.remove(&ticket) else { return };
+        let (saved, claimed) = match result {
+            Ok(answer) => (Saved::of(&answer.outcome), answer.barrier),
+            // Another has taken the step.
+            Err(Problem::KeyReused) => return self.forget(&attempt),
+            Err(_) => return self.await_step(attempt, None, now),
+        };
+        let Order { app, namespace, step, snapshot, start, .. } = &mut attempt.order;
+        let app = map.apps.get(app).filter(|it| it.manifest.namespace(app) == namespace.as_str());
+        let claimed_until = saved.filter(|it| it.starter == step.starter).and_then(|it| it.claimed_until);
+        let (Action::Send { job, .. }, Some(at), Some(app)) = (step.action, claimed_until, app) else {
+            return self.forget(&attempt);
+        };
+        step.action = Action::Sent { job, at };
+        step.number += 1;
+        *snapshot = claimed.unwrap_or(*snapshot);
+        *start = map.starts.latest();
+        let reply = Reply(ticket, self.replies.clone());
+        match attempt.exchange.request.prepare(&app.secrets, &app.origins) {
+            Ok(mut request) => {
+                request
+                    .headers_mut()
+                    .insert(IDEMPOTENCY_KEY, job.to_string().try_into().expect("a UUID is plain text"));
+                (self.deliver)(Delivery { request, reply });
+            }
+            Err(why) => reply.send(Err(why)),
+        }
+        self.sent.insert(ticket, attempt);
+    }
+
+    /// A try whose response is to be saved now. It must be [awaited](Sends::await_step).
+    pub fn next_answered(&mut self, now: Moment) -> Option<Try> {
+        let Some((ticket, response)) =
+            (!self.sent.is_empty()).then(|| self.responses.try_recv().ok()).flatten()
+        else {
+            return self.answered.pop_front_if(|(due, _)| *due <= now).map(|(_, attempt)| attempt);
+        };
+        let mut attempt = self.sent.remove(&ticket)?;
+        let trouble = match &response {
+            Ok(Incoming { status: 200..300, .. }) => None,
+            Ok(Incoming { status, .. }) => Some(format!("it answered {status}")),
+            Err(why) => Some(why.clone()),
+        };
+        if let Some(trouble) = trouble.filter(|_| now >= self.next_log) {
+            self.next_log = now + LOG_EVERY;
+            tracing::warn!(
+                "{}: a request to {}: {trouble}",
+                attempt.order.app,
+                attempt.exchange.request.origin()
+            );
+        }
+        let Incoming { status, body } = response.unwrap_or_default();
+        let response = Some(Incoming {
+            status,
+            body: if attempt.exchange.then.is_some() { body } else { String::new() },
+        });
+        attempt.order.task.arguments = Exchange { response, ..attempt.exchange.clone() }.to_json();
+        Some(attempt)
+    }
+}

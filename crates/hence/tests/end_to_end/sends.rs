@@ -1,0 +1,208 @@
+//! `ctx.send` and `hence allow`, against a mock on loopback.
+
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::{Request, Response};
+use serde_json::{Value, json};
+
+use crate::formats::contents;
+use crate::harness::{Client, Cluster, eventually, succeeds};
+
+/// A server that keeps every request, for as long as it lives.
+struct Mock {
+    origin: String,
+    requests: Arc<Mutex<Vec<Request<String>>>>,
+    _runtime: tokio::runtime::Runtime,
+}
+
+impl Mock {
+    /// `respond` may block. It is told how many requests have had that path.
+    fn serve(respond: impl Fn(&Request<String>, usize) -> Response<String> + Send + Sync + 'static) -> Mock {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let (origin, requests) = (
+            format!("http://{}", listener.local_addr().unwrap()),
+            Arc::<Mutex<Vec<Request<String>>>>::default(),
+        );
+        let shared = Arc::new((requests.clone(), respond));
+        let service = hyper::service::service_fn(move |request: Request<Incoming>| {
+            let shared = shared.clone();
+            async move {
+                let ((requests, respond), (head, body)) = (&*shared, request.into_parts());
+                let body = body.collect().await.unwrap_or_default().to_bytes();
+                let request = Request::from_parts(head, String::from_utf8_lossy(&body).into_owned());
+                requests.lock().unwrap().push(request.clone());
+                let count = requests.lock().unwrap().iter().filter(|it| it.uri() == request.uri()).count();
+                Ok::<_, Infallible>(tokio::task::block_in_place(|| respond(&request, count)))
+            }
+        });
+        runtime.spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                let stream = hyper_util::rt::TokioIo::new(stream);
+                tokio::spawn(
+                    hyper::server::conn::http1::Builder::new().serve_connection(stream, service.clone()),
+                );
+            }
+        });
+        Mock { origin, requests, _runtime: runtime }
+    }
+
+    fn paths(&self) -> Vec<String> {
+        let mut paths = Vec::from_iter(self.requests.lock().unwrap().iter().map(|it| it.uri().to_string()));
+        paths.sort();
+        paths
+    }
+
+    /// Has the app send a GET for the path of this id. Returns the job's id.
+    fn post(&self, client: &mut Client, id: &str) -> Value {
+        client.send("post", id, json!({"id": id, "request": {"url": format!("{}/{id}", self.origin)}})).ok()
+    }
+}
+
+fn response(status: u16, body: &str) -> Response<String> {
+    Response::builder().status(status).header("location", "/elsewhere").body(body.into()).unwrap()
+}
+
+fn serving(options: &str) -> (Cluster, Client) {
+    let cluster = Cluster::unstarted();
+    cluster.up(options);
+    let client = cluster.deploy(&cluster.write_app("sends", include_str!("../apps/sends/index.ts")));
+    (cluster, client)
+}
+
+/// The responses that `then` has had for each id, once it has had some for all and no job is left.
+fn responses(cluster: &Cluster, client: &mut Client, ids: Value) -> Value {
+    let mut read = || client.call("responsesTo", ids.clone()).ok();
+    eventually("all are answered", || (!read().as_array()?.contains(&json!([]))).then_some(()));
+    eventually("no job is left", || {
+        cluster.run_until_it_succeeds("jobs sends").starts_with("0 due, 0 later").then_some(())
+    });
+    read()
+}
+
+#[test]
+fn a_request_leaves_once_with_its_secret_and_its_last_response_comes_back_once() {
+    let (cluster, mut client) = serving("--storage 3");
+    let mock = Mock::serve(|request, count| match (request.uri().path(), count) {
+        ("/flaky", 1) => response(503, "not yet"),
+        ("/moved", _) => response(307, ""),
+        ("/large", _) => response(200, &"\u{1}".repeat(2 << 20)),
+        _ => response(200, "é"),
+    });
+    cluster.run(&format!("allow sends {}/", mock.origin.to_uppercase()));
+    assert_eq!(cluster.run("allow sends"), mock.origin);
+    let file = cluster.scratch.path().join("secret");
+    std::fs::write(&file, "Bearer hunter2").unwrap();
+    succeeds(cluster.command("secret sends TOKEN").stdin(std::fs::File::open(file).unwrap()));
+
+    let headers = json!({"Authorization": {"secret": "TOKEN"}, "X-Plain": "a"});
+    let request = json!({"url": format!("{}/full?q=a b", mock.origin), "body": "ü", "headers": headers});
+    assert!(
+        client
+            .call("post", json!({"id": "thrown", "request": request, "throws": true}))
+            .thrown()
+            .contains("nothing")
+    );
+    let [job, again] =
+        [(); 2].map(|()| client.send("post", "key", json!({"id": "full", "request": request})).ok());
+    assert_eq!(job, again);
+    ["flaky", "moved", "large"].iter().for_each(|id| drop(mock.post(&mut client, id)));
+
+    let once = |status: u16, body: &str| json!([{"status": status, "body": body}]);
+    let expected = json!([once(200, "é"), once(200, "é"), once(307, "")]);
+    assert_eq!(responses(&cluster, &mut client, json!(["full", "flaky", "moved"])), expected);
+    let large: Value = serde_json::from_str(&cluster.run("state sends responses large")).unwrap();
+    assert!(large == once(200, &"\u{1}".repeat(1 << 20)));
+    assert_eq!(mock.paths(), ["/flaky", "/flaky", "/full?q=a%20b", "/large", "/moved"]);
+    let sent = mock.requests.lock().unwrap().iter().find(|it| it.method() == "POST").cloned().unwrap();
+    let headers =
+        ["authorization", "x-plain", "idempotency-key"].map(|name| sent.headers()[name].to_str().unwrap());
+    assert_eq!((headers, sent.body().as_str()), (["Bearer hunter2", "a", job.as_str().unwrap()], "ü"));
+    let logs = String::from_iter(
+        contents(&cluster.dir().join("logs")).values().map(|log| String::from_utf8_lossy(log)),
+    );
+    assert!(logs.contains("answered 503") && !logs.contains("hunter2"), "{logs}");
+}
+
+#[test]
+fn nothing_goes_to_an_origin_that_is_not_allowed_or_is_no_longer() {
+    let (cluster, mut client) = serving("--storage 3");
+    let [mock, other] = [(); 2].map(|()| Mock::serve(|_, _| response(200, "")));
+    for bad in
+        ["127.0.0.1", "ftp://127.0.0.1", "http://127.0.0.1/path", "http://a@127.0.0.1", "https://*.test"]
+    {
+        assert!(!cluster.command("allow sends").arg(bad).output().unwrap().status.success(), "{bad}");
+    }
+    cluster.run(&format!("allow sends {}", mock.origin));
+    let url = &mock.origin;
+    for (request, complaint) in [
+        (json!({"url": other.origin}), "hence allow"),
+        (json!({"url": other.origin.replace("http://", &format!("{url}@"))}), "no user or password"),
+        (json!({"url": "/path"}), "http or https"),
+        (json!(url), "an object with a url"),
+        (json!({"url": url, "redirect": "follow"}), "redirect"),
+        (json!({"url": url, "method": "connect"}), "no method"),
+        (json!({"url": url, "body": {}}), "expected a string"),
+        (json!({"url": url, "body": "x".repeat(65536)}), "65536 bytes"),
+        (json!({"url": url, "headers": {"Host": "other"}}), "no header"),
+        (json!({"url": url, "headers": {"a": "b\r\nc: d"}}), "control character"),
+        (json!({"url": url, "headers": {"a": {"secret": "NONE"}}}), "NONE is not set"),
+    ] {
+        let answer = client.call("post", json!({"id": "refused", "request": request}));
+        assert!(answer.thrown().contains(complaint), "{complaint}: {answer:?}");
+    }
+
+    cluster.run("jobs sends --pause");
+    mock.post(&mut client, "waiting");
+    cluster.run(&format!("allow sends {url} --delete"));
+    cluster.run("jobs sends --resume");
+    eventually("it is tried", || cluster.run("logs --lines 50").contains("may not send to").then_some(()));
+    assert!(mock.paths().is_empty() && other.paths().is_empty());
+    cluster.run(&format!("allow sends {url}"));
+    assert_eq!(responses(&cluster, &mut client, json!(["waiting"]))[0][0]["status"], 200);
+}
+
+/// Ten tries take over eight minutes, so this imports requests that have had nine.
+#[test]
+fn after_the_tenth_try_its_response_goes_to_then_or_else_the_job_fails() {
+    let (cluster, mut client) = serving("--storage 3");
+    let mock = Mock::serve(|_, _| response(500, "down"));
+    cluster.run(&format!("allow sends {}", mock.origin));
+    let lines = [(2, json!(["answered", r#"{"id":"last"}"#])), (4, Value::Null)].map(|(number, then)| {
+        let exchange = json!({"request": {"url": format!("{}/", mock.origin)}, "then": then});
+        crate::jobs::line_of_job(number, "ctx.send", exchange, 9)
+    });
+    std::fs::write(cluster.scratch.path().join("jobs.jsonl"), lines.join("\n")).unwrap();
+    ["scale sends --max 0", "import sends jobs.jsonl", "scale sends --max 3"]
+        .iter()
+        .for_each(|it| drop(cluster.run(it)));
+    assert_eq!(responses(&cluster, &mut client, json!(["last"])), json!([[{"status": 500, "body": "down"}]]));
+    assert!(cluster.run("jobs sends --failed").contains("answered 500"));
+    assert_eq!(mock.paths().len(), 2);
+}
+
+#[test]
+fn whoever_is_told_and_calls_back_with_no_token_finds_the_post_though_nodes_die() {
+    let (cluster, mut client) = serving("--storage 6 --gateways 3");
+    cluster.run("scale sends --min 3");
+    let (stranger, victim) = (client.stranger(), Mutex::new(cluster.nodes("gateway").pop()));
+    let mock = Mock::serve(move |request, _| {
+        let id = &request.uri().path()[1..];
+        victim.lock().unwrap().take_if(|_| id == "50").inspect(|gateway| gateway.kill());
+        response(200, &stranger.stranger().call("exists", json!(id)).ok().to_string())
+    });
+    cluster.run(&format!("allow sends {}", mock.origin));
+    let ids = Vec::from_iter((0..300).map(|id| id.to_string()));
+    for (ids, role) in ids.chunks(100).zip(["executor", "store", "executor"]) {
+        ids.iter().for_each(|id| drop(mock.post(&mut client, id)));
+        cluster.nodes(role).first().inspect(|node| node.kill());
+    }
+    assert_eq!(
+        responses(&cluster, &mut client, json!(ids)),
+        json!(vec![json!([{"status": 200, "body": "true"}]); 300])
+    );
+}
