@@ -384,7 +384,9 @@ impl Log {
         }
         let needed = Stretch { after: self.marks.horizon.trimmed, through: self.marks.saved };
         let gap = gaps(needed, self.held(needed)).pop();
-        self.complete = gap.is_none();
+        // A hole among the entries that are not yet saved becomes a gap once they are.
+        let unsaved = Stretch { after: needed.through, through: self.last };
+        self.complete = gap.is_none() && gaps(unsaved, self.held(unsaved)).is_empty();
         gap
     }
 
@@ -516,4 +518,24 @@ pub fn is_in_order(after: Time, entries: &[Arc<Entry>]) -> bool {
     std::iter::once(after)
         .chain(entries.iter().map(|entry| entry.time()))
         .is_sorted_by(|earlier, later| earlier < later)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hole_among_unsaved_entries_is_a_gap_once_they_are_saved() {
+        let (mut log, stretch) =
+            (Log::default(), |after, through| Stretch { after: Time(after), through: Time(through) });
+        let file = Name { ledger: 0, kind: Kind::Log, sequence: 0, salt: 0 };
+        for stretch in [stretch(0, 1), stretch(2, 3)] {
+            log.extents.insert(stretch.through, Extent { stretch, file, bytes: 0..0 });
+        }
+        log.last = Time(3);
+        log.marks.saved = Time(1);
+        assert_eq!(log.gap(), None);
+        log.marks.saved = Time(3);
+        assert_eq!(log.gap(), Some(stretch(1, 2)));
+    }
 }
