@@ -23,19 +23,40 @@ use crate::{Executor, claim};
 
 /// A step's function is stopped with this part of the limit on a request left, so that its failure can still be saved.
 const TIME_TO_SAVE: u32 = 15;
-/// Any more between two patrols was a freeze, which is not held against a job.
-const MAX_PATROL_GAP: Duration = Duration::from_millis(100);
+/// Any more between two patrols, or for one trip to storage, is a fault of the platform.
+const MAX_HEALTHY_WAIT: Duration = Duration::from_millis(50);
+
+/// For how long patrols have seen a run under way, but for the platform's faults.
+#[derive(Default)]
+pub struct OwnTime {
+    total: Duration,
+    /// The read that it last waited for, and for how long.
+    read: Option<u64>,
+    waited: Duration,
+}
+
+impl OwnTime {
+    fn add(&mut self, time: Duration, read: Option<u64>) -> Duration {
+        let is_same_read = std::mem::replace(&mut self.read, read) == read && read.is_some();
+        self.waited = if is_same_read { self.waited + time } else { time };
+        if self.waited <= MAX_HEALTHY_WAIT {
+            self.total += time;
+        }
+        self.total
+    }
+}
 
 impl Executor {
     /// Counts a try against each job that is about to time out, if its own function took most of that time.
     pub(crate) fn patrol_steps(&mut self, io: &mut dyn Io) {
         let now = io.now();
-        let gap = now.since(std::mem::replace(&mut self.last_patrol, now)).min(MAX_PATROL_GAP);
+        let gap = now.since(std::mem::replace(&mut self.last_patrol, now)).min(MAX_HEALTHY_WAIT);
         let Some(limit) = self.link.directory().map(|it| it.settings.request_limit) else { return };
         for id in self.jobs_where(|job| job.step.is_some() && matches!(job.stage, Stage::Running)) {
             let Some(job) = self.work.jobs.get_mut(&id) else { continue };
-            job.step_time += gap;
-            if job.step_time > limit / 2 && job.deadline.since(now) < limit / TIME_TO_SAVE {
+            if job.run.own_time.add(gap, job.run.read).max(job.run.stats.cpu) > limit / 2
+                && job.deadline.since(now) < limit / TIME_TO_SAVE
+            {
                 let complaint = format!("the job ran out of a request's {} s", limit.as_secs_f32());
                 self.fail_run(id, Outcome::Threw(complaint), io);
             }
