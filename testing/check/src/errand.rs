@@ -62,6 +62,28 @@ pub enum Errand {
     },
     Watch(WatchAnswer),
     User(UserEvent),
+    /// What a stranger read of a request of `app/witness/erasing.ts`. If it `is_settled`, all its jobs have had their time.
+    Erasure {
+        id: String,
+        sent: Micros,
+        is_settled: bool,
+        found: Erasure,
+    },
+}
+
+/// In the order of `app/witness/erasing.ts`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Erasure {
+    /// How often the request has counted, and the job that leaves one member in place of its five.
+    pub request: i64,
+    pub cleared: i64,
+    pub expiring: i64,
+    /// How often a response has counted: one from an outside that found the request, or one from an outside that did not.
+    pub answered: i64,
+    pub misled: i64,
+    pub members: i64,
+    pub timer_runs: i64,
+    pub timer_periods: i64,
 }
 
 /// A final answer to a batch of live queries, of the counters in `app/witness/watches.ts`.

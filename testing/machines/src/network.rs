@@ -17,6 +17,9 @@ const INSIDE: &str = "HENCE_CHECK_HAS_NAMESPACE";
 /// Where Linux begins to pick ports for outgoing connections. Nodes listen below.
 const FIRST_CALLER_PORT: u16 = 32_768;
 
+/// An address on the loopback device of that namespace.
+const ROUTER: &str = "10.255.0.1";
+
 pub enum Network {
     /// Each namespace is kept alive by a process that sleeps in it.
     Namespaces(Vec<Child>),
@@ -48,6 +51,7 @@ impl Network {
         if std::env::var_os(INSIDE).is_none() {
             return Ok(Network::Loopback { subnet: fastrand::u8(10..) });
         }
+        shell(&format!("ip address add {ROUTER}/32 dev lo"))?;
         shell(
             "ip link set lo up; echo 1 > /proc/sys/net/ipv4/ip_forward; nft add table ip cuts
              nft add chain ip cuts forward '{ type filter hook forward priority 0; }'",
@@ -57,6 +61,11 @@ impl Network {
 
     pub fn can_partition(&self) -> bool {
         matches!(self, Network::Namespaces(_))
+    }
+
+    /// An address of this process that every machine can reach.
+    pub fn own_address(&self) -> &'static str {
+        if self.can_partition() { ROUTER } else { "127.0.0.1" }
     }
 
     pub fn address(&self, machine: usize) -> String {

@@ -8,6 +8,7 @@ import { counter, feed, map, max, memo, mutation, query, register, set, versions
 
 export * from "./catalog";
 export * from "./errands";
+export * from "./erasing";
 export * from "./jobs";
 export * from "./lopsided";
 export * from "./users";

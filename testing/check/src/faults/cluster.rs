@@ -26,6 +26,7 @@ const SOURCE: &str = include_str!("../../app/witness/index.ts");
 const ERRANDS: &str = include_str!("../../app/witness/errands.ts");
 const USERS: &str = include_str!("../../app/witness/users.ts");
 const WATCHES: &str = include_str!("../../app/witness/watches.ts");
+const ERASING: &str = include_str!("../../app/witness/erasing.ts");
 const JOBS: &str = include_str!("../../app/witness/jobs.ts");
 const CATALOG: &str = include_str!("../../app/witness/catalog.ts");
 const LOPSIDED: &str = include_str!("../../app/witness/lopsided.ts");
@@ -241,7 +242,10 @@ impl Cluster {
         self.revoke(&key)?;
         // A gateway is not promised to hear of that at once.
         std::thread::sleep(Duration::from_secs(1));
+        let outside = std::net::TcpListener::bind((self.network.own_address(), 0))?;
+        self.hence(&["allow", APP, &format!("http://{}", outside.local_addr()?)])?;
         Ok(OtherKeys {
+            outside: Some(outside.into()),
             neighbour_key: Some(self.hence(&["key", NEIGHBOUR])?),
             revoked_key: Some(key),
             takes_jwts: true,
@@ -276,6 +280,7 @@ impl Cluster {
         fs::create_dir_all(&folder)?;
         fs::write(folder.join("index.ts"), SOURCE.replace("EDITION = 0", &format!("EDITION = {edition}")))?;
         fs::write(folder.join("errands.ts"), ERRANDS)?;
+        fs::write(folder.join("erasing.ts"), ERASING)?;
         fs::write(folder.join("jobs.ts"), JOBS)?;
         fs::write(folder.join("users.ts"), USERS)?;
         fs::write(folder.join("watches.ts"), WATCHES)?;

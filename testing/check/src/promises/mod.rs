@@ -6,6 +6,7 @@ mod causality;
 mod context;
 mod convergence;
 mod durability;
+mod erasures;
 mod errands;
 mod exactly_once;
 mod guards;
@@ -56,6 +57,9 @@ pub const PROMISES: &[Promise] = &[
     promise("large values", merge::crowd::check, "Sets and maps of thousands of elements are as exact as small ones."),
     promise("feed", merge::feed::check, "All entries are kept, in one order that respects causes."),
     promise("jobs", jobs::check, "A job exists just if its request's writes do, sees them, and counts exactly once."),
+    promise("timers", erasures::timers, "A timer's writes apply at most once in each period."),
+    promise("sends", erasures::sends, "A request is sent once no caller can miss its cause, and one response counts."),
+    promise("clears", erasures::clears, "A clear wipes all that it saw and nothing later, and an expiry is carried out."),
     promise("live queries", watches::check, "They advance together, never go back, miss no own write or barrier, and are woken."),
     promise("imports", imports::check, "An import replaces its keys at one moment, and no later request misses it."),
     promise("restores", restores::check, "A restored cluster has one snapshot: all that was acknowledged by its date, and nothing sent later."),

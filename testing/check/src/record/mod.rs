@@ -2,6 +2,7 @@
 
 mod browsers;
 mod caller;
+mod erasures;
 mod errands;
 mod generate;
 mod http;
@@ -58,6 +59,9 @@ pub struct OtherKeys {
     /// Whether the app trusts the keys in [`crate::users`]. Anyone can sign with those, so only a cluster of the check's own does
     #[arg(skip)]
     pub takes_jwts: bool,
+    /// Where the app is allowed to send requests.
+    #[arg(skip)]
+    pub outside: Option<Arc<std::net::TcpListener>>,
 }
 
 /// What the clients mostly do. A fault may ask for whatever would show its harm.
@@ -133,6 +137,8 @@ impl Clients {
                     users::open(&errands, &mut tasks);
                 }
                 watchers::open(&errands, &mut tasks);
+                let erasures =
+                    keys.outside.map(|it| erasures::Erasures::open(&errands, &it, &mut tasks)).transpose()?;
                 let jobs = jobs::Jobs::open(&errands, &mut tasks);
                 loop {
                     std::mem::take(&mut tasks).join_all().await;
@@ -144,6 +150,7 @@ impl Clients {
                     rooms.iter().for_each(|room| room.audit(&mut tasks));
                     errands.audit(&mut tasks);
                     jobs.audit(&mut tasks);
+                    erasures.iter().for_each(|erasures| erasures.audit(&mut tasks));
                     browsers::audit(&errands, &mut tasks);
                 }
             })
