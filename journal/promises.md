@@ -199,7 +199,7 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 
 ## Jobs and timers
 
-`hence-check` schedules jobs throughout its faults, but has no timer and never pauses. "The simulation" is `--focus jobs`.
+`hence-check` schedules jobs throughout its faults, and has a timer, but never pauses. "The simulation" is `--focus jobs`.
 
 | | Promise | Source | Checked by |
 |---|---|---|---|
@@ -207,11 +207,27 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 | P111 | A job's writes apply exactly once, through every fault that a write outlives. It wakes an app that has no executors. | The same; guarantees (jobs) | The same; only `jobs.rs` for waking |
 | P112 | A job sees all that its request saw and wrote, and has its `ctx.user`. Whoever sees its writes sees that request's. Its `ctx.now()` is at least `at`. | The same | The same; only `jobs.rs`, with no fault, for the user |
 | P113 | A job takes turns on its function's guard, even if a deploy has changed that. | The same | `jobs.rs`, `busy_guards.rs`; only the simulation for a deploy |
-| P114 | A timer's writes apply at most once in each period, and missed periods give one run. A `cron` does not run for a time before its first deploy. | The same | `jobs.rs`, through one restart; the simulation, for `every` |
-| P115 | A job that throws is tried ten times, 1, 2, 4… s apart, and is then kept until it is retried or discarded. A fault of the platform is no try. | The same | `jobs.rs`, for the tenth try and after; from inside, `jobs/src/steps.rs` for the waits and the simulation for faults |
+| P114 | A timer's writes apply at most once in each period, and missed periods give one run. A `cron` does not run for a time before its pattern was deployed. | The same | `jobs.rs`, through one restart; the simulation, for `every` |
+| P115 | A job that throws, or uses up a request's time, is tried ten times, 1, 2, 4… s apart, and is then kept until it is retried or discarded. A fault of the platform is no try. | The same | `jobs.rs`, for the tenth try and after; from inside, `jobs/src/steps.rs` for the waits and the simulation for faults |
 | P116 | No job or timer starts after `hence jobs --pause` has returned, but for those that executors had been given. A restored cluster has the jobs of its snapshot, paused. | The same; operating (Restoring) | `jobs.rs`, with no fault; from inside, the gateway's `jobs.rs` for a lapsed lease and the simulation for restores |
 | P117 | A busy executor gives jobs a tenth of its time. | guide (Jobs and timers) | `scenario jobs`; from inside, `executor/src/run_queue.rs` |
-| P118 | An export has an app's jobs. An import refuses them unless the app's jobs are paused. *Once they are, it drops those that the new cluster has under the same ids.* | operating (Going on without a backup) | `jobs.rs` |
+| P118 | An export has an app's jobs. An import takes them only into a stopped app that has none and has never run one, so none is lost or runs twice. | operating (Going on without a backup) | `jobs.rs` |
+
+## Erasing, and requests to the outside
+
+`hence-check` does all of these throughout its faults. "The simulation" is `--focus clears` for the first three, and `--focus sends` for the rest.
+
+| | Promise | Source | Checked by |
+|---|---|---|---|
+| P150 | A clear makes a key of any kind as if never written. It wipes all that its request saw, no write that saw it, and a concurrent one for everyone or for nobody. | guide (Families); guarantees (clears) | clears, for a set; the simulation; `clears.rs` |
+| P151 | It is one small write at any size, and is taken on full disks. The data and the id leave every disk within `--purge-after-s`. | The same; operating (Deleted data) | `clears.rs`, with no fault; `scenario erasing` |
+| P152 | A page in reverse has just what the pages forwards have. `below` gives only entries that rank lower. | guide (Families) | The simulation and `clears.rs`; only from inside for `below`, `runtime/tests/merging.rs` |
+| P153 | An expiry clears its key once, however often it was asked for, and not before its date. Until then the key reads as before. | The same; guarantees (clears) | clears, that it happens; the simulation and `jobs.rs`, that it does once; only `clears.rs` for the date |
+| P154 | A request is sent at least once, always under one key, and never for a run that did not count. | guide (Jobs and timers); guarantees (sends) | sends; the simulation; `sends.rs` |
+| P155 | No call that begins after it has been received misses its cause. | The same | The same |
+| P156 | `then` runs exactly once, with the last response. | The same | The same; only `sends.rs` for the tenth try |
+| P157 | It goes only to an origin that is allowed when it leaves. No redirect is followed. | The same | `sends.rs`, with no fault |
+| P158 | Its secrets are filled in as it leaves, and are neither stored with it nor printed. | The same | `sends.rs`, for the logs |
 
 ## Live queries
 

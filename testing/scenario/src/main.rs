@@ -9,6 +9,7 @@ mod bloat;
 mod chains;
 mod client;
 mod cluster;
+mod erasing;
 mod evening;
 mod failover;
 mod gaps;
@@ -88,6 +89,8 @@ enum Scenario {
     Wake,
     /// 20,000 jobs a second, a backlog of them, and ten million that wait
     Jobs(jobs::Jobs),
+    /// A set of a million is paged through and cleared, and as many keys expire
+    Erasing,
     /// 100,000 live queries, and how soon they show a write
     Watches(watches::Watches),
     /// Executors follow Murmurline's load through an evening, or another shape
@@ -113,6 +116,7 @@ fn main() -> Result<()> {
         Scenario::Failover(failover) => block_on(failover.run(&options)),
         Scenario::Rollout => block_on(rollout::run(&options)),
         Scenario::Wake => block_on(wake::run(&options)),
+        Scenario::Erasing => block_on(erasing::run(&options)),
         Scenario::Jobs(jobs) => block_on(jobs.run(&options)),
         Scenario::Watches(watches) => block_on(watches.run(&options)),
         Scenario::Evening(evening) => block_on(evening.run(&options)),
