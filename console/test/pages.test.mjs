@@ -62,15 +62,17 @@ async function submit(page, pane, button, password = `${pane}'s password`) {
   await page.locator(`#${pane}`).getByRole("button", { name: button }).click();
 }
 
+const item = (page, user, text) => page.locator(`#${user} li`, { has: page.locator("span", { hasText: text }) });
+
+async function say(page, user, text) {
+  await page.fill(`#${user} input`, text);
+  await page.press(`#${user} input`, "Enter");
+}
+
 test("two users sign up, post, reply, react and hide while executors are killed", async () => {
   server = spawn("node", [fromRoot("examples/murmurline/web/serve.mjs"), program, "--dir", dir]);
   address = String(await once(server.stdout, "data"));
   await visit(address, "murmurline", async (page) => {
-    const item = (user, text) => page.locator(`#${user} li`, { has: page.locator("span", { hasText: text }) });
-    const say = async (user, text) => {
-      await page.fill(`#${user} input`, text);
-      await page.press(`#${user} input`, "Enter");
-    };
     const bearers = new Set();
     page.on("request", (request) => bearers.add(request.headers().authorization));
     assert.deepEqual(Object.keys(await (await fetch(`${address.trim()}settings`)).json()), ["app", "gateways"]);
@@ -87,46 +89,92 @@ test("two users sign up, post, reply, react and hide while executors are killed"
     // By then the two follow each other.
     await page.getByText(/ [2-9] executors killed/).waitFor();
 
-    await say("ada", "The engine weaves <b>algebra</b>");
-    await item("grace", "<b>algebra</b>").locator(".reply").click();
-    await say("grace", "Found a moth in mine");
-    await item("ada", "moth").getByText("ada: The engine weaves").waitFor();
-    await item("ada", "moth").locator(".react").click();
-    await item("grace", "moth").getByText("♥ 1").waitFor();
+    await say(page, "ada", "The engine weaves <b>algebra</b>");
+    await item(page, "grace", "<b>algebra</b>").locator(".reply").click();
+    await say(page, "grace", "Found a moth in mine");
+    await item(page, "ada", "moth").getByText("ada: The engine weaves").waitFor();
+    await page.locator("#ada aside").getByText("@grace replied: Found a moth").waitFor();
+    await photograph(page, "notified");
+    await page.click("#ada aside button");
+    await page.locator("#ada aside").waitFor({ state: "hidden" });
+    await item(page, "ada", "moth").locator(".react").click();
+    await item(page, "grace", "moth").getByText("♥ 1").waitFor();
 
-    await item("ada", "algebra").locator(".hide").click();
-    await item("grace", "algebra").waitFor({ state: "detached" });
-    await item("grace", "moth").getByText("a hidden post").waitFor();
+    await item(page, "ada", "algebra").locator(".hide").click();
+    await item(page, "grace", "algebra").waitFor({ state: "detached" });
+    await item(page, "grace", "moth").getByText("a hidden post").waitFor();
     assert.match(await page.textContent("#tally"), / 0 calls failed · 0 effects/);
     const subject = (bearer) => JSON.parse(Buffer.from(bearer.split(".")[1], "base64url")).sub;
     assert.deepEqual([...bearers].filter(Boolean).map(subject).sort(), ["@ada", "@grace"]);
   });
 });
 
-// Of two timelines in flight, the later may have the older snapshot, and show a hidden post again.
-test("the page asks for one timeline at a time", () =>
-  visit(address, "one-timeline", async (page) => {
-    const body = `export class Client {
-      constructor({ token }) { this.token = token; }
-      async call(name, args) {
-        if (name === "signIn") return { user: args.name, token: args.name };
-        if (name !== "myTimeline" || this.token !== "grace") return null;
-        if (window.held) return new Promise((answer) => held.push(answer));
-        return { items: [{ id: "1", author: "ada", text: "secret", reactions: 0, replies: 0, parent: null }] };
-      }
-    }`;
-    await page.route("**/sdk/index.js", (route) => route.fulfill({ contentType: "text/javascript", body }));
-    await page.reload();
-    for (const pane of ["ada", "grace"]) await submit(page, pane, "Sign in");
-    await page.getByText("secret").waitFor();
-    await page.evaluate("window.held = []");
-    await page.waitForFunction(() => held.length > 0);
-    await page.click("#grace .react");
-    assert.equal(await page.evaluate("held.length"), 1);
+const signInBoth = async (page) => {
+  for (const pane of ["ada", "grace"]) await submit(page, pane, "Sign in");
+  await page.locator("#ada .hide", { hasText: "@grace" }).first().waitFor();
+};
+const postAs = (user, texts) => hence("call", "murmurline", "postMany", JSON.stringify({ user, texts }));
 
-    await page.evaluate("held[0]({ items: [] })");
-    await page.getByText("secret").waitFor({ state: "detached" });
-    await page.waitForFunction(() => held.length > 1);
+// Of two timelines in flight, the later to arrive may have the older snapshot.
+test("a timeline that arrives late does not show a hidden post again", () =>
+  visit(address, "late-timeline", async (page) => {
+    await page.evaluate(() => {
+      const send = fetch;
+      window.fetch = async (url, request) => {
+        const answer = await send(url, request);
+        const isLate = window.late?.length === 0 && request.headers.get("Hence-Affinity").includes("grace");
+        const body = await answer.text();
+        if (isLate && body.includes("afterthought")) await new Promise((arrive) => late.push(arrive));
+        return new Response(body || null, answer);
+      };
+    });
+    await signInBoth(page);
+    await say(page, "ada", "secret");
+    await item(page, "grace", "secret").waitFor();
+    await page.evaluate("window.late = []");
+    await say(page, "ada", "afterthought");
+    await page.waitForFunction(() => late.length > 0);
+
+    await Promise.all([page.waitForResponse("**/myHide"), item(page, "ada", "secret").locator(".hide").click()]);
+    await item(page, "grace", "moth").locator(".react").click();
+    await item(page, "grace", "secret").waitFor({ state: "detached" });
+    await page.evaluate(() => {
+      const list = document.querySelector("#grace ol");
+      new MutationObserver(() => (window.cameBack ||= list.textContent.includes("secret"))).observe(list, { childList: true });
+      late[0]();
+    });
+    await say(page, "ada", "last word");
+    await item(page, "grace", "last word").waitFor();
+    assert.equal(await page.evaluate("window.cameBack"), false);
+  }));
+
+test("the page loads older posts and keeps them live, and a deleted account's posts show as hidden", () =>
+  visit(address, "deleted", async (page) => {
+    await signInBoth(page);
+    postAs("@ada", Array.from({ length: 22 }, (_, number) => `Note ${number}.`));
+    await item(page, "grace", "Note 21.").waitFor();
+    assert.equal(await page.locator("#grace li").count(), 20);
+    await page.click("#grace .older");
+    await item(page, "grace", "moth").waitFor();
+    assert.ok(await page.isHidden("#grace .older"));
+    const shown = await page.locator("#grace li span").allTextContents();
+    postAs("@ada", ["One more"]);
+    await item(page, "grace", "One more").waitFor();
+    assert.deepEqual(await page.locator("#grace li span").allTextContents(), ["One more", ...shown]);
+
+    await item(page, "grace", "One more").locator(".reply").click();
+    await say(page, "grace", "Please stay");
+    await item(page, "grace", "Please stay").getByText("ada: One more").waitFor();
+    await photograph(page, "older");
+    page.once("dialog", (dialog) => dialog.accept());
+    await page.click("#ada .delete");
+    await item(page, "grace", "Please stay").getByText("a hidden post").waitFor();
+    assert.doesNotMatch(await page.textContent("#grace ol"), /Note|One more/);
+    await submit(page, "ada", "Sign in");
+    await page.locator("#ada").getByText("The name or the password is wrong").waitFor();
+    await submit(page, "ada", "Create account");
+    await page.locator("#ada").getByText("That name is taken").waitFor();
+    assert.match(await page.textContent("#tally"), / 0 calls failed · 0 effects/);
   }));
 
 test("the console shows nothing without the operator's key", () =>

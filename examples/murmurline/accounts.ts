@@ -1,5 +1,6 @@
 // Murmurline is its own issuer of JWTs: it checks a password, and signs with a key that is one of its secrets.
-import { AppError, mutation, query, type QueryContext, register, type StandardSchema } from "hence";
+import { AppError, mutation, query, type QueryContext, type StandardSchema } from "hence";
+import { deletedAccounts, passwords } from "./state";
 
 interface Credentials {
   name: string;
@@ -8,8 +9,6 @@ interface Credentials {
 
 const PBKDF2_ROUNDS = 600_000;
 const TOKEN_LIFE_S = 24 * 60 * 60;
-
-const passwords = register<{ salt: string; hash: string }>("passwords");
 
 /** A Standard Schema. An app with packages would take it from zod or the like. */
 const credentials: StandardSchema<Credentials, Credentials> = {
@@ -30,7 +29,8 @@ const credentials: StandardSchema<Credentials, Credentials> = {
 /** The guard goes by what the schema has made of the name, so "Ada" and "ada" cannot both win it. */
 export const createAccount = mutation({ access: "anyone", args: credentials, guard: "name" }, async (ctx, { name, password }) => {
   const key = await signingKey(ctx);
-  if (await passwords.get(ctx, name)) throw new AppError({ message: "That name is taken" });
+  const uses = await Promise.all([passwords.get(ctx, name), deletedAccounts.get(ctx, `@${name}`)]);
+  if (uses.some(Boolean)) throw new AppError({ message: "That name is taken" });
   const salt = ctx.uuid();
   passwords.put(ctx, name, { salt, hash: await hash(password, salt) });
   return issueToken(ctx, key, name);
@@ -60,7 +60,6 @@ const signingKey = (ctx: QueryContext) =>
   crypto.subtle.importKey("jwk", JSON.parse(ctx.secret("SIGNING_KEY")), "Ed25519", false, ["sign"]);
 
 async function issueToken(ctx: QueryContext, key: CryptoKey, name: string) {
-  // Users of the app's key need no sign-up. The "@" keeps a newcomer from taking over one of those.
   const user = `@${name}`;
   const claims = { iss: "murmurline", aud: "murmurline", sub: user, exp: Math.floor(ctx.now() / 1000) + TOKEN_LIFE_S };
   const signed = [{ alg: "EdDSA", typ: "JWT" }, claims].map((part) => base64url(utf8(JSON.stringify(part)))).join(".");

@@ -2,7 +2,7 @@
 import { mutation, type FeedFamily, type MutationContext, type QueryContext } from "hence";
 import { timeOf } from "./delivery";
 import { checkNames, checkText } from "./limits";
-import { archivedPosts, findPost, inbox, outbox, reactionCounts, replies, replyCounts } from "./state";
+import { archivedPosts, findPost, inbox, isAccount, outbox, postsOfAccount, reactionCounts, replies, replyCounts } from "./state";
 
 interface OldThread {
   id: string;
@@ -38,6 +38,7 @@ export const addOldThreads = mutation({ guard: "all" }, async (ctx, args: { thre
 
   for (const { id, author, text, parent } of posts) {
     archivedPosts.append(ctx, id, { author, text, parent });
+    if (isAccount(author)) postsOfAccount.add(ctx, author, id);
     if (parent !== null) replies.append(ctx, parent, id);
   }
   for (const thread of fresh) {

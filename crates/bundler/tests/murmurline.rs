@@ -128,6 +128,29 @@ fn a_reader_may_pull_more_authors_than_fit_a_page() {
 }
 
 #[test]
+fn pages_go_back_through_delivered_and_pulled_posts_with_no_gap() {
+    let mut app = Murmurline::new();
+    app.follow("reader", &["near"]);
+    let pull = Write {
+        family: Family::new("app", "pulledAuthors", Kind::Set),
+        op: Op::Insert("famous".into()),
+        ids: ["reader".into()].into(),
+    };
+    app.0.host.write(0, pull).unwrap();
+    let mut ids = Vec::from_iter((0..90).map(|n| app.post(["near", "famous", "famous"][n % 3], "")));
+    let mut arguments = json!({ "user": "reader" });
+    while !ids.is_empty() {
+        let items = app.call("timeline", arguments.clone())["items"].take();
+        let expected = ids.split_off(ids.len().saturating_sub(20));
+        assert!(
+            items.as_array().unwrap().iter().map(|item| &item["id"]).eq(expected.iter().rev()),
+            "{items}"
+        );
+        arguments["below"] = expected[0].clone();
+    }
+}
+
+#[test]
 fn cold_pages_take_few_trips() {
     let mut app = Murmurline::new();
     let post = app.post("ann", "first");

@@ -1,16 +1,24 @@
 import { Client } from "./sdk/index.js";
 
-/** Waits for someone to sign in with the form in `section`. Returns their id, and a function that calls the app as them. */
+/** Waits for someone to sign in with the form in `section`. Returns their id, and functions that call and watch the app as them. */
 export async function connect(section, suggestedName, settings) {
   // A test rig may hand over the app's key, which needs no sign-in. `serve.mjs` never does.
   if (settings.key) {
     const client = new Client({ ...settings, affinity: suggestedName });
-    return { user: suggestedName, send: (name, args) => client.call(name, { ...args, user: suggestedName }) };
+    return actingAs(suggestedName, client, (name, args) => [name, { ...args, user: suggestedName }]);
   }
   const stranger = new Client(settings);
   const { user, token } = await signIn(section, suggestedName, stranger);
   const client = new Client({ ...settings, token, session: stranger.session, affinity: user });
-  return { user, send: (name, args) => client.call(`my${name[0].toUpperCase()}${name.slice(1)}`, args) };
+  return actingAs(user, client, (name, args) => [`my${name[0].toUpperCase()}${name.slice(1)}`, args]);
+}
+
+function actingAs(user, client, translate) {
+  return {
+    user,
+    send: (name, args) => client.call(...translate(name, args)),
+    watch: (name, args, onResult, onError) => client.watch(...translate(name, args), onResult, { onError }),
+  };
 }
 
 function signIn(section, suggestedName, client) {

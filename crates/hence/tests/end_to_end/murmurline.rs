@@ -1,13 +1,15 @@
 //! What the example app needs a whole cluster to show. Its other tests are in the bundler's `murmurline.rs`.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::harness::Cluster;
+use crate::harness::{Client, Cluster, eventually, together};
+
+const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/murmurline");
 
 #[test]
 fn of_batches_that_race_for_an_id_only_one_succeeds() {
     let (cluster, _) = Cluster::serving();
-    let client = cluster.deploy(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/murmurline").as_ref());
+    let client = cluster.deploy(FOLDER.as_ref());
     cluster.run("scale murmurline --min 3");
     for race in 0..20 {
         let id = &format!("old-{race}");
@@ -30,4 +32,37 @@ fn of_batches_that_race_for_an_id_only_one_succeeds() {
         let post = &session.call("thread", json!({ "user": winner, "post": id })).ok()["post"];
         assert_eq!(json!([post["author"], post["reactions"], post["replies"]]), json!([winner, 1, 1]));
     }
+}
+
+#[test]
+fn a_deleted_account_leaves_no_post_even_of_those_that_raced_with_it() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    let mut key = cluster.deploy(FOLDER.as_ref());
+    let [mut ada, mut bob] = ["@ada", "@bob"].map(|user| Client { user: Some(user.into()), ..key.clone() });
+    let first = ada.call("myPost", json!({ "text": "first" })).ok()["id"].take();
+    ada.call("myFollow", json!({ "targets": ["@bob"] })).ok();
+    // More than an outbox keeps, or one job erases.
+    ada.call("postMany", json!({ "user": "@ada", "texts": vec!["filler"; 600] })).ok();
+    bob.join(&ada);
+    let reply = bob.call("myReply", json!({ "parent": first, "text": "second" })).ok()["id"].take();
+    eventually("Ada is notified", || {
+        (ada.call("myNotifications", json!({})).ok()["replies"][0]["id"] == reply).then_some(())
+    });
+
+    let raced = together(9, |number| {
+        let function = if number == 4 { "myDeleteAccount" } else { "myPost" };
+        ada.clone().call(function, json!({ "text": "late" })).body["id"].take()
+    });
+    assert_eq!(ada.stranger().call("myPost", json!({ "text": "" })).body["data"]["deleted"], true);
+    eventually("her keys are cleared", || {
+        key.call("profile", json!({ "user": "@ada" })).ok()["lastPosted"].is_null().then_some(())
+    });
+    for post in raced.iter().chain([&first]).filter(|id| id.is_string()) {
+        assert_eq!(key.call("thread", json!({ "user": "@bob", "post": post })).ok()["post"], Value::Null);
+    }
+    key.call("post", json!({ "user": "@bob", "text": "third" })).ok();
+    let items = &key.call("timeline", json!({ "user": "@bob" })).ok()["items"];
+    assert_eq!(items[1]["parent"], json!({ "id": first, "hidden": true }));
+    assert_eq!(key.call("timeline", json!({ "user": "@ada" })).ok()["items"], json!([]));
 }
