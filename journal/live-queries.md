@@ -35,7 +35,8 @@ That would make 1 run of 2 × N, and is not built, as results would then rest on
 
 ## Measured
 
-[Scaling](../docs/internals/scaling.md#live-queries) has the benchmark. In a debug build, with the cluster and a Node client on two cores, from a write's answer until the client had its results:
+[Scaling](../docs/internals/scaling.md#live-queries) has the benchmark. Its first run, on a busier host, gave 20 ms at the median and 51 at p99, and 72 at p99 with `--batch 4`.
+In a debug build, with the cluster and a Node client on two cores, from a write's answer until the client had its results:
 
 | | ms |
 |---|---|
@@ -55,6 +56,25 @@ Each rule was taken out in turn, at b176504c. The first seed of `--focus watches
 
 Most simulated watchers watch a key that is written just once. On a busy key the next write would hide a lost wake.
 
+## Murmurline
+
+Its page watches its timeline and its notifications. Older posts are more pages of the same query, since a watch for each page would leave a gap whenever a new post moved the first one's end.
+
+| Choice | Why |
+|---|---|
+| A deleted post is a `null` in its own register | Feeds and replies still name it. With `clear` it would be `missing`, and a list of deleted authors would be one more read for each card |
+| It stays in timelines, as `{id, hidden: true}` | To leave it out, each request would have to look into every card, which are otherwise copied as text |
+| Only accounts are notified, and have lists of their posts and follows | Users of the app's key have no page and nothing to delete. So **the benchmark's calls pay for none of this, and do not measure it** |
+
+| | Before | After |
+|---|---|---|
+| Instructions for a timeline, a thread and a reaction, on a cache that has everything (a debug build, under valgrind) | 205,700; 65,000; 61,800 | 206,400; 65,300; 61,800 |
+| Misses of a cold page, in two runs each at 8,000 requests a second | 9.0, 8.9 | 8.9, 9.0 |
+| CPU µs a request, in those runs | 340, 336 | 337, 334 |
+| Cores of six idle storage nodes, whose dispatchers now look for its jobs | 0.189 | 0.188 |
+
+Three of those four runs, two of them before, missed a limit on p99 on a crowded host. None had a wrong answer.
+
 ## What went wrong
 
 - **HAProxy kept the waits of clients that had gone.** `option abortonclose` on their backend alone does nothing in 2.6: the frontend must have it too, which only `defaults` can give it.
@@ -63,3 +83,4 @@ Most simulated watchers watch a key that is written just once. On a busy key the
   A client cannot tell a mutation from a query, so the answer to one now has `Hence-Mutation`.
 - **One queue of reruns, oldest first, let anyone stop all updates.** Murmurline's `signIn` is an open query that hashes a password, so a thousand woken waits on it would
   have used the app's allowance for minutes. Reruns now queue by their cost.
+- **The simulation kept one manifest for all series without jobs,** so this one's seeds failed if another series had run in the same process. Run alone, they had all passed.
