@@ -67,13 +67,16 @@ test("a mutation has the wait abandoned and its token sent, and a query does not
 });
 
 test("writes that come faster than answers do not starve a watch, and it lacks none that has returned", async (t) => {
-  const slowly = ({ answer, session = "w0" }) => setTimeout(() => answer("t", { digest: session, result: session }), 40);
+  // A token here is the number of the last write that it holds, and so is a result.
+  const lastWrite = (tokens = "") => Math.max(...tokens.split(",").map((token) => Number(token.slice(1))));
+  const slowly = ({ answer, session }, write = lastWrite(session)) =>
+    setTimeout(() => answer(`w${write}`, { digest: `d${write}`, result: write }), 40);
   const hence = client([await watched(t, { put: slowly })]), lacked = [];
-  let [results, written] = [0, "w0"];
-  t.after(hence.watch("a", {}, (tokens) => (results++, tokens.split(",").includes(written) || lacked.push(written))));
+  let [results, written] = [0, 0];
+  t.after(hence.watch("a", {}, (write) => (results++, write >= written || lacked.push(written))));
   while (results < 3) {
     await hence.call("write");
-    written = `${hence.session}`.split(",").find((token) => token.startsWith("w"));
+    written = lastWrite(`${hence.session}`);
   }
   assert.deepEqual(lacked, []);
 });

@@ -146,7 +146,7 @@ impl Answer {
         stats.find_map(|stat| stat.strip_prefix(name)?.strip_prefix('=')?.parse().ok()).unwrap()
     }
 
-    fn retryable(&self) -> bool {
+    pub fn retryable(&self) -> bool {
         self.status == 429 || self.status >= 500
     }
 
