@@ -15,6 +15,9 @@ use hence_wire::message::replicate::{Health, Step};
 
 use crate::context::Context;
 
+/// A batch that takes a member less than this is not held against it. Writes can spare that, and a move copies the whole ledger.
+const IN_TIME: Duration = Duration::from_millis(20);
+
 /// What a node knows of its own speed, and of the members' in the ledgers that it leads.
 #[derive(Default)]
 pub struct Speeds {
@@ -71,6 +74,7 @@ impl BatchTimes {
         for &(node, took) in &self.took {
             let others = self.took.iter().filter(|(other, _)| *other != node);
             let fellow = others.map(|(other, _)| health[other].sync_timeout).max();
+            let took = if took < IN_TIME { Duration::ZERO } else { took };
             if !cx.speeds.members.compare(node, took, fellow.unwrap_or_default(), now)
                 || health[&node].is_slow
             {

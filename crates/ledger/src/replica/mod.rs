@@ -34,6 +34,9 @@ pub use scrub::{Progress, Scrub};
 use crate::context::Context;
 use crate::fan_outs::FanOuts;
 
+/// A busy node sends a batch's worth of a copy in this many pieces. Its commits, of any ledger, wait while it decodes one.
+const PIECES_WHILE_BUSY: usize = 8;
+
 const TIDY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -298,7 +301,8 @@ impl Replica {
         if part == Part::Receipts {
             return self.receipts.piece(stretch, cx.files);
         }
-        let newest = self.log.newest_of(stretch, cx.tuning.batch_bytes);
+        let share = if cx.io.is_busy() { PIECES_WHILE_BUSY } else { 1 };
+        let newest = self.log.newest_of(stretch, cx.tuning.batch_bytes / share);
         let (entries, reached) = self.log.read(newest, usize::MAX, cx.files)?;
         Ok((!newest.is_empty() && reached == newest.through).then_some(Piece::Records(newest, entries)))
     }

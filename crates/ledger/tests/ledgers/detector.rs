@@ -161,6 +161,16 @@ fn a_backup_whose_link_becomes_slow_is_left_but_not_one_that_has_always_been_far
 }
 
 #[test]
+fn a_member_that_is_late_by_less_than_writes_can_spare_is_not_left() {
+    let mut writer = Writer::new(6);
+    let [leader, victim, _] = writer.script.members();
+    let (from, to) = (writer.script.host(leader), writer.script.host(victim));
+    writer.script.world.set_delay(from, to, millis(7)..millis(8));
+    writer.write_for(seconds(20));
+    assert_eq!(writer.script.epoch().number, 1);
+}
+
+#[test]
 fn a_member_that_lags_for_its_load_is_not_left() {
     for place in 0..3 {
         let mut writer = Writer::new(6);
