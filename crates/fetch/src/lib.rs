@@ -6,6 +6,7 @@
 
 #![forbid(unsafe_code)]
 
+mod cover;
 mod outbox;
 mod reads;
 mod stores;

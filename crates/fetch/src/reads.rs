@@ -19,6 +19,7 @@ use hence_wire::map::{Map, NodeId, Range, Role};
 use hence_wire::message::read::{Fill, Query, Read, Unable, Want};
 use hence_wire::{Address, Io, Moment, Peer, SecretTable, Table, codec};
 
+use crate::cover::Cover;
 use crate::outbox::Outbox;
 use crate::stores::{Rank, Stores};
 
@@ -138,6 +139,7 @@ pub struct Reads<T> {
     /// When to look at each get again, soonest first.
     hedges: BinaryHeap<Reverse<(Moment, u64)>>,
     stores: Stores,
+    cover: Cover,
     next_id: u64,
     /// The reads that are over, for the owner to take.
     pub finished: Vec<Pending<T>>,
@@ -156,6 +158,7 @@ impl<T> Default for Reads<T> {
             outbox: Outbox::default(),
             hedges: BinaryHeap::new(),
             stores: Stores::default(),
+            cover: Cover::default(),
             next_id: 0,
             finished: Vec::new(),
             joined: 0,
@@ -355,6 +358,10 @@ impl<T> Reads<T> {
         }
         let now = io.now();
         let mut groups: Vec<(NodeId, Address, Vec<usize>)> = Vec::new();
+        let wants = pending.query.wants.iter().zip(&pending.slots);
+        let new = wants.filter(|(_, it)| it.asked == 0 && !it.settled() && it.part != Part::Follower);
+        let places = new.map(|(want, _)| Place::of(&want.key.id));
+        let preferred = self.cover.choose(places, site, |store| self.stores.is_sound(store, now));
         // Wants come in runs that share a range, and ranges share their stores.
         let mut last_choice = None;
         for index in slots {
@@ -375,8 +382,12 @@ impl<T> Reads<T> {
                     .filter_map(|(bit, store)| Some((bit, store, site.map.address(store, Role::Store)?)))
             };
             let choose = || {
-                untried()
-                    .min_by_key(|&(_, store, _)| self.stores.rank(store, range, site.map, site.node, now))
+                untried().min_by_key(|&(_, store, _)| {
+                    (
+                        !preferred.includes(range, store),
+                        self.stores.rank(store, range, site.map, site.node, now),
+                    )
+                })
             };
             let choice = match last_choice {
                 Some((other, asked, choice))

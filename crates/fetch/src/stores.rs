@@ -93,6 +93,10 @@ impl Stores {
         (is_resting || is_slow, !range.replicas.contains(&store), is_slow, zone(store) != zone(here), spread)
     }
 
+    pub fn is_sound(&self, store: NodeId, now: Moment) -> bool {
+        !self.is_suspect(store) && !self.outliers.is_slow(store, now)
+    }
+
     pub fn is_suspect(&self, store: NodeId) -> bool {
         self.suspects.contains_key(&store)
     }
