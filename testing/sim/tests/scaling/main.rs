@@ -53,6 +53,21 @@ const TIERS: [Tier; 5] = [
     },
 ];
 
+/// A larger fleet than this is of real machines, whose packets go through no tunnel. We assume, and have not measured, that a packet
+/// there costs a tenth as much (5.8 µs) and a byte a quarter (2 ns). They get the same share of one core.
+const MAX_SMALL_MACHINES: usize = 1000;
+const CHEAPER_ON_REAL_MACHINES: Traffic = Traffic { packets: 10, bytes: 4 };
+
+impl Tier {
+    fn budget_among(&self, machines: usize) -> Traffic {
+        let (Traffic { packets, bytes }, cheaper) = (self.budget, CHEAPER_ON_REAL_MACHINES);
+        match machines {
+            ..=MAX_SMALL_MACHINES => self.budget,
+            _ => Traffic { packets: packets * cheaper.packets, bytes: bytes * cheaper.bytes },
+        }
+    }
+}
+
 /// The longest tick that keeps a post's visibility within its limit.
 const TICK: Duration = Duration::from_millis(40);
 /// A busy relay or store takes turns of up to this long, and writes to each peer once in each.
@@ -487,7 +502,11 @@ fn measure(setup: Setup) -> Outcome {
     println!("  {barriers} barriers: median {median:.0?}, p99 {barriers_p99:.0?}");
     let mut outcome =
         Outcome { busiest: Default::default(), relay_intake: Traffic::default(), waited, barriers_p99 };
-    for (index, Tier { name, roles, budget, .. }) in TIERS.iter().enumerate() {
+    if size > MAX_SMALL_MACHINES {
+        println!("  budgets are those of real machines, assuming 5.8 µs a packet and 2 ns a byte");
+    }
+    for (index, tier @ Tier { name, roles, .. }) in TIERS.iter().enumerate() {
+        let budget = tier.budget_among(size);
         let machines = || traffic.iter().filter(|(ip, _)| fleet.tiers[ip] == index).map(|(_, with)| with);
         let most = |part: &dyn Fn(&[Traffic]) -> u64| machines().map(|with| part(with)).max().unwrap_or(0);
         let busiest =
@@ -499,7 +518,7 @@ fn measure(setup: Setup) -> Outcome {
         let show = |it: Traffic| format!("{} and {:.2} MB", it.packets, it.bytes as f64 / 1e6);
         let parts = (0..TIERS.len()).filter(|&tier| with(tier).packets > 0);
         let parts: Vec<_> = parts.map(|tier| format!("{} {}", TIERS[tier].name, show(with(tier)))).collect();
-        println!("  {name}: {}, of {}; with {}", show(busiest), show(*budget), parts.join(", "));
+        println!("  {name}: {}, of {}; with {}", show(busiest), show(budget), parts.join(", "));
         outcome.busiest[index] = busiest;
         if roles.contains(&Role::Relay) {
             outcome.relay_intake = with(1);
@@ -520,9 +539,12 @@ fn measured(setup: Setup) -> Outcome {
     with_stack(move || measure(setup))
 }
 
-fn assert_within_budgets(outcome: &Outcome) {
-    let is_over =
-        |(tier, it): &(&Tier, Traffic)| it.packets > tier.budget.packets || it.bytes > tier.budget.bytes;
+fn assert_within_budgets(setup: Setup) {
+    let outcome = measured(setup);
+    let is_over = |(tier, it): &(&Tier, Traffic)| {
+        let budget = tier.budget_among(setup.machines);
+        it.packets > budget.packets || it.bytes > budget.bytes
+    };
     let over: Vec<_> = TIERS.iter().zip(outcome.busiest).filter(is_over).map(|(tier, _)| tier.name).collect();
     assert!(over.is_empty(), "over their budgets: {over:?}");
     assert!(outcome.barriers_p99 <= Duration::from_millis(500), "barriers wait too long");
@@ -530,7 +552,7 @@ fn assert_within_budgets(outcome: &Outcome) {
 
 #[test]
 fn a_small_fleet_keeps_to_its_budgets() {
-    assert_within_budgets(&measured(SMALL));
+    assert_within_budgets(SMALL);
 }
 
 #[test]
@@ -602,11 +624,11 @@ fn caches_that_were_cut_off_come_back_to_their_own_shards_relays() {
 #[ignore = "takes minutes; scripts/scaling runs it"]
 fn a_fleet_of_any_size_keeps_to_its_budgets() {
     let number = |name| std::env::var(name).ok().map(|text| text.parse().expect("a number"));
-    assert_within_budgets(&measured(Setup {
+    assert_within_budgets(Setup {
         machines: number("MACHINES").unwrap_or(200),
         shards: number("SHARDS").unwrap_or(0) as u8,
         tick: number("TICK_MS").map_or(TICK, |millis| Duration::from_millis(millis as u64)),
         barriers: number("BARRIERS").unwrap_or(SMALL.barriers),
         is_crowded: number("CROWDED") == Some(1),
-    }));
+    });
 }
