@@ -99,8 +99,8 @@ fn assign_spares(map: &mut Map, brought_in: &[NodeId], let_go: Option<NodeId>) {
     }
 }
 
-/// The least time between two changes of the ranges. Each sends the whole map to the registry and to
-/// every storage node, so a larger map changes less often, and more at a time.
+/// The least time between two changes of the ranges. The registry and every storage node write the whole
+/// map for each, so a larger map changes less often, and more at a time.
 pub fn period(map: &Map) -> Duration {
     Duration::from_micros(250) * map.ranges.len() as u32
 }
