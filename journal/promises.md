@@ -170,6 +170,7 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 | P162 | `hence export` gives every key of an app at one snapshot, with all that was acknowledged before it began, or else nothing. | operating (Exporting an app) | `online_export.rs`; from inside, `--focus backups` |
 | P163 | `hence upgrade` stops nothing unless the new build opens every folder and loads every app. No client that retries gets a failure. | operating (Upgrading) | `upgrades.rs` |
 | P164 | Once `hence delete` has exited with 0, no gateway serves the app, a new one of its name or the family declared again starts empty, and the bytes go within `--purge-after-s`. It clears nothing else. *A write that was held up throughout may be saved later.* | operating (Deleting an app or a family) | `deleted_apps.rs` |
+| P165 | P89 holds though storage nodes cannot reach the backup, or hang on it. P91 holds of a restore in parts, which serves nothing until every part of one date is there. | operating (Backups; Restoring from a backup) | `shared_backups.rs` |
 | P96 | A read error decides nothing. No row or ledger's file is dropped, or set aside for good, until it has been copied elsewhere, even on a crowded disk. A ledger whose members all fail to read goes on by itself once one can. What cannot be decoded never passes for absent. | operating (Scrubbing; A ledger's damaged files); CHANGELOG | durability, "fail all stores' reads", "fail all ledgers' reads"; `ledger_disks.rs`, `store_files.rs`; nothing for a crowded disk |
 
 ## Isolation of calls

@@ -3,9 +3,10 @@
 //! A stamp is above all that its request saw, so the records up to any time are one causal snapshot of whole requests.
 //! Such a time is a **cut**. A span's rows at a cut are any earlier image of it, and the log from there to the cut.
 //!
-//! [`format`] says what is stored, and [`storage`] where. [`Writer`] writes it, and [`Backup`] reads it.
+//! [`format`] says what is stored, and [`storage`] where. [`Writer`] writes it with a [`Helper`] on each storage node, and [`Backup`] reads it.
 
 mod audit;
+mod copier;
 mod dates;
 mod error;
 pub mod format;
@@ -14,6 +15,7 @@ mod reader;
 pub mod storage;
 mod writer;
 
+pub use copier::Helper;
 pub use error::{Error, Flaw, Result};
 pub use plan::Plan;
 pub use reader::Backup;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use hence_causal::{Time, rules};
 use hence_wire::Room;
-use hence_wire::message::archive::{Excerpt, Held, Unread};
+use hence_wire::message::archive::{Excerpt, Held, LeaderState, Unread};
 use hence_wire::message::replicate::{Part, Piece, Stretch};
 
 use crate::context::Context;
@@ -59,8 +59,8 @@ pub fn read(
         },
     };
     let ledgers = replica.entered.counts.ledgers();
-    Ok(piece
-        .map(|piece| Box::new(Excerpt { piece, horizon: marks.horizon, clock: cx.time(), leader, ledgers })))
+    let leader = LeaderState { horizon: marks.horizon, clock: cx.time(), run: leader, ledgers };
+    Ok(piece.map(|piece| Box::new(Excerpt { piece, leader })))
 }
 
 /// Compares the end of a copy that is complete up to `end` with the receipts, which outlast the entries.

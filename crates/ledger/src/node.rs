@@ -42,6 +42,7 @@ pub struct LedgerNode {
     registry_probe: RegistryProbe,
     speeds: Speeds,
     detours: Detours,
+    backup_tasks: hence_follow::BackupTasks,
     digests: Vec<(Peer, LedgerId, Digest)>,
     scrubber: Scrubber,
     state: State,
@@ -71,6 +72,7 @@ impl LedgerNode {
             registry_probe: RegistryProbe::default(),
             speeds: Speeds::default(),
             detours: Detours::default(),
+            backup_tasks: Default::default(),
             digests: Vec::new(),
             scrubber: Scrubber::first_due(Moment::NEVER),
             state: State::AwaitingMap(Box::new(disk)),
@@ -407,12 +409,13 @@ impl Machine for LedgerNode {
             Message::Append(message) => self.append(from, message, io),
             Message::Publish(message) => self.publish(from, message, io),
             Message::Oversee(message) => self.oversee(from, message, io),
-            Message::Archive(Archive::Read { ledger, asked, part, stretch, held }) => {
+            Message::Archive(Archive::Read { id, ledger, part, stretch, held }) => {
                 let answer =
                     self.with_participant(ledger, io, |it, cx| it.read_log((part, stretch, held), cx));
                 let answer = answer.unwrap_or(Err(Unread::NotNow));
-                io.send(from, Archive::Piece { ledger, asked, answer }.into());
+                io.send(from, Archive::Piece { id, ledger, answer }.into());
             }
+            Message::Archive(message) => self.backup_tasks.receive(from, message, io),
             _ => {}
         }
     }
@@ -420,6 +423,7 @@ impl Machine for LedgerNode {
     fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
         self.digests.retain(|(requester, ..)| *requester != peer);
         self.detours.lost(peer, io);
+        self.backup_tasks.lost(peer, io);
         self.each_participant(io, |participant, cx| {
             participant.lost(peer, cx);
             Ok(())

@@ -80,7 +80,7 @@ impl Machine for LogMatch {
             // Any node may have come to lead since the map.
             let nodes = self.map.with_role(Role::Ledger).map(|(_, address)| address);
             for node in nodes.filter(|&node| self.rounds > 0 || Some(node) == self.map.leader(ledger)) {
-                let read = Archive::Read { ledger, asked: io.now(), part: Part::Records, stretch, held };
+                let read = Archive::Read { id: 0, ledger, part: Part::Records, stretch, held };
                 io.send(Peer::At(node), read.into());
             }
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hence_backup::Plan;
 use hence_causal::{LedgerId, rules};
+use hence_lattice::Span;
 use hence_lattice::spans::Spans;
 use hence_store::Lost;
 use hence_store::rebuild::Donor;
@@ -61,7 +62,8 @@ impl Supply {
         }
     }
 
-    /// Gives a cluster that was founded from `plan` all its rows, and then its receipts in tables of `table_bytes`.
+    /// Gives a cluster that was founded from `plan` the donor's rows. Once it has all other rows too, which other
+    /// commands may be giving it, it gets its receipts in tables of `table_bytes`.
     pub fn restore(map: Arc<Map>, donor: Donor, plan: Arc<Plan>, table_bytes: usize) -> Supply {
         assert_eq!(
             map.restoring.map(|it| it.cut),
@@ -71,6 +73,7 @@ impl Supply {
         let sender = |ledger| ReceiptSender::new(plan.clone(), ledger, table_bytes);
         Supply {
             senders: (0..map.ledgers.len() as LedgerId).map(sender).collect(),
+            unfinished: Span::ALL.into(),
             ..Supply::repair(map, donor)
         }
     }
@@ -101,7 +104,8 @@ impl Supply {
         self.map = status.map.clone();
         let snapshot =
             if rules::holds(830) { status.frontier.max(self.donor.base()) } else { status.frontier };
-        self.holders.ask(self.donor.whole(), snapshot, &status, io);
+        let awaited = if self.senders.is_empty() { self.donor.whole().clone() } else { Span::ALL.into() };
+        self.holders.ask(&awaited, snapshot, &status, io);
         // A repair leaves a replica that is down or full to the cluster, which has ways to replace it.
         let can_copy = |store: NodeId| {
             let mut stores =
@@ -109,7 +113,7 @@ impl Supply {
             stores.any(|it| !it.report.space.is_some_and(Space::is_full))
         };
         let is_awaited = |store| !self.senders.is_empty() || can_copy(store);
-        self.unfinished = self.holders.unfinished(self.donor.whole(), &status, is_awaited);
+        self.unfinished = self.holders.unfinished(&awaited, &status, is_awaited);
         if self.donor.is_trimmed() && self.needs_donor(&status) {
             self.failure = Some(Error::Trimmed);
         }

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use hence_causal::{LedgerId, Time};
-use hence_follow::{Identity, Tail, Tailed, Uplink};
+use hence_follow::{BackupTasks, Identity, Tail, Tailed, Uplink};
 use hence_lattice::spans::Spans;
 use hence_wire::advice::END_A_FORK;
 use hence_wire::flow::Flow;
@@ -43,6 +43,7 @@ pub struct Store {
     forks: Vec<(LedgerId, Epoch)>,
     server: Server,
     surveys: Surveys,
+    backup_tasks: BackupTasks,
     stager: Stager,
     scrub: Scrub,
     compactor: Compactor,
@@ -102,6 +103,7 @@ impl Store {
             forks: Vec::new(),
             server: Server::default(),
             surveys: Surveys::default(),
+            backup_tasks: BackupTasks::default(),
             stager: Stager::default(),
             scrub: Scrub::default(),
             compactor: Compactor::default(),
@@ -378,6 +380,7 @@ impl Machine for Store {
             (Message::Read(Read::Cancel(id)), _) => self.server.cancel(from, id),
             (Message::Publish(message), Some(replica)) => replica.publish(message, io),
             (Message::Survey(message), _) => self.survey(from, message, io),
+            (Message::Archive(message), _) => self.backup_tasks.receive(from, message, io),
             (Message::Stage(message), Some(replica)) => {
                 self.stager.receive(from, message, replica.held(), replica.engine(), io)
             }
@@ -400,6 +403,7 @@ impl Machine for Store {
         self.next_full_turn = Moment(0);
         self.surveys.lost(peer, &mut self.workers);
         self.stager.lost(peer);
+        self.backup_tasks.lost(peer, io);
         self.replica.iter_mut().for_each(|replica| replica.lost(peer, io));
     }
 

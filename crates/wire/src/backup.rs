@@ -39,6 +39,14 @@ pub struct BucketAccess {
     pub session_token: Option<Secret>,
 }
 
+/// Names an object, and says what it must hold. This is part of a backup's format.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Link {
+    pub name: String,
+    /// BLAKE3, in hexadecimal.
+    pub checksum: String,
+}
+
 /// How far a backup has come. All of that is durable.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Progress {

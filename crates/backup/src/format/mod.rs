@@ -19,7 +19,7 @@
 //!
 //! Whatever describes is JSON, and may gain fields that have defaults. Entries, receipts and rows are positional
 //! (postcard, then LZ4), and their enums may gain only last variants. Any other change needs a new version in `object`.
-//! No type here is a message between nodes. Records, maps, bundles and frames of rows are kept as the ledgers, the
+//! No type here but a link is in messages between nodes. Records, maps, bundles and frames of rows are kept as the ledgers, the
 //! registry and the stores keep them, whose stored forms every release reads anyway.
 
 mod catalog;
@@ -28,4 +28,5 @@ mod object;
 
 pub use catalog::*;
 pub use entries::{Entries, Receipts};
-pub use object::{BackupId, Encoding, Link, Object, Sealed};
+pub use hence_wire::backup::Link;
+pub use object::{BackupId, Encoding, Object, Sealed};

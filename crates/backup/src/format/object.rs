@@ -1,6 +1,7 @@
 //! How any object is stored: a line with the format, the backup's id and a checksum, and then its body.
 
 use hence_causal::Time;
+use hence_wire::backup::Link;
 use itertools::Itertools;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -15,14 +16,6 @@ const FOLDER_MICROS: u64 = 3_600_000_000;
 /// Random, and drawn when a backup's folder is first used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupId(pub u64);
-
-/// Names an object, and says what it must hold.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Link {
-    pub name: String,
-    /// BLAKE3, in hexadecimal.
-    pub checksum: String,
-}
 
 /// An object that is ready to be stored.
 #[derive(Clone, Debug)]

@@ -1,31 +1,24 @@
-//! The writer's end of the storage: it puts objects, and makes them count by a commit and a head.
+//! The writer's end of the storage: it makes objects count by a commit and a head.
 //!
 //! Nothing is written to a folder that is not this backup's, and no commit to one that lacks the commit before.
 
-use std::collections::VecDeque;
 use std::io::ErrorKind;
 use std::sync::Arc;
 
 use hence_causal::{Time, rules};
-use hence_wire::Io;
 
 use super::Failure;
+use crate::copier::Uploads;
 use crate::format::{Commit, Head, Label, LedgerPart, Link, Object, Point, Sealed};
 use crate::reader::{Objects, unless_missing};
-use crate::storage::{Pending, Storage};
+use crate::storage::Storage;
 use crate::{Backup, Flaw, Result};
-
-const MAX_UPLOADS: usize = 32;
 
 pub struct Catalog {
     pub objects: Objects,
     tip: Option<Tip>,
-    /// Goes in the names of new objects.
-    pub time: Time,
-    /// The objects that have been put since a commit was last tried. Nothing can lead to them.
-    uncommitted: Vec<String>,
-    /// Those of them that are still on their way, oldest first.
-    uploads: VecDeque<Pending<()>>,
+    /// The objects that have been put since a commit was last tried.
+    pub uploads: Uploads,
 }
 
 /// The last commit.
@@ -40,14 +33,8 @@ struct Tip {
 impl Catalog {
     pub fn open(storage: Arc<dyn Storage>, label: Label) -> Result<Catalog, Failure> {
         let objects = Objects { storage, label };
-        let mut catalog = Catalog {
-            objects,
-            tip: None,
-            time: Time::ZERO,
-            uncommitted: Vec::new(),
-            uploads: VecDeque::new(),
-        };
-        catalog.check_label()?;
+        let mut catalog = Catalog { uploads: Uploads::new(objects.clone(), Time::ZERO), objects, tip: None };
+        catalog.uploads.check_label()?;
         // A head that is missing or damaged is about to be replaced.
         let head = catalog.objects.head().ok().flatten();
         catalog.tip =
@@ -101,27 +88,6 @@ impl Catalog {
         }
     }
 
-    /// Begins to store an object, for a later commit to name.
-    pub fn put(&mut self, object: &impl Object, io: &mut dyn Io) -> Result<Link, Failure> {
-        let sealed = object.seal(self.objects.label.backup, self.time, io.random());
-        self.uncommitted.push(sealed.link.name.clone());
-        if self.uploads.is_empty() {
-            self.check_label()?;
-        }
-        self.await_uploads(MAX_UPLOADS - 1)?;
-        match self.objects.storage.begin_create(&sealed.link.name, sealed.bytes) {
-            Pending::Done(outcome) => outcome.map_err(Failure::Unwritable)?,
-            upload => self.uploads.push_back(upload),
-        }
-        Ok(sealed.link)
-    }
-
-    /// Waits until no more than so many are `left`.
-    fn await_uploads(&mut self, left: usize) -> Result<(), Failure> {
-        let awaited = self.uploads.len().saturating_sub(left);
-        self.uploads.drain(..awaited).try_for_each(Pending::wait).map_err(Failure::Unwritable)
-    }
-
     /// Appends a commit that was made from the [draft](Catalog::draft).
     pub fn append(&mut self, commit: Commit) -> Result<(), Failure> {
         assert!(
@@ -129,14 +95,14 @@ impl Catalog {
         );
         self.check_tip()?;
         if rules::holds(831) {
-            self.await_uploads(0)?;
+            self.uploads.wait_until(0)?;
         }
         let sealed = commit.seal_as(self.objects.label.backup, Commit::name(commit.number));
         // It may be stored even if that seems to fail.
-        let uncommitted = std::mem::take(&mut self.uncommitted);
+        let uncommitted = std::mem::take(&mut self.uploads.names);
         self.create(&sealed).inspect_err(|failure| {
             if matches!(failure, Failure::Overtaken) {
-                self.uncommitted = uncommitted;
+                self.uploads.names = uncommitted;
             }
         })?;
         self.tip = Some(Tip { stored_end: commit.end.time, commit, link: sealed.link });
@@ -160,11 +126,6 @@ impl Catalog {
         if draft.after < draft.end.time { self.append(draft) } else { Ok(()) }
     }
 
-    /// Removes what it can of the objects that no commit names.
-    pub fn close(self) {
-        _ = self.objects.storage.remove_all(&self.uncommitted);
-    }
-
     fn replace_head(&self) -> Result<(), Failure> {
         let Tip { commit, link, .. } = self.tip.as_ref().expect("a head follows its commit");
         let head = Head { number: commit.number, commit: link.clone(), end: commit.end };
@@ -178,25 +139,17 @@ impl Catalog {
     }
 
     fn create(&self, Sealed { link, bytes }: &Sealed) -> Result<(), Failure> {
-        self.check_label()?;
+        self.uploads.check_label()?;
         self.objects.storage.create(&link.name, bytes).map_err(|error| match error.kind() {
             ErrorKind::AlreadyExists => Failure::Overtaken,
             _ => Failure::Unwritable(error),
         })
     }
 
-    /// A volume may be unmounted at any time, and another put in its place.
-    fn check_label(&self) -> Result<(), Failure> {
-        match unless_missing(Objects::open(self.objects.storage.clone()))? {
-            Some(found) if found.label == self.objects.label => Ok(()),
-            _ => Err(Failure::OtherFolder),
-        }
-    }
-
-    /// That may be an earlier copy of this one.
+    /// The volume may have been replaced by an earlier copy of itself.
     fn check_tip(&self) -> Result<(), Failure> {
         let reading = self.tip.as_ref().map(|tip| self.objects.begin_get::<Commit>(tip.link.clone()));
-        self.check_label()?;
+        self.uploads.check_label()?;
         Ok(reading.map_or(Ok(()), |finish| finish().map(drop))?)
     }
 }

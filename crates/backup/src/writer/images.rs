@@ -1,37 +1,36 @@
-//! Takes images: the pages of an ordinary copy, from any one replica, each installment at its own snapshot.
+//! Decides which spans get new images, and from which stores. Each store gives one at a time.
 //!
-//! Places that have no usable image get one as fast as the stores give them. After that it goes round all places in
-//! order, at the pace that renews each in the time that the operator chose.
+//! Places that have no usable image get one as fast as the stores give them. After that the range with the oldest image
+//! is renewed, again and again, at the pace that gets round all places in the time that the operator chose.
 //!
 //! An image is usable only if the log has all that was written since its snapshot. So none from before an import, or
 //! from before a gap in the log, stays in the index (rule 553).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hence_causal::Time;
 use hence_lattice::spans::Spans;
 use hence_lattice::{Place, Span};
-use hence_wire::map::{Map, Role};
+use hence_wire::map::{Map, Range, Role};
+use hence_wire::message::archive::{Outcome, Work};
 use hence_wire::message::read::Unable;
-use hence_wire::message::survey::{Content, Purpose, Survey};
-use hence_wire::{Address, Io, Moment, Peer};
+use hence_wire::{Address, Io, Moment};
 
-use super::Failure;
-use super::catalog::Catalog;
-use crate::format::{Contents, Image, ImageIndex, Rows};
+use super::tasks::Tasks;
+use crate::copier::Uploads;
+use crate::format::{Image, ImageIndex, Link};
 
+/// The pause after a span's first failure. It grows with each of the next few.
 const RETRY: Duration = Duration::from_millis(20);
+const MAX_PAUSE: Duration = Duration::from_millis(160);
 /// How long a page may take. That doubles each time that it is not enough.
 const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT: Duration = Duration::from_secs(20);
-/// After this many failures in a row it goes on to the next span, and comes back later.
-const MAX_TRIES: u32 = 8;
 /// A large index is written again only once there is a new image for every so many in it.
 const IMAGES_A_REWRITE: usize = 256;
 
 pub struct Images {
-    object_bytes: usize,
     renew_after: Duration,
     /// As of the last commit.
     index: ImageIndex,
@@ -39,54 +38,55 @@ pub struct Images {
     pending: Vec<Image>,
     /// The places that have no image in either.
     lacking: Spans,
+    /// The places whose turn for a new one has come, and at what time of the cluster's the next one's will.
+    stale: Spans,
+    next_renewal: Time,
     /// When it last got a page, or lacked nothing.
     pub moved: Moment,
-    /// Where it goes on, and at what time of the cluster's if nothing is lacking.
-    next: Place,
-    next_renewal: Time,
-    /// The snapshot of the last try, if a store had yet to reach that.
-    awaited: Option<Time>,
-    tries: u32,
+    /// By the task's id.
+    transfers: BTreeMap<u64, Transfer>,
+    /// By the first place of a span whose last transfer has failed.
+    retries: BTreeMap<Place, Retry>,
     /// The stores that have not answered. They are asked only if no other has the span.
     silent: BTreeSet<Address>,
     timeout: Duration,
-    transfer: Option<Transfer>,
+    /// When to look for transfers to begin.
     due: Moment,
 }
 
 /// An image that is being taken.
 struct Transfer {
-    id: u64,
     store: Address,
+    span: Span,
     snapshot: Time,
-    contents: Contents,
-    /// What the store has of the span.
-    spans: Spans,
-    /// The frames that are not in an object yet.
-    rows: Rows,
+}
+
+#[derive(Default)]
+struct Retry {
+    pause: Duration,
+    due: Moment,
+    /// That of the last try, if its store had yet to reach that.
+    snapshot: Option<Time>,
 }
 
 impl Images {
-    pub fn new(index: ImageIndex, object_bytes: usize, renew_after: Duration, now: Moment) -> Images {
-        let newest = index.images.iter().max_by_key(|image| image.snapshot).cloned();
-        let mut images = Images {
-            object_bytes,
+    pub fn new(index: ImageIndex, renew_after: Duration, now: Moment) -> Images {
+        let turn_ends =
+            index.images.iter().map(|image| image.snapshot + renew_after.mul_f64(image.span.fraction()));
+        Images {
             renew_after,
             lacking: uncovered(&index.images),
+            stale: Spans::default(),
+            next_renewal: turn_ends.max().unwrap_or_default(),
             index,
             pending: Vec::new(),
             moved: now,
-            next: Place(0),
-            next_renewal: Time::ZERO,
-            awaited: None,
-            tries: 0,
+            transfers: BTreeMap::new(),
+            retries: BTreeMap::new(),
             silent: BTreeSet::new(),
             timeout: MIN_TIMEOUT,
-            transfer: None,
             due: now,
-        };
-        newest.into_iter().for_each(|image| images.pass(image.span, image.snapshot));
-        images
+        }
     }
 
     /// Whether every place has an image as of the last commit.
@@ -99,8 +99,15 @@ impl Images {
         self.index.images.iter().fold(0.0, |sum, image| sum + image.span.fraction())
     }
 
-    /// Begins an image, if one is due. `frontier` is no earlier than any import that has been committed.
-    pub fn poll(&mut self, map: &Map, frontier: Time, io: &mut dyn Io) -> Moment {
+    /// Begins the images that are due. `frontier` is no earlier than any import that has been committed.
+    pub fn poll(
+        &mut self,
+        map: &Map,
+        frontier: Time,
+        tasks: &mut Tasks,
+        uploads: &Uploads,
+        io: &mut dyn Io,
+    ) -> Moment {
         let now = io.now();
         if self.lacking.is_empty() {
             self.moved = now;
@@ -108,109 +115,102 @@ impl Images {
         if now < self.due {
             return self.due;
         }
-        if let Some(transfer) = &self.transfer {
-            self.timeout = (2 * self.timeout).min(MAX_TIMEOUT);
-            io.close(Peer::At(transfer.store));
-            self.lost(Peer::At(transfer.store), now);
-            return self.due;
+        self.due = now + MAX_PAUSE;
+        self.mark_stale(map, frontier);
+        let under_way = self.transfers.values().map(|transfer| transfer.span).collect();
+        let wanted = self.lacking.union(&self.stale).difference(&under_way);
+        // From anywhere, so that ranges which keep failing do not take all of a store's turns.
+        let (last, first) = map.ranges.split_at(io.random() as usize % map.ranges.len().max(1));
+        for range in first.iter().chain(last).take_while(|_| !wanted.is_empty()) {
+            for span in wanted.within(range.span) {
+                let retry = self.retries.get(&span.first);
+                if let Some(retry) = retry.filter(|retry| now < retry.due) {
+                    self.due = self.due.min(retry.due);
+                } else if let Some(store) = self.choose_store(range, map, tasks, io) {
+                    let snapshot = retry.and_then(|retry| retry.snapshot).unwrap_or(frontier);
+                    let id = tasks.begin(Work::Image { span, snapshot }, store, self.timeout, uploads, io);
+                    self.transfers.insert(id, Transfer { store, span, snapshot });
+                }
+            }
         }
-        let onward = Span { first: self.next, ..Span::ALL };
-        let wanted = self.lacking.within(onward).chain(self.lacking.iter()).next();
-        let Some(wanted) = wanted.or((frontier >= self.next_renewal).then_some(onward)) else {
-            return Moment::NEVER;
-        };
-        let Some(range) = map.range_of(wanted.first) else { return Moment::NEVER };
-        let stores = range.replicas.iter().filter_map(|&node| map.address(node, Role::Store));
-        let Some(store) = stores.min_by_key(|store| (self.silent.contains(store), io.random())) else {
-            return Moment::NEVER;
-        };
-        let span = Span { last: wanted.last.min(range.span.last), ..wanted };
-        let (id, snapshot) = (io.random(), self.awaited.take().unwrap_or(frontier));
-        let begin = Survey::Begin { id, spans: vec![span], snapshot, purpose: Purpose::Copy };
-        io.send(Peer::At(store), begin.into());
-        let contents = Contents { span, store_format: 0, imports: Vec::new(), rows: Vec::new(), bytes: 0 };
-        self.transfer =
-            Some(Transfer { id, store, snapshot, contents, spans: span.into(), rows: Rows::default() });
-        self.due = now + self.timeout;
         self.due
     }
 
-    pub fn lost(&mut self, peer: Peer, now: Moment) {
-        if let Some(transfer) = self.transfer.take_if(|it| Peer::At(it.store) == peer) {
-            self.silent.insert(transfer.store);
-            self.retry(&transfer, now);
+    fn choose_store(&self, range: &Range, map: &Map, tasks: &Tasks, io: &mut dyn Io) -> Option<Address> {
+        let stores = || range.replicas.iter().filter_map(|&node| map.address(node, Role::Store));
+        let all_are_silent = stores().all(|store| self.silent.contains(&store));
+        let usable = stores().filter(|store| all_are_silent || !self.silent.contains(store));
+        usable.filter(|&store| tasks.may_take_image(store)).min_by_key(|_| io.random())
+    }
+
+    /// Turns that were missed while images were lacking, or no writer ran, are not made up for.
+    fn mark_stale(&mut self, map: &Map, frontier: Time) {
+        if frontier < self.next_renewal || !self.lacking.is_empty() {
+            return;
+        }
+        self.next_renewal = self.next_renewal.max(frontier - 2 * MAX_PAUSE);
+        let renewed = Spans::from_iter(self.pending.iter().map(|image| image.span));
+        while self.next_renewal <= frontier {
+            let rest = self.stale.union(&renewed).complement();
+            let oldest =
+                self.index.images.iter().filter(|it| rest.overlaps(it.span)).min_by_key(|it| it.snapshot);
+            let Some(range) = oldest.and_then(|it| map.range_of(rest.within(it.span).next()?.first)) else {
+                return;
+            };
+            self.stale = self.stale.union(&range.span.into());
+            self.next_renewal = self.next_renewal + self.renew_after.mul_f64(range.span.fraction());
         }
     }
 
-    fn retry(&mut self, failed: &Transfer, now: Moment) {
-        self.tries += 1;
-        self.due = now + RETRY * self.tries;
-        if self.tries >= MAX_TRIES {
-            self.pass(failed.contents.span, failed.snapshot);
-        }
-    }
-
-    /// Goes on to the places after `span`, whose turn came at `time`.
-    fn pass(&mut self, span: Span, time: Time) {
-        self.next = Place(span.last.0.wrapping_add(1));
-        self.next_renewal = time + self.renew_after.mul_f64(span.fraction());
-        self.tries = 0;
-    }
-
-    /// Takes a store's answer. Returns whether that has completed the last image that was lacking.
-    pub fn receive(
-        &mut self,
-        message: Survey,
-        catalog: &mut Catalog,
-        io: &mut dyn Io,
-    ) -> Result<bool, Failure> {
-        let (Survey::Page { id, .. } | Survey::Refused { id, .. }) = message else { return Ok(false) };
-        let Some(mut transfer) = self.transfer.take_if(|it| it.id == id) else { return Ok(false) };
-        self.silent.remove(&transfer.store);
-        let Survey::Page {
-            content: Content::Rows { format, frame, lacking, stops_before, imports, .. },
-            last,
-            ..
-        } = message
-        else {
-            let is_behind = matches!(message, Survey::Refused { why: Unable::Behind, .. });
-            self.awaited = is_behind.then_some(transfer.snapshot);
-            self.retry(&transfer, io.now());
-            return Ok(false);
-        };
-        if !last {
-            io.send(Peer::At(transfer.store), Survey::Next { id }.into());
-            io.flush();
-        }
-        let unsent = lacking.into_iter().chain(stops_before.map(|first| Span { first, ..Span::ALL }));
-        transfer.spans = transfer.spans.difference(&unsent.collect());
-        transfer.contents.store_format = format;
-        transfer.contents.imports = imports;
-        transfer.contents.bytes += frame.len() as u64;
-        transfer.rows.0.push(frame);
-        if last || transfer.rows.0.iter().map(|frame| frame.len()).sum::<usize>() >= self.object_bytes {
-            transfer.contents.rows.push(catalog.put(&std::mem::take(&mut transfer.rows), io)?);
-        }
-        self.moved = io.now();
-        if !last {
-            self.transfer = Some(transfer);
-            self.due = io.now() + self.timeout;
-            return Ok(false);
-        }
-
-        let Transfer { snapshot, mut contents, spans, .. } = transfer;
-        contents.span.last = stops_before.map_or(contents.span.last, |place| Place(place.0 - 1));
-        let link = catalog.put(&contents, io)?;
-        self.pending.extend(spans.iter().map(|span| Image { span, snapshot, contents: link.clone() }));
+    /// Takes word of a task. Returns whether that has completed the last image that was lacking.
+    pub fn hear(&mut self, id: u64, outcome: Outcome, now: Moment) -> bool {
+        let Some(transfer) = self.transfers.remove(&id) else { return false };
+        let Transfer { store, span, snapshot } = transfer;
         let was_lacking = !self.lacking.is_empty();
-        self.lacking = self.lacking.difference(&spans);
-        self.pass(contents.span, snapshot);
-        self.timeout = MIN_TIMEOUT;
-        self.due = io.now();
-        if self.lacking.is_empty() {
-            self.silent.clear();
+        self.silent.remove(&store);
+        match outcome {
+            Outcome::Working => {
+                self.transfers.insert(id, transfer);
+                self.moved = now;
+                return false;
+            }
+            Outcome::Image(Ok((spans, contents))) => {
+                self.add(spans.into_iter().collect(), snapshot, contents);
+                self.retries.remove(&span.first);
+                self.timeout = MIN_TIMEOUT;
+                self.moved = now;
+            }
+            failure => {
+                if let Outcome::Silent = failure {
+                    self.silent.insert(store);
+                    self.timeout = (2 * self.timeout).min(MAX_TIMEOUT);
+                }
+                let retry = self.retries.entry(span.first).or_default();
+                retry.pause = MAX_PAUSE.min(retry.pause + RETRY);
+                retry.due = now + retry.pause;
+                retry.snapshot = matches!(failure, Outcome::Image(Err(Unable::Behind))).then_some(snapshot);
+                // The one that is silent may be the only one that has the span.
+                if retry.pause == MAX_PAUSE && matches!(failure, Outcome::Image(Err(Unable::NotHere))) {
+                    self.silent.clear();
+                }
+            }
         }
-        Ok(was_lacking && self.lacking.is_empty())
+        self.due = now;
+        was_lacking && self.lacking.is_empty()
+    }
+
+    fn add(&mut self, spans: Spans, snapshot: Time, contents: Link) {
+        self.pending.extend(spans.iter().map(|span| Image { span, snapshot, contents: contents.clone() }));
+        if !self.lacking.is_empty() {
+            self.next_renewal =
+                snapshot + self.renew_after.mul_f64(spans.iter().fold(0.0, |sum, it| sum + it.fraction()));
+        }
+        self.lacking = self.lacking.difference(&spans);
+        self.stale = self.stale.difference(&spans);
+        if self.lacking.is_empty() && self.stale.is_empty() {
+            self.silent.clear();
+            self.retries.clear();
+        }
     }
 
     /// Brings the index up to a commit that has images from `from` to `end`. Returns it if it has changed.
@@ -219,10 +219,8 @@ impl Images {
         let before = count(self);
         self.index.images.retain(|image| image.snapshot >= from);
         self.pending.retain(|image| image.snapshot >= from);
-        self.awaited.take_if(|snapshot| *snapshot < from);
-        if self.transfer.take_if(|transfer| transfer.snapshot < from).is_some() {
-            self.due = Moment(0);
-        }
+        self.retries.retain(|_, retry| retry.snapshot.is_none_or(|snapshot| snapshot >= from));
+        self.transfers.retain(|_, transfer| transfer.snapshot >= from);
         let has_lost_some = count(self) < before;
         if has_lost_some {
             self.lacking = uncovered(self.index.images.iter().chain(&self.pending));

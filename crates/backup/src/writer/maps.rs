@@ -10,7 +10,7 @@ use hence_wire::message::invoke::{Bundle, Invoke};
 use hence_wire::{Address, Io, Moment, Peer};
 
 use super::Failure;
-use super::catalog::Catalog;
+use crate::copier::Uploads;
 use crate::format::{Link, SavedMap};
 
 const ASK_AGAIN: Duration = Duration::from_millis(500);
@@ -80,14 +80,14 @@ impl Maps {
         &mut self,
         id: CodeId,
         bundle: Option<&Bundle>,
-        catalog: &mut Catalog,
+        uploads: &mut Uploads,
         io: &mut dyn Io,
     ) -> Result<(), Failure> {
         let Some((place, _)) = self.missing_code().filter(|&(_, missing)| missing == id) else {
             return Ok(());
         };
         match bundle {
-            Some(bundle) => _ = self.code.insert(id, catalog.put(bundle, io)?),
+            Some(bundle) => _ = self.code.insert(id, uploads.put(bundle, io)?),
             // The registry has deleted it since. A later map will do for any cut.
             None if place + 1 < self.unsaved.len() => {
                 self.unsaved[place + 1].from = self.unsaved[place].from;
@@ -109,7 +109,7 @@ impl Maps {
     pub fn take(
         &mut self,
         time: Time,
-        catalog: &mut Catalog,
+        uploads: &mut Uploads,
         io: &mut dyn Io,
     ) -> Result<Vec<(Time, Link)>, Failure> {
         let mut links = Vec::new();
@@ -117,7 +117,7 @@ impl Maps {
             let map = Map { secret: [0; 32], backup: None, ..Map::clone(&map) };
             let code = map.named_code().into_iter().map(|id| (id, self.code[&id].clone())).collect();
             let saved = SavedMap { map, code, heard_ms };
-            links.push((from, catalog.put(&saved, io)?));
+            links.push((from, uploads.put(&saved, io)?));
             self.saved = Some(saved.map);
         }
         // Code that no map names any longer may expire, and must be put again if it comes back.

@@ -13,6 +13,7 @@ mod images;
 mod maps;
 mod session;
 mod tail;
+mod tasks;
 
 use std::io;
 use std::sync::Arc;
@@ -56,7 +57,7 @@ impl Default for Tuning {
 
 /// Why a session has ended.
 #[derive(Debug, thiserror::Error)]
-enum Failure {
+pub(crate) enum Failure {
     #[error(transparent)]
     Unreadable(#[from] crate::Error),
     #[error("its storage cannot be written to: {0}")]

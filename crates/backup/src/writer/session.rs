@@ -9,7 +9,6 @@ use std::time::Duration;
 use hence_causal::{Time, rules};
 use hence_wire::backup::{Progress, Target};
 use hence_wire::map::Map;
-use hence_wire::message::archive::Archive;
 use hence_wire::message::invoke::Invoke;
 use hence_wire::{Io, Message, Moment, Peer};
 
@@ -19,6 +18,7 @@ use super::expiry::Expiry;
 use super::images::Images;
 use super::maps::{Change, Maps};
 use super::tail::Tail;
+use super::tasks::Tasks;
 use super::{Failure, Tuning, next_tick};
 use crate::format::{BackupId, Commit, ImageIndex, Label, Point, ReceiptIndex, SavedMap, Window};
 use crate::storage::Storage;
@@ -32,6 +32,7 @@ pub struct Session {
     tuning: Tuning,
     catalog: Catalog,
     log_start: Time,
+    tasks: Tasks,
     tails: Vec<Tail>,
     images: Images,
     maps: Maps,
@@ -59,16 +60,15 @@ impl Session {
         let index = catalog.objects.get_or_default(last.images.as_ref())?;
         let saved = last.maps.last().map(|(_, link)| catalog.objects.get::<SavedMap>(link)).transpose()?;
         let now = io.now();
-        let tail = |(ledger, part)| {
-            Tail::new(ledger, last.log_start, tuning.object_bytes, now).resuming(part, last.end.time)
-        };
+        let tail = |(ledger, part)| Tail::new(ledger, last.log_start, now).resuming(part, last.end.time);
         let mut session = Session {
             target: target.clone(),
             tuning,
             catalog,
             log_start: last.log_start,
+            tasks: Tasks::new(target.clone(), tuning.object_bytes),
             tails: (0..).zip(&last.ledgers).map(tail).collect(),
-            images: Images::new(index, tuning.object_bytes, target.renew_after, now),
+            images: Images::new(index, target.renew_after, now),
             maps: saved.map(Maps::from).unwrap_or_default(),
             expiry: Expiry::default(),
             cut: None,
@@ -88,11 +88,10 @@ impl Session {
 
     /// Begins the log from now, with the receipts that the ledgers hold and new images.
     fn start_log(&mut self, controllers: &Controllers, now: Moment) {
-        let Tuning { object_bytes, .. } = self.tuning;
         self.log_start = controllers.frontier.max(self.after_head());
         let ledgers = 0..controllers.map().followed_ledgers();
-        self.tails = ledgers.map(|ledger| Tail::new(ledger, self.log_start, object_bytes, now)).collect();
-        self.images = Images::new(ImageIndex::default(), object_bytes, self.target.renew_after, now);
+        self.tails = ledgers.map(|ledger| Tail::new(ledger, self.log_start, now)).collect();
+        self.images = Images::new(ImageIndex::default(), self.target.renew_after, now);
         self.cut = None;
     }
 
@@ -101,7 +100,7 @@ impl Session {
     fn add_tails(&mut self, now: Moment) {
         let needed = self.tails.iter().map(|tail| tail.ledgers).max().filter(|_| rules::holds(744));
         for ledger in self.tails.len() as u16..needed.unwrap_or(0) {
-            let tail = Tail::new(ledger, self.log_start, self.tuning.object_bytes, now);
+            let tail = Tail::new(ledger, self.log_start, now);
             self.tails.push(match self.catalog.last().filter(|last| last.log_start == self.log_start) {
                 Some(last) => tail.resuming(&Default::default(), last.end.time),
                 None => tail,
@@ -115,7 +114,8 @@ impl Session {
     }
 
     pub fn close(self) {
-        self.catalog.close();
+        self.tasks.close();
+        self.catalog.uploads.discard();
     }
 
     /// Takes a new map.
@@ -125,30 +125,31 @@ impl Session {
     }
 
     pub fn receive(&mut self, message: Message, io: &mut dyn Io) -> Result<(), Failure> {
-        let catalog = &mut self.catalog;
         match message {
-            Message::Archive(Archive::Piece { ledger, asked, answer }) => {
-                let tail = self.tails.get_mut(usize::from(ledger));
-                tail.map_or(Ok(()), |tail| tail.receive(asked, answer, catalog, io))?;
-                self.add_tails(io.now());
-                Ok(())
-            }
             Message::Invoke(Invoke::Code(id, bundle)) => {
-                self.maps.receive(id, bundle.as_deref(), catalog, io)
+                return self.maps.receive(id, bundle.as_deref(), &mut self.catalog.uploads, io);
             }
-            Message::Survey(message) => {
-                if self.images.receive(message, catalog, io)? {
-                    self.cut_due = self.cut_due.min(io.now());
-                }
-                Ok(())
-            }
-            _ => Ok(()),
+            message => self.tasks.receive(message, &mut self.catalog.uploads, io),
         }
+        Ok(())
     }
 
     pub fn lost(&mut self, peer: Peer, now: Moment) {
-        self.tails.iter_mut().for_each(|tail| tail.lost(peer, now));
-        self.images.lost(peer, now);
+        self.tasks.lost(peer, now);
+    }
+
+    /// Gives what has come of each task to its owner.
+    fn hear_tasks(&mut self, io: &mut dyn Io) -> Result<(), Failure> {
+        self.tasks.poll(&mut self.catalog.uploads, io)?;
+        for (id, outcome) in self.tasks.take_outcomes() {
+            if let Some(tail) = self.tails.iter_mut().find(|tail| tail.has_task(id)) {
+                tail.hear(outcome, io.now())?;
+                self.add_tails(io.now());
+            } else if self.images.hear(id, outcome, io.now()) {
+                self.cut_due = self.cut_due.min(io.now());
+            }
+        }
+        Ok(())
     }
 
     /// Asks for what is due. All timeouts are longer by `slack`.
@@ -158,6 +159,8 @@ impl Session {
         slack: Duration,
         io: &mut dyn Io,
     ) -> Result<Moment, Failure> {
+        self.tasks.slack = slack;
+        self.hear_tasks(io)?;
         let now = io.now();
         if rules::holds(832) && self.catalog.last().is_some_and(|it| !it.is_in_history_of(controllers.map()))
         {
@@ -175,19 +178,20 @@ impl Session {
             controllers.frontier = limit;
             controllers.hurry();
         }
-        self.catalog.time = controllers.frontier.max(self.after_head());
+        let time = controllers.frontier.max(self.after_head()).max(self.log_start);
+        self.catalog.uploads.time = time;
         self.check_progress(slack, now)?;
 
-        let (map, is_urgent) = (controllers.map(), self.cut.is_some());
+        let (map, tasks, uploads) = (controllers.map(), &mut self.tasks, &mut self.catalog.uploads);
         let mut due = Moment::NEVER;
         for tail in &mut self.tails {
-            due = due.min(tail.poll(limit, is_urgent, map, io));
+            due = due.min(tail.poll(self.cut.map(|cut| cut.time), map, tasks, uploads, io));
         }
         if is_checked {
-            due = due.min(self.images.poll(map, self.catalog.time.max(self.log_start), io));
+            due = due.min(self.images.poll(map, time, tasks, uploads, io));
             due = due.min(self.maps.poll(|| controllers.addresses(), io));
         }
-        Ok(due)
+        Ok(due.min(tasks.poll(uploads, io)?))
     }
 
     fn choose_cut(&mut self, controllers: &Controllers, io: &dyn Io) -> Option<Point> {
@@ -265,13 +269,12 @@ impl Session {
 
     /// Stores all that has come up to the end of a draft, and adds it to that.
     fn complete(&mut self, mut commit: Commit, io: &mut dyn Io) -> Result<Commit, Failure> {
-        let (catalog, end) = (&mut self.catalog, commit.end);
-        commit.ledgers =
-            self.tails.iter_mut().map(|tail| tail.take_part(catalog, io)).collect::<Result<_, _>>()?;
+        let (uploads, end) = (&mut self.catalog.uploads, commit.end);
+        commit.ledgers = self.tails.iter_mut().map(Tail::take_part).collect();
         if commit.log_start != self.log_start {
             let ledgers =
                 self.tails.iter_mut().map(|tail| std::mem::take(&mut tail.early_receipts)).collect();
-            commit.receipts = Some(catalog.put(&ReceiptIndex { ledgers }, io)?);
+            commit.receipts = Some(uploads.put(&ReceiptIndex { ledgers }, io)?);
             commit.log_start = self.log_start;
             commit.after = self.log_start;
             commit.images_from = self.log_start;
@@ -281,9 +284,9 @@ impl Session {
         commit.imports.retain(|_| rules::holds(553));
         commit.images_from = commit.imports.iter().copied().fold(commit.images_from, Time::max);
         if let Some(index) = self.images.take(commit.images_from, end.time) {
-            commit.images = Some(catalog.put(index, io)?);
+            commit.images = Some(uploads.put(index, io)?);
         }
-        commit.maps.extend(self.maps.take(end.time, catalog, io)?);
+        commit.maps.extend(self.maps.take(end.time, uploads, io)?);
         if self.images.is_complete() {
             commit.window =
                 Some(Window { earliest: commit.window.map_or(end, |it| it.earliest), latest: end });

@@ -1,23 +1,22 @@
-//! Copies one ledger's log from its leader, a piece at a time, with no gap and no repeat.
+//! Has one ledger's log copied, an object at a time, with no gap and no repeat. Between commits it reads the leader's clock.
 //!
 //! Up to the start of the backup's log it copies receipts alone, so that a retry of an earlier request counts once too.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::{LedgerId, Time};
 use hence_wire::map::Map;
-use hence_wire::message::archive::{Archive, Excerpt, Held, Unread};
-use hence_wire::message::replicate::{Entry, Horizon, Part, Piece, Receipt, Stretch};
-use hence_wire::{Address, Io, Moment, Peer};
+use hence_wire::message::archive::{Copied, Held, LogWork, Outcome, Unread, Work};
+use hence_wire::message::replicate::{Horizon, Part, Stretch};
+use hence_wire::{Address, Io, Moment};
 
-use super::catalog::Catalog;
+use super::tasks::Tasks;
 use super::{Failure, next_tick};
-use crate::format::{Entries, LedgerPart, Link, Receipts};
+use crate::copier::Uploads;
+use crate::format::{LedgerPart, Link};
 
-/// It reads this often, so that the entries are still in the leader's memory.
+/// It asks this often while there is nothing to copy, or the leader gives nothing.
 const PERIOD: Duration = Duration::from_millis(100);
-const RETRY: Duration = Duration::from_millis(20);
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a leader's clock showed, some time after it was `asked`.
@@ -31,8 +30,7 @@ pub struct Reading {
 pub struct Tail {
     pub ledger: LedgerId,
     log_start: Time,
-    object_bytes: usize,
-    /// It has all up to here, and has since `moved`.
+    /// It has all up to here. The copy last got further when it `moved`.
     pub position: Time,
     pub moved: Moment,
     held: Held,
@@ -43,14 +41,11 @@ pub struct Tail {
     pub ledgers: LedgerId,
     /// The ledger has dropped what comes next.
     pub is_broken: bool,
-    /// Whom it last asked, and for how much.
-    asked: Option<(Address, Time)>,
-    is_waiting: bool,
+    /// The id of the task that goes on from its position, whom that asks, and since when.
+    task: Option<(u64, Address, Moment)>,
+    /// When to ask again, whether or not there is anything to copy.
     due: Moment,
-    /// What is not in an object yet, and its weight.
-    entries: Vec<Entry>,
-    receipts: Vec<Receipt>,
-    bytes: usize,
+    has_failed: bool,
     /// What is not in a commit yet.
     log: Vec<Link>,
     pub early_receipts: Vec<Link>,
@@ -59,8 +54,8 @@ pub struct Tail {
 
 impl Tail {
     /// For a log that is to begin at `log_start`.
-    pub fn new(ledger: LedgerId, log_start: Time, object_bytes: usize, now: Moment) -> Tail {
-        Tail { ledger, log_start, object_bytes, moved: now, ..Tail::default() }
+    pub fn new(ledger: LedgerId, log_start: Time, now: Moment) -> Tail {
+        Tail { ledger, log_start, moved: now, ..Tail::default() }
     }
 
     /// Goes on from a ledger's part in a commit that ends at `position`.
@@ -68,126 +63,73 @@ impl Tail {
         Tail { position, horizon: part.horizon(), held: part.held(position), ..self }
     }
 
-    /// Asks for more, up to `limit`, if that is due. A commit that waits for it makes it `urgent`.
-    pub fn poll(&mut self, limit: Time, is_urgent: bool, map: &Map, io: &mut dyn Io) -> Moment {
+    /// Begins a task if that is due. It goes no further than the `cut` that a commit is waiting for.
+    pub fn poll(
+        &mut self,
+        cut: Option<Time>,
+        map: &Map,
+        tasks: &mut Tasks,
+        uploads: &Uploads,
+        io: &mut dyn Io,
+    ) -> Moment {
         let Some(leader) = map.leader(self.ledger).filter(|_| !self.is_broken) else { return Moment::NEVER };
+        if let Some((id, ..)) = self.task.take_if(|(_, asked, _)| *asked != leader) {
+            tasks.cancel(id);
+        }
         let (part, through) = if self.position < self.log_start {
             (Part::Receipts, self.log_start)
         } else {
-            (Part::Records, limit)
+            (Part::Records, cut.unwrap_or(self.position))
         };
-        let is_outdated = |(asked, asked_through)| {
-            asked != leader || (is_urgent && !self.is_waiting && asked_through < through)
-        };
-        if io.now() >= self.due || self.asked.is_none_or(is_outdated) {
-            let stretch = Stretch { after: self.position, through };
-            let read = Archive::Read { ledger: self.ledger, asked: io.now(), part, stretch, held: self.held };
-            io.send(Peer::At(leader), read.into());
-            self.asked = Some((leader, through));
-            self.is_waiting = true;
-            self.due = io.now() + TIMEOUT;
+        let stretch = Stretch { after: self.position, through };
+        if self.task.is_none() && (io.now() >= self.due || !(stretch.is_empty() || self.has_failed)) {
+            let work = Work::Log(LogWork { ledger: self.ledger, part, stretch, held: self.held });
+            self.task = Some((tasks.begin(work, leader, TIMEOUT, uploads, io), leader, io.now()));
         }
-        self.due
+        if self.task.is_some() { Moment::NEVER } else { self.due }
     }
 
-    pub fn lost(&mut self, peer: Peer, now: Moment) {
-        if self.asked.is_some_and(|(leader, _)| Peer::At(leader) == peer) {
-            self.due = self.due.min(next_tick(now, PERIOD));
-        }
+    pub fn has_task(&self, id: u64) -> bool {
+        self.task.is_some_and(|(own, ..)| own == id)
     }
 
-    /// Takes the answer to a read. A late one is as good as any, unless another has come before it.
-    pub fn receive(
-        &mut self,
-        asked: Moment,
-        answer: Result<Box<Excerpt>, Unread>,
-        catalog: &mut Catalog,
-        io: &mut dyn Io,
-    ) -> Result<(), Failure> {
-        let (now, Some((_, wanted))) = (io.now(), self.asked.filter(|_| asked >= self.moved)) else {
+    /// Takes word of its task.
+    pub fn hear(&mut self, outcome: Outcome, now: Moment) -> Result<(), Failure> {
+        let Some((_, _, asked)) = self.task.take_if(|_| !matches!(outcome, Outcome::Working)) else {
+            self.moved = now;
             return Ok(());
         };
-        self.is_waiting = false;
         self.due = next_tick(now, PERIOD);
-        let Excerpt { piece, horizon, clock, leader, ledgers } = match answer {
-            Ok(excerpt) => *excerpt,
-            Err(Unread::Diverged) => return Err(Failure::Diverged),
-            Err(why) => {
-                self.is_broken |= why == Unread::Gone;
-                return Ok(());
-            }
-        };
-        let through = match piece {
-            Piece::Records(stretch, entries) if stretch.after == self.position => {
-                entries
-                    .into_iter()
-                    .try_for_each(|entry| self.add_entry(Arc::unwrap_or_clone(entry), stretch))?;
-                stretch.through
-            }
-            Piece::Receipts(stretch, mut receipts) if stretch.after == self.position => {
-                receipts.sort_unstable_by_key(|receipt| receipt.time);
-                receipts.iter().try_for_each(|receipt| self.note(receipt.time, receipt.weight(), stretch))?;
-                self.receipts.append(&mut receipts);
-                stretch.through
-            }
-            _ => return Ok(()),
-        };
-        let forgotten = horizon.forgotten.min(through);
-        if self.position < self.log_start && self.held.last < forgotten {
-            self.held = Held { last: forgotten, ..Held::default() };
+        self.has_failed = !matches!(outcome, Outcome::Log(Ok(_)) | Outcome::NoHelper);
+        match outcome {
+            Outcome::Log(Ok(copied)) => self.add(*copied, asked, now),
+            Outcome::Log(Err(Unread::Diverged)) => return Err(Failure::Diverged),
+            Outcome::Log(Err(Unread::Gone)) => self.is_broken = true,
+            _ => {}
         }
-        self.held.matched_by = Some(leader);
-        self.ledgers = self.ledgers.max(ledgers);
-        self.horizon.join(horizon);
-        self.reading = Some(Reading { asked, clock });
-        if through < wanted || through == self.log_start {
-            self.due = if through > self.position { now } else { now + RETRY };
-        }
+        Ok(())
+    }
+
+    fn add(&mut self, Copied { through, held, object, imports, leader }: Copied, asked: Moment, now: Moment) {
+        if self.position < self.log_start { &mut self.early_receipts } else { &mut self.log }.extend(object);
+        self.imports.extend(imports);
+        self.held = held;
+        self.ledgers = self.ledgers.max(leader.ledgers);
+        self.horizon.join(leader.horizon);
+        self.reading = Some(Reading { asked, clock: leader.clock });
         if through > self.position {
             self.position = through;
             self.moved = now;
         }
-        if self.bytes >= self.object_bytes { self.flush(catalog, io) } else { Ok(()) }
     }
 
-    fn add_entry(&mut self, entry: Entry, piece: Stretch) -> Result<(), Failure> {
-        self.note(entry.time(), entry.weight(), piece)?;
-        // A deletion of spans can be replayed, so the images from before it still serve.
-        let is_import = entry.record.is_bulk() && entry.record.deleted_spans().is_none();
-        self.imports.extend(is_import.then(|| entry.time()));
-        self.entries.push(entry);
-        Ok(())
-    }
-
-    /// Checks that an entry or a receipt is in order, and counts it.
-    fn note(&mut self, time: Time, weight: usize, piece: Stretch) -> Result<(), Failure> {
-        if time <= self.held.last || !piece.contains(time) {
-            return Err(Failure::Diverged);
-        }
-        self.held = Held { last: time, is_entry: true, ..self.held };
-        self.bytes += weight;
-        Ok(())
-    }
-
-    fn flush(&mut self, catalog: &mut Catalog, io: &mut dyn Io) -> Result<(), Failure> {
-        if !self.receipts.is_empty() {
-            self.early_receipts.push(catalog.put(&Receipts::from_iter(self.receipts.drain(..)), io)?);
-        }
-        if !self.entries.is_empty() {
-            self.log.push(catalog.put(&Entries::from_iter(self.entries.drain(..)), io)?);
-        }
-        self.bytes = 0;
-        Ok(())
-    }
-
-    /// Stores all that it has, and gives its part of a commit that ends at its position.
-    pub fn take_part(&mut self, catalog: &mut Catalog, io: &mut dyn Io) -> Result<LedgerPart, Failure> {
-        self.flush(catalog, io)?;
-        Ok(LedgerPart {
+    /// Its part of a commit that ends at its position.
+    pub fn take_part(&mut self) -> LedgerPart {
+        LedgerPart {
             log: std::mem::take(&mut self.log),
             last_entry: self.held.is_entry.then_some(self.held.last),
             forgotten: self.horizon.forgotten,
             forgotten_dates: self.horizon.dates.stretches().map(|it| (it.after, it.through)).collect(),
-        })
+        }
     }
 }

@@ -57,7 +57,7 @@ pub struct Import {
     abort: bool,
 }
 
-fn part(text: &str) -> Result<(u32, u32), &'static str> {
+pub fn part(text: &str) -> Result<(u32, u32), &'static str> {
     let numbers = text.split_once('/').and_then(|(index, count)| index.parse().ok().zip(count.parse().ok()));
     numbers.filter(|(index, count)| index < count).ok_or("write it as I/N, with I from 0 to N-1")
 }

@@ -11,7 +11,9 @@ use anyhow::{Context, Result, ensure};
 use hence_backup::{Backup, Plan};
 use hence_causal::Time;
 use hence_lattice::Span;
+use hence_lattice::spans::Spans;
 use hence_restore::Supply;
+use hence_wire::import::MAX_PARTS;
 use hence_wire::message::admin::Edit;
 use hence_wire::restore::Restoring;
 
@@ -23,6 +25,7 @@ use crate::local::{Local, take_turn};
 use crate::terminal::{print, wait};
 
 const REGISTRY_TIMEOUT: Duration = Duration::from_secs(30);
+const ONLY_ON_MANY_MACHINES: &str = "--part needs a folder that `hence init --for-restore` has made";
 
 /// Makes a new cluster from a backup, with its apps, keys and data
 ///
@@ -35,6 +38,9 @@ pub struct Restore {
     /// The date to go back to, in milliseconds since 1970; `hence backup status TO` shows the choice [default: the latest]
     #[arg(long, value_name = "MS")]
     at: Option<u64>,
+    /// Shares the work among N commands, on any machines. Part 0 founds the cluster, and returns when all is restored
+    #[arg(long, value_name = "I/N", value_parser = super::import::part, requires = "at")]
+    part: Option<(u32, u32)>,
     #[command(flatten)]
     scratch: Scratch,
     #[command(flatten)]
@@ -43,18 +49,41 @@ pub struct Restore {
 
 impl Restore {
     pub fn run(self, dir: &Path) -> Result<()> {
+        if let Some((index @ 1.., count)) = self.part {
+            self.send_part(dir).with_context(|| format!("cannot restore this part of {}", self.to))?;
+            print(format!("Part {index}/{count} is restored"));
+            return Ok(());
+        }
         let prepared = self.prepare(dir);
         let (cluster, plan, rows) = prepared.with_context(|| format!("cannot restore {}", self.to))?;
         if cluster.description.local.is_some() {
             return self.up.run_with(dir, |cluster, started| fill(cluster, plan, rows, || started.check()));
         }
-        eprintln!("The rows are ready, and are sent once the machines have joined");
-        wait("Waiting for a controller", Duration::MAX, || {
-            Ok(cluster.status().err().map(|it| it.to_string()))
-        })?;
+        await_machines(&cluster)?;
         fill(&cluster, plan, rows, || Ok(()))?;
         print("Restored");
         Ok(())
+    }
+
+    /// The places that this command restores.
+    fn share(&self) -> Result<Spans> {
+        let (index, count) = self.part.unwrap_or((0, 1));
+        ensure!(count <= MAX_PARTS, "there may be {MAX_PARTS} parts at most");
+        Spans::from(Span::ALL).divide(count as usize).nth(index as usize).context("there is no such part")
+    }
+
+    /// Any part but the first is a repair, of the cluster that the first founds.
+    fn send_part(&self, dir: &Path) -> Result<()> {
+        let (cluster, backup) =
+            (Cluster::open(dir).context(ONLY_ON_MANY_MACHINES)?, Location::new(&self.to, None)?.open()?);
+        ensure!(cluster.description.is_for_restore, ONLY_ON_MANY_MACHINES);
+        let plan = backup.plan(backup.cut_at(self.at.expect("--part requires it"))?, &self.share()?)?;
+        let rows = self.scratch.rebuild(dir, &plan)?;
+        await_machines(&cluster)?;
+        // Rule 837. Rows of another date would be taken like any others.
+        begun_in(&cluster, &backup, Some(plan.cut))?.context("no restore has begun there")?;
+        let map = cluster.status()?.map;
+        rows.supply(&cluster, |donor| Supply::repair(map, donor), || Ok(())).map(drop)
     }
 
     /// Rebuilds the rows, and founds the cluster unless an earlier run has.
@@ -65,9 +94,10 @@ impl Restore {
         Cluster::make_folder(dir)?;
         let _turn = take_turn(dir)?;
         let cluster = self.up.describe(dir)?;
+        ensure!(self.part.is_none() || cluster.description.local.is_none(), ONLY_ON_MANY_MACHINES);
         let begun = begun_in(&cluster, &backup, chosen)?;
         let cut = begun.or(chosen).unwrap_or(latest.time);
-        let plan = backup.plan(cut, &Span::ALL.into())?;
+        let plan = backup.plan(cut, &self.share()?)?;
         if begun.is_some() {
             eprintln!("Going on with the restore that was begun in {}", dir.display());
             let rows = self.scratch.rebuild(dir, &plan)?;
@@ -117,6 +147,11 @@ impl Restore {
         cluster.save()?;
         Ok((cluster, rows))
     }
+}
+
+fn await_machines(cluster: &Cluster) -> Result<()> {
+    eprintln!("The rows are ready, and are sent once the machines have joined");
+    wait("Waiting for a controller", Duration::MAX, || Ok(cluster.status().err().map(|it| it.to_string())))
 }
 
 /// The cut of the restore that has been begun in this cluster, if any. It must be of this `backup`, and any `chosen` cut.

@@ -1,31 +1,39 @@
-//! The writer of the continuous backup, which runs beside each controller.
+//! The continuous backup's threads: a writer beside each controller, and a helper on each storage node. They are threads of their
+//! own, so that storage which hangs holds up nothing else.
 
 use std::sync::mpsc;
 
 use anyhow::{Context, Result};
-use hence_backup::{Tuning, Writer, storage};
+use hence_backup::{Helper, OpenStorage, Tuning, Writer, storage};
 use hence_net::Driver;
-use hence_wire::Address;
-use hence_wire::map::NodeId;
+use hence_wire::Machine;
+use hence_wire::map::{Node, NodeId, Role};
 
 use crate::cluster::Cluster;
 
-/// Runs it on a thread of its own, so that storage which hangs holds up nothing else. `ended` is told why it stopped.
-pub fn spawn(
+/// Starts those that the node's roles call for. `ended` is told why one stopped.
+pub fn spawn(cluster: &Cluster, id: NodeId, node: &Node, ended: &mpsc::Sender<Result<()>>) -> Result<()> {
+    if let Some(&controller) = node.roles.get(&Role::Controller) {
+        run("backup", cluster, ended, move |open| Writer::new(id, controller, open, Tuning::default()))?;
+    }
+    let sources =
+        Vec::from_iter([Role::Ledger, Role::Store].iter().filter_map(|it| node.roles.get(it).copied()));
+    if !sources.is_empty() {
+        run("backup-helper", cluster, ended, |open| Helper::new(sources, open))?;
+    }
+    Ok(())
+}
+
+fn run<M: Machine>(
+    name: &'static str,
     cluster: &Cluster,
-    node: NodeId,
-    controller: Address,
-    ended: mpsc::Sender<Result<()>>,
+    ended: &mpsc::Sender<Result<()>>,
+    make: impl FnOnce(OpenStorage) -> M + Send + 'static,
 ) -> Result<()> {
-    let mut driver = Driver::new(None, cluster.membership())?;
-    std::thread::Builder::new().name("backup".into()).spawn(move || {
-        let mut writer = Writer::new(
-            node,
-            controller,
-            Box::new(|it| storage::open(&it.to, it.access.as_ref())),
-            Tuning::default(),
-        );
-        ended.send(driver.run(&mut writer).context("the backup's writer stopped"))
+    let (mut driver, ended) = (Driver::new(None, cluster.membership())?, ended.clone());
+    std::thread::Builder::new().name(name.into()).spawn(move || {
+        let mut machine = make(Box::new(|it| storage::open(&it.to, it.access.as_ref())));
+        ended.send(driver.run(&mut machine).with_context(|| format!("the thread {name} stopped")))
     })?;
     Ok(())
 }

@@ -29,7 +29,7 @@ pub fn assert_says(text: String, words: &str) {
 }
 
 #[track_caller]
-fn assert_verified(cluster: &Cluster) {
+pub fn assert_verified(cluster: &Cluster) {
     cluster.wait_until_whole();
     assert_says(cluster.run("backup verify backup"), "the same as the cluster's");
 }

@@ -54,6 +54,7 @@ mod restores;
 mod sender_threads;
 mod sends;
 mod sessions;
+mod shared_backups;
 mod store_files;
 mod store_history;
 mod stored;

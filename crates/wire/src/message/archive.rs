@@ -1,15 +1,17 @@
-//! What the writer of the continuous backup asks of controllers and ledgers. Its images are ordinary surveys.
+//! What the writer of the continuous backup asks of controllers, ledgers and its helpers. Its images are ordinary surveys.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::{LedgerId, Time};
+use hence_lattice::Span;
 use serde::{Deserialize, Serialize};
 
+use super::read::Unable;
 use super::replicate::{Horizon, Part, Piece, Stretch};
-use crate::Moment;
-use crate::backup::Progress;
+use crate::backup::{Link, Progress, Target};
 use crate::map::{Map, NodeId};
+use crate::{Address, Moment};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Archive {
@@ -19,17 +21,86 @@ pub enum Archive {
 
     /// To a ledger's leader, for the oldest piece of `stretch` that it has closed.
     Read {
+        id: u64,
         ledger: LedgerId,
-        asked: Moment,
         part: Part,
         stretch: Stretch,
         held: Held,
     },
     Piece {
+        id: u64,
         ledger: LedgerId,
-        asked: Moment,
         answer: Result<Box<Excerpt>, Unread>,
     },
+
+    /// From a helper to its node's ledgers and store. It takes their tasks for as long as this connection lasts.
+    Offer,
+    /// From the writer to the task's source, which passes it to its helper.
+    Task(Box<Task>),
+    /// Comes back the same way, with the names of all the objects that the task has stored.
+    Outcome {
+        id: u64,
+        outcome: Outcome,
+        objects: Vec<String>,
+    },
+}
+
+/// Something to read from a source, and to store in the backup.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Task {
+    pub id: u64,
+    pub work: Work,
+    pub source: Address,
+    pub target: Target,
+    /// The cluster's id, as the backup's label has it.
+    pub cluster: u64,
+    /// Goes in its objects' names.
+    pub time: Time,
+    /// An object takes no more once it is this large.
+    pub object_bytes: usize,
+    /// How long the source may be silent.
+    pub timeout: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Work {
+    Log(LogWork),
+    Image { span: Span, snapshot: Time },
+}
+
+/// The oldest part of a stretch that fills one object. With an empty one, it only asks how the leader is.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LogWork {
+    pub ledger: LedgerId,
+    pub part: Part,
+    pub stretch: Stretch,
+    pub held: Held,
+}
+
+/// How a task has ended, or that it goes on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Outcome {
+    /// It has come further.
+    Working,
+    Log(Result<Box<Copied>, Unread>),
+    /// The spans that it has the rows of, and the object that lists those.
+    Image(Result<(Vec<Span>, Link), Unable>),
+    /// Its source has not answered.
+    Silent,
+    /// Its source has no helper that can do it.
+    NoHelper,
+}
+
+/// Some of a log that has been stored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Copied {
+    pub through: Time,
+    pub held: Held,
+    /// `None` if the stretch has nothing.
+    pub object: Option<Link>,
+    /// The times of the imports in it.
+    pub imports: Vec<Time>,
+    pub leader: LeaderState,
 }
 
 /// A writer's heartbeat.
@@ -72,7 +143,7 @@ pub struct Held {
     pub last: Time,
     /// It has an entry at that time.
     pub is_entry: bool,
-    /// The [`Excerpt::leader`] that has last agreed.
+    /// The [`LeaderState::run`] that has last agreed.
     pub matched_by: Option<(u64, u64)>,
 }
 
@@ -81,12 +152,17 @@ pub struct Held {
 pub struct Excerpt {
     /// It may be empty. Receipts that have had their life are left out.
     pub piece: Piece,
+    pub leader: LeaderState,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeaderState {
     pub horizon: Horizon,
     /// The leader's clock, which is past all that it has acknowledged.
     pub clock: Time,
     /// The epoch's number, and the run of its leader's process.
-    pub leader: (u64, u64),
-    /// Whoever takes this piece must copy so many ledgers at least, as this one has moved keys to them.
+    pub run: (u64, u64),
+    /// Whoever takes its piece must copy so many ledgers at least, as this one has moved keys to them.
     pub ledgers: LedgerId,
 }
 

@@ -2,10 +2,11 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use hence_backup::Writer;
 use hence_backup::format::{BackupId, Label};
 use hence_backup::storage::{Memory, Pending, Storage};
+use hence_backup::{Helper, OpenStorage, Writer};
 use hence_simnet::Random;
 use hence_wire::backup::Target;
 use hence_wire::map::Role;
@@ -14,6 +15,7 @@ use hence_wire::message::admin::Edit;
 use super::Cluster;
 
 const WRITER_PORT: u16 = 8;
+const HELPER_PORT: u16 = 9;
 
 /// How the backup's storage behaves.
 #[derive(Default)]
@@ -105,15 +107,33 @@ impl Storage for Distant {
 }
 
 impl Cluster {
-    /// Starts the writer beside a node's controller, if it has one and the plan has a backup.
+    /// Starts the writer beside a node's controller and the helper beside its storage, if the plan has a backup.
     pub(super) fn start_writer(&mut self, index: usize) -> Option<()> {
-        let (node, folder) = (&self.nodes[index], self.backup_folder.clone());
-        let (&controller, (_, tuning)) = node.roles.get(&Role::Controller).zip(self.plan.backup.as_ref())?;
+        let (node, folder, (_, tuning)) =
+            (&self.nodes[index], self.backup_folder.clone(), self.plan.backup.as_ref()?);
         let storage: Arc<dyn Storage> =
             if index.is_multiple_of(2) { folder } else { Arc::new(Distant(folder)) };
-        let writer = Writer::new(node.id?, controller, Box::new(move |_| Ok(storage.clone())), *tuning);
-        self.world.start(node.host, node.host.address(WRITER_PORT), writer);
+        let opening = |storage: Arc<dyn Storage>| -> OpenStorage { Box::new(move |_| Ok(storage.clone())) };
+        if let Some(&controller) = node.roles.get(&Role::Controller) {
+            let writer = Writer::new(node.id?, controller, opening(storage.clone()), *tuning);
+            self.world.start(node.host, node.host.address(WRITER_PORT), writer);
+        }
+        let sources =
+            [Role::Ledger, Role::Store].into_iter().filter_map(|role| node.roles.get(&role).copied());
+        // Some nodes do not mount the backup.
+        let storage = if index % 5 == 4 { Arc::new(Memory::default()) } else { storage };
+        self.world.start(node.host, node.host.address(HELPER_PORT), Helper::new(sources, opening(storage)));
         Some(())
+    }
+
+    /// Makes each turn of a node's helper take up to so long.
+    pub fn slow_helper(&mut self, node: usize, turn: Duration) {
+        self.world.set_turn_time(self.nodes[node].host.address(HELPER_PORT), Duration::ZERO..turn);
+    }
+
+    pub fn mend_backup(&mut self) {
+        self.backup_folder.set(Condition::Sound);
+        (0..self.nodes.len()).for_each(|node| self.slow_helper(node, Duration::ZERO));
     }
 
     /// The node whose writer is at work.

@@ -291,7 +291,7 @@ impl Cluster {
     pub fn heal(&mut self) {
         self.world.heal();
         self.let_clocks_catch_up();
-        self.backup_folder.set(Condition::Sound);
+        self.mend_backup();
         self.restore_registry();
         self.end_registry_fork(false);
         self.nodes.iter().for_each(|node| node.copy_lag.set(Duration::ZERO));

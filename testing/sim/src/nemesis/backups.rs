@@ -6,7 +6,7 @@ use hence_wire::map::Role;
 use super::{Action, Fault, Nemesis};
 use crate::cluster::{Cluster, Condition};
 
-const KINDS: [(&str, Fault); 9] = [
+const KINDS: [(&str, Fault); 10] = [
     ("kill the writer", Nemesis::kill_writer),
     ("pause the writer", Nemesis::pause_writer),
     ("cut the writer off", Nemesis::cut_writer_off),
@@ -19,6 +19,12 @@ const KINDS: [(&str, Fault); 9] = [
     ("the backup is flaky", |nemesis, cluster| {
         let condition = Condition::Flaky(nemesis.random.pick(&[10, 40, 200]), nemesis.random.fork());
         nemesis.fail_backup(condition, cluster)
+    }),
+    ("a helper of the backup is slow", |nemesis, cluster| {
+        let (node, turn) =
+            (nemesis.random.pick(&cluster.nodes_with(Role::Store)), nemesis.random.millis(100..5000));
+        cluster.slow_helper(node, turn);
+        nemesis.undo(cluster, Action::MendBackup)
     }),
     ("stop the backup", |nemesis, cluster| {
         cluster.is_operator_idle().then(|| cluster.stop_backup())?;

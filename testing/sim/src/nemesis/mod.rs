@@ -22,7 +22,7 @@ use std::time::Duration;
 use hence_simnet::{Host, Random};
 
 use crate::Focus;
-use crate::cluster::{Cluster, Condition, Disks, DisksImage, Image};
+use crate::cluster::{Cluster, Disks, DisksImage, Image};
 use crate::plan::Plan;
 pub use trials::{begin_trial, stop_all_but_some};
 pub use victims::choose as choose_victims;
@@ -263,7 +263,7 @@ impl Nemesis {
                 Action::Return { image, side } => self.return_on(&side, image, cluster),
                 Action::EndFork => cluster.end_registry_fork(self.random.one_in(2)),
                 Action::RestartOnOldRegistry => _ = self.restart_on_old_registry(cluster),
-                Action::MendBackup => cluster.backup_folder.set(Condition::Sound),
+                Action::MendBackup => cluster.mend_backup(),
                 Action::StartBackup => _ = cluster.start_backup(),
                 Action::AddLedgers => self.add_ledgers(cluster),
                 Action::CorrectClocks => cluster.set_all_clocks(0, true),

@@ -49,7 +49,7 @@ pub enum Backup {
 /// is Amazon's, AWS_ENDPOINT_URL. The cluster keeps them.
 #[derive(clap::Args)]
 pub struct Start {
-    /// A folder, which controllers must see at the same path, or s3://BUCKET/PREFIX. It must be new, empty or this cluster's backup
+    /// A folder, which controllers and storage nodes see at the same path, or s3://BUCKET/PREFIX. It must be new, empty or this cluster's backup
     to: String,
     /// How far back it can be restored. Older files are removed
     #[arg(long, value_name = "S", default_value_t = 7 * 86_400, value_parser = clap::value_parser!(u32).range(1..))]

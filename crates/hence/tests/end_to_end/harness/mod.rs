@@ -9,7 +9,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 pub use client::{Client, uuid_v7};
-pub use cluster::{Cluster, fails, hence, succeeds, transcript};
+pub use cluster::{Cluster, Node, fails, hence, succeeds, transcript};
 pub use hence_ports::Ports;
 pub use s3::{Mishap, S3};
 pub use tallies::Tallies;

@@ -1,0 +1,179 @@
+//! Does the heavy part of a backup: reads a stretch of a ledger's log or an image of a span, and stores that as objects.
+//!
+//! What it stores counts for nothing until the writer commits it. So a task may be lost, repeated or late at no cost but work.
+
+mod image;
+mod log;
+mod uploads;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hence_wire::backup::Target;
+use hence_wire::message::archive::{Archive, Outcome, Task, Work};
+use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
+use image::ImageCopy;
+use log::LogCopy;
+pub(crate) use uploads::Uploads;
+
+use crate::OpenStorage;
+use crate::format::{BackupId, Label};
+use crate::reader::Objects;
+use crate::storage::Storage;
+use crate::writer::Failure;
+
+/// A source that has lost its connection to the helper is told of it again after this long.
+const OFFER_AGAIN: Duration = Duration::from_millis(200);
+
+/// Some tasks that are under way. It is a part of a machine.
+#[derive(Default)]
+pub(crate) struct Copier {
+    /// By the task's id.
+    copies: BTreeMap<u64, (Address, Uploads, Box<dyn Copy>)>,
+    reports: Vec<Report>,
+}
+
+/// What has come of a task, or that it goes on.
+pub(crate) struct Report {
+    pub id: u64,
+    pub source: Address,
+    pub outcome: Result<Outcome, Failure>,
+    /// With the last report. They may still be on their way.
+    pub uploads: Option<Uploads>,
+}
+
+/// One task's conversation with its source. Any outcome but [`Outcome::Working`] ends it.
+trait Copy {
+    /// Whether the message answers its last question.
+    fn expects(&self, message: &Message) -> bool;
+    fn receive(
+        &mut self,
+        message: Message,
+        uploads: &mut Uploads,
+        io: &mut dyn Io,
+    ) -> Result<Option<Outcome>, Failure>;
+    /// Asks if that is due. Returns when it next needs a turn, or else its outcome.
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Outcome>;
+}
+
+impl Copier {
+    pub fn begin(&mut self, task: &Task, storage: Arc<dyn Storage>, io: &mut dyn Io) {
+        let label = Label { backup: BackupId(task.target.label), cluster: task.cluster };
+        let copy: Box<dyn Copy> = match task.work {
+            Work::Log(work) => Box::new(LogCopy::new(task, work, io.now())),
+            Work::Image { span, snapshot } => Box::new(ImageCopy::new(task, span, snapshot, io)),
+        };
+        self.copies.insert(task.id, (task.source, Uploads::new(Objects { storage, label }, task.time), copy));
+    }
+
+    pub fn cancel(&mut self, id: u64) {
+        self.copies.remove(&id).into_iter().for_each(|(_, uploads, _)| uploads.discard());
+    }
+
+    pub fn receive(&mut self, message: Message, io: &mut dyn Io) {
+        let expecting = self.copies.iter_mut().find(|(_, (_, _, copy))| copy.expects(&message));
+        let Some((&id, (_, uploads, copy))) = expecting else { return };
+        if let Some(outcome) = copy.receive(message, uploads, io).transpose() {
+            self.report(id, outcome);
+        }
+    }
+
+    pub fn lost(&mut self, peer: Peer) {
+        let cut_off = self.copies.iter().filter(|(_, (source, ..))| Peer::At(*source) == peer);
+        Vec::from_iter(cut_off.map(|(&id, _)| id))
+            .into_iter()
+            .for_each(|id| self.report(id, Ok(Outcome::Silent)));
+    }
+
+    pub fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        let polled = Vec::from_iter(self.copies.iter_mut().map(|(&id, (_, _, copy))| (id, copy.poll(io))));
+        let due =
+            polled.into_iter().filter_map(|(id, polled)| polled.map_err(|it| self.report(id, Ok(it))).ok());
+        due.min().unwrap_or(Moment::NEVER)
+    }
+
+    pub fn take_reports(&mut self) -> Vec<Report> {
+        std::mem::take(&mut self.reports)
+    }
+
+    fn report(&mut self, id: u64, outcome: Result<Outcome, Failure>) {
+        let (source, goes_on) = (self.copies[&id].0, matches!(outcome, Ok(Outcome::Working)));
+        let mut uploads = if goes_on { None } else { self.copies.remove(&id).map(|(_, uploads, _)| uploads) };
+        if let Some(useless) =
+            uploads.take_if(|_| !matches!(outcome, Ok(Outcome::Log(Ok(_)) | Outcome::Image(Ok(_)))))
+        {
+            useless.discard();
+        }
+        self.reports.push(Report { id, source, outcome, uploads });
+    }
+}
+
+/// Runs beside a storage node's ledgers and store, and does the tasks that they pass on from the writer. So data goes from
+/// each node straight to the backup. It blocks on the storage, so it needs a thread of its own.
+pub struct Helper {
+    /// When each source is next to be told that it is there.
+    offers: BTreeMap<Address, Moment>,
+    open: OpenStorage,
+    opened: Option<(Target, Arc<dyn Storage>)>,
+    copier: Copier,
+    /// Why it last failed, so that this is logged once.
+    failure: Option<String>,
+}
+
+impl Helper {
+    /// The helper of the roles at these addresses.
+    pub fn new(sources: impl IntoIterator<Item = Address>, open: OpenStorage) -> Helper {
+        let offers = sources.into_iter().map(|source| (source, Moment(0))).collect();
+        Helper { offers, open, opened: None, copier: Copier::default(), failure: None }
+    }
+
+    fn storage(&mut self, target: &Target) -> Result<Arc<dyn Storage>, Failure> {
+        let known = self.opened.take().filter(|(known, _)| known == target);
+        let opened = known.map_or_else(|| Ok((target.clone(), (self.open)(target)?)), Ok);
+        Ok(self.opened.insert(opened.map_err(Failure::Unwritable)?).1.clone())
+    }
+
+    /// Rule 836. The writer hears of an object only once it is stored.
+    fn send(&mut self, Report { id, source, outcome, uploads }: Report, io: &mut dyn Io) {
+        let stored =
+            outcome.and_then(|outcome| Ok((outcome, uploads.map_or(Ok(Vec::new()), Uploads::finish)?)));
+        let (outcome, objects) = stored.unwrap_or_else(|failure| {
+            if self.failure.replace(failure.to_string()) != self.failure {
+                tracing::info!("this node leaves its part of the backup to the controllers, as {failure}");
+            }
+            (Outcome::NoHelper, Vec::new())
+        });
+        io.send(Peer::At(source), Archive::Outcome { id, outcome, objects }.into());
+    }
+}
+
+impl Machine for Helper {
+    fn receive(&mut self, _: Peer, message: Message, io: &mut dyn Io) {
+        let Message::Archive(Archive::Task(task)) = message else { return self.copier.receive(message, io) };
+        match self.storage(&task.target) {
+            Ok(storage) => self.copier.begin(&task, storage, io),
+            Err(why) => {
+                self.send(Report { id: task.id, source: task.source, outcome: Err(why), uploads: None }, io)
+            }
+        }
+    }
+
+    fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
+        self.copier.lost(peer);
+        if let Peer::At(source) = peer {
+            self.offers.entry(source).and_modify(|due| *due = io.now() + OFFER_AGAIN);
+        }
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        let now = io.now();
+        for (&source, due) in self.offers.iter_mut().filter(|(_, due)| **due <= now) {
+            io.send(Peer::At(source), Archive::Offer.into());
+            *due = Moment::NEVER;
+        }
+        let due = self.copier.poll(io);
+        self.copier.take_reports().into_iter().for_each(|report| self.send(report, io));
+        self.offers.values().copied().fold(due, Moment::min)
+    }
+}
