@@ -1,7 +1,7 @@
 //! Going through some families' keys at a snapshot that has every write so far.
 
 use anyhow::Result;
-use hence_causal::{LedgerId, Time};
+use hence_causal::Time;
 use hence_store::{Page, Scan};
 use hence_wire::message::admin::Status;
 use hence_wire::message::survey::Selection;
@@ -23,7 +23,7 @@ struct Interrupted(String);
 /// A status whose frontier is past all that any ledger has taken, as that is stamped below an empty record which it saves now.
 pub fn status_after_all_writes(cluster: &Cluster) -> Result<Status> {
     let mut status = cluster.status()?;
-    let ledgers = Vec::from_iter(0..status.map.ledgers.len() as LedgerId);
+    let ledgers = Vec::from_iter(0..status.map.followed_ledgers());
     let times = in_parallel(&ledgers, |&ledger| append(cluster, ledger, Vec::new(), status.frontier));
     let saved = times.into_iter().try_fold(Time::ZERO, |latest, time| time.map(|time| latest.max(time)))?;
     wait("Catching up", LEDGERS_HEAR_WITHIN, || {

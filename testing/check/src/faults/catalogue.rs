@@ -15,6 +15,7 @@ use super::lopsided::*;
 use super::losses::*;
 use super::machines::*;
 use super::membership::*;
+use super::operations::{export_and_delete, upgrade};
 use super::registry::*;
 use super::restores::*;
 use super::slowness::{stall_every_disk, throttle};
@@ -295,6 +296,8 @@ pub const KINDS: &[Kind] = &[
     fault("lose every ledger, and restore the backup elsewhere", lose_ledgers)
         .may_stop_service()
         .loses_disks(),
+    fault("upgrade every machine", upgrade).may_stop_service(),
+    fault("export and delete an app as stores are killed", export_and_delete),
     fault("kill everything, and restore the backup elsewhere", restore_elsewhere).may_stop_service(),
     fault("empty every store, and repair from the backup", repair_every_store)
         .may_stop_service()

@@ -15,6 +15,7 @@ mod lopsided;
 mod losses;
 mod machines;
 mod membership;
+mod operations;
 mod registry;
 mod restores;
 mod slowness;
