@@ -150,7 +150,11 @@ impl Helper {
 
 impl Machine for Helper {
     fn receive(&mut self, _: Peer, message: Message, io: &mut dyn Io) {
-        let Message::Archive(Archive::Task(task)) = message else { return self.copier.receive(message, io) };
+        let task = match message {
+            Message::Archive(Archive::Task(task)) => task,
+            Message::Archive(Archive::Cancel(id)) => return self.copier.cancel(id),
+            message => return self.copier.receive(message, io),
+        };
         match self.storage(&task.target) {
             Ok(storage) => self.copier.begin(&task, storage, io),
             Err(why) => {

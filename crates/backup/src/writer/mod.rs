@@ -126,7 +126,7 @@ impl Writer {
 
     fn stand_by(&mut self, io: &mut dyn Io) {
         if let Some(session) = self.session.take() {
-            session.close();
+            session.close(io);
         }
         let spread = Duration::from_micros(io.random() % (2 * STAND_BY).as_micros() as u64);
         self.stands_by_until = self.stands_by_until.max(io.now() + STAND_BY + spread);

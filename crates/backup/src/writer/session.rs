@@ -113,8 +113,8 @@ impl Session {
         Time(self.catalog.last().map_or(0, |last| last.end.time.0) + 1)
     }
 
-    pub fn close(self) {
-        self.tasks.close();
+    pub fn close(self, io: &mut dyn Io) {
+        self.tasks.close(io);
         self.catalog.uploads.discard();
     }
 

@@ -74,7 +74,7 @@ impl Tail {
     ) -> Moment {
         let Some(leader) = map.leader(self.ledger).filter(|_| !self.is_broken) else { return Moment::NEVER };
         if let Some((id, ..)) = self.task.take_if(|(_, asked, _)| *asked != leader) {
-            tasks.cancel(id);
+            tasks.cancel(id, io);
         }
         let (part, through) = if self.position < self.log_start {
             (Part::Receipts, self.log_start)

@@ -76,13 +76,17 @@ impl Tasks {
     }
 
     /// Nothing more is heard of it.
-    pub fn cancel(&mut self, id: u64) {
-        self.open.remove(&id);
-        self.own.cancel(id);
+    pub fn cancel(&mut self, id: u64, io: &mut dyn Io) {
+        match self.open.remove(&id) {
+            Some(Open { source, heard: Some(_), .. }) => {
+                io.send(Peer::At(source), Archive::Cancel(id).into())
+            }
+            _ => self.own.cancel(id),
+        }
     }
 
-    pub fn close(mut self) {
-        self.open.into_keys().for_each(|id| self.own.cancel(id));
+    pub fn close(mut self, io: &mut dyn Io) {
+        Vec::from_iter(self.open.keys().copied()).into_iter().for_each(|id| self.cancel(id, io));
     }
 
     /// The objects that helpers have stored are added to `uploads`.
@@ -90,6 +94,11 @@ impl Tasks {
         let Message::Archive(Archive::Outcome { id, outcome, objects }) = message else {
             return self.own.receive(message, io);
         };
+        if !self.open.contains_key(&id) {
+            // It was given up. If they stay, they expire in their time.
+            _ = uploads.objects.storage.remove_all(&objects);
+            return;
+        }
         uploads.names.extend(objects);
         self.note(id, outcome, io.now());
     }

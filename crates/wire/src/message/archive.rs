@@ -37,6 +37,8 @@ pub enum Archive {
     Offer,
     /// From the writer to the task's source, which passes it to its helper.
     Task(Box<Task>),
+    /// Goes the same way. The helper removes what it has stored for that task, unless it has ended.
+    Cancel(u64),
     /// Comes back the same way, with the names of all the objects that the task has stored.
     Outcome {
         id: u64,
