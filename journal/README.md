@@ -57,6 +57,7 @@ Begin with the first two.
 | [bulk-import](bulk-import.md) | Going round the ledgers, and keeping what they are for |
 | [writing-a-backup](writing-a-backup.md) | A catalog of commits, a writer with no state, and what it costs |
 | [backups-in-buckets](backups-in-buckets.md) | S3 behind a blocking writer, and a retried put that looks like a lost race |
+| [sharing-a-backup](sharing-a-backup.md) | Each storage node writes its own part, and what that costs |
 | [exporting-and-deleting](exporting-and-deleting.md) | One snapshot from many stores, and a successor that no old request can reach |
 | [restoring-a-backup](restoring-a-backup.md) | A restore is a founding and a repair, through ordinary copies |
 | [offline-export](offline-export.md) | A way on after a lost ledger, with no backup |

@@ -53,5 +53,5 @@ Without its rule, `--focus backups` failed at seed 17 (550), 2 (551), 8 (552), 0
 
 ## Not done
 
-One writer takes one image at a time, and puts one object at a time, which will not do for 25 TB or for S3. Each restoring process reads the whole log, as it is not regrouped by place.
+One writer took one image at a time, and put one object at a time, until [the work was shared](sharing-a-backup.md).
 Nothing reads old objects back unasked, and code that is damaged in the backup is not put again.
