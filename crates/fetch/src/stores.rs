@@ -117,7 +117,7 @@ impl Stores {
         self.suspects.get(&store).is_some_and(|suspect| suspect.has_lost)
     }
 
-    /// How much of a start a get has on a second replica, if it is to race one. A suspect has none unless stores have queues.
+    /// How much of a start a get has on a second replica, if it is to race one. A suspect has none unless stores are loaded.
     pub fn race(&mut self, store: NodeId, now: Moment) -> Option<Duration> {
         let (due, pause) = self.races.get(&store).copied().unwrap_or_default();
         let is_due = due <= now && self.timeout(0) > RACE_FROM;

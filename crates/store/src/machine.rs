@@ -367,7 +367,7 @@ impl Machine for Store {
         }
         match (message, self.replica.as_mut().filter(|_| !self.is_closing)) {
             (Message::Read(Read::Get { id, query, time_left }), replica) => {
-                // Its packets are then half of a get's work. Two more wake-ups cost it a tenth of a millisecond.
+                // Its packets are then most of a get's work. Two more wake-ups cost it a tenth of a millisecond.
                 if self.is_in_a_fleet {
                     io.offload(from);
                 }
