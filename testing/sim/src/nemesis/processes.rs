@@ -43,12 +43,15 @@ impl Nemesis {
         Some(())
     }
 
-    /// For a ledger or a store, this is a slow disk. Half the time the node's sender thread is slow too.
+    /// For a ledger or a store, this is a slow disk. A store's sender thread is slow too, and half the time a ledger's.
     pub(super) fn slow(&mut self, cluster: &mut Cluster) -> Option<()> {
         let node = self.any_node(cluster);
         let role = self.choose(cluster.nodes[node].roles.keys().copied().collect())?;
         let longest = Duration::from_millis(self.random.pick(&[10, 100, 700]));
         cluster.set_pace(node, Some((role, longest)));
+        if role == Role::Store {
+            cluster.world.set_offload_time(cluster.nodes[node].roles[&role], Duration::ZERO..longest);
+        }
         if let Some(&ledger) = cluster.nodes[node].roles.get(&Role::Ledger)
             && self.random.one_in(2)
         {
