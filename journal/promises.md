@@ -229,6 +229,7 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 | P156 | `then` runs exactly once, with the last response. | The same | The same; only `sends.rs` for the tenth try |
 | P157 | It goes only to an origin that is allowed when it leaves. No redirect is followed. | The same | `sends.rs`, with no fault |
 | P158 | Its secrets are filled in as it leaves, and are neither stored with it nor printed. | The same | `sends.rs`, for the logs |
+| P159 | `hence each` runs its function once for each id, loses no edit under the same guard, and exits 0 only when all have run. | The same | Only `migrations.rs`, through one round of deaths |
 
 ## Live queries
 

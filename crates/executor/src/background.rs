@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hence_causal::{Time, View, rules};
 use hence_jobs::outgoing::Exchange;
-use hence_jobs::{MAX_JOBS_A_REQUEST, expiry, steps};
+use hence_jobs::{MAX_JOBS_A_REQUEST, each, expiry, steps};
 use hence_lattice::{Json, Write};
 use hence_runtime::Host;
 use hence_wire::Io;
@@ -79,17 +79,13 @@ impl Work {
         arguments: Json,
         at: Option<u64>,
     ) -> Result<String, String> {
-        let request =
-            self.calls.get(&call).and_then(|call| self.jobs.get(&call.job)).ok_or("the call is over")?;
-        let (scope, manifest) = (&request.scope, request.run.manifest.as_ref());
-        let guard = manifest.and_then(|manifest| manifest.functions.get(function)?.guard.as_ref());
-        let guard = guard.map(|name| claim::guard(name, &arguments, &scope.caller));
+        let job = self.calls.get(&call).ok_or("the call is over")?.job;
+        let request = self.jobs.get(&job).ok_or("the request is over")?;
         let mut random = [0; 16];
         self.random.fill_bytes(&mut random);
         let id = uuid::Builder::from_random_bytes(random).into_uuid();
-        let task = Task { function: function.into(), arguments, user: scope.caller.user.clone() };
-        let write =
-            self.job_writer(self.calls[&call].job).schedule(id, task, guard, at, scope.now.as_millis());
+        let task = Task { function: function.into(), arguments, user: request.scope.caller.user.clone() };
+        let write = request.schedule(&self.job_writer(job), id, task, at);
         self.write(call, write).map(|()| id.to_string())
     }
 
@@ -131,12 +127,26 @@ impl Work {
         let (function, arguments) = (request.root.function.clone(), request.root.arguments.clone());
         let task = Task { function, arguments, user: request.scope.caller.user.clone() };
         let now = request.scope.now.as_millis();
+        if let Action::Each { walk } = step.action {
+            writes.extend(
+                each::jobs(walk, step.number, &task)
+                    .map(|(id, task)| request.schedule(&writer, id, task, None)),
+            );
+        }
         writes.extend(writer.conclude(step, task, failure, now));
         Some(steps::Saved::new(step, failure, now).outcome())
     }
 }
 
 impl Job {
+    /// The write that makes a job, under the guard that follows from its arguments.
+    fn schedule(&self, writer: &steps::Writer, id: uuid::Uuid, task: Task, at: Option<u64>) -> Write {
+        let guard =
+            self.run.manifest.as_ref().and_then(|it| it.functions.get(&task.function)?.guard.as_ref());
+        let guard = guard.map(|name| claim::guard(name, &task.arguments, &self.scope.caller));
+        writer.schedule(id, task, guard, at, self.scope.now.as_millis())
+    }
+
     /// The least that its `ctx.now()` may be.
     pub(crate) fn earliest(&self) -> Time {
         self.step.as_ref().filter(|_| rules::holds(685)).map_or(Time::ZERO, |step| step.action.earliest())

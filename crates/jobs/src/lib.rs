@@ -23,6 +23,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod each;
 pub mod expiry;
 pub mod imports;
 pub mod outgoing;
@@ -84,6 +85,13 @@ impl Hidden {
 /// Whether an app may have jobs or timers. Nothing is done for one that has neither.
 pub fn are_used_by(app: &App) -> bool {
     Hidden::ALL.iter().any(|hidden| hidden.is_used_by(app))
+}
+
+/// Lets an app have jobs, as if some earlier code of its had scheduled them.
+pub fn note_use_by(app: &mut App) {
+    if !Hidden::Jobs.is_used_by(app) {
+        app.retired.families.extend([Hidden::Jobs, Hidden::Failed].map(Hidden::declaration));
+    }
 }
 
 fn to_json(value: &impl serde::Serialize) -> hence_lattice::Json {

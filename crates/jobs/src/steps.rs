@@ -18,6 +18,8 @@ use crate::{Hidden, imports, timer};
 pub const MAX_TRIES: u32 = 10;
 /// The pause after a first throw, in milliseconds. It doubles with each.
 const FIRST_PAUSE: u64 = 1000;
+/// No pause is as long as this.
+pub const MAX_PAUSE: u64 = FIRST_PAUSE << MAX_TRIES;
 
 /// The idempotency key of every attempt at a step. This is part of the disk format.
 pub fn key(order: &Order) -> IdempotencyKey {
@@ -29,6 +31,7 @@ pub fn key(order: &Order) -> IdempotencyKey {
         Action::Expire { read_at } => {
             Uuid::from_u64_pair(read_at.0, step.progress.guard.unwrap_or_default().as_u64_pair().1)
         }
+        Action::Each { walk } => Uuid::from_u64_pair(walk, u64::MAX),
         Action::RunTimer { .. } | Action::SetTimer { .. } => Uuid::nil(),
     };
     let mut hasher = blake3::Hasher::new();
@@ -184,6 +187,8 @@ impl Writer {
             Action::Expire { .. } => {
                 expiry::conclude(&self.app, self.jobs, &task).into_iter().chain(mark).collect()
             }
+            // Its executor schedules the jobs, as a function would.
+            Action::Each { .. } => Vec::new(),
             Action::Retry { job } => {
                 let progress = Progress { tries: 0, ..step.progress };
                 vec![self.write_failed(job, None), self.enqueue(next_field(job, 0), false, task, progress)]

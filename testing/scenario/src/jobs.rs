@@ -53,7 +53,7 @@ impl Jobs {
         show("scheduling for tomorrow", format!("{waiting} in {took:.1?}"));
         // The stores have yet to fold and merge those writes.
         let began = Instant::now();
-        while trial.cluster.cores_used(idle / 5).await? > at_rest + 0.25 && began.elapsed() < 12 * idle {}
+        while trial.cluster.cores_used(idle).await? > at_rest + 0.25 && began.elapsed() < 12 * idle {}
         show("until the stores were at rest, or the wait was given up", format!("{:.1?}", began.elapsed()));
         trial.measure_idle("with those waiting", idle).await?;
         trial.measure_rate("timed, beside those", Some(500)).await?;

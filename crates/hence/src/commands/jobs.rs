@@ -11,7 +11,7 @@ use hence_wire::Message;
 use hence_wire::auth::Secrets;
 use hence_wire::map::{NodeId, Role};
 use hence_wire::message::admin::{Edit, Status};
-use hence_wire::message::dispatch::{Action, Dispatch, NotSaved, Order, Step};
+use hence_wire::message::dispatch::{Action, Dispatch, NotSaved, Order, Step, Task};
 use hence_wire::message::read::Want;
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -147,10 +147,10 @@ pub fn has_any(cluster: &Cluster, status: Status, app: &str) -> Result<bool> {
 }
 
 /// Reads one app's hidden maps, at the frontier of a status.
-struct Reader<'a> {
-    cluster: &'a Cluster,
-    status: Status,
-    app: &'a str,
+pub struct Reader<'a> {
+    pub cluster: &'a Cluster,
+    pub status: Status,
+    pub app: &'a str,
 }
 
 impl Reader<'_> {
@@ -180,7 +180,7 @@ impl Reader<'_> {
     }
 
     /// The size of each bucket that is not empty.
-    fn sizes(&self, hidden: Hidden) -> Result<Vec<(Bucket, u64)>> {
+    pub fn sizes(&self, hidden: Hidden) -> Result<Vec<(Bucket, u64)>> {
         let mut sizes = Vec::new();
         self.read(hidden, Bucket::all().map(|bucket| (bucket, Selector::Size)), |bucket, _, fields| {
             sizes.extend(fields.size().filter(|&size| size > 0).map(|size| (bucket, size)));
@@ -190,7 +190,7 @@ impl Reader<'_> {
     }
 
     /// Shows `visit` the fields of each of these buckets in order, until it returns false for that bucket.
-    fn scan(
+    pub fn scan(
         &self,
         hidden: Hidden,
         buckets: &[(Bucket, u64)],
@@ -253,32 +253,39 @@ impl Reader<'_> {
         let Some(Stored { task, progress, failure: Some(failure) }) = self.find_failed(job)? else {
             bail!("{0} has no failed job {job}; `hence jobs {0} --failed` lists them", self.app);
         };
-        let (map, step) = (
-            self.status.map.clone(),
-            Step { action, number: failure.steps, progress, starter, may_be_first: false },
-        );
-        let order = Order {
-            app: self.app.into(),
-            namespace: self.status.map.namespace(self.app).into(),
-            task,
-            step,
-            snapshot: self.status.frontier,
-            start: map.starts.latest(),
-        };
-        let mut result = Err(anyhow!("the cluster has no gateway"));
-        for (_, gateway) in map.with_role(Role::Gateway) {
-            result = result.or_else(|_| self.send(gateway, &order));
-        }
-        let first = result.context("it may not have been done; see `hence status`, and try again")?;
+        let order =
+            self.order(task, Step { action, number: failure.steps, progress, starter, may_be_first: false });
+        let first =
+            self.submit(&order).context("it may not have been done; see `hence status`, and try again")?;
         let done = if first == RETRIER { "retried" } else { "discarded" };
         ensure!(first == starter, "someone else has just {done} {job}");
-        wait("Waiting for the stores", map.settings.request_limit, || {
+        wait("Waiting for the stores", self.status.map.settings.request_limit, || {
             self.status = self.cluster.status()?;
             let is_unchanged = |job: Stored| job.failure.is_some_and(|it| it.steps == failure.steps);
             Ok(self.find_failed(job)?.is_some_and(is_unchanged).then(|| "the frontier is behind".into()))
         })?;
         print(format!("{job} has been {done}"));
         Ok(())
+    }
+
+    /// For a step that has not been taken at its frontier.
+    pub fn order(&self, task: Task, step: Step) -> Order {
+        let Status { map, frontier, .. } = &self.status;
+        let namespace = map.namespace(self.app).into();
+        Order { app: self.app.into(), namespace, task, step, snapshot: *frontier, start: map.starts.latest() }
+    }
+
+    /// Asks each gateway in turn, those that are up first. Returns the starter of the step that is saved.
+    pub fn submit(&self, order: &Order) -> Result<NodeId> {
+        let mut gateways = Vec::from_iter(self.status.map.with_role(Role::Gateway));
+        let is_down =
+            |node| self.status.roles.iter().any(|it| (it.node, it.role) == (node, Role::Gateway) && !it.up);
+        gateways.sort_by_cached_key(|&(node, _)| is_down(node));
+        let mut result = Err(anyhow!("the cluster has no gateway"));
+        for (_, gateway) in gateways {
+            result = result.or_else(|_| self.send(gateway, order));
+        }
+        result
     }
 
     fn send(&self, gateway: hence_wire::Address, order: &Order) -> Result<NodeId> {

@@ -8,6 +8,7 @@ mod bench;
 mod call;
 mod delete;
 mod develop;
+mod each;
 mod etcd;
 mod export;
 mod export_date;
@@ -73,6 +74,7 @@ enum Command {
     Top(Top),
     State(state::State),
     Jobs(jobs::Jobs),
+    Each(each::Each),
     Import(import::Import),
     Export(export::Export),
     Delete(delete::Delete),
@@ -125,6 +127,7 @@ impl Hence {
             Command::Top(top) => top.run(&cluster()?),
             Command::Logs(logs) => logs.run(&cluster()?),
             Command::State(state) => state.run(&cluster()?),
+            Command::Each(each) => each.run(&cluster()?),
             Command::Jobs(jobs) => jobs.run(&cluster()?),
             Command::Import(import) => import.run(&cluster()?),
             Command::Export(export) => export.run(&cluster()?),

@@ -41,6 +41,7 @@ mod lost_ids;
 mod lost_ledgers;
 mod machines;
 mod memos;
+mod migrations;
 mod murmurline;
 mod offline_export;
 mod old_images;

@@ -103,6 +103,10 @@ pub enum Edit {
         from: Auth,
         keys: Vec<PublicKey>,
     },
+    /// Has stores look for an app's jobs, though its code may schedule none.
+    UseJobs {
+        app: Text,
+    },
     /// Lets an app send requests to an origin, or no longer.
     Allow {
         app: Text,

@@ -105,6 +105,10 @@ pub enum Action {
     Expire {
         read_at: Time,
     },
+    /// Schedules the task's function for each of the ids that are its arguments.
+    Each {
+        walk: u64,
+    },
     /// These two are for a job that has failed.
     Retry {
         job: Uuid,
