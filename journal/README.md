@@ -12,6 +12,7 @@ Begin with the first two.
 | [a-control-plane-for-a-fleet](a-control-plane-for-a-fleet.md) | Barriers through groups of gateways, patches of the map, and carried heartbeats |
 | [admitting-members-of-etcd](admitting-members-of-etcd.md) | When a member of etcd that has restarted may vote |
 | [lost-histories](lost-histories.md) | How tokens and nodes show that every disk has gone back |
+| [erasing-and-sending](erasing-and-sending.md) | Clears, expiry, requests to the outside and migrations |
 | [jobs](jobs.md) | Jobs that count once by receipts alone, and who starts them |
 | [live-queries](live-queries.md) | Calls that wait for a change, and who wakes them |
 

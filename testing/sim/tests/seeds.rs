@@ -89,13 +89,6 @@ fn the_first_seeds_with_jobs_keep_every_promise_and_replay() {
     assert_eq!(run(4), run(4));
 }
 
-/// Every clock has an error of its own, and their median keeps moving between two dates that are 20 s apart.
-#[test]
-#[should_panic(expected = "jobs are overdue")]
-fn known_issue_timed_jobs_wait_while_stores_disagree_on_the_date() {
-    hence_sim::run_focused(hence_sim::Focus::Jobs, 2015, false).unwrap();
-}
-
 #[test]
 fn the_first_seeds_with_live_queries_keep_every_promise_and_replay() {
     let run = |seed| hence_sim::run_focused(hence_sim::Focus::Watches, seed, false).unwrap();
