@@ -140,6 +140,9 @@ Begin with the first two.
 | [runs/last-runs](runs/last-runs.md) | The demo, the tests and the checks, on the code as it now is |
 | [runs/twelve-machines](runs/twelve-machines.md) | The top rate for each core on separate machines, and bursts and faults again: floors missed |
 | [runs/forty-nine-machines](runs/forty-nine-machines.md) | 49 machines against 7, and what gives way |
+| [runs/waits-on-seven-machines](runs/waits-on-seven-machines.md) | No switch sets p99, but the driver had |
+| [runs/forty-nine-machines-again](runs/forty-nine-machines-again.md) | 336,000 a second within the wider limits |
+| [runs/the-whole-peak](runs/the-whole-peak.md) | 193 machines, whose caches never became warm |
 | [runs/top-rate-after-the-speed-work](runs/top-rate-after-the-speed-work.md) | A quarter less CPU, and no run within the limits |
 | [runs/thirty-minutes-at-seventy-percent](runs/thirty-minutes-at-seventy-percent.md) | Ten windows over the limits, and p99 during folds, merges, scrubs, a copy and purges |
 | [what-causality-costs](what-causality-costs.md) | Against a build without it |
