@@ -56,6 +56,24 @@ Renewals could travel in the rounds too, which would end the last cost that grow
 We had expected to make stores follow their shard's relay. That could save only the 900 packets that a store has with ledgers, and puts a relay on the way to durability. Cold pages were 7,000.
 We reckoned that choosing among replicas would save 15% of those. With hedges that had meanwhile become earlier, the fall was 6%.
 
+## Real processes
+
+`scripts/many-nodes`, with development builds on six cores of a crowded host, which were full whenever we looked. No judged run had a wrong answer or a lost write.
+
+| Nodes | Build and set-up | All joined in | Result |
+|--:|---|--:|---|
+| 167 | Rounds and patches; 7 shards | 15 s | Calls waited 11 s before any fault. Ended when no controller answered a command |
+| 158 | The same; 1 shard | 9 s | Every promise kept. The longest wait was 3.9 s |
+| 317 | Carried heartbeats too; 100 ms ticks; a console open | 17 s | Ended when no controller answered a command |
+| 317 | The same, with no console, and serving nodes at a lower priority | 19 s | 13 waits were too long |
+| 158 | That build and priority | 7 s | 4 waits were too long. Slow reads had spent a median of 61 ms running or waiting for a core |
+| 158 | That build, at equal priority | 8 s | Ended at the shrink, when no controller answered a command |
+
+The lower priority did not help, and is gone. We think that the cause is the lack of cores. But the last row differs from the second only in its builds of Hence and of the check, and in the host's other work, so **we have not ruled out carried heartbeats**.
+`hence-check run --colocated --gateways 27`, which uses them on three machines, passed. The next step is both builds in turn, optimized, on more cores.
+
+A simulation of 3,500 machines was stopped after a quarter of an hour, in a development build, and seemed still to be founding. Each of its 8,600 roles walks the whole map at every version that it gets.
+
 ## What went wrong
 
 - Relays held a cache's request for a pushed row until the next closed time. With 40 ms ticks that is 80 ms, and 35% of timelines missed, where 5% had. It is now held only through short ticks, which costs a relay 1,800 packets at this size.
