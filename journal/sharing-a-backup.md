@@ -29,6 +29,9 @@ and refused a quarter to a half of its reads with or without a backup. The backu
 
 **One of the two shared backups took 420 MB, where the others took 240.** All three writers begin at once, and two give way. We take it that their helpers went on, and stored images that nothing would name. Tasks are now called off.
 
+Seed 2119 of `--focus jobs` has thousands of tiny ranges. One writer imaged a hundredth of them a second, and missed the limit. Shared, it was in time, and then showed that a repair
+asked a store about all its ranges in one message, which was too large. It now asks about 512 at a time.
+
 ## Not done
 
 Nothing was run on more than one machine, or against Amazon's own S3. Each part of a restore reads the whole log, as that is not regrouped by place. `hence backup verify` has no parts.

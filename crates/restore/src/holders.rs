@@ -13,7 +13,7 @@ use hence_lattice::Span;
 use hence_lattice::spans::Spans;
 use hence_wire::map::{NodeId, Role};
 use hence_wire::message::admin::Status;
-use hence_wire::message::survey::{Content, Purpose, Sample, Survey};
+use hence_wire::message::survey::{Content, MAX_RANGES_A_SURVEY, Purpose, Sample, Survey};
 use hence_wire::{Io, Peer};
 
 /// An answer may take this many rounds of questions.
@@ -50,8 +50,9 @@ impl Holders {
             }
         }
         self.asked.values().for_each(|question| _ = unknown.remove(&question.store));
-        for (store, spans) in unknown.into_iter().filter(|(_, spans)| !spans.is_empty()) {
+        for (store, mut spans) in unknown.into_iter().filter(|(_, spans)| !spans.is_empty()) {
             let Some(peer) = status.map.address(store, Role::Store).map(Peer::At) else { continue };
+            spans.truncate(MAX_RANGES_A_SURVEY);
             let (id, purpose) = (io.random(), Purpose::Compare(Sample::new(0.0, 0)));
             let begin = Survey::Begin { id, spans: spans.clone(), snapshot, purpose };
             io.send(peer, begin.into());

@@ -6,8 +6,6 @@ use hence_wire::message::read::Unable;
 use hence_wire::message::survey::{Content, Purpose, Survey};
 use hence_wire::{Address, Io, Message, Moment, Peer};
 
-/// This bounds the size of a question. A store with more ranges is sent several at once.
-pub const MAX_RANGES_A_SURVEY: usize = 512;
 const RETRY: Duration = Duration::from_millis(25);
 const SILENCE: Duration = Duration::from_secs(20);
 /// How long a store may stay short of the snapshot.

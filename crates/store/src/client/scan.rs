@@ -13,10 +13,10 @@ use hence_lattice::spans::Spans;
 use hence_lattice::{Key, Place, Span};
 use hence_wire::map::{Map, NodeId, Role};
 use hence_wire::message::admin::Status;
-use hence_wire::message::survey::{Content, Digest, Purpose, Selection};
+use hence_wire::message::survey::{Content, Digest, MAX_RANGES_A_SURVEY, Purpose, Selection};
 use hence_wire::{Io, Machine, Message, Moment, Peer};
 
-use super::errand::{Errand, MAX_RANGES_A_SURVEY};
+use super::errand::Errand;
 use crate::engine::pack::text;
 use crate::engine::{FORMAT, Result, Sink};
 use crate::export::read_page;

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use hence_causal::Time;
 use hence_wire::map::{COPIES, MIN_ZONES, Map, NodeId, Range, Role};
 use hence_wire::message::admin::Status;
-use hence_wire::message::survey::{Content, Digest, Purpose, Sample};
+use hence_wire::message::survey::{Content, Digest, MAX_RANGES_A_SURVEY, Purpose, Sample};
 use hence_wire::{Io, Machine, Message, Moment, Peer};
 
-use super::errand::{Errand, Failure, MAX_RANGES_A_SURVEY};
+use super::errand::{Errand, Failure};
 
 /// How often all stores are asked again at a later snapshot, because one no longer had the last.
 const MAX_RESTARTS: u32 = 5;

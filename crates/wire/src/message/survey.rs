@@ -7,6 +7,9 @@ pub use serde_bytes::ByteBuf;
 
 use super::read::Unable;
 
+/// This bounds the size of a question. A store with more ranges is sent several.
+pub const MAX_RANGES_A_SURVEY: usize = 512;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Survey {
     /// Answered with the first page. The store holds on to the snapshot while the asker goes on. The spans
