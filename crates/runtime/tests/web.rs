@@ -137,3 +137,13 @@ fn an_app_has_only_the_groups_that_it_names() {
     assert_eq!(evaluate(&format!("const BASE_URL = TextEncoder; {code}")), "[false,true,false]");
     assert!(evaluate("try { new globalThis['UR' + 'L']('a:b') } catch {}").contains("in one piece"));
 }
+
+/// Node 20 differs here, so the comparison with it leaves these out.
+#[test]
+fn paths_of_other_schemes_end_as_the_url_standard_says() {
+    for (url, path) in
+        [("postgres://host/..", "/"), ("postgres://host/a/%2e.", "/"), ("mailto:a b ?c", "a b%20")]
+    {
+        assert_eq!(evaluate(&format!("return new URL('{url}').pathname")), format!("{path:?}"));
+    }
+}
