@@ -61,7 +61,7 @@ test("a mutation has the wait abandoned and its token sent, and a query does not
   await hence.call("write");
   abandoned.answer("t3", { digest: "3", result: "without the write" });
   const refresh = await one.next();
-  assert.deepEqual([refresh.wait, refresh.session], [undefined, "w5"]);
+  assert.deepEqual([refresh.wait, refresh.session], ["0", "w5"]);
   refresh.answer("t4", { digest: "4", result: 4 });
   assert.deepEqual([await a.next(), await a.next(), await a.next()], [1, 2, 4]);
 });

@@ -43,6 +43,8 @@ use wait::{LastRun, State, Wait};
 /// A wait runs again at most this often, and a costly one rests for so many times what it takes.
 const MIN_RERUN_GAP: Duration = Duration::from_millis(250);
 const REST_FOR_CPU: u32 = 8;
+/// One whose read set is not known runs this often.
+const POLL_GAP: Duration = Duration::from_secs(5);
 /// Waits that are only in doubt run this far apart, or closer if they would otherwise take longer than the next.
 const DOUBT_GAP: Duration = Duration::from_micros(500);
 const MAX_DOUBT_SPREAD: Duration = Duration::from_secs(4);
@@ -158,9 +160,12 @@ impl Live {
         io: &mut dyn Io,
     ) {
         let (ticket, query) = self.runs.remove(&call).expect("a call gets one response");
-        if let Wait { question, state: State::Running(run), .. } = self.wait(ticket) {
-            run.take(question, query, response, basis);
+        let wait = self.waits.get_mut(&ticket).expect("a run outlasts its calls");
+        if let State::Running(run) = &mut wait.state {
+            run.take(&wait.question, query, response, basis);
+            run.stop_if_unwanted(&wait.question, io.now());
         }
+        wait.hold_results(self.quotas.get_mut(wait.question.app()).expect("it has begun"));
         let Some(run) = self.start_queries(ticket) else { return };
         let wait = self.waits.get_mut(&ticket).expect("it has just run");
         wait.torn_runs = if run.is_torn { wait.torn_runs + 1 } else { 0 };
@@ -176,6 +181,7 @@ impl Live {
             true => context.directory.join_tokens(&wait.question.caller(), context.date),
             false => Ok(String::new()),
         };
+        let poll_at = run.lacks_reads.then(|| wait.next_rerun.max(io.now() + POLL_GAP));
         let verdict =
             if run.is_torn { Err(Problem::Unavailable) } else { run.conclude(&wait.question, session) };
         match verdict {
@@ -186,6 +192,11 @@ impl Live {
             Ok(Verdict::Unchanged { served, snapshot, tags }) => {
                 if let Err(problem) = self.park(ticket, served, snapshot, tags, context, io) {
                     self.finish(ticket, Err(problem), io);
+                } else if let Some(due) = poll_at {
+                    let wait = self.wait(ticket);
+                    wait.state = State::Asleep(due);
+                    let timer = wait.timer.min(due);
+                    self.set_timer(ticket, timer);
                 }
             }
             // Under overload a wait loses freshness. Refused, it would come back as a call.
@@ -236,8 +247,9 @@ impl Live {
     pub fn abandon(&mut self, ticket: Ticket, now: Moment) {
         let Some(wait) = self.waits.get_mut(&ticket) else { return };
         wait.until = now;
-        if !matches!(wait.state, State::Running(_)) {
-            self.set_timer(ticket, now);
+        match &mut wait.state {
+            State::Running(run) => run.abandon(now),
+            _ => self.set_timer(ticket, now),
         }
     }
 

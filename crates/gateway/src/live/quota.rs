@@ -9,12 +9,8 @@ use std::time::Duration;
 use hence_lattice::Text;
 use hence_wire::{Moment, SecretTable};
 
-use crate::Ticket;
+use crate::{Problem, Ticket};
 
-/// For all of an app's waits, for those with no credential together, and for one end user's.
-const MAX_BYTES: usize = 512 << 20;
-const MAX_ANONYMOUS_BYTES: usize = 256 << 20;
-const MAX_USER_BYTES: usize = 8 << 20;
 /// Reruns get one part in so many of the executors' time.
 const TIME_SHARE: u32 = 4;
 /// They may run ahead of that by this long, so that a burst of changes is not slowed.
@@ -33,11 +29,52 @@ struct Queue {
     used: Duration,
 }
 
+/// Memory, limited to so many MiB for the whole app, for callers with no credential together, and for one end user.
 #[derive(Default)]
-pub struct Quota {
+pub struct Budget<const APP: usize, const ANONYMOUS: usize, const USER: usize> {
     bytes: usize,
     /// By the id of an end user, which is empty for those with no credential.
     users: SecretTable<Text, usize>,
+}
+
+impl<const APP: usize, const ANONYMOUS: usize, const USER: usize> Budget<APP, ANONYMOUS, USER> {
+    /// Counts some memory, if there is room for it.
+    pub fn hold(&mut self, user: Option<&Text>, bytes: usize) -> bool {
+        let has_room = self.bytes + bytes <= APP << 20
+            && user.is_none_or(|user| {
+                let limit = if user.is_empty() { ANONYMOUS } else { USER };
+                self.users.get(user).unwrap_or(&0) + bytes <= limit << 20
+            });
+        if has_room {
+            self.bytes += bytes;
+            user.into_iter().for_each(|user| *self.users.entry(user.clone()).or_default() += bytes);
+        }
+        has_room
+    }
+
+    /// Undoes a [`Budget::hold`].
+    pub fn release(&mut self, user: Option<&Text>, bytes: usize) {
+        self.bytes -= bytes;
+        if let Some((user, held)) = user.and_then(|user| self.users.remove_entry(user))
+            && held > bytes
+        {
+            self.users.insert(user, held - bytes);
+        }
+    }
+
+    /// Counts `bytes` in place of what is `held`, or nothing if there is no room for them.
+    pub fn resize(&mut self, user: Option<&Text>, held: &mut usize, bytes: usize) -> Result<(), Problem> {
+        self.release(user, std::mem::take(held));
+        self.hold(user, bytes).then(|| *held = bytes).ok_or(Problem::TooManyWaits)
+    }
+}
+
+#[derive(Default)]
+pub struct Quota {
+    /// For questions and read sets.
+    pub waits: Budget<512, 256, 8>,
+    /// For the results of batches whose other queries are still running.
+    pub results: Budget<256, 64, 32>,
     /// The waits that are due to run again.
     queues: [Queue; COSTS.len() + 1],
     /// The virtual time at which the latest rerun began.
@@ -48,30 +85,6 @@ pub struct Quota {
 }
 
 impl Quota {
-    /// Counts the memory of a wait, if there is room for it.
-    pub fn hold(&mut self, user: Option<&Text>, bytes: usize) -> bool {
-        let has_room = self.bytes + bytes <= MAX_BYTES
-            && user.is_none_or(|user| {
-                let limit = if user.is_empty() { MAX_ANONYMOUS_BYTES } else { MAX_USER_BYTES };
-                self.users.get(user).unwrap_or(&0) + bytes <= limit
-            });
-        if has_room {
-            self.bytes += bytes;
-            user.into_iter().for_each(|user| *self.users.entry(user.clone()).or_default() += bytes);
-        }
-        has_room
-    }
-
-    /// Undoes a [`Quota::hold`].
-    pub fn release(&mut self, user: Option<&Text>, bytes: usize) {
-        self.bytes -= bytes;
-        if let Some((user, held)) = user.and_then(|user| self.users.remove_entry(user))
-            && held > bytes
-        {
-            self.users.insert(user, held - bytes);
-        }
-    }
-
     fn queue_for(&mut self, cpu: Duration) -> &mut Queue {
         &mut self.queues[COSTS.partition_point(|&least| least <= cpu)]
     }
@@ -140,7 +153,7 @@ mod tests {
 
     #[test]
     fn no_end_user_can_take_the_room_of_the_rest() {
-        let (mut quota, [ada, bob, nobody]) = (Quota::default(), ["ada", "bob", ""].map(Text::from));
+        let (mut quota, [ada, bob, nobody]) = (Quota::default().waits, ["ada", "bob", ""].map(Text::from));
         let mut fill =
             |user| std::iter::repeat_n((), 1000).take_while(|()| quota.hold(user, 1 << 20)).count();
         assert_eq!([Some(&ada), Some(&nobody), Some(&bob), None].map(&mut fill), [8, 256, 8, 240]);

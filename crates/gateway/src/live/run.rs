@@ -6,11 +6,13 @@ use std::fmt::Write;
 
 use hence_causal::{Time, View, rules};
 use hence_lattice::Tag;
+use hence_wire::Moment;
 use hence_wire::message::invoke::{LiveView, Outcome, Request, Stats};
 use hence_wire::message::wake::ReadSet;
 
 use super::question::Question;
 use crate::http::Reply;
+use crate::routing::ABANDONED_WAIT;
 use crate::{Problem, Response, Served};
 
 /// As many as one user may have in a lane.
@@ -41,6 +43,10 @@ pub struct Run {
     failure: Option<Problem>,
     /// Its queries may have run on different views or code, so it does not count.
     pub is_torn: bool,
+    /// One of its queries read too many keys, so no write will say when it no longer does.
+    pub lacks_reads: bool,
+    /// If its client has hung up, when it is to start no more queries.
+    unwanted_at: Option<Moment>,
 }
 
 /// What a run comes to.
@@ -68,13 +74,40 @@ impl Run {
 
     /// Takes the next query that may start.
     pub fn next_query(&mut self, question: &Question) -> Option<usize> {
-        let room = if self.view.is_some() { MAX_RUNNING } else { 1 };
-        let is_wanted = self.started < question.queries.len() && self.failure.is_none() && !self.is_torn;
-        (is_wanted && self.running < room).then(|| {
+        let room = if self.view.is_some() && self.unwanted_at.is_none() { MAX_RUNNING } else { 1 };
+        (self.has_more_to_start(question) && self.running < room).then(|| {
             self.running += 1;
             self.started += 1;
             self.started - 1
         })
+    }
+
+    fn has_more_to_start(&self, question: &Question) -> bool {
+        self.started < question.queries.len() && self.failure.is_none() && !self.is_torn
+    }
+
+    /// The size of the results that it must keep while other queries run.
+    pub fn kept_bytes(&self, question: &Question) -> usize {
+        if self.running > 0 || self.has_more_to_start(question) { self.changed_bytes } else { 0 }
+    }
+
+    /// Has it end with a problem, unless it has one already.
+    pub fn fail(&mut self, problem: Problem) {
+        self.failure.get_or_insert(problem);
+        (self.changed, self.changed_bytes) = (Vec::new(), 0);
+    }
+
+    /// Its client has hung up, as one does after each of its own writes. It may still be listening, so the run goes on
+    /// for a moment, one query at a time.
+    pub fn abandon(&mut self, now: Moment) {
+        self.unwanted_at.get_or_insert(now + ABANDONED_WAIT);
+    }
+
+    /// Fails if that moment is over.
+    pub fn stop_if_unwanted(&mut self, question: &Question, now: Moment) {
+        if self.unwanted_at.is_some_and(|at| at <= now) && self.has_more_to_start(question) {
+            self.fail(Problem::TimedOut);
+        }
     }
 
     /// Whether it is over, once no more of its queries may start.
@@ -96,20 +129,22 @@ impl Run {
     /// Takes a query's response. A refusal that no retry would change is that query's outcome, if it is one of a batch.
     pub fn take(&mut self, question: &Question, query: usize, mut response: Response, basis: Option<Basis>) {
         self.running -= 1;
+        if self.failure.is_some() {
+            return;
+        }
         if let (Ok(served), Some(Basis { view, reads })) = (&response, basis) {
             self.count(served.stats);
             let (first, _) = self.view.get_or_insert_with(|| (view.clone(), served.token.clone()));
             self.is_torn |= *first != view && rules::holds(796);
             match reads.into_tags() {
                 Some(tags) => self.add_tags(tags),
-                None => response = Err(Problem::TooManyKeys),
+                None => (response, self.lacks_reads) = (Err(Problem::TooManyKeys), true),
             }
         }
         if let Err(problem) = &response
             && (problem.is_retryable() || !question.is_batch)
         {
-            self.failure.get_or_insert_with(|| problem.clone());
-            return;
+            return self.fail(problem.clone());
         }
         let reply = Reply::to_call(&response, None);
         let digest = digest_of(&reply);
@@ -118,7 +153,7 @@ impl Run {
             self.changed.push((query, response, digest));
         }
         if self.changed_bytes > MAX_RESULT_BYTES {
-            self.failure = Some(Problem::ResultsTooLarge);
+            self.fail(Problem::ResultsTooLarge);
         }
     }
 
@@ -136,7 +171,7 @@ impl Run {
         self.tags.sort();
         self.tags.dedup();
         if self.tags.len() > MAX_KEYS {
-            self.failure = Some(Problem::TooManyKeys);
+            self.fail(Problem::TooManyKeys);
         }
     }
 

@@ -39,6 +39,7 @@ pub struct Wait {
     /// Whose quota it counts against, besides its app's, and by how much.
     end_user: Option<Text>,
     bytes: usize,
+    result_bytes: usize,
 }
 
 /// What is kept of a run that found nothing new.
@@ -54,6 +55,7 @@ impl Wait {
         Ok(Wait {
             end_user: credential.caller(None, date)?.scope().map(Text::from),
             bytes: 0,
+            result_bytes: 0,
             until: now + question.wait,
             question,
             state: State::Queued,
@@ -80,14 +82,21 @@ impl Wait {
 
     /// Counts the memory that it takes with a read set of so many keys, in place of what it took before.
     pub fn hold(&mut self, keys: usize, quota: &mut Quota) -> Result<(), Problem> {
-        self.release(quota);
         let bytes = WAIT_BYTES + self.question.bytes + KEY_BYTES * keys;
-        let has_room = quota.hold(self.end_user.as_ref(), bytes);
-        self.bytes = if has_room { bytes } else { 0 };
-        has_room.then_some(()).ok_or(Problem::TooManyWaits)
+        quota.waits.resize(self.end_user.as_ref(), &mut self.bytes, bytes)
+    }
+
+    /// Counts the results that its run keeps until it is over. That fails if there is no room for them.
+    pub fn hold_results(&mut self, quota: &mut Quota) {
+        let State::Running(run) = &mut self.state else { return };
+        let bytes = run.kept_bytes(&self.question);
+        if let Err(problem) = quota.results.resize(self.end_user.as_ref(), &mut self.result_bytes, bytes) {
+            run.fail(problem);
+        }
     }
 
     pub fn release(&self, quota: &mut Quota) {
-        quota.release(self.end_user.as_ref(), self.bytes);
+        quota.waits.release(self.end_user.as_ref(), self.bytes);
+        quota.results.release(self.end_user.as_ref(), self.result_bytes);
     }
 }

@@ -1,6 +1,7 @@
 //! A gateway among stand-ins: its protocol in a simulated world, and its HTTP on real sockets.
 
 mod barriers;
+mod batches;
 mod code;
 mod copies;
 mod fairness;

@@ -15,6 +15,8 @@ use hence_wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 pub const BARRIER: Time = Time(1000);
 /// A request with these arguments is never answered.
 pub const STUCK: &str = "\"stuck\"";
+/// One with these is answered with 15 MiB.
+pub const LARGE: &str = "\"large\"";
 
 /// The node that stand-in executors blame for their waits.
 pub const CULPRIT: Address = Address::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 9);
@@ -236,6 +238,7 @@ impl Machine for Executor {
                     IdempotencyKey::Client { key, .. } => format!("{key:?}").as_str().into(),
                     IdempotencyKey::Gateway { nonce, .. } => format!("\"{nonce:x}\"").as_str().into(),
                 }),
+                _ if &*request.arguments == LARGE => Outcome::Returned("1".repeat(15 << 20).as_str().into()),
                 _ => Outcome::Returned(request.arguments),
             };
             let (time, time_left) =

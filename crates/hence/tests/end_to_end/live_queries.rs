@@ -20,6 +20,7 @@ export const version = query(() => VERSION);
 export const many = query(async (ctx, [from, keys]) => {
   await counts.getMany(ctx, Array.from({ length: keys }, (_, id) => `${from + id}`));
 });
+export const manyUnless = query(async (ctx, id) => (await counts.get(ctx, id)) || ctx.call(many, [0, 10_001]));
 export const large = query(() => "x".repeat(4_000_000));
 "#;
 
@@ -158,6 +159,19 @@ fn what_is_past_a_limit_is_refused_and_one_querys_trouble_is_its_own() {
         "bad_token"
     );
     assert_eq!(Client { key: "junk".into(), ..client }.watch("0", batch).status, 401);
+}
+
+#[test]
+fn a_query_that_was_refused_for_its_keys_is_answered_once_it_reads_fewer() {
+    let (cluster, mut client) = serving();
+    let mut batch = json!([{ "function": "manyUnless", "args": "a" }]);
+    let refused = client.watch("0", batch.clone()).ok();
+    assert_eq!(refused[0]["error"]["code"], "too_many_keys");
+    batch[0]["unless"] = refused[0]["digest"].clone();
+    let waiting = Waiting::batch(&client, batch);
+    cluster.await_waits(1);
+    client.call("add", json!(["a"])).ok();
+    assert_eq!(waiting.answer().ok()[0]["result"], 1);
 }
 
 #[test]

@@ -24,6 +24,10 @@ impl Client {
         self.persist("watch", &[("Hence-Wait", wait)], queries)
     }
 
+    fn without_timeout(&self) -> Client {
+        Client { http: Client::http().timeout_global(None).build().into(), ..self.clone() }
+    }
+
     #[track_caller]
     fn persist(&mut self, path: &str, headers: &[(&str, &str)], body: Value) -> Answer {
         let body = body.to_string();
@@ -36,10 +40,15 @@ pub struct Waiting(JoinHandle<Answer>);
 
 impl Waiting {
     pub fn begin(client: &Client, function: &'static str, arguments: Value) -> Waiting {
-        let mut client =
-            Client { http: Client::http().timeout_global(None).build().into(), ..client.clone() };
+        let mut client = client.without_timeout();
         let digest = client.live(function, "0", "", arguments.clone()).header("Hence-Digest").to_owned();
         Waiting(std::thread::spawn(move || client.live(function, "300000", &digest, arguments)))
+    }
+
+    /// The same for a batch, whose queries have their digests.
+    pub fn batch(client: &Client, queries: Value) -> Waiting {
+        let mut client = client.without_timeout();
+        Waiting(std::thread::spawn(move || client.watch("300000", queries)))
     }
 
     #[track_caller]
