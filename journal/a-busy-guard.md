@@ -31,6 +31,24 @@ Calls on other values took a median of 5 to 8 ms meanwhile, against 9 before; th
 
 **Tests.** `--focus guards` fails within its first four seeds without rule 660, and without 661. Five of its first 81 seeds failed for a fault of the checker, which had not heard of entries that reached a member only in a failover's tail.
 
+## The stalls that held up other values
+
+Every call of the ledger stood still for 100 to 190 ms, once in 12,000 calls. We first blamed the shared disk, but it was the same in memory. A profile, cut into 50 ms, showed all three members making a table of receipts.
+A table was due by its receipts' weight, which left out their tokens, and a busy guard's tokens have up to hundreds of references each.
+
+The next guess was that the cost lay in filing all those receipts under their one guard. Only a guard's last is filed so now, but by itself that left the stalls as they were (on two cores: 87 to 171 ms).
+Counting the references, so that tables are smaller, ended them. Commits are also no longer paced while a guard's calls queue. Six cores, 5 s each:
+
+| Clients | 16 | 64 | 250 | 1,000 |
+|---|--:|--:|--:|--:|
+| Before, in three runs: calls a second | 2,554 to 3,072 | 7,231 to 8,802 | 7,361 to 9,512 | 7,656 to 8,735 |
+| Other values' p99; worst, ms | 8 to 14; 100 | 24 to 60; 135 | 86 to 115; 189 | 35 to 118; 173 |
+| Only with no pace, once: calls a second | 3,244 | 7,260 | 9,614 | 9,161 |
+| **All three changes, in two runs** | 3,168, 3,239 | 7,416, 7,523 | 7,858, 8,628 | 8,879, 8,293 |
+| Other values' p99; worst, ms | 9 to 12; 41 | 21 to 25; 37 | 28 to 29; 48 | 27 to 29; 46 |
+
+**Sixteen clients still miss 5,000 a second.** A call takes 3.5 ms, and the scenario's clients then wait about 1.3 ms more for a timer. What the further syncs and files cost was not measured.
+
 ## What is left
 
 - A slow call holds up those behind it, where quick ones used to overtake it.

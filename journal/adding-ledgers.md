@@ -57,3 +57,21 @@ A key that may be older than the cutover goes by way of its old ledger. For a UU
 hop until the old receipts have expired, which is an hour by default. Until then the old ledger still reads and answers a message for each such write, though it saves and publishes only its own share.
 
 Ledgers cannot be taken away again. So the controllers add them only for a rate that has lasted, and only while each member can have a machine of its own.
+
+## Measured and checked
+
+A local cluster went from one ledger to three under 4,000 requests a second, three quarters of them writes (`scripts/measure`, five cores, `quick` profile, once). The command took 0.22 s. No call was refused,
+and the slowest write took 57 ms. The ledgers' CPU rose from 80 to about 190 µs a request, as each syncs and publishes by itself: that is why none is added for a light load.
+
+| Without rule | What fails |
+|---|---|
+| 740 | `--focus growth` within its first seeds: a guarded call misses the one before |
+| 741 | The same: a request is applied twice |
+| 743 | Within a dozen seeds: a read is wrong |
+| 744 | Within the first seeds: a cut of the backup lacks records |
+| 745 | Within sixteen seeds: a job counts twice |
+| 746 | The first seed: a new ledger is never founded |
+| 742, 748 | Their scripted tests. No seed that we tried noticed 742, as its race is a few milliseconds wide |
+
+In about 900 seeds with the rules in place, the only failures of the system were jobs whose timeouts counted as tries. One that we traced failed so before any ledger was added.
+We first refused to add ledgers during a restore, but found no need to, and the seeds now do it. Adding ledgers has not been run on separate machines.

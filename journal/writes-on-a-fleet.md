@@ -36,6 +36,8 @@ Both of these are reasoned from the recordings. Neither has been measured by its
 - **The next batch leaves first.** It used to follow a packet for each executor and follower, about 160, at some 30 µs each in the lab's tunnel.
 - **A large fleet closes every second tick.** With 66 storage machines, a leader would send its followers 13,700 packets a second, against 8,000 of all kinds on the 49. It adds up to a tick to visibility.
 
+With all of this, and other roles' changes of the same day, 49 machines answered 191,000 writes a second.
+
 ## Turned down
 
 | Option | Why not (reasoned) |

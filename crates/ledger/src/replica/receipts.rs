@@ -25,6 +25,10 @@ use super::table::{Hashed, Table, dates_of};
 use super::{above, gaps};
 use crate::context::Context;
 
+/// A table is made between two commits. A busy guard's tokens have hundreds of references, each of which takes about
+/// as long to encode as this many other bytes.
+const REFERENCE_WEIGHT: usize = 4;
+
 #[derive(Default)]
 pub struct Receipts {
     /// By the end of their stretch. They never overlap.
@@ -152,7 +156,7 @@ impl Receipts {
             let receipt = entry.receipt();
             open.claims.insert(receipt.claim.key, open.receipts.len());
             open.guards.extend(receipt.guard.map(|guard| (guard, open.receipts.len())));
-            open.bytes += receipt.weight();
+            open.bytes += receipt.weight() + REFERENCE_WEIGHT * receipt.token.references().len();
             open.log_bytes += entry.weight() as u64;
             open.receipts.push(receipt);
         }

@@ -7,7 +7,7 @@ use std::io;
 
 use hence_wire::message::append::Issued;
 use hence_wire::message::replicate::{Receipt, Stretch};
-use hence_wire::{Dates, Moment};
+use hence_wire::{Dates, Moment, SecretTable};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
@@ -53,7 +53,7 @@ pub struct Summary {
     guards: Vec<u32>,
 }
 
-/// A claim's key or a guard, mixed: a receipt is filed under both.
+/// A claim's key or a guard, mixed: a receipt is filed under its key, and under its guard if it is that one's last.
 #[derive(Clone, Copy)]
 pub struct Hashed(u128);
 
@@ -82,8 +82,12 @@ impl Table {
         let weight: usize = receipts.iter().map(Receipt::weight).sum();
         let mut blocks = vec![Vec::<&Receipt>::new(); (weight / BLOCK_BYTES).min(receipts.len()) + 1];
         let (mut fingerprints, mut guards) = (Vec::with_capacity(receipts.len()), Vec::new());
+        // Only a guard's last receipt is ever looked for. A busy one's others would make one block of the whole table.
+        let last_of_guards =
+            SecretTable::from_iter(receipts.iter().filter_map(|it| Some((it.guard?, it.time))));
         for receipt in receipts {
-            let (claim, guard) = (Hashed::new(receipt.claim.key), receipt.guard.map(Hashed::new));
+            let guard = receipt.guard.filter(|guard| last_of_guards[guard] == receipt.time);
+            let (claim, guard) = (Hashed::new(receipt.claim.key), guard.map(Hashed::new));
             fingerprints.push(claim.fingerprint());
             guards.extend(guard.map(Hashed::short));
             for key in [claim].into_iter().chain(guard) {
