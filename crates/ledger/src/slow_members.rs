@@ -15,7 +15,8 @@ use hence_wire::message::replicate::{Health, Step};
 
 use crate::context::Context;
 
-/// A batch that takes a member less than this is not held against it. Writes can spare that, and a move copies the whole ledger.
+/// A batch that takes every member less than this is held against none. Writes can spare that, and a move copies the whole
+/// ledger. To excuse each by itself would give all the debt to one that is only just slower than the others.
 const IN_TIME: Duration = Duration::from_millis(20);
 
 /// What a node knows of its own speed, and of the members' in the ledgers that it leads.
@@ -71,10 +72,11 @@ impl BatchTimes {
             return;
         }
         let now = cx.now();
+        let is_in_time = self.took.iter().all(|&(_, took)| took < IN_TIME);
         for &(node, took) in &self.took {
             let others = self.took.iter().filter(|(other, _)| *other != node);
             let fellow = others.map(|(other, _)| health[other].sync_timeout).max();
-            let took = if took < IN_TIME { Duration::ZERO } else { took };
+            let took = if is_in_time { Duration::ZERO } else { took };
             if !cx.speeds.members.compare(node, took, fellow.unwrap_or_default(), now)
                 || health[&node].is_slow
             {
