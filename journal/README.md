@@ -162,6 +162,7 @@ Begin with the first two.
 | [runs/seeds-and-cost-of-recovery](runs/seeds-and-cost-of-recovery.md) | Unused seeds of every series, five failures traced, and speed against 282b1eab |
 | [runs/backups-and-exports](runs/backups-and-exports.md) | An independent check of backing up, restoring, repairing and exporting |
 | [runs/chains-jobs-and-users](runs/chains-jobs-and-users.md) | An independent check of busy guards, jobs, users and the sender thread |
+| [runs/live-queries-rounds-and-senders](runs/live-queries-rounds-and-senders.md) | An independent check of live queries, barriers in groups, patches and sender threads |
 | [simulation](simulation.md) | The whole cluster from a seed |
 | [the-test-command](the-test-command.md) | Running its programs side by side, and a quick tier |
 | [ageing-a-store](ageing-a-store.md) | Four weeks in ten seconds, and a second rewrite that they showed |
