@@ -29,6 +29,11 @@ impl Preferred {
 }
 
 impl Cover {
+    /// How many stores there were at the last choice.
+    pub fn stores(&self) -> usize {
+        self.counted.1
+    }
+
     pub fn choose(
         &mut self,
         places: impl Iterator<Item = Place>,

@@ -3,6 +3,9 @@
 //! A packet costs both ends more than a key does, and on a full network packets are what make round trips long. So
 //! after one has left for a store, the next waits for a small part of a round trip. The first get after a quiet spell
 //! never waits, and nor does any while round trips are short.
+//!
+//! That alone would let packets grow with the number of stores, as a late packet's hedges scatter over all of them. So
+//! there is also a **budget** for all stores together. While it is spent, the next packet is the one whose gets have waited longest in sum.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,42 +17,86 @@ const PAUSES_A_ROUND_TRIP: u32 = 4;
 /// A shorter pause would gather too little to pay for its timer.
 const MIN_PAUSE: Duration = Duration::from_micros(500);
 const MAX_PAUSE: Duration = Duration::from_millis(4);
+/// The budget is this many packets in a round trip. As many can be saved up, so that one read's gets leave together.
+const PACKETS_A_ROUND_TRIP: u32 = 16;
+/// However long round trips are, it earns a packet in this time.
+const MAX_SPACING: Duration = Duration::from_micros(300);
+/// However many stores there are, it earns one for each in this time. A reader mostly asks a third of them.
+const MAX_ROUND: Duration = Duration::from_millis(21);
 
 pub struct Outbox<T> {
-    /// When each store's next packet may leave, and what waits for it. A store is listed only until then.
-    stores: BTreeMap<Address, (Moment, Vec<T>)>,
+    /// A store is listed only while it has gets or is in a pause.
+    stores: BTreeMap<Address, Packet<T>>,
+    /// From when the budget has a packet left.
+    affordable: Moment,
+}
+
+/// The next packet for one store.
+struct Packet<T> {
+    due: Moment,
+    gets: Vec<T>,
+    /// The sum of the moments at which those came.
+    arrivals: u128,
+}
+
+impl<T> Packet<T> {
+    fn empty(due: Moment) -> Packet<T> {
+        Packet { due, gets: Vec::new(), arrivals: 0 }
+    }
+
+    fn total_wait(&self, now: Moment) -> u128 {
+        u128::from(now.0) * self.gets.len() as u128 - self.arrivals
+    }
 }
 
 impl<T> Default for Outbox<T> {
     fn default() -> Outbox<T> {
-        Outbox { stores: BTreeMap::new() }
+        Outbox { stores: BTreeMap::new(), affordable: Moment(0) }
     }
 }
 
 impl<T> Outbox<T> {
-    /// Adds a get, and returns when it will leave.
-    pub fn add(&mut self, store: Address, get: T, now: Moment) -> Moment {
-        let (due, gets) = self.stores.entry(store).or_default();
-        gets.push(get);
-        now.max(*due)
+    pub fn add(&mut self, store: Address, get: T, now: Moment) {
+        let packet = self.stores.entry(store).or_insert_with(|| Packet::empty(now));
+        packet.gets.push(get);
+        packet.arrivals += u128::from(now.0);
     }
 
-    /// Shows `send` the gets that may leave, given how long a round trip usually takes.
-    pub fn release(&mut self, round_trip: Duration, now: Moment, mut send: impl FnMut(Address, T)) {
+    /// Shows `send` the gets that may leave, given how long a round trip usually takes and how many stores there are.
+    /// It says whether each was still needed.
+    pub fn release(
+        &mut self,
+        round_trip: Duration,
+        stores: usize,
+        now: Moment,
+        mut send: impl FnMut(Address, T) -> bool,
+    ) {
+        let round_trip =
+            if round_trip < MIN_PAUSE * PAUSES_A_ROUND_TRIP { Duration::ZERO } else { round_trip };
         let pause = MAX_PAUSE.min(round_trip / PAUSES_A_ROUND_TRIP);
-        self.stores.retain(|&store, (due, gets)| {
-            if now < *due {
-                return true;
+        let spacing =
+            MAX_SPACING.min(MAX_ROUND / stores.max(1) as u32).min(round_trip / PACKETS_A_ROUND_TRIP);
+        let saved_from = Moment(now.0.saturating_sub((spacing * PACKETS_A_ROUND_TRIP).as_micros() as u64));
+        self.stores.retain(|_, packet| now < packet.due || !packet.gets.is_empty());
+        if now < self.affordable {
+            return;
+        }
+        let mut due = Vec::from_iter(self.stores.iter_mut().filter(|(_, packet)| packet.due <= now));
+        due.sort_by_key(|(_, packet)| packet.total_wait(now));
+        while self.affordable <= now
+            && let Some((&store, packet)) = due.pop()
+        {
+            let gets = std::mem::replace(packet, Packet::empty(now)).gets;
+            if gets.into_iter().fold(false, |any, get| send(store, get) | any) && !pause.is_zero() {
+                packet.due = now + pause;
+                self.affordable = self.affordable.max(saved_from) + spacing;
             }
-            let must_pause = !gets.is_empty() && pause >= MIN_PAUSE;
-            gets.drain(..).for_each(|get| send(store, get));
-            *due = now + pause;
-            must_pause
-        });
+        }
     }
 
     /// When it next has something to release.
     pub fn deadline(&self) -> Option<Moment> {
-        self.stores.values().filter(|(_, gets)| !gets.is_empty()).map(|&(due, _)| due).min()
+        let waiting = self.stores.values().filter(|packet| !packet.gets.is_empty());
+        waiting.map(|packet| packet.due.max(self.affordable)).min()
     }
 }

@@ -134,8 +134,8 @@ pub struct Reads<T> {
     /// When to ask again for what no store could give, soonest first.
     retries: BinaryHeap<Reverse<(Moment, u64)>>,
     gets: Table<u64, Get>,
-    /// The id, the query and the deadline of each that has yet to leave.
-    outbox: Outbox<(u64, Query, Moment)>,
+    /// The id of each that has yet to leave, and its start on a second replica if it is to race one.
+    outbox: Outbox<(u64, Option<Duration>)>,
     /// When to look at each get again, soonest first.
     hedges: BinaryHeap<Reverse<(Moment, u64)>>,
     stores: Stores,
@@ -242,6 +242,10 @@ impl<T> Pending<T> {
     pub fn fetched(&self) -> impl Iterator<Item = (&Want, &Result<Fill, Unable>)> {
         let all = self.query.wants.iter().zip(&self.slots);
         all.filter(|(_, slot)| slot.part != Part::Known).map(|(want, slot)| (want, &slot.result))
+    }
+
+    fn needs(&self, get: &Get) -> bool {
+        get.slots.iter().any(|&slot| !self.slots[slot].settled())
     }
 
     /// The size of the values that it has.
@@ -416,16 +420,13 @@ impl<T> Reads<T> {
 
         for (store, address, slots) in groups {
             self.next_id += 1;
-            let (id, query) = (self.next_id, pending.query.part(&slots));
-            let sent = self.outbox.add(address, (id, query, pending.deadline), now);
-            let is_probe = self.stores.is_suspect(store);
+            let (id, is_probe) = (self.next_id, self.stores.is_suspect(store));
             self.stores.sent(store, now);
             let is_first = slots.len() <= LONG_GET && pending.slots[slots[0]].asked.is_power_of_two();
             let start = (is_first && !pending.is_large).then(|| self.stores.race(store, now)).flatten();
             let race = if start.is_some() { Race::Planned } else { Race::None };
-            self.gets.insert(id, Get { read, store, address, slots, sent, timeouts: 0, is_probe, race });
-            let due = sent + start.unwrap_or_else(|| self.stores.timeout(0));
-            self.hedges.push(Reverse((pending.deadline.min(due), id)));
+            self.gets.insert(id, Get { read, store, address, slots, sent: now, timeouts: 0, is_probe, race });
+            self.outbox.add(address, (id, start), now);
         }
         if pending.slots.iter().any(Slot::is_waiting) {
             return;
@@ -462,9 +463,7 @@ impl<T> Reads<T> {
         } else {
             let round_trip = io.now().since(get.sent);
             let wait = self.stores.wait(get.address, get.sent, timing, io.now());
-            let is_needed =
-                |pending: &&mut Pending<T>| get.slots.iter().any(|&slot| !pending.slots[slot].settled());
-            let needed_by = self.pending.get_mut(&get.read).filter(is_needed);
+            let needed_by = self.pending.get_mut(&get.read).filter(|pending| pending.needs(&get));
             let rank = match (get.race, &needed_by) {
                 (Race::Beaten(_, fellow) | Race::Lost(_, fellow), _) => Rank::Beaten(fellow),
                 (_, None) => Rank::Unneeded,
@@ -555,12 +554,18 @@ impl<T> Reads<T> {
             self.overdue(id, site, io);
         }
         self.resume_followers(site, io);
-        self.outbox.release(self.stores.round_trip(), now, |store, (id, query, deadline)| {
-            if self.gets.get(&id).is_some_and(|get| self.pending.contains_key(&get.read)) {
-                io.send(Peer::At(store), Read::Get { id, query, time_left: deadline.since(now) }.into());
-            } else {
+        self.outbox.release(self.stores.round_trip(), self.cover.stores(), now, |store, (id, start)| {
+            let Some(get) = self.gets.get_mut(&id) else { return false };
+            let Some(pending) = self.pending.get(&get.read).filter(|pending| pending.needs(get)) else {
                 self.gets.remove(&id);
-            }
+                return false;
+            };
+            get.sent = now;
+            let due = now + start.unwrap_or_else(|| self.stores.timeout(0));
+            self.hedges.push(Reverse((pending.deadline.min(due), id)));
+            let (query, time_left) = (pending.query.part(&get.slots), pending.deadline.since(now));
+            io.send(Peer::At(store), Read::Get { id, query, time_left }.into());
+            true
         });
     }
 

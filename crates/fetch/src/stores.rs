@@ -20,6 +20,9 @@ const MIN_RACE_PAUSE: Duration = Duration::from_millis(100);
 const MAX_RACE_PAUSE: Duration = Duration::from_secs(1);
 /// Several back-offs, so that a suspect which is being probed fails again within this.
 const FAILURE_LASTS: Duration = Duration::from_millis(250);
+/// One part in this many of a queue on the way counts. The outbox bounds packets, so fewer calls would mostly make those
+/// emptier, and the queue no shorter. The part that counts bounds the queue of a network that is short of bandwidth.
+const TRANSIT_PARTS: u32 = 4;
 const LOG_EVERY: Duration = Duration::from_secs(1);
 
 /// What a reader has learnt of the stores: which to avoid, and how long an answer should take.
@@ -207,11 +210,12 @@ impl Stores {
         self.all.succeed();
     }
 
-    /// Returns how long a get queued, at a store or on the way.
+    /// Returns how long a get is said to have queued, at a store or on the way.
     pub fn wait(&mut self, store: Address, sent: Moment, timing: Timing, now: Moment) -> Wait {
         let transit = self.transits.entry(store).or_default();
         transit.measure(sent, timing.held, now);
-        Wait { node: store, resource: Resource::Reads, time: transit.standing() }.then(timing.wait)
+        Wait { node: store, resource: Resource::Reads, time: transit.standing() / TRANSIT_PARTS }
+            .then(timing.wait)
     }
 
     /// How long a get usually takes.

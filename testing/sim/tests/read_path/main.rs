@@ -10,3 +10,4 @@ mod ranges;
 mod slow_relay;
 mod slow_store;
 mod stalls;
+mod wide_fleet;

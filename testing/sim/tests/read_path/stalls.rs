@@ -15,33 +15,53 @@ use hence_wire::message::read::{Query, Read, Want};
 use crate::cluster::{Cluster, key};
 
 const STEP: Duration = Duration::from_micros(250);
-/// How many ids a page reads in each of its trips.
-const TRIPS: [usize; 2] = [1, 4];
+/// What a network's buffers hold.
+const LONGEST_QUEUE: Duration = Duration::from_millis(100);
+
+/// What the cache misses, and what the stores' networks make of that. A third of each zone's stores share theirs with a ledger's leader.
+#[derive(Clone, Copy)]
+pub struct Load {
+    /// How many ids a page reads in each of its trips.
+    pub trips: [usize; 2],
+    /// How many other calls miss one id, for each page.
+    pub lone_misses: u64,
+    /// The packets a second, from this cache to all stores, at which a leader's network is full, and any other's.
+    /// The other caches are taken to send as this one does.
+    pub room: Option<[u32; 2]>,
+    /// What a leader's own packets add to a round trip through its network, from the second second on.
+    pub detour: Duration,
+}
 
 /// What the hosts of the stores do to them.
 #[derive(Clone, Copy)]
-struct Hosts {
-    stores: usize,
+pub struct Hosts {
+    pub stores: usize,
     /// One host in eight stalls for this share of the time, and the others for a quarter of that.
-    stolen: f64,
+    pub stolen: f64,
     /// The mean length of a stall.
-    stall: Duration,
+    pub stall: Duration,
 }
 
 #[derive(Debug)]
-struct Figures {
+pub struct Figures {
     /// The pages' median, 90th, 99th and 99.9th percentile.
-    percentiles: [Duration; 4],
+    pub percentiles: [Duration; 4],
     gets_a_page: f64,
-    packets_a_page: f64,
+    pub packets_a_page: f64,
+    /// The pages' mean wait, as a gateway reckons it. Over one, its window narrows.
+    pub pressure: f64,
 }
 
 fn exponential(random: &mut Random, mean: Duration) -> Duration {
     mean.mul_f64(-(random.within(1..1 << 30) as f64 / f64::from(1 << 30)).ln())
 }
 
-/// Begins a page each millisecond. A packet takes 1 ms, and 1.5 more on average.
 fn cold_pages(hosts: Hosts, seconds: u32) -> Figures {
+    pages_under(Load { trips: [1, 4], lone_misses: 0, room: None, detour: Duration::ZERO }, hosts, seconds)
+}
+
+/// Begins a page each millisecond. A packet takes 1 ms, and 1.5 more on average.
+pub fn pages_under(load: Load, hosts: Hosts, seconds: u32) -> Figures {
     let mut cluster = Cluster::with_stores(hosts.stores, 1, &[("posts", Kind::Register)]);
     let on = |role| Vec::from_iter(cluster.map.with_role(role).map(|(_, at)| cluster.world.host_of(at)));
     let (cache, stores): (Host, _) = (on(Role::Cache)[0], on(Role::Store));
@@ -55,11 +75,14 @@ fn cold_pages(hosts: Hosts, seconds: u32) -> Figures {
 
     let (mut random, mut changes) = (Random::new(1), vec![Duration::ZERO; stores.len()]);
     let (mut pages, mut times, mut counts) = (BTreeMap::new(), Vec::new(), [0; 2]);
+    let (mut queues, mut pressure) = ([Duration::ZERO; 2], 0.0);
     for step in 0..u64::from(4000 * seconds) {
         let (now, world) = (cluster.world.now(), &mut cluster.world);
         for (number, (&store, change)) in stores.iter().zip(&mut changes).enumerate() {
             for (from, to) in [(cache, store), (store, cache)].into_iter().filter(|_| step % 16 == 0) {
                 let delay = Duration::from_millis(1) + exponential(&mut random, Duration::from_micros(1500));
+                let detour = if step < 4000 { Duration::ZERO } else { load.detour };
+                let delay = delay + if number / 3 % 3 == 0 { queues[0] + detour } else { queues[1] } / 2;
                 world.set_delay(from, to, delay..delay + STEP);
             }
             let stolen = if number % 8 == 0 { hosts.stolen } else { hosts.stolen / 4.0 };
@@ -73,17 +96,22 @@ fn cold_pages(hosts: Hosts, seconds: u32) -> Figures {
                 *change = now + exponential(&mut random, hosts.stall);
             }
         }
-        let mut due = Vec::from_iter((step % 4 == 0).then_some((step, now, 0)));
+        let mut due = Vec::from_iter((step % 4 == 0).then_some((step, Some(now), 0, Duration::ZERO)));
+        let lone = (1..=load.lone_misses).filter(|number| number % 4 == step % 4);
+        due.extend(lone.map(|number| (number << 32 | step, None, 0, Duration::ZERO)));
         for (_, message) in world.received(cluster.executor) {
-            if let Message::Miss(Miss::Filled { id, values, .. }) = message {
+            if let Message::Miss(Miss::Filled { id, values, timing }) = message {
                 values.expect("a stall fails no read");
-                let (begun, trips) = pages.remove(&id).expect("it is answered once");
-                due.push((id, begun, trips));
+                let (begun, trips, waited): (Option<Duration>, _, Duration) =
+                    pages.remove(&id).expect("it is answered once");
+                let waited = timing.wait.map_or(waited, |wait| waited.max(wait.time));
+                due.extend(begun.map(|_| (id, begun, trips, waited)));
             }
         }
-        for (id, begun, trips) in due {
-            let Some(&ids) = TRIPS.get(trips) else {
-                times.push(now - begun);
+        for (id, begun, trips, waited) in due {
+            let Some(&ids) = load.trips.get(trips) else {
+                times.extend(begun.map(|begun| now - begun));
+                pressure += waited.div_duration_f64(Duration::from_millis(10)).min(2.0);
                 continue;
             };
             let post = |number| key("posts", Kind::Register, &format!("{id}.{trips}.{number}"));
@@ -92,17 +120,22 @@ fn cold_pages(hosts: Hosts, seconds: u32) -> Figures {
             let query =
                 Query::new(cluster.reader.frontier() - Duration::from_millis(10), Vec::from_iter(wants));
             world.send(cluster.executor, cluster.server, Miss::Read { id, query, copies: false });
-            pages.insert(id, (begun, trips + 1));
+            pages.insert(id, (begun, trips + 1, waited));
         }
         world.run_for(STEP);
         let gets = gets.take();
         counts[0] += gets.len();
-        counts[1] += BTreeSet::from_iter(gets).len();
+        let packets = BTreeSet::from_iter(gets).len();
+        counts[1] += packets;
+        for (queue, room) in queues.iter_mut().zip(load.room.into_iter().flatten()) {
+            *queue =
+                (*queue + Duration::from_secs(packets as u64) / room).saturating_sub(STEP).min(LONGEST_QUEUE);
+        }
     }
     times.sort();
     let [gets_a_page, packets_a_page] = counts.map(|count| count as f64 / times.len() as f64);
     let percentiles = [500, 900, 990, 999].map(|rank| times[times.len() * rank / 1000]);
-    Figures { percentiles, gets_a_page, packets_a_page }
+    Figures { percentiles, gets_a_page, packets_a_page, pressure: pressure / times.len() as f64 }
 }
 
 #[test]
