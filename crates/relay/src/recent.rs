@@ -6,7 +6,11 @@ use hence_causal::{Stamp, Time};
 use hence_follow::Advance;
 use hence_lattice::{Record, Tag, Text};
 
-const KEEP: Duration = Duration::from_secs(2);
+/// Records are kept for this long for each shard that there is. A relay has only its shard's, and the more caches a fleet has,
+/// the longer its stores take to fill them again.
+const KEEP_A_SHARD: Duration = Duration::from_secs(1);
+const MIN_KEEP: Duration = Duration::from_secs(2);
+const MAX_KEEP: Duration = Duration::from_secs(30);
 /// The most that the records may weigh.
 pub const MAX_BYTES: usize = 32 << 20;
 
@@ -56,8 +60,8 @@ impl Recent {
         self.frontier
     }
 
-    /// Keeps the next records. `writes` has each tag that each of them writes.
-    pub fn push(&mut self, advance: Advance, mut writes: Vec<(Tag, Stamp)>) {
+    /// Keeps the next records. `writes` has each tag that each of them writes, and `fraction` is the share of all keys that is followed.
+    pub fn push(&mut self, advance: Advance, mut writes: Vec<(Tag, Stamp)>, fraction: f64) {
         if hence_causal::rules::holds(11) && hence_causal::rules::holds(12) {
             assert_eq!(advance.after, self.frontier, "rules 11 and 12: records were skipped or repeated");
         }
@@ -67,7 +71,8 @@ impl Recent {
         }
         self.indexes.push_back(Index { after: self.frontier, writes });
         // Counted from the old frontier, since the new one may have leapt.
-        let horizon = self.frontier - KEEP;
+        let horizon =
+            self.frontier - (KEEP_A_SHARD * fraction.recip().round() as u32).clamp(MIN_KEEP, MAX_KEEP);
         self.frontier = advance.frontier;
         for record in advance.records {
             let weight = record.weight();
@@ -127,5 +132,30 @@ impl Recent {
     pub fn after(&self, time: Time) -> Option<impl Iterator<Item = &Arc<Record>>> {
         let first = self.records.partition_point(|kept| kept.stamp.time() <= time);
         (time >= self.after).then(|| self.records.range(first..).map(|kept| &kept.record))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hence_lattice::Origin;
+
+    use super::*;
+
+    /// Takes a record each second for a minute, and returns how many it can still replay.
+    fn kept(shards: u32) -> usize {
+        let time = |second: u64| Time(second * 1_000_000);
+        let mut recent = Recent::new(time(100));
+        for second in 101..=160 {
+            let origin = Origin { stamp: Stamp::new(time(second), 0), view: Default::default() };
+            let records = vec![Arc::new(Record { origin, writes: Vec::new() })];
+            let advance = Advance { after: time(second - 1), frontier: time(second), records };
+            recent.push(advance, Vec::new(), f64::from(shards).recip());
+        }
+        (100..160).find_map(|second| recent.after(time(second))).unwrap().count()
+    }
+
+    #[test]
+    fn a_wider_fleets_relay_replays_a_longer_gap() {
+        assert_eq!([1, 2, 23, 150].map(kept), [4, 4, 25, 32]);
     }
 }

@@ -9,5 +9,6 @@ mod races;
 mod ranges;
 mod slow_relay;
 mod slow_store;
+mod stalled_ledgers;
 mod stalls;
 mod wide_fleet;
