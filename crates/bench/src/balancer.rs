@@ -121,9 +121,18 @@ impl Balancer {
         self.gateways[gateway].failed_checks.update(|count| if passed { 0 } else { count.saturating_add(1) });
     }
 
+    /// The gateway that an affinity ranks first.
+    pub fn home(&self, affinity: &str) -> usize {
+        let route = Route::of(affinity);
+        (0..self.gateways.len())
+            .max_by_key(|&index| route.score(&self.gateways[index]))
+            .expect("there is a URL")
+    }
+
     /// Each call with the same route goes further down its ranking, and in the end round again.
     pub fn choose(&self, route: &mut Route, now: Instant) -> Attempt<'_> {
-        if now >= self.weighed.get() + WEIGH_EVERY {
+        // The next run begins with even weights, so warming must not move users.
+        if !route.is_patient && now >= self.weighed.get() + WEIGH_EVERY {
             self.weighed.set(now);
             self.weigh();
         }
@@ -210,6 +219,17 @@ mod tests {
             loads = [users[0] / 15, users[1] / 15, users[2] * 2 / 15].map(|load: u32| load as u8);
         }
         assert!(loads.iter().all(|load| (72..=92).contains(load)), "{loads:?}");
+    }
+
+    #[test]
+    fn patient_work_alone_moves_no_user() {
+        let (balancer, began) = (Balancer::new(&["quick", "slow"].map(String::from)), Instant::now());
+        for second in 0..100 {
+            let user = format!("u{second}");
+            let attempt = balancer.choose(&mut Route::patient(&user), began + WEIGH_EVERY * second);
+            assert_eq!(attempt.gateway, Balancer::new(&["quick", "slow"].map(String::from)).home(&user));
+            balancer.gateways.iter().zip([50, 100]).for_each(|(gateway, load)| gateway.load.set(Some(load)));
+        }
     }
 
     #[test]

@@ -29,7 +29,7 @@ pub enum Miss {
 
 pub struct Client {
     gateways: Vec<Gateway>,
-    balancer: Balancer,
+    pub balancer: Balancer,
     pub retries: Cell<u64>,
     /// Attempts that had to wait for a connection.
     pub held_back: Cell<u64>,
