@@ -229,6 +229,15 @@ impl Replica {
         self.append(&tail, cx)
     }
 
+    /// Gives a log that has no reservation the least one, which its tails then carry.
+    pub fn ensure_a_reservation(&mut self, cx: &mut Context) -> io::Result<()> {
+        if self.marks().reserved > Time::ZERO {
+            return Ok(());
+        }
+        let marks = Marks { reserved: Time(1), ..self.marks() };
+        self.extend(Batch { marks, ..self.tail(self.log.last) }, cx)
+    }
+
     /// Syncs again in the same place, which changes nothing.
     pub fn time_a_sync(&mut self, cx: &mut Context) -> io::Result<()> {
         self.extend(self.tail(self.log.last), cx)

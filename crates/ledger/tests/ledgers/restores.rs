@@ -1,5 +1,6 @@
 //! The registry has gone back in time, by an operator's hand or with its machines' disks (rules 70 to 72).
 
+use hence_causal::Time;
 use hence_ledger::{Disk, Tuning};
 use hence_wire::map::{Epoch, Map, Node, NodeId, Role};
 use hence_wire::message::append::Verdict;
@@ -186,6 +187,25 @@ fn rule_120_newcomers_to_an_empty_log_do_not_pass_for_old_disks() {
     start(&mut script, &members);
     script.wait(seconds(6));
     script.write(0);
+}
+
+#[test]
+fn rule_120_nor_do_the_first_members_of_an_added_ledger() {
+    let mut script = Script::new(5, Tuning::default());
+    script.write(0);
+    script.hold(|_, step| matches!(step, Step::Batch(batch) if batch.after == Time::ZERO));
+    script.edit(|map| map.grow_ledgers(2));
+    let added = |script: &Script| script.map().ledgers[1].clone();
+    let founded = (0..1000).find_map(|_| {
+        script.wait(millis(5));
+        Some(added(&script)).filter(|epoch| epoch.number == 1)
+    });
+    let members = Vec::from_iter(founded.unwrap().members.iter().map(|member| member.node));
+    others(&script, &[]).into_iter().for_each(|node| script.kill(node));
+    script.release();
+    start(&mut script, &members);
+    script.wait(seconds(8));
+    assert!(added(&script).number > 1, "it waits for nodes that were never members");
 }
 
 /// Restores the registry from before the founding, and starts the nodes that were never members.
