@@ -99,7 +99,9 @@ fn mismatch(
 pub fn trim(stored: Time, room: Room, replica: &Replica, cx: &mut Context) -> Time {
     let (pulse, settings) = (cx.uplink.pulse(), &cx.map.settings);
     let Some((target, head)) = cx.map.backup.as_ref().zip(pulse.backed_up) else { return stored };
-    let oldest = cx.time() - MIN_HOLD.max(settings.purge_after / 2);
+    // A jump of cluster time makes an entry look old that the backup has had no time to take.
+    let is_steady = cx.now().since(cx.clock.jumped) >= MIN_HOLD || !rules::holds(860);
+    let oldest = if is_steady { cx.time() - MIN_HOLD.max(settings.purge_after / 2) } else { Time::ZERO };
     let needed = head.max(replica.marks().horizon.forgotten).max(oldest);
     if needed >= stored || room != Room::Ample || !rules::holds(550) {
         return stored;

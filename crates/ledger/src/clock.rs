@@ -10,6 +10,8 @@ use hence_wire::Moment;
 pub const MAX_DATE_ERROR: Duration = Duration::from_secs(30);
 /// Cluster time follows no date beyond this, in 2094, so that no wall clock can use up the stamps.
 const MAX_DATE: Time = Time(Time::MAX.0 / 8 * 7);
+/// No failover moves cluster time on by this much at once.
+const JUMP: Duration = Duration::from_secs(5);
 
 /// Cluster time, which is a hybrid logical clock, and the date. It never reads this machine's wall clock.
 ///
@@ -26,6 +28,8 @@ pub struct Clock {
     steady_since: Moment,
     /// The date as it would be had it never jumped forward.
     earliest: Option<Reading>,
+    /// When cluster time last jumped, or was first known.
+    pub jumped: Moment,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -55,6 +59,7 @@ impl Clock {
 
     pub fn hear(&mut self, now: Moment, time: Time) {
         if time > self.read(now) && time < Time::MAX {
+            self.note_any_jump(now, time);
             self.heard = Reading { at: now, time };
             if self.followed.is_none() && self.date(now).is_some_and(|date| agree(date, time)) {
                 self.follow_date(now);
@@ -88,8 +93,15 @@ impl Clock {
 
     fn follow_date(&mut self, now: Moment) {
         if let Some(date) = self.date.filter(|date| date.time < MAX_DATE) {
+            self.note_any_jump(now, date.aged(now));
             self.heard = Reading { at: now, time: self.read(now) };
             self.followed = Some(date);
+        }
+    }
+
+    fn note_any_jump(&mut self, now: Moment, to: Time) {
+        if to.since(self.read(now)) > JUMP {
+            self.jumped = now;
         }
     }
 

@@ -2,6 +2,7 @@
 
 use hence_causal::Time;
 use hence_wire::Settings;
+use hence_wire::backup::Target;
 use hence_wire::map::NodeId;
 use hence_wire::message::append::{Attempt, Claim, Issued, Verdict};
 use hence_wire::message::control::Detail;
@@ -326,4 +327,21 @@ fn a_key_that_expired_while_the_date_was_stale_is_not_called_early() {
     assert!(matches!(first_verdict(&mut script, 0, made), Verdict::DateUnchecked));
     script.world.resume(controller);
     assert!(!matches!(dated(&mut script, 0, made), Verdict::KeyFromFuture | Verdict::DateUnchecked));
+}
+
+#[test]
+fn rule_860_a_jump_of_cluster_time_does_not_shorten_the_hold_for_a_backup() {
+    let mut script = Script::new(3, small());
+    let (keep, renew_after, hold_bytes) = (seconds(60), seconds(60), u64::MAX);
+    let target = Target { id: 1, to: "backup".into(), access: None, label: 1, keep, renew_after, hold_bytes };
+    script.edit(|map| (map.backup, map.settings.purge_after) = (Some(target), seconds(2)));
+    script.wait(seconds(31));
+    script.registry.borrow_mut().backed_up = Some(script.wall() - seconds(1));
+    (0..100).for_each(|key| _ = script.write(key));
+    script.registry.borrow_mut().trim = script.wall() + seconds(60);
+    set_clocks(&mut script, 29);
+    script.wait(seconds(20));
+    assert_eq!(script.replay().keys.len(), 100);
+    script.wait(seconds(20));
+    assert!(script.replay().trimmed);
 }

@@ -30,6 +30,7 @@ pub struct Registry {
     pub trim: Time,
     /// How far the stores say that they have followed.
     pub closed: Time,
+    pub backed_up: Option<Time>,
     pub down: bool,
     /// Which mutations the stores have room for.
     pub room: Room,
@@ -59,7 +60,7 @@ struct Controller {
 
 impl Machine for Controller {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
-        let Registry { map, trim, closed, down, room, headroom, reports, shelf } =
+        let Registry { map, trim, closed, backed_up, down, room, headroom, reports, shelf } =
             &mut *self.registry.borrow_mut();
         match message {
             Message::Control(Control::Heartbeat(heartbeat)) => {
@@ -74,6 +75,7 @@ impl Machine for Controller {
                     date_bounds: Some(DateBounds { low: io.wall(), high: io.wall(), age: Duration::ZERO }),
                     trim: *trim,
                     closed: *closed,
+                    backed_up: *backed_up,
                     room: *room,
                     headroom: *headroom,
                     claims: Report::greatest_claims(reports.values()),
@@ -139,6 +141,7 @@ impl Cluster {
         let registry = Rc::new(RefCell::new(Registry {
             map,
             trim: Time::ZERO,
+            backed_up: None,
             closed: Time::ZERO,
             down: false,
             room: Room::Ample,
