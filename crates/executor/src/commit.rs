@@ -199,9 +199,17 @@ impl Executor {
             }
             return;
         };
+        if matches!(verdict, Verdict::Moved { to, .. } if submission.has_reached(to)) {
+            return;
+        }
+        if let (Some(leader), Peer::At(member)) = (submission.leader(), from)
+            && member != leader
+            && !matches!(verdict, Verdict::NotNow)
+        {
+            self.detours.worked(leader, member, io.now());
+        }
         let verdict = match (verdict, submission.expiry) {
             (Verdict::NoReceipt, Some(expiry)) => expiry.into(),
-            (Verdict::Moved { to, .. }, _) if submission.has_reached(to) => return,
             (Verdict::Moved { to, cutover, expiry }, _) if submission.attempt.may_go_on_after(cutover) => {
                 submission.move_on(to, expiry, io.now());
                 return self.submit(id, io);
@@ -209,12 +217,6 @@ impl Executor {
             (verdict, _) => verdict,
         };
         let attempt = &submission.attempt;
-        if let (Some(leader), Peer::At(member)) = (submission.leader(), from)
-            && member != leader
-            && !matches!(verdict, Verdict::NotNow)
-        {
-            self.detours.worked(leader, member, io.now());
-        }
         if let Some(trace) = &mut job.trace {
             trace.close(id, io.now());
         }

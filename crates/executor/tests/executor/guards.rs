@@ -254,3 +254,29 @@ fn rule_742_an_attempt_goes_on_to_an_added_ledger_only_if_it_has_seen_all_up_to_
     assert_eq!(ledgers_after_a_move(FRONTIER), [1]);
     assert!(!ledgers_after_a_move(FRONTIER + Duration::from_millis(1)).contains(&1));
 }
+
+#[test]
+fn a_detour_to_a_keys_old_owner_is_taken_again_at_once() {
+    let io = &mut Outbox::default();
+    let mut executor = with_call("byName", "{}", io);
+    let directory = Directory {
+        ledgers: vec![vec![address(20), address(21)], vec![address(22)]],
+        growths: vec![Growth { from: 1, to: 2, cutover: None, expired_by: None }],
+        ..Directory::default()
+    };
+    executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(directory)).into(), io);
+    let next = |after: u64, executor: &mut Executor, io: &mut Outbox| {
+        io.now = io.now + Duration::from_millis(after);
+        (0..5).for_each(|_| _ = executor.poll(io));
+        io.appends.pop()
+    };
+    next(0, &mut executor, io);
+    let Some(Append::Detour { id, .. }) = next(1100, &mut executor, io) else { panic!("it takes no detour") };
+    let moved = Verdict::Moved { to: 1, cutover: Time::ZERO, expiry: None };
+    for (member, verdict) in [(21, moved), (22, Verdict::Behind(View::default()))] {
+        let verdict = Append::Verdict { id, verdict, commit_time: Default::default() };
+        executor.receive(Peer::At(address(member)), verdict.into(), io);
+    }
+    let rerun = next(0, &mut executor, io);
+    assert!(matches!(rerun, Some(Append::Detour { ledger: 0, .. })), "{rerun:?}");
+}
