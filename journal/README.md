@@ -162,6 +162,7 @@ Begin with the first two.
 | [runs/promises-after-the-fixes](runs/promises-after-the-fixes.md) | The first of the checks of [every promise](promises.md) since b050f8b, which that page lists |
 | [runs/read-errors-and-holes](runs/read-errors-and-holes.md) | An independent check of read errors, recoveries and upgrades, and of the tests that were changed with them |
 | [runs/seeds-and-cost-of-recovery](runs/seeds-and-cost-of-recovery.md) | Unused seeds of every series, five failures traced, and speed against 282b1eab |
+| [runs/deleting-and-shared-backups](runs/deleting-and-shared-backups.md) | An independent check of `hence delete`, shared backups and restores in parts |
 | [runs/backups-and-exports](runs/backups-and-exports.md) | An independent check of backing up, restoring, repairing and exporting |
 | [runs/chains-jobs-and-users](runs/chains-jobs-and-users.md) | An independent check of busy guards, jobs, users and the sender thread |
 | [runs/live-queries-rounds-and-senders](runs/live-queries-rounds-and-senders.md) | An independent check of live queries, barriers in groups, patches and sender threads |

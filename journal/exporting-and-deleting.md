@@ -18,6 +18,6 @@ The other replicas hold the snapshot only for as long as their history lasts. A 
 |---|---|---|
 | Clearing each key with an ordinary write | Stores drop a dead family as they merge | Caches, memos, `hence verify`, backups and the purge already handle a clear. The other way is far quicker for billions of keys, but replicas would differ while the map spreads, and each of those would need a case of its own |
 | A namespace in the app's code | Ledgers refuse a deleted app's writes | Receipts, guards and timers need telling apart too. With the same idempotency key, a successor's write would get the old outcome, and be lost. The code's id changes with it, so memos are kept apart as well |
-| A family keeps its name | A namespace for each family | A rollback to code that declares it then just works. The price is that a very late write of the old code counts |
+| A family keeps its name | A namespace for each family | A rollback to code that declares it then just works. The price is that ledgers must refuse late writes of the old code (rule 880), and that the map keeps when each was cleared |
 
 A clear is blind, so a command that is paused between finding a key and clearing it could wake after the family is in use again. Its records therefore share a guard (rule 835).

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use hence_jobs::Hidden;
 use hence_lattice::Text;
-use hence_wire::deletion::{Deletion, DeletionEdit};
+use hence_wire::deletion::{Deletion, DeletionEdit, Finished};
 use hence_wire::map::{App, Map};
 
 /// The families that may hold data, and that the app's code no longer declares.
@@ -28,9 +28,12 @@ pub fn apply(edit: &DeletionEdit, map: &mut Map) -> Result<(), String> {
             };
             map.deletions.unfinished.insert(app.clone(), deletion);
         }
-        DeletionEdit::End { app, command } => {
+        DeletionEdit::End { app, command, cleared } => {
             let deletion = map.deletions.unfinished.remove(app).filter(|it| it.command == *command);
-            let family = deletion.ok_or("another `hence delete` has taken over")?.family;
+            let deletion = deletion.ok_or("another `hence delete` has taken over")?;
+            let family = deletion.family.clone();
+            map.deletions.finished.retain(|it| (&it.app, &it.deletion.family) != (app, &family));
+            map.deletions.finished.push(Finished { app: app.clone(), deletion, cleared: *cleared });
             if let Some((family, app)) = family.zip(map.apps.get_mut(app)) {
                 app.retired.families.remove(&family);
                 app.retired.announced.remove(&family);

@@ -283,6 +283,8 @@ impl Executor {
                 };
                 return self.refuse(id, refusal, io);
             }
+            // Its code has been replaced, so it is not run again here.
+            Verdict::FamilyDeleted => return self.refuse(id, Refusal::Unavailable, io),
             Verdict::StorageFull => return self.refuse(id, Refusal::StorageFull, io),
             Verdict::KeyExpired if matches!(attempt.claim.issued, Issued::Dated(_)) => {
                 return self.refuse_for_date(id, Refusal::KeyExpired, io);

@@ -7,7 +7,7 @@
 //! back, so receipts cannot show that. A step holds its bucket's guard instead, and its view is just the snapshot at which
 //! the batch was read. So the ledger refuses it if any other batch of that bucket has been saved since.
 
-use hence_causal::Time;
+use hence_causal::{Time, rules};
 use hence_lattice::{Family, Kind, Op, Text, Write};
 use hence_wire::map::NodeId;
 use hence_wire::message::dispatch::{Action, Progress, Task};
@@ -38,6 +38,19 @@ impl Expiry {
         let job = Uuid::from_bytes(blake3::hash(json.as_bytes()).as_bytes().as_chunks().0[0]);
         Bucket::of_expiry(job).write(jobs, Field { at, job, step: 0 }, Some(json))
     }
+}
+
+/// The family in which a write to the jobs of `app` sets an expiry, if it sets one.
+pub fn family_set_by(write: &Write, app: &str) -> Option<Family> {
+    let Op::AssignField(_, Some(json)) = &write.op else { return None };
+    Bucket::with_id(write.ids.first()?).filter(|bucket| bucket.has_expiries())?;
+    serde_json::from_str(json).ok().map(|Expiry { family, kind, .. }| Family::new(app, &family, kind))
+}
+
+/// The write that removes a bucket's field, if that is an expiry in the `family` of this name.
+pub fn cancel_if_of(family: &str, jobs: Family, bucket: Bucket, (name, json): (&str, &str)) -> Option<Write> {
+    let expiry: Expiry = serde_json::from_str(json).ok()?;
+    (expiry.family == family && rules::holds(882)).then(|| bucket.write(jobs, name, None))
 }
 
 /// The step that takes the first of these names and values, which a bucket had at the snapshot `read_at`.

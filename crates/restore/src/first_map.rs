@@ -16,6 +16,11 @@ pub fn first_map(empty: Map, plan: &Plan, rows: &Rebuild, restoring: Restoring) 
     // Rule 686. Jobs that ran after the cut would run again, and an operator may first want to mend what they did.
     let mut apps = plan.map.apps.clone();
     apps.values_mut().for_each(|app| app.jobs_paused |= hence_jobs::are_used_by(app) && rules::holds(686));
+    // Rule 881. The map of a cut may be a little ahead of it.
+    let mut deletions = plan.map.deletions.clone();
+    if rules::holds(881) {
+        deletions.rewind_to(plan.cut);
+    }
     Map {
         settings,
         // A key or a guard finds its receipts by a hash, so there must be as many ledgers as before.
@@ -26,7 +31,7 @@ pub fn first_map(empty: Map, plan: &Plan, rows: &Rebuild, restoring: Restoring) 
         growths: plan.map.growths.clone(),
         restoring: Some(restoring),
         apps,
-        deletions: plan.map.deletions.clone(),
+        deletions,
         import: plan.map.import.clone().map(|import| concluded(import, rows)),
         ..empty
     }

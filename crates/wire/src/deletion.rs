@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hence_causal::Time;
 use hence_lattice::{Family, Kind, Text};
 use serde::{Deserialize, Serialize};
 
@@ -15,9 +16,34 @@ pub struct Deletions {
     pub apps: BTreeMap<Text, u32>,
     /// By app.
     pub unfinished: BTreeMap<Text, Deletion>,
+    /// The last of each app's name, and of each family, in the order in which they ended.
+    pub finished: Vec<Finished>,
+}
+
+/// A deletion that has ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Finished {
+    pub app: Text,
+    pub deletion: Deletion,
+    /// No snapshot from this time on has its keys, and no request that began after its end has an earlier one.
+    pub cleared: Time,
 }
 
 impl Deletions {
+    /// Makes those unfinished again that had not cleared their keys by `cut`. One that began after such a one's end had
+    /// cleared nothing, and gives way to it, unless it has taken their app out of the map.
+    pub fn rewind_to(&mut self, cut: Time) {
+        let later = Vec::from_iter(self.finished.extract_if(.., |it| it.cleared > cut));
+        for Finished { app, deletion, .. } in later.into_iter().rev() {
+            match self.unfinished.get_mut(&app) {
+                Some(whole) if whole.family.is_none() && whole.namespace == deletion.namespace => {
+                    whole.names.extend(deletion.names)
+                }
+                _ => _ = self.unfinished.insert(app, deletion),
+            }
+        }
+    }
+
     /// The [`Manifest::namespace`](crate::map::Manifest) of the app that has this name, or of the next to have it.
     pub fn namespace_for(&self, app: &str) -> Option<Text> {
         self.apps.get(app).map(|count| format!("{app}#{}", count + 1).into())
@@ -61,6 +87,33 @@ impl Deletion {
 pub enum DeletionEdit {
     /// Removes the app, unless it is only for a `family`. It takes over the same deletion, if that is unfinished.
     Begin { app: Text, family: Option<Text>, command: u64 },
-    /// Says that all its keys have been cleared.
-    End { app: Text, command: u64 },
+    /// Says that all its keys have been cleared. See [`Finished::cleared`].
+    End { app: Text, command: u64, cleared: Time },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_deletion_is_unfinished_at_any_cut_before_its_keys_were_cleared() {
+        let of = |family: Option<&str>, names: &[&str]| Deletion {
+            family: family.map(Into::into),
+            namespace: "app".into(),
+            names: names.iter().map(|&it| it.into()).collect(),
+            command: 1,
+        };
+        let notes = of(Some("notes"), &["notes"]);
+        let at = |cut, next: Option<Deletion>| {
+            let finished = vec![Finished { app: "app".into(), deletion: notes.clone(), cleared: Time(10) }];
+            let unfinished = next.into_iter().map(|it| ("app".into(), it)).collect();
+            let mut deletions = Deletions { finished, unfinished, ..Deletions::default() };
+            deletions.rewind_to(Time(cut));
+            deletions.unfinished.remove("app")
+        };
+        assert_eq!(at(10, None), None);
+        assert_eq!(at(9, None), Some(notes.clone()));
+        assert_eq!(at(9, Some(of(Some("carts"), &["carts"]))), Some(notes.clone()));
+        assert_eq!(at(9, Some(of(None, &["carts"]))), Some(of(None, &["carts", "notes"])));
+    }
 }

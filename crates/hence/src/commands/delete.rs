@@ -9,12 +9,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use hence_causal::Time;
+use hence_jobs::{Hidden, expiry};
 use hence_lattice::{Family, Key, Kind, Op, Write};
 use hence_wire::deletion::{Deletion, DeletionEdit};
 use hence_wire::message::admin::Edit;
 use hence_wire::message::survey::Selection;
 
-use super::export_date::LEDGERS_HEAR_WITHIN;
+use super::export_date::{LEDGERS_HEAR_WITHIN, await_ledgers};
+use super::jobs::Reader;
 use super::lost::{append_under, has_cleared};
 use super::scans::{self, status_after_all_writes};
 use crate::cluster::Cluster;
@@ -22,6 +24,8 @@ use crate::terminal::{print, spinner, wait};
 
 /// Few enough that no follower of the ledgers is held up for long.
 const KEYS_A_RECORD: usize = 2000;
+/// Their expiries are read at one snapshot, and held in memory.
+const BUCKETS_AT_ONCE: usize = 16;
 
 /// Deletes an app with its code, keys, secrets, jobs and data; or the data of a family that it no longer declares
 ///
@@ -66,18 +70,27 @@ impl Delete {
             let waiting = spinner("Waiting for the requests that are under way");
             std::thread::sleep(map.settings.request_limit);
             drop(waiting);
+            // Rule 880. From then on they take no write that the scan could miss.
+            await_ledgers("Deleting", map.version, cluster)?;
             let keys = records.clear_all(deletion)?;
-            cluster.edit(Edit::Deletion(DeletionEdit::End { app: app.into(), command }))?;
-            anyhow::Ok(keys)
+            if let Some(family) = &deletion.family {
+                records.cancel_expiries(app, family)?;
+            }
+            records.conclude()?;
+            let end = DeletionEdit::End { app: app.into(), command, cleared: records.last };
+            anyhow::Ok((keys, cluster.edit(Edit::Deletion(end))?.version))
         };
-        let keys = finish().context("this command has not finished the deletion; see `hence status`")?;
+        let (keys, ended) =
+            finish().context("this command has not finished the deletion; see `hence status`")?;
+        await_ledgers("Deleting", ended, cluster)
+            .context("it is deleted, but see `hence status` before you deploy it again")?;
         print(format!("Deleted {what}, with {keys} keys"));
         Ok(())
     }
 }
 
 impl Records<'_> {
-    /// Returns how many keys there were, once no request can see one.
+    /// Returns how many keys there were.
     fn clear_all(&mut self, deletion: &Deletion) -> Result<usize> {
         let (cluster, families, progress) = (self.cluster, deletion.families(), spinner("Deleting"));
         let (mut count, selection) = (0, Selection::keys_of(families.iter().copied()));
@@ -90,12 +103,34 @@ impl Records<'_> {
         scans::with_retries(|| {
             scans::scan(cluster, &status_after_all_writes(cluster)?, selection, |page| clear(page.keys()?))
         })?;
+        Ok(count)
+    }
+
+    /// Rule 882. They would clear what is written once the family is declared again.
+    fn cancel_expiries(&mut self, app: &str, family: &str) -> Result<()> {
+        let reader = Reader { cluster: self.cluster, status: status_after_all_writes(self.cluster)?, app };
+        let (jobs, mut writes) = (Hidden::Jobs.family(reader.status.map.namespace(app)), Vec::new());
+        let mut buckets = reader.sizes(Hidden::Jobs)?;
+        buckets.retain(|(bucket, _)| bucket.has_expiries());
+        for some in buckets.chunks(BUCKETS_AT_ONCE) {
+            let reader = Reader { status: status_after_all_writes(self.cluster)?, ..reader };
+            reader.scan(Hidden::Jobs, some, |bucket, name, json| {
+                writes.extend(expiry::cancel_if_of(family, jobs, bucket, (name, json)));
+                true
+            })?;
+            std::mem::take(&mut writes).chunks(KEYS_A_RECORD).try_for_each(|it| self.append(it.to_vec()))?;
+        }
+        Ok(())
+    }
+
+    /// Saves the last record, and returns once every new request sees it.
+    fn conclude(&mut self) -> Result<()> {
+        let cluster = self.cluster;
         self.clear(&[])?;
         wait("Deleting", LEDGERS_HEAR_WITHIN, || {
             let is_done = has_cleared(cluster, &cluster.status()?, self.last);
             Ok((!is_done).then(|| "gateways may still read from before that".into()))
-        })?;
-        Ok(count)
+        })
     }
 
     fn clear(&mut self, keys: &[Key]) -> Result<()> {
@@ -105,13 +140,11 @@ impl Records<'_> {
             let write = Write { family: *family, op: Op::Clear, ids: Default::default() };
             writes.entry(family).or_insert(write).ids.push(id.clone());
         }
-        self.last = append_under(
-            Some(self.fence.0.into()),
-            self.cluster,
-            0,
-            writes.into_values().collect(),
-            self.last,
-        )?;
+        self.append(writes.into_values().collect())
+    }
+
+    fn append(&mut self, writes: Vec<Write>) -> Result<()> {
+        self.last = append_under(Some(self.fence.0.into()), self.cluster, 0, writes, self.last)?;
         Ok(())
     }
 }

@@ -140,6 +140,10 @@ impl Restore {
         let restoring = Restoring { backup: backup.id(), cut: plan.cut, stores: stores.into() };
         let empty = hence_control::found(crate::random(), settings, ledgers, nodes);
         let map = hence_restore::first_map(empty, plan, &rows.rows, restoring);
+        ensure!(
+            map.apps.keys().all(|app| hence_control::check_against_deletions(app, &map).is_ok()),
+            "a deletion was about to end then, and it has only the code from after that; choose another date with --at"
+        );
         let registry = cluster.registry()?;
         code.iter().try_for_each(|(id, bundle)| registry.put_code(*id, bundle))?;
         ensure!(registry.create(&map)?, "another restore has founded the cluster meanwhile");

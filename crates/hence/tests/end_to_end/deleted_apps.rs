@@ -1,7 +1,11 @@
 //! `hence delete`, of an app and of a family that an app has dropped.
 
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 
+use hence_backup::Backup;
+use hence_backup::storage::Folder;
+use hence_lattice::Span;
 use serde_json::{Value, json};
 
 use crate::backups::{assert_says, await_output};
@@ -20,6 +24,10 @@ const NOTES: &str = "import { counter, memo, mutation, query, register } from 'h
     export const tick = mutation({ every: 1000 }, (ctx) => counts.add(ctx, 'ticks', 1));
     export const put = mutation({ barrier: true, guard: 'id' }, (ctx, { id, text }) => {
       notes.put(ctx, id, text), ctx.schedule(count, {});
+    });
+    export const expire = mutation((ctx, { id }) => {
+      for (const family of [notes, counts]) family.clear(ctx, id, { at: ctx.now() + 1 });
+      counts.add(ctx, id, 1);
     });
     export const get = query((ctx, { id }) => noted.get(ctx, id));
     export const counted = query((ctx, { id }) => counts.get(ctx, id));";
@@ -102,6 +110,8 @@ fn an_apps_successor_starts_empty_and_its_bytes_leave_the_stores() {
     assert_eq!(get(&new, "imported"), 1);
     assert_eq!(cluster.run("state app notes"), "a\nimported");
     assert_eq!(export(&cluster, "app", "out")["counts/jobs"], 1);
+    new.call("expire", json!({"id": "a"})).ok();
+    eventually("it has expired", || get(&new, "a").is_null().then_some(()));
 
     eventually("the stores have purged it", || (!is_stored()).then_some(()));
     tallies.assert_none_is_lost(&bystander);
@@ -159,4 +169,59 @@ fn a_deletion_that_is_interrupted_outlasts_a_restore_and_goes_on_when_it_is_run_
     new.run_until_it_succeeds("node start storage-1");
     new.run("delete app --yes");
     assert_eq!(get(&deploy(&new), "a"), Value::Null);
+}
+
+#[test]
+fn rule_882_a_deleted_familys_expiries_clear_nothing_that_is_written_later() {
+    let cluster = Cluster::unstarted();
+    cluster.up(BRISK);
+    let mut client = deploy(&cluster);
+    cluster.run("jobs app --pause");
+    client.call("expire", json!({"id": "a"})).ok();
+    cluster.write_app("app", WITHOUT_NOTES);
+    cluster.run("deploy app");
+    cluster.run("delete app --family notes --yes");
+    cluster.run("rollback app");
+    put(&mut client, "a", "new");
+
+    cluster.run("jobs app --resume");
+    await_output(&cluster, "jobs app", "0 due, 0 later");
+    put(&mut client, "b", "a barrier after them");
+    assert_eq!(get(&client, "a"), "new");
+    assert_eq!(client.call("counted", json!({"id": "a"})).ok(), 0);
+}
+
+#[test]
+fn rule_881_a_restore_to_just_before_the_last_clear_has_the_deletion_unfinished() {
+    let old = Cluster::unstarted();
+    old.up(BRISK);
+    let mut client = deploy(&old);
+    put(&mut client, "a", "old");
+    old.write_app("app", WITHOUT_NOTES);
+    old.run("deploy app");
+    old.back_up();
+    let delete = "delete app --family notes --yes";
+    let mut first = freeze_in(&old, delete);
+    first.kill().unwrap();
+    first.wait().unwrap();
+    let before = old.wait_until_backed_up();
+    old.wait_until_backed_up();
+    // So no writer can tell how late the deletion ended.
+    let writers = old.nodes("controller").into_iter().map(|node| node.thread("backup").unwrap());
+    let frozen = Vec::from_iter(writers.filter(|writer| writer.freeze()));
+    old.run(delete);
+    frozen.into_iter().for_each(|writer| writer.thaw());
+    let after = old.wait_until_backed_up();
+    destroy(&old);
+
+    let backup = Backup::open(Arc::new(Folder::new(old.backup_folder()))).unwrap();
+    let plan = backup.plan(backup.cut_at(after).unwrap(), &Span::ALL.into()).unwrap();
+    let mut records = plan.records(backup.cut_at(before).unwrap()).map(Result::unwrap);
+    let clear = records.find(|it| it.writes[0].ids[0] == "a").unwrap().stamp().time();
+    let date = (before..after).rfind(|&date| backup.cut_at(date).is_ok_and(|cut| cut < clear)).unwrap();
+    let (new, client) = old.restore(&client, &format!("--storage 3 --at {date}"));
+    assert_says(new.refuses("rollback app"), "has not finished");
+    assert_says(new.run(delete), "with 1 keys");
+    new.run("rollback app");
+    assert_eq!(get(&client, "a"), Value::Null);
 }

@@ -206,3 +206,29 @@ fn whoever_is_told_and_calls_back_with_no_token_finds_the_post_though_nodes_die(
         json!(vec![json!([{"status": 200, "body": "true"}]); 300])
     );
 }
+
+#[test]
+fn an_apps_successor_sends_its_own_requests_and_gets_no_response_to_the_old_ones() {
+    let (cluster, mut old) = serving("--storage 3 --request-limit-s 3 --history-s 4");
+    let mock = Mock::serve(|request, _| response(if request.uri() == "/old" { 503 } else { 200 }, ""));
+    cluster.run(&format!("allow sends {}", mock.origin));
+    mock.post(&mut old, "old");
+    eventually("it has been sent", || mock.paths().pop());
+    cluster.run("delete sends --yes");
+
+    let mut new = cluster.deploy(&cluster.write_app("sends", include_str!("../apps/sends/index.ts")));
+    assert!(!cluster.run("allow sends").contains(&mock.origin));
+    cluster.run(&format!("allow sends {}", mock.origin));
+    let digest = new.live("responsesTo", "0", "", json!(["new"])).header("Hence-Digest").to_owned();
+    let mut watcher = new.stranger();
+    std::thread::scope(|scope| {
+        let woken = scope.spawn(|| watcher.live("responsesTo", "20000", &digest, json!(["new"])));
+        eventually("it waits", || (cluster.total("gateway.waits") > 0.0).then_some(()));
+        mock.post(&mut new, "new");
+        assert_eq!(woken.join().unwrap().ok()[0][0]["status"], 200);
+    });
+    assert_eq!(responses(&cluster, &mut new, json!(["new"])), json!([[{"status": 200, "body": ""}]]));
+    assert_eq!(new.call("responsesTo", json!(["old"])).ok(), json!([[]]));
+    let mut with_old_token = Client { key: new.key, ..old };
+    assert_eq!(with_old_token.call("exists", json!("old")).ok(), Value::Null);
+}

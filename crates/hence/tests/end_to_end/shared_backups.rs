@@ -80,3 +80,63 @@ fn commands_share_a_restore_which_serves_only_once_every_part_of_one_date_is_the
     tallies.assert_none_is_lost(&client);
     cluster.wait_until_whole();
 }
+
+#[test]
+fn it_is_whole_after_added_ledgers_an_import_expiry_and_deaths_and_so_is_a_restore_whose_parts_die() {
+    let (old, mut client) = Cluster::serving_with("--storage 4 --ledgers 1");
+    let line = r#"{"family": "counter", "id": "imported", "value": 7}"#;
+    fs::write(old.scratch.path().join("lines"), line).unwrap();
+    old.run("backup start backup --renew-s 3 --keep-s 4");
+    let tallies = Tallies::during(&client.stranger(), || {
+        for (round, command) in ["ledger grow 2", "import contract lines", "ledger grow 3"].iter().enumerate()
+        {
+            client.write(puts(round));
+            old.run(command);
+            old.nodes("store")[round].kill();
+            old.run_until_it_succeeds(&format!("node start storage-{}", round + 1));
+            write_every_kind(&mut client, 1);
+            old.wait_until_whole();
+        }
+    });
+    let (values, date) = (read_every_kind(&client), old.wait_until_backed_up());
+    destroy(&old);
+
+    let fleet = Fleet::init_with("etcds", 1, "--for-restore");
+    let (cluster, _etcd) = (&fleet.cluster, fleet.start("etcd", 0));
+    let part = |index: usize| {
+        let mut command = cluster.command(&format!("restore --storage 3 --at {date} --part {index}/2"));
+        Foreground::start(
+            command.arg(old.backup_folder()),
+            &cluster.scratch.path().join(format!("part-{index}")),
+        )
+    };
+    let await_words = |index: usize, words: &str| {
+        let log = cluster.scratch.path().join(format!("part-{index}"));
+        eventually(words, || fs::read_to_string(&log).unwrap().contains(words).then_some(()))
+    };
+    let join = |machine| {
+        fleet.start(
+            &format!("join --zone z{machine} --port {} --roles {EVERYTHING}", cluster.ports.first),
+            machine,
+        )
+    };
+    let (first, mut nodes) = (part(0), Vec::from([0, 1, 2].map(join)));
+    await_words(0, "The rows are ready");
+    cluster.run_until_it_succeeds("status");
+    drop(first);
+    let second = part(1);
+    await_words(1, "The rows are ready");
+    drop((second, nodes.pop()));
+    let _again = (part(1), join(2));
+    await_words(1, "is restored");
+    drop(nodes.pop());
+    let _again = (part(0), join(1));
+    await_words(0, "Restored");
+
+    fleet.wait_until_serving(3);
+    let mut client = cluster.welcome(&client);
+    assert!(read_every_kind(&client) == values);
+    assert_eq!(client.read(serde_json::json!([["counter.get", "imported"]]))[0], 7);
+    tallies.assert_none_is_lost(&client);
+    cluster.wait_until_whole();
+}

@@ -173,6 +173,8 @@ pub enum Verdict {
     DateUnchecked,
     /// It would cut these feeds shorter than the ledger's map says. Nothing was saved. Send it again with these `keep`s.
     KeepMore(BTreeMap<Family, u64>),
+    /// It writes to a family whose deletion its view lacks. Nothing was saved.
+    FamilyDeleted,
     /// There is no room for it. Nothing was saved, and it may be sent again once there is.
     StorageFull,
     /// This node does not lead the ledger, or not yet, or has too much in flight. Send it again.
