@@ -16,4 +16,4 @@ Without the rule, each of the first five seeds fails.
 **That found a second bug,** at seed 33: a restore that never ended. A member of a ledger is not whole while it writes a piece. The command asks right after each piece, and sends another
 if the answer is no. Once the restored receipts had expired, each piece fitted again, was written, and expired again. Such pieces are now ignored.
 We first blamed other work that was queued for the disk, and the seed failed with that fixed too.
-Later changes have moved that seed, which now passes without the fix. So nothing pins this one.
+Later changes have moved that seed, which now passes without the fix. `a_member_stays_whole_when_it_is_sent_receipts_that_have_expired` fails without it.
