@@ -14,6 +14,13 @@ Each now has a scripted test that fails without its fix.
 
 The third seed fails without its fix and passes with it, in one build. The first two were not run again on their own commit, and seeds shift with the code.
 
+Two more ways to repeat or lose a write had been found by reasoning, by the author of the growth. Neither was played through to a wrong answer. Each is closed, with a test of its first step.
+
+| The way | Now |
+|---|---|
+| Every copy of the map goes back, and no node had yet written the epoch that lists the new counts. A forced recovery would forget the added ledgers | A member waits for its disk when it enters such an epoch |
+| A key whose receipt a much older release gave up goes straight to its new ledger, which takes it for new | The cutover's dates cover those losses, so the old ledger is asked |
+
 ## On real processes
 
 A script of the check's own ran 21 clients on two cores, at a few hundred calls a second. It is not in the repository. They checked:

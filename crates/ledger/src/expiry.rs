@@ -22,6 +22,7 @@
 use std::time::Duration;
 
 use hence_causal::{Time, rules};
+use hence_wire::loss::Loss;
 use hence_wire::message::append::{Issued, Verdict};
 use hence_wire::message::invoke::UNNOTICED_WAIT;
 use hence_wire::message::replicate::{Horizon, Part, Stretch};
@@ -91,14 +92,27 @@ pub fn may_be_forgotten(issued: Issued, horizon: &Horizon, retention: &Retention
 
 /// Whether a key of that date may have had a receipt among those that an earlier release gave up.
 fn may_be_lost(date: Time, cx: &Context) -> bool {
-    cx.recorded_epoch().losses.iter().filter(|loss| loss.lacks(Part::Receipts)).any(|loss| {
+    lost_receipts(cx).any(|(loss, by_todays_clocks)| {
         // The clocks may have been far ahead then. The dates that they had skipped are those of new keys.
-        let by_todays_clocks = cx.date() - cx.time().since(loss.stretch.through);
         let is_older = date <= loss.date
             && (date <= by_todays_clocks || loss.date < date + cx.map.settings.receipt_life);
         // The date of a client whose clock is fast does not say that its key is new.
         is_older || (date > cx.date() + FAST_CLOCK && date <= current(by_todays_clocks, cx).through)
     })
+}
+
+/// Covers every date that [`may_be_lost`].
+pub fn lost_dates(cx: &Context) -> impl Iterator<Item = Stretch> {
+    lost_receipts(cx).map(|(loss, by_todays_clocks)| Stretch {
+        after: Time::ZERO,
+        through: loss.date.max(current(by_todays_clocks, cx).through),
+    })
+}
+
+/// Each stretch of receipts that an earlier release gave up, and the date of its end by today's clocks.
+fn lost_receipts(cx: &Context) -> impl Iterator<Item = (Loss, Time)> {
+    let losses = cx.recorded_epoch().losses.iter().filter(|loss| loss.lacks(Part::Receipts));
+    losses.map(|&loss| (loss, cx.date() - cx.time().since(loss.stretch.through)))
 }
 
 /// How long a call whose key has no date may take to reach the leader. That is far longer than a request

@@ -59,7 +59,10 @@ impl Ownership {
         let is_wanted = cx.map.growths.last().is_some_and(|growth| growth.cutover.is_none());
         let cutover = (is_wanted && saved >= self.inherited && replica.has_all_receipts()).then(|| Cutover {
             time: self.began_above,
-            dates: expiry::cover(horizon.dates.stretches().chain(replica.receipts.dates()), cx),
+            dates: expiry::cover(
+                horizon.dates.stretches().chain(replica.receipts.dates()).chain(expiry::lost_dates(cx)),
+                cx,
+            ),
         });
         let expired = if horizon.forgotten >= saved { closed } else { horizon.forgotten };
         LeaderReport {

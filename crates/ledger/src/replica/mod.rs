@@ -167,8 +167,13 @@ impl Replica {
             return Ok(());
         }
         if self.entered != *epoch {
+            let has_grown = self.entered.counts != epoch.counts;
             self.entered = epoch.clone();
             self.write_epoch(cx);
+            // The log has only the epoch's number, so no member may work in it until its disk says which keys have moved.
+            if has_grown && epoch.members.contains(&cx.me) {
+                cx.files.finish_chores()?;
+            }
         }
         Ok(())
     }

@@ -193,6 +193,41 @@ fn a_follower_within_what_an_earlier_release_gave_up_is_told_that_it_is_trimmed(
     stamp_of(dated(&mut script, 3, date));
 }
 
+#[test]
+fn a_key_whose_receipt_an_earlier_release_may_have_given_up_does_not_skip_its_old_ledger() {
+    let mut script = Script::new(3, Tuning::default());
+    let [after, through] = [0, 1].map(|key| script.write(key).time());
+    let loss = Loss { part: None, stretch: Stretch { after, through }, date: through };
+    script.edit(|map| map.ledgers[0].losses.push(loss));
+    (0..3).for_each(|node| script.kill(node));
+    (0..3).for_each(|node| script.start(node));
+    script.write(2);
+    script.edit(|map| map.grow_ledgers(2));
+    script.wait(seconds(3));
+    let registry = script.registry.borrow();
+    let mut reports = registry.reports.values().flat_map(|it| &it.leading);
+    let cutover = reports.find(|it| it.ledger == 0).unwrap().cutover.unwrap();
+    assert!([after, through + seconds(60)].into_iter().all(|date| cutover.dates.contains(date)));
+}
+
+#[test]
+fn a_leader_sends_no_batch_after_a_growth_until_its_disk_has_the_counts() {
+    let mut script = Script::new(3, Tuning::default());
+    script.write(0);
+    let disk = script.disk(script.members()[0]).clone();
+    script.hold(move |_, step| {
+        if matches!(step, Step::Batch(batch) if batch.epoch == 2 && batch.after > Time::ZERO) {
+            let file = disk.clone().read("0.epoch", 0, u32::MAX as usize).unwrap();
+            let text = String::from_utf8_lossy(&file);
+            assert!(text.contains(r#""counts":[1,2]"#), "{text}");
+        }
+        false
+    });
+    script.edit(|map| map.grow_ledgers(2));
+    script.await_next_epoch();
+    assert!(matches!(script.request(1), Verdict::Moved { to: 1, .. }));
+}
+
 fn follow(script: &mut Script, epoch: u64, after: Time) -> Published {
     let follow = Publish::Follow {
         ledger: 0,
