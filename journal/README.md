@@ -117,6 +117,7 @@ Begin with the first two.
 | [sizing-a-machine](sizing-a-machine.md) | Caches from its memory, and an executor for each core |
 | [pinning-threads](pinning-threads.md) | A core for each busy thread, where the kernel left cores idle |
 | [the-hop-to-an-executor](the-hop-to-an-executor.md) | Longer windows under load, cores for each machine of a local cluster, fewer executors, and a cache before the allocator |
+| [stalls-near-the-top-rate](stalls-near-the-top-rate.md) | A driver that starts late, and why a local cluster no longer divides its cores |
 | [gateway-threads](gateway-threads.md) | One gateway with several threads for HTTP, and a window that stretches |
 | [replace-at-the-same-address](replace-at-the-same-address.md) | Deaths that change no roster |
 | [local-clusters](local-clusters.md) | Starting and stopping processes with no supervisor |
@@ -145,6 +146,8 @@ Begin with the first two.
 | [runs/forty-nine-machines-again](runs/forty-nine-machines-again.md) | 336,000 a second within the wider limits |
 | [runs/the-whole-peak](runs/the-whole-peak.md) | 193 machines, whose caches never became warm |
 | [runs/top-rate-after-the-speed-work](runs/top-rate-after-the-speed-work.md) | A quarter less CPU, and no run within the limits |
+| [runs/top-rate-undivided](runs/top-rate-undivided.md) | 1.54 times the top rate of 282b1eab, and every run |
+| [runs/seventy-five-minutes](runs/seventy-five-minutes.md) | Memory levels off, a request gets a quarter dearer, and a crowded host misses the limits |
 | [runs/thirty-minutes-at-seventy-percent](runs/thirty-minutes-at-seventy-percent.md) | Ten windows over the limits, and p99 during folds, merges, scrubs, a copy and purges |
 | [what-causality-costs](what-causality-costs.md) | Against a build without it |
 
