@@ -44,8 +44,9 @@ impl<T> Packet<T> {
         Packet { due, gets: Vec::new(), arrivals: 0 }
     }
 
+    /// A real clock runs on within a turn, so a get may have come after the `now` that its caller read.
     fn total_wait(&self, now: Moment) -> u128 {
-        u128::from(now.0) * self.gets.len() as u128 - self.arrivals
+        (u128::from(now.0) * self.gets.len() as u128).saturating_sub(self.arrivals)
     }
 }
 
@@ -98,5 +99,23 @@ impl<T> Outbox<T> {
     pub fn deadline(&self) -> Option<Moment> {
         let waiting = self.stores.values().filter(|packet| !packet.gets.is_empty());
         waiting.map(|packet| packet.due.max(self.affordable)).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gets_that_came_after_the_clock_was_read_leave_too() {
+        let (mut outbox, mut sent) = (Outbox::default(), 0);
+        for (port, at) in [(1, 5), (1, 9), (2, 5), (2, 9)] {
+            outbox.add(Address::from(([127, 0, 0, 1], port)), (), Moment(at));
+        }
+        outbox.release(Duration::ZERO, 2, Moment(5), |_, ()| {
+            sent += 1;
+            true
+        });
+        assert_eq!(sent, 4);
     }
 }
