@@ -12,9 +12,9 @@ All assume [what no cluster could tell](../docs/guide/guarantees.md#what-no-clus
 - Names *in italics* are the independent checks' own scripts, which are not in this repository.
 - "Nothing" means nothing from outside: the project's other tests may have it.
 
-[The ninth check](runs/promises-ninth-check.md) has the latest verdict on each. For those that it did not try, see the [eighth](runs/promises-eighth-check.md), [seventh](runs/promises-seventh-check.md), [sixth](runs/promises-sixth-check.md),
+[The tenth check](runs/promises-tenth-check.md) has the latest verdict on each. For those that it did not try, see the [ninth](runs/promises-ninth-check.md), [eighth](runs/promises-eighth-check.md), [seventh](runs/promises-seventh-check.md), [sixth](runs/promises-sixth-check.md),
 [fifth](runs/promises-fifth-check.md), [fourth](runs/promises-fourth-check.md), [third](runs/promises-third-check.md), [second](runs/promises-second-check.md) and [first](runs/promises-after-the-fixes.md).
-Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P33, P41, P54, P59, P60 and P75, which this file has at 282b1eab.
+The first seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P33, P41, P54, P59, P60 and P75, which this file has at 282b1eab.
 
 ## Durability
 
@@ -32,7 +32,7 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 | P10 | `hence storage recover` changes only ids with no good copy, and brings them back from the backup with every write while the cluster serves. What it cannot repair whole it refuses, and says why. | guarantees (restores); operating (Restoring from a backup) | durability, "empty every store, and repair from the backup"; `repairs.rs`, `lost_ids.rs` |
 | P11 | Adding, draining, filling and removing storage, spares, and moves or splits of ranges lose nothing. Each range has three replicas, always in two zones. | operating (Day to day; Where ranges go) | durability; *drains, spares, attrition, monkey* |
 | P12 | Emptying etcd, or restoring it from a snapshot of any age, undoes nothing: no write, deploy, key, revocation, import, setting or change of nodes. Nodes that run throughout go on serving, and none founds a new cluster over its disk. | operating (Restoring etcd) | durability, refusals, "restore etcd", "take etcd back", "empty etcd"; `registry.rs` |
-| P13 | A node refuses a folder of another format and changes nothing in it. Builds that differ refuse each other. Data that 282b1eab stored opens whole, tokens included, unless a recovery was unfinished or an app was held: such a cluster is refused, unchanged. | operating (Versions); CHANGELOG | `formats.rs`, `builds.rs`, `stored/mod.rs` |
+| P13 | A node refuses a folder of another format and changes nothing in it. Builds that differ refuse each other. Data that 282b1eab or a later release stored opens whole, tokens included, unless a recovery was unfinished or an app was held: such a cluster is refused, unchanged. | operating (Versions); CHANGELOG | `formats.rs`, `builds.rs`, `stored/mod.rs` |
 | P14 | A deploy or rollback that would lose data (a family's kind, a lower `keep`) or break retries (a guard, unless both are computed) is refused without `--allow-loss`, and code cannot get round that. | guide (What a deploy may not change) | *guard changed, kind changed, inner keep* |
 
 ## Causality and sessions
@@ -128,7 +128,7 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 | P71 | A ten-function request whose executor dies finds its versions elsewhere or fails cleanly. | requirements; scaling (Snapshot gaps) | `scenario gaps` |
 | P72 | Shrinking from 3,000 executors to 300 in a minute evicts no version that a running request needs. A leaving executor finishes its requests. | requirements; scaling (Scale-down races) | `scenario shrink` |
 | P73 | Dead or frozen executors are replaced unasked, and a lost machine's executors start elsewhere. | contract; scaling | progress; *bad agents* |
-| P74 | The platform serves 3,000 executor machines and 25 TB in 600 million keys. *The documents claim less: the model of traffic passes at 200 machines and fails at 1,000 and 3,500.* | requirements; scaling | *large map*, for the map's size alone |
+| P74 | The platform serves 3,000 executor machines and 25 TB in 600 million keys. *The documents claim less: the model of traffic passes at 1,000 machines, and has not been run to its end at 3,500.* | requirements; scaling | *large map*, for the map's size alone |
 
 ## Security
 
@@ -167,10 +167,14 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 | P95 | `hence export --offline` changes no file. With one sound copy of each range and ledger it loses nothing, and otherwise names what is lost or may be partial. The cluster that imports it refuses old tokens, and gives 410 to UUIDv7 keys from before it. | operating (Going on without a backup) | `offline_export.rs`, `exported_keys.rs` |
 | P160 | P89 to P93 hold of a backup in a bucket, whose server may be slow, away, or lose its answers. Its keys are in no output, log or backup. A server that ignores `If-None-Match` is refused. | operating (Backups) | `buckets.rs` |
 | P161 | A clone adds nothing to a backup that has gone on since its disks were copied. *One that starts first may take it, unless it is a local cluster on a machine with other ids.* | operating (Backups) | `clones.rs` |
-| P162 | `hence export` gives every key of an app at one snapshot, with all that was acknowledged before it began, or else nothing. | operating (Exporting an app) | `online_export.rs`; from inside, `--focus backups` |
-| P163 | `hence upgrade` stops nothing unless the new build opens every folder and loads every app. No client that retries gets a failure. | operating (Upgrading) | `upgrades.rs` |
-| P164 | Once `hence delete` has exited with 0, no gateway serves the app, a new one of its name or the family declared again starts empty, and the bytes go within `--purge-after-s`. It clears nothing else. *A write that was held up throughout may be saved later.* | operating (Deleting an app or a family) | `deleted_apps.rs` |
+| P162 | `hence export` gives every key of an app at one snapshot, with all that was acknowledged before it began, or else nothing. | operating (Exporting an app) | "export and delete an app as stores are killed", with no writes to that app; `online_export.rs`; from inside, `--focus backups` |
+| P163 | `hence upgrade` stops nothing unless the new build opens every folder and loads every app. No client that retries gets a failure, and tokens and idempotency keys stay good. | operating (Upgrading) | `upgrades.rs` and "upgrade every machine", both from a build to itself unless `HENCE_TEST_OLD_PROGRAM` is set for the first |
+| P164 | Once `hence delete` has exited with 0, no gateway serves the app, a new one of its name or the family declared again starts empty, and the bytes go within `--purge-after-s`. It clears nothing else. *A write that was held up throughout may be saved later.* | operating (Deleting an app or a family) | "export and delete an app as stores are killed", for one key of the successor; `deleted_apps.rs` |
 | P165 | P89 holds though storage nodes cannot reach the backup, or hang on it. P91 holds of a restore in parts, which serves nothing until every part of one date is there. | operating (Backups; Restoring from a backup) | `shared_backups.rs` |
+| P166 | A deletion that is interrupted goes on when it is run again, after a restore too. Until then `hence status` warns, and no deploy can use the name or the family. No old request reaches the app's successor. | operating (Deleting an app or a family) | `deleted_apps.rs`; nothing for the warning, or for a call that a frozen machine holds throughout |
+| P167 | An export replaces no file, has only its own app's keys, and is for its owner alone. Stores let go of its snapshot once it has been paused for 30 s. | operating (Exporting an app) | `online_export.rs`; nothing for the owner or the pause |
+| P168 | Once the program has been replaced on disk, running nodes and the executors that they start stay on the old build. | operating (Upgrading) | `builds.rs` |
+| P169 | A backup to a bucket uses no profile, metadata service or proxy, checks the server's certificate, and takes plain HTTP only for private addresses. | operating (Backups) | `buckets.rs`, for an endpoint with no scheme; nothing over HTTPS |
 | P96 | A read error decides nothing. No row or ledger's file is dropped, or set aside for good, until it has been copied elsewhere, even on a crowded disk. A ledger whose members all fail to read goes on by itself once one can. What cannot be decoded never passes for absent. | operating (Scrubbing; A ledger's damaged files); CHANGELOG | durability, "fail all stores' reads", "fail all ledgers' reads"; `ledger_disks.rs`, `store_files.rs`; nothing for a crowded disk |
 
 ## Isolation of calls
@@ -230,6 +234,8 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 | P157 | It goes only to an origin that is allowed when it leaves. No redirect is followed. | The same | `sends.rs`, with no fault |
 | P158 | Its secrets are filled in as it leaves, and are neither stored with it nor printed. | The same | `sends.rs`, for the logs |
 | P159 | `hence each` runs its function once for each id, loses no edit under the same guard, and exits 0 only when all have run. | The same | Only `migrations.rs`, through one round of deaths |
+| P170 | A try waits 10 s, and checks the server's certificate. A request that a dead gateway had in hand is sent again 30 s after it was taken. | The same | sends and `sends.rs`, that it is sent again; nothing for the times, or over HTTPS |
+| P171 | No expiry or request starts after `hence jobs --pause` has returned. To ask for another date cancels no expiry. | The same; guide (Families) | `clears.rs` and `sends.rs`, with no fault; nothing for another date |
 
 ## Live queries
 
@@ -244,8 +250,31 @@ Those seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P
 | P144 | A gateway with no lease, or whose cache is stuck, ends its waits with 503 within 5 s. | The same | `live_queries.rs` and the simulation, neither for the time |
 | P145 | A wait ends with 401 once its credential has expired or been revoked. Each query of a batch has its own `access`. | The same | `users/live_queries.rs` |
 | P146 | An idle wait runs nothing. Woken ones run at most four times a second, and take at most a quarter of the executors' time. | The same | `live_queries.rs` and `scenario watches` for the first; from inside, `gateway/src/live/quota.rs` |
-| P147 | What is past a limit is refused with its code, and a digest is the same at every gateway. | The same | `live_queries.rs`; memory only from inside |
+| P147 | What is past a limit is refused with its code, and a digest is the same at every gateway. | The same | `live_queries.rs`; memory only from inside; nothing for `results_too_large` |
 | P148 | Waits work from any origin and behind the shipped HAProxy, and end when their clients have gone. | The same | `balancer.rs`; Murmurline's page in a browser |
+| P149 | A query of a batch that read too many keys is tried again every 5 s. A batch whose client has hung up runs for only 150 ms more. | The same | `live_queries.rs` for the first; from inside, the gateway's `batches.rs` |
+
+## Added ledgers
+
+`hence-check run --growing` adds one as each fault begins. "The simulation" is `--focus growth`.
+
+| | Promise | Source | Checked by |
+|---|---|---|---|
+| P130 | Ledgers can be added under load, and none stops. Every promise holds meanwhile: a retry counts once though its key has moved, and a guard that has moved still excludes. | operating (Adding ledgers) | All of `hence-check`, with `--growing` and in the three "add ledgers" faults; the simulation; `added_ledgers.rs` |
+| P131 | If etcd, the controllers or a ledger fails half-way, calls are served as they would otherwise be, and the rest follows when it returns. The command can be given again. *A new ledger waits while three ledger nodes in two zones are down.* | The same | The same. `hence-check` always gives the command again, so it does not show that the rest follows unasked |
+| P132 | Tokens, the backup and its earlier moments stay valid, and a restore has the ledgers of its moment. | The same | sessions; `added_ledgers.rs`, with no fault |
+| P133 | A minute of more than `--ledger-writes` adds ledgers unasked, up to one for three storage machines. | The same | `added_ledgers.rs`, with no fault |
+| P134 | If etcd and the controllers go back to before ledgers were added, no write is lost, and `hence ledger recover` brings them back. | The same | `added_ledgers.rs` |
+
+## Many gateways and shards
+
+| | Promise | Source | Checked by |
+|---|---|---|---|
+| P135 | P24 holds though gateways carry each other's floors, as five or more do. If they cannot reach each other, barriers take up to a second longer. | scaling (Barriers in a fleet) | barriers, with `--gateways 5` or more, in "part gateways under barriers" too; `--focus barriers`; nothing for the second |
+| P136 | A gateway that carries its machine's heartbeats and is stuck takes neither its agent nor its cache out of service. | scaling | progress, with `--colocated --gateways 12`, whose faults hit whole nodes; a gateway alone only from inside, in `scaling/carriers.rs` |
+| P137 | A node that is sent changes of the map as patches comes to have the same map, whatever it had before. | scaling; rules (771) | progress and convergence, in the faults with old images; from inside, the controllers' `patches.rs` |
+| P138 | If a relay dies, its caches list only that shard's keys to the next. The number of shards can change under load. | scaling | "kill shards' relays under large caches", "stall shards' sender threads" and "change the shards' number" judge only answers and progress |
+| P139 | With over 40 nodes, `hence status` and the console still name the first that are down or stuck, and `--all` lists everything. | operating (Watching it) | Nothing; from inside, `commands/overview.rs` |
 
 ## Busy guards, copies and slow machines
 
