@@ -169,7 +169,7 @@ The first seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P3
 | P161 | A clone adds nothing to a backup that has gone on since its disks were copied. *One that starts first may take it, unless it is a local cluster on a machine with other ids.* | operating (Backups) | `clones.rs` |
 | P162 | `hence export` gives every key of an app at one snapshot, with all that was acknowledged before it began, or else nothing. | operating (Exporting an app) | "export and delete an app as stores are killed", with no writes to that app; `online_export.rs`; from inside, `--focus backups` |
 | P163 | `hence upgrade` stops nothing unless the new build opens every folder and loads every app. No client that retries gets a failure, and tokens and idempotency keys stay good. | operating (Upgrading) | `upgrades.rs` and "upgrade every machine", both from a build to itself unless `HENCE_TEST_OLD_PROGRAM` is set for the first |
-| P164 | Once `hence delete` has exited with 0, no gateway serves the app, a new one of its name or the family declared again starts empty, and the bytes go within `--purge-after-s`. It clears nothing else. *A write that was held up throughout may be saved later.* | operating (Deleting an app or a family) | "export and delete an app as stores are killed", for one key of the successor; `deleted_apps.rs` |
+| P164 | Once `hence delete` has exited with 0, no gateway serves the app, a new one of its name or the family declared again starts empty, and the bytes go within `--purge-after-s`. It clears nothing else. The family's expiries go too, and a write that was held up throughout is refused. | operating (Deleting an app or a family) | "export and delete an app as stores are killed", for one key of the successor; `deleted_apps.rs` |
 | P165 | P89 holds though storage nodes cannot reach the backup, or hang on it. P91 holds of a restore in parts, which serves nothing until every part of one date is there. | operating (Backups; Restoring from a backup) | `shared_backups.rs` |
 | P166 | A deletion that is interrupted goes on when it is run again, after a restore too. Until then `hence status` warns, and no deploy can use the name or the family. No old request reaches the app's successor. | operating (Deleting an app or a family) | `deleted_apps.rs`; nothing for the warning, or for a call that a frozen machine holds throughout |
 | P167 | An export replaces no file, has only its own app's keys, and is for its owner alone. Stores let go of its snapshot once it has been paused for 30 s. | operating (Exporting an app) | `online_export.rs`; nothing for the owner or the pause |
@@ -235,7 +235,7 @@ The first seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P3
 | P158 | Its secrets are filled in as it leaves, and are neither stored with it nor printed. | The same | `sends.rs`, for the logs |
 | P159 | `hence each` runs its function once for each id, loses no edit under the same guard, and exits 0 only when all have run. | The same | Only `migrations.rs`, through one round of deaths |
 | P170 | A try waits 10 s, and checks the server's certificate. A request that a dead gateway had in hand is sent again 30 s after it was taken. | The same | sends and `sends.rs`, that it is sent again; nothing for the times, or over HTTPS |
-| P171 | No expiry or request starts after `hence jobs --pause` has returned. To ask for another date cancels no expiry. | The same; guide (Families) | `clears.rs` and `sends.rs`, with no fault; nothing for another date |
+| P171 | No expiry or request starts after `hence jobs --pause` has returned. Neither another date nor a plain clear cancels an expiry. | The same; guide (Families) | `clears.rs` and `sends.rs`, with no fault; nothing for cancelling |
 
 ## Live queries
 
@@ -262,7 +262,7 @@ The first seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P3
 |---|---|---|---|
 | P130 | Ledgers can be added under load, and none stops. Every promise holds meanwhile: a retry counts once though its key has moved, and a guard that has moved still excludes. | operating (Adding ledgers) | All of `hence-check`, with `--growing` and in the three "add ledgers" faults; the simulation; `added_ledgers.rs` |
 | P131 | If etcd, the controllers or a ledger fails half-way, calls are served as they would otherwise be, and the rest follows when it returns. The command can be given again. *A new ledger waits while three ledger nodes in two zones are down.* | The same | The same. `hence-check` always gives the command again, so it does not show that the rest follows unasked |
-| P132 | Tokens, the backup and its earlier moments stay valid, and a restore has the ledgers of its moment. | The same | sessions; `added_ledgers.rs`, with no fault |
+| P132 | Tokens, the backup and its earlier moments stay valid, and a restore has the ledgers of its moment. | The same | sessions; restores, with `--growing`; `added_ledgers.rs`, `shared_backups.rs` |
 | P133 | A minute of more than `--ledger-writes` adds ledgers unasked, up to one for three storage machines. | The same | `added_ledgers.rs`, with no fault |
 | P134 | If etcd and the controllers go back to before ledgers were added, no write is lost, and `hence ledger recover` brings them back. | The same | `added_ledgers.rs` |
 
