@@ -17,7 +17,7 @@ The nodes' folders were in memory (tmpfs), so only the check's own faults made a
 | b156883b | 432317 | `--growing --share 1/9 --rooms 2` | 2 to 16 | 17 | 63,601 | Passed |
 | b156883b | 631166 | `--colocated --gateways 12 --rooms 2 --only 'gateway,controllers,serving machines,import as a zone,kill executors'` | 4 | 19 | 107,656 | Passed |
 | ce816198 | 792874 | `--share 1/3`, to see (a) on quiet cores | 4 | | | Stopped too early, in its first fault, and not judged |
-| b1d7953c | 688999, 686549 | The faults nearest to the last fixes, the second with `--growing` | 4, and 2 | | | Begun too late, stopped within a minute, and not judged |
+| b1d7953c | 688999, 686549 | The faults nearest to the last fixes, the second with `--growing` | 4, and 2 | | | Begun too late, stopped after a minute and a half, and not judged |
 
 ## The failures
 
