@@ -8,7 +8,7 @@ use hence_wire::message::invoke::Module;
 
 use crate::engine::Engine;
 use crate::json::Unencodable;
-use crate::quickjs::{Attempt, ErrorKind, Js, Ref, Thrown, Type};
+use crate::quickjs::{Attempt, ErrorKind, Js, Ref, Thrown, Type, Vm};
 
 /// A mutation's error is saved for an hour, and a log line is kept in memory.
 const LONGEST_TEXT: usize = 4096;
@@ -51,108 +51,101 @@ impl fmt::Display for Report {
     }
 }
 
-impl Engine {
-    /// This may run the app's code, and survives its throwing again.
-    pub fn report(&self, thrown: Ref) -> Report {
-        let quietly = |attempt: Attempt<String>| attempt.map_err(|thrown| self.vm.catch(thrown)).ok();
-        let text_of = |value: Attempt<Js>| {
-            let value = value.map_err(|thrown| self.vm.catch(thrown)).ok()?;
-            if value.get().is_nullish() { None } else { quietly(self.vm.display(value.get())) }
-        };
-        let text = |name| text_of(self.vm.property(thrown, name));
-        if !thrown.is_error() {
-            let message =
-                quietly(self.show_data(thrown)).unwrap_or_else(|| "a value that has no text".into());
-            return Report { message: shorten(self.redacted(message)), ..Report::default() };
+/// This may run the app's code, and survives its throwing again.
+pub fn report_of(engine: &Engine, thrown: Ref) -> Report {
+    let vm = &engine.vm;
+    let quietly = |attempt: Attempt<String>| attempt.map_err(|thrown| vm.catch(thrown)).ok();
+    let text_of = |value: Attempt<Js>| {
+        let value = value.map_err(|thrown| vm.catch(thrown)).ok()?;
+        if value.get().is_nullish() { None } else { quietly(vm.display(value.get())) }
+    };
+    let text = |name| text_of(vm.property(thrown, name));
+    if !thrown.is_error() {
+        let message = quietly(show_data(engine, thrown)).unwrap_or_else(|| "a value that has no text".into());
+        return Report { message: shorten(engine.running.redacted(message)), ..Report::default() };
+    }
+    let message = match (text("name"), text("message").unwrap_or_default()) {
+        (Some(name), message) if message.is_empty() => name,
+        (Some(name), message) if name != "Error" => format!("{name}: {message}"),
+        (_, message) => message,
+    };
+    let place = text(THROWN_AT).or_else(|| {
+        Some(Frame::innermost(&engine.app.bundle.modules, &text_of(vm.trace(thrown))?)?.to_string())
+    });
+    let (message, data) = match data_of(engine, thrown).map_err(|thrown| vm.catch(thrown)) {
+        Ok(data) => (message, data),
+        Err(_) => {
+            (format!("an AppError's data must be JSON of at most {}: {message}", size(MAX_DATA_BYTES)), None)
         }
-        let message = match (text("name"), text("message").unwrap_or_default()) {
-            (Some(name), message) if message.is_empty() => name,
-            (Some(name), message) if name != "Error" => format!("{name}: {message}"),
-            (_, message) => message,
-        };
-        let place =
-            text(THROWN_AT).or_else(|| Some(self.frame(&text_of(self.vm.trace(thrown))?)?.to_string()));
-        let (message, data) = match self.data_of(thrown).map_err(|thrown| self.vm.catch(thrown)) {
-            Ok(data) => (message, data),
-            Err(_) => (
-                format!("an AppError's data must be JSON of at most {}: {message}", size(MAX_DATA_BYTES)),
-                None,
-            ),
-        };
-        Report { message: shorten(self.redacted(message)), place: place.map(shorten), data }
-    }
+    };
+    Report { message: shorten(engine.running.redacted(message)), place: place.map(shorten), data }
+}
 
-    /// `None` unless the error is an `AppError`.
-    fn data_of(&self, error: Ref) -> Attempt<Option<Json>> {
-        if self.vm.property(error, "~appError")?.get().is_nullish() {
-            return Ok(None);
+/// `None` unless the error is an `AppError`.
+fn data_of(engine: &Engine, error: Ref) -> Attempt<Option<Json>> {
+    let vm = &engine.vm;
+    if vm.property(error, "~appError")?.get().is_nullish() {
+        return Ok(None);
+    }
+    let data = engine.codec.encode(vm, vm.property(error, "data")?.get(), MAX_DATA_BYTES);
+    data.map(Some).map_err(|why| unencodable(vm, "an AppError's data", why, MAX_DATA_BYTES))
+}
+
+/// The error that a callee's [`Report`] stands for.
+pub fn error_from(engine: &Engine, encoded: &str) -> Attempt<Js> {
+    let vm = &engine.vm;
+    let (report, data) = Failure::read(encoded).parts();
+    let error = |message| match data {
+        Some(data) => {
+            let make = vm.property(engine.built_ins().app_error.clone().get(), "~from")?;
+            vm.call(make.get(), Ref::UNDEFINED, &[engine.codec.decode(vm, data)?.get()])
         }
-        let data = self.codec.encode(&self.vm, self.vm.property(error, "data")?.get(), MAX_DATA_BYTES);
-        data.map(Some).map_err(|why| self.unencodable("an AppError's data", why, MAX_DATA_BYTES))
-    }
+        None => vm.error(message),
+    };
+    let is_place = |place: &str| place.rsplit_once(':').is_some_and(|(_, line)| line.parse::<u32>().is_ok());
+    let parts = report.strip_suffix(')').and_then(|report| report.rsplit_once(" (at "));
+    let Some((message, place)) = parts.filter(|(_, place)| is_place(place)) else {
+        return error(report);
+    };
+    let error = error(message)?;
+    vm.install(error.get(), THROWN_AT, vm.string(place)?).map(|()| error)
+}
 
-    /// The innermost frame of a stack trace that is in the app's own code, or else in a package's.
-    fn frame(&self, stack: &str) -> Option<Frame<'_>> {
-        let modules = &self.app.bundle.modules;
-        let frames = || stack.lines().take(MAX_FRAMES).filter_map(|frame| Frame::parse(modules, frame));
-        frames().find(|frame| !frame.module.name.contains("node_modules/")).or_else(|| frames().next())
-    }
-
-    /// The error that a callee's [`Report`] stands for.
-    pub fn error_from(&self, encoded: &str) -> Attempt<Js> {
-        let (report, data) = Failure::read(encoded).parts();
-        let error = |message| match data {
-            Some(data) => {
-                let make = self.vm.property(self.app_error_class().get(), "~from")?;
-                self.vm.call(make.get(), Ref::UNDEFINED, &[self.codec.decode(&self.vm, data)?.get()])
-            }
-            None => self.vm.error(message),
-        };
-        let is_place =
-            |place: &str| place.rsplit_once(':').is_some_and(|(_, line)| line.parse::<u32>().is_ok());
-        let parts = report.strip_suffix(')').and_then(|report| report.rsplit_once(" (at "));
-        let Some((message, place)) = parts.filter(|(_, place)| is_place(place)) else {
-            return error(report);
-        };
-        let error = error(message)?;
-        self.vm.install(error.get(), THROWN_AT, self.vm.string(place)?).map(|()| error)
-    }
-
-    /// As `console.log` prints it.
-    pub fn show(&self, values: &[Ref]) -> Attempt<String> {
-        let mut line = String::new();
-        for value in values {
-            if line.len() <= LONGEST_TEXT {
-                self.vm.check_time()?;
-                line += &format!("{} ", self.report(*value));
-            }
+/// As `console.log` prints it.
+pub fn show(engine: &Engine, values: &[Ref]) -> Attempt<String> {
+    let mut line = String::new();
+    for value in values {
+        if line.len() <= LONGEST_TEXT {
+            engine.vm.check_time()?;
+            line += &format!("{} ", report_of(engine, *value));
         }
-        line.pop();
-        Ok(shorten(line))
     }
+    line.pop();
+    Ok(shorten(line))
+}
 
-    fn show_data(&self, value: Ref) -> Attempt<String> {
-        if value.type_of() == Type::Object {
-            match self.codec.encode(&self.vm, value, self.app.limits.result_bytes) {
-                Ok(json) => return Ok(json.to_string()),
-                Err(Unencodable::Thrown(thrown)) => drop(self.vm.catch(thrown)),
-                Err(_) => {}
-            }
+fn show_data(engine: &Engine, value: Ref) -> Attempt<String> {
+    let vm = &engine.vm;
+    if value.type_of() == Type::Object {
+        match engine.codec.encode(vm, value, engine.app.limits.result_bytes) {
+            Ok(json) => return Ok(json.to_string()),
+            Err(Unencodable::Thrown(thrown)) => drop(vm.catch(thrown)),
+            Err(_) => {}
         }
-        self.vm.display(value)
     }
+    vm.display(value)
+}
 
-    #[cold]
-    pub fn unencodable(&self, what: &str, why: Unencodable, most_bytes: usize) -> Thrown {
-        let (kind, problem) = match why {
-            Unencodable::Thrown(thrown) => return thrown,
-            Unencodable::Nothing => (ErrorKind::Type, "must be JSON, and not undefined or a function".into()),
-            Unencodable::TooLarge => (ErrorKind::Range, format!("is larger than {}", size(most_bytes))),
-            Unencodable::TooDeep => (ErrorKind::Range, "is nested too deeply".into()),
-            Unencodable::Opaque(kind) => (ErrorKind::Type, format!("must be JSON, and cannot hold {kind}")),
-        };
-        self.vm.throw_new(kind, format!("{what} {problem}"))
-    }
+#[cold]
+pub fn unencodable(vm: &Vm, what: &str, why: Unencodable, most_bytes: usize) -> Thrown {
+    let (kind, problem) = match why {
+        Unencodable::Thrown(thrown) => return thrown,
+        Unencodable::Nothing => (ErrorKind::Type, "must be JSON, and not undefined or a function".into()),
+        Unencodable::TooLarge => (ErrorKind::Range, format!("is larger than {}", size(most_bytes))),
+        Unencodable::TooDeep => (ErrorKind::Range, "is nested too deeply".into()),
+        Unencodable::Opaque(kind) => (ErrorKind::Type, format!("must be JSON, and cannot hold {kind}")),
+    };
+    vm.throw_new(kind, format!("{what} {problem}"))
 }
 
 pub fn size(bytes: usize) -> String {
@@ -184,6 +177,12 @@ struct Frame<'a> {
 }
 
 impl<'a> Frame<'a> {
+    /// The innermost frame of a stack trace that is in the app's own code, or else in a package's.
+    fn innermost(modules: &'a [Module], stack: &str) -> Option<Frame<'a>> {
+        let frames = || stack.lines().take(MAX_FRAMES).filter_map(|frame| Frame::parse(modules, frame));
+        frames().find(|frame| !frame.module.name.contains("node_modules/")).or_else(|| frames().next())
+    }
+
     /// A frame is `at function (module:line:column)` or `at module:line:column`.
     fn parse(modules: &'a [Module], frame: &str) -> Option<Frame<'a>> {
         let (rest, column) = frame.trim_end_matches(')').rsplit_once(':')?;

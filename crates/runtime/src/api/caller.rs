@@ -5,6 +5,8 @@ use std::borrow::Cow;
 use hence_wire::auth::Secrets;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
+use super::memo::forbid_in_memo;
+use super::{check, context};
 use crate::engine::Engine;
 use crate::quickjs::{Attempt, Js, Ref};
 
@@ -15,29 +17,28 @@ const MIN_REDACTED_BYTES: usize = 4;
 const URI_COMPONENT: &AsciiSet = &NON_ALPHANUMERIC
     .remove(b'-').remove(b'_').remove(b'.').remove(b'!').remove(b'~').remove(b'*').remove(b'\'').remove(b'(').remove(b')');
 
-impl Engine {
-    /// The object is made on first use, and then stays on its `ctx`.
-    pub(super) fn user(&self, context: Ref) -> Attempt<Js> {
-        let (vm, call) = (&self.vm, self.receiver(context)?);
-        self.forbid_in_memo("use ctx.user")?;
-        let Some(user) = self.with_host(|host| Ok(host.user(call).cloned()))? else { return Ok(Js::NULL) };
-        let object = vm.object()?;
-        vm.define(object.get(), &vm.atom("id")?, vm.string(&user.id)?, false)?;
-        vm.define(object.get(), &vm.atom("claims")?, self.codec.decode_lazily(vm, &user.claims)?, false)?;
-        vm.prevent_extensions(object.get())?;
-        if vm.token_number(context).is_some() {
-            vm.install(context, "user", object.clone())?;
-        }
-        Ok(object)
+/// The object is made on first use, and then stays on its `ctx`.
+pub(super) fn user(engine: &Engine, context: Ref) -> Attempt<Js> {
+    let (vm, call) = (&engine.vm, context::receiver(engine, context)?);
+    forbid_in_memo(engine, "use ctx.user")?;
+    let Some(user) = engine.with_host(|host| Ok(host.user(call).cloned()))? else { return Ok(Js::NULL) };
+    let object = vm.object()?;
+    vm.define(object.get(), &vm.atom("id")?, vm.string(&user.id)?, false)?;
+    vm.define(object.get(), &vm.atom("claims")?, engine.codec.decode_lazily(vm, &user.claims)?, false)?;
+    vm.prevent_extensions(object.get())?;
+    if vm.token_number(context).is_some() {
+        vm.install(context, "user", object.clone())?;
     }
+    Ok(object)
+}
 
-    pub(super) fn secret(&self, context: Ref, name: Ref) -> Attempt<Js> {
-        self.forbid_in_memo("use ctx.secret")?;
-        let (call, name) = (self.receiver(context)?, self.name("a secret's name", name)?);
-        match self.with_host(|host| Ok(host.secrets(call).and_then(|all| all.get(&*name).cloned())))? {
-            Some(secret) => self.vm.string(secret.expose()),
-            None => Err(self.throw(&format!("the secret {name} is not set: see `hence secret`"))),
-        }
+pub(super) fn secret(engine: &Engine, context: Ref, name: Ref) -> Attempt<Js> {
+    let vm = &engine.vm;
+    forbid_in_memo(engine, "use ctx.secret")?;
+    let (call, name) = (context::receiver(engine, context)?, check::name(vm, "a secret's name", name)?);
+    match engine.with_host(|host| Ok(host.secrets(call).and_then(|all| all.get(&*name).cloned())))? {
+        Some(secret) => vm.string(secret.expose()),
+        None => Err(vm.throw_error(&format!("the secret {name} is not set: see `hence secret`"))),
     }
 }
 

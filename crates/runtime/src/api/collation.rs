@@ -9,8 +9,8 @@ use icu_collator::{CollatorBorrowed, CollatorPreferences};
 use icu_properties::CodePointSetData;
 use icu_properties::props::GraphemeExtend;
 
-use crate::engine::Engine;
-use crate::quickjs::{Attempt, Characters, ErrorKind, Js, Ref};
+use super::check::must_be;
+use crate::quickjs::{Attempt, Characters, ErrorKind, Js, Ref, Vm};
 
 static COLLATOR: LazyLock<CollatorBorrowed> = LazyLock::new(|| {
     CollatorBorrowed::try_new(CollatorPreferences::default(), CollatorOptions::default())
@@ -21,35 +21,31 @@ static COLLATOR: LazyLock<CollatorBorrowed> = LazyLock::new(|| {
 const MAX_MARKS: usize = 30;
 const GRAPHEME_JOINER: u16 = 0x34f;
 
-impl Engine {
-    pub(super) fn locale_compare(&self, this: Ref, other: Ref) -> Attempt<Js> {
-        if this.is_nullish() {
-            return Err(self.must_be(ErrorKind::Type, "what localeCompare is called on", "a string"));
-        }
-        let order = self
-            .vm
-            .with_characters(this, |a| self.vm.with_characters(other, |b| self.collate(a, b)))???;
-        Ok(Js::number(f64::from(order as i8)))
+pub(super) fn locale_compare(vm: &Vm, this: Ref, other: Ref) -> Attempt<Js> {
+    if this.is_nullish() {
+        return Err(must_be(vm, ErrorKind::Type, "what localeCompare is called on", "a string"));
     }
+    let order = vm.with_characters(this, |a| vm.with_characters(other, |b| collate(vm, a, b)))???;
+    Ok(Js::number(f64::from(order as i8)))
+}
 
-    fn collate(&self, a: Characters, b: Characters) -> Attempt<Ordering> {
-        use Characters::{Latin1, Utf16};
-        // The most that the collator holds. One wide character may stand for eighteen.
-        let weight = |text: &Characters| match text {
-            Latin1(text) => text.len() * 32,
-            Utf16(text) => text.len() * 256,
-        };
-        let bytes = weight(&a) + weight(&b);
-        self.vm.charge(bytes)?;
-        let order = match (a, b) {
-            (Latin1(a), Latin1(b)) => COLLATOR.compare_latin1(a, b),
-            (Latin1(a), Utf16(b)) => COLLATOR.compare_latin1_utf16(a, &stream_safe(b)),
-            (Utf16(a), Latin1(b)) => COLLATOR.compare_latin1_utf16(b, &stream_safe(a)).reverse(),
-            (Utf16(a), Utf16(b)) => COLLATOR.compare_utf16(&stream_safe(a), &stream_safe(b)),
-        };
-        self.vm.refund(bytes);
-        Ok(order)
-    }
+fn collate(vm: &Vm, a: Characters, b: Characters) -> Attempt<Ordering> {
+    use Characters::{Latin1, Utf16};
+    // The most that the collator holds. One wide character may stand for eighteen.
+    let weight = |text: &Characters| match text {
+        Latin1(text) => text.len() * 32,
+        Utf16(text) => text.len() * 256,
+    };
+    let bytes = weight(&a) + weight(&b);
+    vm.charge(bytes)?;
+    let order = match (a, b) {
+        (Latin1(a), Latin1(b)) => COLLATOR.compare_latin1(a, b),
+        (Latin1(a), Utf16(b)) => COLLATOR.compare_latin1_utf16(a, &stream_safe(b)),
+        (Utf16(a), Latin1(b)) => COLLATOR.compare_latin1_utf16(b, &stream_safe(a)).reverse(),
+        (Utf16(a), Utf16(b)) => COLLATOR.compare_utf16(&stream_safe(a), &stream_safe(b)),
+    };
+    vm.refund(bytes);
+    Ok(order)
 }
 
 /// The collator cannot be interrupted, and takes quadratic time over a run of marks. So a character that counts for

@@ -5,8 +5,10 @@
 use hence_lattice::{Family, Kind, Part, Selector, Text};
 use smallvec::SmallVec;
 
+use super::{check, memo};
+use crate::decoded::{decode_list, decode_one};
 use crate::engine::Engine;
-use crate::quickjs::{Attempt, Js, Pending, Ref, Trace};
+use crate::quickjs::{Attempt, Js, Pending, Ref, Trace, Vm};
 use crate::{BATCH, CallId, DecodedSlot, Question};
 
 /// The most members, fields or entries that one read may give. Far more could not be fetched before
@@ -43,187 +45,190 @@ impl Waiting {
     }
 }
 
-impl Engine {
-    #[inline]
-    pub(super) fn read(
-        &self,
-        call: CallId,
-        family: Family,
-        method: Method,
-        ids: Ref,
-        part: Ref,
-    ) -> Attempt<Js> {
-        let selector = self.selector(family, method, part)?;
-        let question = Question { call, mark: self.mark(call)?, family, selector };
-        let mut missing = Missing::new();
-        let many = matches!(method, Method::GetMany | Method::ElementOfMany);
-        let answer = match many {
-            true => self.ask_many(&question, ids, &mut missing)?,
-            false => {
-                let id = self.name("an id", ids)?;
-                let trace = self.memo.next_key().and_then(Trace::new);
-                self.memo.depend_on(&self.vm, family, &id)?;
-                self.ask_or_note(&question, (0, ids, trace), &id, &mut missing)?
-            }
-        };
-        if missing.is_empty() {
-            return self.vm.fulfilled(answer);
+#[inline]
+pub(super) fn begin(
+    engine: &Engine,
+    call: CallId,
+    family: Family,
+    method: Method,
+    ids: Ref,
+    part: Ref,
+) -> Attempt<Js> {
+    let vm = &engine.vm;
+    let selector = selector_for(vm, family, method, part)?;
+    let question = Question { call, mark: memo::mark(engine, call)?, family, selector };
+    let mut missing = Missing::new();
+    let many = matches!(method, Method::GetMany | Method::ElementOfMany);
+    let answer = match many {
+        true => ask_many(engine, &question, ids, &mut missing)?,
+        false => {
+            let id = check::name(vm, "an id", ids)?;
+            let trace = engine.memo.next_key().and_then(Trace::new);
+            engine.memo.depend_on(vm, family, &id)?;
+            ask_or_note(engine, &question, (0, ids, trace), &id, &mut missing)?
         }
-        let (promise, pending) = self.vm.promise()?;
-        let waiting = Waiting { question, answers: many.then_some(answer), missing, promise: pending };
-        self.vm.charge(waiting.weight())?;
-        self.waits.borrow_mut().reads.push(waiting);
-        Ok(promise)
+    };
+    if missing.is_empty() {
+        return vm.fulfilled(answer);
     }
+    let (promise, pending) = vm.promise()?;
+    let waiting = Waiting { question, answers: many.then_some(answer), missing, promise: pending };
+    vm.charge(waiting.weight())?;
+    engine.waits.borrow_mut().reads.push(waiting);
+    Ok(promise)
+}
 
-    fn ask_many(&self, question: &Question, ids: Ref, missing: &mut Missing) -> Attempt<Js> {
-        let mut answers = self.vm.array();
-        let elements = ids.elements();
-        let plain = elements.and_then(|ids| {
-            let plain =
-                ids.iter().map(|id| id.as_ascii().filter(|id| id.len() <= hence_lattice::MAX_NAME_BYTES));
-            let checked = plain.map(|id| id.map(|id| self.vm.check_time().map(|()| id)));
-            checked.collect::<Option<Attempt<SmallVec<[&str; BATCH]>>>>()
-        });
-        let Some((plain, elements)) = plain.transpose()?.zip(elements) else {
-            self.for_each_id(ids, |id, given| {
-                let trace = self.memo.next_key().and_then(Trace::new);
-                self.memo.depend_on(&self.vm, question.family, id)?;
-                let answer = self.ask_or_note(question, (answers.len(), given, trace), id, missing);
-                answer.map(|answer| answers.push(answer))
-            })?;
-            return answers.finish();
-        };
-        let first_key = self.memo.next_key();
-        let trace = |place: usize| Trace::new(first_key? + place as u32);
-        plain.iter().try_for_each(|id| self.memo.depend_on(&self.vm, question.family, id))?;
-        for batch in plain.chunks(BATCH) {
-            let mut found = [const { None }; BATCH];
-            self.with_host(|host| {
-                let mut failure = Ok(());
-                host.read_batch(question, batch, &mut |at, part, slot| {
-                    if failure.is_ok() {
-                        failure =
-                            self.answer(part, slot, trace(answers.len() + at)).map(|it| found[at] = Some(it));
-                    }
-                });
-                failure
-            })?;
-            for (id, found) in batch.iter().zip(&mut found) {
-                let place = answers.len();
-                let ask = || self.ask_or_note(question, (place, elements[place], trace(place)), id, missing);
-                answers.push(found.take().map_or_else(ask, Ok)?);
-            }
-        }
-        answers.finish()
-    }
-
-    #[inline]
-    fn ask_or_note(
-        &self,
-        question: &Question,
-        (place, given, trace): (usize, Ref, Option<Trace>),
-        id: &str,
-        missing: &mut Missing,
-    ) -> Attempt<Js> {
-        if let Some(answer) = self.ask(question, id, trace)? {
-            return Ok(answer);
-        }
-        missing.push((place as u32, self.vm.keep(given), trace));
-        self.vm.charge(size_of::<Miss>()).map(|()| Js::UNDEFINED)
-    }
-
-    pub fn retry_reads(&self) -> Attempt<()> {
-        let reads = std::mem::take(&mut self.waits.borrow_mut().reads);
-        for mut read in reads {
-            match self.retry(&mut read)? {
-                Some(answer) => {
-                    self.vm.refund(read.weight());
-                    self.vm.settle(read.promise, Ok(answer));
+fn ask_many(engine: &Engine, question: &Question, ids: Ref, missing: &mut Missing) -> Attempt<Js> {
+    let vm = &engine.vm;
+    let mut answers = vm.array();
+    let elements = ids.elements();
+    let plain = elements.and_then(|ids| {
+        let plain = ids.iter().map(|id| id.as_ascii().filter(|id| id.len() <= hence_lattice::MAX_NAME_BYTES));
+        let checked = plain.map(|id| id.map(|id| vm.check_time().map(|()| id)));
+        checked.collect::<Option<Attempt<SmallVec<[&str; BATCH]>>>>()
+    });
+    let Some((plain, elements)) = plain.transpose()?.zip(elements) else {
+        check::for_each_id(vm, ids, |id, given| {
+            let trace = engine.memo.next_key().and_then(Trace::new);
+            engine.memo.depend_on(vm, question.family, id)?;
+            let answer = ask_or_note(engine, question, (answers.len(), given, trace), id, missing);
+            answer.map(|answer| answers.push(answer))
+        })?;
+        return answers.finish();
+    };
+    let first_key = engine.memo.next_key();
+    let trace = |place: usize| Trace::new(first_key? + place as u32);
+    plain.iter().try_for_each(|id| engine.memo.depend_on(vm, question.family, id))?;
+    for batch in plain.chunks(BATCH) {
+        let mut found = [const { None }; BATCH];
+        engine.with_host(|host| {
+            let mut failure = Ok(());
+            host.read_batch(question, batch, &mut |at, part, slot| {
+                if failure.is_ok() {
+                    failure = answer_from(engine, part, slot, trace(answers.len() + at))
+                        .map(|it| found[at] = Some(it));
                 }
-                None => self.waits.borrow_mut().reads.push(read),
+            });
+            failure
+        })?;
+        for (id, found) in batch.iter().zip(&mut found) {
+            let place = answers.len();
+            let ask = || ask_or_note(engine, question, (place, elements[place], trace(place)), id, missing);
+            answers.push(found.take().map_or_else(ask, Ok)?);
+        }
+    }
+    answers.finish()
+}
+
+#[inline]
+fn ask_or_note(
+    engine: &Engine,
+    question: &Question,
+    (place, given, trace): (usize, Ref, Option<Trace>),
+    id: &str,
+    missing: &mut Missing,
+) -> Attempt<Js> {
+    if let Some(answer) = ask_host(engine, question, id, trace)? {
+        return Ok(answer);
+    }
+    missing.push((place as u32, engine.vm.keep(given), trace));
+    engine.vm.charge(size_of::<Miss>()).map(|()| Js::UNDEFINED)
+}
+
+pub fn retry_all(engine: &Engine) -> Attempt<()> {
+    let reads = std::mem::take(&mut engine.waits.borrow_mut().reads);
+    for mut read in reads {
+        match read.retry(engine)? {
+            Some(answer) => {
+                engine.vm.refund(read.weight());
+                engine.vm.settle(read.promise, Ok(answer));
+            }
+            None => engine.waits.borrow_mut().reads.push(read),
+        }
+    }
+    Ok(())
+}
+
+#[inline]
+fn ask_host(engine: &Engine, question: &Question, id: &str, trace: Option<Trace>) -> Attempt<Option<Js>> {
+    engine.with_host(|host| {
+        let found = host.read(question, id);
+        found.map(|(part, slot)| answer_from(engine, part, slot, trace)).transpose()
+    })
+}
+
+#[inline]
+fn answer_from(engine: &Engine, part: Part, slot: Option<&DecodedSlot>, trace: Option<Trace>) -> Attempt<Js> {
+    engine.vm.check_time()?;
+    let elements = match &part {
+        Part::List(entries) => entries.len(),
+        Part::Members(pairs) | Part::Entries(pairs) => pairs.len() / 2,
+        _ => 0,
+    };
+    if elements > MAX_ELEMENTS as usize {
+        return Err(engine.break_limit(format!(
+            "a read may give at most {MAX_ELEMENTS} elements: page through a set or a map with `after` and \
+             `limit`, and give a feed's `newest` a limit"
+        )));
+    }
+    let vm = &engine.vm;
+    match part {
+        Part::Absent => Ok(Js::UNDEFINED),
+        Part::Number(number) => Ok(trace.map_or_else(|| Js::number(number), |it| Js::traced(number, it))),
+        Part::Boolean(is_member) => Ok(Js::boolean(is_member)),
+        Part::Json(json) => decode_one(engine, json, slot),
+        Part::List(entries) => decode_list(engine, entries, slot),
+        Part::Members(members) => vm.array_of(members.pairs().map(|(member, _)| vm.string(member))),
+        Part::Entries(entries) => vm.array_of(
+            entries
+                .pairs()
+                .map(|(field, json)| vm.array_of([vm.string(field), engine.codec.decode_frozen(vm, json)])),
+        ),
+    }
+}
+
+#[inline]
+fn selector_for(vm: &Vm, family: Family, method: Method, part: Ref) -> Attempt<Selector> {
+    // One element more than is allowed shows that there are too many.
+    let limit = |limit: Ref| {
+        check::limit(vm, "limit", limit).map(|limit| limit.min(u64::from(MAX_ELEMENTS) + 1) as u32)
+    };
+    Ok(match method {
+        Method::Get | Method::GetMany => Selector::Whole,
+        Method::Element | Method::ElementOfMany => {
+            let what = if family.kind() == Kind::Set { "a member" } else { "a field" };
+            Selector::Element(check::name(vm, what, part)?.into())
+        }
+        Method::Size => Selector::Size,
+        Method::Newest => Selector::Newest(limit(part)?),
+        Method::Page => {
+            let [after, length, reverse] = check::options(vm, part, ["after", "limit", "reverse"])?;
+            let after =
+                (!after.get().is_nullish()).then(|| check::name(vm, "after", after.get())).transpose()?;
+            let (after, limit) = (after.map(Text::from), limit(length.get())?);
+            match check::flag(vm, "reverse", reverse.get())? {
+                true => Selector::PageDown { before: after, limit },
+                false => Selector::Page { after, limit },
             }
         }
-        Ok(())
-    }
+    })
+}
 
-    fn retry(&self, read: &mut Waiting) -> Attempt<Option<Js>> {
-        for (index, id, trace) in std::mem::take(&mut read.missing) {
-            let Some(answer) = self.ask(&read.question, &self.name("an id", id.get())?, trace)? else {
-                read.missing.push((index, id, trace));
+impl Waiting {
+    fn retry(&mut self, engine: &Engine) -> Attempt<Option<Js>> {
+        for (index, id, trace) in std::mem::take(&mut self.missing) {
+            let Some(answer) =
+                ask_host(engine, &self.question, &check::name(&engine.vm, "an id", id.get())?, trace)?
+            else {
+                self.missing.push((index, id, trace));
                 continue;
             };
-            self.vm.refund(size_of::<Miss>());
-            match &read.answers {
-                Some(answers) => self.vm.set_element(answers.get(), index, answer)?,
+            engine.vm.refund(size_of::<Miss>());
+            match &self.answers {
+                Some(answers) => engine.vm.set_element(answers.get(), index, answer)?,
                 None => return Ok(Some(answer)),
             }
         }
-        Ok(read.answers.take_if(|_| read.missing.is_empty()))
-    }
-
-    #[inline]
-    fn selector(&self, family: Family, method: Method, part: Ref) -> Attempt<Selector> {
-        // One element more than is allowed shows that there are too many.
-        let limit = |limit: Ref| {
-            self.limit("limit", limit).map(|limit| limit.min(u64::from(MAX_ELEMENTS) + 1) as u32)
-        };
-        Ok(match method {
-            Method::Get | Method::GetMany => Selector::Whole,
-            Method::Element | Method::ElementOfMany => {
-                let what = if family.kind() == Kind::Set { "a member" } else { "a field" };
-                Selector::Element(self.name(what, part)?.into())
-            }
-            Method::Size => Selector::Size,
-            Method::Newest => Selector::Newest(limit(part)?),
-            Method::Page => {
-                let [after, length, reverse] = self.options(part, ["after", "limit", "reverse"])?;
-                let after =
-                    (!after.get().is_nullish()).then(|| self.name("after", after.get())).transpose()?;
-                let (after, limit) = (after.map(Text::from), limit(length.get())?);
-                match self.flag("reverse", reverse.get())? {
-                    true => Selector::PageDown { before: after, limit },
-                    false => Selector::Page { after, limit },
-                }
-            }
-        })
-    }
-
-    #[inline]
-    fn ask(&self, question: &Question, id: &str, trace: Option<Trace>) -> Attempt<Option<Js>> {
-        self.with_host(|host| {
-            let found = host.read(question, id);
-            found.map(|(part, slot)| self.answer(part, slot, trace)).transpose()
-        })
-    }
-
-    #[inline]
-    fn answer(&self, part: Part, slot: Option<&DecodedSlot>, trace: Option<Trace>) -> Attempt<Js> {
-        self.vm.check_time()?;
-        let elements = match &part {
-            Part::List(entries) => entries.len(),
-            Part::Members(pairs) | Part::Entries(pairs) => pairs.len() / 2,
-            _ => 0,
-        };
-        if elements > MAX_ELEMENTS as usize {
-            return Err(self.break_limit(format!(
-                "a read may give at most {MAX_ELEMENTS} elements: page through a set or a map with `after` and \
-                 `limit`, and give a feed's `newest` a limit"
-            )));
-        }
-        let vm = &self.vm;
-        match part {
-            Part::Absent => Ok(Js::UNDEFINED),
-            Part::Number(number) => Ok(trace.map_or_else(|| Js::number(number), |it| Js::traced(number, it))),
-            Part::Boolean(is_member) => Ok(Js::boolean(is_member)),
-            Part::Json(json) => self.decode_one(json, slot),
-            Part::List(entries) => self.decode_list(entries, slot),
-            Part::Members(members) => vm.array_of(members.pairs().map(|(member, _)| vm.string(member))),
-            Part::Entries(entries) => vm.array_of(
-                entries
-                    .pairs()
-                    .map(|(field, json)| vm.array_of([vm.string(field), self.codec.decode_frozen(vm, json)])),
-            ),
-        }
+        Ok(self.answers.take_if(|_| self.missing.is_empty()))
     }
 }

@@ -1,5 +1,7 @@
 //! What the log says of a call's changes to the top level, which end with the call.
 
+use std::cell::RefCell;
+
 use hence_wire::TableSet;
 
 use crate::engine::Engine;
@@ -10,70 +12,82 @@ const MANY_CHANGES: u32 = 100;
 
 /// What an engine has warned of, so that it does so once.
 #[derive(Default)]
-pub struct Warned {
+pub struct Warnings(RefCell<Warned>);
+
+#[derive(Default)]
+struct Warned {
     variables: TableSet<String>,
     files: TableSet<String>,
     max_changes: u32,
 }
 
-impl Engine {
+impl Warnings {
     /// For a call or a memo's run that has made some, and is about to end.
     #[cold]
-    pub fn warn_of_changes(&self) -> Attempt<()> {
-        let has_named_variables = self.app.bundle.is_for_dev && self.warn_of_variables()?;
-        match self.app.bundle.is_for_dev || self.is_mutation_running() {
-            true => self.warn_of_counters(has_named_variables),
+    pub fn warn_of_changes(&self, engine: &Engine) -> Attempt<()> {
+        let has_named_variables = engine.app.bundle.is_for_dev && self.warn_of_variables(engine)?;
+        match engine.app.bundle.is_for_dev || engine.running.role().is_mutation {
+            true => self.warn_of_counters(engine, has_named_variables),
             false => Ok(()),
         }
     }
 
-    fn warn_of_counters(&self, only_packages: bool) -> Attempt<()> {
-        let found = self.vm.files_that_count()?;
-        for at in 0..self.vm.length(found.get())? {
-            let file = self.vm.display(self.vm.element(found.get(), at)?.get())?;
+    fn warn_of_counters(&self, engine: &Engine, only_packages: bool) -> Attempt<()> {
+        let found = engine.vm.files_that_count()?;
+        for at in 0..engine.vm.length(found.get())? {
+            let file = engine.vm.display(engine.vm.element(found.get(), at)?.get())?;
             let file = file.trim_end_matches("?script");
             let is_wanted = !only_packages || file.contains("node_modules/");
-            if is_wanted && self.warned.borrow_mut().files.insert(file.into()) {
-                self.warn(&format!(
-                    "{file} moved on a counter or a generator of the top level's. Each call begins with that as the deploy \
-                     left it, so all get the same values, and ids that are made of them overwrite each other. Use ctx.uuid()"
-                ))?;
+            if is_wanted && self.0.borrow_mut().files.insert(file.into()) {
+                warn(
+                    engine,
+                    &format!(
+                        "{file} moved on a counter or a generator of the top level's. Each call begins with that as the deploy \
+                         left it, so all get the same values, and ids that are made of them overwrite each other. Use ctx.uuid()"
+                    ),
+                )?;
             }
         }
         Ok(())
     }
 
     /// Returns whether any of the app's own has been changed.
-    fn warn_of_variables(&self) -> Attempt<bool> {
-        let (vm, changes) = (&self.vm, self.vm.count_changes());
+    fn warn_of_variables(&self, engine: &Engine) -> Attempt<bool> {
+        let (vm, changes) = (&engine.vm, engine.vm.count_changes());
         let found = vm.changed_variables()?;
         let text = |at| vm.display(vm.element(found.get(), at)?.get());
         for at in (0..vm.length(found.get())?).step_by(2) {
             let (name, module) = (text(at)?, text(at + 1)?);
             let variable = format!("`{name}` ({module})");
             // The bundler's own modules have a `?`.
-            if !module.contains('?') && self.warned.borrow_mut().variables.insert(variable.clone()) {
-                self.warn(&format!(
-                    "it changed {variable}, which no later call, callee or memo will see: each begins with the top level \
-                     as the deploy left it. Keep what must last in a family, and pass the rest as arguments"
-                ))?;
+            if !module.contains('?') && self.0.borrow_mut().variables.insert(variable.clone()) {
+                warn(
+                    engine,
+                    &format!(
+                        "it changed {variable}, which no later call, callee or memo will see: each begins with the top level \
+                         as the deploy left it. Keep what must last in a family, and pass the rest as arguments"
+                    ),
+                )?;
             }
         }
-        if changes >= MANY_CHANGES.max(2 * self.warned.borrow().max_changes) {
-            self.warned.borrow_mut().max_changes = changes;
-            self.warn(&format!(
-                "it changed {changes} of the top level's objects and variables, and each call pays for that again. If a \
-                 package prepares something on first use, use it once at the top level"
-            ))?;
+        if changes >= MANY_CHANGES.max(2 * self.0.borrow().max_changes) {
+            self.0.borrow_mut().max_changes = changes;
+            warn(
+                engine,
+                &format!(
+                    "it changed {changes} of the top level's objects and variables, and each call pays for that again. If a \
+                     package prepares something on first use, use it once at the top level"
+                ),
+            )?;
         }
         Ok(vm.length(found.get())? > 0)
     }
+}
 
-    fn warn(&self, line: &str) -> Attempt<()> {
-        let Some(call) = self.running_call() else { return Ok(()) };
-        self.with_host(|host| {
-            host.log(call, "warn", line);
-            Ok(())
-        })
-    }
+fn warn(engine: &Engine, line: &str) -> Attempt<()> {
+    let Some(call) = engine.running.id() else { return Ok(()) };
+    engine.with_host(|host| {
+        host.log(call, "warn", line);
+        Ok(())
+    })
 }

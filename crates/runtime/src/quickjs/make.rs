@@ -344,6 +344,12 @@ impl Vm {
         Thrown
     }
 
+    /// Throws a plain `Error`.
+    #[cold]
+    pub fn throw_error(&self, message: &str) -> Thrown {
+        self.error(message).map_or_else(|thrown| thrown, |error| self.throw(error))
+    }
+
     #[cold]
     pub fn throw_new(&self, kind: ErrorKind, message: impl AsRef<str>) -> Thrown {
         let message = CString::new(message.as_ref().replace('\0', " ")).unwrap_or_default();

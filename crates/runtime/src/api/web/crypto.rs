@@ -9,6 +9,7 @@ use ring::{digest, hmac};
 
 use super::keys::{Key, KeyType, Scheme};
 use super::{Arguments, Group};
+use crate::api::context;
 use crate::engine::Engine;
 use crate::quickjs::{Attempt, Js, Ref};
 
@@ -22,7 +23,7 @@ pub const GROUP: Group = Group {
         ("getRandomValues", get_random_values),
         ("randomUUID", |it| {
             let mut bytes = [0; 16];
-            it.engine.fill_randomly(&mut bytes)?;
+            fill_randomly(it.engine, &mut bytes)?;
             it.engine.vm.string(&uuid::Builder::from_random_bytes(bytes).into_uuid().to_string())
         }),
         ("copy", |it| it.engine.vm.byte_array(&it.bytes(0)?)),
@@ -48,26 +49,24 @@ pub const GROUP: Group = Group {
     ],
 };
 
-impl Engine {
-    fn fill_randomly(&self, bytes: &mut [u8]) -> Attempt<()> {
-        self.note_randomness()?;
-        if self.running_call().is_none() {
-            return SystemRandom::new()
-                .fill(bytes)
-                .map_err(|_| self.throw("the kernel gave no random bytes"));
+fn fill_randomly(engine: &Engine, bytes: &mut [u8]) -> Attempt<()> {
+    note_randomness(engine)?;
+    if engine.running.id().is_none() {
+        return SystemRandom::new()
+            .fill(bytes)
+            .map_err(|_| engine.vm.throw_error("the kernel gave no random bytes"));
+    }
+    engine.with_host(|host| {
+        for chunk in bytes.chunks_mut(8) {
+            chunk.copy_from_slice(&host.random().to_le_bytes()[..chunk.len()]);
         }
-        self.with_host(|host| {
-            for chunk in bytes.chunks_mut(8) {
-                chunk.copy_from_slice(&host.random().to_le_bytes()[..chunk.len()]);
-            }
-            Ok(())
-        })
-    }
+        Ok(())
+    })
+}
 
-    /// All that follows from a `Math.random()`, for memos and for the top level, follows from this too.
-    fn note_randomness(&self) -> Attempt<()> {
-        self.random().map(drop)
-    }
+/// All that follows from a `Math.random()`, for memos and for the top level, follows from this too.
+fn note_randomness(engine: &Engine) -> Attempt<()> {
+    context::random(engine).map(drop)
 }
 
 /// `(viewOf, array)`. It has no script around it, so that a draw at the top level is put down to the caller's file.
@@ -75,7 +74,7 @@ fn get_random_values(arguments: &Arguments) -> Attempt<Js> {
     let (vm, array) = (&arguments.engine.vm, arguments.get(1));
     let view = vm.call(arguments.get(0), Ref::UNDEFINED, &[array])?;
     let mut bytes = arguments.bytes_of(view.get())?;
-    arguments.engine.fill_randomly(&mut bytes)?;
+    fill_randomly(arguments.engine, &mut bytes)?;
     // The engine does the writing, as the buffer may be the top level's.
     vm.call(vm.property(view.get(), "set")?.get(), view.get(), &[vm.byte_array(&bytes)?.get()])?;
     Ok(vm.keep(array))
@@ -88,7 +87,7 @@ fn hash(arguments: &Arguments) -> Attempt<hmac::Algorithm> {
         "SHA-256" => Ok(hmac::HMAC_SHA256),
         "SHA-384" => Ok(hmac::HMAC_SHA384),
         "SHA-512" => Ok(hmac::HMAC_SHA512),
-        _ => Err(arguments.engine.throw("there is no such hash")),
+        _ => Err(arguments.engine.vm.throw_error("there is no such hash")),
     }
 }
 
@@ -120,13 +119,13 @@ fn pbkdf2(arguments: &Arguments) -> Attempt<Js> {
 
 fn key_type(arguments: &Arguments, index: usize) -> Attempt<KeyType> {
     KeyType::named(&arguments.text(index)?)
-        .ok_or_else(|| arguments.engine.throw("there is no such type of key"))
+        .ok_or_else(|| arguments.engine.vm.throw_error("there is no such type of key"))
 }
 
 /// `(type, parts)`, from this argument on.
 fn key(arguments: &Arguments, index: usize) -> Attempt<Key> {
     let key = Key::new(key_type(arguments, index)?, arguments.list(index + 1, |it| arguments.bytes_of(it))?);
-    key.ok_or_else(|| arguments.engine.throw("the key lacks some of its parts"))
+    key.ok_or_else(|| arguments.engine.vm.throw_error("the key lacks some of its parts"))
 }
 
 fn parts(arguments: &Arguments, key: Option<Key>) -> Attempt<Js> {
@@ -144,7 +143,7 @@ fn scheme(arguments: &Arguments) -> Attempt<Scheme> {
 
 fn generate_key(arguments: &Arguments) -> Attempt<Js> {
     let mut seed = [0; 32];
-    arguments.engine.fill_randomly(&mut seed)?;
+    fill_randomly(arguments.engine, &mut seed)?;
     parts(arguments, Key::generate(key_type(arguments, 0)?, &seed))
 }
 
@@ -152,7 +151,9 @@ fn generate_key(arguments: &Arguments) -> Attempt<Js> {
 fn sign(arguments: &Arguments) -> Attempt<Js> {
     let (engine, scheme, key) = (arguments.engine, scheme(arguments)?, key(arguments, 2)?);
     if key.signs_randomly(scheme) {
-        engine.note_randomness()?;
+        note_randomness(engine)?;
     }
-    engine.vm.byte_array(&key.sign(scheme, &arguments.bytes(4)?).map_err(|fault| engine.throw(&fault))?)
+    engine
+        .vm
+        .byte_array(&key.sign(scheme, &arguments.bytes(4)?).map_err(|fault| engine.vm.throw_error(&fault))?)
 }

@@ -12,6 +12,7 @@ mod text;
 mod url;
 
 use super::Native;
+use super::check::must_be;
 use crate::engine::Engine;
 use crate::quickjs::{Attempt, Characters, ErrorKind, Js, Ref};
 
@@ -40,23 +41,22 @@ pub fn is_web_global(name: &str) -> bool {
     GROUPS.iter().any(|group| group.globals.contains(&name))
 }
 
-impl Engine {
-    pub(super) fn install_web_globals(&self) -> Attempt<()> {
-        let is_named = |name: &&str| self.app.has_word(name);
-        for group in GROUPS.iter().filter(|group| group.globals.iter().any(is_named)) {
-            let natives = self.vm.object()?;
-            for &(name, method) in group.natives {
-                self.install(natives.get(), name, Native::Web(method))?;
-            }
-            // It counts as a package's code, which a schema may run while it is rehearsed.
-            let script = self.vm.run_script(&format!("node_modules/({})", group.globals[0]), group.script)?;
-            let made = self.vm.call(script.get(), Ref::UNDEFINED, &[natives.get()])?;
-            for name in group.globals {
-                self.vm.install(self.vm.global().get(), name, self.vm.property(made.get(), name)?)?;
-            }
+pub(super) fn install(engine: &Engine) -> Attempt<()> {
+    let vm = &engine.vm;
+    let is_named = |name: &&str| engine.app.has_word(name);
+    for group in GROUPS.iter().filter(|group| group.globals.iter().any(is_named)) {
+        let natives = vm.object()?;
+        for &(name, method) in group.natives {
+            engine.natives.install(vm, natives.get(), name, Native::Web(method))?;
         }
-        Ok(())
+        // It counts as a package's code, which a schema may run while it is rehearsed.
+        let script = vm.run_script(&format!("node_modules/({})", group.globals[0]), group.script)?;
+        let made = vm.call(script.get(), Ref::UNDEFINED, &[natives.get()])?;
+        for name in group.globals {
+            vm.install(vm.global().get(), name, vm.property(made.get(), name)?)?;
+        }
     }
+    Ok(())
 }
 
 /// What a native is called with.
@@ -98,7 +98,12 @@ impl Arguments<'_> {
 
     fn bytes_of(&self, value: Ref) -> Attempt<Vec<u8>> {
         let bytes = self.engine.vm.bytes(value)?.ok_or_else(|| {
-            self.engine.must_be(ErrorKind::Type, "the data", "an ArrayBuffer, a typed array or a DataView")
+            must_be(
+                &self.engine.vm,
+                ErrorKind::Type,
+                "the data",
+                "an ArrayBuffer, a typed array or a DataView",
+            )
         })?;
         self.admit(bytes.len()).map(|()| bytes)
     }

@@ -1,0 +1,43 @@
+//! What all of an app's engines share: its code, its manifest and its limits.
+
+use std::cell::{Cell, OnceCell};
+
+use hence_wire::map::Manifest;
+use hence_wire::message::invoke::{Bundle, Module};
+
+use crate::Limits;
+
+pub struct App {
+    pub name: String,
+    pub bundle: Bundle,
+    /// All that the app may use. It is empty only during the run of the top level that decides it.
+    pub manifest: OnceCell<Manifest>,
+    pub limits: Limits,
+    pub warm_up: Cell<WarmUp>,
+}
+
+/// Whether an app's engines rehearse.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum WarmUp {
+    #[default]
+    Tried,
+    /// A rehearsal has gone wrong, and would only waste time again.
+    GivenUp,
+}
+
+impl App {
+    /// Whether its code has this name anywhere, other than as a part of a longer one.
+    pub fn has_word(&self, word: &str) -> bool {
+        let is_letter = |it: char| it.is_ascii_alphanumeric() || it == '_';
+        self.bundle.modules.iter().any(|Module { code, .. }| {
+            let begins = |at: usize| word.starts_with('.') || !code[..at].ends_with(is_letter);
+            memchr::memmem::find_iter(code.as_bytes(), word)
+                .any(|at| begins(at) && !code[at + word.len()..].starts_with(is_letter))
+        })
+    }
+
+    /// Those that can be imported. The others are CommonJS scripts.
+    pub fn modules(&self) -> impl Iterator<Item = &Module> {
+        self.bundle.modules.iter().filter(|module| !module.name.ends_with("?script"))
+    }
+}
