@@ -11,15 +11,17 @@ use hence_jobs::outgoing::Exchange;
 use hence_jobs::{MAX_JOBS_A_REQUEST, each, expiry, steps};
 use hence_lattice::{Json, Write};
 use hence_runtime::Host;
-use hence_wire::Io;
+use hence_wire::Moment;
 use hence_wire::failure::Failure;
 use hence_wire::map::Manifest;
 use hence_wire::message::dispatch::{Action, Task};
 use hence_wire::message::invoke::Outcome;
 use rand::Rng;
 
+use crate::cache_link::CacheLink;
+use crate::claim;
+use crate::ending::Ending;
 use crate::job::{CallId, Job, JobId, Stage, Work};
-use crate::{Executor, claim};
 
 /// A step's function is stopped with this part of the limit on a request left, so that its failure can still be saved.
 const TIME_TO_SAVE: u32 = 15;
@@ -46,21 +48,28 @@ impl OwnTime {
     }
 }
 
-impl Executor {
+/// Keeps the [`OwnTime`] of the requests that take steps.
+#[derive(Default)]
+pub struct StepClock {
+    last_patrol: Moment,
+}
+
+impl StepClock {
     /// Counts a try against each job that is about to time out, if its own function took most of that time.
-    pub(crate) fn patrol_steps(&mut self, io: &mut dyn Io) {
-        let now = io.now();
+    pub fn patrol(&mut self, work: &mut Work, link: &CacheLink, now: Moment) -> Vec<Ending> {
+        let mut overdue = Vec::new();
         let gap = now.since(std::mem::replace(&mut self.last_patrol, now)).min(MAX_HEALTHY_WAIT);
-        let Some(limit) = self.link.directory().map(|it| it.settings.request_limit) else { return };
-        for id in self.jobs_where(|job| job.step.is_some() && matches!(job.stage, Stage::Running)) {
-            let Some(job) = self.work.jobs.get_mut(&id) else { continue };
+        let Some(limit) = link.directory().map(|it| it.settings.request_limit) else { return overdue };
+        for id in work.jobs_where(|job| job.step.is_some() && matches!(job.stage, Stage::Running)) {
+            let Some(job) = work.jobs.get_mut(&id) else { continue };
             if job.run.own_time.add(gap, job.run.read).max(job.run.stats.cpu) > limit / 2
                 && job.deadline.since(now) < limit / TIME_TO_SAVE
             {
                 let complaint = format!("the job ran out of a request's {} s", limit.as_secs_f32());
-                self.fail_run(id, Outcome::Threw(complaint), io);
+                overdue.push(Ending::Failed(id, Outcome::Threw(complaint)));
             }
         }
+        overdue
     }
 }
 

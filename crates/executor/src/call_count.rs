@@ -9,8 +9,7 @@
 use hence_wire::Io;
 use hence_wire::message::invoke::{Invoke, Outcome};
 
-use crate::Executor;
-use crate::job::{CallId, Stage, Work};
+use crate::job::{CallId, JobId, Stage, Work};
 
 pub const MAX_CALLS: u32 = 20_000;
 pub const MAX_DESCENDANTS: u32 = 100_000;
@@ -23,23 +22,21 @@ pub fn too_many_descendants() -> Outcome {
     Outcome::Threw(format!("a request may make at most {MAX_DESCENDANTS} calls on all executors together"))
 }
 
-impl Executor {
-    /// Ends the jobs that have too many descendants, and tells the callers of the others of any change.
-    pub(crate) fn patrol_descendants(&mut self, io: &mut dyn Io) {
-        let mut excessive = Vec::new();
-        for (&id, job) in self.work.jobs.iter_mut().filter(|(_, job)| matches!(job.stage, Stage::Running)) {
-            let Some(descendants) = self.work.calls.get(&job.run.first_call).map(|it| it.descendants) else {
-                continue;
-            };
-            let has_changed = std::mem::replace(&mut job.run.descendants, descendants) != descendants;
-            if descendants > MAX_DESCENDANTS {
-                excessive.push(id);
-            } else if has_changed && !job.is_request() {
-                io.send(job.from, Invoke::Progress { id: job.ticket, descendants }.into());
-            }
+/// Returns the jobs that have too many descendants, and tells the callers of the others of any change.
+pub fn report_descendants(work: &mut Work, io: &mut dyn Io) -> Vec<JobId> {
+    let mut excessive = Vec::new();
+    for (&id, job) in work.jobs.iter_mut().filter(|(_, job)| matches!(job.stage, Stage::Running)) {
+        let Some(descendants) = work.calls.get(&job.run.first_call).map(|it| it.descendants) else {
+            continue;
+        };
+        let has_changed = std::mem::replace(&mut job.run.descendants, descendants) != descendants;
+        if descendants > MAX_DESCENDANTS {
+            excessive.push(id);
+        } else if has_changed && !job.is_request() {
+            io.send(job.from, Invoke::Progress { id: job.ticket, descendants }.into());
         }
-        excessive.into_iter().for_each(|id| self.fail_run(id, too_many_descendants(), io));
     }
+    excessive
 }
 
 impl Work {

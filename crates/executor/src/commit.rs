@@ -2,7 +2,7 @@
 //! sent as often as it takes.
 //!
 //! Only what a function did gets here. A fault of the platform is a [`Refusal`], which is never
-//! saved (rule 8).
+//! saved.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,15 +13,16 @@ use hence_lattice::{Family, Op, Origin, Record, Write};
 use hence_wire::failure::Failure;
 use hence_wire::flow::{Resource, Wait};
 use hence_wire::message::append::{Append, Attempt, Claim, CommitTime, Issued, Verdict};
-use hence_wire::message::invoke::{Answer, IdempotencyKey, Invoke, Outcome, Refusal};
-use hence_wire::message::span::Activity;
+use hence_wire::message::invoke::{IdempotencyKey, Outcome, Refusal};
 use hence_wire::{Io, Moment, Peer};
-use rand::Rng;
 
-use crate::job::{Job, JobId, RootKind, Stage};
-use crate::old_tokens;
-use crate::submission::Submission;
-use crate::{Executor, claim};
+use crate::cache_link::CacheLink;
+use crate::ending::Ending;
+use crate::job::{Job, JobId, RootKind, Stage, Work};
+use crate::ledger_queues::LedgerQueues;
+use crate::programs::Programs;
+use crate::submission::Detours;
+use crate::{claim, old_tokens};
 
 /// By then it is likelier that this executor is cut off than that the ledger is down.
 const GIVE_UP: Duration = Duration::from_secs(4);
@@ -34,108 +35,58 @@ const SHORT_BACKLOG: usize = 1 << 20;
 /// A call whose attempt has found no room for this long goes back to its gateway's queue.
 const MAX_WAIT_FOR_ROOM: Duration = Duration::from_secs(1);
 
-impl Executor {
-    pub(crate) fn commit(&mut self, id: JobId, outcome: Outcome, writes: Vec<Write>, io: &mut dyn Io) {
-        let Some(job) = self.work.jobs.get(&id) else { return };
-        let RootKind::Request { key: Some(key), retired } = &job.root.kind else {
-            return self.refuse(id, Refusal::Unavailable, io);
-        };
-        if rules::holds(8) {
-            assert!(
-                matches!(job.stage, Stage::Running),
-                "rule 8: an outcome of a function that is not running"
-            );
-        }
-        assert!(
-            matches!(outcome, Outcome::Returned(_)) || writes.iter().all(old_tokens::is_undecided),
-            "a function that threw has writes"
-        );
-        let now = io.now();
-        // An earlier attempt's outcome stands even so.
-        let is_undecided = writes.iter().any(old_tokens::is_undecided);
-        let attempt = Attempt {
-            barrier: job.run.barrier && matches!(outcome, Outcome::Returned(_)),
-            only_asks: retired.is_some() || is_undecided,
-            rerun_within: Attempt::time_to_rerun(now.since(job.since), job.deadline.since(now))
-                .filter(|_| job.scope.guard.is_some()),
-            writes: if is_undecided { Vec::new() } else { writes },
-            outcome,
-            ..self.question(job, key)
-        };
-        self.begin_attempt(id, attempt, io);
-    }
+/// What this executor has learnt of the ledgers from their verdicts. Each attempt's own state is its
+/// [submission](crate::submission).
+#[derive(Default)]
+pub struct Commits {
+    detours: Detours,
+    ledger_queues: LedgerQueues,
+}
 
-    /// Asks whether a request that has yet to run has an outcome. An attempt has a new id, so the verdict is not taken for one's.
-    pub(crate) fn ask_for_receipt(&self, id: JobId, io: &mut dyn Io) -> Option<()> {
-        self.ask_owner_for_receipt(id, None, io)
-    }
+/// A request's outcome, as a ledger has saved it.
+pub struct Settled {
+    pub outcome: Outcome,
+    pub token: View,
+    pub barrier: Option<Time>,
+}
 
-    /// Asks that ledger, or else the first that may have it.
-    fn ask_owner_for_receipt(&self, id: JobId, ledger: Option<LedgerId>, io: &mut dyn Io) -> Option<()> {
-        let (job, directory) = (self.work.jobs.get(&id)?, self.link.directory()?);
-        let RootKind::Request { key: Some(key), .. } = &job.root.kind else { return None };
-        let attempt = self.question(job, key);
-        let ledger =
-            ledger.unwrap_or_else(|| attempt.first_ledger(directory.ledgers.len(), &directory.growths));
-        let leader = *directory.ledgers.get(usize::from(ledger))?.first()?;
-        io.send(Peer::At(leader), Append::Submit { id, ledger, attempt: attempt.into() }.into());
-        Some(())
-    }
+/// What a verdict means for its request.
+#[must_use]
+pub enum Next {
+    Wait,
+    /// Its attempt goes on to another ledger.
+    Submit,
+    Replace(Attempt),
+    Saved(Attempt, Stamp),
+    /// Another attempt's outcome stands.
+    Earlier(Settled),
+    /// It runs again, on a view that holds this one.
+    LostRace(View),
+    Refuse(Refusal),
+    /// Unless there is a [`question_after_move`] to ask first.
+    RefuseForDate(Refusal),
+}
 
-    /// An attempt that saves nothing.
-    fn question(&self, job: &Job, key: &IdempotencyKey) -> Attempt {
-        Attempt {
-            claim: claim::claim(self.programs.namespace(job.scope.code), key, job),
-            guard: job
-                .scope
-                .guard
-                .map(|guard| claim::app_guard(self.programs.namespace(job.scope.code), guard)),
-            view: job.scope.view.clone(),
-            barrier: false,
-            only_asks: true,
-            rerun_within: None,
-            link: None,
-            writes: Vec::new(),
-            outcome: Outcome::Returned("null".into()),
-        }
-    }
-
-    /// Nothing may follow the new attempt, as its writes are not those that were read.
-    fn replace_attempt(&mut self, id: JobId, mut attempt: Attempt, io: &mut dyn Io) {
-        self.leave_guards_queue(id);
-        attempt.link.iter_mut().for_each(|link| link.run = self.work.random.next_u64());
-        self.begin_attempt(id, attempt, io);
-    }
-
-    fn begin_attempt(&mut self, id: JobId, mut attempt: Attempt, io: &mut dyn Io) {
-        let now = io.now();
-        // A new name for each attempt, so that a late verdict on an earlier one is not taken for its.
-        let renamed = self.work.new_id();
-        let Some(mut job) = self.work.jobs.remove(&id) else { return };
-        if let Some(trace) = &mut job.trace {
-            trace.open(renamed, None, Activity::Append { writes: attempt.writes.len() }, now);
-        }
-        if attempt.guard.is_some() {
-            self.add_link(renamed, &mut job, &mut attempt);
-        }
-        job.stage = Stage::Committing(Submission::new(attempt, now));
-        job.since = now;
-        self.work.jobs.insert(renamed, job);
-        self.submit(renamed, io);
-    }
-
+impl Commits {
     /// Sends a job's attempt, if it is due and there is room.
-    pub(crate) fn submit(&mut self, id: JobId, io: &mut dyn Io) {
+    #[must_use]
+    pub fn submit(
+        &mut self,
+        id: JobId,
+        link: &CacheLink,
+        work: &mut Work,
+        io: &mut dyn Io,
+    ) -> Option<Ending> {
         let now = io.now();
-        let unjudged = self.bytes_ahead(id).unwrap_or(0);
-        let Some(job) = self.work.jobs.get_mut(&id) else { return };
+        let unjudged = bytes_ahead(id, link, work).unwrap_or(0);
+        let job = work.jobs.get_mut(&id)?;
         if now.since(job.since) > GIVE_UP {
-            return self.refuse(id, Refusal::Unavailable, io);
+            return Some(Ending::Refused(id, Refusal::Unavailable));
         }
-        let Stage::Committing(submission) = &mut job.stage else { return };
-        let Some(directory) = self.link.directory() else { return };
+        let Stage::Committing(submission) = &mut job.stage else { return None };
+        let directory = link.directory()?;
         let (ledger, members) = submission.ledger(directory);
-        let Some(to) = submission.next_hop(members, &mut self.detours, now) else { return };
+        let to = submission.next_hop(members, &mut self.detours, now)?;
         let leader = members[0];
         let backlog = io.backlog(Peer::At(to)).max(unjudged);
         if backlog > SHORT_BACKLOG && backlog + LINK_HEADROOM * submission.bytes > MAX_LINK_BACKLOG {
@@ -143,10 +94,10 @@ impl Executor {
                 let wait = Wait { node: leader, resource: Resource::Commits, time: now.since(job.since) };
                 job.run.waited(Some(wait));
                 if wait.time > MAX_WAIT_FOR_ROOM {
-                    self.refuse(id, Refusal::Overloaded(wait.cause()), io);
+                    return Some(Ending::Refused(id, Refusal::Overloaded(wait.cause())));
                 }
             }
-            return;
+            return None;
         }
         let attempt = submission.attempt.clone();
         let message = match to == leader {
@@ -156,51 +107,22 @@ impl Executor {
         io.send(Peer::At(to), message.into());
         job.has_resent |= submission.leader().is_some();
         submission.sent(ledger, leader, to, directory.settings.request_limit, now);
+        None
     }
 
-    /// For a large attempt that has yet to be sent, the size of those that its ledger has not judged. A leader takes all
-    /// from its links at once, so they do not show its queue.
-    fn bytes_ahead(&self, id: JobId) -> Option<usize> {
-        let own = self
-            .work
-            .jobs
-            .get(&id)?
-            .submission()
-            .filter(|it| it.bytes >= SHORT_BACKLOG && it.leader().is_none())?;
-        let leader = *own.ledger(self.link.directory()?).1.first()?;
-        let all = self.work.jobs.values().filter_map(|job| job.submission());
-        Some(all.filter(|it| it.leader() == Some(leader)).map(|it| it.bytes).sum())
-    }
-
-    pub(crate) fn lost_leader(&mut self, peer: Peer, now: Moment) {
-        for job in self.work.jobs.values_mut() {
-            if let Stage::Committing(submission) = &mut job.stage
-                && submission.awaits(peer)
-            {
-                submission.retry_soon(now);
-            }
-        }
-    }
-
-    pub(crate) fn judged(
+    /// Takes the verdict on a job's attempt.
+    pub fn judged(
         &mut self,
         from: Peer,
         id: JobId,
+        job: &mut Job,
         verdict: Verdict,
         commit_time: CommitTime,
-        io: &mut dyn Io,
-    ) {
-        let Some(job) = self.work.jobs.get_mut(&id) else { return };
-        let Stage::Committing(submission) = &mut job.stage else {
-            match verdict {
-                Verdict::Earlier { .. } => self.skip_guards_queue(id, io.now()),
-                Verdict::Moved { to, .. } => _ = self.ask_owner_for_receipt(id, Some(to), io),
-                _ => {}
-            }
-            return;
-        };
+        io: &dyn Io,
+    ) -> Next {
+        let Stage::Committing(submission) = &mut job.stage else { return Next::Wait };
         if matches!(verdict, Verdict::Moved { to, .. } if submission.has_reached(to)) {
-            return;
+            return Next::Wait;
         }
         if let (Some(leader), Peer::At(member)) = (submission.leader(), from)
             && member != leader
@@ -212,7 +134,7 @@ impl Executor {
             (Verdict::NoReceipt, Some(expiry)) => expiry.into(),
             (Verdict::Moved { to, cutover, expiry }, _) if submission.attempt.may_go_on_after(cutover) => {
                 submission.move_on(to, expiry, io.now());
-                return self.submit(id, io);
+                return Next::Submit;
             }
             (verdict, _) => verdict,
         };
@@ -225,8 +147,7 @@ impl Executor {
                 self.ledger_queues.wait(node, commit_time, submission.last_sent, job.has_resent, io.now());
             job.run.waited(Some(wait));
         }
-        let is_own = !matches!(verdict, Verdict::Earlier { .. });
-        let (outcome, token, barrier) = match verdict {
+        match verdict {
             Verdict::Saved(stamp) | Verdict::Chained(Origin { stamp, .. }) => {
                 let attempt = attempt.clone();
                 job.stage = Stage::Running;
@@ -234,34 +155,32 @@ impl Executor {
                 if let Verdict::Chained(origin) = verdict {
                     attempt.view = origin.view;
                 }
-                self.saved(id, attempt, stamp)
+                Next::Saved(attempt, stamp)
             }
             Verdict::Earlier { outcome, mut token, barrier } => {
                 let covers_first_attempt = barrier.is_none_or(|time| time >= token.ceiling());
                 assert!(covers_first_attempt, "rule 14: a receipt's barrier is below its own writes");
-                // Rule 68: if that is too many references for a token, the gateway notes what they were traded from.
+                // If that is too many references for a token, the gateway notes what they were traded from.
                 token.unite(&job.scope.view);
-                // Rule 14: the first attempt's gateway may have died before the barrier held.
-                (outcome, token, barrier.filter(|_| rules::holds(14)))
+                // The first attempt's gateway may have died before the barrier held.
+                Next::Earlier(Settled { outcome, token, barrier: barrier.filter(|_| rules::holds(14)) })
             }
-            Verdict::Behind(token) => {
-                self.lost_race(id, io.now());
-                return self.restart(id, &token, io.now());
-            }
-            Verdict::Moved { cutover, .. } => {
-                self.lost_race(id, io.now());
-                return self.restart(id, &View::at(cutover), io.now());
-            }
+            Verdict::Behind(token) => Next::LostRace(token),
+            Verdict::Moved { cutover, .. } => Next::LostRace(View::at(cutover)),
             Verdict::KeepMore(keeps) => {
                 let mut attempt = Attempt::clone(attempt);
                 keep_more(&mut attempt.writes, &keeps);
-                return self.replace_attempt(id, attempt, io);
+                Next::Replace(attempt)
             }
-            Verdict::NotNow => return submission.put_off(io.now()),
+            Verdict::NotNow => {
+                submission.put_off(io.now());
+                Next::Wait
+            }
             // The ledger is up and in reach, so there is no cause to give up.
             Verdict::GuardKept => {
                 job.since = io.now();
-                return submission.turned_down(io.now());
+                submission.turned_down(io.now());
+                Next::Wait
             }
             Verdict::KeyReused | Verdict::NoReceipt => {
                 let fingerprint = claim::fingerprint_as_spelt(&job.root.function, &job.root.arguments);
@@ -270,7 +189,7 @@ impl Executor {
                         let claim = Claim { fingerprint, ..attempt.claim };
                         let question =
                             Attempt { claim, only_asks: true, writes: Vec::new(), ..Attempt::clone(attempt) };
-                        return self.replace_attempt(id, question, io);
+                        return Next::Replace(question);
                     }
                     (Verdict::KeyReused, true) => Refusal::KeyReused,
                     _ if let Some(refusal) = job.run.refusal_of_move => refusal,
@@ -281,85 +200,147 @@ impl Executor {
                     }
                     _ => Refusal::TokenTooOld,
                 };
-                return self.refuse(id, refusal, io);
+                Next::Refuse(refusal)
             }
             // Its code has been replaced, so it is not run again here.
-            Verdict::FamilyDeleted => return self.refuse(id, Refusal::Unavailable, io),
-            Verdict::StorageFull => return self.refuse(id, Refusal::StorageFull, io),
+            Verdict::FamilyDeleted => Next::Refuse(Refusal::Unavailable),
+            Verdict::StorageFull => Next::Refuse(Refusal::StorageFull),
             Verdict::KeyExpired if matches!(attempt.claim.issued, Issued::Dated(_)) => {
-                return self.refuse_for_date(id, Refusal::KeyExpired, io);
+                Next::RefuseForDate(Refusal::KeyExpired)
             }
             // It is the call that is too old, not its key. An earlier attempt at it may have been applied.
-            Verdict::KeyExpired => return self.refuse(id, Refusal::TimedOut, io),
-            Verdict::Late(time) => return self.refuse(id, Refusal::Late(time), io),
-            Verdict::DateUnchecked => return self.refuse(id, Refusal::DateUnchecked, io),
-            Verdict::KeyFromFuture => return self.refuse_for_date(id, Refusal::KeyFromFuture, io),
-        };
-        if let Some(Failure::Moved(guard)) = Failure::of(&outcome) {
-            return self.move_to_guard(id, guard, is_own, &token, io.now());
+            Verdict::KeyExpired => Next::Refuse(Refusal::TimedOut),
+            Verdict::Late(time) => Next::Refuse(Refusal::Late(time)),
+            Verdict::DateUnchecked => Next::Refuse(Refusal::DateUnchecked),
+            Verdict::KeyFromFuture => Next::RefuseForDate(Refusal::KeyFromFuture),
         }
-        let Some(mut job) = self.remove_job(id) else { return };
-        assert!(
-            !rules::holds(13) || token.holds_all_of(&job.scope.view),
-            "rule 13: {token:?} forgets what its request saw"
-        );
-        let answer = Answer {
-            outcome,
-            token,
-            barrier,
-            time_left: job.deadline.since(io.now()),
-            stats: job.run.stats(),
-            spans: job.take_spans(io),
-            reads: Default::default(),
-        };
-        io.send(
-            job.from,
-            Invoke::Reply { id: job.ticket, reply: Ok(answer), load: self.work.ready.load() }.into(),
-        );
-    }
-
-    /// A key that has a receipt gets it, whatever its date. So if it is a move that has been refused, this first asks for one
-    /// under the guard that the move leads to.
-    fn refuse_for_date(&mut self, id: JobId, refusal: Refusal, io: &mut dyn Io) {
-        let Some(job) = self.work.jobs.get_mut(&id) else { return };
-        let Some(refused) = job.submission().map(|it| it.attempt.clone()) else { return };
-        let (Some(Failure::Moved(guard)), RootKind::Request { key: Some(key), .. }) =
-            (Failure::of(&refused.outcome), &job.root.kind)
-        else {
-            return self.refuse(id, refusal, io);
-        };
-        (job.scope.guard, job.moves, job.run.refusal_of_move) = (Some(guard), job.moves + 1, Some(refusal));
-        let question = Attempt {
-            claim: claim::claim(self.programs.namespace(job.scope.code), key, job),
-            guard: Some(claim::app_guard(self.programs.namespace(job.scope.code), guard)),
-            outcome: Outcome::Returned("null".into()),
-            only_asks: true,
-            link: None,
-            ..Attempt::clone(&refused)
-        };
-        self.replace_attempt(id, question, io);
-    }
-
-    /// Keeps the record at hand, since the session's next request will most likely come here.
-    fn saved(&mut self, id: JobId, attempt: Attempt, stamp: Stamp) -> (Outcome, View, Option<Time>) {
-        let Attempt { view, writes, outcome, barrier, link, .. } = attempt;
-        assert!(
-            !rules::holds(12) || !view.contains(stamp),
-            "rule 12: {stamp:?} is in the view that it was written on"
-        );
-        let barrier = barrier.then(|| stamp.time());
-        if writes.is_empty() && link.is_none() {
-            return (outcome, view, barrier);
-        }
-        let origin = Origin { stamp, view };
-        let token = if writes.is_empty() { origin.view.clone() } else { origin.token() };
-        self.link_saved(id, &origin);
-        self.references.keep(Arc::new(Record { origin, writes }));
-        (outcome, token, barrier)
     }
 }
 
-/// Rule 260. A ledger does not do this itself, as the executor's copy of the record must be the same as its own.
+/// The attempt that saves what a run has done. `None` unless the job is a request with an idempotency key.
+pub fn attempt(
+    job: &Job,
+    outcome: Outcome,
+    writes: Vec<Write>,
+    programs: &Programs,
+    now: Moment,
+) -> Option<Attempt> {
+    let RootKind::Request { key: Some(key), retired } = &job.root.kind else { return None };
+    if rules::holds(8) {
+        assert!(matches!(job.stage, Stage::Running), "rule 8: an outcome of a function that is not running");
+    }
+    assert!(
+        matches!(outcome, Outcome::Returned(_)) || writes.iter().all(old_tokens::is_undecided),
+        "a function that threw has writes"
+    );
+    // An earlier attempt's outcome stands even so.
+    let is_undecided = writes.iter().any(old_tokens::is_undecided);
+    Some(Attempt {
+        barrier: job.run.barrier && matches!(outcome, Outcome::Returned(_)),
+        only_asks: retired.is_some() || is_undecided,
+        rerun_within: Attempt::time_to_rerun(now.since(job.since), job.deadline.since(now))
+            .filter(|_| job.scope.guard.is_some()),
+        writes: if is_undecided { Vec::new() } else { writes },
+        outcome,
+        ..question(job, key, programs)
+    })
+}
+
+/// Asks whether a request that has yet to run has an outcome: that ledger, or else the first that may have it. An attempt
+/// has a new id, so the verdict is not taken for one's.
+pub fn ask_for_receipt(
+    id: JobId,
+    ledger: Option<LedgerId>,
+    programs: &Programs,
+    link: &CacheLink,
+    work: &Work,
+    io: &mut dyn Io,
+) -> Option<()> {
+    let (job, directory) = (work.jobs.get(&id)?, link.directory()?);
+    let RootKind::Request { key: Some(key), .. } = &job.root.kind else { return None };
+    let attempt = question(job, key, programs);
+    let ledger = ledger.unwrap_or_else(|| attempt.first_ledger(directory.ledgers.len(), &directory.growths));
+    let leader = *directory.ledgers.get(usize::from(ledger))?.first()?;
+    io.send(Peer::At(leader), Append::Submit { id, ledger, attempt: attempt.into() }.into());
+    Some(())
+}
+
+/// An attempt that saves nothing.
+fn question(job: &Job, key: &IdempotencyKey, programs: &Programs) -> Attempt {
+    Attempt {
+        claim: claim::claim(programs.namespace(job.scope.code), key, job),
+        guard: job.scope.guard.map(|guard| claim::app_guard(programs.namespace(job.scope.code), guard)),
+        view: job.scope.view.clone(),
+        barrier: false,
+        only_asks: true,
+        rerun_within: None,
+        link: None,
+        writes: Vec::new(),
+        outcome: Outcome::Returned("null".into()),
+    }
+}
+
+/// A key that has a receipt gets it, whatever its date. So if it is a move that has been refused, this first asks for one
+/// under the guard that the move leads to.
+pub fn question_after_move(job: &mut Job, refusal: Refusal, programs: &Programs) -> Option<Attempt> {
+    let refused = job.submission()?.attempt.clone();
+    let (Some(Failure::Moved(guard)), RootKind::Request { key: Some(key), .. }) =
+        (Failure::of(&refused.outcome), &job.root.kind)
+    else {
+        return None;
+    };
+    job.scope.guard = Some(guard);
+    job.moves += 1;
+    job.run.refusal_of_move = Some(refusal);
+    Some(Attempt {
+        claim: claim::claim(programs.namespace(job.scope.code), key, job),
+        guard: Some(claim::app_guard(programs.namespace(job.scope.code), guard)),
+        outcome: Outcome::Returned("null".into()),
+        only_asks: true,
+        link: None,
+        ..Attempt::clone(&refused)
+    })
+}
+
+/// What an attempt that was saved at `stamp` has settled, and its record if any request can read that.
+pub fn saved(attempt: Attempt, stamp: Stamp) -> (Settled, Option<Record>) {
+    let Attempt { view, writes, outcome, barrier, link, .. } = attempt;
+    assert!(
+        !rules::holds(12) || !view.contains(stamp),
+        "rule 12: {stamp:?} is in the view that it was written on"
+    );
+    let barrier = barrier.then(|| stamp.time());
+    if writes.is_empty() && link.is_none() {
+        return (Settled { outcome, token: view, barrier }, None);
+    }
+    let origin = Origin { stamp, view };
+    let token = if writes.is_empty() { origin.view.clone() } else { origin.token() };
+    (Settled { outcome, token, barrier }, Some(Record { origin, writes }))
+}
+
+/// Has the attempts that a lost peer was to answer sent again.
+pub fn lost_leader(peer: Peer, work: &mut Work, now: Moment) {
+    for job in work.jobs.values_mut() {
+        if let Stage::Committing(submission) = &mut job.stage
+            && submission.awaits(peer)
+        {
+            submission.retry_soon(now);
+        }
+    }
+}
+
+/// For a large attempt that has yet to be sent, the size of those that its ledger has not judged. A leader takes all
+/// from its links at once, so they do not show its queue.
+fn bytes_ahead(id: JobId, link: &CacheLink, work: &Work) -> Option<usize> {
+    let own =
+        work.jobs.get(&id)?.submission().filter(|it| it.bytes >= SHORT_BACKLOG && it.leader().is_none())?;
+    let leader = *own.ledger(link.directory()?).1.first()?;
+    let all = work.jobs.values().filter_map(|job| job.submission());
+    Some(all.filter(|it| it.leader() == Some(leader)).map(|it| it.bytes).sum())
+}
+
+/// Raises the `keep` of appends to what the ledger asks for. A ledger does not do this itself, as the executor's copy of
+/// the record must be the same as its own.
 fn keep_more(writes: &mut [Write], keeps: &BTreeMap<Family, u64>) {
     for write in writes {
         if let (Op::Append { keep, .. }, Some(&more)) = (&mut write.op, keeps.get(&write.family)) {

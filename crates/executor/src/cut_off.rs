@@ -7,14 +7,11 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use hence_wire::message::invoke::{Invoke, Refusal};
+use hence_wire::message::invoke::Invoke;
 use hence_wire::{Io, Moment, Peer, Table};
 
-use crate::Executor;
-use crate::job::JobId;
-
 /// Such a machine gets no calls for this long.
-const PASS_OVER: Duration = Duration::from_secs(10);
+pub const PASS_OVER: Duration = Duration::from_secs(10);
 /// News is this much older for each executor that passes it on, so that it cannot go round for ever.
 const AGE_A_HOP: Duration = Duration::from_millis(100);
 
@@ -37,30 +34,16 @@ impl CutOff {
         }
     }
 
+    /// Passes a machine over for `time`. Returns whether that is news.
+    pub fn insert(&mut self, machine: IpAddr, time: Duration, now: Moment) -> bool {
+        let is_news = !self.contains(machine, now);
+        if is_news {
+            self.0.insert(machine, now + time.min(PASS_OVER));
+        }
+        is_news
+    }
+
     pub fn expire(&mut self, now: Moment) {
         self.0.retain(|_, until| now < *until);
-    }
-}
-
-impl Executor {
-    /// Refuses a job that has waited in vain for storage.
-    pub(crate) fn give_up_on_storage(&mut self, id: JobId, io: &mut dyn Io) {
-        if self.work.jobs.get(&id).is_some_and(|job| !job.is_request()) {
-            self.pass_over(self.remote.address.ip(), PASS_OVER, io);
-        }
-        self.refuse(id, Refusal::Unavailable, io);
-    }
-
-    /// If that is news of this machine, its calls go back to their callers: those of one chain would wait in turn.
-    pub(crate) fn pass_over(&mut self, machine: IpAddr, time: Duration, io: &mut dyn Io) {
-        if self.cut_off.contains(machine, io.now()) {
-            return;
-        }
-        self.cut_off.0.insert(machine, io.now() + time.min(PASS_OVER));
-        if machine == self.remote.address.ip() {
-            for id in self.jobs_where(|job| !job.is_request()) {
-                self.refuse(id, Refusal::Unavailable, io);
-            }
-        }
     }
 }

@@ -23,14 +23,12 @@ use std::time::Duration;
 
 use hence_causal::{MAX_CHAINED, MAX_REFERENCES, Stamp, Time, View, rules};
 use hence_lattice::{Origin, Record};
-use hence_wire::flow::Resource;
+use hence_wire::flow::{Overloaded, Resource};
 use hence_wire::message::append::{Attempt, Follows, Link};
 use hence_wire::message::invoke::{BUSY_GUARD_LASTS, Refusal};
-use hence_wire::{Io, Moment, SecretTable};
-use rand::Rng;
+use hence_wire::{Address, Io, Moment, SecretTable};
 
-use crate::Executor;
-use crate::job::{Job, JobId, Run, Stage};
+use crate::job::{Job, JobId, Run, Stage, Work};
 
 /// Beyond this many, or this weight, the next request waits for a verdict. Each is sent along with every remote callee.
 const MAX_UNSAVED: usize = 64;
@@ -58,7 +56,7 @@ pub struct Place {
     /// Whether its view may have the references of a chain.
     is_chained: bool,
     /// It has a receipt under its present guard, and so needs no turn.
-    has_receipt: bool,
+    pub has_receipt: bool,
     /// Its gateway has chosen this executor for the guard.
     pub is_home: bool,
 }
@@ -67,7 +65,7 @@ pub struct Place {
 pub struct GuardQueues {
     by_guard: SecretTable<u128, Queue>,
     /// The guards whose next requests may be able to run.
-    pub due: Vec<u128>,
+    due: Vec<u128>,
     next_sweep: Moment,
 }
 
@@ -123,16 +121,16 @@ impl Job {
     }
 }
 
-impl Executor {
-    /// Returns whether a request may run now. If not, it has been refused, or will be admitted again in its turn.
-    pub(crate) fn take_guards_turn(&mut self, id: JobId, io: &mut dyn Io) -> bool {
-        let Some(job) = self.work.jobs.get_mut(&id) else { return false };
+impl GuardQueues {
+    /// Returns whether a request may run now. If not, it will be admitted again in its turn.
+    pub fn enter(&mut self, id: JobId, work: &mut Work, node: Address, now: Moment) -> Result<bool, Refusal> {
+        let Some(job) = work.jobs.get_mut(&id) else { return Ok(false) };
         let (Some(guard), None, false) = (job.scope.guard, job.place.guard, job.place.has_receipt) else {
-            return true;
+            return Ok(true);
         };
-        let (now, is_new) = (io.now(), job.place.arrival.is_none());
+        let is_new = job.place.arrival.is_none();
         let (arrival, is_home) = (*job.place.arrival.get_or_insert(id), job.place.is_home);
-        let queue = self.guard_queues.by_guard.entry(guard).or_default();
+        let queue = self.by_guard.entry(guard).or_default();
         if now >= queue.kept_until {
             queue.losses = 0;
         }
@@ -142,90 +140,54 @@ impl Executor {
         if queue.losses >= BUSY {
             queue.kept_until = now + BUSY_GUARD_LASTS;
         }
-        let first = queue.waiting.values().next().and_then(|first| self.work.jobs.get(first));
+        let first = queue.waiting.values().next().and_then(|first| work.jobs.get(first));
         let limit =
             if first.is_some_and(|it| now.since(it.since) > MAX_WAIT) { SHORT_QUEUE } else { MAX_WAITING };
         if queue.losses >= BUSY && !is_home {
-            self.refuse(id, Refusal::BusyGuard(guard as u64), io);
+            return Err(Refusal::BusyGuard(guard as u64));
         } else if is_new && queue.waiting.len() >= limit {
-            self.refuse(id, self.overloaded(Resource::Guard), io);
-        } else if let Some(job) = self.work.jobs.get_mut(&id) {
+            return Err(Refusal::Overloaded(Overloaded { node, resource: Resource::Guard }));
+        } else if let Some(job) = work.jobs.get_mut(&id) {
             job.place.guard = Some(guard);
             queue.waiting.insert(arrival, id);
-            self.guard_queues.due.push(guard);
+            self.due.push(guard);
             let is_rehearsed =
                 is_new && now < queue.rehearses_until && (queue.waiting.len() > 1 || queue.running.is_some());
             job.place.rehearsed_from = is_rehearsed.then(|| job.scope.view.clone());
             job.place.is_chained = is_home;
-            return is_rehearsed;
+            return Ok(is_rehearsed);
         }
-        false
+        Ok(false)
     }
 
     /// Takes the end of a request's run. Returns whether that was only a rehearsal, after which it waits for its turn.
-    pub(crate) fn end_rehearsal(&mut self, id: JobId, io: &dyn Io) -> bool {
-        let Some(job) = self.work.jobs.get_mut(&id) else { return false };
+    pub fn end_rehearsal(&mut self, job: &mut Job, io: &dyn Io) -> bool {
         let Some(guard) = job.place.guard else { return false };
-        if let Some(queue) = self.guard_queues.by_guard.get_mut(&guard).filter(|_| job.run.stats().misses > 0)
-        {
+        if let Some(queue) = self.by_guard.get_mut(&guard).filter(|_| job.run.stats().misses > 0) {
             queue.rehearses_until = io.now() + BUSY_GUARD_LASTS;
         }
         let Some(view) = job.place.rehearsed_from.take() else { return false };
         job.scope.view = view;
         job.stage = Stage::Waiting;
         job.run = Run::default();
-        self.guard_queues.due.push(guard);
+        self.due.push(guard);
         true
     }
 
-    /// Starts the requests whose turns have come.
-    pub(crate) fn pass_guards(&mut self, io: &mut dyn Io) {
-        while let Some(guard) = self.guard_queues.due.pop() {
-            let now = io.now();
-            if let Some(id) = self.next_in_queue(guard, now)
-                && self.admit(id, now, io).is_none()
-            {
-                self.waiting.push(id);
-            }
-            self.ask_for_receipts(guard, io);
-            let GuardQueues { by_guard, next_sweep, .. } = &mut self.guard_queues;
-            let is_needed = |queue: &Queue| !queue.is_idle() || now < queue.kept_until;
-            if now >= *next_sweep {
-                *next_sweep = now + MAX_WAIT;
-                by_guard.retain(|_, queue| is_needed(queue));
-            } else if !by_guard.get(&guard).is_some_and(is_needed) {
-                by_guard.remove(&guard);
-            }
-        }
+    pub fn is_any_due(&self) -> bool {
+        !self.due.is_empty()
     }
 
-    /// A request asks again and again, as another copy of it may be saved meanwhile.
-    fn ask_for_receipts(&mut self, guard: u128, io: &mut dyn Io) {
-        let now = io.now();
-        let Some(queue) = self.guard_queues.by_guard.get_mut(&guard).filter(|it| now >= it.next_asking)
-        else {
-            return;
-        };
-        queue.next_asking = now + MAX_WAIT / 2;
-        let is_late = |id: &JobId| self.work.jobs.get(id).is_some_and(|job| now.since(job.since) > MAX_WAIT);
-        for id in Vec::from_iter(queue.waiting.values().copied().filter(is_late)) {
-            self.ask_for_receipt(id, io);
-        }
+    /// Takes a guard whose next request may be able to run.
+    pub fn pop_due(&mut self) -> Option<u128> {
+        self.due.pop()
     }
 
-    /// Lets a request that has a receipt run now, if it still waits for its turn.
-    pub(crate) fn skip_guards_queue(&mut self, id: JobId, now: Moment) {
-        if self.queue_of(id).is_some_and(|(queue, arrival)| queue.waiting.contains_key(&arrival)) {
-            self.restart(id, &View::default(), now);
-            self.work.jobs.get_mut(&id).into_iter().for_each(|job| job.place.has_receipt = true);
-        }
-    }
-
-    fn next_in_queue(&mut self, guard: u128, now: Moment) -> Option<JobId> {
-        let queue = self.guard_queues.by_guard.get_mut(&guard).filter(|queue| queue.running.is_none())?;
+    /// Gives the turn to the first request that waits, if it may run.
+    pub fn pass_turn(&mut self, guard: u128, work: &mut Work, now: Moment) -> Option<JobId> {
+        let queue = self.by_guard.get_mut(&guard).filter(|queue| queue.running.is_none())?;
         let (_, &id) = queue.waiting.first_key_value()?;
-        let job = self
-            .work
+        let job = work
             .jobs
             .get_mut(&id)
             .filter(|job| job.place.rehearsed_from.is_none() && queue.may_run(&job.scope.view))?;
@@ -240,18 +202,38 @@ impl Executor {
         Some(id)
     }
 
+    /// The requests that are to ask for receipts now. Each asks again and again, as another copy of it may be saved meanwhile.
+    pub fn long_waiting(&mut self, guard: u128, work: &Work, now: Moment) -> Vec<JobId> {
+        let Some(queue) = self.by_guard.get_mut(&guard).filter(|it| now >= it.next_asking) else {
+            return Vec::new();
+        };
+        queue.next_asking = now + MAX_WAIT / 2;
+        let is_late = |id: &JobId| work.jobs.get(id).is_some_and(|job| now.since(job.since) > MAX_WAIT);
+        queue.waiting.values().copied().filter(is_late).collect()
+    }
+
+    /// Forgets this guard's queue if it is no longer needed, and now and then all such queues.
+    pub fn sweep(&mut self, guard: u128, now: Moment) {
+        let is_needed = |queue: &Queue| !queue.is_idle() || now < queue.kept_until;
+        if now >= self.next_sweep {
+            self.next_sweep = now + MAX_WAIT;
+            self.by_guard.retain(|_, queue| is_needed(queue));
+        } else if !self.by_guard.get(&guard).is_some_and(is_needed) {
+            self.by_guard.remove(&guard);
+        }
+    }
+
     /// Makes a link of the attempt of a request that has run in its turn, and is now called `id`.
-    pub(crate) fn add_link(&mut self, id: JobId, job: &mut Job, attempt: &mut Attempt) {
-        let (run, unsaved) = (self.work.random.next_u64(), std::mem::take(&mut job.scope.unsaved));
+    pub fn add_link(&mut self, id: JobId, job: &mut Job, attempt: &mut Attempt, run: u64) {
+        let unsaved = std::mem::take(&mut job.scope.unsaved);
         let follows =
             (!unsaved.is_empty()).then_some(Follows { run: job.place.follows, unsaved: unsaved.len() });
-        let Some((guard, queue)) =
-            job.place.guard.and_then(|it| Some((it, self.guard_queues.by_guard.get_mut(&it)?)))
+        let Some((guard, queue)) = job.place.guard.and_then(|it| Some((it, self.by_guard.get_mut(&it)?)))
         else {
             return assert!(follows.is_none(), "a request has read unsaved writes outside its guard's queue");
         };
         assert!(queue.running.take().is_some(), "a request has run out of its turn");
-        self.guard_queues.due.push(guard);
+        self.due.push(guard);
         queue.view.unite(&attempt.view);
         // Within a chain even one that writes nothing is a link, so that the chain's stamps have no gaps.
         if follows.is_none() && attempt.writes.is_empty() {
@@ -268,9 +250,9 @@ impl Executor {
         queue.links.push_back(Unsaved { job: id, run, bytes: record.weight(), record: Arc::new(record) });
     }
 
-    pub(crate) fn link_saved(&mut self, id: JobId, origin: &Origin) {
-        let Some(guard) = self.work.jobs.get(&id).and_then(|job| job.place.guard) else { return };
-        if let Some(queue) = self.guard_queues.by_guard.get_mut(&guard)
+    pub fn link_saved(&mut self, id: JobId, job: &Job, origin: &Origin) {
+        let Some(guard) = job.place.guard else { return };
+        if let Some(queue) = self.by_guard.get_mut(&guard)
             && queue.links.pop_front_if(|link| link.job == id).is_some()
         {
             queue.view.unite(&origin.token());
@@ -282,44 +264,44 @@ impl Executor {
     }
 
     /// Notes that a request has lost a race to another executor's, unless it only followed one that did.
-    pub(crate) fn lost_race(&mut self, id: JobId, now: Moment) {
-        let job = self
-            .work
-            .jobs
-            .get(&id)
-            .filter(|job| job.submission().is_some_and(|it| it.attempt.follows().is_none()));
-        if let Some(queue) = job.and_then(|job| self.guard_queues.by_guard.get_mut(&job.place.guard?)) {
+    pub fn lost_race(&mut self, job: &Job, now: Moment) {
+        if job.submission().is_some_and(|it| it.attempt.follows().is_none())
+            && let Some(queue) = job.place.guard.and_then(|guard| self.by_guard.get_mut(&guard))
+        {
             queue.losses += 1;
             queue.kept_until = now + BUSY_GUARD_LASTS;
         }
     }
 
     /// Takes a request out of its queue, as it is over or must run again.
-    pub(crate) fn leave_guards_queue(&mut self, id: JobId) {
-        let Some(job) = self.work.jobs.get_mut(&id) else { return };
+    pub fn leave(&mut self, id: JobId, job: &mut Job) {
         job.place.has_receipt = false;
         let Some(guard) = job.place.guard.take() else { return };
         job.scope.unsaved.clear();
         job.place.rehearsed_from = None;
-        let Some(queue) = self.guard_queues.by_guard.get_mut(&guard) else { return };
+        let Some(queue) = self.by_guard.get_mut(&guard) else { return };
         queue.waiting.remove(&job.place.arrival.unwrap_or(id));
         queue.running.take_if(|running| *running == id);
         if let Some(at) = queue.links.iter().position(|link| link.job == id) {
             queue.links.remove(at);
             queue.is_broken = true;
         }
-        self.guard_queues.due.push(guard);
+        self.due.push(guard);
+    }
+
+    /// Whether a request still waits for its turn.
+    pub fn is_waiting(&self, job: &Job) -> bool {
+        self.queue_of(job).is_some_and(|(queue, arrival)| queue.waiting.contains_key(&arrival))
     }
 
     /// The requests that wait behind one. If it cannot reach storage they could not either, and would find that out one by one.
-    pub(crate) fn waiting_behind(&self, id: JobId) -> Vec<JobId> {
-        let queue = self.queue_of(id).filter(|(queue, arrival)| !queue.waiting.contains_key(arrival));
+    pub fn waiting_behind(&self, job: &Job) -> Vec<JobId> {
+        let queue = self.queue_of(job).filter(|(queue, arrival)| !queue.waiting.contains_key(arrival));
         queue.map_or_else(Vec::new, |(queue, _)| queue.waiting.values().copied().collect())
     }
 
     /// A request's queue, and its rank there.
-    fn queue_of(&self, id: JobId) -> Option<(&Queue, JobId)> {
-        let place = &self.work.jobs.get(&id)?.place;
-        self.guard_queues.by_guard.get(&place.guard?).zip(place.arrival)
+    fn queue_of(&self, job: &Job) -> Option<(&Queue, JobId)> {
+        self.by_guard.get(&job.place.guard?).zip(job.place.arrival)
     }
 }

@@ -16,14 +16,14 @@
 
 use std::time::Duration;
 
-use hence_causal::{View, rules};
+use hence_causal::rules;
 use hence_wire::Moment;
 use hence_wire::failure::Failure;
 use hence_wire::map::Manifest;
 use hence_wire::message::invoke::Outcome;
 
-use crate::job::{CallId, Job, JobId, Work};
-use crate::{Executor, claim};
+use crate::claim;
+use crate::job::{CallId, Job, Work};
 
 /// A value that is new in every run, as a random one is, ends its request after this many.
 const MAX_VALUES: u8 = 8;
@@ -101,20 +101,17 @@ impl Job {
         }
         if own.values > MAX_VALUES { Outcome::Threw(UNSETTLED.into()) } else { Failure::Moved(guard).into() }
     }
-}
 
-impl Executor {
-    /// Runs a request again, under the guard that its saved outcome names, after a pause if it has a live rival.
-    pub(crate) fn move_to_guard(&mut self, id: JobId, guard: u128, is_own: bool, token: &View, now: Moment) {
-        let Some(job) = self.work.jobs.get_mut(&id) else { return };
-        let (own, mut start) = (&mut job.own_moves, now);
+    /// Takes the guard that its saved outcome names. Returns when it may run again: after a pause if it has a live rival.
+    pub(crate) fn move_to_guard(&mut self, guard: u128, is_own: bool, now: Moment) -> Moment {
+        let (own, mut start) = (&mut self.own_moves, now);
         if std::mem::replace(&mut own.has_saved, is_own) && !is_own {
             own.pause = (2 * own.pause).clamp(FIRST_PAUSE, MAX_PAUSE);
             start = now + own.pause;
             own.paused_until = Some(start);
         }
-        job.scope.guard = Some(guard);
-        job.moves += 1;
-        self.restart(id, token, start);
+        self.scope.guard = Some(guard);
+        self.moves += 1;
+        start
     }
 }

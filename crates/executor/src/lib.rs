@@ -1,6 +1,6 @@
 //! An executor runs one app's functions, each request on one view.
 //!
-//! A request's life:
+//! A request's life, through which [`lifecycle`] takes it:
 //!
 //! 1. [`admission`] picks its view: the cache's frontier, or the session's floor if that is higher,
 //!    and the session's own records above that ([`references`]).
@@ -24,6 +24,7 @@ mod claim;
 mod commit;
 mod cut_off;
 mod decoded;
+mod ending;
 mod executor;
 mod folded;
 mod guard_queues;
@@ -32,6 +33,7 @@ mod host;
 mod job;
 mod lag;
 mod ledger_queues;
+mod lifecycle;
 mod memory;
 mod memos;
 mod misses;

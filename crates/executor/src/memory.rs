@@ -11,10 +11,13 @@ use std::time::Duration;
 use hence_runtime::Limits;
 use hence_wire::flow::Resource;
 use hence_wire::message::invoke::Outcome;
-use hence_wire::{Io, Moment, Table};
+use hence_wire::{Moment, Table};
 
-use crate::Executor;
-use crate::job::{Call, Job, JobId};
+use crate::ending::Ending;
+use crate::job::{Call, Job, JobId, Work};
+use crate::programs::Programs;
+use crate::reruns::{self, Rerun};
+use crate::steps::Runner;
 
 const WEIGH_EVERY: Duration = Duration::from_millis(25);
 /// The bound, in calls that use all that one may.
@@ -23,12 +26,6 @@ const FULL_CALLS: usize = 8;
 pub struct Memory {
     bound: usize,
     next_weighing: Moment,
-}
-
-impl Memory {
-    pub fn new(limits: Limits) -> Memory {
-        Memory { bound: FULL_CALLS * limits.memory_bytes, next_weighing: Moment(0) }
-    }
 }
 
 /// What a job holds, in bytes.
@@ -48,69 +45,96 @@ impl Weight {
     }
 }
 
-impl Executor {
-    pub(crate) fn patrol_memory(&mut self, io: &mut dyn Io) {
-        if io.now() < self.memory.next_weighing {
-            return;
-        }
-        self.memory.next_weighing = io.now() + WEIGH_EVERY;
-        let mut weights = Vec::from_iter(self.weigh_jobs());
-        let mut total: usize = weights.iter().map(|(_, weight)| weight.total()).sum();
-        if total <= self.memory.bound {
-            return;
-        }
-        // Garbage that was collected in another call's step is still on its own call's bill.
-        let bound = self.memory.bound + self.programs.overbilled();
-        weights.sort_unstable_by_key(|(id, weight)| (weight.total(), *id));
-        let complaint = format!(
-            "the request's calls held more than {} MiB at once: run fewer of them side by side",
-            self.memory.bound >> 20
-        );
-        while total > bound
-            && let Some((heaviest, weight)) = weights.pop()
-        {
-            if weight.own <= bound {
-                self.refuse(heaviest, self.overloaded(Resource::Memory), io);
-            } else if let Some(first) = self.work.jobs.get(&heaviest).map(|job| job.run.first_call)
-                && self.work.excuse_wait(first)
-            {
-                self.abandon(first);
-                self.run_again(first);
-            } else if weight.own - weight.missed > bound {
-                self.fail_run(heaviest, Outcome::Threw(complaint.clone()), io);
-            } else {
-                self.excuse_weight(heaviest, &complaint, io);
-            }
-            total -= weight.total();
-        }
+/// A job that is to give up what it holds.
+pub struct Excess {
+    job: JobId,
+    weight: Weight,
+    /// With what calls were billed for and no longer held.
+    bound: usize,
+}
+
+impl Memory {
+    pub fn new(limits: Limits) -> Memory {
+        Memory { bound: FULL_CALLS * limits.memory_bytes, next_weighing: Moment(0) }
     }
 
-    fn weigh_jobs(&mut self) -> Table<JobId, Weight> {
-        let mut weights = Table::default();
-        for (&id, call) in &self.work.calls {
-            let Some(job) = self.work.jobs.get(&call.job) else { continue };
-            let incidental = job.run.wants.weight()
-                + job.run.asking_bytes
-                + job.run.fetched_bytes
-                + job.run.inserts.weight();
-            let first = Weight { own: size_of::<Job>(), missed: 0, incidental };
-            let weight = weights.entry(call.job).or_insert(first);
-            let mut own =
-                size_of::<Call>() + call.arguments.len() + call.writes.log.bytes(call.caller.is_some());
-            if let Some(runtime) = self.programs.runtime(job.scope.code) {
-                own += runtime.memory(id);
-                weight.incidental += runtime.engine_share(id);
-            }
-            weight.incidental += call.writes.index_bytes();
-            weight.incidental +=
-                call.unsettled.iter().map(|ended| hence_wire::codec::size(&ended.writes)).sum::<usize>();
-            if self.work.lineage(id).any(|call| call.affinity.is_some()) {
-                weight.incidental += own;
-                continue;
-            }
-            weight.own += own;
-            weight.missed += if call.reruns.has_missed { own } else { 0 };
+    /// Weighs the jobs if that is due. Returns the heaviest, as many as it takes to bring the rest within the bound.
+    pub fn weigh(&mut self, work: &Work, programs: &mut Programs, now: Moment) -> Vec<Excess> {
+        let mut excess = Vec::new();
+        if now < self.next_weighing {
+            return excess;
         }
-        weights
+        self.next_weighing = now + WEIGH_EVERY;
+        let mut weights = Vec::from_iter(weigh_jobs(work, programs));
+        let mut total: usize = weights.iter().map(|(_, weight)| weight.total()).sum();
+        if total <= self.bound {
+            return excess;
+        }
+        // Garbage that was collected in another call's step is still on its own call's bill.
+        let bound = self.bound + programs.overbilled();
+        weights.sort_unstable_by_key(|(id, weight)| (weight.total(), *id));
+        while total > bound
+            && let Some((job, weight)) = weights.pop()
+        {
+            total -= weight.total();
+            excess.push(Excess { job, weight, bound });
+        }
+        excess
     }
+
+    /// Ends a job that holds too much, or begins it again if that may not be its own doing.
+    #[must_use]
+    pub fn shed(&self, excess: Excess, work: &mut Work, runner: &mut Runner, now: Moment) -> Option<Ending> {
+        let Excess { job, weight, bound } = excess;
+        if weight.own <= bound {
+            return Some(Ending::Refused(job, runner.remote.overloaded(Resource::Memory)));
+        }
+        let first = work.jobs.get(&job)?.run.first_call;
+        if !work.excuse_wait(first) {
+            let complaint = format!(
+                "the request's calls held more than {} MiB at once: run fewer of them side by side",
+                self.bound >> 20
+            );
+            if weight.own - weight.missed > bound {
+                return Some(Ending::Failed(job, Outcome::Threw(complaint)));
+            }
+            // Its calls together may hold too much only for having missed.
+            let reruns = &mut work.calls.get_mut(&first)?.reruns;
+            reruns.has_missed = true;
+            reruns.note_time(now);
+            reruns.excuse_breach(0.0);
+            if reruns.next == Rerun::Exhausted {
+                return reruns::give_up(first, &complaint, work);
+            }
+        }
+        runner.abandon(first, work);
+        runner.run_again(first, work);
+        None
+    }
+}
+
+fn weigh_jobs(work: &Work, programs: &mut Programs) -> Table<JobId, Weight> {
+    let mut weights = Table::default();
+    for (&id, call) in &work.calls {
+        let Some(job) = work.jobs.get(&call.job) else { continue };
+        let incidental =
+            job.run.wants.weight() + job.run.asking_bytes + job.run.fetched_bytes + job.run.inserts.weight();
+        let first = Weight { own: size_of::<Job>(), missed: 0, incidental };
+        let weight = weights.entry(call.job).or_insert(first);
+        let mut own = size_of::<Call>() + call.arguments.len() + call.writes.log.bytes(call.caller.is_some());
+        if let Some(runtime) = programs.runtime(job.scope.code) {
+            own += runtime.memory(id);
+            weight.incidental += runtime.engine_share(id);
+        }
+        weight.incidental += call.writes.index_bytes();
+        weight.incidental +=
+            call.unsettled.iter().map(|ended| hence_wire::codec::size(&ended.writes)).sum::<usize>();
+        if work.lineage(id).any(|call| call.affinity.is_some()) {
+            weight.incidental += own;
+            continue;
+        }
+        weight.own += own;
+        weight.missed += if call.reruns.has_missed { own } else { 0 };
+    }
+    weights
 }

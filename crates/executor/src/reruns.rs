@@ -10,10 +10,10 @@
 use std::time::Duration;
 
 use hence_wire::message::invoke::Refusal;
-use hence_wire::{Io, Moment, Table};
+use hence_wire::{Moment, Table};
 
-use crate::Executor;
-use crate::job::{Call, CallId, JobId, Wake, Work};
+use crate::ending::Ending;
+use crate::job::{Call, CallId, Wake, Work};
 
 /// A function may name other keys in each run, or more without end.
 const MAX_RERUNS: u32 = 8;
@@ -104,47 +104,31 @@ impl Work {
     }
 }
 
-impl Executor {
-    /// Begins a job again whose calls together may hold too much only for having missed.
-    pub(crate) fn excuse_weight(&mut self, id: JobId, complaint: &str, io: &mut dyn Io) {
-        let Some(first) = self.work.jobs.get(&id).map(|job| job.run.first_call) else { return };
-        let Some(Call { reruns, .. }) = self.work.calls.get_mut(&first) else { return };
-        reruns.has_missed = true;
-        reruns.note_time(io.now());
-        reruns.excuse_breach(0.0);
-        if reruns.next == Rerun::Exhausted {
-            return self.give_up_on_misses(first, complaint, io);
-        }
-        self.abandon(first);
-        self.run_again(first);
-    }
+/// Refuses the job of a call that is out of reruns.
+#[must_use]
+pub fn give_up(id: CallId, complaint: &str, work: &mut Work) -> Option<Ending> {
+    let call = work.calls.get(&id)?;
+    let line =
+        format!("refused as too_many_misses: it still missed the cache in its last run, and {complaint}");
+    (work.log)(&call.function, "warn", &line);
+    Some(Ending::Refused(call.job, Refusal::TooManyMisses))
+}
 
-    /// Refuses the job of a call that is out of reruns.
-    pub(crate) fn give_up_on_misses(&mut self, id: CallId, complaint: &str, io: &mut dyn Io) {
-        let Some(call) = self.work.calls.get(&id) else { return };
-        let line =
-            format!("refused as too_many_misses: it still missed the cache in its last run, and {complaint}");
-        (self.work.log)(&call.function, "warn", &line);
-        self.refuse(call.job, Refusal::TooManyMisses, io);
+/// Has a call whose run was dropped begin again once its misses and its callees' are answered.
+pub fn schedule(id: CallId, work: &mut Work) {
+    let Work { calls, jobs, .. } = work;
+    let Some(job) = calls.get(&id).and_then(|call| jobs.get_mut(&call.job)) else { return };
+    let run = &mut job.run;
+    let has_dropped_readers = run.missing.extract_if(.., |it| !calls.contains_key(it)).count() > 0;
+    let is_answer_due = run.read.is_some() || !run.wants.is_empty();
+    if has_dropped_readers && is_answer_due && !run.missing.contains(&id) {
+        run.missing.push(id);
     }
-
-    /// Drops a run that does not count, and has the call begin again once its misses and its callees' are answered.
-    pub(crate) fn run_again(&mut self, id: CallId) {
-        self.forget_run(id);
-        let Work { calls, jobs, .. } = &mut self.work;
-        let Some(job) = calls.get(&id).and_then(|call| jobs.get_mut(&call.job)) else { return };
-        let run = &mut job.run;
-        let has_dropped_readers = run.missing.extract_if(.., |it| !calls.contains_key(it)).count() > 0;
-        let is_answer_due = run.read.is_some() || !run.wants.is_empty();
-        if has_dropped_readers && is_answer_due && !run.missing.contains(&id) {
-            run.missing.push(id);
-        }
-        let Some(call) = calls.get_mut(&id) else { return };
-        call.reruns.count += 1;
-        run.stats.reruns += 1;
-        match run.missing.contains(&id) {
-            true => call.reruns.next = Rerun::Awaiting,
-            false => self.work.wake(id, Wake::Start),
-        }
+    let Some(call) = calls.get_mut(&id) else { return };
+    call.reruns.count += 1;
+    run.stats.reruns += 1;
+    match run.missing.contains(&id) {
+        true => call.reruns.next = Rerun::Awaiting,
+        false => work.wake(id, Wake::Start),
     }
 }

@@ -10,9 +10,9 @@
 //! other callee begins at once, since most never call a guarded function. If it does, its run counts only if it could
 //! have been a turn. Only queued callees wait for anything but their own work, so there is no deadlock.
 
-use crate::Executor;
 use crate::job::{Call, CallId, Wake, Work};
 use crate::overlay::OwnWrites;
+use crate::programs::Programs;
 
 impl Work {
     /// Begins a callee, or has it wait for its turn.
@@ -38,43 +38,38 @@ impl Work {
     }
 }
 
-impl Executor {
-    /// How many callees that have begun a call is waiting for, unless it waits for a read too.
-    fn running_callees(&mut self, id: CallId) -> Option<usize> {
-        let call = self.work.calls.get(&id)?;
-        let runtime = self.programs.runtime(self.work.jobs.get(&call.job)?.scope.code)?;
-        runtime.awaited_callees(id)?.checked_sub(call.queued.len())
-    }
+/// How many callees that have begun a call is waiting for, unless it waits for a read too.
+fn running_callees(id: CallId, work: &Work, programs: &mut Programs) -> Option<usize> {
+    let call = work.calls.get(&id)?;
+    let runtime = programs.runtime(work.jobs.get(&call.job)?.scope.code)?;
+    runtime.awaited_callees(id)?.checked_sub(call.queued.len())
+}
 
-    /// Begins the next of a call's queued callees, if it waits for nothing else.
-    pub(crate) fn pass_turn(&mut self, caller: CallId) {
-        if self.work.calls.get(&caller).is_some_and(|call| !call.queued.is_empty())
-            && self.running_callees(caller) == Some(0)
-            && let Some(next) = self.work.calls.get_mut(&caller).and_then(|call| call.queued.pop_front())
-        {
-            self.work.begin_callee(next);
-        }
+/// Begins the next of a call's queued callees, if it waits for nothing else.
+pub fn pass(caller: CallId, work: &mut Work, programs: &mut Programs) {
+    if work.calls.get(&caller).is_some_and(|call| !call.queued.is_empty())
+        && running_callees(caller, work, programs) == Some(0)
+        && let Some(next) = work.calls.get_mut(&caller).and_then(|call| call.queued.pop_front())
+    {
+        work.begin_callee(next);
     }
+}
 
-    /// Whether a callee that has just ended was guarded, and has missed some of its caller's writes or would return in
-    /// the middle of its other work.
-    pub(crate) fn ran_out_of_turn(&mut self, id: CallId) -> bool {
-        let Some(&Call { is_guarded: true, caller: Some(caller), callers_mark, .. }) =
-            self.work.calls.get(&id)
-        else {
-            return false;
-        };
-        self.work.calls.get(&caller).is_some_and(|caller| caller.writes.log.mark() != callers_mark)
-            || self.running_callees(caller) != Some(1)
-    }
+/// Whether a callee that has just ended was guarded, and has missed some of its caller's writes or would return in
+/// the middle of its other work.
+pub fn ran_out_of_turn(id: CallId, work: &Work, programs: &mut Programs) -> bool {
+    let Some(&Call { is_guarded: true, caller: Some(caller), callers_mark, .. }) = work.calls.get(&id) else {
+        return false;
+    };
+    work.calls.get(&caller).is_some_and(|caller| caller.writes.log.mark() != callers_mark)
+        || running_callees(caller, work, programs) != Some(1)
+}
 
-    /// Drops a callee's run, and has it wait for a turn. It gets a new id, so that no late answer or cancellation of
-    /// the old run is taken for the new one's.
-    pub(crate) fn wait_for_turn(&mut self, id: CallId) {
-        self.forget_run(id);
-        let (Some(call), renamed) = (self.work.calls.remove(&id), self.work.new_id()) else { return };
-        let Some(caller) = call.caller else { return };
-        self.work.add_callee(caller, renamed, Call { writes: OwnWrites::default(), ..call });
-        self.pass_turn(caller);
-    }
+/// Has a callee whose run was dropped wait for a turn. It gets a new id, so that no late answer or cancellation of
+/// the old run is taken for the new one's.
+pub fn requeue(id: CallId, work: &mut Work, programs: &mut Programs) {
+    let (Some(call), renamed) = (work.calls.remove(&id), work.new_id()) else { return };
+    let Some(caller) = call.caller else { return };
+    work.add_callee(caller, renamed, Call { writes: OwnWrites::default(), ..call });
+    pass(caller, work, programs);
 }

@@ -1,0 +1,399 @@
+//! Takes each job from one part of the executor to the next: admission, its run, its commit and its answer.
+//!
+//! Invariant: no part removes a job, restarts it or answers for it. It returns an [`Ending`], and a job leaves only through
+//! [`Executor::remove_job`]. So a job is answered at most once, and leaves no call behind and no place in a guard's queue.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hence_causal::{View, rules};
+use hence_lattice::Write;
+use hence_wire::failure::Failure;
+use hence_wire::message::append::{Attempt, CommitTime, Verdict};
+use hence_wire::message::invoke::{Answer, Invoke, Outcome, Refusal, Returned};
+use hence_wire::message::span::Activity;
+use hence_wire::{Io, Moment, Peer};
+use rand::Rng;
+
+use crate::Executor;
+use crate::admission::{self, NotStarted};
+use crate::commit::{self, Next, Settled};
+use crate::cut_off::PASS_OVER;
+use crate::ending::Ending;
+use crate::job::{Job, JobId, RootKind, Run, Stage};
+use crate::submission::Submission;
+
+/// After this many steps or this long the turn ends, so that answers leave and new messages are seen.
+const STEPS_A_TURN: usize = 64;
+const MAX_TURN: Duration = Duration::from_millis(1);
+
+impl Executor {
+    pub(crate) fn accept(&mut self, job: Box<Job>, ours: bool, io: &mut dyn Io) {
+        let refused =
+            self.admission.accept(job, ours, &self.link, &self.runner.remote, &mut self.work, io.now());
+        self.end(refused, io);
+    }
+
+    pub(crate) fn admit_waiting(&mut self, io: &mut dyn Io) {
+        let mut waiting = std::mem::take(&mut self.admission.waiting);
+        let now = io.now();
+        waiting.retain(|&id| {
+            let Some(job) = self.work.jobs.get(&id) else { return false };
+            let (waited, code) = (now.since(job.since), job.scope.code);
+            if self.admit(id, now, io) {
+                return false;
+            }
+            let Some(ending) = admission::time_out(id, code, waited, &self.runner.programs) else {
+                return true;
+            };
+            self.end(Some(ending), io);
+            false
+        });
+        self.admission.waiting = waiting;
+    }
+
+    /// False if the job must wait, and be tried again.
+    fn admit(&mut self, id: JobId, now: Moment, io: &mut dyn Io) -> bool {
+        match self.start_or_queue(id, now, io) {
+            Ok(()) => {}
+            Err(NotStarted::Ends(ending)) => self.end(Some(ending), io),
+            Err(NotStarted::Waits) => return false,
+        }
+        true
+    }
+
+    /// Starts a job, or leaves it in its guard's queue.
+    fn start_or_queue(&mut self, id: JobId, now: Moment, io: &mut dyn Io) -> Result<(), NotStarted> {
+        let Executor { work, link, runner, .. } = self;
+        let (manifest, directory) = admission::prerequisites(id, now, &mut runner.programs, link, work, io)
+            .ok_or(NotStarted::Waits)?;
+        // A scheduled job runs only when nothing else is ready, so no call may wait for it.
+        if let Some(job) = work.jobs.get_mut(&id)
+            && let RootKind::Request { key: Some(_), retired: None } = job.root.kind
+            && job.step.is_none()
+        {
+            job.take_guard(
+                manifest.functions.get(&job.root.function).ok_or(NotStarted::Waits)?.guard.as_deref(),
+            );
+            let may_run = self.guard_queues.enter(id, work, runner.remote.address, now);
+            if !may_run.map_err(|refusal| NotStarted::Ends(Ending::Refused(id, refusal)))? {
+                return Ok(());
+            }
+        }
+        self.admission.choose_view(id, &directory, now, link, work, io)?;
+        admission::start(id, manifest, now, &runner.remote, work, io)
+    }
+
+    /// Starts the requests whose turns have come.
+    fn pass_guards(&mut self, io: &mut dyn Io) {
+        while let Some(guard) = self.guard_queues.pop_due() {
+            let now = io.now();
+            if let Some(id) = self.guard_queues.pass_turn(guard, &mut self.work, now)
+                && !self.admit(id, now, io)
+            {
+                self.admission.waiting.push(id);
+            }
+            for id in self.guard_queues.long_waiting(guard, &self.work, now) {
+                commit::ask_for_receipt(id, None, &self.runner.programs, &self.link, &self.work, io);
+            }
+            self.guard_queues.sweep(guard, now);
+        }
+    }
+
+    pub(crate) fn run_ready(&mut self, io: &mut dyn Io) {
+        let began = io.now();
+        let mut last = began;
+        for steps in 0..STEPS_A_TURN {
+            self.pass_guards(io);
+            // What the turn has to send is not kept waiting for a long step.
+            let time = if steps == 0 { Duration::MAX } else { MAX_TURN.saturating_sub(last.since(began)) };
+            let Some((queue, wake)) = self.work.ready.pop(time) else { return };
+            let Some((id, step)) = self.runner.step(wake, last, &self.link.lag, &mut self.work, io) else {
+                continue;
+            };
+            let ending = self.runner.after_step(id, step, &mut self.work, io);
+            self.end(ending, io);
+            let now = io.now();
+            self.work.ready.charge(queue, now.since(std::mem::replace(&mut last, now)));
+        }
+    }
+
+    /// Acts on what a part has returned.
+    pub(crate) fn end(&mut self, ending: Option<Ending>, io: &mut dyn Io) {
+        let Some(ending) = ending else { return };
+        match ending {
+            Ending::Finished(id, outcome, writes) => self.finish_job(id, outcome, writes, io),
+            Ending::Failed(id, outcome) => self.fail_run(id, outcome, io),
+            Ending::Retired(id) => self.commit(id, Outcome::Returned("null".into()), Vec::new(), io),
+            Ending::Refused(id, refusal) => self.refuse(id, refusal, io),
+            Ending::NoStorage(id) => {
+                if self.work.jobs.get(&id).is_some_and(|job| !job.is_request()) {
+                    self.pass_over(self.runner.remote.address.ip(), PASS_OVER, io);
+                }
+                self.refuse(id, Refusal::Unavailable, io);
+            }
+            Ending::Restart(id, token) => self.restart(id, &token, io.now()),
+        }
+    }
+
+    /// Ends a job as if its first call had thrown.
+    pub(crate) fn fail_run(&mut self, job: JobId, outcome: Outcome, io: &mut dyn Io) {
+        self.runner.stop_run(job, &mut self.work);
+        self.finish_job(job, outcome, Vec::new(), io);
+    }
+
+    /// Commits a mutation's outcome, and sends any other back.
+    fn finish_job(&mut self, id: JobId, outcome: Outcome, mut writes: Vec<Write>, io: &mut dyn Io) {
+        if self.work.jobs.get_mut(&id).is_some_and(|job| self.guard_queues.end_rehearsal(job, io)) {
+            return;
+        }
+        let outcome = self.work.limit_jobs(id, outcome, &mut writes);
+        let Some(job) = self.work.jobs.get_mut(&id) else { return };
+        let outcome = job.outcome_of_run(outcome);
+        if let (true, Some(Failure::Error { message, data })) = (job.is_request(), Failure::of(&outcome)) {
+            (self.work.log)(&job.root.function, if data.is_some() { "info" } else { "error" }, message);
+        }
+        if job.step.is_some() {
+            let outcome = self.work.conclude_step(id, &outcome, &mut writes).expect("it takes a step");
+            return self.commit(id, outcome, writes, io);
+        }
+        let declared =
+            job.run.manifest.as_ref().and_then(|manifest| manifest.functions.get(&job.root.function));
+        if job.is_request() && declared.is_some_and(|function| function.mutation) {
+            return self.commit(id, outcome, writes, io);
+        }
+        let Some(mut job) = self.remove_job(id) else { return };
+        let (id, stats, spans) = (job.ticket, job.run.stats(), job.take_spans(io));
+        let (time_left, reads) = (job.deadline.since(io.now()), std::mem::take(&mut job.run.reads));
+        let message = match job.root.kind {
+            RootKind::Request { .. } => Invoke::Reply {
+                id,
+                reply: Ok(Answer {
+                    outcome,
+                    token: job.scope.view,
+                    barrier: None,
+                    time_left,
+                    stats,
+                    spans,
+                    reads,
+                }),
+                load: self.work.ready.load(),
+            },
+            RootKind::Call { .. } => {
+                let mut executors = job.run.other_executors;
+                executors.push(self.runner.remote.address);
+                let Run { barrier, is_guarded, calls_made, descendants, .. } = job.run;
+                let returned = Returned {
+                    outcome,
+                    writes,
+                    barrier,
+                    is_guarded,
+                    calls_made,
+                    descendants,
+                    stats,
+                    executors,
+                    spans,
+                    reads,
+                };
+                self.runner.remote.cut_off.share(job.from, io);
+                Invoke::Return { id, returned: Ok(returned) }
+            }
+        };
+        io.send(job.from, message.into());
+    }
+
+    fn commit(&mut self, id: JobId, outcome: Outcome, writes: Vec<Write>, io: &mut dyn Io) {
+        let Some(job) = self.work.jobs.get(&id) else { return };
+        match commit::attempt(job, outcome, writes, &self.runner.programs, io.now()) {
+            Some(attempt) => self.begin_attempt(id, attempt, io),
+            None => self.refuse(id, Refusal::Unavailable, io),
+        }
+    }
+
+    /// Nothing may follow the new attempt, as its writes are not those that were read.
+    fn replace_attempt(&mut self, id: JobId, mut attempt: Attempt, io: &mut dyn Io) {
+        let Some(job) = self.work.jobs.get_mut(&id) else { return };
+        self.guard_queues.leave(id, job);
+        attempt.link.iter_mut().for_each(|link| link.run = self.work.random.next_u64());
+        self.begin_attempt(id, attempt, io);
+    }
+
+    fn begin_attempt(&mut self, id: JobId, mut attempt: Attempt, io: &mut dyn Io) {
+        let now = io.now();
+        // A new name for each attempt, so that a late verdict on an earlier one is not taken for its.
+        let renamed = self.work.new_id();
+        let Some(mut job) = self.work.jobs.remove(&id) else { return };
+        if let Some(trace) = &mut job.trace {
+            trace.open(renamed, None, Activity::Append { writes: attempt.writes.len() }, now);
+        }
+        if attempt.guard.is_some() {
+            self.guard_queues.add_link(renamed, &mut job, &mut attempt, self.work.random.next_u64());
+        }
+        job.stage = Stage::Committing(Submission::new(attempt, now));
+        job.since = now;
+        self.work.jobs.insert(renamed, job);
+        self.submit(renamed, io);
+    }
+
+    pub(crate) fn submit(&mut self, id: JobId, io: &mut dyn Io) {
+        let refused = self.commits.submit(id, &self.link, &mut self.work, io);
+        self.end(refused, io);
+    }
+
+    pub(crate) fn judged(
+        &mut self,
+        from: Peer,
+        id: JobId,
+        verdict: Verdict,
+        commit_time: CommitTime,
+        io: &mut dyn Io,
+    ) {
+        let Some(job) = self.work.jobs.get_mut(&id) else { return };
+        if job.submission().is_none() {
+            return self.heard_of_receipt(id, verdict, io);
+        }
+        match self.commits.judged(from, id, job, verdict, commit_time, io) {
+            Next::Wait => {}
+            Next::Submit => self.submit(id, io),
+            Next::Replace(attempt) => self.replace_attempt(id, attempt, io),
+            Next::Saved(attempt, stamp) => {
+                let (settled, record) = commit::saved(attempt, stamp);
+                if let Some(record) = record {
+                    self.guard_queues.link_saved(id, job, &record.origin);
+                    // The session's next request will most likely come here.
+                    self.admission.references.keep(Arc::new(record));
+                }
+                self.settle(id, settled, true, io);
+            }
+            Next::Earlier(settled) => self.settle(id, settled, false, io),
+            Next::LostRace(token) => {
+                self.guard_queues.lost_race(job, io.now());
+                self.restart(id, &token, io.now());
+            }
+            Next::Refuse(refusal) => self.refuse(id, refusal, io),
+            Next::RefuseForDate(refusal) => {
+                match commit::question_after_move(job, refusal, &self.runner.programs) {
+                    Some(question) => self.replace_attempt(id, question, io),
+                    None => self.refuse(id, refusal, io),
+                }
+            }
+        }
+    }
+
+    /// Takes the answer to [`commit::ask_for_receipt`]. A request that has a receipt need not wait for its turn.
+    fn heard_of_receipt(&mut self, id: JobId, verdict: Verdict, io: &mut dyn Io) {
+        match verdict {
+            Verdict::Earlier { .. }
+                if self.work.jobs.get(&id).is_some_and(|job| self.guard_queues.is_waiting(job)) =>
+            {
+                self.restart(id, &View::default(), io.now());
+                self.work.jobs.entry(id).and_modify(|job| job.place.has_receipt = true);
+            }
+            Verdict::Moved { to, .. } => {
+                commit::ask_for_receipt(id, Some(to), &self.runner.programs, &self.link, &self.work, io);
+            }
+            _ => {}
+        }
+    }
+
+    /// Answers a request with its saved outcome, unless that sends it on to another guard.
+    fn settle(
+        &mut self,
+        id: JobId,
+        Settled { outcome, token, barrier }: Settled,
+        is_own: bool,
+        io: &mut dyn Io,
+    ) {
+        if let Some(Failure::Moved(guard)) = Failure::of(&outcome) {
+            let Some(job) = self.work.jobs.get_mut(&id) else { return };
+            let start = job.move_to_guard(guard, is_own, io.now());
+            return self.restart(id, &token, start);
+        }
+        let Some(mut job) = self.remove_job(id) else { return };
+        assert!(
+            !rules::holds(13) || token.holds_all_of(&job.scope.view),
+            "rule 13: {token:?} forgets what its request saw"
+        );
+        let answer = Answer {
+            outcome,
+            token,
+            barrier,
+            time_left: job.deadline.since(io.now()),
+            stats: job.run.stats(),
+            spans: job.take_spans(io),
+            reads: Default::default(),
+        };
+        io.send(
+            job.from,
+            Invoke::Reply { id: job.ticket, reply: Ok(answer), load: self.work.ready.load() }.into(),
+        );
+    }
+
+    /// Drops what a request has done, and runs it again on a view that holds `token`.
+    fn restart(&mut self, id: JobId, token: &View, now: Moment) {
+        self.runner.stop_run(id, &mut self.work);
+        let Some(job) = self.work.jobs.get_mut(&id) else { return };
+        self.guard_queues.leave(id, job);
+        job.scope.view.unite(token);
+        job.stage = Stage::Waiting;
+        job.since = now;
+        job.run = Run::default();
+        self.admission.waiting.push(id);
+    }
+
+    /// Ends a job without an outcome. Its sender may try it elsewhere.
+    pub(crate) fn refuse(&mut self, id: JobId, refusal: Refusal, io: &mut dyn Io) {
+        // Were this saved as the outcome, every retry would get it too.
+        if !rules::holds(8) && self.work.jobs.get(&id).is_some_and(|job| matches!(job.stage, Stage::Running))
+        {
+            return self.fail_run(id, Outcome::Threw(format!("{refusal:?}")), io);
+        }
+        if refusal == Refusal::Unavailable
+            && let Some(job) = self.work.jobs.get(&id)
+        {
+            self.guard_queues.waiting_behind(job).into_iter().for_each(|next| self.refuse(next, refusal, io));
+        }
+        let Some(job) = self.remove_job(id) else { return };
+        // Rule 87: a copy of its attempt that has had no verdict may be saved yet, or have been.
+        let is_unjudged = matches!(refusal, Refusal::Overloaded(_))
+            && job.submission().is_some_and(|it| it.leader().is_some());
+        let refusal = if refusal.is_final() && (job.has_resent || is_unjudged) {
+            Refusal::Unavailable
+        } else if refusal == Refusal::Unavailable && job.run.has_fallen_back && !job.is_request() {
+            Refusal::CalleesUnavailable
+        } else {
+            refusal
+        };
+        let message = match job.is_request() {
+            true => Invoke::Reply { id: job.ticket, reply: Err(refusal), load: self.work.ready.load() },
+            false => {
+                self.runner.remote.cut_off.share(job.from, io);
+                Invoke::Return { id: job.ticket, returned: Err(refusal) }
+            }
+        };
+        io.send(job.from, message.into());
+    }
+
+    /// If that is news of this machine, its calls go back to their callers: those of one chain would wait in turn.
+    pub(crate) fn pass_over(&mut self, machine: IpAddr, time: Duration, io: &mut dyn Io) {
+        let remote = &mut self.runner.remote;
+        if remote.cut_off.insert(machine, time, io.now()) && machine == remote.address.ip() {
+            self.refuse_all(|job| !job.is_request(), Refusal::Unavailable, io);
+        }
+    }
+
+    pub(crate) fn refuse_all(&mut self, test: impl Fn(&Job) -> bool, refusal: Refusal, io: &mut dyn Io) {
+        for id in self.work.jobs_where(test) {
+            self.refuse(id, refusal, io);
+        }
+    }
+
+    /// Takes a job out, with all that it has under way.
+    pub(crate) fn remove_job(&mut self, id: JobId) -> Option<Box<Job>> {
+        self.runner.stop_run(id, &mut self.work);
+        let mut job = self.work.jobs.remove(&id)?;
+        self.guard_queues.leave(id, &mut job);
+        Some(job)
+    }
+}
