@@ -3,7 +3,7 @@
 //! It keeps no jobs, only a **cursor** for each key. So its size does not depend on how many are waiting.
 //!
 //! Invariant: each of a key's jobs is at or after its cursor, or is being read, or has been started from here, unless the
-//! key is still **unread**. An expiry may also lie behind a batch that has been started.
+//! key is still **unread**. An expiry may also lie behind a batch that has been started, or be of a family that is being deleted.
 
 use std::collections::BTreeSet;
 

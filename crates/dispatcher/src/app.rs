@@ -79,6 +79,8 @@ pub struct App {
     pub timer_states: Family,
     timers: BTreeMap<Text, Timer>,
     is_paused: bool,
+    /// The family that is being deleted. Its expiries are passed over, as ledgers would refuse any batch that had one.
+    deleted_family: Option<Text>,
     /// Whether a step of one of its jobs is known to be saved.
     has_run_job: bool,
     expiries_a_page: usize,
@@ -102,6 +104,7 @@ impl App {
             timer_states: Hidden::Timers.family(namespace),
             timers: BTreeMap::new(),
             is_paused: false,
+            deleted_family: None,
             has_run_job: false,
             expiries_a_page: PAGE,
             last_batch: None,
@@ -136,6 +139,17 @@ impl App {
     pub fn forget_cursors(&mut self) {
         self.reading = None;
         self.agenda = Agenda::default();
+    }
+
+    /// Notes which of its families is being deleted. If that is news, it must be [followed](App::follow) again.
+    pub fn note_deletion(&mut self, family: Option<&Text>) -> bool {
+        let is_news = self.deleted_family.as_ref() != family;
+        if is_news {
+            self.deleted_family = family.cloned();
+            // A deletion may have ended before this store heard, so some that were passed over may be new.
+            self.forget_cursors();
+        }
+        is_news
     }
 
     /// Takes a write to one of its two families, which the store now has.
@@ -324,8 +338,12 @@ impl App {
         cx: &mut Context,
     ) -> Option<Field> {
         let Source::Bucket(bucket) = *source else { return None };
-        let page = || fields.page(Some(&cursor.just_before()), reading.expiries_a_page as u32);
-        let (first, date) = (page().find_map(|(name, _)| Field::parse(name))?, cx.date);
+        let (deleted, date) = (self.deleted_family.clone(), cx.date);
+        let all = || fields.page(Some(&cursor.just_before()), reading.expiries_a_page as u32);
+        let page = || all().filter(|(_, json)| deleted.as_ref().is_none_or(|it| !expiry::is_of(it, json)));
+        let Some(first) = page().find_map(|(name, _)| Field::parse(name)) else {
+            return all().filter_map(|(name, _)| Field::parse(name)).last().filter(|last| *last > cursor);
+        };
         if !self.may_start(source, first.at, true, cx) {
             return Some(first);
         }

@@ -117,7 +117,10 @@ impl<S: Tailed> Dispatcher<S> {
         for (name, declared) in map.apps.iter().filter(|(_, app)| hence_jobs::are_used_by(app)) {
             let app = self.apps.entry(name.clone()).or_insert_with(|| App::new(name, map.namespace(name)));
             self.app_of_family.extend([app.jobs, app.timer_states].map(|family| (family, name.clone())));
-            if earlier.as_ref().is_none_or(|earlier| earlier.apps.get(name) != Some(declared)) {
+            let deleted_family = map.deletions.unfinished.get(name).and_then(|it| it.family.as_ref());
+            if app.note_deletion(deleted_family)
+                || earlier.as_ref().is_none_or(|earlier| earlier.apps.get(name) != Some(declared))
+            {
                 app.follow(declared, ahead);
             }
         }

@@ -47,10 +47,14 @@ pub fn family_set_by(write: &Write, app: &str) -> Option<Family> {
     serde_json::from_str(json).ok().map(|Expiry { family, kind, .. }| Family::new(app, &family, kind))
 }
 
+/// Whether a field's value is an expiry in the `family` of this name.
+pub fn is_of(family: &str, json: &str) -> bool {
+    serde_json::from_str(json).is_ok_and(|expiry: Expiry| expiry.family == family)
+}
+
 /// The write that removes a bucket's field, if that is an expiry in the `family` of this name.
 pub fn cancel_if_of(family: &str, jobs: Family, bucket: Bucket, (name, json): (&str, &str)) -> Option<Write> {
-    let expiry: Expiry = serde_json::from_str(json).ok()?;
-    (expiry.family == family && rules::holds(882)).then(|| bucket.write(jobs, name, None))
+    (is_of(family, json) && rules::holds(882)).then(|| bucket.write(jobs, name, None))
 }
 
 /// The step that takes the first of these names and values, which a bucket had at the snapshot `read_at`.

@@ -83,7 +83,7 @@ impl Delete {
         let (keys, ended) =
             finish().context("this command has not finished the deletion; see `hence status`")?;
         await_ledgers("Deleting", ended, cluster)
-            .context("it is deleted, but see `hence status` before you deploy it again")?;
+            .context("it is deleted, but writes may wait if it is declared again; see `hence status`")?;
         print(format!("Deleted {what}, with {keys} keys"));
         Ok(())
     }

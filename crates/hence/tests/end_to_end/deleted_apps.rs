@@ -29,6 +29,10 @@ const NOTES: &str = "import { counter, memo, mutation, query, register } from 'h
       for (const family of [notes, counts]) family.clear(ctx, id, { at: ctx.now() + 1 });
       counts.add(ctx, id, 1);
     });
+    const ids = Array.from({ length: 500 }, (_, id) => `${id}`);
+    export const expireAll = mutation((ctx, { at, counted }) => ids.forEach((id) => {
+      (counted ? counts : notes).clear(ctx, id, { at }), counts.add(ctx, id, 1);
+    }));
     export const get = query((ctx, { id }) => noted.get(ctx, id));
     export const counted = query((ctx, { id }) => counts.get(ctx, id));";
 
@@ -224,4 +228,28 @@ fn rule_881_a_restore_to_just_before_the_last_clear_has_the_deletion_unfinished(
     assert_says(new.run(delete), "with 1 keys");
     new.run("rollback app");
     assert_eq!(get(&client, "a"), Value::Null);
+}
+
+#[test]
+fn an_unfinished_deletion_holds_up_no_other_familys_expiries() {
+    let cluster = Cluster::unstarted();
+    cluster.up(BRISK);
+    let mut client = deploy(&cluster);
+    cluster.run("jobs app --pause");
+    // Many of the counts' expiries share a bucket with more than a page of earlier ones.
+    for at in 1..=7 {
+        client.call("expireAll", json!({"at": at, "counted": at == 7})).ok();
+    }
+    cluster.write_app("app", WITHOUT_NOTES);
+    cluster.run("deploy app");
+    let delete = "delete app --family notes --yes";
+    let mut first = freeze_in(&cluster, delete);
+    first.kill().unwrap();
+    first.wait().unwrap();
+
+    cluster.run("jobs app --resume");
+    await_output(&cluster, "jobs app", "3000 due");
+    assert!(cluster.run("state app counts").lines().all(|id| id == "ticks"));
+    cluster.run(delete);
+    assert_says(cluster.run("jobs app"), "0 due, 0 later");
 }

@@ -1,11 +1,12 @@
 //! Rule 880: **no request writes to a family that is being deleted, or on a view from before it was.**
 //!
 //! A request of the old code may be held up for any time, and its writes may carry what it read there.
-//! To set an expiry counts as a write to its family.
+//! To set an expiry counts as a write to its family. So does a clear: the deletion may have ended unheard, and another
+//! ledger may have saved new writes since.
 
 use hence_causal::{Time, rules};
 use hence_jobs::{Hidden, expiry};
-use hence_lattice::{Family, Op, Text, Write};
+use hence_lattice::{Family, Text, Write};
 use hence_wire::Table;
 use hence_wire::map::Map;
 use hence_wire::message::append::Attempt;
@@ -22,11 +23,8 @@ pub struct DeletedFamilies {
 impl DeletedFamilies {
     pub fn forbid(&mut self, attempt: &Attempt, map: &Map) -> bool {
         self.follow(map);
-        let is_late = |write: &Write| match self.cleared.get(&self.family_of(write)) {
-            // A batch of expiries has other families' keys too, which must not wait.
-            Some(&Time::MAX) => !matches!(write.op, Op::Clear),
-            Some(&cleared) => attempt.view.snapshot() < cleared,
-            None => false,
+        let is_late = |write: &Write| {
+            self.cleared.get(&self.family_of(write)).is_some_and(|&cleared| attempt.view.snapshot() < cleared)
         };
         attempt.writes.iter().any(is_late) && attempt.claim.is_a_request() && rules::holds(880)
     }
