@@ -13,13 +13,13 @@ export const myDeleteAccount = mutation({ access: "user", guard: "$user", barrie
   ctx.schedule(erase, { user });
 });
 
-export const erase: Mutation<{ user: string }, null> = mutation({ access: "internal" }, async (ctx, { user }) => {
+export const erase: Mutation<{ user: string }, null> = mutation({ access: "internal", guard: "user" }, async (ctx, { user }) => {
   const [posts, authors] = await Promise.all([
     state.postsOfAccount.members(ctx, user, { reverse: true, limit: A_JOB }),
     state.followedByAccount.members(ctx, user, { limit: A_JOB }),
   ]);
   const isLast = posts.length < A_JOB && authors.length < A_JOB;
-  // The outbox may have posts that were imported, and so never listed.
+  // The outbox may have posts that `migration.ts` has yet to list.
   for (const id of new Set([...posts, ...(isLast ? await state.outbox.newest(ctx, user) : [])])) {
     state.posts.put(ctx, id, null);
     for (const family of [state.archivedPosts, state.reactionCounts, state.replyCounts, state.replies]) family.clear(ctx, id);

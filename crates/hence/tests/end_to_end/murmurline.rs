@@ -66,3 +66,39 @@ fn a_deleted_account_leaves_no_post_even_of_those_that_raced_with_it() {
     assert_eq!(items[1]["parent"], json!({ "id": first, "hidden": true }));
     assert_eq!(key.call("timeline", json!({ "user": "@ada" })).ok()["items"], json!([]));
 }
+
+#[test]
+fn posts_and_follows_that_were_never_listed_go_with_their_account_once_it_is_migrated() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    let key = cluster.deploy(FOLDER.as_ref());
+    let users = ["@before", "@during", "@after", "@stays"];
+    let post =
+        |id| json!({ "family": "posts", "id": id, "value": { "author": id, "text": "", "parent": null } });
+    let lines =
+        users.map(post).into_iter().chain([json!({ "family": "subscribers", "id": "star", "value": users })]);
+    let lines = Vec::from_iter(lines.map(|line| line.to_string()));
+    std::fs::write(cluster.scratch.path().join("lines"), lines.join("\n")).unwrap();
+    cluster.run("import murmurline lines");
+
+    let delete = |user: &str| {
+        Client { user: Some(user.into()), ..key.clone() }.call("myDeleteAccount", json!({})).ok()
+    };
+    delete("@before");
+    together(3, |number| match number {
+        0 => drop(cluster.run("each murmurline posts listPost")),
+        1 => drop(cluster.run("each murmurline subscribers listFollows")),
+        _ => drop(delete("@during")),
+    });
+    delete("@after");
+    crate::backups::await_output(&cluster, "jobs murmurline", "0 due, 0 later");
+    for user in users {
+        assert_eq!(
+            cluster.run(&format!("state murmurline posts {user}")) == "null",
+            user != "@stays",
+            "{user}"
+        );
+    }
+    let subscribers: Value = serde_json::from_str(&cluster.run("state murmurline subscribers star")).unwrap();
+    assert_eq!(subscribers, json!(["@stays"]));
+}

@@ -1,0 +1,31 @@
+// A deletion erases what its account's lists name. These add the posts and follows that were imported, or are older than the lists:
+//
+//   hence each murmurline posts listPost
+//   hence each murmurline archivedPosts listPost
+//   hence each murmurline subscribers listFollows
+import { mutation, type Mutation } from "hence";
+import { erase } from "./deletion";
+import * as state from "./state";
+
+const A_JOB = 500;
+
+export const listPost = mutation({ access: "internal" }, async (ctx, { id }: { id: string }) => {
+  const post = await state.findPost(ctx, id);
+  if (post && state.isAccount(post.author)) ctx.schedule(addToAccount, { user: post.author, post: id });
+});
+
+export const listFollows: Mutation<{ id: string; after?: string }, null> = mutation({ access: "internal" }, async (ctx, { id, after = "@" }) => {
+  const accounts = (await state.subscribers.members(ctx, id, { after, limit: A_JOB })).filter(state.isAccount);
+  for (const user of accounts) ctx.schedule(addToAccount, { user, followed: id });
+  if (accounts.length === A_JOB) ctx.schedule(listFollows, { id, after: accounts.at(-1) });
+});
+
+/** It takes turns with `erase`. So a deletion finds what this adds, or this finds the account deleted. */
+export const addToAccount = mutation(
+  { access: "internal", guard: "user" },
+  async (ctx, { user, post, followed }: { user: string; post?: string; followed?: string }) => {
+    if (post !== undefined) state.postsOfAccount.add(ctx, user, post);
+    if (followed !== undefined) state.followedByAccount.add(ctx, user, followed);
+    if (await state.deletedAccounts.get(ctx, user)) ctx.schedule(erase, { user });
+  },
+);
