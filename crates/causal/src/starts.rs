@@ -49,6 +49,11 @@ impl Starts {
         self.0.last().map_or(0, |start| start.id)
     }
 
+    /// Whether the latest start found all ledgers unused: so the cluster is not restored, and has run ever since its first record.
+    pub fn began_empty(&self) -> bool {
+        self.0.last().is_some_and(|start| start.ceiling == Some(Time::ZERO))
+    }
+
     pub fn push(&mut self, id: StartId) {
         self.0.push(Start { id, ends: Vec::new(), ceiling: None });
         self.0.drain(..self.0.len().saturating_sub(MAX_STARTS));

@@ -8,10 +8,11 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use anyhow::Result;
 use hence_jobs::{Hidden, imports, timer};
-use hence_lattice::{Key, Selector, Value};
+use hence_lattice::{Family, Key, Selector, Value};
 use hence_store::import::{BadLine, Batch, Schema};
 use hence_wire::message::admin::Status;
 use hence_wire::message::read::Want;
+use hence_wire::message::survey::Selection;
 
 use super::export_date::await_ledgers;
 use super::state::look_up;
@@ -21,8 +22,8 @@ const REFUSAL: &str = "it could replace the app's own jobs. The families $jobs, 
     that uses them, is stopped by `hence scale APP --max 0`, and has no job that waits or has failed. Stop it, use a new \
     app, or leave those lines out";
 
-const REPEAT: &str = "this app has run jobs, so it may have run these. Use a new app, or leave out the lines of the \
-    families $jobs and $failed";
+const REPEAT: &str = "this app has run jobs, or has data, so it may have run these. Use a new app, or leave out the \
+    lines of the families $jobs and $failed";
 
 /// What an app that has no job may yet be given.
 struct Allowed {
@@ -86,10 +87,30 @@ fn read_past_runs(cluster: &Cluster, status: &Status, app: &str) -> Result<Allow
     let keys = functions.keys().map(|function| key(function)).chain([imports::mark(namespace)]);
     let mut values =
         look_up(cluster, status, keys.map(|key| Want { key, selector: Selector::Whole }).collect())?;
-    let has_run_jobs = values.pop() != Some(Value::Max(None));
+    let has_run_jobs =
+        values.pop() != Some(Value::Max(None)) || may_have_unmarked_runs(cluster, status, app)?;
     let in_use = functions.iter().zip(values).filter_map(|((name, function), state)| {
         let Value::Register(Some(state)) = state else { return None };
         timer::State::parse(&state)?.has_run(function.timer.as_ref()).then(|| key(name))
     });
     Ok(Allowed { has_run_jobs, timers_in_use: in_use.collect() })
+}
+
+/// The first builds with jobs left no mark. Any restart may have been an upgrade, and any restore of their backup.
+/// An app with no data is safe even so, as nothing is left of whatever its jobs did.
+fn may_have_unmarked_runs(cluster: &Cluster, status: &Status, name: &str) -> Result<bool> {
+    if status.map.starts.began_empty() {
+        return Ok(false);
+    }
+    let app = app_named(&status.map, name)?;
+    let declared = app.manifest.families.iter().chain(&app.retired.families);
+    let families = declared
+        .filter(|(family, _)| !Hidden::has_name(family))
+        .map(|(family, it)| Family::new(status.map.namespace(name), family, it.kind));
+    let (families, mut has_data) = (Vec::from_iter(families), false);
+    super::scans::scan(cluster, status, Selection::keys_of(families.iter().copied()), |page| {
+        has_data |= page.keys()?.iter().any(|key| families.contains(&key.family));
+        Ok(())
+    })?;
+    Ok(has_data)
 }

@@ -326,6 +326,7 @@ fn a_timer_goes_on_though_an_import_has_an_earlier_state_of_it() {
 #[test]
 fn a_job_that_has_run_is_not_imported_again() {
     let (cluster, mut client) = serving("--storage 3");
+    cluster.run(r#"call jobs add "other" --internal"#);
     import_while_stopped(&cluster, &line_of_job(2, "add", json!("0"), 0));
     await_counts(&cluster, [0, 0, 0]);
     cluster.run("scale jobs --max 0");
@@ -334,6 +335,26 @@ fn a_job_that_has_run_is_not_imported_again() {
     assert_eq!(counts(&cluster), [0, 0, 0]);
     let mut tally = || client.call("tally", json!({"first": 0, "count": 1})).ok();
     eventually("it counts once", || (tally() == json!([0, 1, 0])).then_some(()));
+}
+
+#[test]
+fn no_job_is_imported_beside_data_that_an_earlier_release_may_have_had_it_write() {
+    let (cluster, client) = serving("--storage 3");
+    // As a job did that left no mark.
+    cluster.run(r#"call jobs add "0" --internal"#);
+    cluster.deploy(&cluster.write_app("empty", APP));
+    cluster.back_up();
+    cluster.wait_until_backed_up();
+    cluster.run("down");
+    let (restored, _) = cluster.restore(&client, "--storage 3");
+    cluster.up("");
+    for cluster in [cluster, restored] {
+        std::fs::write(cluster.scratch.path().join("lines"), line_of_job(2, "add", json!("0"), 0)).unwrap();
+        cluster.run("scale jobs --max 0");
+        assert!(cluster.refuses("import jobs lines").contains("may have run these"));
+        cluster.run("scale empty --max 0");
+        cluster.run("import empty lines");
+    }
 }
 
 #[test]
