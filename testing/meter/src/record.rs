@@ -107,8 +107,9 @@ fn descendants(roots: &[i32]) -> Result<Vec<(Process, Stat)>> {
 fn machine(totals: &mut Totals) -> Result<Machine> {
     let cpu = KernelStats::current()?.total;
     let busy = cpu.user + cpu.nice + cpu.system + cpu.irq.unwrap_or(0) + cpu.softirq.unwrap_or(0);
-    let packets =
-        procfs::net::dev_status()?.values().filter(|it| it.name != "lo").map(|it| it.sent_packets).sum();
+    // Only the busiest interface counts, as a tunnel's packets pass through several.
+    let interfaces = procfs::net::dev_status()?.into_values().filter(|it| it.name != "lo");
+    let packets = interfaces.map(|it| it.sent_packets).max().unwrap_or(0);
     Ok(Machine {
         busy: totals.ticks_as_micros("busy", 0, busy),
         idle: totals.ticks_as_micros("idle", 0, cpu.idle + cpu.iowait.unwrap_or(0)),

@@ -1,0 +1,22 @@
+# Before the second try at the peak
+
+## What the lab's tunnel carries
+
+**The question.** [The peak probably failed](../why-the-peak-failed.md) on full tunnels. At what rate does one fill, and what happens then?
+
+Clients sent 512-byte messages over TCP to a server that echoed them, for 3 s at each rate, once. These are median round trips, in ms:
+
+| Messages a second | 2,000 | 10,000 | 14,000 | 18,000 | 24,000 | 40,000 | 48,000 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| From 4 machines | 2 to 3 | | 2 to 4 | | | | 2 to 3 |
+| From 100, to a server of 6 cores | 2.1 | 2.0 | 2.1 | 2.9 | 6.2 | 11 | |
+| From 100, to one of 3 | 3.7 | 5.2 | 7.3 | 8.9 | 17 | 32 | |
+
+A tunnel joins packets that go to the same machine, so its cost goes by the number of peers. When full it queues, and still delivers everything. We aim for 10,000 packets a second or fewer.
+
+Each packet passes three interfaces, and `hence-meter` had added them up. So the first peak's storage machines were full at about 18,000 a second, and not at the 27,000 that we had reckoned.
+
+## Many stores and ledgers, with few serving machines
+
+**The question.** With the peak's 63 stores and 24 ledgers, on machines of their own, how quickly does one cache warm, and does it then keep 50 and 100 ms?
+That turns on stalling hosts and real round trips. Eight serving machines are enough to ask it.
