@@ -20,3 +20,16 @@ Each packet passes three interfaces, and `hence-meter` had added them up. So the
 
 **The question.** With the peak's 63 stores and 24 ledgers, on machines of their own, how quickly does one cache warm, and does it then keep 50 and 100 ms?
 That turns on stalling hosts and real round trips. Eight serving machines are enough to ask it.
+
+**The method.** `scripts/fleet` with the trained build of fa4691e3, and `--shards 21`, which is what the peak gets by default. Stores had 3 cores and ledgers 2. Of 12 million users, 405,000 were present for each serving machine.
+Each step ran once, for 20 s. [The output](before-the-second-peak.txt) has every window. Nothing was refused, and no answer was wrong.
+
+A cache warmed in 74 s, at 200,000 keys a second at first, with its own thread 85% busy. It ended with 11 million keys. So flow control no longer holds a wide fleet back.
+
+| Requests/s a serving machine | Reads' p99 by window, ms | At the two drivers that used one slow machine | At the other two | Writes' p99 |
+|--:|--:|--:|--:|--:|
+| 10,000 | 38 to 45 | 41 to 53 | 20 to 35 | 63 to 71 |
+| 14,400 | 52 to 79 | 54 to 92 | 22 to 42 | 79 to 106 |
+
+**One serving machine in eight set the p99.** Its cores were half idle, so the load that it reported moved no user away. But it sent at most 15,600 packets a second where others sent 21,000, and took 115 s to warm.
+We take its tunnel to have been full. The driver's balancer now also weighs a gateway by how long its answers take.

@@ -5,7 +5,8 @@
 //! lost gateway's users spread over all the others, and no hot user or slow machine gathers a queue.
 //!
 //! Machines differ in speed, and the slowest would set everyone's p99. So each gateway has a weight,
-//! which falls while it reports more load than the others and rises while it reports less.
+//! which falls while it is under more strain than the others and rises while it is under less. Strain is the load that it
+//! reports, or answers far slower than its fellows': a machine whose network is full has cores to spare.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -24,6 +25,12 @@ const WEIGH_EVERY: Duration = Duration::from_secs(1);
 const GAIN: f64 = 0.15;
 const CLOSE_ENOUGH: f64 = 0.08;
 const ROOMY: f64 = 65.0;
+/// Answers are slow past this many times those of the median gateway.
+const SLOW: f64 = 1.4;
+/// Fewer answers than this between weighings say nothing of its speed.
+const ENOUGH_ANSWERS: u32 = 100;
+/// While none is strained, weights go this far back towards even at each weighing.
+const RECOVERY: f64 = 0.02;
 const LIGHTEST: f64 = 0.3;
 const HEAVIEST: f64 = 3.0;
 
@@ -31,6 +38,8 @@ struct Standing {
     weight: Cell<f64>,
     /// What it has reported since the last weighing.
     load: Cell<Option<u8>>,
+    /// How many it has answered since then, and the sum of the logarithms of their times, which one slow call hardly moves.
+    times: Cell<(u32, f64)>,
     name: u64,
     owed: Cell<usize>,
     answered: Cell<Option<Instant>>,
@@ -90,6 +99,7 @@ impl Balancer {
         let standing = |url: &String| Standing {
             weight: Cell::new(1.0),
             load: Cell::new(None),
+            times: Cell::default(),
             name: xxh3_64(url.as_bytes()),
             owed: Cell::new(0),
             answered: Cell::new(None),
@@ -104,16 +114,31 @@ impl Balancer {
     }
 
     fn weigh(&self) {
-        let reported = |gateway: &Standing| gateway.load.take().map(|load| f64::from(load).max(ROOMY));
-        let loads: Vec<_> =
-            self.gateways.iter().filter_map(|gateway| Some((gateway, reported(gateway)?))).collect();
-        let mean = loads.iter().map(|(_, load)| load.ln()).sum::<f64>() / loads.len() as f64;
-        for (gateway, load) in loads {
-            let room = mean - load.ln();
+        let strains = self.strains();
+        let mean = strains.iter().map(|(_, strain)| strain).sum::<f64>() / strains.len() as f64;
+        for (gateway, strain) in strains {
+            let room = mean - strain;
             if room.abs() > CLOSE_ENOUGH {
                 gateway.weight.update(|weight| (weight * (room * GAIN).exp()).clamp(LIGHTEST, HEAVIEST));
+            } else if mean == 0.0 {
+                gateway.weight.update(|weight| weight.powf(1.0 - RECOVERY));
             }
         }
+    }
+
+    /// For each gateway heard from since the last weighing, the logarithm of how far it is over what is roomy, or slow.
+    fn strains(&self) -> Vec<(&Standing, f64)> {
+        let heard = Vec::from_iter(self.gateways.iter().filter_map(|gateway| {
+            let (answers, sum) = gateway.times.take();
+            let time = (answers >= ENOUGH_ANSWERS).then(|| (sum / f64::from(answers)).exp());
+            Some((gateway, f64::from(gateway.load.take()?), time))
+        }));
+        let mut times = Vec::from_iter(heard.iter().filter_map(|&(.., time)| time));
+        times.sort_by(f64::total_cmp);
+        let slowness = |time: f64| time / (SLOW * times[(times.len() - 1) / 2]);
+        let strain =
+            |load: f64, time: Option<f64>| (load / ROOMY).max(time.map_or(0.0, slowness)).max(1.0).ln();
+        heard.into_iter().map(|(gateway, load, time)| (gateway, strain(load, time))).collect()
     }
 
     /// Takes the result of a health check.
@@ -163,7 +188,9 @@ impl Attempt<'_> {
         &self.balancer.gateways[self.gateway]
     }
 
-    pub fn answered(self, load: Option<u8>) {
+    pub fn answered(self, load: Option<u8>, now: Instant) {
+        let time = ((now - self.began).as_micros() as f64).ln_1p();
+        self.standing().times.update(|(answers, sum)| (answers + 1, sum + time));
         self.standing().load.set(load);
         self.standing().answered.set(Some(self.began));
         self.standing().down_until.set(None);
@@ -214,11 +241,34 @@ mod tests {
                     balancer.choose(&mut Route::of(&format!("u{user}")), began + WEIGH_EVERY * second);
                 let gateway = attempt.gateway;
                 users[gateway] += 1;
-                attempt.answered(Some(loads[gateway]));
+                attempt.answered(Some(loads[gateway]), began + WEIGH_EVERY * second);
             }
             loads = [users[0] / 15, users[1] / 15, users[2] * 2 / 15].map(|load: u32| load as u8);
         }
         assert!(loads.iter().all(|load| (72..=92).contains(load)), "{loads:?}");
+    }
+
+    #[test]
+    fn a_machine_that_answers_slowly_loses_users_until_it_mends() {
+        let (balancer, mut now) =
+            (Balancer::new(&["near", "further", "quick", "ailing"].map(String::from)), Instant::now());
+        let mut shares_after = |seconds, millis: [u64; 4]| {
+            let mut users = [0; 4];
+            for _ in 0..seconds {
+                (users, now) = ([0; 4], now + WEIGH_EVERY);
+                for user in 0..4000 {
+                    let attempt = balancer.choose(&mut Route::of(&format!("u{user}")), now);
+                    let gateway = attempt.gateway;
+                    users[gateway] += 1;
+                    attempt.answered(Some(40), now + Duration::from_millis(millis[gateway]));
+                }
+            }
+            users
+        };
+        let even = shares_after(1, [6, 8, 5, 7]);
+        assert_eq!(shares_after(20, [6, 8, 5, 7]), even);
+        assert!(shares_after(20, [6, 8, 5, 20])[3] < even[3] / 2);
+        assert!(shares_after(150, [6, 8, 5, 7])[3] > even[3] * 9 / 10);
     }
 
     #[test]
@@ -258,7 +308,7 @@ mod tests {
         let later = now + TRY_AGAIN_AFTER;
         let trial = choose(later);
         assert_eq!((trial.gateway, choose(later).gateway), (home, second));
-        trial.answered(None);
+        trial.answered(None, later);
         assert_eq!(choose(later).gateway, home);
     }
 }

@@ -79,7 +79,7 @@ impl Client {
             self.held_back.update(|count| count + u64::from(gateway.is_full()));
             let result = tokio::time::timeout(patience, gateway.send(request)).await;
             match &result {
-                Ok(Ok(response)) if response.status < 500 => attempt.answered(response.load),
+                Ok(Ok(response)) if response.status < 500 => attempt.answered(response.load, Instant::now()),
                 _ => attempt.failed(Instant::now()),
             }
             let trouble = match result {
