@@ -20,7 +20,7 @@ use crate::history::History;
 use crate::import::{Situation, Stager};
 use crate::replica::{Pressure, REREAD_PAUSE, Replica, Written};
 use crate::scrub::Scrub;
-use crate::serve::{Get, Server};
+use crate::serve::{Batches, FLOOD_KEYS, Get, Server};
 use crate::space::{DiskSpace, RETRY_WHEN_FULL};
 use crate::survey::Surveys;
 use crate::workers::{Done, Lane, Workers};
@@ -90,7 +90,15 @@ impl Store {
         self
     }
 
+    /// Has a simulated store read in batches whenever this many keys wait. It otherwise has one core, and never does.
+    pub fn batching_from(mut self, keys: usize) -> Store {
+        self.server.batches = Batches::new(2, keys);
+        self
+    }
+
     fn new(identity: Identity, disk: Box<dyn Disk>, workers: Workers) -> Store {
+        let mut server = Server::default();
+        server.batches = Batches::new(workers.batch_threads(), FLOOD_KEYS);
         Store {
             uplink: Uplink::new(identity, Role::Store),
             disk,
@@ -101,7 +109,7 @@ impl Store {
             disk_version: 0,
             is_closing: false,
             forks: Vec::new(),
-            server: Server::default(),
+            server,
             surveys: Surveys::default(),
             backup_tasks: BackupTasks::default(),
             stager: Stager::default(),
@@ -205,7 +213,7 @@ impl Store {
     fn turn(&mut self, io: &mut dyn Io) -> Result<Moment> {
         let now = io.now();
         while let Some(done) = self.workers.finished(now) {
-            if !matches!(done, Ok(Done::Read { .. })) {
+            if !matches!(done, Ok(Done::Read { .. } | Done::Batch(_))) {
                 self.next_full_turn = now;
             }
             match done? {
@@ -245,6 +253,7 @@ impl Store {
                     );
                 }
                 Done::Read { get, is_large } => self.server.finished(get, is_large, &self.uplink, io),
+                Done::Batch(gets) => self.server.batch_finished(gets, &self.uplink, io),
                 Done::FoundLarge(rest) => self.server.found_large(rest, &mut self.workers, &self.uplink, io),
                 Done::Scrubbed(pass) => {
                     let map = self.uplink.map().expect("the engine was opened with one");
@@ -453,7 +462,9 @@ impl Machine for Store {
             report.gauges.extend(effort.map(|effort| ("busy_ratio".into(), effort.busy)));
             report.gauges.push(("damages".into(), self.damages.into()));
             report.gauges.push(("scrubs".into(), self.scrub.passes as f64));
-            report.gauges.push(("keys_read".into(), self.server.keys_read as f64));
+            let in_batches = self.server.batches.keys_read;
+            report.gauges.push(("keys_read".into(), (self.server.keys_read + in_batches) as f64));
+            report.gauges.push(("keys_read_in_batches".into(), in_batches as f64));
             report.gauges.push(("keys_read_by_workers".into(), self.server.keys_handed_off as f64));
             report
         });

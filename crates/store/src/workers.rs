@@ -40,6 +40,8 @@ pub enum Lane {
     Read,
     /// Those of them that have much to read, and one reread of rows that were set aside.
     LargeRead,
+    /// Many small reads together, which the serving thread has no time for.
+    Batch,
 }
 
 impl Lane {
@@ -51,7 +53,7 @@ impl Lane {
             Lane::Write | Lane::Merge | Lane::Import => Some(Duration::ZERO),
             // A job is about a megabyte, so each thread gets through about 100 MB a second even on a full machine.
             Lane::Copy | Lane::Bulk | Lane::Compare => Some(Duration::from_millis(8)),
-            Lane::Read | Lane::LargeRead => None,
+            Lane::Read | Lane::LargeRead | Lane::Batch => None,
         }
     }
 }
@@ -65,13 +67,16 @@ const MAX_SLOW_COPY_DELAY: Duration = Duration::from_millis(400);
 /// The threads of [`Lane::Read`].
 pub const READ_THREADS: usize = 8;
 
+/// The serving thread cannot keep more of [`Lane::Batch`] busy.
+const MAX_BATCH_THREADS: usize = 4;
+
 /// Among how many threads a job of [`Lane::Import`] shares its work, at most.
 const MAX_IMPORT_THREADS: usize = 8;
 
 /// How long a thread waits for another job before it ends.
 const KEEP_ALIVE: Duration = if cfg!(test) { Duration::from_millis(2) } else { Duration::from_secs(20) };
 
-const THREADS: [(&str, usize); 8] = [
+const THREADS: [(&str, usize); 9] = [
     ("store-write", 1),
     ("store-merge", 1),
     ("store-import", 2),
@@ -80,6 +85,7 @@ const THREADS: [(&str, usize); 8] = [
     ("store-compare", 2),
     ("store-read", READ_THREADS),
     ("store-large", 2),
+    ("store-batch", MAX_BATCH_THREADS),
 ];
 
 pub enum Done {
@@ -97,6 +103,7 @@ pub enum Done {
         get: Get,
         is_large: bool,
     },
+    Batch(Vec<Get>),
     /// A read that has turned out to belong in [`Lane::LargeRead`].
     FoundLarge(Box<Rest>),
     /// The pass, unless it is over.
@@ -278,6 +285,14 @@ impl Workers {
                 Parallelism { ways: cores.min(MAX_IMPORT_THREADS), has_threads: true }
             }
             Pool::Simulated(_) => Parallelism { ways: 2, has_threads: false },
+        }
+    }
+
+    /// How many jobs of [`Lane::Batch`] are worth running at once.
+    pub fn batch_threads(&self) -> usize {
+        match self.pool {
+            Pool::Threads { cores, .. } => (cores / 2).min(MAX_BATCH_THREADS),
+            Pool::Simulated(_) => 0,
         }
     }
 

@@ -7,6 +7,7 @@
 //! cargo run --release -p hence-store --example costs -- pages [MEGABYTES] [MEMORY_MB]
 //! cargo run --release -p hence-store --example costs -- large [MEGABYTES] [MEMORY_MB]
 //! cargo run --release -p hence-store --example costs -- hot
+//! cargo run --release -p hence-store --example costs -- flood [POSTS] [MEMORY_MB]
 //! cargo run --release -p hence-store --example costs -- behind [WINDOWS] [MEMORY_MB]
 //! ```
 
@@ -14,6 +15,7 @@
 
 mod rig;
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use hence_lattice::{Count, Family, Json, Key, Kind, Op, Selector, Text, Value, Write};
@@ -36,6 +38,7 @@ fn main() {
     match std::env::args().nth(1).as_deref() {
         Some("mix") => mix(rig, random, number(2, 180_000), number(4, 200)),
         Some("hot") => hot(rig, random),
+        Some("flood") => flood(rig, random, number(2, 2_000_000)),
         Some("behind") => behind(rig, random, number(2, 6)),
         Some("large") => large(rig, random, number(2, 2000) * 1_000_000),
         Some("pages") => pages(rig, random, number(2, 4000) * 1_000_000),
@@ -249,6 +252,36 @@ fn pages(rig: &mut Rig, random: &mut Random, bytes: usize) {
             pages(rig, 2000, at_once)
         });
         println!("  and each took {:.0?}", began.elapsed() * at_once as u32 / 2000);
+    }
+}
+
+/// Caches that are warming ask for one post and its counters in each read. The store uses half of the cores that it is given.
+fn flood(rig: &mut Rig, random: &mut Random, count: usize) {
+    const READS_A_TURN: usize = 64;
+    const TURNS_AHEAD: usize = 3;
+    let kinds = [("posts", Kind::Register), ("reactions", Kind::Counter), ("replies", Kind::Counter)];
+    let families = kinds.map(|(name, kind)| family(name, kind));
+    let put = |index| vec![write(families[0], Op::Assign(Some(text(index, 200))), [user(index)])];
+    (0..count).step_by(1000).for_each(|first| rig.tick((first..count.min(first + 1000)).map(put)));
+    rig.settle();
+    for (cached, reads) in [(100, 320_000), (100, 320_000), (75, 32_000)] {
+        let asked = Vec::from_iter((0..reads).map(|_| random.below(count)));
+        let card = |&index: &usize| Vec::from(families.map(|it| want(it, user(index), Selector::Whole)));
+        let mut cards = Vec::from_iter(asked.iter().map(card)).into_iter();
+        let (mut unanswered, mut posts) = (VecDeque::new(), Vec::with_capacity(reads));
+        rig.evict(f64::from(cached) / 100.0);
+        let began = Instant::now();
+        rig.measure(&format!("a key of a flood, {cached}% cached"), 3.0 * reads as f64, |rig| {
+            while posts.len() < reads {
+                if cards.len() > 0 && unanswered.len() <= TURNS_AHEAD * READS_A_TURN {
+                    unanswered.extend(rig.ask_together(cards.by_ref().take(READS_A_TURN)));
+                } else {
+                    posts.extend(unanswered.pop_front().map(|read| rig.answer(read).swap_remove(0)));
+                }
+            }
+        });
+        println!("  and it read {:.0} keys a second", 3.0 * reads as f64 / began.elapsed().as_secs_f64());
+        assert!(asked.iter().map(|&index| Value::Register(Some(text(index, 200)))).eq(posts));
     }
 }
 

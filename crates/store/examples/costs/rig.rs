@@ -217,16 +217,26 @@ impl Rig {
 
     /// Sends a read, and returns its number.
     pub fn ask(&mut self, wants: Vec<Want>) -> u64 {
-        self.reads += 1;
-        self.turn(Some(
-            Read::Get {
-                id: self.reads,
-                query: Query::new(self.closed - TICK, wants),
-                time_left: 6000 * TICK,
-            }
-            .into(),
-        ));
+        let get = self.next_get(wants);
+        self.turn(Some(get));
         self.reads
+    }
+
+    fn next_get(&mut self, wants: Vec<Want>) -> Message {
+        self.reads += 1;
+        Read::Get { id: self.reads, query: Query::new(self.closed - TICK, wants), time_left: 6000 * TICK }
+            .into()
+    }
+
+    /// Delivers reads together, as a sender thread does. Returns their numbers.
+    pub fn ask_together(&mut self, reads: impl Iterator<Item = Vec<Want>>) -> std::ops::Range<u64> {
+        let first = self.reads + 1;
+        for wants in reads {
+            let get = self.next_get(wants);
+            self.store.receive(Peer::Caller(0), get, &mut self.wire);
+        }
+        self.turn(None);
+        first..self.reads + 1
     }
 
     /// Waits for the values that answer a read.

@@ -405,6 +405,10 @@ impl Rows {
         Rows { runs: above.runs.iter().chain(&*self.runs).cloned().collect(), ..above }
     }
 
+    pub fn is_clone_of(&self, other: &Rows) -> bool {
+        Arc::ptr_eq(&self.runs, &other.runs)
+    }
+
     /// The table that each run has for a place, newest first.
     #[inline]
     pub(super) fn tables_at(&self, place: Place) -> impl Iterator<Item = &Arc<Table>> {

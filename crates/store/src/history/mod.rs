@@ -176,6 +176,11 @@ impl History {
         (Changes { journal: &self.journal, own }, memo)
     }
 
+    /// Whether the generation that covers `snapshot` has no change to a key, before that or after.
+    pub fn is_unchanged(&mut self, key: &Key, snapshot: Time) -> bool {
+        self.find(key, snapshot, &mut Unlogged::new()).0.own.is_empty()
+    }
+
     /// Starts loading from memory what reads of these keys will look at first.
     pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a Key> + Clone) {
         keys.clone().for_each(|key| self.chains.prefetch(key.family, &key.id));

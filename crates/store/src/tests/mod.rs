@@ -2,6 +2,7 @@
 
 mod ageing;
 mod backup;
+mod batches;
 mod cluster;
 mod collections;
 mod crashes;

@@ -42,6 +42,11 @@ impl<T, K: Copy + PartialEq> FairQueue<T, K> {
         self.queues.iter().map(|queue| (queue.flow, queue.items.len()))
     }
 
+    /// All its items, a flow at a time.
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.queues.iter().flat_map(|queue| &queue.items)
+    }
+
     /// How many items all the flows have.
     pub fn len(&self) -> usize {
         self.lengths().map(|(_, length)| length).sum()

@@ -5,6 +5,8 @@
 //! then for the workers, in a [`FairQueue`] each. A long read gives up the thread after each time slice.
 //! A read that is cancelled or past its deadline is dropped, or a queue of reads that nobody wants could make all new ones late.
 
+mod batches;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +17,8 @@ use hence_lattice::{Place, Span};
 use hence_wire::flow::{FairQueue, Flow, Resource, Timing, Wait};
 use hence_wire::message::read::{Fill, Query, Read, Unable, Want};
 use hence_wire::{Address, Io, Moment, Peer};
+
+pub use batches::{Batches, FLOOD_KEYS};
 
 use crate::engine::{Engine, FETCH_ROUNDS, Fault, Mode, Reader, Result};
 use crate::history::{History, Unread};
@@ -32,6 +36,8 @@ const MAX_WAITING: usize = 4096;
 const MAX_LARGE: usize = 512;
 /// How long reads and the ledgers' records keep the thread from each other, and one read from the others.
 pub const TIME_SLICE: Duration = Duration::from_millis(1);
+/// What a flow is charged for a key that is read in a batch.
+const MICROS_A_KEY: u64 = 2;
 /// The workers have a second read each to go on to, and the rest wait where the order is fair.
 const MAX_WITH_WORKERS: usize = 2 * READ_THREADS;
 /// What the serving thread reads for one message. A worker reads the rest.
@@ -59,6 +65,8 @@ pub struct Get {
     /// How many more bytes the serving thread may read for it, and whether a value has been over that.
     allowance: usize,
     has_overflowed: bool,
+    /// Whether a batch has given it back.
+    is_read_alone: bool,
 }
 
 impl Get {
@@ -75,6 +83,7 @@ impl Get {
             slow: Vec::new(),
             allowance: INLINE_BYTES,
             has_overflowed: false,
+            is_read_alone: false,
         }
     }
 
@@ -106,6 +115,7 @@ pub struct Server {
     with_workers: usize,
     large: usize,
     ration: Ration,
+    pub batches: Batches,
     /// Called for each key that is read, so that a simulation can charge for it.
     pub on_key: Option<Box<dyn Fn(Flow)>>,
     pub keys_read: u64,
@@ -135,6 +145,18 @@ impl Server {
         get.answer(uplink.address(), io);
     }
 
+    /// Answers the reads of a batch, or queues them again.
+    pub fn batch_finished(&mut self, mut gets: Vec<Get>, uplink: &Uplink, io: &mut dyn Io) {
+        let address = uplink.address();
+        self.batches.finished(&mut gets);
+        for get in gets {
+            match get.is_read_alone {
+                false => get.answer(address, io),
+                true => self.for_thread.push_front(get.query.flow, Get { enqueued: io.now(), ..get }),
+            }
+        }
+    }
+
     /// Takes back a read that a worker has found to be large.
     pub fn found_large(&mut self, rest: Box<Rest>, workers: &mut Workers, uplink: &Uplink, io: &mut dyn Io) {
         self.with_workers -= 1;
@@ -151,18 +173,9 @@ impl Server {
     ) -> Result<Moment> {
         let slice_ends = io.now() + TIME_SLICE;
         let next = self.release_held(replica, uplink, io);
-        while io.now() < slice_ends
-            && let Some(mut get) = self.for_thread.pop()
-        {
-            let (flow, began) = (get.query.flow, io.now());
-            get.dequeue(began);
-            if began > get.deadline {
-                get.refuse(Unable::Behind, io);
-                continue;
-            }
-            self.read(get, slice_ends, replica, workers, uplink, io)?;
-            self.for_thread.charge(flow, 1 + io.now().since(began).as_micros() as u64);
-        }
+        let outcome = self.read_until(slice_ends, replica, workers, uplink, io);
+        self.batches.flush(workers);
+        outcome?;
         while self.with_workers < MAX_WITH_WORKERS
             && let Some(mut rest) = self.for_workers.pop()
         {
@@ -176,6 +189,37 @@ impl Server {
             rest.hand_to(workers);
         }
         Ok(if self.for_thread.is_empty() { next } else { io.now() })
+    }
+
+    /// Takes reads from the thread's queue, until it is empty or the time slice ends.
+    fn read_until(
+        &mut self,
+        slice_ends: Moment,
+        replica: &mut Replica,
+        workers: &mut Workers,
+        uplink: &Uplink,
+        io: &mut dyn Io,
+    ) -> Result<()> {
+        let is_flooded = self.batches.is_flood(self.for_thread.iter());
+        let mut began = io.now();
+        while began < slice_ends
+            && let Some(mut get) = self.for_thread.pop()
+        {
+            let (flow, keys) = (get.query.flow, get.query.wants.len() as u64);
+            get.dequeue(began);
+            if began > get.deadline {
+                get.refuse(Unable::Behind, io);
+                continue;
+            }
+            match if is_flooded { self.batches.offer(get, replica, workers) } else { Some(get) } {
+                Some(get) => self.read(get, slice_ends, replica, workers, uplink, io)?,
+                None => self.for_thread.charge(flow, keys * MICROS_A_KEY),
+            }
+            let ended = io.now();
+            self.for_thread.charge(flow, 1 + ended.since(began).as_micros() as u64);
+            began = ended;
+        }
+        Ok(())
     }
 
     /// Queues the reads that the frontier has reached, and those that have waited long enough for it.
