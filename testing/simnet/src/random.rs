@@ -54,4 +54,9 @@ impl Random {
             items.swap(last, self.below(last + 1));
         }
     }
+
+    /// A time that is exponentially distributed.
+    pub fn exponential(&mut self, mean: Duration) -> Duration {
+        mean.mul_f64(-(self.within(1..1 << 30) as f64 / f64::from(1 << 30)).ln())
+    }
 }

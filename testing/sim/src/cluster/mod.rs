@@ -19,7 +19,7 @@ mod outside;
 mod restored;
 mod stranded;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
@@ -69,6 +69,8 @@ pub struct Node {
     registry_fork: Fork,
     /// How long its copy of the map takes to reach the disk.
     pub copy_lag: Lag,
+    /// What its store takes to read one key.
+    pub key_cost: Rc<Cell<Duration>>,
     pub destroyed: bool,
     pid: u32,
 }
@@ -215,10 +217,14 @@ impl Cluster {
                     );
                 }
                 Role::Store => {
-                    let (meter, key_cost) = (world.meter(), self.plan.key_cost);
+                    let (meter, key_cost) = (world.meter(), node.key_cost.clone());
                     let exempt = health::inspectors_flow();
-                    let charge = move |flow| meter.spend(key_cost * u32::from(flow != exempt));
-                    let store = hence_store::Store::simulated(identity, disks().store);
+                    let charge = move |flow| meter.spend(key_cost.get() * u32::from(flow != exempt));
+                    let mut store = hence_store::Store::simulated(identity, disks().store);
+                    // Keys that are read in batches are not charged for.
+                    if self.plan.key_cost.is_zero() && node.pid.is_multiple_of(3) {
+                        store = store.batching_from(2);
+                    }
                     let copy = node.open_copy(&disks().map);
                     let saved = copy.latest().cloned();
                     let keeper = MapKeeper::new(
@@ -428,6 +434,7 @@ fn lay_out(plan: &Plan, world: &mut World) -> Vec<Node> {
                 registry_lag,
                 registry_fork: Fork::default(),
                 copy_lag: Lag::default(),
+                key_cost: Rc::new(Cell::new(plan.key_cost)),
                 destroyed,
                 pid: 0,
             });

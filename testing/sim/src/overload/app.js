@@ -42,3 +42,16 @@ export const peek = query(async (ctx, { nonce }) => {
   spend(100);
   await cells.getMany(ctx, keys(`peek${nonce}`, 10));
 });
+
+// With these two, one executor stands for all of a machine's.
+export const timeline = query(async (ctx, { user }) => {
+  spend(5);
+  await cells.get(ctx, `${user}`);
+  await cells.getMany(ctx, keys(user, 10));
+  spend(15);
+});
+
+export const thread = query(async (ctx, { user }) => {
+  spend(15);
+  await cells.get(ctx, `replies${user}`);
+});

@@ -8,6 +8,7 @@ mod commits;
 mod lagging_caches;
 mod rig;
 mod slow_machines;
+mod wide_fleet;
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -32,12 +33,16 @@ const USERS: Range<u64> = 0..1500;
 fn simulate(scenario: impl Fn(Duration) + Sync) {
     for round_trip in [NEAR, 2 * MILLISECOND] {
         println!("Round trips of {round_trip:?}:");
-        std::thread::scope(|scope| {
-            // The function runtime needs more stack than a test's thread has.
-            let thread = std::thread::Builder::new().stack_size(crate::STACK_BYTES);
-            thread.spawn_scoped(scope, || scenario(round_trip)).expect("a thread starts");
-        });
+        on_a_large_stack(|| scenario(round_trip));
     }
+}
+
+/// The function runtime needs more stack than a test's thread has.
+fn on_a_large_stack(scenario: impl FnOnce() + Send) {
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().stack_size(crate::STACK_BYTES);
+        thread.spawn_scoped(scope, scenario).expect("a thread starts");
+    });
 }
 
 fn burst(round_trip: Duration, times: f64, users: Range<u64>) {

@@ -61,6 +61,10 @@ pub struct Rig {
     pub down: Option<usize>,
 }
 
+fn routing_locally(settings: Settings) -> Settings {
+    Settings { routing: Routing::Local, relay_cache_bytes: 0, ..settings }
+}
+
 impl Rig {
     /// The app has no executor yet, and may have one on each machine. `round_trip` is the mean between machines.
     pub fn cold(round_trip: Duration) -> Rig {
@@ -69,10 +73,15 @@ impl Rig {
 
     /// The same, with these settings but for routing and relays' caches.
     pub fn with_settings(round_trip: Duration, settings: Settings) -> Rig {
+        Rig::with_plan(round_trip, |plan| plan.settings = routing_locally(settings))
+    }
+
+    /// The same, with any changes to its plan.
+    pub fn with_plan(round_trip: Duration, change: impl FnOnce(&mut Plan)) -> Rig {
         // Any change to messages acts like another seed, so a scenario should pass with nearly all of them.
         let seed = std::env::var("HENCE_OVERLOAD_SEED").map_or(1, |seed| seed.parse().expect("a number"));
         let mut random = Random::new(seed);
-        let plan = Plan {
+        let mut plan = Plan {
             storage_nodes: 6,
             controllers: MACHINES,
             gateways: MACHINES,
@@ -80,7 +89,7 @@ impl Rig {
             shared_computers: false,
             separate_relays: 0,
             all_gateways_have_agents: true,
-            settings: Settings { routing: Routing::Local, relay_cache_bytes: 0, ..settings },
+            settings: routing_locally(Settings::default()),
             tuning: hence_ledger::Tuning::default(),
             network: hence_simnet::Config {
                 decode: false,
@@ -91,6 +100,7 @@ impl Rig {
             key_cost: KEY_COST,
             ..Plan::draw(&mut random, false)
         };
+        change(&mut plan);
         let mut cluster = Cluster::found(&plan, &mut random);
         cluster.set_all_clocks(0, true);
         cluster.world.set_cost(|_| MESSAGE_COST);
@@ -105,14 +115,18 @@ impl Rig {
     /// Each machine has an executor, which has served its share of these users.
     pub fn warm(round_trip: Duration, users: Range<u64>) -> Rig {
         let mut rig = Rig::cold(round_trip);
-        rig.cluster.scale_to(MACHINES as u32);
-        rig.offer(&[], SECOND);
-        for user in users {
-            rig.arrive("page", user);
-            rig.offer(&[], MILLISECOND);
-        }
-        rig.offer(&[], SECOND);
+        rig.warm_up(users);
         rig
+    }
+
+    pub fn warm_up(&mut self, users: Range<u64>) {
+        self.cluster.scale_to(MACHINES as u32);
+        self.offer(&[], SECOND);
+        for user in users {
+            self.arrive("page", user);
+            self.offer(&[], MILLISECOND);
+        }
+        self.offer(&[], SECOND);
     }
 
     /// Offers traffic for a time, and returns the span of the requests that were due in it.
@@ -181,6 +195,10 @@ impl Rig {
 
     pub fn arrive(&mut self, function: &'static str, user: u64) -> usize {
         self.attempt(function, user, self.requests.len())
+    }
+
+    pub fn has_ended(&self, request: usize) -> bool {
+        self.requests[request].ended.is_some()
     }
 
     fn attempt(&mut self, function: &'static str, user: u64, first_attempt: usize) -> usize {
@@ -274,8 +292,8 @@ pub struct Tally {
     failed: usize,
 }
 
-fn p99(sorted: &[Duration]) -> Duration {
-    sorted.get(sorted.len() * 99 / 100).copied().unwrap_or_default()
+fn percentile(sorted: &[Duration], rank: usize) -> Duration {
+    sorted.get(sorted.len() * rank / 100).copied().unwrap_or_default()
 }
 
 impl Tally {
@@ -284,11 +302,15 @@ impl Tally {
     }
 
     pub fn p99(&self) -> Duration {
-        p99(&self.answered)
+        self.percentile(99)
+    }
+
+    pub fn percentile(&self, rank: usize) -> Duration {
+        percentile(&self.answered, rank)
     }
 
     pub fn refusals_p99(&self) -> Duration {
-        p99(&self.refused)
+        percentile(&self.refused, 99)
     }
 
     /// How long the slowest request waited, whether for an answer or for a refusal.

@@ -52,10 +52,6 @@ pub struct Figures {
     pub pressure: f64,
 }
 
-fn exponential(random: &mut Random, mean: Duration) -> Duration {
-    mean.mul_f64(-(random.within(1..1 << 30) as f64 / f64::from(1 << 30)).ln())
-}
-
 fn cold_pages(hosts: Hosts, seconds: u32) -> Figures {
     pages_under(Load { trips: [1, 4], lone_misses: 0, room: None, detour: Duration::ZERO }, hosts, seconds)
 }
@@ -80,7 +76,7 @@ pub fn pages_under(load: Load, hosts: Hosts, seconds: u32) -> Figures {
         let (now, world) = (cluster.world.now(), &mut cluster.world);
         for (number, (&store, change)) in stores.iter().zip(&mut changes).enumerate() {
             for (from, to) in [(cache, store), (store, cache)].into_iter().filter(|_| step % 16 == 0) {
-                let delay = Duration::from_millis(1) + exponential(&mut random, Duration::from_micros(1500));
+                let delay = Duration::from_millis(1) + random.exponential(Duration::from_micros(1500));
                 let detour = if step < 4000 { Duration::ZERO } else { load.detour };
                 let delay = delay + if number / 3 % 3 == 0 { queues[0] + detour } else { queues[1] } / 2;
                 world.set_delay(from, to, delay..delay + STEP);
@@ -90,10 +86,10 @@ pub fn pages_under(load: Load, hosts: Hosts, seconds: u32) -> Figures {
                 continue;
             } else if world.is_paused(store) || step == 0 {
                 world.resume(store);
-                *change = now + exponential(&mut random, hosts.stall.mul_f64(1.0 / stolen - 1.0));
+                *change = now + random.exponential(hosts.stall.mul_f64(1.0 / stolen - 1.0));
             } else {
                 world.pause(store);
-                *change = now + exponential(&mut random, hosts.stall);
+                *change = now + random.exponential(hosts.stall);
             }
         }
         let mut due = Vec::from_iter((step % 4 == 0).then_some((step, Some(now), 0, Duration::ZERO)));
