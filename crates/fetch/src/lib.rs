@@ -11,5 +11,6 @@ mod outbox;
 mod reads;
 mod stores;
 mod timeout;
+mod waits;
 
 pub use reads::{MAX_ANSWER_BYTES, Pending, Reads, Site};

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use hence_causal::rules;
 use hence_lattice::{Place, Tag};
-use hence_wire::flow::{Hop, Timing, Wait};
+use hence_wire::flow::{Hop, Timing};
 use hence_wire::map::{Map, NodeId, Range, Role};
 use hence_wire::message::read::{Fill, Query, Read, Unable, Want};
 use hence_wire::{Address, Io, Moment, Peer, SecretTable, Table, codec};
@@ -22,6 +22,7 @@ use hence_wire::{Address, Io, Moment, Peer, SecretTable, Table, codec};
 use crate::cover::Cover;
 use crate::outbox::Outbox;
 use crate::stores::{Rank, Stores};
+use crate::waits::Waits;
 
 /// A read that has taken this long may be hedged even to a suspect. It is also the longest pause before a retry.
 const LAST_RESORT: Duration = Duration::from_millis(100);
@@ -42,8 +43,8 @@ pub struct Pending<T> {
     slots: Vec<Slot>,
     /// The size of the values that it has.
     bytes: usize,
-    /// The longest that any of its useful gets queued.
-    pub wait: Option<Wait>,
+    /// How long its useful gets queued.
+    pub waits: Waits,
     begun: Moment,
     deadline: Moment,
     /// Whether a store has left some of it for later. A hedge would only fetch a large value twice.
@@ -230,7 +231,7 @@ impl<T> Pending<T> {
             query,
             slots,
             bytes,
-            wait: None,
+            waits: Waits::default(),
             begun: now,
             deadline: now + time_left,
             is_large: false,
@@ -472,7 +473,7 @@ impl<T> Reads<T> {
             };
             self.stores.answered(get.store, round_trip, timing, rank, io.now());
             if let Some(pending) = needed_by {
-                pending.wait = Wait::longer(pending.wait, Some(wait));
+                pending.waits.add(wait);
                 // A refusal is quick to give, and beats nobody.
                 if !pending.hedged.is_empty() && results.iter().all(Result::is_ok) {
                     self.beat_rivals(id, &get, round_trip);
