@@ -27,6 +27,7 @@ mod decoded;
 mod ending;
 mod executor;
 mod folded;
+mod forecast;
 mod guard_queues;
 mod guards;
 mod host;

@@ -23,6 +23,8 @@ const PACKETS_A_ROUND_TRIP: u32 = 16;
 const MAX_SPACING: Duration = Duration::from_micros(300);
 /// However many stores there are, it earns one for each in this time. A reader mostly asks a third of them.
 const MAX_ROUND: Duration = Duration::from_millis(21);
+/// A packet with an urgent get counts as having waited this much more. That is about what one has when it leaves at a peak.
+const HEAD_START: Duration = Duration::from_millis(12);
 
 pub struct Outbox<T> {
     /// A store is listed only while it has gets or is in a pause.
@@ -37,16 +39,18 @@ struct Packet<T> {
     gets: Vec<T>,
     /// The sum of the moments at which those came.
     arrivals: u128,
+    is_urgent: bool,
 }
 
 impl<T> Packet<T> {
     fn empty(due: Moment) -> Packet<T> {
-        Packet { due, gets: Vec::new(), arrivals: 0 }
+        Packet { due, gets: Vec::new(), arrivals: 0, is_urgent: false }
     }
 
     /// A real clock runs on within a turn, so a get may have come after the `now` that its caller read.
     fn total_wait(&self, now: Moment) -> u128 {
         (u128::from(now.0) * self.gets.len() as u128).saturating_sub(self.arrivals)
+            + u128::from(self.is_urgent) * HEAD_START.as_micros()
     }
 }
 
@@ -57,10 +61,11 @@ impl<T> Default for Outbox<T> {
 }
 
 impl<T> Outbox<T> {
-    pub fn add(&mut self, store: Address, get: T, now: Moment) {
+    pub fn add(&mut self, store: Address, get: T, is_urgent: bool, now: Moment) {
         let packet = self.stores.entry(store).or_insert_with(|| Packet::empty(now));
         packet.gets.push(get);
         packet.arrivals += u128::from(now.0);
+        packet.is_urgent |= is_urgent;
     }
 
     /// Shows `send` the gets that may leave, given how long a round trip usually takes and how many stores there are.
@@ -110,7 +115,7 @@ mod tests {
     fn gets_that_came_after_the_clock_was_read_leave_too() {
         let (mut outbox, mut sent) = (Outbox::default(), 0);
         for (port, at) in [(1, 5), (1, 9), (2, 5), (2, 9)] {
-            outbox.add(Address::from(([127, 0, 0, 1], port)), (), Moment(at));
+            outbox.add(Address::from(([127, 0, 0, 1], port)), (), false, Moment(at));
         }
         outbox.release(Duration::ZERO, 2, Moment(5), |_, ()| {
             sent += 1;

@@ -427,7 +427,7 @@ impl<T> Reads<T> {
             let start = (is_first && !pending.is_large).then(|| self.stores.race(store, now)).flatten();
             let race = if start.is_some() { Race::Planned } else { Race::None };
             self.gets.insert(id, Get { read, store, address, slots, sent: now, timeouts: 0, is_probe, race });
-            self.outbox.add(address, (id, start), now);
+            self.outbox.add(address, (id, start), pending.query.is_urgent, now);
         }
         if pending.slots.iter().any(Slot::is_waiting) {
             return;

@@ -227,7 +227,7 @@ impl Server {
         let (now, mut next) = (io.now(), Moment::NEVER);
         for _ in 0..self.held.len() {
             let Some(mut get) = self.held.pop_front() else { break };
-            let Query { flow, snapshot, ref wants } = get.query;
+            let Query { flow, snapshot, ref wants, .. } = get.query;
             let coming = replica.latest().is_some_and(|history| {
                 let frontier = history.frontier();
                 let here = |want: &Want| history.newest.whole.contains(Place::of(&want.key.id));
@@ -263,7 +263,7 @@ impl Server {
             get.refuse(Unable::NotHere, io);
             return Ok(());
         };
-        let (Query { flow, snapshot, wants }, first) = (get.query.clone(), get.results.len());
+        let (Query { flow, snapshot, wants, .. }, first) = (get.query.clone(), get.results.len());
         let rows = history.covering(snapshot).map(|generation| generation.rows.clone());
         let reader = Reader::new(rows.unwrap_or_default(), Mode::Cached);
         for (index, want) in wants.iter().enumerate().skip(first) {

@@ -126,7 +126,7 @@ impl Rig {
     fn ask(&mut self, function: &str, snapshot: Time, ids: Range<usize>) -> u64 {
         let key = |id: usize| Key { family: family(Kind::Register), id: id.to_string().into() };
         let wants = ids.map(|id| Want { key: key(id), selector: Selector::Whole }).collect();
-        let query = Query { flow: Flow::of("app", function), snapshot, wants };
+        let query = Query { flow: Flow::of("app", function), snapshot, wants, is_urgent: false };
         self.asked += 1;
         // The deadline outlasts the leap of the clock that brings a fold on.
         let get = Read::Get { id: self.asked, query, time_left: Settings::default().history };

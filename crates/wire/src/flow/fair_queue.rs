@@ -6,7 +6,7 @@ use hence_lattice::Place;
 use serde::{Deserialize, Serialize};
 
 /// Names the function that some work is for. The default is the platform's own work.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Flow(u16);
 
 impl Flow {

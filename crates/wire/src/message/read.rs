@@ -26,12 +26,14 @@ pub struct Query {
     pub flow: Flow,
     pub snapshot: Time,
     pub wants: Arc<[Want]>,
+    /// Whether its request is expected to need another read afterwards.
+    pub is_urgent: bool,
 }
 
 impl Query {
     /// Makes a read of the platform's own, for no function.
     pub fn new(snapshot: Time, wants: impl Into<Arc<[Want]>>) -> Query {
-        Query { flow: Flow::default(), snapshot, wants: wants.into() }
+        Query { flow: Flow::default(), snapshot, wants: wants.into(), is_urgent: false }
     }
 
     /// Returns the same read, of only the wants at these places.

@@ -147,7 +147,7 @@ impl Cluster {
                     selector: everything(*family),
                 };
                 let id_of_get = batch + asked.len() as u64;
-                let query = Query { flow: inspectors_flow(), snapshot, wants: [want].into() };
+                let query = Query { flow: inspectors_flow(), ..Query::new(snapshot, [want]) };
                 let get = Read::Get { id: id_of_get, query, time_left: TO_REACH };
                 self.world.send(self.inspector, Peer::At(map.nodes[&store].roles[&Role::Store]), get);
                 asked.push((store, *family, id));

@@ -166,6 +166,23 @@ impl Fleet {
 }
 
 #[test]
+fn warming_keeps_the_stores_busy_though_some_run_at_half_speed() {
+    super::on_a_large_stack(|| {
+        let share = Fleet::new(0.16, 6 * MILLISECOND).with_slow_stores(2).warm();
+        assert!(share > 0.73, "{share}");
+    });
+}
+
+#[test]
+fn the_peak_is_served_whole_with_slow_stores_and_long_queues_on_the_way() {
+    super::on_a_large_stack(|| {
+        let mut fleet = Fleet::new(0.16, 30 * MILLISECOND).with_slow_stores(2);
+        let span = fleet.peak(SECOND);
+        fleet.rig.all(&span).assert_within(50 * MILLISECOND);
+    });
+}
+
+#[test]
 #[ignore = "it prints the table of journal/warming-a-wide-fleet.md"]
 fn table() {
     super::on_a_large_stack(|| {
