@@ -37,6 +37,9 @@ pub struct Options {
     /// Requests a second for each serving machine
     #[arg(long, default_value_t = 12_000)]
     rate: u32,
+    /// Further pages a second that the cache has none of, as while it warms
+    #[arg(long, default_value_t = 0)]
+    cold_pages: u32,
     /// The share of its posts that a cache is filled with. All of them take 2 GB at the usual rate
     #[arg(long, default_value_t = 0.25)]
     fill: f64,

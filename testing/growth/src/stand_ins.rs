@@ -16,7 +16,7 @@ use hence_wire::{Address, Message};
 
 use crate::Options;
 use crate::layout::{Layout, address, node_at};
-use crate::traffic::{MISSING, POSTS_A_MISS, Traffic, WRITING};
+use crate::traffic::{MISSING, POSTS_A_COLD_PAGE, POSTS_A_MISS, Traffic, WRITING};
 
 /// As many as a real cache lists at a time.
 const LISTED_TAGS: usize = 8192;
@@ -38,6 +38,7 @@ pub struct StandIns {
     pub outbox: Vec<(Address, Address, Message)>,
     pub requests_a_second: f64,
     fleets_requests_a_second: f64,
+    cold_pages_a_second: f64,
     closed: Time,
     streams: BTreeMap<(LedgerId, Address), (u64, Wanted)>,
     /// By number. The first is the real cache's place, and is never fed.
@@ -65,6 +66,7 @@ impl StandIns {
             outbox: Vec::new(),
             requests_a_second: options.rate.into(),
             fleets_requests_a_second: f64::from(options.rate) * f64::from(options.caches),
+            cold_pages_a_second: options.cold_pages.into(),
             closed: Time::ZERO,
             streams: BTreeMap::new(),
             caches,
@@ -107,9 +109,12 @@ impl StandIns {
 
     /// Makes the real cache's misses of so many seconds.
     pub fn miss(&mut self, seconds: f64) {
-        for _ in 0..(seconds * self.requests_a_second * MISSING + self.traffic.rng.f64()) as usize {
-            let ids = [(); POSTS_A_MISS].map(|()| self.traffic.unknown_post());
-            self.read(ids.into_iter().flat_map(|id| self.traffic.card(id)).collect());
+        let usual = (self.requests_a_second * MISSING, POSTS_A_MISS);
+        for (rate, posts) in [usual, (self.cold_pages_a_second, POSTS_A_COLD_PAGE)] {
+            for _ in 0..(seconds * rate + self.traffic.rng.f64()) as usize {
+                let ids = Vec::from_iter((0..posts).map(|_| self.traffic.unknown_post()));
+                self.read(ids.into_iter().flat_map(|id| self.traffic.card(id)).collect());
+            }
         }
     }
 

@@ -28,6 +28,7 @@ const REACTING: f64 = 0.0825;
 /// Each such read misses three posts, so a request misses about one key.
 pub const MISSING: f64 = 0.12;
 pub const POSTS_A_MISS: usize = 3;
+pub const POSTS_A_COLD_PAGE: usize = 14;
 
 const USERS_A_REQUEST: u64 = 27;
 /// A post stays on its readers' pages for about five minutes.
