@@ -14,6 +14,8 @@ mod commands;
 mod key_sets;
 mod local;
 mod node;
+#[cfg(target_arch = "x86_64")]
+mod processor;
 mod terminal;
 mod watch;
 
