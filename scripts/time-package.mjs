@@ -3,7 +3,7 @@
 //   node scripts/time-package.mjs target/release/hence-VERSION.tgz [APP_FOLDER FUNCTION ARGUMENTS]
 import { execFileSync } from "node:child_process";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { machine, tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { pathToFileURL } from "node:url";
 
@@ -29,7 +29,7 @@ try {
   for (let round = 0; round < ROUNDS; round++) {
     await time("npx hence --version", () => run("npx", "hence", "--version"));
     await time("the launcher", () => run("node_modules/.bin/hence", "--version"));
-    await time("the program", () => run(`node_modules/hence/bin/${process.platform}-${process.arch}/hence`, "--version"));
+    await time("the program", () => run(`node_modules/hence/bin/builds/${machine()}/hence`, "--version"));
     const cluster = await time("startCluster", startCluster);
     const client = await time("deploy", () => cluster.deploy(folder ?? join(project, "hello")));
     await time("the first call", () => client.call(name, JSON.parse(args)));

@@ -20,8 +20,10 @@ const report = (outcome: Report) => process.stdout.write(`${JSON.stringify(outco
 
 let dir: string | undefined;
 try {
-  const port = await claimPorts();
   dir = await mkdtemp(resolve(tmpdir(), "hence-test-"));
+  // Another system would fail at the ports, which hides the cause.
+  await runCommand(dir, ["--version"]);
+  const port = await claimPorts();
   await runCommand(dir, ["up", "--detach", "--serving=1", "--storage=3", `--port=${port}`, ...process.argv.slice(2)]);
   report({ dir, gateway: `http://127.0.0.1:${port}` });
   await released;

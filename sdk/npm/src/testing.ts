@@ -8,7 +8,7 @@ import { text } from "node:stream/consumers";
 import { fileURLToPath } from "node:url";
 import { Client, type ClientOptions } from "../../src/index.js";
 import { refuseUnknown } from "../../src/options.js";
-import { programPath, runCommand } from "./program.js";
+import { runCommand } from "./program.js";
 import type { Report } from "./supervisor.js";
 
 export interface ClusterOptions {
@@ -34,8 +34,6 @@ export interface TestCluster extends AsyncDisposable {
 /** Starts a throwaway cluster, and resolves once it serves. It does not keep this process alive. */
 export async function startCluster(options: ClusterOptions = {}): Promise<TestCluster> {
   refuseUnknown(options, { settings: true });
-  // Another system would fail at the ports first, which hides the cause.
-  programPath();
   const { report, stop } = await supervise(options.settings ?? []);
   if ("error" in report) {
     await stop();

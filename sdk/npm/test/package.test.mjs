@@ -1,7 +1,7 @@
 // The npm package, installed from its file and used on real clusters.
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { cpSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, mkdtempSync, readdirSync, readFileSync, readlinkSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
@@ -9,8 +9,6 @@ import { pathToFileURL } from "node:url";
 import { fromRoot, install, processesWith, project, run, scratch, start, until, write } from "./project.mjs";
 
 const installed = join(project, "node_modules/hence");
-const LAUNCHER = "dist/npm/src/launcher.js";
-const PROGRAM = `bin/${process.platform}-${process.arch}/hence`;
 const newFolder = () => mkdtempSync(join(scratch, "tmp-"));
 const isClean = (folder) => readdirSync(folder).length === 0 && processesWith(folder).length === 0;
 let startCluster, port;
@@ -59,18 +57,12 @@ test("terminating npx alone stops the cluster", async () => {
   await ended;
 });
 
-test("the launcher passes a signal on, and waits for the program", async () => {
+test("the launcher becomes the program, which gets its signals", async () => {
   const { child, ended, stopped } = await develop("node_modules/.bin/hence");
+  assert.match(readlinkSync(`/proc/${child.pid}/exe`), /\/hence$/);
   child.kill("SIGINT");
   await stopped();
   assert.equal((await ended).status, 0);
-});
-
-test("the launcher dies of the signal that killed the program", async () => {
-  const { ended, env } = await develop("node_modules/.bin/hence");
-  for (const pid of processesWith(`${join(installed, PROGRAM)}\0dev`)) process.kill(pid, "SIGKILL");
-  assert.equal((await ended).signal, "SIGKILL");
-  await succeed("node_modules/.bin/hence", ["down"], { env });
 });
 
 test("exit statuses and errors pass through npx", async () => {
@@ -79,24 +71,23 @@ test("exit statuses and errors pass through npx", async () => {
   assert.match(failed.stderr, /^error: hello exists already/m);
 });
 
-test("another system is told what the program is for", async () => {
-  const disguise = pathToFileURL(write("darwin.js", 'Object.defineProperty(process, "platform", { value: "darwin" });')).href;
-  const script = write("start.js", 'import { startCluster } from "hence/testing"; await startCluster();');
-  for (const entry of [join(installed, LAUNCHER), script]) {
-    const { status, stderr } = await run("node", ["--import", disguise, entry]);
-    assert.equal(status, 1);
-    assert.match(stderr, /is for linux-\w+, and this machine is darwin-\w+; Hence needs Linux/);
-  }
-});
-
-test("a system without the program's loader is told of glibc", async () => {
-  const copy = newFolder();
-  cpSync(installed, copy, { recursive: true, filter: (path) => !path.endsWith(PROGRAM) });
-  writeFileSync(join(copy, PROGRAM), `#!${copy}/no-loader\n`, { mode: 0o755 });
-  const { status, stderr } = await run("node", [join(copy, LAUNCHER)]);
-  assert.equal(status, 1);
-  assert.match(stderr, /needs glibc/);
-});
+const OTHER_MACHINES = [
+  ["system", "uname", "echo Darwin arm64", /Hence needs Linux, and this machine is Darwin arm64/],
+  ["architecture", "uname", "echo Linux s390x", /program is for \w+, and this machine is s390x/],
+  ["C library", "getconf", "exit 1", /needs glibc/],
+];
+for (const [difference, tool, answer, message] of OTHER_MACHINES) {
+  test(`a machine with another ${difference} is told so`, async () => {
+    const tools = newFolder();
+    writeFileSync(join(tools, tool), `#!/bin/sh\n${answer}\n`, { mode: 0o755 });
+    const env = { PATH: `${tools}:${process.env.PATH}` };
+    const script = write("start.js", 'import { startCluster } from "hence/testing"; await startCluster();');
+    for (const { status, stderr } of [await run("node_modules/.bin/hence", ["status"], { env }), await run("node", [script], { env })]) {
+      assert.equal(status, 1);
+      assert.match(stderr, message);
+    }
+  });
+}
 
 test("the types check an app, with or without its own copy, and the code that calls it", async () => {
   cpSync(join(project, "hello"), join(project, "bare"), { recursive: true, filter: (path) => !path.endsWith("hence.d.ts") });
