@@ -169,6 +169,10 @@ Begin with the first two.
 | [runs/backups-and-exports](runs/backups-and-exports.md) | An independent check of backing up, restoring, repairing and exporting |
 | [runs/chains-jobs-and-users](runs/chains-jobs-and-users.md) | An independent check of busy guards, jobs, users and the sender thread |
 | [runs/live-queries-rounds-and-senders](runs/live-queries-rounds-and-senders.md) | An independent check of live queries, barriers in groups, patches and sender threads |
+| [runs/outages-by-fault](runs/outages-by-fault.md) | The longest waits under 100 faults, and which fault catches each broken rule |
+| [runs/scaling-scenarios](runs/scaling-scenarios.md) | Waking, bloat, gaps, shrinking and the rest, against their goals |
+| [runs/seeds-without-each-rule](runs/seeds-without-each-rule.md) | What fails in the simulation when a rule is taken out |
+| [an-npm-package](an-npm-package.md) | A launcher that execs, and test clusters that outlive no test |
 | [simulation](simulation.md) | The whole cluster from a seed |
 | [the-test-command](the-test-command.md) | Running its programs side by side, and a quick tier |
 | [ageing-a-store](ageing-a-store.md) | Four weeks in ten seconds, and a second rewrite that they showed |

@@ -22,7 +22,7 @@ could think of, five bytes a writer, beside our own values
 | 10,000 | 50,204 | 550,385 | 204 | 8 | 17 | 39 |
 
 The counter grows by the digits of its sum. These are folded values; the peak before folding is in
-[`docs/internals/scaling.md`](../docs/internals/scaling.md). Cloudburst's own encoding was measured earlier at 42 KB for
+[the scenarios](runs/scaling-scenarios.md#metadata-bloat). Cloudburst's own encoding was measured earlier at 42 KB for
 3,000 writers, so our clock flatters it. The clocks were only encoded, never built into a system.
 
 **A cut kept by each cache** (HydroCache, CausalMesh): what travels with a request grows with what it
