@@ -1,7 +1,7 @@
 //! The failure detector: how long a member may be late before the others replace it.
 //!
 //! A false suspicion is safe, and pauses writes for less time than most stalls last. So the timeout is
-//! short, and only four things make it longer. None of them is the late member's own record, since a
+//! short, and only five things make it longer. None of them is the late member's own record, since a
 //! detector that learns from that comes to put up with a disk that is failing.
 //!
 //! - **Slow disks all round.** Each node estimates its syncs as TCP does its round trips, and the
@@ -13,6 +13,8 @@
 //!   helped, however soon that member is back.
 //! - **A copy or a move under way.** Replacing a second member before the first newcomer has the history could
 //!   leave nobody able to lead. One late round is forgiven then, but not two in a row.
+//! - **Many writes.** A [loaded](crate::Tuning::loaded_writes) ledger's failover takes longer than its network's stalls do, and is
+//!   followed by a large copy. One round may then be late by the whole of `suspect_after`, but not two in a row.
 //!
 //! The leader works the timeout out, and tells the backups with each batch. It syncs on its own thread,
 //! so to them a leader with a slow disk is merely late, as a frozen one is.
@@ -68,6 +70,8 @@ pub struct Detector {
     last_move: Option<Moment>,
     /// The node that a planned move brought in, if that is how this epoch began.
     moved_in: Option<NodeId>,
+    /// Whether the last epoch's leader is no member of this one.
+    has_lost_its_leader: bool,
     /// How many failovers in a row have replaced such a node.
     relapses: u32,
     /// The nodes that the controllers call down, and when that last changed.
@@ -120,6 +124,7 @@ impl Detector {
     /// Takes note that `next` has followed `last`, in which this node wrote so many `batches`.
     pub fn epoch_changed(&mut self, last: &Epoch, next: &Epoch, batches: u64, cx: &Context) {
         let now = cx.now();
+        self.has_lost_its_leader = last.members.first().is_some_and(|leader| !has(next, leader.node));
         if next.ends.first() == Some(&End::OPEN) {
             let is_repeat = self.last_move.is_some_and(|at| now.since(at) < 2 * self.rest_between_moves(cx));
             self.repeated_moves = if is_repeat { MAX_BACKOFF.min(self.repeated_moves + 1) } else { 0 };
@@ -144,6 +149,11 @@ impl Detector {
                 "waiting longer for members, as failovers are not helping"
             );
         }
+    }
+
+    /// The node that a planned move brought in for the last leader. It could not lead at once, so another member does.
+    pub fn successor(&self) -> Option<NodeId> {
+        self.moved_in.filter(|_| self.has_lost_its_leader)
     }
 
     /// Whether a disk's speed is a reason for a planned move. When all disks are erratic, some member always

@@ -52,14 +52,6 @@ impl<'a> Nodes<'a> {
         self.loads.get(&node).copied().unwrap_or(0)
     }
 
-    /// How many other ledgers a node leads.
-    fn leads(&self, node: NodeId) -> usize {
-        let led = (0..)
-            .zip(&self.map.ledgers)
-            .filter(|(_, epoch)| epoch.members.first().is_some_and(|it| it.node == node));
-        led.filter(|&(other, _): &(LedgerId, _)| other != self.ledger).count()
-    }
-
     fn draining(&self, node: NodeId) -> bool {
         self.map.nodes.get(&node).is_none_or(|node| node.draining)
     }
@@ -89,7 +81,7 @@ pub fn founders(map: &Map, ledger: LedgerId, down: &[NodeId]) -> Option<Trio> {
     if ledger >= map.followed_ledgers() {
         let up = Vec::from_iter(nodes.all().filter(|node| !down.contains(node)));
         let mut trio = choose(map, ledger, &up, |_| (), |_| false)?;
-        trio.sort_by_key(|&node| nodes.leads(node));
+        trio.sort_by_key(|&node| leads(map, ledger, node));
         return Some(trio);
     }
     let zones = nodes.by_zone(nodes.all().filter(|&node| !nodes.draining(node)));
@@ -150,42 +142,83 @@ pub fn choose<K: Ord>(
     chosen.try_into().ok()
 }
 
-/// A better trio that differs by one member, or else by which of them leads. Unless `for_balance`,
-/// it is better only if it has more machines, fewer unfit members or more zones.
+/// What a move may be made to even out.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Balance {
+    Nothing,
+    Leaders,
+    LeadersAndMembers,
+}
+
+/// What a ledger would move for.
+#[derive(Clone, Copy)]
+pub struct Aims<'a> {
+    /// To be left, whoever must then lead.
+    pub unfit: &'a [NodeId],
+    /// To be left only if the ledger is then led by a node that leads no more others.
+    pub lagging: &'a [NodeId],
+    pub balance: Balance,
+}
+
+/// How many other ledgers a node leads.
+pub fn leads(map: &Map, ledger: LedgerId, node: NodeId) -> usize {
+    let led =
+        (0..).zip(&map.ledgers).filter(|(_, epoch)| epoch.members.first().is_some_and(|it| it.node == node));
+    led.filter(|&(other, _): &(LedgerId, _)| other != ledger).count()
+}
+
+/// The ledgers whose leaders lead others too.
+pub fn sharing_a_leader(map: &Map) -> Vec<LedgerId> {
+    let leaders =
+        (0..).zip(&map.ledgers).filter_map(|(ledger, epoch)| Some((ledger, epoch.members.first()?.node)));
+    let mut led = BTreeMap::<NodeId, usize>::new();
+    leaders.clone().for_each(|(_, node)| *led.entry(node).or_default() += 1);
+    leaders.filter(|(_, node)| led[node] > 1).map(|(ledger, _)| ledger).collect()
+}
+
+/// A better trio that differs by one member, or else by which of them leads. One with more machines, fewer
+/// unfit members or more zones is always better.
+///
+/// A leader has several times a backup's packets. So a member that could lead with less else to lead counts for more than even numbers of members.
 pub fn improve(
     map: &Map,
     ledger: LedgerId,
     members: Trio,
-    slow: &[NodeId],
-    for_balance: bool,
+    aims: Aims,
     usable: impl Fn(NodeId) -> bool,
 ) -> Option<Trio> {
     let nodes = Nodes::new(map, ledger);
-    let unfit = |node| nodes.draining(node) || slow.contains(&node);
-    let cost = |trio: &Trio| {
+    let unfit = |node| nodes.draining(node) || aims.unfit.contains(&node);
+    let lags = |node| aims.lagging.contains(&node);
+    let as_leader = |node| (unfit(node), leads(map, ledger, node), lags(node));
+    let cost = |trio: &Trio, balance: Balance| {
         let load: usize = trio.iter().map(|&node| nodes.load(node)).sum();
         (
             Reverse(map.machines(trio)),
             trio.iter().filter(|&&node| unfit(node)).count(),
             Reverse(map.zones(trio)),
-            load,
+            trio.map(as_leader).into_iter().min().filter(|_| balance != Balance::Nothing),
+            trio.iter().filter(|&&node| lags(node)).count(),
+            (balance == Balance::LeadersAndMembers).then_some(load),
         )
     };
     let newcomers = nodes.all().filter(|&node| !members.contains(&node) && !unfit(node) && usable(node));
     let [leader, second, third] = members;
-    let swaps = newcomers.flat_map(|new| [[leader, second, new], [leader, third, new], [second, third, new]]);
+    let [heir, other] = if as_leader(third) < as_leader(second) { [third, second] } else { [second, third] };
+    let swaps = newcomers.flat_map(|new| [[leader, second, new], [leader, third, new], [heir, other, new]]);
     let is_apart = |trio: &Trio| map.zones(trio) >= MIN_ZONES && !map.shares_machine(trio[2], &trio[..2]);
-    let best = swaps.filter(is_apart).min_by_key(|trio| (cost(trio), nodes.rank(trio[2])));
-    let (machines, unfit_members, zones, load) = cost(&members);
-    let to_beat = (machines, unfit_members, zones, if for_balance { load } else { 0 });
-    if let Some(trio) = best.filter(|trio| cost(trio) < to_beat) {
+    let to_beat = cost(&members, aims.balance);
+    let best = swaps
+        .filter(is_apart)
+        .min_by_key(|trio| (cost(trio, Balance::LeadersAndMembers), nodes.rank(trio[2])));
+    if let Some(trio) = best.filter(|trio| cost(trio, aims.balance) < to_beat) {
         return Some(trio);
     }
 
     let turns = [members, [second, third, leader], [third, leader, second]];
     turns
         .into_iter()
-        .min_by_key(|trio| (unfit(trio[0]), for_balance.then(|| nodes.leads(trio[0]))))
+        .min_by_key(|trio| (unfit(trio[0]), (aims.balance != Balance::Nothing).then(|| as_leader(trio[0]))))
         .filter(|trio| *trio != members)
 }
 
@@ -225,7 +258,9 @@ mod tests {
     #[test]
     fn a_planned_move_parts_members_that_share_a_machine_and_joins_none() {
         let map = map_of(&[("a", 1), ("a", 1), ("b", 2), ("b", 3)]);
-        assert!(improve(&map, 0, [0, 1, 2], &[], false, |_| true).is_some_and(|trio| map.is_spread(&trio)));
-        assert_eq!(improve(&map, 0, [0, 2, 3], &[3], true, |_| true), None);
+        let aims = Aims { unfit: &[], lagging: &[], balance: Balance::Nothing };
+        assert!(improve(&map, 0, [0, 1, 2], aims, |_| true).is_some_and(|trio| map.is_spread(&trio)));
+        let aims = Aims { unfit: &[3], balance: Balance::LeadersAndMembers, ..aims };
+        assert_eq!(improve(&map, 0, [0, 2, 3], aims, |_| true), None);
     }
 }

@@ -19,6 +19,10 @@ use crate::context::Context;
 /// ledger. To excuse each by itself would give all the debt to one that is only just slower than the others.
 const IN_TIME: Duration = Duration::from_millis(20);
 
+/// A host that is crowded stays so for minutes. So a node that is found slow again soon after it was taken back stays out
+/// for twice as long each time, up to this.
+const LONGEST_EJECTION: Duration = Duration::from_secs(240);
+
 /// What a node knows of its own speed, and of the members' in the ledgers that it leads.
 #[derive(Default)]
 pub struct Speeds {
@@ -27,6 +31,8 @@ pub struct Speeds {
     /// The least time that each has ever needed beyond its sync. A node in a far zone is not slow, and the next one there would be no nearer.
     distances: BTreeMap<NodeId, Duration>,
     slow_until: Moment,
+    /// How long its last ejection was for.
+    ejection: Duration,
 }
 
 impl Speeds {
@@ -36,8 +42,21 @@ impl Speeds {
     }
 
     pub fn found_slow(&mut self, now: Moment) {
-        self.slow_until = now + EJECTION;
+        if !self.is_slow(now) {
+            let is_relapse = now.since(self.slow_until) < LONGEST_EJECTION;
+            self.ejection = (2 * self.ejection * is_relapse.into()).clamp(EJECTION, LONGEST_EJECTION);
+        }
+        self.slow_until = now + self.ejection;
     }
+}
+
+/// Forgets the nodes that are in no ledger which this one leads. Their debts have stopped growing, so beside them any member
+/// would look slow once the leader's own network is.
+pub fn forget_former_members(cx: &mut Context) {
+    let led =
+        cx.map.ledgers.iter().filter(|epoch| epoch.members.first().is_some_and(|it| it.node == cx.me.node));
+    let members = Vec::from_iter(led.flat_map(|epoch| &epoch.members).map(|member| member.node));
+    cx.speeds.members.retain(|node| members.contains(&node));
 }
 
 /// How long each member takes over one batch.

@@ -22,6 +22,8 @@ pub struct Tuning {
     pub calm: Duration,
     /// How long a former member keeps its copy, so that coming back is cheap, unless deleted data must go sooner.
     pub linger: Duration,
+    /// With this many writes a second a ledger is **loaded**: two such leaders may fill one machine's network, and its copy is large.
+    pub loaded_writes: u32,
 }
 
 impl Default for Tuning {
@@ -36,6 +38,7 @@ impl Default for Tuning {
             trim_slack: Duration::from_secs(3),
             calm: Duration::from_secs(2),
             linger: Duration::from_secs(20),
+            loaded_writes: 4000,
         }
     }
 }
@@ -54,6 +57,7 @@ impl Tuning {
             trim_slack: Duration::from_millis(300 * pick(6)),
             calm: Duration::from_millis(500 << pick(7)),
             linger: Duration::from_millis(500 << pick(8)),
+            loaded_writes: 1 << (4 * pick(9)),
         }
     }
 }

@@ -8,6 +8,9 @@
 //! A leader that lacks receipts can judge nothing until it has copied them all. So it hands over to any node that
 //! has them, such as a former member that is back (rule 192). Such a **holder** also takes the place of any other member
 //! that is still copying (rule 234).
+//!
+//! A [loaded](crate::Tuning::loaded_writes) ledger moves to have a leader that leads no other, without waiting for the cluster to
+//! settle. It would rather have that than leave a member that only lags, and it never moves to even out the backups.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,7 +22,7 @@ use hence_wire::{Moment, Room};
 
 use crate::context::Context;
 use crate::detector::Detector;
-use crate::placement::{self, Trio};
+use crate::placement::{self, Aims, Balance, Trio};
 use crate::replica::Replica;
 
 /// Ledgers take turns of this length, or they would all rush to a new node, or away from a shared one.
@@ -35,6 +38,7 @@ const LOOK: Duration = Duration::from_millis(100);
 const SHUN: Duration = Duration::from_secs(5);
 
 pub struct Balancer {
+    pub is_loaded: bool,
     next_look: Moment,
     /// Until then the epoch is ended only for a holder.
     calm_from: Moment,
@@ -63,6 +67,7 @@ impl Balancer {
         // A member that has only just failed is not taken back at once.
         let follows_a_move = epoch.ends.first() == Some(&End::OPEN);
         Balancer {
+            is_loaded: false,
             next_look: if follows_a_move { cx.now() + LOOK } else { calm_from },
             calm_from,
             learner: None,
@@ -125,20 +130,31 @@ impl Balancer {
         };
         let disks = health.iter().map(|(&node, &health)| (node, judged(health)));
         let slow = unfit(disks.clone());
+        let lagging =
+            Vec::from_iter(self.learner.iter().filter(|it| it.lags()).map(|it| it.node).chain(slow.clone()));
         let members: Trio = std::array::from_fn(|place| epoch.members[place].node);
         let calm = health.values().all(|health| health.whole);
         // A slow or full member holds up every write, so it does not wait for a turn. One that only lags waits for any copy under way.
         let bad_disks = placement::slow_or_full(disks.clone());
         let urgent = (calm && !slow.is_empty()) || !bad_disks.is_empty();
-        let may_act = now >= self.calm_from && (urgent || (calm && has_the_turn(cx)));
+        let may_act = now >= self.calm_from && (urgent || (calm && has_the_turn(self.is_loaded, cx)));
         let idle = cx.time().since(marks.saved) > IDLE * cx.tuning.calm;
         let is_busy = health.values().any(|health| health.is_busy);
-        let for_balance = idle || (!is_busy && detector.is_settled(SETTLING * cx.tuning.calm, now));
+        let is_settled = idle || (!is_busy && detector.is_settled(SETTLING * cx.tuning.calm, now));
+        let aims = match (self.is_loaded, is_settled) {
+            (true, _) => Aims { unfit: &bad_disks, lagging: &lagging, balance: Balance::Leaders },
+            (false, true) => Aims { unfit: &slow, lagging: &[], balance: Balance::LeadersAndMembers },
+            (false, false) => Aims { unfit: &slow, lagging: &[], balance: Balance::Nothing },
+        };
 
         self.shunned.retain(|_, until| now < *until);
         let holder = self.holder.take();
         let lacks_receipts = !replica.has_all_receipts() && rules::holds(192);
-        if lacks_receipts && let Some(place) = (1..3).find(|&place| health[&members[place]].could_lead()) {
+        let leads = |node| placement::leads(cx.map, cx.ledger, node);
+        let successor =
+            detector.successor().filter(|&it| now < self.calm_from && leads(it) < leads(members[0]));
+        let should_lead = |node| health[&node].could_lead() && (lacks_receipts || successor == Some(node));
+        if let Some(place) = (1..3).find(|&place| should_lead(members[place])) {
             return Some(std::array::from_fn(|turn| members[(place + turn) % 3]));
         }
         let wants_holder = lacks_receipts || (!calm && !urgent && detector.may_take_back(cx));
@@ -149,10 +165,16 @@ impl Balancer {
         }
         if self.learner.is_none() && may_act {
             let usable = |node| is_usable(&self.shunned, node, cx);
-            let trio = placement::improve(cx.map, cx.ledger, members, &slow, for_balance, usable)?;
+            let trio = placement::improve(cx.map, cx.ledger, members, aims, usable)?;
             let Some(node) = trio.into_iter().find(|node| !members.contains(node)) else {
                 // A leader that lags would hold up writes no less as a backup.
-                return placement::improve(cx.map, cx.ledger, members, &bad_disks, for_balance, |_| false);
+                return placement::improve(
+                    cx.map,
+                    cx.ledger,
+                    members,
+                    Aims { unfit: &bad_disks, ..aims },
+                    |_| false,
+                );
             };
             self.learner = Some(Learner::invite(node, epoch, marks.saved, cx));
         }
@@ -162,13 +184,18 @@ impl Balancer {
         // A newcomer's speed always counts, or a ledger could go back to the disk that it has just left.
         let measured = health.iter().map(|(&node, &health)| (node, health));
         let is_slow = |it: Standing| unfit(measured.chain([(node, it.health)])).contains(&node);
-        // A slow disk is still better than one that is full or is to be taken away, if there is no other.
+        // A slow disk is still better than one that is full or is to be taken away, if there is no other. So it is
+        // than a loaded leader that leads another.
         let must_leave = |member: &&NodeId| {
             health[*member].room != Room::Ample || cx.map.nodes.get(*member).is_none_or(|it| it.draining)
         };
         let would_relieve = |usable: &dyn Fn(NodeId) -> bool| {
-            let trio = placement::improve(cx.map, cx.ledger, members, &slow, false, usable);
-            trio.is_some_and(|trio| members.iter().filter(must_leave).any(|it| !trio.contains(it)))
+            let fewest_leads =
+                |trio: Trio| trio.map(|it| placement::leads(cx.map, cx.ledger, it)).into_iter().min();
+            placement::improve(cx.map, cx.ledger, members, aims, usable).is_some_and(|trio| {
+                members.iter().filter(must_leave).any(|it| !trio.contains(it))
+                    || (self.is_loaded && fewest_leads(trio) < fewest_leads(members))
+            })
         };
         let is_last_resort = |it: Standing| {
             it.health.room == Room::Ample
@@ -196,7 +223,7 @@ impl Balancer {
         if may_act && standing.is_some_and(|it| (is_full && !must_lead) || caught_up(it)) {
             // Other ledgers may have moved meanwhile, and perhaps to the same node.
             self.learner = None;
-            return placement::improve(cx.map, cx.ledger, members, &slow, for_balance, |other| other == node);
+            return placement::improve(cx.map, cx.ledger, members, aims, |other| other == node);
         }
         (learner.goal, learner.told) = (standing.and(Some(told)), marks.saved);
         let saved = Batch { epoch: epoch.number, after: marks.saved, entries: Vec::new(), marks };
@@ -230,6 +257,10 @@ impl Balancer {
 }
 
 impl Learner {
+    fn lags(&self) -> bool {
+        self.standing.is_some_and(|it| it.health.is_slow)
+    }
+
     fn invite(node: NodeId, epoch: &Epoch, history: Time, cx: &mut Context) -> Learner {
         cx.send(node, Step::Epoch(epoch.clone()));
         Learner {
@@ -271,9 +302,14 @@ fn unfit(disks: impl Iterator<Item = (NodeId, Health)> + Clone) -> Vec<NodeId> {
     lagging.chain(placement::slow_or_full(disks)).collect()
 }
 
-/// The end of each turn is left free, for a move to reach the map before the next ledger looks.
-fn has_the_turn(cx: &Context) -> bool {
-    let round = TURN.as_millis() as u64 * cx.map.ledgers.len() as u64;
-    let into_round = Duration::from_millis(cx.time().as_millis() % round);
-    into_round.checked_sub(TURN * cx.ledger.into()).is_some_and(|into_turn| into_turn < TURN - LOOK)
+/// The end of each turn is left free, for a move to reach the map before the next ledger looks. Loaded ledgers that share
+/// a leader cannot wait for all the others.
+fn has_the_turn(is_loaded: bool, cx: &Context) -> bool {
+    let sharing = if is_loaded { placement::sharing_a_leader(cx.map) } else { Vec::new() };
+    let (place, count) = match sharing.binary_search(&cx.ledger) {
+        Ok(place) => (place, sharing.len()),
+        Err(_) => (cx.ledger.into(), cx.map.ledgers.len()),
+    };
+    let into_round = Duration::from_millis(cx.time().as_millis() % (TURN.as_millis() as u64 * count as u64));
+    into_round.checked_sub(TURN * place as u32).is_some_and(|into_turn| into_turn < TURN - LOOK)
 }

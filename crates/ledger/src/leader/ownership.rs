@@ -26,13 +26,13 @@ pub struct Ownership {
     inherited: Time,
     /// How many entries it has stamped since a moment, and the rate before that.
     stamped: (usize, Moment),
-    writes_per_second: u32,
+    writes_per_second: Option<u32>,
 }
 
 impl Ownership {
     pub fn new(epoch: &Epoch, began_above: Time, replica: &Replica, now: Moment) -> Ownership {
         let (counts, inherited) = (epoch.counts.clone(), replica.log.last);
-        Ownership { counts, began_above, inherited, stamped: (0, now), writes_per_second: 0 }
+        Ownership { counts, began_above, inherited, stamped: (0, now), writes_per_second: None }
     }
 
     /// What to tell an attempt that has no receipt here, if its key has moved.
@@ -49,9 +49,16 @@ impl Ownership {
         let (count, elapsed) = (self.stamped.0 + entries, now.since(self.stamped.1));
         self.stamped.0 = count;
         if elapsed >= RATE_OVER {
-            self.writes_per_second = (count as f64 / elapsed.as_secs_f64()) as u32;
+            self.writes_per_second = Some((count as f64 / elapsed.as_secs_f64()) as u32);
             self.stamped = (0, now);
         }
+    }
+
+    /// Whether the ledger is [loaded](crate::Tuning::loaded_writes). A new leader goes by what it has stamped so far.
+    pub fn is_loaded(&self, cx: &Context) -> bool {
+        let (count, since) = self.stamped;
+        let so_far = || (count as f64 / cx.now().since(since).max(RATE_OVER / 4).as_secs_f64()) as u32;
+        self.writes_per_second.unwrap_or_else(so_far) >= cx.tuning.loaded_writes
     }
 
     pub fn report(&self, closed: Time, replica: &mut Replica, cx: &Context) -> LeaderReport {
@@ -67,7 +74,7 @@ impl Ownership {
         let expired = if horizon.forgotten >= saved { closed } else { horizon.forgotten };
         LeaderReport {
             ledger: cx.ledger,
-            writes_per_second: self.writes_per_second,
+            writes_per_second: self.writes_per_second.unwrap_or(0),
             counts: self.counts.clone(),
             cutover,
             expired: (expired, cx.time()),

@@ -10,6 +10,7 @@ mod deletions;
 mod detector;
 mod expired_pieces;
 mod failures;
+mod fleet;
 mod islands;
 mod losses;
 mod malformed;

@@ -78,6 +78,11 @@ impl<K: Copy + Ord> Outliers<K> {
         self.peers.get(&peer).is_some_and(|record| now < record.ejected_until)
     }
 
+    /// Forgets the peers that are no longer in the group.
+    pub fn retain(&mut self, is_in_group: impl Fn(K) -> bool) {
+        self.peers.retain(|&peer, _| is_in_group(peer));
+    }
+
     fn judge(&mut self, peer: K, debt: Duration, now: Moment) -> bool {
         self.peers.retain(|_, record| now.since(record.measured) < EJECTION);
         let fellows = self.peers.iter().filter(|(other, _)| **other != peer);
