@@ -71,6 +71,12 @@ pub trait Io {
         Duration::ZERO
     }
 
+    /// The host that a caller has come from over the network, if that is known. A tunnel or a network card may join packets
+    /// that follow each other to one host, so whoever writes to many peers at once does best to go in this order.
+    fn host_of(&self, _caller: Peer) -> Option<std::net::IpAddr> {
+        None
+    }
+
     /// Whether this machine's thread has lately had work for most of the time. Its delays are then put down to load.
     fn is_busy(&self) -> bool {
         false

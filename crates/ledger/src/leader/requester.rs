@@ -19,7 +19,7 @@ const FULL_ROUNDS: u32 = 3;
 
 #[derive(Clone, Copy)]
 pub struct Requester {
-    peer: Peer,
+    pub peer: Peer,
     id: u64,
     arrived: Moment,
     queued_since: Moment,

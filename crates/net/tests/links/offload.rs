@@ -134,3 +134,30 @@ fn a_caller_that_reads_nothing_has_a_backlog_and_does_not_make_the_sender_lag() 
     assert_eq!(seen.recv_timeout(PATIENCE), Ok("lost"));
     waker.stop();
 }
+
+/// Offloads each caller, and says where it is.
+struct Locator(mpsc::Sender<Option<std::net::IpAddr>>);
+
+impl Machine for Locator {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        io.offload(from);
+        self.0.send(io.host_of(from)).unwrap();
+        io.send(from, message);
+    }
+
+    fn lost(&mut self, _: Peer, _: &mut dyn Io) {}
+
+    fn poll(&mut self, _: &mut dyn Io) -> Moment {
+        Moment::NEVER
+    }
+}
+
+#[test]
+fn an_offloaded_callers_host_is_still_known() {
+    let listener = Listener::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let (address, (sender, hosts)) = (listener.address(), mpsc::channel());
+    let mut driver = Driver::new(Some(listener), None).unwrap();
+    std::thread::spawn(move || driver.run(&mut Locator(sender)));
+    round_trips(&mut Client::new(address, None).unwrap(), &[1]);
+    assert_eq!(hosts.recv(), Ok(Some(address.ip())));
+}
