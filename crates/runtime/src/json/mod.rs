@@ -48,6 +48,11 @@ pub fn is_plain(text: &str) -> bool {
     plain_prefix::<false>(text.as_bytes()) == text.len()
 }
 
+#[inline]
+fn chunk_at(bytes: &[u8], at: usize) -> u8x16 {
+    u8x16::from_array(*bytes[at..].first_chunk().expect("16 bytes are left"))
+}
+
 /// How many bytes at the start need no escape and, if `ASCII_ONLY`, are ASCII.
 #[inline]
 fn plain_prefix<const ASCII_ONLY: bool>(bytes: &[u8]) -> usize {
@@ -59,7 +64,7 @@ fn plain_prefix<const ASCII_ONLY: bool>(bytes: &[u8]) -> usize {
     };
     let mut at = 0;
     loop {
-        let chunk = u8x16::from_array(*bytes[at..].first_chunk().expect("`at` is at most `last`"));
+        let chunk = chunk_at(bytes, at);
         let is = |byte| chunk.simd_eq(u8x16::splat(byte));
         let escaped = is(b'"') | is(b'\\') | chunk.min(u8x16::splat(0x1f)).simd_eq(chunk);
         let found = if ASCII_ONLY { escaped | chunk } else { escaped }.to_bitmask();
