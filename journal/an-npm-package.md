@@ -16,7 +16,7 @@ The worst gap was between a command and the same command through npx. These are 
 
 | The package's `bin` | `node_modules/.bin/hence` | `npx hence` |
 |---|--:|--:|
-| A Node script that spawns the program | 139 | 827 |
+| A Node script that spawns the program (a491b9bc) | 139 | 827 |
 | A shell script that execs it | 29 | 697 |
 
 The rest is npm's. Node 20 has no `exec`, so the first also had to pass on each signal and status, and could not pass on `SIGKILL`.
