@@ -195,7 +195,7 @@ declare module "hence" {
      * With `at`, in Unix milliseconds, a job does so at that date, and until then the key reads as before. To ask again for
      * the same date adds nothing, and to ask for another cancels nothing.
      */
-    clear(ctx: MutationContext, id: string, options?: { at?: number }): void;
+    clear(ctx: MutationContext, id: string, options?: { at: number }): void;
   }
 
   /** One value for each id. Of concurrent writes, the last wins. */

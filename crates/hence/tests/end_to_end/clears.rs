@@ -134,6 +134,8 @@ fn a_key_of_any_kind_expires_at_its_date_however_often_that_is_asked_for() {
     cluster.run("jobs expiring --pause");
     client.write(in_turn([writes("soon", "old"), writes("tomorrow", "old"), clears("tomorrow", tomorrow)]));
     (0..3).for_each(|_| drop(client.write(clears("soon", soon.clone()))));
+    let undated = client.call("write", json!({"steps": clears("soon", json!({}))}));
+    assert!(undated.thrown().contains("give no options"));
     let await_counts =
         |text: &str| eventually(text, || cluster.run("jobs expiring --json").contains(text).then_some(()));
     await_counts(r#""due":7,"later":7,"#);

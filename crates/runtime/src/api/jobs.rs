@@ -67,9 +67,12 @@ fn outgoing_from(engine: &Engine, request: Ref) -> Attempt<Outgoing> {
 
 pub(super) fn clear(engine: &Engine, call: CallId, family: Family, id: Ref, options: Ref) -> Attempt<Js> {
     let vm = &engine.vm;
-    let Some(at) = date(vm, options)? else {
+    if options.is_nullish() {
         return write::write(engine, call, family, write::Method::Clear, id, [Ref::UNDEFINED; 2]);
-    };
+    }
+    // A date that has gone missing must not erase the key now.
+    let wanted = "a date in Unix milliseconds; to clear the key now, give no options";
+    let at = date(vm, options)?.ok_or_else(|| must_be(vm, ErrorKind::Type, "at", wanted))?;
     require_jobs(engine, "write", "family.clear(ctx, id, { at })")?;
     let name = engine.declarations.borrow().family_name(family);
     let expiry = Expiry { family: name, kind: family.kind(), id: check::name(vm, "an id", id)?.into() };
