@@ -23,6 +23,8 @@ use crate::terminal::{print, table, wait};
 
 /// A job may take 128 KiB and more, so with these a read is seldom too large for a store.
 const BUCKETS_A_READ: usize = 256;
+/// Each read makes new connections, and all must end while their snapshot lasts.
+const SIZES_A_READ: usize = 4096;
 const FIRST_PAGE: u32 = 1;
 const MAX_PAGE: u32 = 64;
 /// Stand for the starters of an operator's steps, which are no nodes.
@@ -164,7 +166,8 @@ impl Reader<'_> {
         let (family, mut unread) =
             (hidden.family(self.status.map.namespace(self.app)), Vec::from_iter(parts));
         while !unread.is_empty() {
-            let parts = unread.split_off(unread.len().saturating_sub(BUCKETS_A_READ));
+            let count = if unread[0].1 == Selector::Size { SIZES_A_READ } else { BUCKETS_A_READ };
+            let parts = unread.split_off(unread.len().saturating_sub(count));
             let wants =
                 parts.iter().map(|(bucket, it)| Want { key: bucket.key(family), selector: it.clone() });
             for ((bucket, selector), value) in
