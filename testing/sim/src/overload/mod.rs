@@ -8,6 +8,7 @@ mod commits;
 mod lagging_caches;
 mod rig;
 mod slow_machines;
+mod timed_jobs;
 mod wide_fleet;
 
 use std::cell::Cell;
