@@ -28,11 +28,13 @@ pub struct Programs {
     /// The newest last.
     loaded: Vec<Program>,
     asked: Vec<(CodeId, Moment)>,
+    /// The last that failed to load. It is still tried again, as that may have been for want of time or memory.
+    failed: Option<CodeId>,
 }
 
 impl Programs {
     pub fn new(app: Text, limits: Limits) -> Programs {
-        Programs { app, limits, loaded: Vec::new(), asked: Vec::new() }
+        Programs { app, limits, loaded: Vec::new(), asked: Vec::new(), failed: None }
     }
 
     fn find(&self, code: CodeId) -> Option<&Program> {
@@ -55,6 +57,10 @@ impl Programs {
 
     pub fn bundle(&self, code: CodeId) -> Option<Arc<Bundle>> {
         self.find(code).map(|program| program.bundle.clone())
+    }
+
+    pub fn has_failed_to_load(&self, code: CodeId) -> bool {
+        self.failed == Some(code)
     }
 
     /// If the code is not loaded, asks `source` for it.
@@ -82,7 +88,10 @@ impl Programs {
                 let manifest = Rc::new(runtime.manifest().clone());
                 self.loaded.push(Program { code, bundle, manifest, runtime });
             }
-            Err(error) => (work.log)("", "error", &format!("the deployed code does not load: {error}")),
+            Err(error) => {
+                self.failed = Some(code);
+                (work.log)("", "error", &format!("the deployed code does not load: {error}"));
+            }
         }
     }
 }

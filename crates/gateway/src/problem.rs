@@ -46,6 +46,7 @@ pub enum Problem {
     NoExecutor,
     Unavailable,
     TooManyMisses,
+    BrokenCode,
     TimedOut,
     StorageFull,
 }
@@ -148,6 +149,7 @@ impl Problem {
             NoExecutor => (503, "no_executor", "no executor of the app can be reached"),
             Unavailable => (503, "unavailable", "no executor could finish the call: see `hence status`"),
             TooManyMisses => (503, "too_many_misses", "the call ran out of CPU time or memory on reads that were not cached: try again, or read less in one call"),
+            BrokenCode => (503, "broken_code", "the app's code does not load: see `hence logs APP`, mend it, and deploy it again"),
             TimedOut => (504, "timed_out", "the call ran out of time, and may or may not have been applied"),
             StorageFull => (507, "storage_full", "the cluster's disks are too full for this write: delete data, or add storage"),
         }

@@ -342,8 +342,7 @@ fn a_slow_lane_goes_on_serving_a_function_whose_calls_waited_in_a_wrecked_engine
 
 /// The build that deployed it ignored the locale.
 #[test]
-#[should_panic(expected = "the call was not answered")]
-fn known_issue_deployed_code_that_a_new_build_refuses_leaves_its_calls_waiting() {
+fn deployed_code_that_a_new_build_refuses_has_its_calls_told_so() {
     let app = "import { query } from 'hence';
         const most = (10000).toLocaleString('en-US');
         export const limit = query(() => most);";
@@ -352,5 +351,9 @@ fn known_issue_deployed_code_that_a_new_build_refuses_leaves_its_calls_waiting()
     executor.receive(CALLER, Invoke::Request(query(0, "limit")).into(), io);
     connect_cache(&mut executor, io);
     executor.poll(io);
-    assert!(io.sent.iter().any(|(_, it)| matches!(it, Invoke::Reply { .. })), "the call was not answered");
+    io.now = io.now + Duration::from_millis(1100);
+    executor.poll(io);
+    assert!(
+        io.sent.iter().any(|(_, it)| matches!(it, Invoke::Reply { reply: Err(Refusal::BrokenCode), .. }))
+    );
 }

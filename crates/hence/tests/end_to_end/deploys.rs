@@ -236,3 +236,24 @@ fn a_feed_is_deployed_while_any_storage_node_is_down() {
         cluster.run_until_it_succeeds(&format!("node start {}", node.id));
     }
 }
+
+#[test]
+fn code_that_no_longer_loads_is_named_as_the_cause_and_saves_no_outcome() {
+    const APP: &str = "import { mutation } from 'hence'; export const one = mutation(() => 1);";
+    let (cluster, now) = (Cluster::unstarted(), || UNIX_EPOCH.elapsed().unwrap().as_millis());
+    cluster.up("--storage 3");
+    let mut client = cluster.deploy(&cluster.write_app("app", APP));
+    cluster.run("scale app --max 0");
+    let spoils_at = eventually("it is deployed in time", || {
+        let date = now() + 2000;
+        cluster.write_app("app", &format!("{APP} if (Date.now() > {date}) throw new Error('spoilt');"));
+        cluster.command("deploy app").output().unwrap().status.success().then_some(date)
+    });
+    eventually("it has spoilt", || (now() > spoils_at).then_some(()));
+    cluster.run("scale app --max 3");
+    eventually("it is refused", || {
+        (client.post("one", Some("key"), b"{}").ok()?.body["code"] == "broken_code").then_some(())
+    });
+    cluster.run("rollback app");
+    assert_eq!(client.send("one", "key", json!({})).ok(), 1);
+}

@@ -213,6 +213,8 @@ pub enum Refusal {
     CalleesUnavailable,
     /// A call broke a limit in each of its runs, but they all missed the cache. A later attempt may find it warmer.
     TooManyMisses,
+    /// The request's code does not load here, as when it was deployed by a build that allowed more.
+    BrokenCode,
 }
 
 impl Refusal {
