@@ -250,7 +250,7 @@ pub(crate) struct Limits {
     #[arg(long, global = true, default_value_t = 100.0)]
     pub visibility_ms: f64,
     // Off by default, so that a slow run fails. Turn it on to check answers on a busy host, or under overload. It has
-    // no gain to measure, and no journal entry of its own.
+    // no gain to measure. See journal/switches-without-a-figure.md.
     /// Report missed limits, but fail only on wrong answers or no progress
     #[arg(long, global = true)]
     pub no_limits: bool,

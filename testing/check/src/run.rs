@@ -42,6 +42,8 @@ pub struct Run {
     layout: Layout,
     #[command(flatten)]
     load: Load,
+    // Off by default, so that faults also meet ledgers that are at rest. It checks cutovers under each fault, so turn it on
+    // after any change to them. See journal/adding-ledgers.md.
     /// Add a ledger as each fault begins
     #[arg(long)]
     growing: bool,

@@ -68,7 +68,7 @@ pub struct Config {
     /// Whether what arrives is decoded from its bytes, or is the sender's own value (faster).
     pub decode: bool,
     // Off by default, as it prints a great deal. Set `HENCE_TRACE`, or give `hence-sim --replay`, to follow one failing
-    // seed. No gain was measured, and there is no journal entry.
+    // seed. See journal/switches-without-a-figure.md.
     /// Whether to print every message and fault.
     pub trace: bool,
 }

@@ -43,6 +43,8 @@ pub struct Import {
     /// Names the import. If the cluster's last import had this name and is done, nothing is read
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     name: Option<String>,
+    // Off by default, as one command already parses on several cores. Turn it on if its machine is full while the stores
+    // are not. That gain was not measured apart. See journal/quicker-loading.md.
     /// This command's part, from 0/N to N-1/N, of an import that N commands make together
     #[arg(long, value_name = "I/N", requires = "name", value_parser = part)]
     part: Option<(u32, u32)>,

@@ -38,6 +38,8 @@ pub struct Restore {
     /// The date to go back to, in milliseconds since 1970; `hence backup status TO` shows the choice [default: the latest]
     #[arg(long, value_name = "MS")]
     at: Option<u64>,
+    // Off by default, as each part reads the whole log. It divides the images, so turn it on if they are more than one
+    // machine can read in good time. That gain was not measured. See journal/sharing-a-backup.md.
     /// Shares the work among N commands, on any machines. Part 0 founds the cluster, and returns when all is restored
     #[arg(long, value_name = "I/N", value_parser = super::import::part, requires = "at")]
     part: Option<(u32, u32)>,

@@ -22,7 +22,7 @@ pub enum Storage {
         #[arg(required = true, value_name = "ID")]
         nodes: Vec<String>,
         // Off by default, as a drain is mostly for a machine that is to be stopped. Give it to keep the nodes for a
-        // later `hence storage fill`. No gain was measured, and there is no journal entry.
+        // later `hence storage fill`. See journal/switches-without-a-figure.md.
         /// Leave them in the cluster, empty
         #[arg(long)]
         keep: bool,

@@ -29,6 +29,8 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
 pub enum Backup {
+    // Off by default, as it needs a place apart from the cluster. It is the only way back from more than two lost disks, so
+    // turn it on for any data that matters. Its threads took about 1% of the CPU. See journal/sharing-a-backup.md.
     Start(Start),
     /// Stops the backup. What it has can still be restored, or gone on with
     Stop,
