@@ -46,6 +46,7 @@ Begin with the first two.
 | [three-of-three](three-of-three.md) | Why not three of four |
 | [voting-on-the-map](voting-on-the-map.md) | Controllers that do not trust the registry, so that restoring it undoes nothing |
 | [a-restored-map](a-restored-map.md) | Finding every range again after etcd goes back to a snapshot |
+| [switches-without-a-figure](switches-without-a-figure.md) | Why four switches that gain no speed are off by default |
 | [watching-with-libraries](watching-with-libraries.md) | The operators' port, metrics by function, and traces |
 | [moves-wait-out-noise](moves-wait-out-noise.md) | A move for load waits five minutes |
 | [placing-ranges](placing-ranges.md) | One measure for disks, load and spares; copysets against scatter |
@@ -182,6 +183,7 @@ Begin with the first two.
 | [cold-pages-that-are-cold](cold-pages-that-are-cold.md) | Absent users that runs share out, and drivers that speak HTTP/2 |
 | [second-readings](second-readings.md) | Reprieves, the engine's short cuts and three late changes, checked by another |
 | [runs/changed-fault-tests](runs/changed-fault-tests.md) | An independent review of every fault test and promise that was changed |
+| [runs/known-wrong-answers-settled](runs/known-wrong-answers-settled.md) | A held-up clear, jobs imported twice, id packages, and four failures traced |
 | [runs/the-last-changes-read](runs/the-last-changes-read.md) | An independent reading of the packet budget, stalled ledgers, and the fixes to growth and deleting |
 | [hostile-input](hostile-input.md) | Fuzzing, floods and runaway functions |
 | [tags-are-not-names](tags-are-not-names.md) | A wrong answer that no test could have drawn |
