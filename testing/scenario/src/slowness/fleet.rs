@@ -150,9 +150,9 @@ impl<'a> Fleet<'a> {
         STORAGE.map(of).collect::<Option<_>>().context("a storage node has not joined")
     }
 
-    /// How many times any member has begun to lead.
-    pub fn epochs(&self) -> Result<usize> {
+    /// By machine.
+    pub fn logs(&self) -> std::io::Result<Vec<String>> {
         let log = |machine| std::fs::read_to_string(self.folder.path().join(format!("node-{machine}.log")));
-        STORAGE.map(|machine| Ok(log(machine)?.matches(" leading ").count())).sum()
+        (0..MACHINES).map(log).collect()
     }
 }

@@ -6,6 +6,7 @@
 mod copies;
 mod faults;
 mod fleet;
+mod logs;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
@@ -104,21 +105,22 @@ impl Slowness {
         let (fleet, bench) = self.prepare(row, network, options)?;
         let (now, date) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?);
         let start_at = date.as_secs() + 2;
-        let begins = now + (Duration::from_secs(start_at + u64::from(WARM_UP_S + CALM_S)) - date);
+        let fault_date = Duration::from_secs(start_at + u64::from(WARM_UP_S + CALM_S));
+        let begins = now + (fault_date - date);
         let run = format!(
             "bench run {bench} --rate {rate} --seconds {} --warm-up {WARM_UP_S} --start-at {start_at} \
              --window 1 --settle 1 --no-limits --json",
             CALM_S + self.seconds
         );
-        let (summary, epochs, remark) = std::thread::scope(|scope| {
+        let (summary, remark) = std::thread::scope(|scope| {
             let bench = scope.spawn(|| fleet.hence(&run));
             let sleep_until =
                 |then: Instant| std::thread::sleep(then.saturating_duration_since(Instant::now()));
             sleep_until(begins - Duration::from_secs(1));
-            let (duties, epochs) = (fleet.duties()?, fleet.epochs()?);
+            let duties = fleet.duties()?;
             sleep_until(begins);
             let remark = row.inflict(&fleet, &duties, begins + Duration::from_secs(self.seconds.into()))?;
-            anyhow::Ok((bench.join().expect("it does not panic")?, epochs, remark))
+            anyhow::Ok((bench.join().expect("it does not panic")?, remark))
         })?;
 
         let Summary { windows, .. } = serde_json::from_str(&summary).context("the bench's summary")?;
@@ -134,10 +136,13 @@ impl Slowness {
             if held_from < counted.len() { format!("{held_from} s") } else { "never".into() },
         );
         show("  requests refused or lost", counted.iter().map(|it| it.refused + it.lost).sum::<u64>());
-        show("  failovers and moves of the ledger", fleet.epochs()? - epochs);
+        let events = logs::events_since(&fleet.logs()?, fault_date);
+        let epochs = events.iter().filter(|it| it.text.contains(" leading ")).count();
+        show("  failovers and moves of the ledger", epochs);
         show_each_second("reads", counted.iter().map(|second| &second.reads));
         show_each_second("writes", counted.iter().map(|second| &second.writes));
         remark.iter().for_each(|remark| println!("  {remark}"));
+        logs::show(&events);
         Ok(())
     }
 }
