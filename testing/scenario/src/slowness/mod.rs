@@ -55,6 +55,7 @@ struct Second {
     lost: u64,
     reads: Latency,
     writes: Latency,
+    send_lag: Latency,
 }
 
 #[derive(Deserialize)]
@@ -88,13 +89,14 @@ impl Slowness {
             fleet.hence(&format!("deploy {}", folder.display()))?;
             fleet.hence(&format!("scale {app} --min 3 --max 3"))?;
         }
-        let addresses = match row {
-            Row::Serving => vec![fleet.add_balancer(&self.haproxy_config)?],
-            _ => fleet.gateways(),
-        };
-        let (urls, key, users) = (addresses.join(",http://"), fleet.hence("key murmurline")?, self.users);
-        let bench = format!("--url http://{urls} --key {key} --users {users} --posts 2");
+        let (key, users) = (fleet.hence("key murmurline")?, self.users);
+        let through = |urls: String| format!("--url http://{urls} --key {key} --users {users} --posts 2");
+        let mut bench = through(fleet.gateways().join(",http://"));
+        // Given a balancer's address, it would load through calls, and not import.
         fleet.hence(&format!("bench load {bench}"))?;
+        if row == Row::Serving {
+            bench = through(fleet.add_balancer(&self.haproxy_config)?);
+        }
         fleet.hence(&format!("bench warm {bench}"))?;
         Ok((fleet, bench))
     }
@@ -141,6 +143,7 @@ impl Slowness {
         show("  failovers and moves of the ledger", epochs);
         show_each_second("reads", counted.iter().map(|second| &second.reads));
         show_each_second("writes", counted.iter().map(|second| &second.writes));
+        show_each_second("driver", counted.iter().map(|second| &second.send_lag));
         remark.iter().for_each(|remark| println!("  {remark}"));
         logs::show(&events);
         Ok(())
