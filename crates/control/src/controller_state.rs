@@ -194,7 +194,10 @@ impl ControllerState {
         let needs_latest =
             matches!(heartbeat.report.detail, Detail::AwaitsMap(version) if version <= self.map.version);
         if role == Role::Gateway {
-            self.gateways.add_delay(node, heartbeat.report.lateness, now);
+            let was_slow = self.gateways.is_slow(node, now);
+            if self.gateways.add_delay(node, heartbeat.report.lateness, now) && !was_slow {
+                tracing::warn!("node {node} is slow beside the other gateways, so it asks for no new calls");
+            }
         }
         let (node_role, before) = self.liveness.record(from, heartbeat, now);
         // Its guide sends it the map. The others do only if that has not worked.
