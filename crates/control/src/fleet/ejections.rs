@@ -4,7 +4,8 @@
 //! them. But each of their misses waits for the server, and a request with many never ends.
 //!
 //! **No machine is ejected for being busy.** A server is also late when it has too much to do, and moving its executors would
-//! then pass the overload on. The difference is that a sick server starves its executors, and a busy one keeps them at work.
+//! then pass the overload on. So a [busy](hence_wire::Io::is_busy) server never says that it is slow. And one that says so keeps its
+//! executors for as long as it keeps them at work.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,9 +1,9 @@
-//! A gateway asks to be taken out of the balancer only if its machine is slower than the others.
+//! A gateway asks to be taken out of the balancer only if its machine is slower than the others, and executors move only then too.
 
 use hence_wire::map::Role;
 
 use super::USERS;
-use super::rig::{MACHINES, MILLISECOND, NEAR, Rig, usual};
+use super::rig::{MACHINES, MILLISECOND, NEAR, Rig, SECOND, usual};
 use crate::cluster::front::Front;
 
 /// Stops these serving machines for 80 ms in every 100, under load. Returns those whose health checks then fail.
@@ -39,5 +39,22 @@ fn none_is_out_when_most_are_slow() {
     for machines in [&[0, 1, 2][..], &[0, 2]] {
         let mut rig = Rig::warm(NEAR, USERS);
         assert_eq!(unhealthy_after(&mut rig, machines, 15), [0; 0]);
+    }
+}
+
+#[test]
+fn executors_leave_a_late_cache_server_unless_it_is_busy() {
+    for is_busy in [false, true] {
+        let mut rig = Rig::warm(NEAR, USERS);
+        let has_executor = |rig: &Rig| rig.cluster.executors().iter().any(|it| rig.serving(1).contains(it));
+        assert!(has_executor(&rig));
+        let turn = 50 * MILLISECOND..80 * MILLISECOND;
+        let server = rig.cluster.nodes[rig.cluster.nodes_with(Role::Cache)[1]].roles[&Role::Cache];
+        match is_busy {
+            true => rig.cluster.world.set_load(server, turn),
+            false => rig.cluster.world.set_turn_time(server, turn),
+        }
+        rig.offer(&usual(0.01, USERS), 15 * SECOND);
+        assert_eq!(has_executor(&rig), is_busy);
     }
 }
