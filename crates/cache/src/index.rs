@@ -21,11 +21,13 @@ use crate::region::{Region, acquire};
 
 pub const SHARDS: usize = 256;
 const LINE_SLOTS: usize = 8;
+/// The slots of the smallest table. Each table starts at the slot whose number is its size.
+const FIRST_TABLE: usize = SHARDS * LINE_SLOTS;
 const MAX_LEVEL: u32 = 17;
 /// A smaller table fills no huge page.
 const MIN_PREPARED_LEVEL: u32 = 7;
 /// Room for the table at every level.
-pub const WORDS: usize = (SHARDS * LINE_SLOTS) << (MAX_LEVEL + 1);
+pub const WORDS: usize = FIRST_TABLE << (MAX_LEVEL + 1);
 /// Users choose ids, and may choose many that start at one line. Those beyond this are not cached.
 const MAX_PROBES: usize = 512;
 /// Nor are more than this with one fingerprint, as a search compares the id of each.
@@ -183,7 +185,7 @@ pub fn prefetch_line(region: &Region, hash: Hash) {
 /// The slot at a place where one once was, unless that is empty now or its shard has moved.
 #[inline]
 pub fn slot_at(region: &Region, place: usize) -> Option<Slot> {
-    let level = (place / (SHARDS * LINE_SLOTS)).checked_ilog2()?;
+    let level = (place / FIRST_TABLE).checked_ilog2()?;
     let shard = ((place / LINE_SLOTS) >> level) - SHARDS;
     let slot = Slot(acquire(&region.slots()[place]));
     (slot.0 != 0 && acquire(&region.levels()[shard]) == u64::from(level)).then_some(slot)
@@ -245,13 +247,13 @@ pub struct Index {
     total: usize,
     /// The shards and levels whose memory has not been released since the index was cleared.
     unreleased: Vec<(usize, u32)>,
-    /// The highest level that has been given memory for all its shards, if it is large enough for huge pages.
-    prepared: u32,
+    /// The slots before this have been given memory, if their table is large enough for huge pages.
+    prepared: usize,
 }
 
 impl Index {
     pub fn new() -> Index {
-        Index { entries: Box::new([0; SHARDS]), total: 0, unreleased: Vec::new(), prepared: 0 }
+        Index { entries: Box::new([0; SHARDS]), total: 0, unreleased: Vec::new(), prepared: 2 * FIRST_TABLE }
     }
 
     /// Removes every entry, in a time that does not depend on their number.
@@ -265,7 +267,8 @@ impl Index {
             Shard::at(shard, 0).clear(region);
             region.levels()[shard].store(0, Release);
         }
-        if let level @ MIN_PREPARED_LEVEL.. = std::mem::take(&mut self.prepared) {
+        let last_prepared = std::mem::replace(&mut self.prepared, 2 * FIRST_TABLE) - 1;
+        if let level @ MIN_PREPARED_LEVEL.. = (last_prepared / FIRST_TABLE).ilog2() {
             self.unreleased.extend((0..SHARDS).map(|shard| (shard, level)));
         }
         self.entries.fill(0);
@@ -301,12 +304,9 @@ impl Index {
         Index::point(region, place, hash, address, words);
         self.entries[hash.shard] += 1;
         self.total += 1;
-        // Shards fill evenly, so once they are 95% as full as they may be they are all about to double.
-        if 32 * self.total > (19 * SHARDS * LINE_SLOTS) << self.prepared && self.prepared < MAX_LEVEL {
-            self.prepared += 1;
-            region.prepare_slots(
-                Shard::at(0, self.prepared).first..Shard::at(SHARDS - 1, self.prepared).range().end,
-            );
+        if let Some(slots) = due_for_memory(self.total, self.prepared) {
+            self.prepared = slots.end;
+            region.prepare_slots(table_start(slots.start), slots);
         }
         true
     }
@@ -334,6 +334,21 @@ impl Index {
     }
 }
 
+fn table_start(slot: usize) -> usize {
+    1 << slot.ilog2()
+}
+
+/// The slots from `prepared` on that should have memory by the time that there are so many `entries`.
+///
+/// Shards fill evenly, so they are all about to double once they are 95% as full as they may be. The next table gets
+/// its memory bit by bit from 90% on, as making all its huge pages at once holds up requests.
+fn due_for_memory(entries: usize, prepared: usize) -> Option<Range<usize>> {
+    let size = table_start(prepared);
+    // The table before it is full at 20/64 of this size.
+    let end = size + (64 * entries).saturating_sub(18 * size).min(size);
+    (prepared < end && end <= WORDS).then_some(prepared..end)
+}
+
 fn double(region: &Region, shard: usize) -> bool {
     let level = region.levels()[shard].load(Relaxed) as u32;
     if level == MAX_LEVEL {
@@ -353,4 +368,26 @@ fn double(region: &Region, shard: usize) -> bool {
     region.next_epoch();
     region.release_slots(old.range());
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_next_table_gets_its_memory_in_small_steps_just_before_it_is_needed() {
+        let mut prepared = 2 * FIRST_TABLE;
+        for entries in 1..3_000_000 {
+            if let Some(slots) = due_for_memory(entries, prepared) {
+                assert!(slots.len() <= 64);
+                prepared = slots.end;
+            }
+            let size = (8 * entries).div_ceil(5).next_power_of_two().max(FIRST_TABLE);
+            match 100 * entries / (size / 8 * 5) {
+                ..90 => assert_eq!(prepared, 2 * size),
+                90..95 => {}
+                95.. => assert_eq!(prepared, 4 * size),
+            }
+        }
+    }
 }

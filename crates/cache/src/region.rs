@@ -193,13 +193,15 @@ impl Region {
         &self.rows.words()[LOG..]
     }
 
-    /// Says that these slots are about to be used, all of them.
-    pub(crate) fn prepare_slots(&self, slots: std::ops::Range<usize>) {
-        huge_pages::request(&self.rows, (INDEX + slots.start) * 8..(INDEX + slots.end) * 8);
-        huge_pages::request(&self.hints, slots);
+    /// Says that these slots are about to be used, all of them, as has been said of those from `first` up to them.
+    pub(crate) fn prepare_slots(&self, first: usize, slots: std::ops::Range<usize>) {
+        for (mapping, offset, width) in [(&self.rows, INDEX, 8), (&self.hints, 0, 1)] {
+            let [first, start, end] = [first, slots.start, slots.end].map(|slot| (offset + slot) * width);
+            huge_pages::request(mapping, first.max(start - start % memory::HUGE_PAGE)..end);
+        }
     }
 
-    /// Likewise for some of the log.
+    /// Says that some of the log is about to be used.
     pub(crate) fn prepare_log(&self, words: std::ops::Range<usize>) {
         huge_pages::request(&self.rows, (LOG + words.start) * 8..(LOG + words.end) * 8);
     }
