@@ -40,6 +40,9 @@ pub struct Slowness {
     app: PathBuf,
     #[arg(long, default_value = "deploy/haproxy.cfg")]
     haproxy_config: PathBuf,
+    /// More options for `hence bench run`
+    #[arg(last = true)]
+    bench_options: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -111,8 +114,9 @@ impl Slowness {
         let begins = now + (fault_date - date);
         let run = format!(
             "bench run {bench} --rate {rate} --seconds {} --warm-up {WARM_UP_S} --start-at {start_at} \
-             --window 1 --settle 1 --no-limits --json",
-            CALM_S + self.seconds
+             --window 1 --settle 1 --no-limits --json {}",
+            CALM_S + self.seconds,
+            self.bench_options.join(" ")
         );
         let (summary, remark) = std::thread::scope(|scope| {
             let bench = scope.spawn(|| fleet.hence(&run));
