@@ -17,6 +17,7 @@ pub struct Wakeups {
     /// How late this turn began.
     late: Duration,
     total: Duration,
+    long_turns: Duration,
     /// When the last turn ended.
     slept: Option<Moment>,
     idle: Duration,
@@ -37,6 +38,9 @@ impl Wakeups {
     /// Notes that a turn is ending, and when the next is `due`.
     pub fn sleep(&mut self, now: Moment, due: Moment) {
         self.last_turn = now.since(self.began.take().unwrap_or(now));
+        if self.last_turn > ON_TIME {
+            self.long_turns += self.last_turn;
+        }
         self.due = Some(due.max(now));
         self.slept = Some(now);
     }
@@ -51,6 +55,11 @@ impl Wakeups {
         self.total
     }
 
+    /// The same, with the turns that were too long for anything else to be on time. If the node is not busy, it was stopped in them.
+    pub fn lost(&self) -> Duration {
+        self.total + self.long_turns
+    }
+
     /// All the time between its turns so far.
     pub fn idle(&self) -> Duration {
         self.idle
@@ -59,5 +68,20 @@ impl Wakeups {
     /// The longest that a message which is taken `now` may have waited for this node.
     pub fn deaf_for(&self, now: Moment) -> Duration {
         self.last_turn + self.late + now.since(self.began.unwrap_or(now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stop_is_lost_time_whether_it_comes_between_turns_or_in_one() {
+        let mut wakeups = Wakeups::default();
+        for (began, ended, lost) in [(0, 5, 0), (10, 15, 0), (95, 96, 80), (96, 176, 160), (176, 177, 160)] {
+            wakeups.work(|| Moment(1000 * began));
+            wakeups.sleep(Moment(1000 * ended), Moment(0));
+            assert_eq!(wakeups.lost().as_millis(), lost);
+        }
     }
 }
