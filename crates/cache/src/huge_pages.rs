@@ -8,21 +8,29 @@ use std::ops::Range;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, LazyLock, Weak};
 
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
 use crate::memory::{HUGE_PAGE, Mapping};
 
 const MAX_REQUESTS: usize = 32;
 
 type Request = (Weak<Mapping>, Range<usize>);
 
+static CORES: LazyLock<Option<CpuSet>> = LazyLock::new(|| sched_getaffinity(None).ok());
+
 static REQUESTS: LazyLock<SyncSender<Request>> = LazyLock::new(|| {
     let (sender, requests) = sync_channel(MAX_REQUESTS);
-    _ = std::thread::Builder::new().name("cache-pages".into()).spawn(|| requests.into_iter().for_each(make));
+    _ = std::thread::Builder::new().name("cache-pages".into()).spawn(|| {
+        CORES.inspect(|cores| _ = sched_setaffinity(None, cores));
+        requests.into_iter().for_each(make);
+    });
     sender
 });
 
-/// Starts the thread, unless it runs. That must be done early: a busy writer is pinned, and would pass its core on.
-pub fn start() {
-    LazyLock::force(&REQUESTS);
+/// Notes the cores that the thread may use. That must be done early: whoever starts it is busy and pinned by then, and
+/// would wait for its own core while each page is made.
+pub fn note_cores() {
+    LazyLock::force(&CORES);
 }
 
 /// Has the whole huge pages within these bytes made soon. They take memory from then until they are released.

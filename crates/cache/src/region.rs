@@ -57,7 +57,6 @@ pub struct Region {
 impl Region {
     /// An empty region. Its readers know `seed` and `secret`, and nobody else should be able to guess them.
     pub fn create(seed: u64, secret: u64) -> io::Result<Region> {
-        huge_pages::start();
         let files = [
             memory::create("hence-rows", ROWS_BYTES)?,
             memory::create("hence-hints", HINTS_BYTES)?,
@@ -70,6 +69,7 @@ impl Region {
     }
 
     fn map([rows, hints, memos]: &[OwnedFd; 3], writable: bool) -> io::Result<Region> {
+        huge_pages::note_cores();
         let rows = Mapping::new(rows, ROWS_BYTES, writable)?.into();
         let memos = Mapping::new(memos, MAX_MEMO_BYTES, true)?.into();
         Ok(Region { rows, memos, hints: Mapping::new(hints, HINTS_BYTES, true)?.into(), files: None })
