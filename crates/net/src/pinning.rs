@@ -14,6 +14,9 @@
 //! **A claim must pay.** Another program may crowd a core, and a pinned thread cannot step aside. So one that waits longer
 //! for its core than it did while it was free lets go, and stays free for longer each time.
 //!
+//! Where busy threads outnumber the cores, pinning shortens no waits. It still pays for [a few](Policy::CROWDED), which then
+//! find their code and data in the core's caches.
+//!
 //! A thread that is started by a pinned one inherits its core, unless it runs a driver too or calls [`unpin`].
 
 use std::fs::File;
@@ -27,29 +30,42 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use crate::utilization::time_in_run_queue;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
-/// A thread claims a core once it uses this share of one, and keeps it down to half as much.
-const BUSY: f32 = 0.1;
-/// The same for the cores that are kept for heavy threads.
-const HEAVY: f32 = 0.35;
-/// Waits for a core are averaged over this many reviews. A claim is given up if it adds this share of the time to them.
+/// Waits for a core are averaged over this many reviews.
 const TRIAL: u32 = 4;
-const MAX_ADDED_WAITING: f32 = 0.03;
-/// The most reviews for which a thread then stays free.
+/// The most reviews for which a thread stays free after a claim that did not pay.
 const MAX_REST: u32 = 64;
 /// The shortest time slice that Linux grants.
 const SHORT_SLICE: Duration = Duration::from_micros(100);
 
-/// The cores that the process may use. It is empty unless pinning is on.
-static ALLOWED: OnceLock<CpuSet> = OnceLock::new();
+/// When a thread claims a core, and when it lets go. All are shares of the time.
+#[derive(Clone, Copy)]
+pub struct Policy {
+    /// A thread claims a core once it runs this much, and keeps it down to half as much.
+    busy: f32,
+    /// The same for the cores that are kept for heavy threads.
+    heavy: f32,
+    /// A claim is given up if it adds this much to the waits for a core.
+    max_added_waiting: f32,
+}
+
+impl Policy {
+    /// For all threads of a machine that has about as many cores as busy threads.
+    pub const ROOMY: Policy = Policy { busy: 0.1, heavy: 0.35, max_added_waiting: 0.03 };
+    /// For executors among many more busy threads, which are left free to fill the gaps.
+    pub const CROWDED: Policy = Policy { busy: 0.2, heavy: 0.2, max_added_waiting: 0.2 };
+}
+
+/// The cores that the process may use, and its policy. It is empty unless pinning is on.
+static ALLOWED: OnceLock<(CpuSet, Policy)> = OnceLock::new();
 
 /// Turns pinning on for every driver of this process. It stays off under a CPU quota, since the cores are then
 /// shared with other containers, whose claims cannot be seen.
-pub fn pin_busy_threads() {
+pub fn pin_busy_threads(policy: Policy) {
     let usable = std::thread::available_parallelism().map_or(1, usize::from);
     if let Ok(allowed) = sched_getaffinity(None)
         && usable == allowed.count() as usize
     {
-        ALLOWED.get_or_init(|| allowed);
+        ALLOWED.get_or_init(|| (allowed, policy));
     }
 }
 
@@ -77,12 +93,13 @@ pub fn use_short_slices() {
 
 /// Lets the calling thread run on any of the process's cores.
 pub fn unpin() {
-    ALLOWED.get().inspect(|allowed| _ = sched_setaffinity(None, allowed));
+    ALLOWED.get().inspect(|(allowed, _)| _ = sched_setaffinity(None, allowed));
 }
 
 /// The calling thread's claim on a core, if it has one.
 pub(crate) struct Pinning {
     allowed: CpuSet,
+    policy: Policy,
     claim: Option<Claim>,
     reviewed: Times,
     /// The reviews since it last claimed or released a core, and the share of the latest that it spent waiting for one.
@@ -114,14 +131,14 @@ impl Times {
 }
 
 impl Pinning {
-    fn new(allowed: CpuSet, reviewed: Times) -> Pinning {
-        Pinning { allowed, claim: None, reviewed, reviews: 0, waiting: 0.0, rest: 0 }
+    fn new(allowed: CpuSet, policy: Policy, reviewed: Times) -> Pinning {
+        Pinning { allowed, policy, claim: None, reviewed, reviews: 0, waiting: 0.0, rest: 0 }
     }
 
     /// Returns nothing if pinning is off. The thread begins free to run on any core.
     pub fn of_this_thread(now: Moment) -> Option<Pinning> {
         unpin();
-        Some(Pinning::new(*ALLOWED.get()?, Times::read(now)))
+        ALLOWED.get().map(|&(allowed, policy)| Pinning::new(allowed, policy, Times::read(now)))
     }
 
     /// Claims or releases a core, if it is time to. Returns when it must be called again, even if the thread is idle.
@@ -139,7 +156,7 @@ impl Pinning {
         self.reviews = self.reviews.saturating_add(1);
         self.waiting += (waiting - self.waiting) / self.reviews.min(TRIAL) as f32;
         match &self.claim {
-            None if utilization >= BUSY && self.reviews >= self.rest => {
+            None if utilization >= self.policy.busy && self.reviews >= self.rest => {
                 self.claim = self.cores_for(utilization).find_map(|(core, threshold)| {
                     Some(Claim { _lock: claim(core)?, threshold, waiting_while_free: self.waiting })
                 });
@@ -149,7 +166,8 @@ impl Pinning {
             }
             Some(claim) if utilization < claim.threshold / 2.0 => self.release(0),
             Some(claim)
-                if self.reviews >= TRIAL && self.waiting > claim.waiting_while_free + MAX_ADDED_WAITING =>
+                if self.reviews >= TRIAL
+                    && self.waiting > claim.waiting_while_free + self.policy.max_added_waiting =>
             {
                 let has_lasted = self.reviews > MAX_REST;
                 self.release(if has_lasted { TRIAL } else { (4 * self.rest).clamp(TRIAL, MAX_REST) });
@@ -161,9 +179,9 @@ impl Pinning {
     /// The cores that a thread may claim, with their thresholds. The kernel favours the first cores for what it may
     /// place freely, so claims begin with the last.
     fn cores_for(&self, utilization: f32) -> impl Iterator<Item = (usize, f32)> + use<> {
-        let allowed = self.allowed;
+        let (allowed, Policy { busy, heavy, .. }) = (self.allowed, self.policy);
         let thresholds =
-            std::iter::repeat_n(HEAVY, allowed.count() as usize / 2).chain(std::iter::repeat(BUSY));
+            std::iter::repeat_n(heavy, allowed.count() as usize / 2).chain(std::iter::repeat(busy));
         let cores = (0..CpuSet::MAX_CPU).rev().filter(move |&core| allowed.is_set(core));
         cores.zip(thresholds).filter(move |&(_, threshold)| utilization >= threshold)
     }
@@ -190,11 +208,14 @@ fn claim(core: usize) -> Option<File> {
 mod tests {
     use super::*;
 
+    const BUSY: f32 = Policy::ROOMY.busy;
+    const HEAVY: f32 = Policy::ROOMY.heavy;
+
     #[test]
     fn light_threads_leave_half_of_the_cores() {
         let mut allowed = CpuSet::new();
         (2..7).for_each(|core| allowed.set(core));
-        let pinning = Pinning::new(allowed, Times::default());
+        let pinning = Pinning::new(allowed, Policy::ROOMY, Times::default());
         let cores = |utilization| Vec::from_iter(pinning.cores_for(utilization).map(|(core, _)| core));
         assert_eq!((cores(BUSY), cores(HEAVY)), (vec![4, 3, 2], vec![6, 5, 4, 3, 2]));
     }
@@ -202,7 +223,7 @@ mod tests {
     #[test]
     fn a_core_has_one_claimant_until_that_goes_quiet() {
         let allowed = sched_getaffinity(None).unwrap();
-        let pinning = |allowed| Pinning::new(allowed, Times::default());
+        let pinning = |allowed| Pinning::new(allowed, Policy::ROOMY, Times::default());
         let mut first = pinning(allowed);
         first.adjust(BUSY / 2.0, 0.0);
         assert!(first.claim.is_none());
@@ -224,8 +245,8 @@ mod tests {
     #[test]
     fn a_claim_that_lengthens_the_waits_is_mostly_done_without() {
         // The share of 400 reviews in which a thread is pinned, if it waits for these shares of the time.
-        let pinned = |while_free, while_pinned| {
-            let mut pinning = Pinning::new(CpuSet::new(), Times::default());
+        let pinned = |policy, while_free, while_pinned| {
+            let mut pinning = Pinning::new(CpuSet::new(), policy, Times::default());
             let review = |_: &u32| {
                 pinning.adjust(1.0, if pinning.claim.is_some() { while_pinned } else { while_free });
                 // It has no real cores, which other tests may hold.
@@ -239,7 +260,9 @@ mod tests {
             };
             (0..400).filter(review).count() as f32 / 400.0
         };
-        assert_eq!([pinned(0.4, 0.2), pinned(0.01, 0.02)], [1.0; 2]);
-        assert!(pinned(0.05, 0.2) < 0.1);
+        assert_eq!([pinned(Policy::ROOMY, 0.4, 0.2), pinned(Policy::ROOMY, 0.01, 0.02)], [1.0; 2]);
+        assert!(pinned(Policy::ROOMY, 0.05, 0.2) < 0.1);
+        assert_eq!(pinned(Policy::CROWDED, 0.05, 0.2), 1.0);
+        assert!(pinned(Policy::CROWDED, 0.05, 0.4) < 0.1);
     }
 }
