@@ -132,15 +132,11 @@ impl<'a> Entry<'a> {
         Time(self.head.through)
     }
 
-    /// Says that [`Entry::check_handles`] is about to be asked.
+    /// The first handles that [`Entry::check_handles`] will ask about.
     #[inline]
-    pub fn prefetch_handles(&self, cache: &Reader, snapshot: Time) {
-        if self.through() < snapshot {
-            self.handles
-                .iter()
-                .take(MAX_PREFETCHED)
-                .for_each(|&handle| cache.prefetch_row_handle(handle.into()));
-        }
+    pub fn handles_to_check(&self, snapshot: Time) -> impl Iterator<Item = RowHandle> {
+        let count = if self.through() < snapshot { MAX_PREFETCHED } else { 0 };
+        self.handles.iter().take(count).map(|&handle| handle.into())
     }
 
     /// Whether the result is known to hold in `snapshot`, or does because no row that it read has been replaced.

@@ -134,16 +134,23 @@ impl<'a> Ring<'a> {
         hence_lattice::prefetch(&self.index[self.bucket_of(hash)][0]);
     }
 
-    /// Where a record with this hash may be. It starts loading that.
+    /// Where a record with this hash may be.
     #[inline]
     pub fn find(&self, hash: u64) -> Option<Slot> {
         // A branch for each slot would be mispredicted.
         let slots = self.index[self.bucket_of(hash)].iter().map(|slot| slot.load(Relaxed));
         let slot =
             Slot(slots.fold(0, |found, it| std::hint::select_unpredictable(Slot(it).has(hash), it, found)));
-        let lines = self.log.get(slot.position().line()..)?.iter().take(slot.lines());
-        lines.for_each(|line| hence_lattice::prefetch(&line[0]));
-        (slot.0 != 0).then_some(slot)
+        (slot.0 != 0 && slot.position().line() <= self.log.len()).then_some(slot)
+    }
+
+    /// Says that these records are about to be copied. Their first lines go first, as those need the page tables.
+    #[inline]
+    pub fn prefetch_records(&self, slots: impl Iterator<Item = Slot> + Clone) {
+        let lines = |slot: Slot| self.log[slot.position().line()..].iter().take(slot.lines());
+        let prefetch = |line: &Line| hence_lattice::prefetch(&line[0]);
+        slots.clone().filter_map(|slot| lines(slot).next()).for_each(prefetch);
+        slots.for_each(|slot| lines(slot).skip(1).for_each(prefetch));
     }
 
     /// It takes the place of the record's first word. Users choose much of a record, and a stale slot may lead into the middle

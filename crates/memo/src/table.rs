@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use hence_cache::{Name, Reader, Region};
+use hence_cache::{Name, Reader, Region, RowHandle};
 use hence_causal::{Time, rules};
 use hence_lattice::{Family, Tag};
 use hence_wire::map::CodeId;
@@ -83,7 +83,8 @@ impl Memos {
 
     /// Hands `found` each result that running the function on `state` would give, with its argument's place.
     ///
-    /// It goes over the batch in passes, each of which starts the trips to memory that the next one needs.
+    /// It goes over the batch in passes, each of which starts the trips to memory that the next one needs. They
+    /// are started in loops of their own: a prefetch waits for the page tables, and only those that are close together overlap.
     pub fn recall(
         &mut self,
         function: Function,
@@ -98,18 +99,20 @@ impl Memos {
             arguments.iter().map(|argument| hash(cache.region(), function, argument)).collect();
         hashes.iter().for_each(|&hash| ring.prefetch(hash));
         let slots: Batch<Option<Slot>> = hashes.iter().map(|&hash| ring.find(hash)).collect();
+        ring.prefetch_records(slots.iter().flatten().copied());
 
         let mut rest = slots.iter().enumerate().filter_map(|(at, slot)| Some((at, (*slot)?))).peekable();
         while rest.peek().is_some() {
-            let mut batch = Batch::new();
+            let (mut batch, mut handles) = (Batch::new(), SmallVec::<[RowHandle; 128]>::new());
             while let Some((at, slot)) = rest.next_if(|_| self.copies.len() < MAX_COPIED_WORDS) {
                 let Some(words) = ring.copy(hashes[at], slot, &mut self.copies) else { continue };
                 let entry = entry_in(&mut self.copies[words.clone()]);
                 if entry.is(function, arguments[at]) {
-                    entry.prefetch_handles(cache, snapshot);
+                    handles.extend(entry.handles_to_check(snapshot));
                     batch.push(Copied { at, slot, words, verdict: Verdict::Holds });
                 }
             }
+            cache.prefetch_row_handles(&handles);
             // Rule 35: in any other snapshot, a result holds only if all that it read is the same there.
             if rules::holds(35) {
                 self.check(&mut batch, cache, snapshot);
