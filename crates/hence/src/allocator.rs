@@ -16,32 +16,22 @@ const MAX_BLOCK_BYTES: usize = 128 << 10;
 const CLASSES: usize = 49;
 /// What a thread may keep of each class.
 const KEPT_BYTES: usize = 128 << 10;
-const KEPT_BLOCKS: usize = 512;
 
-/// The addresses of free blocks. A list through the blocks themselves would have each allocation wait for a load from
-/// its block, which is slow once the thread has moved to another core. Stores to the block hold nothing up.
+/// Free blocks, each of which begins with the address of the next.
 struct Stack {
-    slots: Cell<&'static [Cell<*mut u8>]>,
-    length: Cell<usize>,
+    top: Cell<*mut u8>,
+    /// How many more bytes it may hold.
+    room: Cell<usize>,
 }
 
 thread_local! {
     static STACKS: [Stack; CLASSES] =
-        const { [const { Stack { slots: Cell::new(&[]), length: Cell::new(0) } }; CLASSES] };
+        const { [const { Stack { top: Cell::new(null_mut()), room: Cell::new(0) } }; CLASSES] };
 }
 
 /// Gives the calling thread a cache. It is never freed, so this is for threads that last as long as the process.
 pub fn cache_on_this_thread() {
-    let classes = std::iter::successors(Class::of(1, 1), |class| Class::of(class.bytes + 1, 1));
-    let capacity = |class: Class| KEPT_BLOCKS.min(KEPT_BYTES / class.bytes);
-    let mut slots: &[_] = vec![Cell::new(null_mut()); classes.clone().map(capacity).sum()].leak();
-    STACKS.with(|stacks| {
-        for class in classes {
-            let stack = &stacks[class.index];
-            stack.slots.set(slots.split_off(..capacity(class)).expect("there are enough for all"));
-            stack.length.set(0);
-        }
-    });
+    STACKS.with(|stacks| stacks.iter().for_each(|stack| stack.room.set(KEPT_BYTES)));
 }
 
 /// There are four classes to each doubling of size, as in mimalloc, so that rounding up to one wastes no more.
@@ -68,10 +58,11 @@ impl Class {
     #[inline(always)]
     fn pop(self) -> Option<*mut u8> {
         STACKS.with(|stacks| {
-            let Stack { slots, length } = &stacks[self.index];
-            let top = length.get().wrapping_sub(1);
-            let block = slots.get().get(top)?.get();
-            length.set(top);
+            let Stack { top, room } = &stacks[self.index];
+            let block = Some(top.get()).filter(|block| !block.is_null())?;
+            // SAFETY: `push` wrote this, and nothing else has had the block since.
+            top.set(unsafe { block.cast::<*mut u8>().read() });
+            room.set(room.get() + self.bytes);
             Some(block)
         })
     }
@@ -83,10 +74,11 @@ impl Class {
     #[inline(always)]
     unsafe fn push(self, block: *mut u8) -> bool {
         STACKS.with(|stacks| {
-            let Stack { slots, length } = &stacks[self.index];
-            let Some(slot) = slots.get().get(length.get()) else { return false };
-            slot.set(block);
-            length.set(length.get() + 1);
+            let Stack { top, room } = &stacks[self.index];
+            let Some(left) = room.get().checked_sub(self.bytes) else { return false };
+            room.set(left);
+            // SAFETY: every class has the size and the alignment for an address.
+            unsafe { block.cast::<*mut u8>().write(top.replace(block)) };
             true
         })
     }
