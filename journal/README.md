@@ -119,6 +119,7 @@ Begin with the first two.
 | [pinning-threads](pinning-threads.md) | A core for each busy thread, where the kernel left cores idle |
 | [the-hop-to-an-executor](the-hop-to-an-executor.md) | Longer windows under load, cores for each machine of a local cluster, fewer executors, and a cache before the allocator |
 | [stalls-near-the-top-rate](stalls-near-the-top-rate.md) | A driver that starts late, and why a local cluster no longer divides its cores |
+| [a-flat-profile](a-flat-profile.md) | Pinned executors, cheaper recalls, and remedies for a burst that were not kept |
 | [gateway-threads](gateway-threads.md) | One gateway with several threads for HTTP, and a window that stretches |
 | [replace-at-the-same-address](replace-at-the-same-address.md) | Deaths that change no roster |
 | [local-clusters](local-clusters.md) | Starting and stopping processes with no supervisor |

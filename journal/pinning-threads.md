@@ -48,6 +48,6 @@ A local cluster puts nine nodes on one machine. On 8 cores at 45,000 requests/s,
 | CPU a request, µs | 96, 98, 98 | 92, 94, 91 |
 | Reads' p99 in the worst 5 s, ms | 7.8, 8.2, 8.2 | 9.3, **34**, 8.9 |
 
-There are more busy threads than cores, so the cores are seldom idle, and a pinned thread cannot leave one that others crowd. Local clusters therefore do not pin.
+There are more busy threads than cores, so the cores are seldom idle, and a pinned thread cannot leave one that others crowd. Local clusters therefore pin [only their executors](a-flat-profile.md).
 
 **What this does not show.** We had only this kernel. One that prefers idle cores should gain much less.
