@@ -47,14 +47,21 @@ impl Deploy {
 }
 
 pub fn app_in(folder: &Path) -> Result<String> {
-    ensure!(folder.is_dir(), "there is no folder {}; `hence new` makes an app", folder.display());
+    let shown = folder.display();
+    ensure!(!folder.is_file(), "{shown} is a file; give the app's folder");
+    ensure!(folder.is_dir(), "there is no folder {shown}; `hence new` makes an app");
+    named_after(folder, "rename it, or give the folder that has the app")
+}
+
+/// The name that an app in `folder` has, or would have.
+pub fn named_after(folder: &Path, advice: &str) -> Result<String> {
     // A link's own name counts, but `..` has none.
     let path = if folder.file_name().is_some() { folder.to_owned() } else { folder.canonicalize()? };
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let fits_a_url = name.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_.".contains(letter));
     ensure!(
         fits_a_url && !name.is_empty() && !name.starts_with('-'),
-        "an app is named after its folder; rename {name:?} to letters and digits, joined by - or _"
+        "an app is named after its folder, and {name:?} is not letters and digits joined by - or _; {advice}"
     );
     Ok(name.into())
 }

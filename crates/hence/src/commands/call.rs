@@ -73,10 +73,13 @@ impl Call {
                 || may_be_retry && retired.mutations.contains_key(function.as_str()),
             "{app} has no function {function}; call one of {names}"
         );
-        ensure!(
-            internal || functions.get(function.as_str()).is_none_or(|it| it.access != Access::Internal),
-            "{function} is internal; give --internal to call it"
-        );
+        match functions.get(function.as_str()).map(|it| it.access).filter(|_| !internal) {
+            Some(Access::Internal) => bail!("{function} is internal; give --internal to call it"),
+            Some(Access::User) if user.is_none() => {
+                bail!("{function} is for users; give --user ID to act for one")
+            }
+            _ => {}
+        }
         let mut key = super::keys::usual(cluster, &status.map, &app)?;
         if internal {
             key = hence_gateway::internal_key(&status.map, blake3::hash(key.as_bytes()).as_bytes());

@@ -7,12 +7,12 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use hence_wire::message::invoke::Bundle;
 
-use super::apps::{Purpose, app_in, deploy};
+use super::apps::{Purpose, app_in, deploy, named_after};
 use super::logs::Tail;
 use super::up::{Up, down};
 use crate::cluster::Cluster;
 use crate::local::Local;
-use crate::terminal::{catch_interrupts, interrupted, print};
+use crate::terminal::{catch_interrupts, interrupted, print, shell_word};
 
 /// Makes a folder with a small typed app in it
 #[derive(clap::Args)]
@@ -25,6 +25,7 @@ impl New {
     pub fn run(self) -> Result<()> {
         let shown = self.folder.display();
         ensure!(!self.folder.exists(), "{shown} exists already; choose another name");
+        let app = named_after(&self.folder, "choose another name")?;
         let files = [
             ("index.ts", include_str!("../../template/index.ts")),
             ("tsconfig.json", include_str!("../../template/tsconfig.json")),
@@ -33,8 +34,9 @@ impl New {
         ];
         std::fs::create_dir_all(&self.folder).with_context(|| format!("cannot make {shown}"))?;
         files.iter().try_for_each(|(name, text)| std::fs::write(self.folder.join(name), text))?;
-        print(format!("Made {shown}. Run it with `hence dev {shown}`, then from another terminal:"));
-        print(format!("  hence call {} visit '{{\"name\": \"Ada\"}}'", app_in(&self.folder)?));
+        let folder = shell_word(&self.folder);
+        print(format!("Made {shown}. Run it with `hence dev {folder}`, then from another terminal:"));
+        print(format!("  hence call {app} visit '{{\"name\": \"Ada\"}}'"));
         Ok(())
     }
 }
@@ -55,8 +57,7 @@ impl Dev {
     pub fn run(self, dir: &Path) -> Result<()> {
         let app = app_in(&self.folder)?;
         catch_interrupts();
-        let serves = |cluster: &Cluster| Local::of(cluster).map_or(true, |local| local.is_running());
-        if let Some(cluster) = Cluster::open(dir).ok().filter(serves) {
+        if let Some(cluster) = Cluster::open(dir).ok().filter(may_be_running) {
             return self.watch(&cluster, &app);
         }
         let (cluster, _started) = Up::small(dir, self.port).start(dir)?;
@@ -69,8 +70,14 @@ impl Dev {
             "Serving {gateway}/v1/apps/{app}/call/FUNCTION. `hence key {app}` prints a key; Ctrl-C stops."
         ));
         let (mut tail, mut deployed, mut imported) = (Tail::new(app), None, Vec::new());
+        let (mut was_running, mut last_report) = (true, String::new());
         tail.more(cluster);
         while !interrupted() {
+            let is_running = may_be_running(cluster);
+            if was_running && !is_running {
+                print("The cluster has stopped. Start it with `hence up`, or run this command again.");
+            }
+            was_running = is_running;
             let paths = files_in(&self.folder, &cluster.dir).into_iter().chain(imported.clone());
             let sources = Some(BTreeMap::from_iter(paths.filter_map(with_last_change)));
             if sources != deployed {
@@ -79,13 +86,26 @@ impl Dev {
                     imported = files_of(&code.0, &self.folder);
                     deploy(cluster, app, code, Purpose::Developing)
                 });
-                print(outcome.unwrap_or_else(|error| format!("Not deployed: {error:#}")));
+                match outcome {
+                    Ok(report) => {
+                        // A report's first line is always news. Its notes last from one save to the next.
+                        let is_new = |line: &&str| !last_report.lines().skip(1).any(|note| note == *line);
+                        report.lines().filter(is_new).for_each(print);
+                        last_report = report;
+                    }
+                    Err(error) => print(format!("Not deployed: {error:#}")),
+                }
             }
             tail.more(cluster).iter().for_each(print);
             std::thread::sleep(Duration::from_millis(150));
         }
         Ok(())
     }
+}
+
+/// Only a local cluster's processes can be seen from here.
+fn may_be_running(cluster: &Cluster) -> bool {
+    Local::of(cluster).map_or(true, |local| local.is_running())
 }
 
 fn with_last_change(path: PathBuf) -> Option<(PathBuf, SystemTime)> {

@@ -42,6 +42,47 @@ fn a_new_app_is_deployed_at_every_save() {
 }
 
 #[test]
+fn new_makes_no_app_that_cannot_be_deployed_and_prints_a_command_that_can_be_pasted() {
+    let cluster = Cluster::unstarted();
+    assert!(crate::harness::fails(cluster.command("new").arg("my app")).contains("choose another name"));
+    assert!(!cluster.scratch.path().join("my app").exists());
+    assert!(succeeds(cluster.command("new").arg("my apps/hello")).contains("`hence dev 'my apps/hello'`"));
+    assert!(
+        crate::harness::fails(cluster.command("dev").arg("my apps/hello/index.ts")).contains("is a file")
+    );
+}
+
+#[test]
+fn mistakes_in_a_second_terminal_are_explained() {
+    let cluster = Cluster::unstarted();
+    cluster.run("new hello");
+    let path = |name: &str| cluster.scratch.path().join(name);
+    let printed = |log: &str| std::fs::read_to_string(path(log)).unwrap();
+    let shows = |log: &str, text: &str| eventually(text, || printed(log).contains(text).then_some(()));
+    let mut command = cluster.command(&format!("dev hello --port {}", cluster.ports.first));
+    let mut dev = Foreground::start(&mut command, &path("dev.log"));
+    shows("dev.log", "Deployed hello");
+    for name in ["first", "second"] {
+        let export = format!("export const {name} = query({{ access: 'user' }}, () => 1);");
+        cluster.write_app("hello", &format!("import {{ query }} from 'hence'; {export}"));
+        shows("dev.log", &format!(": {name}"));
+    }
+    assert!(cluster.refuses("call hello second").contains("give --user"));
+    assert_eq!(cluster.run("call hello second --user ada"), "1");
+
+    let mut from_inside = std::process::Command::new(command.get_program());
+    from_inside.args(["status", "--dir"]).arg(cluster.dir().file_name().unwrap()).current_dir(path("hello"));
+    assert!(crate::harness::fails(&mut from_inside).contains("for the one further up, give --dir /"));
+
+    let mut up = Foreground::start(&mut cluster.command("up"), &path("up.log"));
+    shows("up.log", "It was running already");
+    up.interrupt();
+    shows("dev.log", "The cluster has stopped");
+    dev.interrupt();
+    assert_eq!(printed("dev.log").matches("no longer declares visits").count(), 1);
+}
+
+#[test]
 fn dev_deploys_a_save_of_a_file_that_is_imported_from_outside_the_folder() {
     let cluster = Cluster::unstarted();
     let (log, common) = (cluster.scratch.path().join("log"), cluster.scratch.path().join("common.ts"));
