@@ -11,6 +11,10 @@ export class Gateways {
   readonly #ownAffinity = String(Math.random());
 
   constructor(urls: string[]) {
+    // To `URL`, "localhost:7700" has a scheme. It would be retried as a gateway that does not answer.
+    if (!Array.isArray(urls) || urls.length === 0 || !urls.every((url) => typeof url === "string" && url.includes("://"))) {
+      throw new TypeError('give the URL of at least one gateway, as in gateways: ["http://127.0.0.1:7700"]');
+    }
     this.#all = new Map(urls.map((url) => [url, { name: hash(url), answered: -1, downUntil: 0 }]));
   }
 

@@ -290,3 +290,9 @@ test("an idempotency key of any script is sent as UTF-8", async (t) => {
   await client([only]).call("f", {}, { idempotencyKey: "Zoé 小明" });
   assert.equal(Buffer.from(only.seen[0]["idempotency-key"], "latin1").toString(), "Zoé 小明");
 });
+
+test("gateways that are not a list of URLs are refused at once", () => {
+  for (const gateways of [undefined, [], "http://gateway.test", ["gateway.test:7700"], [undefined]]) {
+    assert.throws(() => client([], { gateways }), { name: "TypeError", message: /as in gateways: \["http:/ });
+  }
+});

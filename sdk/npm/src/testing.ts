@@ -27,18 +27,32 @@ export interface TestCluster extends AsyncDisposable {
   client<App = Record<string, unknown>>(app: string, options?: Omit<ClientOptions, "app" | "gateways" | "key" | "token">): Promise<Client<App>>;
   /** Runs a `hence` command on it, and returns what that printed. Rejects with its message if it fails. */
   run(args: readonly string[], options?: { input?: string }): Promise<string>;
-  /** Stops its processes and deletes its folder. The end of this process does the same. */
+  /** Stops its clients' watches and its processes, and deletes its folder. The end of this process does the same. */
   stop(): Promise<void>;
 }
 
 /** Starts a throwaway cluster, and resolves once it serves. It does not keep this process alive. */
 export async function startCluster(options: ClusterOptions = {}): Promise<TestCluster> {
   refuseUnknown(options, { settings: true });
-  const { report, stop } = await supervise(options.settings ?? []);
+  const { report, stop: stopSupervisor } = await supervise(options.settings ?? []);
   if ("error" in report) {
-    await stop();
+    await stopSupervisor();
     throw new Error(report.error);
   }
+
+  // A watch that outlived its cluster would retry for ever, and so a test that had failed would hang.
+  const watchStops: (() => void)[] = [];
+  class TestClient<App> extends Client<App> {
+    override watch: Client<App>["watch"] = (...args) => {
+      const stopWatch = super.watch(...args);
+      watchStops.push(stopWatch);
+      return stopWatch;
+    };
+  }
+  const stop = () => {
+    for (const stopWatch of watchStops.splice(0)) stopWatch();
+    return stopSupervisor();
+  };
 
   const [dir, gateways] = [report.dir, [report.gateway]];
   const cluster: TestCluster = {
@@ -49,7 +63,7 @@ export async function startCluster(options: ClusterOptions = {}): Promise<TestCl
       await cluster.run(["deploy", path]);
       return cluster.client(basename(path));
     },
-    client: async (app, more) => new Client({ ...more, app, gateways, key: await cluster.run(["key", app]) }),
+    client: async (app, more) => new TestClient({ ...more, app, gateways, key: await cluster.run(["key", app]) }),
     run: (args, { input } = {}) => runCommand(dir, args, input),
     stop,
     [Symbol.asyncDispose]: stop,

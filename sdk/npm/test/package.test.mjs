@@ -117,6 +117,14 @@ test("the guide's example passes, and leaves nothing", async () => {
   await until(() => isClean(env.TMPDIR));
 });
 
+test("the guide's live query passes, and its watch ends with the cluster", async (t) => {
+  const [, [, example]] = readFileSync(fromRoot("docs/guide/testing.md"), "utf8").matchAll(/```js\n(.*?)```/gs);
+  const { child, ended } = start("node", ["--test-reporter=tap", write("watch.test.mjs", example)]);
+  t.after(() => child.kill());
+  await until(() => child.exitCode !== null);
+  assert.match((await ended).stdout, /^# pass 1$/m);
+});
+
 test("clusters that start at once have ports and data of their own", async (t) => {
   const clusters = await Promise.all([1, 2, 3].map(() => startCluster()));
   t.after(() => Promise.all(clusters.map((cluster) => cluster.stop())));
