@@ -22,7 +22,7 @@ use crate::http2;
 
 /// Room for a typical page, so that it arrives in one read.
 const FIRST_READ: usize = 16 << 10;
-const LARGEST_ANSWER: usize = 64 << 20;
+const MAX_ANSWER_BYTES: usize = 64 << 20;
 
 /// A call. Headers that are empty are not sent.
 #[derive(Clone, Copy, Default)]
@@ -256,7 +256,7 @@ fn parse_head(bytes: &[u8]) -> io::Result<Option<(Response, usize)>> {
         let found = head.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name));
         found.and_then(|header| str::from_utf8(header.value).ok()).unwrap_or_default()
     };
-    let length = header("content-length").parse().ok().filter(|&length| length <= LARGEST_ANSWER);
+    let length = header("content-length").parse().ok().filter(|&length| length <= MAX_ANSWER_BYTES);
     let response = Response { body_start, ..Response::new(head.code.unwrap_or_default(), header) };
     Ok(Some((response, length.ok_or_else(|| io::Error::other("an answer has no Content-Length"))?)))
 }

@@ -34,7 +34,7 @@ use crate::text::{self, Nonce};
 use crate::{load, probe, threads};
 
 const RATE_OF_A_THREAD: f64 = 8000.0;
-const MOST_IN_FLIGHT: usize = 16_384;
+const MAX_IN_FLIGHT: usize = 16_384;
 /// About how many posts all lanes together keep exact counts of.
 const TALLIED_POSTS: f64 = 30_000.0;
 const RECENT_READERS: usize = 4096;
@@ -256,7 +256,7 @@ impl Lane {
         let action = self.args.traffic.mix.draw(rng.f64());
         let cold = rng.f64() < self.args.traffic.chance_of_cold(action);
         let session = match action {
-            _ if self.in_flight.get() >= MOST_IN_FLIGHT => None,
+            _ if self.in_flight.get() >= MAX_IN_FLIGHT => None,
             Action::Timeline | Action::Page if cold => Some((None, self.absent_session())),
             _ => self.idle_session(action, &mut rng).map(|(slot, session)| (Some(slot), session)),
         };

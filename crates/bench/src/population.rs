@@ -13,7 +13,7 @@ use crate::text::{self, LOADED, Nonce};
 pub const STARS: u32 = 20;
 /// Accounts that a user does not follow at first, but may come to.
 const PROSPECTS: u32 = 16;
-const MOST_FOLLOWS: u32 = 2000;
+const MAX_FOLLOWS: u32 = 2000;
 /// Murmurline lets this many of an account's followers subscribe. Later ones pull.
 const MAX_SUBSCRIBERS: f64 = 10_000.0;
 /// Raised whenever the same options come to mean other data, so that an earlier load is not taken for this one.
@@ -88,7 +88,7 @@ impl Population {
 
     /// How many accounts a user draws, some of them twice.
     fn draw_follows(&self, rng: &mut Rng) -> u32 {
-        ((f64::from(self.data.follows) * (normal(rng) - 0.5).exp()) as u32).clamp(1, MOST_FOLLOWS)
+        ((f64::from(self.data.follows) * (normal(rng) - 0.5).exp()) as u32).clamp(1, MAX_FOLLOWS)
     }
 }
 

@@ -15,15 +15,15 @@ use crate::population::normal;
 /// The run in the nonces of loaded posts. No real run has it.
 pub const LOADED: u16 = 0;
 const NONCE_DIGITS: usize = 16;
-const SHORTEST_FILLER: usize = 12;
-const LONGEST_FILLER: usize = 1 << 20;
+const MIN_FILLER: usize = 12;
+const MAX_FILLER: usize = 1 << 20;
 const STARTS: usize = 1 << 16;
 /// Ends one post in eight, because escapes and wide characters take other paths through JSON.
 const FLOURISH: &str = " \"ça\" 🌙";
 
 static CORPUS: LazyLock<String> = LazyLock::new(|| {
     let mut rng = Rng::with_seed(0);
-    (0..STARTS + LONGEST_FILLER).map(|_| if rng.u8(..6) == 0 { ' ' } else { rng.lowercase() }).collect()
+    (0..STARTS + MAX_FILLER).map(|_| if rng.u8(..6) == 0 { ' ' } else { rng.lowercase() }).collect()
 });
 
 /// Names the request that wrote a post. The top bits name the run.
@@ -57,7 +57,7 @@ impl Nonce {
 /// The text of a post, log-normal in length. `parent` is empty unless it is a reply.
 pub fn compose(nonce: Nonce, author: &str, parent: &str, median_bytes: u32) -> String {
     let length = f64::from(median_bytes) * (normal(&mut Rng::with_seed(nonce.0)) * 0.5).exp();
-    let length = (length as usize).saturating_sub(NONCE_DIGITS + 1).clamp(SHORTEST_FILLER, LONGEST_FILLER);
+    let length = (length as usize).saturating_sub(NONCE_DIGITS + 1).clamp(MIN_FILLER, MAX_FILLER);
     format!("{:016x} {}{}", nonce.0, filler(nonce, author, parent, length), nonce.ending())
 }
 
@@ -65,7 +65,7 @@ pub fn compose(nonce: Nonce, author: &str, parent: &str, median_bytes: u32) -> S
 pub fn verify(text: &str, author: &str, parent: &str) -> Option<Nonce> {
     let nonce = Nonce::of(text)?;
     let found = text[NONCE_DIGITS..].strip_prefix(' ')?.strip_suffix(nonce.ending())?;
-    let plausible = (SHORTEST_FILLER..=LONGEST_FILLER).contains(&found.len());
+    let plausible = (MIN_FILLER..=MAX_FILLER).contains(&found.len());
     (plausible && found == filler(nonce, author, parent, found.len())).then_some(nonce)
 }
 

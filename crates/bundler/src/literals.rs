@@ -18,8 +18,8 @@ use crate::commonjs::quote;
 
 const MODULE: &str = "hence?literals";
 /// The runtime has room for this many.
-const MOST_LITERALS: usize = 2048;
-const MOST_KEYS: usize = 32;
+const MAX_LITERALS: usize = 2048;
+const MAX_KEYS: usize = 32;
 
 /// The lists of keys that an app's literals have.
 #[derive(Default)]
@@ -49,7 +49,7 @@ impl Literals {
     /// The native for these keys, if there is room for it.
     fn declare(&mut self, keys: Vec<String>) -> Option<String> {
         let name = name(&keys);
-        (self.0.contains(&keys) || self.0.len() < MOST_LITERALS && self.0.insert(keys)).then_some(name)
+        (self.0.contains(&keys) || self.0.len() < MAX_LITERALS && self.0.insert(keys)).then_some(name)
     }
 }
 
@@ -67,10 +67,7 @@ fn keys(object: &ObjectExpression) -> Option<Vec<String>> {
         let PropertyKey::StaticIdentifier(key) = &property.key else { return None };
         // A function without a name takes the key's.
         let plain = property.kind == PropertyKind::Init && !property.value.is_anonymous_function_definition();
-        if !plain
-            || key.name == "__proto__"
-            || keys.len() == MOST_KEYS
-            || keys.contains(&key.name.to_string())
+        if !plain || key.name == "__proto__" || keys.len() == MAX_KEYS || keys.contains(&key.name.to_string())
         {
             return None;
         }

@@ -72,7 +72,7 @@ impl Collector {
         self.busy = false;
         self.periodic_due = now + INTERVAL;
         if let Ok(unnamed) = &result {
-            let due = |&id| (id, self.unnamed.get(&id).copied().unwrap_or(now + edit_queue::PATIENCE));
+            let due = |&id| (id, self.unnamed.get(&id).copied().unwrap_or(now + edit_queue::EDIT_TIMEOUT));
             self.unnamed = unnamed.iter().map(due).collect();
         }
         self.still_full = result.err().filter(|error| error.kind() == io::ErrorKind::StorageFull);

@@ -11,10 +11,10 @@ use hence_wire::{Io, Moment, Peer};
 
 use crate::{deploys, edits};
 
-const MOST_PENDING: usize = 256;
+const MAX_PENDING: usize = 256;
 /// How many edits the map remembers. One that is tried again after more than these is refused.
 const REMEMBERED: usize = 64;
-pub const PATIENCE: Duration = Duration::from_secs(8);
+pub const EDIT_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
@@ -140,7 +140,7 @@ impl EditQueue {
     }
 
     pub fn is_full(&self) -> bool {
-        self.pending.len() >= MOST_PENDING
+        self.pending.len() >= MAX_PENDING
     }
 
     /// Queues an edit. `code` is that of a deploy.
@@ -155,7 +155,7 @@ impl EditQueue {
     ) {
         // Rule 84. It may have lain in a socket for long. A moment that is yet to come is another clock's.
         let sent = ticket.map_or(now, |ticket| ticket.sent_after);
-        let (stage, deadline) = (Stage::Unread, if sent <= now { sent + PATIENCE } else { now });
+        let (stage, deadline) = (Stage::Unread, if sent <= now { sent + EDIT_TIMEOUT } else { now });
         self.pending.push(Pending {
             from,
             id,

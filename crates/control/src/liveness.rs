@@ -11,15 +11,15 @@ use hence_wire::message::control::{DateBounds, Detail, Heartbeat};
 use hence_wire::{Moment, Peer};
 
 use crate::clocks::{self, Clocks, Reading};
-use crate::placement::{Sighting, Stores};
+use crate::placement::{StoreReport, Stores};
 
 /// A role that has missed this many heartbeats is down.
 pub const MISSED: u32 = 4;
 /// How long a new controller waits for most wall clocks to agree, if it has not heard them all. The
 /// machines that it has not heard by then have no vote until it does: they may be switched off.
-const ROLL_CALL: Duration = Duration::from_secs(10);
+const WAIT_FOR_CLOCKS: Duration = Duration::from_secs(10);
 /// How long it waits if all that it has heard agree. No gateway serves until then.
-const SHORT_ROLL_CALL: Duration = Duration::from_secs(3);
+const SHORT_WAIT_FOR_CLOCKS: Duration = Duration::from_secs(3);
 
 /// One role of one node, as last heard from.
 pub struct NodeRole {
@@ -234,12 +234,12 @@ impl Liveness {
     pub fn wall(&self, map: &Map, now: Moment) -> Time {
         let clocks = self.clocks(map, now);
         let median = if clocks.is_settled() { clocks.median() } else { Time::ZERO };
-        let will_do = median == Time::ZERO && now.since(self.listening_since) >= SHORT_ROLL_CALL;
+        let will_do = median == Time::ZERO && now.since(self.listening_since) >= SHORT_WAIT_FOR_CLOCKS;
         clocks.unanimous().filter(|_| will_do).unwrap_or(median)
     }
 
     fn has_a_vote(&self, node: NodeId, role: Role, now: Moment) -> bool {
-        now.since(self.listening_since) < ROLL_CALL || self.node_roles.contains_key(&(role, node))
+        now.since(self.listening_since) < WAIT_FOR_CLOCKS || self.node_roles.contains_key(&(role, node))
     }
 
     /// Where the median lies, going only by heartbeats that are known to have been sent lately.
@@ -276,7 +276,7 @@ impl Liveness {
     }
 
     pub fn stores(&self, map: &Map, now: Moment) -> Stores<'_> {
-        let sighting = |node| {
+        let store_report = |node| {
             let node_role = self.node_roles.get(&(Role::Store, node));
             let heard = node_role.map_or(self.listening_since, |node_role| node_role.heard);
             let ranges = match node_role.map(|node_role| &node_role.heartbeat.report.detail) {
@@ -285,7 +285,7 @@ impl Liveness {
             };
             let space = node_role.and_then(|node_role| node_role.heartbeat.report.space);
             let effort = node_role.and_then(|node_role| node_role.heartbeat.report.effort);
-            Sighting {
+            StoreReport {
                 silent: now.since(heard),
                 map_version: self.map_version(node, Role::Store),
                 ranges,
@@ -293,7 +293,7 @@ impl Liveness {
                 effort,
             }
         };
-        map.with_role(Role::Store).map(|(node, _)| (node, sighting(node))).collect()
+        map.with_role(Role::Store).map(|(node, _)| (node, store_report(node))).collect()
     }
 
     pub fn status(&self, map: &Map, now: Moment) -> Vec<RoleStatus> {

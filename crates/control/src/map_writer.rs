@@ -75,7 +75,7 @@ pub struct MapWriter {
     trouble: Option<String>,
     proposals: BTreeMap<LedgerId, Proposal>,
     /// Who wants to know whether the registry answers the next request.
-    pub knocks: BTreeSet<Peer>,
+    pub probes: BTreeSet<Peer>,
 }
 
 impl MapWriter {
@@ -189,7 +189,7 @@ impl MapWriter {
 
     /// Reads if it is time to, or if a read is `wanted` and the registry is well. Says if it did.
     pub fn read(&mut self, newest: Rank, wanted: bool, registry: &mut dyn Registry, now: Moment) -> bool {
-        let is_due = now >= self.read_due || ((wanted || !self.knocks.is_empty()) && self.current);
+        let is_due = now >= self.read_due || ((wanted || !self.probes.is_empty()) && self.current);
         let reads = is_due && !self.busy && self.prepared.is_none();
         if reads {
             self.busy = true;
@@ -218,7 +218,7 @@ impl MapWriter {
     /// Takes the end of a read that has failed, or of a swap, which is `Ok(false)` if it lost.
     pub fn finish(&mut self, result: io::Result<bool>, io: &mut dyn Io) {
         let now = io.now();
-        for peer in std::mem::take(&mut self.knocks).into_iter().filter(|_| result.is_ok()) {
+        for peer in std::mem::take(&mut self.probes).into_iter().filter(|_| result.is_ok()) {
             io.send(peer, Control::RegistryAnswers.into());
         }
         self.busy = false;

@@ -27,7 +27,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// After a read that the store could not answer.
 const READ_PAUSE: Duration = Duration::from_millis(50);
 /// While anything is pending. It times stalls and pauses, and notices a date that has jumped.
-pub const PATROL: Duration = Duration::from_millis(100);
+pub const SWEEP_EVERY: Duration = Duration::from_millis(100);
 /// A step is prompt if it takes less than this part of the limit on a request.
 const PROMPT: u32 = 6;
 const LOG_EVERY: Duration = Duration::from_secs(10);
@@ -229,8 +229,8 @@ impl App {
         let is_idle =
             self.window.is_empty() && self.reading.is_none() && (self.is_paused || !self.agenda.has_more());
         let next_job =
-            self.agenda.next_date(cx.date).map_or(PATROL, |at| Duration::from_millis(at - cx.date));
-        self.due = if is_idle { Moment::NEVER } else { now + next_job.min(PATROL) };
+            self.agenda.next_date(cx.date).map_or(SWEEP_EVERY, |at| Duration::from_millis(at - cx.date));
+        self.due = if is_idle { Moment::NEVER } else { now + next_job.min(SWEEP_EVERY) };
     }
 
     fn read(&mut self, cx: &mut Context) {

@@ -14,7 +14,7 @@ use hence_wire::message::read::Read;
 use hence_wire::{Io, Machine, Message, Moment, Peer, Table};
 
 use crate::agenda::Source;
-use crate::app::{App, Context, PATROL, Started};
+use crate::app::{App, Context, SWEEP_EVERY, Started};
 use crate::gateways::Gateways;
 
 /// A store that is further behind than this would mostly show jobs that are done. It leaves them to the other replicas.
@@ -143,17 +143,17 @@ impl<S: Tailed> Dispatcher<S> {
         if !has_work && !self.gateways.is_anything_owed() {
             return Moment::NEVER;
         }
-        for started in self.gateways.patrol(io) {
+        for started in self.gateways.sweep(io) {
             self.end(started, None, io);
         }
         let (now, uplink) = (io.now(), self.store.uplink());
         let is_current = is_following && uplink.closed().since(self.frontier) < MAX_LAG;
         let Some(mut cx) = context(uplink, self.frontier, &mut self.gateways, io).filter(|_| is_current)
         else {
-            return now + PATROL;
+            return now + SWEEP_EVERY;
         };
         self.apps.values_mut().filter(|app| app.due <= now).for_each(|app| app.poll(&mut cx));
-        self.apps.values().map(|app| app.due).fold(now + PATROL, Moment::min)
+        self.apps.values().map(|app| app.due).fold(now + SWEEP_EVERY, Moment::min)
     }
 }
 

@@ -101,7 +101,7 @@ impl<T> Gateways<T> {
     }
 
     /// Pings those that are silent or suspect, and gives up on any that has not answered. Returns their orders.
-    pub fn patrol(&mut self, io: &mut dyn Io) -> Vec<T> {
+    pub fn sweep(&mut self, io: &mut dyn Io) -> Vec<T> {
         let (now, mut silent) = (io.now(), Vec::new());
         for (&address, link) in self.links.iter_mut().filter(|(_, it)| it.is_suspect || !it.owed.is_empty()) {
             match link.pinged {

@@ -25,10 +25,10 @@ use crate::job::{CallId, Job, JobId, Stage, Work};
 
 /// A step's function is stopped with this part of the limit on a request left, so that its failure can still be saved.
 const TIME_TO_SAVE: u32 = 15;
-/// Any more between two patrols, or for one trip to storage, is a fault of the platform.
+/// Any more between two sweeps, or for one trip to storage, is a fault of the platform.
 const MAX_HEALTHY_WAIT: Duration = Duration::from_millis(50);
 
-/// For how long patrols have seen a run under way, but for the platform's faults.
+/// For how long sweeps have seen a run under way, but for the platform's faults.
 #[derive(Default)]
 pub struct OwnTime {
     total: Duration,
@@ -51,14 +51,14 @@ impl OwnTime {
 /// Keeps the [`OwnTime`] of the requests that take steps.
 #[derive(Default)]
 pub struct StepClock {
-    last_patrol: Moment,
+    last_sweep: Moment,
 }
 
 impl StepClock {
     /// Counts a try against each job that is about to time out, if its own function took most of that time.
-    pub fn patrol(&mut self, work: &mut Work, link: &CacheLink, now: Moment) -> Vec<Ending> {
+    pub fn sweep(&mut self, work: &mut Work, link: &CacheLink, now: Moment) -> Vec<Ending> {
         let mut overdue = Vec::new();
-        let gap = now.since(std::mem::replace(&mut self.last_patrol, now)).min(MAX_HEALTHY_WAIT);
+        let gap = now.since(std::mem::replace(&mut self.last_sweep, now)).min(MAX_HEALTHY_WAIT);
         let Some(limit) = link.directory().map(|it| it.settings.request_limit) else { return overdue };
         for id in work.jobs_where(|job| job.step.is_some() && matches!(job.stage, Stage::Running)) {
             let Some(job) = work.jobs.get_mut(&id) else { continue };

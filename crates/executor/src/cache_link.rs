@@ -29,7 +29,7 @@ struct Connection {
     heard: Moment,
     /// When it was asked to show that it is alive, if it has said nothing since.
     probed: Option<Moment>,
-    /// The last patrol, and how many bytes it left unsent, if any.
+    /// The last sweep, and how many bytes it left unsent, if any.
     unsent: Option<(Moment, usize)>,
 }
 
@@ -124,7 +124,7 @@ impl CacheLink {
     }
 
     /// Asks a server that owes an answer, and has been quiet, to show that it is alive.
-    pub fn patrol(&mut self, has_reads: bool, io: &mut dyn Io) {
+    pub fn sweep(&mut self, has_reads: bool, io: &mut dyn Io) {
         let (Some(connection), now) = (&mut self.connection, io.now()) else { return };
         // A probe may be behind a large read. A server that is taking that is alive, and nothing leaves during a long step.
         if let (Some(probed), Some((then, bytes))) = (&mut connection.probed, connection.unsent) {

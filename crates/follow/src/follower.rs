@@ -25,7 +25,7 @@ const DETOUR_AFTER: Duration = Duration::from_millis(500);
 const ACKNOWLEDGE: Duration = Duration::from_millis(200);
 /// That stretches with the ledgers, though not so far that a detour would time out.
 const LEDGERS_AN_ACKNOWLEDGEMENT: u32 = 24;
-const LONGEST_ACKNOWLEDGEMENT: Duration = Duration::from_millis(600);
+const MAX_ACKNOWLEDGEMENT: Duration = Duration::from_millis(600);
 
 /// Every wanted record in `after < time <= frontier`, in the order to fold them.
 #[derive(Debug)]
@@ -258,8 +258,7 @@ impl Follower {
         let acknowledge = now >= self.next_acknowledgement || self.unacknowledged_bytes > WINDOW_BYTES / 4;
         if acknowledge {
             let stretch = (self.streams.len() as u32).div_ceil(LEDGERS_AN_ACKNOWLEDGEMENT);
-            self.next_acknowledgement =
-                now + (ACKNOWLEDGE * stretch).clamp(ACKNOWLEDGE, LONGEST_ACKNOWLEDGEMENT);
+            self.next_acknowledgement = now + (ACKNOWLEDGE * stretch).clamp(ACKNOWLEDGE, MAX_ACKNOWLEDGEMENT);
             self.unacknowledged_bytes = 0;
         }
         let clock = self.highest_closed();

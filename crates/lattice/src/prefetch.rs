@@ -1,5 +1,5 @@
 /// A few lines are enough to get the processor's own prefetcher going.
-const MOST_BYTES: usize = 384;
+const MAX_BYTES: usize = 384;
 const LINE: usize = 64;
 
 /// Starts bringing `value` into the processor's cache, and returns at once. A read from main memory
@@ -8,7 +8,7 @@ const LINE: usize = 64;
 pub fn prefetch<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<i8>();
     let skew = start.addr() % LINE;
-    for offset in (0..skew + size_of_val(value).min(MOST_BYTES)).step_by(LINE) {
+    for offset in (0..skew + size_of_val(value).min(MAX_BYTES)).step_by(LINE) {
         line(start.wrapping_sub(skew).wrapping_add(offset));
     }
 }

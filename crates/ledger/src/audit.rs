@@ -30,7 +30,7 @@ const TRIES: u32 = 12;
 const DISK_PAUSE: Duration = Duration::from_millis(1);
 /// Someone waits for this scrub, and each handful costs a few turns.
 const HANDFUL_BYTES: u64 = 8 << 20;
-const DIGEST_PATIENCE: Duration = Duration::from_secs(120);
+const DIGEST_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A member's side: a sum that is worked out a piece at a time.
 pub struct Digest {
@@ -170,7 +170,7 @@ impl Audit {
             let through =
                 self.descriptions.values().map(|description| description.saved).min().unwrap_or_default();
             self.ask(Oversee::Digest { ledger, horizon, through }, map, io);
-            (self.asked, self.due) = (Some((horizon, through)), now + DIGEST_PATIENCE);
+            (self.asked, self.due) = (Some((horizon, through)), now + DIGEST_TIMEOUT);
         } else if now >= self.due && self.tries < TRIES {
             // Members whose turns are longer than a try seldom all answer within one.
             let descriptions = std::mem::take(&mut self.descriptions);

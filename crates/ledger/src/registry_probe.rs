@@ -23,7 +23,7 @@ impl RegistryProbe {
     /// If this is false, the question has been asked, and the answer will bring another turn.
     pub fn registry_answers(&mut self, uplink: &Uplink, io: &mut dyn Io) -> bool {
         if !self.answered && io.now() >= self.next {
-            uplink.broadcast(Control::Knock, io);
+            uplink.broadcast(Control::ProbeRegistry, io);
             self.next = io.now() + AGAIN;
         }
         self.answered

@@ -21,7 +21,7 @@ use crate::{Backend, IsLate, document, require_in_time};
 /// The version of the folder's layout. Each document in it has a version and a checksum of its own.
 const FOLDER_FORMAT: u32 = 1;
 const MAP: &str = "map";
-const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const DRAFT_PREFIX: &str = "draft-";
 /// A draft this old was left by a controller that died. If not, deleting it only fails its write.
 const ABANDONED_AFTER: Duration = Duration::from_secs(600);
@@ -82,9 +82,9 @@ impl Folder {
             match lock.try_lock() {
                 Ok(()) => return Ok(lock),
                 Err(TryLockError::Error(error)) => return Err(error),
-                Err(TryLockError::WouldBlock) if asked.elapsed() > LOCK_PATIENCE => {
+                Err(TryLockError::WouldBlock) if asked.elapsed() > LOCK_TIMEOUT => {
                     // Rule 105. It would rename its draft on waking, however late that was.
-                    self.remove_drafts(LOCK_PATIENCE)?;
+                    self.remove_drafts(LOCK_TIMEOUT)?;
                     return Err(io::Error::other("a frozen controller holds its lock: resume or kill it"));
                 }
                 Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(1)),

@@ -11,8 +11,8 @@ use hence_wire::message::read::Want;
 use smallvec::SmallVec;
 
 /// How many ids are remembered after a miss, so that reads which follow one another count too.
-const SIGHTINGS: usize = 1024;
-/// How many kinds of read are counted for one register. Each has a bit in a sighting.
+const RECENT_MISSES: usize = 1024;
+/// How many kinds of read are counted for one register. Each has a bit in a [`RecentMiss`].
 const MAX_CANDIDATES: usize = u8::BITS as usize;
 /// Counts are halved here, so that a new version of an app soon outweighs the old.
 const MAX_COUNT: u16 = 256;
@@ -34,7 +34,7 @@ struct Counts {
 
 /// A register that was missed a moment ago.
 #[derive(Clone, Copy)]
-struct Sighting {
+struct RecentMiss {
     id: u64,
     register: Family,
     /// The candidates that have been counted for it.
@@ -46,7 +46,7 @@ pub struct Companions {
     by_register: Table<Family, Counts>,
     /// For each family that has been predicted, the register that it last came with.
     accompanied: Table<Family, Family>,
-    sightings: Box<[Option<Sighting>]>,
+    recent_misses: Box<[Option<RecentMiss>]>,
 }
 
 impl Default for Companions {
@@ -54,7 +54,7 @@ impl Default for Companions {
         Companions {
             by_register: Table::default(),
             accompanied: Table::default(),
-            sightings: vec![None; SIGHTINGS].into(),
+            recent_misses: vec![None; RECENT_MISSES].into(),
         }
     }
 }
@@ -76,22 +76,26 @@ impl Companions {
             self.sight(want.key.family, id);
         }
         for (want, id) in ids() {
-            let sighting = self.sightings[id as usize % SIGHTINGS].as_mut();
-            let Some(sighting) = sighting.filter(|it| it.id == id && it.register != want.key.family) else {
+            let recent_miss = self.recent_misses[id as usize % RECENT_MISSES].as_mut();
+            let Some(recent_miss) = recent_miss.filter(|it| it.id == id && it.register != want.key.family)
+            else {
                 continue;
             };
             // A read of one element is about its reader, and says nothing of what others will want.
             if want.selector.name().is_none() {
-                self.by_register.entry(sighting.register).or_default().count(want, &mut sighting.counted);
+                self.by_register
+                    .entry(recent_miss.register)
+                    .or_default()
+                    .count(want, &mut recent_miss.counted);
             }
         }
     }
 
     /// Of several registers with one id, the first is the one that the others accompany.
     fn sight(&mut self, register: Family, id: u64) {
-        let place = &mut self.sightings[id as usize % SIGHTINGS];
+        let place = &mut self.recent_misses[id as usize % RECENT_MISSES];
         if place.is_none_or(|held| held.id != id || held.register == register) {
-            *place = Some(Sighting { id, register, counted: 0 });
+            *place = Some(RecentMiss { id, register, counted: 0 });
         }
     }
 

@@ -11,7 +11,7 @@ use crate::json::Unencodable;
 use crate::quickjs::{Attempt, ErrorKind, Js, Ref, Thrown, Type, Vm};
 
 /// A mutation's error is saved for an hour, and a log line is kept in memory.
-const LONGEST_TEXT: usize = 4096;
+const MAX_TEXT_BYTES: usize = 4096;
 /// The same goes for an `AppError`'s data.
 const MAX_DATA_BYTES: usize = 1 << 20;
 /// Where an error that came from a callee was first thrown.
@@ -115,7 +115,7 @@ pub fn error_from(engine: &Engine, encoded: &str) -> Attempt<Js> {
 pub fn show(engine: &Engine, values: &[Ref]) -> Attempt<String> {
     let mut line = String::new();
     for value in values {
-        if line.len() <= LONGEST_TEXT {
+        if line.len() <= MAX_TEXT_BYTES {
             engine.vm.check_time()?;
             line += &format!("{} ", report_of(engine, *value));
         }
@@ -162,8 +162,8 @@ pub fn missing_global(global: &str) -> String {
 }
 
 fn shorten(mut text: String) -> String {
-    if text.len() > LONGEST_TEXT {
-        text.truncate(text.floor_char_boundary(LONGEST_TEXT));
+    if text.len() > MAX_TEXT_BYTES {
+        text.truncate(text.floor_char_boundary(MAX_TEXT_BYTES));
         text.push('…');
     }
     text

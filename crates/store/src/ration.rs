@@ -14,7 +14,7 @@ pub const SMALL_BYTES: usize = 1 << 20;
 pub const LARGE_BYTES: usize = 32 << 20;
 const BYTES_A_SECOND: f64 = (32 << 20) as f64;
 /// Lets a second large answer be read beside the first.
-const MOST_SAVED: usize = 2 * LARGE_BYTES;
+const MAX_SAVED: usize = 2 * LARGE_BYTES;
 
 #[derive(Default)]
 pub struct Ration {
@@ -37,7 +37,7 @@ impl Ration {
 impl Spent {
     /// Takes [`LARGE_BYTES`], if there are that many.
     pub fn take_large(&self) -> bool {
-        let take = |spent| Some(spent + LARGE_BYTES).filter(|&spent| spent <= MOST_SAVED);
+        let take = |spent| Some(spent + LARGE_BYTES).filter(|&spent| spent <= MAX_SAVED);
         self.0.fetch_update(Relaxed, Relaxed, take).is_ok()
     }
 

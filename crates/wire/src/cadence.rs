@@ -13,9 +13,9 @@ use crate::map::{Map, NodeId, Role};
 pub const HEARTBEAT: Duration = Duration::from_millis(250);
 /// In each `HEARTBEAT` a controller hears about this many numerous roles, and as many others.
 const HEARD_IN_A_HEARTBEAT: usize = 32;
-const LONGEST_OF_NUMEROUS: Duration = Duration::from_secs(2);
+const MAX_OF_NUMEROUS: Duration = Duration::from_secs(2);
 /// Repairs and trimming go by what storage last said, so that must be fresh.
-const LONGEST_OF_OTHERS: Duration = Duration::from_millis(500);
+const MAX_OF_OTHERS: Duration = Duration::from_millis(500);
 /// A controller is asked for a lease about this often in a tick, which is the operator's choice
 /// between freshness and messages.
 const RENEWALS_A_TICK: f64 = 2.5;
@@ -42,8 +42,8 @@ impl Map {
     pub fn heartbeat(&self, role: Role) -> Duration {
         let longest = match role {
             Role::Controller => HEARTBEAT,
-            _ if role.is_numerous() => LONGEST_OF_NUMEROUS,
-            _ => LONGEST_OF_OTHERS,
+            _ if role.is_numerous() => MAX_OF_NUMEROUS,
+            _ => MAX_OF_OTHERS,
         };
         let roles = self.nodes.values().flat_map(|node| node.roles.keys());
         let alike = roles.filter(|other| other.is_numerous() == role.is_numerous()).count();

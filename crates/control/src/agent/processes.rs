@@ -24,7 +24,7 @@ use super::{Launch, Launched, Launcher, Processors, shares};
 
 const ORDERS: Token = Token(usize::MAX);
 const QUEUED_EVENTS: usize = 4096;
-const LONGEST_LINE: usize = 64 << 10;
+const MAX_LINE_BYTES: usize = 64 << 10;
 
 /// Sends a new executor of an app what it needs besides its arguments, on the socket that will be its
 /// standard input. What this returns is kept for as long as that executor lives.
@@ -218,7 +218,7 @@ impl Watcher {
             }
         };
         for piece in buffer[..length].split_inclusive(|&byte| byte == b'\n') {
-            if watched.unfinished_line.len() < LONGEST_LINE {
+            if watched.unfinished_line.len() < MAX_LINE_BYTES {
                 watched.unfinished_line.extend_from_slice(piece);
             }
             if piece.ends_with(b"\n") {

@@ -32,7 +32,7 @@ pub(super) const TRY_AGAIN: Duration = Duration::from_secs(30);
 /// Time for gateways to hear that an executor has left the roster, before it refuses them.
 const NOTICE: Duration = Duration::from_secs(1);
 /// A process that dies younger than this is not replaced until it would have been this old.
-const SHORTEST_LIFE: Duration = Duration::from_millis(100);
+const MIN_LIFE: Duration = Duration::from_millis(100);
 const PING_EVERY: Duration = Duration::from_secs(2);
 /// Until a first ping is answered, and once one has not been. If it is an app's only executor, the app is down meanwhile.
 const PING_AGAIN: Duration = Duration::from_secs(1);
@@ -152,7 +152,7 @@ impl Supervisor {
         }
         let was_ready = executor.berth.pid.take().is_some();
         if was_ready && executor.berth.stage == Stage::Serving {
-            (executor.process, executor.due) = (None, executor.launched + SHORTEST_LIFE);
+            (executor.process, executor.due) = (None, executor.launched + MIN_LIFE);
             self.replacements += 1;
             return;
         }

@@ -17,7 +17,7 @@ mod moves;
 mod planner;
 mod room;
 mod shape;
-mod sightings;
+mod store_reports;
 mod strays;
 #[cfg(test)]
 mod tests;
@@ -32,12 +32,12 @@ use hence_wire::{Moment, Space};
 pub use imbalance::Imbalance;
 use planner::Planner;
 pub use room::{disk_warning, fullest, headroom, room};
-pub use sightings::FRESH;
-use sightings::Sightings;
+pub use store_reports::FRESH;
+use store_reports::StoreReports;
 
 /// A store's last heartbeat.
 #[derive(Clone, Copy, Debug)]
-pub struct Sighting<'a> {
+pub struct StoreReport<'a> {
     /// How long ago that was, or how long the controller has listened in vain.
     pub silent: Duration,
     /// Zero if there has been none.
@@ -49,11 +49,11 @@ pub struct Sighting<'a> {
     pub effort: Option<Effort>,
 }
 
-pub type Stores<'a> = BTreeMap<NodeId, Sighting<'a>>;
+pub type Stores<'a> = BTreeMap<NodeId, StoreReport<'a>>;
 
 /// Takes the next steps towards a whole and even placement. Returns whether the map changed.
 pub fn improve(map: &mut Map, stores: &Stores, imbalance: &mut Imbalance, now: Moment) -> bool {
-    let seen = Sightings::new(map, stores);
+    let seen = StoreReports::new(map, stores);
     let mut ranges = map.ranges.clone();
     let (mut brought_in, mut let_go) = (Vec::new(), None);
     if ranges.is_empty() {
@@ -82,7 +82,7 @@ pub fn found_with_spares(map: &mut Map, stores: &Stores) -> bool {
     if !map.ranges.is_empty() {
         return false;
     }
-    let brought_in = shape::spares_to_found_with(&Sightings::new(map, stores));
+    let brought_in = shape::spares_to_found_with(&StoreReports::new(map, stores));
     assign_spares(map, &brought_in, None);
     !brought_in.is_empty()
 }
@@ -121,7 +121,7 @@ pub fn synced(map: &Map, stores: &Stores) -> Time {
 
 /// A time up to which two replicas of every range are whole and synced, or zero.
 pub fn synced_twice(map: &Map, stores: &Stores) -> Time {
-    let seen = Sightings::new(map, stores);
+    let seen = StoreReports::new(map, stores);
     let of_range = |range: &Range| {
         let mut times = Vec::from_iter(range.replicas.iter().filter_map(|&node| seen.durable(node, range)));
         times.sort_unstable();
@@ -134,8 +134,8 @@ pub fn synced_twice(map: &Map, stores: &Stores) -> Time {
 ///
 /// It is safe from any controller. Reports only understate what is synced, and a store that has
 /// seen a newer map than this one shows that these may no longer be the replicas.
-fn lowest(map: &Map, stores: &Stores, reported: fn(&Sightings, NodeId, &Range) -> Option<Time>) -> Time {
-    let seen = Sightings::new(map, stores);
+fn lowest(map: &Map, stores: &Stores, reported: fn(&StoreReports, NodeId, &Range) -> Option<Time>) -> Time {
+    let seen = StoreReports::new(map, stores);
     if stores.values().any(|store| store.map_version > map.version) {
         return Time::ZERO;
     }
@@ -152,7 +152,7 @@ fn lowest(map: &Map, stores: &Stores, reported: fn(&Sightings, NodeId, &Range) -
 
 /// What placement cannot mend by itself, for `hence status`.
 pub fn waiting_for(map: &Map, stores: &Stores) -> Vec<String> {
-    let seen = Sightings::new(map, stores);
+    let seen = StoreReports::new(map, stores);
     if map.ranges.is_empty() {
         return vec![
             "stores on three machines in two failure domains: start them with `hence node start`".into(),

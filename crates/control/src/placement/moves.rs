@@ -3,14 +3,14 @@
 use hence_wire::Space;
 use hence_wire::map::{MIN_ZONES, Map, NodeId, Range};
 
-use super::sightings::Sightings;
+use super::store_reports::StoreReports;
 use crate::imports;
 
 /// Takes a range's moves as far as its stores' reports allow.
-pub fn settle(range: &mut Range, seen: &Sightings) {
+pub fn settle(range: &mut Range, seen: &StoreReports) {
     range.joining.retain(|joining| !seen.gone(joining.to) && !seen.draining(joining.to));
     for joining in std::mem::take(&mut range.joining) {
-        let informed = seen.sighting(joining.to).is_some_and(|store| store.map_version > joining.after);
+        let informed = seen.store_report(joining.to).is_some_and(|store| store.map_version > joining.after);
         match seen.durable(joining.to, range) {
             // It counted on another move to keep the copies apart. It is chosen afresh.
             Some(_) if informed && !may_replace(seen.map, &range.replicas, joining.from, joining.to) => {}

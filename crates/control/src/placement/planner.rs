@@ -17,7 +17,7 @@ use hence_wire::{Space, Table};
 
 use super::cost::{Capacity, Demand, ROOMY, SPARE, speed};
 use super::moves::{planned, without};
-use super::sightings::Sightings;
+use super::store_reports::StoreReports;
 use super::{COPIES, MIN_ZONES};
 
 /// How many ranges one store may be joining, which is as many as it copies at a time.
@@ -99,7 +99,7 @@ struct Offer {
 
 /// The stores and ranges of one round of placement.
 pub struct Planner<'a> {
-    seen: &'a Sightings<'a>,
+    seen: &'a StoreReports<'a>,
     /// The failure domain of every store in the map, by number.
     zones: BTreeMap<NodeId, usize>,
     stores: BTreeMap<NodeId, Store>,
@@ -117,7 +117,7 @@ pub struct Planner<'a> {
 
 impl<'a> Planner<'a> {
     /// Adds up what each store holds and is about to be given.
-    pub fn new(ranges: &[Range], seen: &'a Sightings<'a>) -> Planner<'a> {
+    pub fn new(ranges: &[Range], seen: &'a StoreReports<'a>) -> Planner<'a> {
         let mut names: Vec<&str> = seen.all().map(|node| seen.map.zone(node)).collect();
         names.sort_unstable();
         let number = |node| names.partition_point(|name| *name < seen.map.zone(node));

@@ -5,7 +5,7 @@ use hence_wire::{Room, Space};
 
 use super::Stores;
 use super::planner::Planner;
-use super::sightings::Sightings;
+use super::store_reports::StoreReports;
 
 /// Which mutations the ledgers should save.
 ///
@@ -17,7 +17,7 @@ pub fn room(map: &Map, stores: &Stores) -> Room {
     if !stores.values().any(|store| store.space.is_some_and(Space::is_full)) {
         return Room::Ample;
     }
-    let seen = Sightings::new(map, stores);
+    let seen = StoreReports::new(map, stores);
     let is_full = |node: NodeId| seen.space(node).is_some_and(Space::is_full);
     let is_blocked = |node: NodeId| seen.space(node).is_some_and(|space| space.is_blocked);
     let cannot_fold = |range: &Range| {
@@ -52,7 +52,7 @@ pub fn headroom(map: &Map, stores: &Stores) -> Option<u64> {
 
 /// The store that uses the most of its disk, among those that are up and in use, and that share.
 pub fn fullest(map: &Map, stores: &Stores) -> Option<(NodeId, f64)> {
-    let seen = Sightings::new(map, stores);
+    let seen = StoreReports::new(map, stores);
     let shares = seen.fit.iter().filter_map(|&node| Some((node, seen.space(node)?.share())));
     shares.max_by(|(_, a), (_, b)| a.total_cmp(b))
 }

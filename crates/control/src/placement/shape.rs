@@ -6,7 +6,7 @@ use hence_lattice::{Place, Span};
 use hence_wire::map::{MAX_RANGES, NodeId, Range};
 
 use super::cost::Demand;
-use super::sightings::Sightings;
+use super::store_reports::StoreReports;
 use super::{COPIES, MIN_ZONES};
 
 /// Each store holds about this many ranges at least, so that its load can change by small steps.
@@ -18,11 +18,11 @@ const HOT_RANGES_A_STORE: usize = 64;
 
 /// Whether each store should share its ranges with many others. With two stores to a zone or fewer, all
 /// of a lost store's ranges go to one, and more sources would not help it.
-fn is_scattered(seen: &Sightings) -> bool {
+fn is_scattered(seen: &StoreReports) -> bool {
     seen.groups() > 2
 }
 
-fn ranges_a_store(seen: &Sightings) -> usize {
+fn ranges_a_store(seen: &StoreReports) -> usize {
     if is_scattered(seen) { SCATTERED_RANGES_A_STORE } else { RANGES_A_STORE }
 }
 
@@ -30,7 +30,7 @@ fn ranges_a_store(seen: &Sightings) -> usize {
 ///
 /// In a scattered cluster, each range goes to the stores that share the fewest so far. A small one has
 /// as few distinct sets of replicas as it can, which saves the ledgers work.
-pub fn found(seen: &Sightings) -> Vec<Range> {
+pub fn found(seen: &StoreReports) -> Vec<Range> {
     let expected = |node| !seen.up(node) && !seen.gone(node) && !seen.draining(node);
     let lacks_stores = seen.map.restoring.is_some_and(|restoring| seen.fit.len() < restoring.stores);
     if !seen.map.is_spread(&seen.fit) || seen.all().any(expected) || lacks_stores {
@@ -68,7 +68,7 @@ pub fn found(seen: &Sightings) -> Vec<Range> {
 }
 
 /// The spares to bring in, if a new cluster has too few other stores: each adds a machine or a zone that it lacks.
-pub fn spares_to_found_with(seen: &Sightings) -> Vec<NodeId> {
+pub fn spares_to_found_with(seen: &StoreReports) -> Vec<NodeId> {
     let map = seen.map;
     let mut stores: Vec<NodeId> =
         seen.all().filter(|&node| !seen.gone(node) && !seen.draining(node)).collect();
@@ -83,7 +83,7 @@ pub fn spares_to_found_with(seen: &Sightings) -> Vec<NodeId> {
 }
 
 /// Halves the ranges that are too wide, large or hot, while the map has room. No data moves. Returns whether there were any.
-pub fn split(ranges: &mut Vec<Range>, seen: &Sightings) -> bool {
+pub fn split(ranges: &mut Vec<Range>, seen: &StoreReports) -> bool {
     let settings = &seen.map.settings;
     let before = ranges.len();
     let mut room = MAX_RANGES.saturating_sub(before);

@@ -20,16 +20,16 @@ use hence_lattice::{Place, Span};
 use hence_wire::map::{Move, NodeId, Range};
 
 use super::moves::{may_replace, planned, swapped};
-use super::sightings::Sightings;
+use super::store_reports::StoreReports;
 
 /// Cuts ranges at the ends of the stores' whole copies, and puts the strays among those to use.
-pub fn reclaim(ranges: &mut Vec<Range>, seen: &Sightings) {
+pub fn reclaim(ranges: &mut Vec<Range>, seen: &StoreReports) {
     cut(ranges, seen);
     ranges.iter_mut().for_each(|range| enlist(range, seen));
 }
 
-fn cut(ranges: &mut Vec<Range>, seen: &Sightings) {
-    let reports = seen.all().filter_map(|node| seen.sighting(node)).flat_map(|store| store.ranges);
+fn cut(ranges: &mut Vec<Range>, seen: &StoreReports) {
+    let reports = seen.all().filter_map(|node| seen.store_report(node)).flat_map(|store| store.ranges);
     let starts: BTreeSet<u64> = reports
         .filter(|report| report.durable.is_some())
         .flat_map(|report| [report.span.first.0, report.span.last.0.wrapping_add(1)])
@@ -44,7 +44,7 @@ fn cut(ranges: &mut Vec<Range>, seen: &Sightings) {
     }
 }
 
-fn enlist(range: &mut Range, seen: &Sightings) {
+fn enlist(range: &mut Range, seen: &StoreReports) {
     let is_whole = |node: NodeId, range: &Range| seen.durable(node, range).is_some();
     let whole_replicas = range.replicas.iter().filter(|&&node| is_whole(node, range)).count();
     if whole_replicas == range.replicas.len() {

@@ -156,7 +156,7 @@ impl Model {
         let stores = reports.iter().map(|(node, ranges)| {
             (
                 *node,
-                Sighting {
+                StoreReport {
                     silent: silent(node),
                     map_version,
                     ranges,
@@ -382,7 +382,7 @@ fn large_and_hot_ranges_split_but_not_for_ever() {
     model.operations = (100e3, 200e3);
     model.settle();
     assert_eq!(model.map.ranges.len(), 34, "a split does not wait as a move does");
-    model.run(imbalance::PATIENCE);
+    model.run(imbalance::MIN_AGE);
     model.settle();
     assert_eq!(model.map.ranges.len(), 34);
     let hot = model.map.ranges[0].replicas[0];
@@ -395,7 +395,7 @@ fn ranges_stop_splitting_when_the_map_has_no_room_for_more() {
     let whole = Range::new(Span::ALL, vec![1, 2, 3]);
     let mut ranges = vec![whole; hence_wire::map::MAX_RANGES - 1];
     model.with_stores(|map, stores| {
-        let seen = Sightings::new(map, stores);
+        let seen = StoreReports::new(map, stores);
         assert!(shape::split(&mut ranges, &seen));
         assert!(!shape::split(&mut ranges, &seen));
     });
@@ -526,7 +526,7 @@ fn a_slow_store_gets_less_but_only_under_load() {
     assert_eq!(model.moves, 0);
 
     model.operations.0 = 50e3;
-    model.run(imbalance::PATIENCE);
+    model.run(imbalance::MIN_AGE);
     model.settle();
     let busy = |node| model.effort(node).unwrap().busy;
     assert!(model.holds(1) > 0.0 && (1..=12).all(|node| busy(node) < 0.6), "it is {} busy", busy(1));
@@ -570,11 +570,11 @@ fn a_range_with_no_whole_copy_moves_only_to_a_store_with_room_for_it() {
         model.map.nodes.get_mut(&3).unwrap().draining = true;
         let damage = |report| RangeReport { durable: None, is_damaged: true, ..report };
         let reports = [1, 2, 3, 4].map(|node| Vec::from_iter(model.reports(node).into_iter().map(damage)));
-        let sighting = |(node, ranges): (NodeId, _)| {
+        let store_report = |(node, ranges): (NodeId, _)| {
             let (silent, map_version, space) = (Duration::ZERO, model.map.version, Some(model.space(node)));
-            (node, Sighting { silent, map_version, ranges, space, effort: None })
+            (node, StoreReport { silent, map_version, ranges, space, effort: None })
         };
-        let stores = (1..).zip(reports.iter().map(Vec::as_slice)).map(sighting).collect();
+        let stores = (1..).zip(reports.iter().map(Vec::as_slice)).map(store_report).collect();
         improve(&mut model.map, &stores, &mut model.imbalance, Moment(0));
         assert_eq!(model.holds(4) > 0.0, has_room);
     }

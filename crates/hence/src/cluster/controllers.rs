@@ -11,13 +11,13 @@ use hence_wire::{Address, Message, Settings};
 
 use super::{Cluster, LOST_MAP, controllers_in};
 
-const STATUS_PATIENCE: Duration = Duration::from_secs(2);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const AT_ONCE: Duration = Duration::from_millis(300);
 /// How long the first answer waits for others, in case its controller's map is behind.
 const SECOND_OPINIONS: Duration = Duration::from_millis(50);
 /// How long to go on asking while the best answer is provisional. A large cluster's slowest roles take most of it.
-const ROLL_CALL: Duration = Duration::from_secs(10);
-const EDIT_PATIENCE: Duration = Duration::from_secs(10);
+const WAIT_FOR_ROLES: Duration = Duration::from_secs(10);
+const EDIT_TIMEOUT: Duration = Duration::from_secs(10);
 const GIVE_UP: Duration = Duration::from_secs(30);
 /// A registry that freezes while it writes makes the change on waking. It is never made after a later one.
 const OUTCOME_UNKNOWN: &str = "outcome unknown: the change may have been made, or may yet be";
@@ -28,7 +28,7 @@ impl Cluster {
         let began = Instant::now();
         loop {
             let (_, status) = self.reach()?.swap_remove(0);
-            if !status.is_provisional || began.elapsed() > ROLL_CALL {
+            if !status.is_provisional || began.elapsed() > WAIT_FOR_ROLES {
                 return Ok(status);
             }
             std::thread::sleep(SECOND_OPINIONS);
@@ -59,7 +59,7 @@ impl Cluster {
             let after = *first_version.get_or_insert(answered[0].1.map.version);
             let (mut client, status) = answered.swap_remove(attempt % answered.len());
             let ticket = Ticket { id, after, sent_after: status.taken };
-            let error = match ask(&mut client, Command::EditOnce(edit.clone(), ticket), EDIT_PATIENCE) {
+            let error = match ask(&mut client, Command::EditOnce(edit.clone(), ticket), EDIT_TIMEOUT) {
                 Ok(Reply::Done(map)) => return Ok(map),
                 Ok(_) => bail!("a controller's answer makes no sense; use the cluster's version of hence"),
                 Err(error) if matches!(error.downcast_ref(), Some(Declined::Invalid(_))) => {
@@ -77,7 +77,7 @@ impl Cluster {
 
     /// The controllers that answer, at least one, with the newest map first.
     fn reach(&self) -> Result<Vec<(hence_net::Client, Status)>> {
-        let mut answered = self.ask_all(&self.controllers(), STATUS_PATIENCE)?;
+        let mut answered = self.ask_all(&self.controllers(), STATUS_TIMEOUT)?;
         if answered.is_empty() && self.description.local.is_some() {
             bail!("no controller answers; start the cluster with `hence up`");
         } else if answered.is_empty() {
@@ -88,8 +88,7 @@ impl Cluster {
                 None => {}
             }
             // Even the same ones may answer now, if they too were waiting for the registry.
-            answered =
-                self.ask_all(&map.as_ref().map(controllers_in).unwrap_or_default(), STATUS_PATIENCE)?;
+            answered = self.ask_all(&map.as_ref().map(controllers_in).unwrap_or_default(), STATUS_TIMEOUT)?;
         }
         // One that was cut off a moment ago may have the map already, and still think most nodes down.
         let heard = |status: &Status| status.roles.iter().filter(|role| role.up).count();

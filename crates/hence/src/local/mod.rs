@@ -22,7 +22,7 @@ pub use presence::{Condition, Presence, Slot};
 use crate::cluster::{Cluster, lock};
 use crate::terminal::wait;
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// A node has a shared lock on this file, as its standard input, from when it is spawned until it has taken its place.
 /// So the nodes of a command that was killed never pass for dead.
 pub const STARTING: &str = "starting.lock";
@@ -70,7 +70,7 @@ impl<'a> Local<'a> {
 
     fn wait_for_spawned_nodes(&self) -> Result<()> {
         let Ok(starting) = File::open(self.cluster.dir.join(STARTING)) else { return Ok(()) };
-        wait("Waiting for nodes to start", PATIENCE, || {
+        wait("Waiting for nodes to start", TIMEOUT, || {
             Ok(starting.try_lock().is_err().then(|| "an earlier command has spawned them".into()))
         })
     }
@@ -78,7 +78,7 @@ impl<'a> Local<'a> {
     /// Those of `nodes` that are dead, once it is sure that their ports are free.
     pub fn startable(&self, nodes: &[Planned]) -> Result<Vec<Planned>> {
         self.wait_for_spawned_nodes()?;
-        wait("Waiting for killed nodes to exit", PATIENCE, || {
+        wait("Waiting for killed nodes to exit", TIMEOUT, || {
             Ok(nodes.iter().find(|node| self.condition(node) == Condition::Dying).map(Planned::name))
         })?;
         let dead: Vec<_> =
@@ -117,7 +117,7 @@ impl<'a> Local<'a> {
             };
             started.0.push((node.name(), self.log(node), command.spawn()?));
         }
-        wait("Starting nodes", PATIENCE, || {
+        wait("Starting nodes", TIMEOUT, || {
             started.check()?;
             Ok(nodes.iter().find(|node| self.condition(node) == Condition::Dead).map(Planned::name))
         })?;
@@ -125,7 +125,7 @@ impl<'a> Local<'a> {
     }
 
     pub fn stop(&self, node: &Planned) -> Result<()> {
-        wait("Stopping", PATIENCE, || {
+        wait("Stopping", TIMEOUT, || {
             self.condition(node).pid().into_iter().for_each(kill);
             Ok((self.condition(node) != Condition::Dead).then(|| node.name()))
         })
@@ -133,7 +133,7 @@ impl<'a> Local<'a> {
 
     pub fn stop_all(&self) -> Result<()> {
         self.wait_for_spawned_nodes()?;
-        wait("Stopping", PATIENCE, || {
+        wait("Stopping", TIMEOUT, || {
             let everyone = self.presence.everyone();
             everyone.iter().copied().for_each(kill);
             ensure!(

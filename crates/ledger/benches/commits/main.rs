@@ -191,7 +191,7 @@ impl Machine for Load {
                     io.send(from, Control::Map(Arc::new(map.clone())).into());
                 }
             }
-            Message::Control(Control::Knock) => io.send(from, Control::RegistryAnswers.into()),
+            Message::Control(Control::ProbeRegistry) => io.send(from, Control::RegistryAnswers.into()),
             Message::Control(Control::Propose(Amendment::NextEpoch { epoch, .. }))
                 if epoch.number == map.ledgers[0].number + 1 =>
             {

@@ -15,7 +15,7 @@ use super::judge::Decision;
 const STARVING: Duration = Duration::from_millis(250);
 /// All who wait for a turn run again after it, so turns serve few. After one, quick requests race for so many times as long.
 const RACE_TO_TURN: u32 = 10;
-const LONGEST_RACE: Duration = Duration::from_secs(2);
+const MAX_RACE: Duration = Duration::from_secs(2);
 /// A request keeps its seniority for this long, across its client's retries.
 const REMEMBERED: Duration = Duration::from_secs(60);
 const MAX_LOSERS: usize = 1 << 16;
@@ -86,7 +86,7 @@ impl Contention {
         let is_admitted = self.turns.get(&guard).is_none_or(|turn| turn.key == key || now >= turn.until);
         if is_admitted {
             if let Some(turn) = self.turns.remove(&guard) {
-                self.free_until.insert(guard, now + LONGEST_RACE.min(RACE_TO_TURN * now.since(turn.began)));
+                self.free_until.insert(guard, now + MAX_RACE.min(RACE_TO_TURN * now.since(turn.began)));
             }
             self.first_losses.remove(&key);
         }

@@ -87,7 +87,7 @@ impl Machine for Controller {
                 }
             }
             Message::Control(_) if *down => {}
-            Message::Control(Control::Knock) => io.send(from, Control::RegistryAnswers.into()),
+            Message::Control(Control::ProbeRegistry) => io.send(from, Control::RegistryAnswers.into()),
             Message::Control(Control::Propose(Amendment::NextEpoch { ledger, epoch, .. }))
                 if epoch.number > map.ledgers[usize::from(ledger)].number =>
             {

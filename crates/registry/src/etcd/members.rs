@@ -4,7 +4,7 @@ use std::io;
 
 use serde_json::{Value, json};
 
-use super::{CODE_PATIENCE, Etcd, EtcdConfig, MAP_PATIENCE, UNHEALTHY, number, post};
+use super::{CODE_TIMEOUT, Etcd, EtcdConfig, MAP_TIMEOUT, UNHEALTHY, number, post};
 
 /// A member of etcd, as another lists it.
 #[derive(Clone, Debug, PartialEq)]
@@ -39,7 +39,7 @@ impl Members {
     }
 
     fn ask_each(&self, method: &str, body: &Value) -> Vec<io::Result<Value>> {
-        let ask = |url| post(&self.0.http, &format!("{url}/v3/{method}"), &body.to_string(), MAP_PATIENCE);
+        let ask = |url| post(&self.0.http, &format!("{url}/v3/{method}"), &body.to_string(), MAP_TIMEOUT);
         std::thread::scope(|scope| {
             let asked = Vec::from_iter(self.0.urls.iter().map(|url| scope.spawn(move || ask(url))));
             asked.into_iter().map(|it| it.join().expect("a panic aborts")).collect()
@@ -60,17 +60,17 @@ impl Members {
 
     fn ask_peer(&self, peer_url: &str) -> io::Result<ureq::http::Response<ureq::Body>> {
         let request = self.0.http.get(format!("{peer_url}/members"));
-        request.config().timeout_global(Some(MAP_PATIENCE)).build().call().map_err(io::Error::other)
+        request.config().timeout_global(Some(MAP_TIMEOUT)).build().call().map_err(io::Error::other)
     }
 
     pub fn list(&self) -> io::Result<Vec<Member>> {
-        Ok(listed(&self.0.call("cluster/member/list", &json!({}), MAP_PATIENCE)?["members"]))
+        Ok(listed(&self.0.call("cluster/member/list", &json!({}), MAP_TIMEOUT)?["members"]))
     }
 
     /// Has a majority save an entry that changes nothing, and so all earlier ones. Returns the term that it is in then.
     pub fn commit(&self) -> io::Result<u64> {
         // A deletion, as etcd takes one even when it is full.
-        let answer = self.0.call("kv/deleterange", &json!({ "key": self.0.key("nothing") }), MAP_PATIENCE)?;
+        let answer = self.0.call("kv/deleterange", &json!({ "key": self.0.key("nothing") }), MAP_TIMEOUT)?;
         Ok(number(&answer["header"]["raft_term"]))
     }
 
@@ -85,7 +85,7 @@ impl Members {
         let ((url, _), (_, successor)) =
             leader.zip(successor).ok_or_else(|| io::Error::other("etcd's leader does not answer"))?;
         let request = json!({ "targetID": successor["header"]["member_id"] }).to_string();
-        post(&self.0.http, &format!("{url}/v3/maintenance/transfer-leadership"), &request, MAP_PATIENCE)
+        post(&self.0.http, &format!("{url}/v3/maintenance/transfer-leadership"), &request, MAP_TIMEOUT)
             .map(drop)
     }
 
@@ -103,9 +103,9 @@ impl Members {
             return Err(io::Error::other(UNHEALTHY));
         }
         for old in old {
-            self.0.call("cluster/member/remove", &json!({ "ID": old.id.to_string() }), CODE_PATIENCE)?;
+            self.0.call("cluster/member/remove", &json!({ "ID": old.id.to_string() }), CODE_TIMEOUT)?;
         }
-        let added = self.0.call("cluster/member/add", &json!({ "peerURLs": [peer_url] }), CODE_PATIENCE)?;
+        let added = self.0.call("cluster/member/add", &json!({ "peerURLs": [peer_url] }), CODE_TIMEOUT)?;
         Ok(listed(&added["members"]))
     }
 }

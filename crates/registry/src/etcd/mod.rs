@@ -28,8 +28,8 @@ use crate::{Backend, IsLate, document, require_in_time};
 const MAX_PLAIN_MAP_BYTES: usize = 1280 << 10;
 const CHUNK_BYTES: usize = 512 << 10;
 /// Short, because a ledger's failover may be waiting while a dead member is tried.
-const MAP_PATIENCE: Duration = Duration::from_millis(700);
-const CODE_PATIENCE: Duration = Duration::from_secs(4);
+const MAP_TIMEOUT: Duration = Duration::from_millis(700);
+const CODE_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a write that must not come late has, from just before it is sent.
 const EDIT_LEASE_SECONDS: u64 = 3;
 const LEADER_CHANGED: &str = "etcdserver: leader changed";
@@ -185,7 +185,7 @@ impl Etcd {
 
     /// Rule 105. A step that fails its transaction if that reaches etcd late, as it needs a lease that soon runs out.
     fn expiring(&self, is_late: IsLate) -> io::Result<Value> {
-        let lease = self.call("lease/grant", &json!({ "TTL": EDIT_LEASE_SECONDS }), MAP_PATIENCE)?;
+        let lease = self.call("lease/grant", &json!({ "TTL": EDIT_LEASE_SECONDS }), MAP_TIMEOUT)?;
         require_in_time(is_late)?;
         Ok(json!({ "request_put": { "key": self.key("edit"), "lease": lease["ID"] } }))
     }
@@ -222,10 +222,10 @@ fn post(http: &ureq::Agent, url: &str, body: &str, patience: Duration) -> io::Re
 
 impl Backend for Etcd {
     fn newer_than(&self, version: u64) -> io::Result<Option<Map>> {
-        if !crate::is_newer(self.get_number("version", MAP_PATIENCE)?.unwrap_or(0), version)? {
+        if !crate::is_newer(self.get_number("version", MAP_TIMEOUT)?.unwrap_or(0), version)? {
             return Ok(None);
         }
-        self.get("map", MAP_PATIENCE)?.map(|bytes| document::decode(&bytes)).transpose()
+        self.get("map", MAP_TIMEOUT)?.map(|bytes| document::decode(&bytes)).transpose()
     }
 
     fn replace(
@@ -251,7 +251,7 @@ impl Backend for Etcd {
             "success": steps,
             "failure": [{ "request_range": { "key": self.key("map") } }],
         });
-        let answer = self.call("kv/txn", &transaction, MAP_PATIENCE)?;
+        let answer = self.call("kv/txn", &transaction, MAP_TIMEOUT)?;
         // A try that timed out may have been the one that got there first.
         let stored = &answer["responses"][0]["response_range"]["kvs"][0]["value"];
         Ok(answer["succeeded"] == true || *stored == BASE64.encode(document))
@@ -267,8 +267,7 @@ impl Backend for Etcd {
         for (index, chunk) in document.chunks(CHUNK_BYTES).enumerate() {
             // Other controllers may be storing code too, so each chunk checks again.
             self.require_room(document.len() - index * CHUNK_BYTES)?;
-            let answer =
-                self.call("kv/put", &self.entry(&format!("{name}/{index}"), chunk), CODE_PATIENCE)?;
+            let answer = self.call("kv/put", &self.entry(&format!("{name}/{index}"), chunk), CODE_TIMEOUT)?;
             revisions.push(number(&answer["header"]["revision"]));
         }
         // A deletion takes all the chunks at once, so if the first has been there all along, all are.
@@ -277,7 +276,7 @@ impl Backend for Etcd {
             "compare": [self.created(&first, "GREATER", 0), self.created(&first, "LESS", revisions[0] + 1)],
             "success": [{ "request_put": self.entry(&name, revisions.len().to_string()) }],
         });
-        if self.call("kv/txn", &transaction, CODE_PATIENCE)?["succeeded"] != true {
+        if self.call("kv/txn", &transaction, CODE_TIMEOUT)?["succeeded"] != true {
             return Err(io::Error::other("the code was deleted while it was being stored"));
         }
         Ok(())
@@ -286,7 +285,7 @@ impl Backend for Etcd {
     fn stored_code(&self) -> io::Result<BTreeSet<CodeId>> {
         // `0` is the character after `/`.
         let range = json!({ "key": self.key("code/"), "range_end": self.key("code0"), "keys_only": true });
-        let answer = self.call("kv/range", &range, CODE_PATIENCE)?;
+        let answer = self.call("kv/range", &range, CODE_TIMEOUT)?;
         let id = |entry: &Value| {
             let key = String::from_utf8(BASE64.decode(entry["key"].as_str()?).ok()?).ok()?;
             let digits = key.strip_prefix(&self.prefix)?.strip_prefix("/code/")?.get(..32)?;
@@ -300,7 +299,7 @@ impl Backend for Etcd {
         let keys = json!({ "key": self.key(&name), "range_end": self.key(&format!("{name}0")) });
         let transaction =
             json!({ "compare": [self.version_is(version)], "success": [{ "request_delete_range": keys }] });
-        Ok(self.call("kv/txn", &transaction, CODE_PATIENCE)?["succeeded"] == true)
+        Ok(self.call("kv/txn", &transaction, CODE_TIMEOUT)?["succeeded"] == true)
     }
 
     fn free_space(&self) -> io::Result<()> {
@@ -309,11 +308,11 @@ impl Backend for Etcd {
 
     fn code(&self, id: CodeId) -> io::Result<Option<Bundle>> {
         let name = code_name(id);
-        let Some(count) = self.get_number(&name, MAP_PATIENCE)? else { return Ok(None) };
+        let Some(count) = self.get_number(&name, MAP_TIMEOUT)? else { return Ok(None) };
         let mut document = Vec::new();
         for index in 0..count {
             // It may have been deleted since its count was read.
-            let Some(chunk) = self.get(&format!("{name}/{index}"), CODE_PATIENCE)? else { return Ok(None) };
+            let Some(chunk) = self.get(&format!("{name}/{index}"), CODE_TIMEOUT)? else { return Ok(None) };
             document.extend(chunk);
         }
         document::decode(&document).map(Some)

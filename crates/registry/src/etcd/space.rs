@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
-use super::{CODE_PATIENCE, COMPACTED, Etcd, number, post};
+use super::{CODE_TIMEOUT, COMPACTED, Etcd, number, post};
 
 /// The quota of an etcd that does not publish its own.
 pub const DEFAULT_QUOTA: u64 = 2 << 30;
@@ -21,13 +21,13 @@ const COMMITS_TO_FREE: usize = 3;
 
 impl Etcd {
     fn status(&self) -> io::Result<Value> {
-        self.call("maintenance/status", &json!({}), CODE_PATIENCE)
+        self.call("maintenance/status", &json!({}), CODE_TIMEOUT)
     }
 
     /// Learns the quota from the member that last answered. Before 3.6, only its metrics have it.
     pub(super) fn refresh_quota(&self) {
         let url = format!("{}/metrics", self.urls[self.preferred.load(Relaxed) % self.urls.len()]);
-        let request = self.http.get(url).config().timeout_global(Some(CODE_PATIENCE)).build();
+        let request = self.http.get(url).config().timeout_global(Some(CODE_TIMEOUT)).build();
         let metrics = request.call().and_then(|mut it| it.body_mut().read_to_string()).unwrap_or_default();
         let quota = metrics.lines().find_map(|line| line.strip_prefix("etcd_server_quota_backend_bytes "));
         if let Some(quota) = quota.and_then(|it| it.parse::<f64>().ok()).filter(|&quota| quota > 0.0) {
@@ -42,7 +42,7 @@ impl Etcd {
         for attempt in 0..=COMMITS_TO_FREE {
             if attempt > 0 {
                 // Only a write gives it something to commit, and a compaction commits at once.
-                let written = self.call("kv/put", &self.entry("compacting", ""), CODE_PATIENCE)?;
+                let written = self.call("kv/put", &self.entry("compacting", ""), CODE_TIMEOUT)?;
                 self.compact(&written)?;
             }
             used = number(&self.status()?["dbSizeInUse"]);
@@ -65,7 +65,7 @@ impl Etcd {
         let revision = number(&answer["header"]["revision"]);
         if revision != self.compacted.load(Relaxed) {
             let request = json!({ "revision": revision, "physical": true });
-            match self.call("kv/compaction", &request, CODE_PATIENCE) {
+            match self.call("kv/compaction", &request, CODE_TIMEOUT) {
                 Err(error) if !error.to_string().contains(COMPACTED) => return Err(error),
                 _ => self.compacted.store(revision, Relaxed),
             }
@@ -84,7 +84,7 @@ impl Etcd {
         // A member serves nothing meanwhile, so they take turns, and only when writes have stopped anyway.
         for url in &self.urls {
             // One that is frozen would cost the whole of the long timeout.
-            let defragmented = post(&self.http, &format!("{url}/v3/maintenance/status"), "{}", CODE_PATIENCE)
+            let defragmented = post(&self.http, &format!("{url}/v3/maintenance/status"), "{}", CODE_TIMEOUT)
                 .and_then(|_| {
                     post(&self.http, &format!("{url}/v3/maintenance/defragment"), "{}", DEFRAGMENT_TIMEOUT)
                 });
@@ -97,11 +97,11 @@ impl Etcd {
             let advice = "etcd is full though compacted: remove others' keys, or raise --quota-backend-bytes";
             return Err(io::Error::new(io::ErrorKind::StorageFull, advice));
         }
-        let raised = self.call("maintenance/alarm", &json!({ "action": "GET" }), CODE_PATIENCE)?;
+        let raised = self.call("maintenance/alarm", &json!({ "action": "GET" }), CODE_TIMEOUT)?;
         for alarm in raised["alarms"].as_array().into_iter().flatten().filter(|it| it["alarm"] == "NOSPACE") {
             let request =
                 json!({ "action": "DEACTIVATE", "memberID": alarm["memberID"], "alarm": "NOSPACE" });
-            self.call("maintenance/alarm", &request, CODE_PATIENCE)?;
+            self.call("maintenance/alarm", &request, CODE_TIMEOUT)?;
         }
         tracing::info!("cleared etcd's NOSPACE alarm");
         Ok(())

@@ -18,7 +18,7 @@ const MAX_DEPTH_OF_COPY: usize = 64;
 pub const MAX_SPLICED_DEPTH: usize = MAX_JSON_DEPTH - MAX_DEPTH_OF_COPY;
 /// A getter may begin another encoding, as by a write. No call is billed for their output, so all share this much.
 const MAX_NESTED_BYTES: usize = 32 << 20;
-const LARGEST_KEPT_BUFFER: usize = 64 << 10;
+const MAX_KEPT_BUFFER: usize = 64 << 10;
 
 pub type Holes = smallvec::SmallVec<[Hole; 2]>;
 
@@ -87,7 +87,7 @@ impl Codec {
                 // SAFETY: the walk writes only ASCII, whole `str`s and whole `char`s.
                 Json::from(unsafe { str::from_utf8_unchecked(&walk.out) })
             });
-        if walk.out.capacity() <= LARGEST_KEPT_BUFFER {
+        if walk.out.capacity() <= MAX_KEPT_BUFFER {
             self.buffer.set(walk.out);
         }
         json

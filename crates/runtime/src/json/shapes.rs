@@ -5,11 +5,11 @@
 
 use crate::quickjs::{Attempt, Template, Vm};
 
-const MOST_SHAPES: usize = 1024;
+const MAX_SHAPES: usize = 1024;
 /// Beyond these, keys are probably data, and will not come again.
-const MOST_KEYS: usize = 32;
-const MOST_BRANCHES: usize = 32;
-const LONGEST_KEY: usize = 64;
+const MAX_KEYS: usize = 32;
+const MAX_BRANCHES: usize = 32;
+const MAX_KEY_BYTES: usize = 64;
 
 /// A place in the tree: the keys read so far.
 #[derive(Clone, Copy)]
@@ -50,10 +50,10 @@ impl Shapes {
     /// Where `name`, which needs no escapes, leads. `None` if that is not worth knowing.
     pub fn grow(&mut self, vm: &Vm, place: Place, name: &str, frozen: bool) -> Attempt<Option<Place>> {
         let node = &self.tree[place.0];
-        if name.len() > LONGEST_KEY || is_index(name) || node.template.len() == MOST_KEYS {
+        if name.len() > MAX_KEY_BYTES || is_index(name) || node.template.len() == MAX_KEYS {
             return Ok(None);
         }
-        if node.branches.len() == MOST_BRANCHES || self.tree.len() == MOST_SHAPES {
+        if node.branches.len() == MAX_BRANCHES || self.tree.len() == MAX_SHAPES {
             return Ok(None);
         }
         let label = format!("\"{name}\":");

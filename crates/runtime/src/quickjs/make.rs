@@ -12,7 +12,7 @@ use super::escape::in_engine;
 use super::{Attempt, Js, Ref, Template, Thrown, Vm, layout};
 
 /// Each length has a template of its own, as large as the array.
-const LONGEST_MOULDED_ARRAY: usize = 128;
+const MAX_TEMPLATE_ARRAY_LENGTH: usize = 128;
 
 unsafe extern "C" {
     fn hence_new_ascii(context: *mut sys::JSContext, text: *const u8, length: usize) -> sys::JSValue;
@@ -231,7 +231,7 @@ impl Vm {
 
     pub fn frozen_array(&self, elements: impl ExactSizeIterator<Item = Js>) -> Attempt<Js> {
         let length = elements.len();
-        if length > LONGEST_MOULDED_ARRAY {
+        if length > MAX_TEMPLATE_ARRAY_LENGTH {
             let array = self.array_of(elements.map(Ok))?;
             return check(unsafe { sys::JS_FreezeObject(self.context, array.get().raw()) }).map(|_| array);
         }

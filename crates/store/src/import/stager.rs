@@ -84,7 +84,7 @@ pub struct Stager {
     /// The spans that the step under way is dropping.
     forgetting: Spans,
     /// Why the last job failed, and when to go on.
-    setback: Option<(String, Moment)>,
+    last_failure: Option<(String, Moment)>,
 }
 
 impl Stager {
@@ -111,7 +111,7 @@ impl Stager {
             return tracing::warn!("a piece of an import fails its checksum, and will be sent again");
         };
         if self.queued_bytes > self.budget
-            || self.setback.is_some()
+            || self.last_failure.is_some()
             || piece.part >= hence_wire::import::MAX_PARTS
         {
             return;
@@ -134,8 +134,12 @@ impl Stager {
             answers,
             accepted: self.accepted.get(&part).map(Into::into).unwrap_or_default(),
             synced: synced.map(Into::into).unwrap_or_default(),
-            window: if self.setback.is_some() { 0 } else { (self.budget / self.senders.len() as u64).max(1) },
-            obstacle: self.setback.as_ref().map(|(why, _)| why.clone()),
+            window: if self.last_failure.is_some() {
+                0
+            } else {
+                (self.budget / self.senders.len() as u64).max(1)
+            },
+            obstacle: self.last_failure.as_ref().map(|(why, _)| why.clone()),
         };
         io.send(peer, progress.into());
     }
@@ -148,7 +152,7 @@ impl Stager {
         }
         if let Some(fault) = failure {
             tracing::warn!("an import cannot be staged just now: {fault}");
-            self.setback = Some((fault.to_string(), io.now() + RETRY_WHEN_FULL));
+            self.last_failure = Some((fault.to_string(), io.now() + RETRY_WHEN_FULL));
         }
         if was_flush {
             self.senders.keys().for_each(|&peer| self.tell(peer, None, engine, io));
@@ -180,16 +184,16 @@ impl Stager {
             self.close();
         }
         self.budget = (store.memory_bytes / MEMORY_SHARE).min(MAX_BUDGET);
-        if store.is_full && self.open.is_some() && self.setback.is_none() {
-            self.setback = Some(("its disk is full".into(), now + RETRY_WHEN_FULL));
+        if store.is_full && self.open.is_some() && self.last_failure.is_none() {
+            self.last_failure = Some(("its disk is full".into(), now + RETRY_WHEN_FULL));
         }
         let is_idle = !self.is_flushing && !self.is_stepping;
-        if let Some((_, until)) = self.setback {
+        if let Some((_, until)) = self.last_failure {
             if now < until || !is_idle {
                 return if is_idle { until } else { Moment::NEVER };
             }
             // What was in memory is forgotten, since it may rest on a flush that failed.
-            self.setback = None;
+            self.last_failure = None;
             self.open = None;
         }
         // Rows that are set aside may yet be read again, and would then need the import laid over them.

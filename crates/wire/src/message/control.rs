@@ -52,7 +52,7 @@ pub enum Control {
     /// Asks for an amendment. There is no reply but the next map; ask again until one settles it.
     Propose(Amendment),
     /// Asks whether a change could be made just now. There is a reply only if the registry answers.
-    Knock,
+    ProbeRegistry,
     RegistryAnswers,
 
     /// A gateway starts no request below `floor`, and asks for its lease to run from `asked`.

@@ -27,7 +27,7 @@ use crate::cluster::{self, Cluster, EtcdMember};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// How long a member that was added gets to start, before the next takes it for gone.
-const LONGEST_TURN: Duration = Duration::from_secs(30);
+const MAX_TURN: Duration = Duration::from_secs(30);
 /// How long a new member gets to hear from a leader, and how often it may exit instead.
 const FIRST_CONTACT: Duration = Duration::from_secs(15);
 const MAX_FIRST_EXITS: u32 = 5;

@@ -17,7 +17,7 @@ use anyhow::Result;
 use hence_registry::{EtcdConfig, Member, Members};
 use hence_wire::message::admin::{Command, Reply};
 
-use super::{LONGEST_TURN, RETRY_AFTER, answer_while, as_existing, initial_cluster};
+use super::{MAX_TURN, RETRY_AFTER, answer_while, as_existing, initial_cluster};
 use crate::cluster::{Cluster, EtcdMember};
 
 /// Waits for as long as it takes, and returns the arguments that say which member etcd is.
@@ -146,7 +146,7 @@ impl Newcomer<'_> {
                     eprintln!("The member at {} has been added too, and is to start first", ahead.peer_url);
                     Instant::now()
                 });
-                since.elapsed() > LONGEST_TURN
+                since.elapsed() > MAX_TURN
             });
             if has_turn && lists.iter().all(|it| ids(it) == ids(&list)) {
                 return list;

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use hence_registry::Members;
 use hence_wire::message::admin::Command;
 
-use super::{LONGEST_TURN, RETRY_AFTER};
+use super::{MAX_TURN, RETRY_AFTER};
 use crate::cluster::{Cluster, EtcdMember};
 use crate::terminal::print;
 
@@ -47,7 +47,7 @@ impl Shortfall {
             print(format!("Waiting for etcd's repair at {}", self.silent));
         }
         while is_awaited && last_admitting.elapsed() < BETWEEN_STARTS {
-            ensure!(began.elapsed() < LONGEST_TURN, "etcd's members at {} are not yet admitted", self.silent);
+            ensure!(began.elapsed() < MAX_TURN, "etcd's members at {} are not yet admitted", self.silent);
             std::thread::sleep(RETRY_AFTER);
             let Some(still) = Shortfall::of(cluster) else { return Ok(()) };
             self = still;

@@ -6,13 +6,13 @@ use hence_wire::map::{Map, NodeId, Range, Role};
 use hence_wire::message::control::{Effort, RangeReport};
 
 use super::cost::Demand;
-use super::{COPIES, Sighting, Stores};
+use super::{COPIES, StoreReport, Stores};
 
 /// A report older than this may be of a disk that has since been lost.
 pub const FRESH: Duration = Duration::from_millis(1500);
 
 /// What is known of the stores.
-pub struct Sightings<'a> {
+pub struct StoreReports<'a> {
     pub map: &'a Map,
     stores: &'a Stores<'a>,
     /// Those that are up and may take ranges.
@@ -22,9 +22,9 @@ pub struct Sightings<'a> {
     pub drains_suspended: bool,
 }
 
-impl<'a> Sightings<'a> {
-    pub fn new(map: &'a Map, stores: &'a Stores<'a>) -> Sightings<'a> {
-        let mut seen = Sightings { map, stores, fit: Vec::new(), drains_suspended: false };
+impl<'a> StoreReports<'a> {
+    pub fn new(map: &'a Map, stores: &'a Stores<'a>) -> StoreReports<'a> {
+        let mut seen = StoreReports { map, stores, fit: Vec::new(), drains_suspended: false };
         let stays = |node: &NodeId| map.nodes[node].spare || !map.nodes[node].draining;
         let (staying, leaving): (Vec<_>, Vec<_>) =
             seen.all().filter(|&node| !seen.gone(node)).partition(stays);
@@ -37,13 +37,13 @@ impl<'a> Sightings<'a> {
         self.map.with_role(Role::Store).map(|(node, _)| node)
     }
 
-    pub fn sighting(&self, node: NodeId) -> Option<&Sighting<'a>> {
+    pub fn store_report(&self, node: NodeId) -> Option<&StoreReport<'a>> {
         let fresh = FRESH.min(self.map.settings.repair_after);
         self.stores.get(&node).filter(|store| store.map_version > 0 && store.silent < fresh)
     }
 
     pub fn up(&self, node: NodeId) -> bool {
-        self.sighting(node).is_some()
+        self.store_report(node).is_some()
     }
 
     /// Down for long enough to be replaced.
@@ -63,7 +63,7 @@ impl<'a> Sightings<'a> {
 
     /// What `node` says of the range, or of the one that it was just split from.
     fn report(&self, node: NodeId, range: &Range) -> Option<&'a RangeReport> {
-        let reports = self.sighting(node)?.ranges;
+        let reports = self.store_report(node)?.ranges;
         let report = reports.get(reports.partition_point(|report| report.span.last < range.span.last))?;
         (report.span.first <= range.span.first).then_some(report)
     }
@@ -97,17 +97,17 @@ impl<'a> Sightings<'a> {
 
     /// `None` unless `node` is up and has measured its disk.
     pub fn space(&self, node: NodeId) -> Option<Space> {
-        self.sighting(node)?.space
+        self.store_report(node)?.space
     }
 
     /// `None` unless `node` is up and can tell how busy it is.
     pub fn effort(&self, node: NodeId) -> Option<Effort> {
-        self.sighting(node)?.effort
+        self.store_report(node)?.effort
     }
 
     /// The part of all places that `node` has whole copies of.
     pub fn whole_width(&self, node: NodeId) -> f64 {
-        let reports = self.sighting(node).into_iter().flat_map(|store| store.ranges);
+        let reports = self.store_report(node).into_iter().flat_map(|store| store.ranges);
         reports.filter(|report| report.durable.is_some()).map(|report| report.span.fraction()).sum()
     }
 
