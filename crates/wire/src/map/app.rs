@@ -1,0 +1,188 @@
+//! An app's entry in the map: its code and what that declares, its keys, and how many executors it has.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hence_causal::Time;
+use hence_lattice::{Kind, Text};
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Serialize, Serializer};
+
+use crate::auth::{Access, Auth, Origins, Secrets};
+
+/// A hash of a bundle of code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CodeId(pub u128);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct App {
+    pub code: CodeId,
+    /// Roughly the room that the code takes in the registry.
+    pub code_bytes: u64,
+    pub manifest: Manifest,
+    /// Earlier deploys, the newest last.
+    pub earlier: Vec<Deploy>,
+    pub retired: Retired,
+    pub keys: Vec<AppKey>,
+    pub scale: Scale,
+    #[serde(default)]
+    pub auth: Option<Auth>,
+    #[serde(default)]
+    pub secrets: Secrets,
+    #[serde(default)]
+    pub origins: Origins,
+    /// None of its jobs is started.
+    #[serde(default)]
+    pub jobs_paused: bool,
+}
+
+impl App {
+    /// One that has had only this deploy, and has no keys.
+    pub fn new(Deploy { code, code_bytes, manifest }: Deploy, scale: Scale) -> App {
+        App {
+            code,
+            code_bytes,
+            manifest,
+            earlier: Vec::new(),
+            retired: Retired::default(),
+            keys: Vec::new(),
+            scale,
+            auth: None,
+            secrets: Secrets::new(),
+            origins: Origins::new(),
+            jobs_paused: false,
+        }
+    }
+}
+
+/// One version of an app's code.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Deploy {
+    pub code: CodeId,
+    /// Roughly the room that the code takes in the registry.
+    pub code_bytes: u64,
+    pub manifest: Manifest,
+}
+
+/// What earlier code declared and the current code does not. Later code must agree with it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Retired {
+    /// Each is kept until no request to it can be retried.
+    pub mutations: BTreeMap<Text, RetiredMutation>,
+    /// These are kept for good, as their data is.
+    pub families: BTreeMap<Text, Declaration>,
+    /// How often an operator has let each family lose data.
+    #[serde(default)]
+    pub losses: BTreeMap<Text, u64>,
+    /// The feeds among `families` that are declared there for code which is yet to go live (rule 311).
+    #[serde(default)]
+    pub announced: BTreeSet<Text>,
+}
+
+/// A mutation that is no longer exported, but whose receipts may still be asked for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RetiredMutation {
+    /// The name of the argument that it guarded on.
+    pub guard: Option<Text>,
+    /// The last version of the map in which it was exported.
+    pub version: u64,
+    #[serde(default)]
+    pub access: Access,
+}
+
+/// What a bundle exports and declares.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub functions: BTreeMap<Text, Function>,
+    pub families: BTreeMap<Text, Declaration>,
+    /// Its app's [namespace](crate::deletion), if that is not the app's name.
+    #[serde(default)]
+    pub namespace: Option<Text>,
+}
+
+impl Manifest {
+    /// What stands for its `app` in the names of families, guards and receipts.
+    pub fn namespace<'a>(&'a self, app: &'a str) -> &'a str {
+        self.namespace.as_deref().unwrap_or(app)
+    }
+}
+
+/// How a bundle declares a family.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Declaration {
+    pub kind: Kind,
+    /// How many entries a feed keeps. It is `u64::MAX` for one that keeps everything, and for other kinds.
+    pub keep: u64,
+}
+
+/// A field that is added must have a default, which must leave the id of stored code as it is.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+pub struct Function {
+    pub mutation: bool,
+    pub barrier: bool,
+    /// The name of the argument that it guards on, [`USER_GUARD`] or [`COMPUTED_GUARD`]. That guard names its receipts.
+    pub guard: Option<Text>,
+    /// Whether its code says which guard it needs, which may be another than that one.
+    #[serde(default)]
+    pub computes_guard: bool,
+    #[serde(default)]
+    pub access: Access,
+    #[serde(default)]
+    pub timer: Option<Timer>,
+}
+
+/// The map's size is bounded as JSON, so there the options that few functions use are left out. Postcard needs them all.
+impl Serialize for Function {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Function { mutation, barrier, guard, computes_guard, access, timer } = self;
+        let is_whole = !serializer.is_human_readable() || self.has_later_options();
+        let mut fields = serializer.serialize_struct("Function", if is_whole { 6 } else { 3 })?;
+        fields.serialize_field("mutation", mutation)?;
+        fields.serialize_field("barrier", barrier)?;
+        fields.serialize_field("guard", guard)?;
+        if is_whole {
+            fields.serialize_field("computes_guard", computes_guard)?;
+            fields.serialize_field("access", access)?;
+            fields.serialize_field("timer", timer)?;
+        }
+        fields.end()
+    }
+}
+
+impl Function {
+    /// Whether it uses any option that format 7 of the registry lacked.
+    pub fn has_later_options(&self) -> bool {
+        self.computes_guard || self.access != Access::default() || self.timer.is_some()
+    }
+}
+
+/// The guard whose value is the user's id.
+pub const USER_GUARD: &str = "$user";
+/// The guard under which a request finds the one that it computes. Its value is the user's id and all the arguments, so a key
+/// that is used again with others may lead to another guard, and count as new there.
+pub const COMPUTED_GUARD: &str = "{ name, value }";
+
+/// When a mutation runs by itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Timer {
+    /// In milliseconds.
+    Every(u64),
+    Cron(Text),
+}
+
+/// A key that may call an app. Only its hash is kept.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AppKey {
+    /// The key's first few characters, to list and revoke it by.
+    pub label: Text,
+    /// BLAKE3 of the key's text.
+    pub hash: [u8; 32],
+    pub made: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scale {
+    pub min: u32,
+    pub max: u32,
+    /// How long the last executor outlives the last call.
+    pub idle: std::time::Duration,
+}
