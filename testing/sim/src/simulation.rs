@@ -229,15 +229,19 @@ impl Simulation {
         self.await_until(self.now() + TO_CONVERGE, Self::inspect)
     }
 
-    /// Service must go on while a fault lasts, and new writes must become visible.
-    fn trial(&mut self, begin: fn(&mut Self)) -> Result<(), Failure> {
+    /// Heals the cluster, and puts it under load.
+    fn prepare_trial(&mut self) -> Result<(), Failure> {
         self.cluster.restore_all();
         self.await_until(self.now() + TO_REPAIR, Self::is_settled)?;
         self.workload.start(self.now());
         let warming = self.random.millis(100..1500);
         self.pass(warming);
-        self.await_until(self.now() + TO_REPAIR, Self::is_settled)?;
+        self.await_until(self.now() + TO_REPAIR, Self::is_settled)
+    }
 
+    /// Service must go on while a fault lasts, and new writes must become visible.
+    fn trial(&mut self, begin: fn(&mut Self)) -> Result<(), Failure> {
+        self.prepare_trial()?;
         begin(self);
         self.on_trial = true;
         let deadline = self.now() + TO_SERVE_THROUGH;

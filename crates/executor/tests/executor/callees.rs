@@ -8,12 +8,12 @@ use hence_causal::View;
 use hence_executor::Executor;
 use hence_lattice::{Family, Op, Write};
 use hence_wire::flow::{Overloaded, Resource};
-use hence_wire::message::invoke::{Call, Invoke, Outcome, Refusal, Returned, Roster, Scope, Stats};
+use hence_wire::message::invoke::{Call, Invoke, Outcome, Refusal, Returned, Roster, Stats};
 use hence_wire::message::miss::Miss;
 use hence_wire::message::read::Unable;
 use hence_wire::{Machine, Peer};
 
-use crate::rig::{CALLER, CODE, FRONTIER, Outbox, address, call, connect_cache, start};
+use crate::rig::{CALLER, FRONTIER, Outbox, address, call, connect_cache, start};
 
 const APP: &str = "import { mutation } from 'hence';
     export const leaf = mutation(() => 'here');
@@ -72,31 +72,8 @@ impl Middle {
 
     /// Hands it a call whose request knows this version of the roster.
     fn call(&mut self, roster: u64) {
-        let (view, seen) = (View::at(FRONTIER), View::default());
-        let call = Call {
-            id: self.io.now.0,
-            app: "app".into(),
-            function: "middle".into(),
-            arguments: "{}".into(),
-            scope: Scope {
-                unsaved: Vec::new(),
-                code: CODE,
-                view,
-                seen,
-                maybe_seen: Default::default(),
-                now: FRONTIER,
-                guard: None,
-                roster,
-                traced: false,
-                live: None,
-                caller: Default::default(),
-                secrets: None,
-            },
-            writes: Vec::new(),
-            depth: 1,
-            may_write: true,
-            time_left: Duration::from_secs(30),
-        };
+        let mut call = crate::rig::callee(View::at(FRONTIER), self.io.now.0, "middle");
+        call.scope.roster = roster;
         self.receive(CALLER, Invoke::Call(call));
     }
 

@@ -5,13 +5,13 @@ use std::time::Duration;
 use hence_causal::View;
 use hence_executor::Executor;
 use hence_runtime::Limits;
-use hence_wire::message::invoke::{Batch, Call, Invoke, Outcome, Scope};
+use hence_wire::message::invoke::{Batch, Call, Invoke, Outcome};
 use hence_wire::message::miss::Miss;
 use hence_wire::{Machine, Message, Peer};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::rig::{CALLER, CODE, FRONTIER, Outbox, address, start_among};
+use crate::rig::{CALLER, FRONTIER, Outbox, address, start_among};
 
 const APP: &str = "import { mutation, query, register } from 'hence';
     const balances = register('balances');
@@ -167,35 +167,9 @@ fn run_watching(
     };
     let mut nodes: Vec<(u16, Executor, Inbox)> = ports.clone().chain([SLOW_LANE]).map(start).collect();
 
-    let (view, seen, guard) = (
-        View::at(FRONTIER),
-        View::default(),
-        Some(hence_executor::guard("account", "{}", &Default::default())),
-    );
-    let call = Call {
-        id: 1,
-        app: "app".into(),
-        function: function.into(),
-        arguments: arguments.into(),
-        scope: Scope {
-            unsaved: Vec::new(),
-            code: CODE,
-            view,
-            seen,
-            maybe_seen: Default::default(),
-            now: FRONTIER,
-            guard,
-            roster: 1,
-            traced: false,
-            live: None,
-            caller: Default::default(),
-            secrets: None,
-        },
-        writes: Vec::new(),
-        depth: 0,
-        may_write: true,
-        time_left: Duration::from_secs(30),
-    };
+    let mut call =
+        Call { arguments: arguments.into(), depth: 0, ..crate::rig::callee(View::at(FRONTIER), 1, function) };
+    call.scope.guard = Some(hence_executor::guard("account", "{}", &Default::default()));
     nodes[0].2.push((CALLER, Invoke::Call(call).into()));
     while nodes.iter().any(|(_, executor, inbox)| !executor.is_idle() || !inbox.is_empty()) {
         let next = random.next_u32() as usize % nodes.len();

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use hence_causal::View;
 use hence_executor::Executor;
-use hence_wire::message::invoke::{Call, Invoke, Scope};
+use hence_wire::message::invoke::{Call, Invoke};
 use hence_wire::{Machine, Peer};
 
-use crate::rig::{CALLER, CODE, FRONTIER, Outbox, connect_cache, start};
+use crate::rig::{CALLER, FRONTIER, Outbox, connect_cache, start};
 
 const APP: &str = "import { query } from 'hence';
     export const down = query((ctx) => ctx.call(down, {}, { affinity: 'a' }));";
@@ -16,30 +16,7 @@ const TICKET: u64 = 7;
 /// An executor in the middle of a chain, with the callee that it waits for and that call's id.
 fn in_the_middle(io: &mut Outbox) -> (Executor, Peer, u64) {
     let mut executor = start(APP, hence_runtime::Limits::default(), io);
-    let call = Call {
-        id: TICKET,
-        app: "app".into(),
-        function: "down".into(),
-        arguments: "{}".into(),
-        scope: Scope {
-            unsaved: Vec::new(),
-            code: CODE,
-            view: View::at(FRONTIER),
-            seen: View::default(),
-            maybe_seen: Default::default(),
-            now: FRONTIER,
-            guard: None,
-            roster: 1,
-            traced: false,
-            live: None,
-            caller: Default::default(),
-            secrets: None,
-        },
-        writes: Vec::new(),
-        depth: 1,
-        may_write: false,
-        time_left: Duration::from_secs(30),
-    };
+    let call = Call { may_write: false, ..crate::rig::callee(View::at(FRONTIER), TICKET, "down") };
     executor.receive(CALLER, Invoke::Call(call).into(), io);
     connect_cache(&mut executor, io);
     match io.sent.pop() {

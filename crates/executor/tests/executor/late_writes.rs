@@ -8,13 +8,13 @@ use hence_executor::Executor;
 use hence_lattice::{Adds, Elements, Origin, Record, Value};
 use hence_runtime::Limits;
 use hence_wire::message::append::{Append, Attempt, Verdict};
-use hence_wire::message::invoke::{Call, IdempotencyKey, Invoke, Refusal, Request, Scope};
+use hence_wire::message::invoke::{IdempotencyKey, Invoke, Refusal, Request};
 use hence_wire::message::miss::Miss;
 use hence_wire::message::read::Unable;
 use hence_wire::message::watch::Directory;
 use hence_wire::{Machine, Peer, Settings};
 
-use crate::rig::{CALLER, CODE, Outbox, address, query, start};
+use crate::rig::{CALLER, Outbox, address, query, start};
 
 const APP: &str = "import { mutation, register, set, versions } from 'hence';
     const drafts = versions('drafts');
@@ -81,30 +81,9 @@ fn removes(function: &str, seen: View, age: Duration, settings: Settings, adds: 
     let io = &mut Outbox::default();
     let mut executor = start(APP, Limits::default(), io);
     let view = View::at(token().snapshot() + age);
-    let call = Call {
-        id: 1,
-        app: "app".into(),
-        function: function.into(),
-        arguments: "{}".into(),
-        scope: Scope {
-            unsaved: Vec::new(),
-            code: CODE,
-            view,
-            seen,
-            maybe_seen: Default::default(),
-            now: Time::ZERO,
-            guard: None,
-            roster: 1,
-            traced: false,
-            live: None,
-            caller: Default::default(),
-            secrets: None,
-        },
-        writes: Vec::new(),
-        depth: 1,
-        may_write: true,
-        time_left: Duration::from_secs(30),
-    };
+    let mut call = crate::rig::callee(view, 1, function);
+    call.scope.seen = seen;
+    call.scope.now = Time::ZERO;
     executor.receive(CALLER, Invoke::Call(call).into(), io);
     executor.poll(io);
     let directory = Directory { settings, ..Directory::default() };

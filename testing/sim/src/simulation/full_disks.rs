@@ -16,12 +16,7 @@ impl Simulation {
     /// No write may be saved and no node may stop. Reads must go on, after a restart too, and writes
     /// must return by themselves once there is room.
     pub(super) fn fill_every_disk(&mut self) -> Result<(), Failure> {
-        self.cluster.restore_all();
-        self.await_until(self.now() + TO_REPAIR, Self::is_settled)?;
-        self.workload.start(self.now());
-        let warming = self.random.millis(100..1500);
-        self.pass(warming);
-        self.await_until(self.now() + TO_REPAIR, Self::is_settled)?;
+        self.prepare_trial()?;
 
         self.cluster.world.note(format_args!("a trial: every disk is full"));
         self.cluster.disks().for_each(|disks| disks.volume.keep_full());
