@@ -1,7 +1,7 @@
 //! The keys that are being fetched, and the changes that come meanwhile.
 //!
 //! A fill is brought up to date with those changes, and whatever is older than the last of them is then taken to be
-//! in it. So they must be an unbroken run (rule 50). Some fetch of a busy key may always be under way, so the run
+//! in it. So they must be an unbroken run. Some fetch of a busy key may always be under way, so the run
 //! is cut at its old end, and a fill from before the cut is not cached.
 
 use std::collections::VecDeque;

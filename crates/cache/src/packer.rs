@@ -35,7 +35,7 @@ pub struct Packer {
 /// How a change lies against a version of its key.
 #[derive(PartialEq)]
 pub enum Overlap {
-    /// Rule 12: a fill from a store that is ahead already has the change in it.
+    /// A fill from a store that is ahead already has the change in it.
     Whole,
     /// The version has some of the change's ops, so it cannot be brought up to date.
     Part,

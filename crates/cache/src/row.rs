@@ -346,7 +346,7 @@ impl<'a> Row<'a> {
             if row.since() <= snapshot {
                 return Some(address);
             }
-            // Rule 33: a change joins all of a tick's ops, and the values between them were never seen here.
+            // A change joins all of a tick's ops, and the values between them were never seen here.
             let previous =
                 row.head().previous.filter(|previous| snapshot < previous.until || !rules::holds(33))?;
             address = row.follow(previous.link)?.address;

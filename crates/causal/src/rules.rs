@@ -5,7 +5,7 @@
 //! which as `file:line` narrows that to one of the places where the rule is kept.
 
 /// Not one rule but causality as a whole, to measure what it costs. Without it there are no tokens,
-/// leases or barriers, and a read takes whatever a cache or a store has (as without rule 10).
+/// leases or barriers, and a read takes whatever a cache or a store has.
 pub const CAUSALITY: u16 = 0;
 
 /// Asserts what follows from a numbered rule, in every build but one that is made to break that rule.

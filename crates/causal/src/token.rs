@@ -96,7 +96,7 @@ impl Signer {
     /// Reads the comma-separated tokens in a header.
     pub fn read(&self, header: &[u8]) -> Result<Session, BadToken> {
         let mut session = Session::default();
-        // Rule 13: of parallel requests, the last to be answered need not have seen the most.
+        // Of parallel requests, the last to be answered need not have seen the most.
         let wanted = if crate::rules::holds(13) { usize::MAX } else { 1 };
         for token in header.rsplit(|&byte| byte == b',').take(wanted).map(<[u8]>::trim_ascii) {
             if !token.is_empty() {

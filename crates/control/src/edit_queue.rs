@@ -153,7 +153,7 @@ impl EditQueue {
         code: Option<CodeId>,
         now: Moment,
     ) {
-        // Rule 84. It may have lain in a socket for long. A moment that is yet to come is another clock's.
+        // The deadline runs from its sending, as it may have lain in a socket. A moment that is yet to come is another clock's.
         let sent = ticket.map_or(now, |ticket| ticket.sent_after);
         let (stage, deadline) = (Stage::Unread, if sent <= now { sent + EDIT_TIMEOUT } else { now });
         self.pending.push(Pending {
@@ -313,7 +313,7 @@ impl EditQueue {
                         "it is in effect, but too few nodes have saved it: see `hence status`".into(),
                     ))
                 }
-                // Rule 266.
+                // A revocation is done only once every gateway has it, or a lease has passed.
                 Stage::Spreading(version)
                     if pending.edit.revokes()
                         && may_be_missed(version, *pending.made.get_or_insert(self.serving_since)) =>

@@ -9,7 +9,7 @@
 //! an import that has a record is never aborted, and one that was called done is never made again.
 //!
 //! A store that reaches the record without having prepared a span must copy that span. So the replicas
-//! that voted are kept until three are synced past the record (rule 60).
+//! that voted are kept until three are synced past the record.
 
 use std::sync::Arc;
 use std::time::Duration;

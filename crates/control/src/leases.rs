@@ -9,7 +9,7 @@
 //! soon as the frontier has passed the stamp, the controller asks every holder to raise its floor, in a [round](crate::rounds),
 //! and tells the waiting gateway when all have. An app without barriers pays for none of it.
 //!
-//! **A holder's floor counts only on that holder's own word** (rule 770). Other gateways may carry the word, however late, since
+//! **A holder's floor counts only on that holder's own word**. Other gateways may carry the word, however late, since
 //! it names one process, whose floor never falls. They may carry back what was cleared too, which also stays true. Only a
 //! renewal, which nobody carries, makes a holder or extends a lease.
 //!

@@ -1,7 +1,7 @@
 //! Removes with `onlySeen`, when the client's token is old.
 //!
 //! Stores may by then have let one of a member's concurrent inserts stand in for the others, so a reference cannot
-//! single one out (rule 8). The remove looks at the member's inserts instead, and covers a plain snapshot: the highest
+//! single one out. The remove looks at the member's inserts instead, and covers a plain snapshot: the highest
 //! in which the token has seen them all. Writes cannot wait, so a call that lacks them runs again once they have come.
 //!
 //! A token may also have lost references, so that it cannot tell whether its client saw some records. If a remove, or a put to

@@ -7,7 +7,7 @@
 //! served before. So a follower whose map is old stands still, and misses nothing.
 //!
 //! A follower whose leader does not answer takes a **detour**: it opens a second stream from a backup, and
-//! uses that until the first works again (rule 190).
+//! uses that until the first works again.
 
 use std::sync::Arc;
 use std::time::Duration;

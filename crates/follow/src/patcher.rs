@@ -1,7 +1,7 @@
 //! Turns patches back into maps, so that nothing behind it can tell which of the two was sent.
 //!
 //! **Whatever judges or saves maps has one of these before it.** So every rule about old disks and lost histories is applied to
-//! whole maps, and a node whose map is not the one that a controller thinks gets a whole one to judge (rule 771).
+//! whole maps, and a node whose map is not the one that a controller thinks gets a whole one to judge.
 
 use std::sync::Arc;
 

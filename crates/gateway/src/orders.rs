@@ -55,7 +55,7 @@ impl Directory {
         let app =
             self.map.apps.get(&order.app).filter(|it| it.manifest.namespace(&order.app) == order.namespace);
         let app = app.ok_or("there is no such app")?;
-        // Rule 682. The job is in this snapshot, and so is all that its scheduler saw and wrote.
+        // The job is in this snapshot, and so is all that its scheduler saw and wrote.
         let token = if rules::holds(682) { View::at(order.snapshot) } else { View::default() };
         if app.jobs_paused && order.step.action.can_be_paused() {
             return Err("the app's jobs are paused");

@@ -1,4 +1,4 @@
-//! Going on from two members, when all three have restarted and one stays away (rule 22).
+//! Going on from two members, when all three have restarted and one stays away.
 //!
 //! By default a recovery waits for the absent member, as two disks that were both rolled back look
 //! exactly like two that hold everything (rule 7). An operator whose disks cannot roll back may set

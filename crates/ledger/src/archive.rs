@@ -1,7 +1,7 @@
 //! A leader's part in the continuous backup: it serves the log to the writer, and holds the trim back for it.
 //!
 //! - Only what is closed is served, so all of it is saved and nothing will be added to it.
-//! - A log is served only to a copy that it goes on from (rule 551). A time names an entry, so, as with Raft's log
+//! - A log is served only to a copy that it goes on from. A time names an entry, so, as with Raft's log
 //!   matching, it is enough that the copy's last entry is the ledger's last before the same time.
 //! - The backup never stops the ledger. The trim is held back only while there is room to spare.
 

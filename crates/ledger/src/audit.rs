@@ -2,7 +2,7 @@
 //!
 //! Members cut their files in different places, so files cannot be compared. Instead each one adds up
 //! the hashes of what it holds of a stretch that all have saved. A whole table of receipts has its sum
-//! ready (rule 193). Much of that comes from memory, so each then scrubs its files, which reads every
+//! ready. Much of that comes from memory, so each then scrubs its files, which reads every
 //! byte from the disk, and gives no sum if they needed mending.
 //!
 //! Records are trimmed and receipts forgotten all the while, oldest first. So the sum is made in that

@@ -138,7 +138,7 @@ impl Backup {
         self.cut_off_since = is_leader_alone.then(|| self.cut_off_since.unwrap_or(now));
     }
 
-    /// Rule 191. A leader that hears no controller learns of no trim, room or date, and can make no move.
+    /// A leader that hears no controller learns of no trim, room or date, and can make no move.
     pub fn leader_is_cut_off(&self, now: Moment) -> bool {
         self.cut_off_since.is_some_and(|since| now.since(since) >= CUT_OFF_ALONE) && rules::holds(191)
     }

@@ -1,6 +1,6 @@
 //! When a receipt is forgotten, and whether a key that has no receipt is surely new.
 //!
-//! **Safety reads no wall clock (rule 23).** A receipt is held for its life by the monotonic clock.
+//! **Safety reads no wall clock.** A receipt is held for its life by the monotonic clock.
 //! When it goes, the horizon takes over what is needed to know its key again: the date of a client's
 //! UUIDv7, and for a key that a gateway made, the receipt's stamp. Such a key is refused from then on.
 //!

@@ -3,7 +3,7 @@
 //! A fan-out is small in the log and large in the stores, so a burst could overfill them between two heartbeats. Each
 //! member of a ledger therefore **claims** room for them in its own, so that a claim outlasts a leader, and controllers tell
 //! all of them every claim. A leader may use an equal share of what the others have not claimed at once. For more, it first
-//! gives them time to hear of its claim (rule 133).
+//! gives them time to hear of its claim.
 //!
 //! A claim may be for rows that the stores have already counted. So only their own report refuses a fan-out, and claims delay it.
 

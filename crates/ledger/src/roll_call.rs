@@ -1,4 +1,4 @@
-//! Making sure that the epoch which the registry names is the latest (rule 70).
+//! Making sure that the epoch which the registry names is the latest.
 //!
 //! A registry goes back in time when it is restored, or when most of its machines return from old images of
 //! their disks. Going on from the epoch that it then names would fork the log. So every ledger node keeps the
@@ -6,7 +6,7 @@
 //!
 //! The nodes that know better may be down or slow. But a later epoch had members on three machines in two zones. So there
 //! was none if the nodes that are **in doubt** could not have made one between them. Those are the ones that
-//! are silent, those that have started on empty disks (rule 103), and the members whose disks are not as they left
+//! are silent, those that have started on empty disks, and the members whose disks are not as they left
 //! them: see [`has_lost_something`].
 //!
 //! That is a proof, short of harm to a disk that does not show. It can always be had while two machines or one

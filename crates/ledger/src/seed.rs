@@ -6,8 +6,8 @@
 //!
 //! - Nothing is stamped at or below the cut, whatever the clocks say, as the first epoch starts above all that is reserved.
 //! - A store that follows from the beginning is told that those records are trimmed. So an empty one never passes for
-//!   whole, and asks for copies (rule 560).
-//! - The receipts up to the cut are a gap. No attempt is judged until `hence restore` has filled it (rule 561), so the
+//!   whole, and asks for copies.
+//! - The receipts up to the cut are a gap. No attempt is judged until `hence restore` has filled it, so the
 //!   cluster grants no lease and serves nothing before then.
 
 use std::io;

@@ -14,7 +14,8 @@
 //! What changes most often is counts, and a query mostly just copies those into its result. The runtime notes where: those
 //! are the result's [holes](Hole). If only such numbers have changed, the new ones are written in, and nothing runs.
 //!
-//! The runtime gathers a run's [`Inputs`], and a machine's executors share what they keep through [`Memos`]. Rules 35 to 40, 630 and 632 are theirs.
+//! The runtime gathers a run's [`Inputs`], and a machine's executors share what they keep through [`Memos`].
+//! A result belongs to one version of the code. It is neither kept nor used if a write above the snapshot touches its read set.
 
 #![forbid(unsafe_code)]
 

@@ -83,7 +83,7 @@ impl Folder {
                 Ok(()) => return Ok(lock),
                 Err(TryLockError::Error(error)) => return Err(error),
                 Err(TryLockError::WouldBlock) if asked.elapsed() > LOCK_TIMEOUT => {
-                    // Rule 105. It would rename its draft on waking, however late that was.
+                    // This fences a frozen writer, which would rename its draft on waking, however late that was.
                     self.remove_drafts(LOCK_TIMEOUT)?;
                     return Err(io::Error::other("a frozen controller holds its lock: resume or kill it"));
                 }

@@ -44,7 +44,7 @@ pub fn written(
 ) -> Option<Fill> {
     let change = changes.get(key)?;
     let mut fill = Fill { value: Value::Register(Some(first.0.clone())), since: first.1, through: frontier };
-    // Rule 44: a later put, of this record or of another in the same tick, replaces that one.
+    // A later put, of this record or of another in the same tick, replaces that one.
     if rules::holds(44) {
         change.apply_to(&mut fill.value);
         fill.since = change.last;
@@ -96,7 +96,7 @@ impl Hot {
 
     /// Takes an expected key's value, if there is one.
     pub fn fill(&mut self, key: &Key, fill: Option<Fill>, began: Began) {
-        // Rule 11: a reset ends every watch.
+        // A reset ends every watch.
         let fill = fill.filter(|_| began.resets == self.resets || !rules::holds(11));
         self.cache.fill(key, fill.map(|fill| (fill, began.after)));
     }

@@ -54,7 +54,7 @@ impl Source {
         let frontier = self.frontier.filter(|_| !is_covered)?;
         let looks_back = look_back || self.recent.is_some();
         let mut start = if looks_back { (frontier - LOOK_BACK).max(trim).min(frontier) } else { frontier };
-        // Rule 45: the caches that it feeds already must not be carried over records that it has yet to send.
+        // The caches that it feeds already must not be carried over records that it has yet to send.
         if let Some(recent) = self.recent.as_ref().filter(|_| rules::holds(45)) {
             start = start.min(recent.frontier());
         }

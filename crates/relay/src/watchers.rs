@@ -289,7 +289,7 @@ impl Watchers {
     pub fn list(&mut self, peer: Peer, tags: &[Tag], is_last: bool) -> bool {
         let Some(&slot) = self.slots.get(&peer) else { return false };
         self.watch_all(slot, tags);
-        // Rule 48: only the whole list says which changes the cache can do without.
+        // Only the whole list says which changes the cache can do without.
         if is_last || !rules::holds(48) {
             self.watchers[slot].iter_mut().for_each(|watcher| watcher.is_listing = false);
         }
@@ -394,7 +394,7 @@ impl Watchers {
                 }
             }
             queued += u64::from(u64::count_ones(sent));
-            // Rule 41: a pushed row is watched from the moment that it is sent.
+            // A pushed row is watched from the moment that it is sent.
             if sent != 0 && rules::holds(41) {
                 group.by_tag.set_all(tag, sent);
             }
@@ -413,7 +413,7 @@ impl Watchers {
 }
 
 impl Watcher {
-    /// Rule 46: the relay may not be following any other key, now or later.
+    /// The relay may not be following any other key, now or later.
     fn covers(&self, place: impl FnOnce() -> Place) -> bool {
         self.span == Span::ALL || !rules::holds(46) || self.span.contains(place())
     }

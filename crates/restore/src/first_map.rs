@@ -13,10 +13,10 @@ pub fn first_map(empty: Map, plan: &Plan, rows: &Rebuild, restoring: Restoring) 
     assert_eq!(restoring.cut, plan.cut, "the ledgers begin where the rows end");
     let mut settings = plan.map.settings.clone();
     settings.change_to(empty.settings.clone());
-    // Rule 686. Jobs that ran after the cut would run again, and an operator may first want to mend what they did.
+    // Jobs that ran after the cut would run again, and an operator may first want to mend what they did.
     let mut apps = plan.map.apps.clone();
     apps.values_mut().for_each(|app| app.jobs_paused |= hence_jobs::are_used_by(app) && rules::holds(686));
-    // Rule 881. The map of a cut may be a little ahead of it.
+    // A deletion is unfinished unless the cut has its last record, and the map may be a little ahead of the cut.
     let mut deletions = plan.map.deletions.clone();
     if rules::holds(881) {
         deletions.rewind_to(plan.cut);
@@ -37,7 +37,7 @@ pub fn first_map(empty: Map, plan: &Plan, rows: &Rebuild, restoring: Restoring) 
     }
 }
 
-/// Rule 564. The map of a cut may be a little ahead of it or behind it, and no store has staged anything. So an import
+/// The map of a cut may be a little ahead of it or behind it, and no store has staged anything. So an import
 /// is done just if the rows have it, and its name then keeps it from being run again. Any other may be.
 fn concluded(mut import: Import, rows: &Rebuild) -> Import {
     let phase = |id: Time| rows.import_time(id).map_or(Phase::Aborted, Phase::Done);

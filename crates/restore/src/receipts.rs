@@ -152,7 +152,7 @@ impl ReceiptSender {
         Ok(piece)
     }
 
-    /// Rule 565. A key whose receipt the old cluster had forgotten must be refused here too, and not count as new.
+    /// A key whose receipt the old cluster had forgotten must be refused here too, and not count as new.
     fn horizon(&self) -> Horizon {
         let horizon = self.plan.horizon(self.ledger);
         if rules::holds(565) { horizon } else { Horizon { dates: Default::default(), ..horizon } }

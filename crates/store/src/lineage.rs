@@ -1,4 +1,4 @@
-//! Which branch of each ledger a store's rows come from (rule 72).
+//! Which branch of each ledger a store's rows come from.
 //!
 //! If a ledger has forked, these rows may be the last copy of what the other branch saved. Folding the registry's
 //! branch into them would spoil that, and a copy from a peer would replace it. So the store stays closed and tells the

@@ -44,7 +44,7 @@ impl Subscriptions {
     /// the cache's frontier, so the cache keeps its entries if the relays can replay from there.
     pub fn prefer(&mut self, shards: Vec<Relays>, settings: &Settings, cache: &mut Cache, io: &mut dyn Io) {
         if shards.len() != self.feeds.len() {
-            // Rule 45: what the old shards held back is dropped, so only the cache's own frontier is sure.
+            // What the old shards held back is dropped, so only the cache's own frontier is sure.
             let highest = self.feeds.iter().filter_map(|feed| feed.frontier()).max();
             let sure = if rules::holds(45) { Some(cache.frontier()) } else { highest };
             self.divide(shards.len(), sure.filter(|_| self.is_fed()), cache, io);
@@ -157,7 +157,7 @@ impl Subscriptions {
     /// Moves the cache's frontier as far as every shard has got, and tells relays what it has dropped.
     fn advance(&mut self, cache: &mut Cache, io: &mut dyn Io) {
         let highest = || self.feeds.iter().filter_map(|feed| feed.frontier()).max();
-        // Rule 45: a frontier vouches for every key.
+        // A frontier vouches for every key.
         let reached =
             self.lowest_frontier().map(|lowest| if rules::holds(45) { Some(lowest) } else { highest() });
         // Rule 11: no entry may be carried over a gap.
@@ -209,7 +209,7 @@ impl Subscriptions {
     /// The latest time, up to `time`, that falls within no joined change. Relays join only within a tick and
     /// nearly always stop on one, so this is nearly always `time` itself.
     fn whole_changes_through(&self, mut time: Time) -> Time {
-        // Rule 47: a joined change cannot be cut, so no frontier may have a part of one below it.
+        // A joined change cannot be cut, so no frontier may have a part of one below it.
         let astride = |time| {
             let later = self.held().filter(|held| held.latest > time).flat_map(|held| held.changes.iter());
             later.map(|it| it.change).find(|it| it.first <= time && time < it.last)

@@ -1,6 +1,6 @@
 //! The writer's tie to the controllers: it reports, and learns the map, the frontier and the date.
 //!
-//! A cut must come with code no older than any that wrote to it (rule 552). No request runs under a map until most
+//! A cut must come with code no older than any that wrote to it. No request runs under a map until most
 //! controllers have voted for it, and none answers the writer between its vote and the outcome. So if a time was closed
 //! before the writer asked, and most have answered, the newest of their maps will do for all records up to that time.
 //! It is then **confirmed**.

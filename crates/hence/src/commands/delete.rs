@@ -70,7 +70,7 @@ impl Delete {
             let waiting = spinner("Waiting for the requests that are under way");
             std::thread::sleep(map.settings.request_limit);
             drop(waiting);
-            // Rule 880. From then on they take no write that the scan could miss.
+            // Once the ledgers have this map they take no write that the scan could miss.
             await_ledgers("Deleting", map.version, cluster)?;
             let keys = records.clear_all(deletion)?;
             if let Some(family) = &deletion.family {
@@ -106,7 +106,7 @@ impl Records<'_> {
         Ok(count)
     }
 
-    /// Rule 882. They would clear what is written once the family is declared again.
+    /// Removes a family's expiries, which would clear what is written once the family is declared again.
     fn cancel_expiries(&mut self, app: &str, family: &str) -> Result<()> {
         let reader = Reader { cluster: self.cluster, status: status_after_all_writes(self.cluster)?, app };
         let (jobs, mut writes) = (Hidden::Jobs.family(reader.status.map.namespace(app)), Vec::new());

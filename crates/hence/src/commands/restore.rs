@@ -82,7 +82,7 @@ impl Restore {
         let plan = backup.plan(backup.cut_at(self.at.expect("--part requires it"))?, &self.share()?)?;
         let rows = self.scratch.rebuild(dir, &plan)?;
         await_machines(&cluster)?;
-        // Rule 837. Rows of another date would be taken like any others.
+        // The cluster must be restoring this very cut, as it would take rows of another date like any others.
         begun_in(&cluster, &backup, Some(plan.cut))?.context("no restore has begun there")?;
         let map = cluster.status()?.map;
         rows.supply(&cluster, |donor| Supply::repair(map, donor), || Ok(())).map(drop)

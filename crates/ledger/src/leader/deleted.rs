@@ -1,4 +1,4 @@
-//! Rule 880: **no request writes to a family that is being deleted, or on a view from before it was.**
+//! **No request writes to a family that is being deleted, or on a view from before it was.**
 //!
 //! A request of the old code may be held up for any time, and its writes may carry what it read there.
 //! To set an expiry counts as a write to its family. So does a clear: the deletion may have ended unheard, and another

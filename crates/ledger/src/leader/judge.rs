@@ -22,7 +22,7 @@ pub enum Decision {
     Accept,
     /// It rests on what is saved already.
     Now(Verdict),
-    /// It rests on an entry of this batch (rule 3), or on still being the leader, and means nothing unless the batch is saved.
+    /// It rests on an entry of this batch, or on still being the leader, and means nothing unless the batch is saved.
     OnceSaved(Verdict),
 }
 
@@ -102,7 +102,7 @@ impl PendingBatch {
             return Ok(Decision::Now(Verdict::NotNow));
         }
 
-        // Rule 8: stores keep one of a member's concurrent inserts once they are older than the collapse
+        // Stores keep one of a member's concurrent inserts once they are older than the collapse
         // age. A remove that saw that one by reference, and not the others, would undo them all.
         let age = cx.map.settings.collapse_age();
         let oldest = cx.time() - (cx.map.settings.request_limit.min(age * 3 / 4) + age) / 2;

@@ -9,7 +9,7 @@
 //! It follows an earlier entry, and cuts them again, or a later one, and a gap between two epochs drops
 //! whatever was not known to be saved.
 //!
-//! If no batch follows, the log has lost its end, and must not pass for a shorter one (rule 20). A
+//! If no batch follows, the log has lost its end, and must not pass for a shorter one. A
 //! torn last write looks much the same, but was never acknowledged. Three things show that bytes were
 //! synced, and so tell damage from a torn write: a checksum that holds, a sound frame further on, and
 //! the segment's **watermark**, which is written after each sync and before each acknowledgement. A

@@ -43,9 +43,9 @@ const TIDY: Duration = Duration::from_millis(250);
 pub struct Replica {
     pub log: Log,
     pub receipts: Receipts,
-    /// The latest epoch that it has entered. This stays on the disk when there is no copy (rule 71).
+    /// The latest epoch that it has entered. This stays on the disk when there is no copy.
     pub entered: Epoch,
-    /// The disk may have been emptied of a later epoch than that. This stays on the disk too (rule 130).
+    /// The disk may have been emptied of a later epoch than that. This stays on the disk too.
     pub is_blank: bool,
     pub fan_outs: FanOuts,
     /// The chore that writes the last piece that was copied here.

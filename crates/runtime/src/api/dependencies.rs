@@ -41,7 +41,7 @@ impl Dependencies {
 
     /// Pairs them with the result of their run, which is over.
     pub fn with<'a>(&'a mut self, json: &'a str) -> Memo<'a> {
-        // Rule 630: anything in the result may depend on a number that the run has looked at.
+        // Anything in the result may depend on a number that the run has looked at.
         let is_inspected = |key| Trace::new(key).is_some_and(|trace| self.inspected.contains(trace));
         self.holes.retain(|hole| !(rules::holds(630) && is_inspected(hole.key)));
         self.inputs.with(json, &self.holes)
@@ -103,7 +103,7 @@ impl RunningMemo {
         self.add_inputs(vm, |inputs| inputs.read(family, id))
     }
 
-    /// Rule 38: a memo depends on all that the memos inside it did, whether they ran or were recalled.
+    /// A memo depends on all that the memos inside it did, whether they ran or were recalled.
     #[inline]
     pub fn inherit(&self, vm: &Vm, nested: Memo) -> Attempt<()> {
         self.add_inputs(vm, |inputs| _ = rules::holds(38).then(|| inputs.include(nested)))
@@ -120,7 +120,7 @@ impl RunningMemo {
         growth.map_or(Ok(()), |bytes| vm.charge(bytes))
     }
 
-    /// Rule 39: a result that may depend on the time or on a random number is good for its own call only.
+    /// A result that may depend on the time or on a random number is good for its own call only.
     pub fn depend_on_chance(&self) {
         if let Some(dependencies) = &mut *self.0.borrow_mut() {
             dependencies.is_complete &= !rules::holds(39);

@@ -71,7 +71,7 @@ impl Gaps {
         if time < self.time && between.clone().any(|op| matches!(op, Op::Clear)) {
             return Gaps::none_at(time);
         }
-        // Rule 631: an element that was added since is there now, and one that was removed since was there before.
+        // An element that was added since is there now, and one that was removed since was there before.
         let may_fill = between.filter(|op| rules::holds(631) && (time < self.time || !is_removal(op)));
         let mut all = Vec::new();
         for Gap { names, removed } in &self.all {

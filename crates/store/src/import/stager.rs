@@ -116,7 +116,7 @@ impl Stager {
         {
             return;
         }
-        // Rule 63: a batch counts only on top of the very batches that came before it.
+        // A batch counts only on top of the very batches that came before it.
         let offered = piece.spans.iter().copied().filter(|span| span.first <= span.last).collect();
         let offered = held.intersection(&offered);
         let spans = self.accepted.entry(piece.part).or_default().advance(&offered, piece.from, piece.to);
@@ -159,7 +159,7 @@ impl Stager {
         }
     }
 
-    /// The store's vote. It stands until the import is decided, for as long as the store holds the span (rule 60).
+    /// The store's vote. It stands until the import is decided, for as long as the store holds the span.
     pub fn vote(&self, engine: &Engine) -> Option<Prepared> {
         let version = engine.version();
         let staging = version.staging.as_ref()?;

@@ -9,8 +9,8 @@
 //! holds one batch of records and a cache of the index, whatever their size.
 //!
 //! A place's rows have each record once: those up to its image's snapshot by the image, and only the later ones by a
-//! fold (rule 562). A place that a record changes by means that the log lacks, as an import does, stops being
-//! [whole](Rebuild::whole), and is never sent (rule 563).
+//! fold. A place that a record changes by means that the log lacks, as an import does, stops being
+//! [whole](Rebuild::whole), and is never sent.
 
 mod donor;
 
