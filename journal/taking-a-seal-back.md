@@ -24,7 +24,7 @@ Only the last was built. The rest were reasoned, and each fell to a counter-exam
 An end now has two times: the last entry, and the highest time that the leader could have stamped. A log with an entry above the
 second proves that the epoch went on after the proposal, with its newcomers, and is kept whole. So the leader gets both backups to
 unseal, enlists every proposed newcomer, has a higher reservation synced, and stamps a blank entry. The argument is in
-`crates/ledger/src/reprieve.rs`. An ordinary failover is as it was, and the disk format is the same: the reservation serves
+`crates/ledger/src/unseal.rs`. An ordinary failover is as it was, and the disk format is the same: the reservation serves
 as the promise that a consensus protocol would write down, and the entry as its decision. A planned move turned out to be an end
 that is overtaken from the first, so the two share their code.
 

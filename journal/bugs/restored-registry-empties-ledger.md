@@ -10,7 +10,7 @@ asking any other node.
 
 - Every ledger node writes each epoch that it learns to `N.epoch`, whether it is a member or not. The file is scrubbed.
 - A node that drops its copy takes a new disk id for that ledger.
-- Members that have all restarted ask every ledger node (`roll_call`), and a later epoch on any of them stops the recovery until an operator says.
+- Members that have all restarted ask every ledger node (`epoch_check`), and a later epoch on any of them stops the recovery until an operator says.
 - `hence ledger recover` then starts from that whole epoch, ends included, so a member that had yet to hear of it keeps its last batch. It waits
   for every node that is running, however slow. If all three members' disks are there it records no loss. A node that it did not wait for keeps its files.
 

@@ -13,7 +13,7 @@ use crate::http::{Gateway, Request, Response};
 
 /// The longest that the platform works on a request.
 const GIVE_UP: Duration = Duration::from_secs(30);
-const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const MAX_PAUSE: Duration = Duration::from_millis(500);
 /// As in `deploy/haproxy.cfg`.
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 const CHECK_TIMEOUT: Duration = Duration::from_millis(700);
@@ -97,7 +97,7 @@ impl Client {
             }
             self.retries.set(self.retries.get() + 1);
             tokio::time::sleep(pause.mul_f64(fastrand::f64())).await;
-            pause = (pause * 2 + Duration::from_millis(10)).min(LONGEST_PAUSE);
+            pause = (pause * 2 + Duration::from_millis(10)).min(MAX_PAUSE);
         }
     }
 
@@ -111,7 +111,7 @@ impl Client {
                 Ok(response) => bail!("`{function}` answered {} {}", response.status, response.text()),
                 Err(Miss::Unanswered(trouble)) => bail!("`{function}` got no answer: {trouble}"),
                 Err(Miss::Refused) if Instant::now() > deadline => bail!("`{function}` is always refused"),
-                Err(Miss::Refused) => tokio::time::sleep(LONGEST_PAUSE.mul_f64(fastrand::f64())).await,
+                Err(Miss::Refused) => tokio::time::sleep(MAX_PAUSE.mul_f64(fastrand::f64())).await,
             }
         }
     }

@@ -22,7 +22,7 @@
 //!   epoch for good (rule 5). It can save no batch and extend no reservation, and the next epoch starts
 //!   above the reservation that it has (rule 2). If it proposes an epoch too, the registry picks one.
 //! - **The registry was restored**, and names an epoch that has since ended. Two members that missed the
-//!   end would fork the log. So the two go on only after a `roll_call`, like any members that have restarted.
+//!   end would fork the log. So the two go on only after an `epoch_check`, like any members that have restarted.
 //!
 //! No step depends on a clock. The wait only gives the third disk its chance to outvote two bad ones.
 

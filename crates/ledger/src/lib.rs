@@ -14,9 +14,9 @@
 //! log there. Nothing is cut before that, so a recovery that loses has done no harm.
 //!
 //! A sound ledger that only wants other members is not sealed, but handed over: see `leader::handover`.
-//! One that was sealed by mistake, just as the registry stopped, goes on without it: see `reprieve`.
+//! One that was sealed by mistake, just as the registry stopped, goes on without it: see `unseal`.
 //! One whose members have all restarted waits for all three, unless it is told not to: see `absence`.
-//! It also asks every other node whether the registry has gone back in time: see `roll_call`.
+//! It also asks every other node whether the registry has gone back in time: see `epoch_check`.
 //!
 //! What is saved never changes, so older history needs no protocol at all. A log may have gaps,
 //! from joining late or from a damaged file, and fills them from whoever has the piece.
@@ -34,6 +34,7 @@ mod context;
 mod detector;
 mod detours;
 mod disk;
+mod epoch_check;
 mod expiry;
 mod fan_outs;
 mod fetches;
@@ -44,13 +45,12 @@ mod placement;
 mod recovery;
 mod registry_probe;
 mod replica;
-mod reprieve;
-mod roll_call;
 mod scrubber;
 mod seed;
 mod slow_members;
 mod standby;
 mod tuning;
+mod unseal;
 
 pub use audit::Auditor;
 pub use disk::{Chore, Counts, Damage, Disk, FolderDisk, FreeSpace, Image, Inspection, MemoryDisk};

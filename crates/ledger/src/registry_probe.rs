@@ -1,6 +1,6 @@
 //! Asking whether the registry is there, before giving up an epoch that could still go on.
 //!
-//! With the registry down a seal can gain nothing. Taking it back needs a `reprieve`, after which the
+//! With the registry down a seal can gain nothing. Taking it back needs `unseal`, after which the
 //! ledger depends on every newcomer that it has proposed.
 
 use std::time::Duration;

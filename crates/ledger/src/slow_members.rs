@@ -21,7 +21,7 @@ const IN_TIME: Duration = Duration::from_millis(20);
 
 /// A host that is crowded stays so for minutes. So a node that is found slow again soon after it was taken back stays out
 /// for twice as long each time, up to this.
-const LONGEST_EJECTION: Duration = Duration::from_secs(240);
+const MAX_EJECTION: Duration = Duration::from_secs(240);
 
 /// What a node knows of its own speed, and of the members' in the ledgers that it leads.
 #[derive(Default)]
@@ -43,8 +43,8 @@ impl Speeds {
 
     pub fn found_slow(&mut self, now: Moment) {
         if !self.is_slow(now) {
-            let is_relapse = now.since(self.slow_until) < LONGEST_EJECTION;
-            self.ejection = (2 * self.ejection * is_relapse.into()).clamp(EJECTION, LONGEST_EJECTION);
+            let is_relapse = now.since(self.slow_until) < MAX_EJECTION;
+            self.ejection = (2 * self.ejection * is_relapse.into()).clamp(EJECTION, MAX_EJECTION);
         }
         self.slow_until = now + self.ejection;
     }

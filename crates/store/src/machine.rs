@@ -147,11 +147,11 @@ impl Store {
 
     /// Keeps the files of spans before they are deleted. A store that has nothing whole follows the ledgers only from
     /// its start, and one that is away for long is not waited for, so it may never see the deletion's record.
-    fn keep(&mut self, asker: Peer, spans: Spans, time: Time) {
+    fn keep(&mut self, requester: Peer, spans: Spans, time: Time) {
         let engine = self.engine.clone();
         self.workers.run(Lane::Write, move || {
             let engine = engine.ok_or_else(|| Fault::Unavailable("it has yet to open its folder".into()));
-            Ok(Done::Kept(asker, engine.and_then(|engine| engine.keep(&spans, time))))
+            Ok(Done::Kept(requester, engine.and_then(|engine| engine.keep(&spans, time))))
         });
     }
 
@@ -239,9 +239,11 @@ impl Store {
                         replica.reread(*reread);
                     }
                 }
-                Done::Kept(asker, Err(Fault::Full(_))) => io.send(asker, Survey::Kept(Ok(false)).into()),
-                Done::Kept(asker, kept) => {
-                    io.send(asker, Survey::Kept(kept.map(|()| true).map_err(|it| it.to_string())).into())
+                Done::Kept(requester, Err(Fault::Full(_))) => {
+                    io.send(requester, Survey::Kept(Ok(false)).into())
+                }
+                Done::Kept(requester, kept) => {
+                    io.send(requester, Survey::Kept(kept.map(|()| true).map_err(|it| it.to_string())).into())
                 }
                 Done::Measured(measurement) => self.space.measured(measurement, now),
                 Done::Paged(paged) => self.surveys.paged(paged, &mut self.workers),

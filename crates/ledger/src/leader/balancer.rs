@@ -6,7 +6,7 @@
 //! member is short of room.
 //!
 //! A leader that lacks receipts can judge nothing until it has copied them all. So it hands over to any node that
-//! has them, such as a former member that is back (rule 192). Such a **holder** also takes the place of any other member
+//! has them, such as a former member that is back. Such a **holder** also takes the place of any other member
 //! that is still copying (rule 234).
 //!
 //! A [loaded](crate::Tuning::loaded_writes) ledger moves to have a leader that leads no other, without waiting for the cluster to

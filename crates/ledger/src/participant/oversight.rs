@@ -67,7 +67,7 @@ impl Participant {
             )),
             Duty::Aside { .. } | Duty::Learner { .. } | Duty::Candidate | Duty::JointMember => return None,
             Duty::Sealed(recovery) => report.waiting_for.extend(recovery.waiting_for(&self.replica.entered, cx)),
-            Duty::Backing(_) | Duty::LeaderElect { .. } | Duty::Pleading(_) => {}
+            Duty::Backing(_) | Duty::LeaderElect { .. } | Duty::Unsealing(_) => {}
             Duty::Leading(leader) => {
                 closed = leader.closed;
                 report.leading.push(leader.ownership.report(closed, &mut self.replica, cx));
@@ -92,7 +92,7 @@ impl Participant {
             is_sealed: matches!(self.duty, Duty::Sealed(_)),
             refusal: self.refusal(cx),
             has_forked: self.has_diverged(cx)
-                || matches!(&self.duty, Duty::Sealed(recovery) if recovery.roll_call.has_forked()),
+                || matches!(&self.duty, Duty::Sealed(recovery) if recovery.epoch_check.has_forked()),
         })
     }
 

@@ -45,7 +45,7 @@ const INLINE_BYTES: usize = 256 << 10;
 /// So many wants begin their trips to memory together.
 const WANTS_AHEAD: usize = 16;
 /// A peer that has this much to take is not given more.
-const MOST_BACKLOG: usize = 16 << 20;
+const MAX_BACKLOG: usize = 16 << 20;
 
 /// A read, and as much of its answer as is known.
 pub struct Get {
@@ -124,7 +124,7 @@ pub struct Server {
 
 impl Server {
     pub fn receive(&mut self, get: Get, uplink: &Uplink, io: &mut dyn Io) {
-        if self.held.len() < MAX_WAITING && io.backlog(get.from) < MOST_BACKLOG {
+        if self.held.len() < MAX_WAITING && io.backlog(get.from) < MAX_BACKLOG {
             self.held.push_back(get);
         } else {
             get.refuse(overloaded(uplink), io);

@@ -4,7 +4,7 @@
 //! says where the log ends. They cannot be withdrawn, so they are **overtaken**: an [`End`] cuts only
 //! a log that has no entry above its `reserved`, and the leader puts one there.
 //!
-//! 1. The leader pleads with both backups on some [`Terms`]. A backup unseals only if these cover
+//! 1. The leader asks both backups to unseal on some [`Terms`]. A backup unseals only if these cover
 //!    all that it has proposed: every newcomer, and every start. Otherwise it answers with its own.
 //! 2. From then on the newcomers are **joint members**: nothing is saved in this epoch without them too.
 //! 3. The leader has all of them sync a reservation above every start. Only then does it stamp an

@@ -67,7 +67,7 @@ impl Inquiry {
 
 /// What one recovery has heard from all the ledger nodes.
 #[derive(Default)]
-pub struct RollCall {
+pub struct EpochCheck {
     /// When every node was first asked.
     began: Option<Moment>,
     /// The nodes that have said that they know of no later epoch.
@@ -82,7 +82,7 @@ pub struct RollCall {
     diverged: Option<NodeId>,
 }
 
-impl RollCall {
+impl EpochCheck {
     pub fn answered(&mut self, node: NodeId, standing: &Standing) {
         self.present.insert(node);
         if standing.is_blank && rules::holds(103) {
@@ -113,7 +113,7 @@ impl RollCall {
         self.diverged.is_some()
     }
 
-    /// Begins the roll call if need be, and returns whom to ask.
+    /// Begins the epoch check if need be, and returns whom to ask.
     pub fn call(&mut self, cx: &Context) -> Vec<NodeId> {
         self.began.get_or_insert(cx.now());
         self.silent(cx).collect()
