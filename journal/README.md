@@ -84,6 +84,7 @@ Begin with the first two.
 
 | Requests and executors | |
 |---|---|
+| [splitting-the-executor-and-the-engine](splitting-the-executor-and-the-engine.md) | Two large types made into parts, and replayed seeds as the proof that nothing changed |
 | [end-users](end-users.md) | JWTs and what they cost, computed guards that keep retries exact, and turns between users |
 | [network-driver](network-driver.md) | One thread on epoll, and connections that give up |
 | [links-and-wake-ups](links-and-wake-ups.md) | Rings in shared memory (since removed), one window in place of naps, and gateway and executor together or apart |
