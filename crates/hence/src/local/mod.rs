@@ -85,9 +85,11 @@ impl<'a> Local<'a> {
             nodes.iter().filter(|node| self.condition(node) == Condition::Dead).cloned().collect();
         for address in dead.iter().flat_map(|node| self.plan.addresses(node)) {
             if let Err(error) = crate::node::bind(address, hence_net::Listener::bind) {
-                bail!(
-                    "{error:#}; free the port, or after `hence down` move the cluster with `hence up --port`"
-                );
+                let way_out = match Cluster::exists(&self.cluster.dir) {
+                    true => "after `hence down` move the cluster with `hence up --port`",
+                    false => "choose another --port",
+                };
+                bail!("{error:#}; free the port, or {way_out}");
             }
         }
         Ok(dead)

@@ -74,6 +74,9 @@ fn mistakes_in_a_second_terminal_are_explained() {
     from_inside.args(["status", "--dir"]).arg(cluster.dir().file_name().unwrap()).current_dir(path("hello"));
     assert!(crate::harness::fails(&mut from_inside).contains("for the one further up, give --dir /"));
 
+    let on_its_port = format!("up --detach --port {}", cluster.ports.first);
+    assert!(Cluster::unstarted().refuses(&on_its_port).contains("choose another --port"));
+
     let mut up = Foreground::start(&mut cluster.command("up"), &path("up.log"));
     shows("up.log", "It was running already");
     up.interrupt();
