@@ -23,13 +23,13 @@ Executors had a third of the cluster's samples. No function of ours had 2% of th
 |---|---|---|
 | **A local cluster's executors pin themselves** | Executors 104.5 to 89.7 µs, and all roles 292 to 275, in eight turns each, pinned from outside. Reads' p99 was the same | Kept |
 | **A recall's prefetches in tight loops** | 9% of a recall, which is 0.6% of the cluster | Kept |
-| Freed blocks in arrays, not in a list through them | 360.5 to 359.4 µs, in 15 turns each | Removed |
+| Freed blocks in arrays, not in a list through them (eaf1087f) | 360.5 to 359.4 µs, in 15 turns each | Removed |
 | Heaps on huge pages | [2 to 4%](the-hop-to-an-executor.md#huge-pages-for-heaps-not-taken), with stalls | Not built |
 | Ids that stay native from a read through a merge to `getMany` | Making and reading those strings is 1.9% of an executor | Not built |
 | Cheaper promises | At most 1.2% of the cluster, if they were free | Not built |
 
 **Pinning** is [the fleet's mechanism](pinning-threads.md) with another policy. Here it is for the core's caches, so a claim may add a fifth of the time to an executor's waits, where a fleet's may add 3%. Other roles stay free.
-Under load, with executors being killed, each machine's busy executor was pinned in every one of 32 samples.
+Under load, with executors being killed, each machine's busy executor was pinned in every one of 32 samples. Six kills of pinned ones left reads' p99 within 16 ms in 34 seconds of 35, and in the other the driver was late.
 An executor used to start its thread for huge pages once it was pinned, and so shared its core with it. That thread now takes the cores that the process began with.
 
 **Recalling** twenty cards was timed in cycles, with a variant drawn for each of 110,000 calls. Each row adds to the one above.
@@ -66,9 +66,11 @@ This one stopped the driver for 40 ms in each second, and counted the reads that
 | Time slices of 1 ms for caches and storage | 102 (84 to 125) | 64 (54 to 128) |
 | No thread preempts another as it wakes | 115 (101 to 144) | |
 
-None was kept. Newest first behind a narrow window was the best in both, but within the noise. It makes a short queue look old, and a fixed window would starve a fleet with long round trips. It deserves a quiet host.
+Newest first behind a narrow window was the best in both, so a third run gave it 19 turns. It had 82, the narrow window alone 78, and the unchanged program 85, while its p99 was twice theirs. For a quarter of that run all three were overloaded, for a reason that was not traced.
+None was kept.
 
 ## A first call from zero
 
 On this host it took 22.5 ms at the median, against 15.2 for 282b1eab with its smaller Murmurline. Of a new executor's CPU time, loading the app was 28%, the dynamic linker 18%, and the fingerprint of the build's messages 7.5%.
-The agent now hands that over. With an executor running, a lone timeline took 2.1 ms against 2.2, and a post 3.7 against 3.5.
+The agent now hands that over. At a quieter time, fifteen first calls then had a median of 14.8 ms and a worst of 17.1, against 12.7 and 16.4.
+With an executor running, a lone timeline took 1.43 ms against 1.41, and a post 2.66 against 2.48.
