@@ -140,6 +140,7 @@ Begin with the first two.
 | [runs/at-fixed-rates](runs/at-fixed-rates.md) | The tables that those replaced |
 | [runs/side-by-side](runs/side-by-side.md) | The rebuild against the first design and Redis: half the latency, and only a tenth less CPU |
 | [a-cold-pages-tail](a-cold-pages-tail.md) | A page's trips, when to hedge them, and a store's thread in a fleet |
+| [leaders-on-a-fleet](leaders-on-a-fleet.md) | Why ledgers kept moving and came to share leaders, and what a leader's packets are |
 | [why-the-peak-failed](why-the-peak-failed.md) | Packets at the storage machines, caches that a stalled ledger emptied, and how long warming takes |
 | [a-cold-pages-hops](a-cold-pages-hops.md) | Misses through a relay, through one on each machine, or straight to the stores |
 | [runs/last-runs](runs/last-runs.md) | The demo, the tests and the checks, on the code as it now is |

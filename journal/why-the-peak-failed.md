@@ -39,7 +39,7 @@ Two guesses were wrong. Stalls and jitter alone narrow no window, however many s
 
 ## A stalled ledger emptied the caches
 
-Three ledgers were sealed within five seconds, and the last had no settled leader for 2.3 s. Most shards were emptied in the second after that. While a ledger stalls so does every relay's frontier, and
+Three ledgers were sealed within five seconds, and [each stopped for about half a second](leaders-on-a-fleet.md). Most shards were emptied in the two seconds after the last. While a ledger stalls so does every relay's frontier, and
 a cache left any relay whose frontier had stood for half a second. So all must have moved all their shards at once. Some relays' threads were 80 to 100% busy, and they kept only 2 s of records.
 
 A cache now asks other relays first, and stays if they are no further (`read_path stalled_ledgers`, which fails without that). A relay keeps a second for each shard that there is. We reckon that its 32 MiB hold 10 s at the peak.
