@@ -19,10 +19,13 @@ const MIN_PAUSE: Duration = Duration::from_micros(500);
 const MAX_PAUSE: Duration = Duration::from_millis(4);
 /// The budget is this many packets in a round trip. As many can be saved up, so that one read's gets leave together.
 const PACKETS_A_ROUND_TRIP: u32 = 16;
-/// However long round trips are, it earns a packet in this time.
+/// It earns a packet in this time at least, while the network has room.
 const MAX_SPACING: Duration = Duration::from_micros(300);
 /// However many stores there are, it earns one for each in this time. A reader mostly asks a third of them.
 const MAX_ROUND: Duration = Duration::from_millis(21);
+/// If the way to all stores takes longer than this, the reader's own network is likely to be full. The budget then shrinks
+/// in proportion, but to no less than half, as gets wait that much longer for their packets.
+const LONG_WAY: Duration = Duration::from_millis(12);
 /// A packet with an urgent get counts as having waited this much more. That is about what one has when it leaves at a peak.
 const HEAD_START: Duration = Duration::from_millis(12);
 
@@ -68,25 +71,27 @@ impl<T> Outbox<T> {
         packet.is_urgent |= is_urgent;
     }
 
-    /// Shows `send` the gets that may leave, given how long a round trip usually takes and how many stores there are.
-    /// It says whether each was still needed.
+    /// Shows `send` the gets that may leave, given how long a round trip usually takes, how much of that is spent on the
+    /// `way`, and how many stores there are. It says whether each was still needed.
     pub fn release(
         &mut self,
         round_trip: Duration,
+        way: Duration,
         stores: usize,
         now: Moment,
         mut send: impl FnMut(Address, T) -> bool,
     ) {
+        if now < self.affordable || self.stores.is_empty() {
+            return;
+        }
         let round_trip =
             if round_trip < MIN_PAUSE * PAUSES_A_ROUND_TRIP { Duration::ZERO } else { round_trip };
         let pause = MAX_PAUSE.min(round_trip / PAUSES_A_ROUND_TRIP);
         let spacing =
             MAX_SPACING.min(MAX_ROUND / stores.max(1) as u32).min(round_trip / PACKETS_A_ROUND_TRIP);
+        let spacing = spacing.mul_f64(way.div_duration_f64(LONG_WAY).clamp(1.0, 2.0));
         let saved_from = Moment(now.0.saturating_sub((spacing * PACKETS_A_ROUND_TRIP).as_micros() as u64));
         self.stores.retain(|_, packet| now < packet.due || !packet.gets.is_empty());
-        if now < self.affordable {
-            return;
-        }
         let mut due = Vec::from_iter(self.stores.iter_mut().filter(|(_, packet)| packet.due <= now));
         due.sort_by_key(|(_, packet)| packet.total_wait(now));
         while self.affordable <= now
@@ -117,7 +122,7 @@ mod tests {
         for (port, at) in [(1, 5), (1, 9), (2, 5), (2, 9)] {
             outbox.add(Address::from(([127, 0, 0, 1], port)), (), false, Moment(at));
         }
-        outbox.release(Duration::ZERO, 2, Moment(5), |_, ()| {
+        outbox.release(Duration::ZERO, Duration::ZERO, 2, Moment(5), |_, ()| {
             sent += 1;
             true
         });

@@ -141,7 +141,7 @@ impl Stores {
 
     /// Notes that a store is past that [allowance](Stores::allowance).
     pub fn lost_by_far(&mut self, store: NodeId, now: Moment) {
-        self.failed(store, "is far slower than another replica", now);
+        self.suspect(store, now);
         self.suspects.entry(store).and_modify(|suspect| suspect.has_lost = true);
     }
 
@@ -186,17 +186,27 @@ impl Stores {
 
     /// Takes an answer. One that another replica beat says nothing of how long a read should take. Nor does one from
     /// a store that has lost by far, unless it has been raced again.
-    pub fn answered(&mut self, store: NodeId, took: Duration, timing: Timing, rank: Rank, now: Moment) {
+    ///
+    /// Only one get of each packet comes with its `timing`, and is measured. The others fare alike, and would make a few
+    /// milliseconds seem to be all of the recent past, in which round trips had hardly varied.
+    pub fn answered(
+        &mut self,
+        store: NodeId,
+        took: Duration,
+        timing: Option<Timing>,
+        rank: Rank,
+        now: Moment,
+    ) {
         // Only late gets are raced. Without the others, every store that is asked often would seem to be slow.
         if matches!(rank, Rank::Won | Rank::Alone) && !self.has_lost(store) {
             self.outliers.add_delay(store, Duration::ZERO, now);
         }
         let has_lost = self.has_lost(store);
-        if rank == Rank::Won || rank == Rank::Alone && !has_lost {
+        if let Some(timing) = timing.filter(|_| rank == Rank::Won || rank == Rank::Alone && !has_lost) {
             self.all.measure(took);
             self.timeout.measure_held(timing.held);
         }
-        if !has_lost {
+        if !has_lost && timing.is_some() {
             self.timeout.measure(took, &self.all);
         }
         let is_prompt = match rank {
@@ -221,6 +231,11 @@ impl Stores {
     /// How long a get usually takes.
     pub fn round_trip(&self) -> Duration {
         self.all.round_trip()
+    }
+
+    /// How much of that is spent outside the store.
+    pub fn way(&self) -> Duration {
+        self.round_trip().saturating_sub(self.timeout.usually_held())
     }
 
     /// Takes a hedge from the budget, if there is one left.

@@ -44,6 +44,11 @@ impl Timeout {
         self.held.measure(time);
     }
 
+    /// How long stores usually hold a get.
+    pub fn usually_held(&self) -> Duration {
+        self.held.round_trip()
+    }
+
     /// Whether stores hold gets for long enough to make them late.
     pub fn are_stores_loaded(&self) -> bool {
         self.held.timeout() > MIN_TIMEOUT / 2
