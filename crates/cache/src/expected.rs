@@ -7,26 +7,34 @@
 use std::collections::VecDeque;
 
 use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
 use hence_causal::{Time, rules};
 use hence_lattice::{Change, Key, Tag};
 use hence_wire::message::watch::Changed;
 
 /// Each fill goes through all of its key's changes. There are one or two for a tick, and a fetch takes a few ticks.
 const MAX_CHANGES: usize = 256;
-const MIN_CAPACITY: usize = 1024;
+/// A cache that is warming expects thousands more keys at one moment than at the next.
+const MIN_CAPACITY: usize = 7000;
 
 #[derive(Default)]
 pub struct Expected {
     /// Its hash has a secret seed, and is quick enough to ask about every change.
-    by_tag: HashMap<Tag, Run>,
+    by_tag: HashMap<Tag, Fills>,
     /// The weight of all the changes.
     bytes: usize,
 }
 
 #[derive(Default)]
+struct Fills {
+    /// How many are under way.
+    count: u32,
+    /// Few keys have any change meanwhile.
+    run: Option<Box<Run>>,
+}
+
+#[derive(Default)]
 struct Run {
-    /// How many fills are under way.
-    fills: u32,
     /// In order of arrival. Some may be there twice, or be joined in two ways.
     changes: VecDeque<(Key, Change)>,
     /// Changes up to here have been dropped.
@@ -43,12 +51,13 @@ impl Expected {
     }
 
     pub fn begin(&mut self, tag: Tag) {
-        self.by_tag.entry(tag).or_default().fills += 1;
+        self.by_tag.entry(tag).or_default().count += 1;
     }
 
     /// Keeps a change if its key is expected, and then drops that key's oldest until all weigh at most `max_bytes`.
     pub fn collect(&mut self, Changed { key, tag, change }: Changed, max_bytes: usize) {
-        let Some(run) = self.by_tag.get_mut(&tag) else { return };
+        let Some(fills) = self.by_tag.get_mut(&tag) else { return };
+        let run = fills.run.get_or_insert_default();
         // A change comes when it arrives, and again when the frontier passes it.
         let is_same = |(of, other): &(Key, Change)| {
             (other.first, other.last) == (change.first, change.last) && of == key
@@ -69,13 +78,15 @@ impl Expected {
     /// Ends one fill. If it has a value that holds `through` some time, and no later change has been dropped,
     /// returns the changes in order of time.
     pub fn end(&mut self, tag: Tag, through: Option<Time>) -> Option<Vec<(Key, Change)>> {
-        let run = self.by_tag.get_mut(&tag)?;
+        let Entry::Occupied(mut entry) = self.by_tag.entry(tag) else { return None };
+        let (Fills { count, run }, empty) = (entry.get_mut(), Run::default());
+        let run = run.as_deref().unwrap_or(&empty);
         let is_unbroken = through.is_some_and(|through| through >= run.cut || !rules::holds(50));
         let mut changes = is_unbroken.then(|| Vec::from_iter(run.changes.iter().cloned()));
-        run.fills -= 1;
-        if run.fills == 0 {
+        *count -= 1;
+        if *count == 0 {
             self.bytes -= run.changes.iter().map(|(key, change)| weight(key, change)).sum::<usize>();
-            self.by_tag.remove(&tag);
+            entry.remove();
             // One burst of misses must not leave a table in which every lookup waits for memory.
             self.by_tag.shrink_to(MIN_CAPACITY.max(4 * self.by_tag.len()));
         }
@@ -86,7 +97,10 @@ impl Expected {
 
     /// Drops every change, as those that come next do not follow on from them.
     pub fn restart(&mut self) {
-        self.by_tag.values_mut().for_each(|run| run.changes = VecDeque::new());
+        self.by_tag
+            .values_mut()
+            .flat_map(|fills| &mut fills.run)
+            .for_each(|run| run.changes = VecDeque::new());
         self.bytes = 0;
     }
 }
@@ -109,7 +123,7 @@ mod tests {
                 let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
                 expected.collect(Changed { key, tag, change: &Change::new(&op, &origin) }, 2 << 20);
             }
-            assert!(expected.by_tag[&tag].changes.len() < most);
+            assert!(expected.by_tag[&tag].run.as_ref().unwrap().changes.len() < most);
         }
     }
 }
