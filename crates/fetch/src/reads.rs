@@ -18,6 +18,7 @@ use hence_wire::flow::{Hop, Timing};
 use hence_wire::map::{Map, NodeId, Range, Role};
 use hence_wire::message::read::{Fill, Query, Read, Unable, Want};
 use hence_wire::{Address, Io, Moment, Peer, SecretTable, Table, codec};
+use smallvec::{SmallVec, smallvec};
 
 use crate::cover::Cover;
 use crate::outbox::Outbox;
@@ -88,12 +89,15 @@ struct Flight {
     followers: Vec<SlotId>,
 }
 
+/// Places in a read. Most gets are for the few keys of one id.
+type Slots = SmallVec<[usize; 4]>;
+
 /// One message to one store.
 struct Get {
     read: u64,
     store: NodeId,
     address: Address,
-    slots: Vec<usize>,
+    slots: Slots,
     sent: Moment,
     /// How many times it has been overdue.
     timeouts: u32,
@@ -364,22 +368,21 @@ impl<T> Reads<T> {
             return self.finish(read, io);
         }
         let now = io.now();
-        let mut groups: Vec<(NodeId, Address, Vec<usize>)> = Vec::new();
+        let mut groups: SmallVec<[(NodeId, Address, Slots); 16]> = SmallVec::new();
         let wants = pending.query.wants.iter().zip(&pending.slots);
         let new = wants.filter(|(_, it)| it.asked == 0 && !it.settled() && it.part != Part::Follower);
         let places = new.map(|(want, _)| Place::of(&want.key.id));
         let preferred = self.cover.choose(places, site, |store| self.stores.is_sound(store, now));
         // Wants come in runs that share a range, and ranges share their stores.
-        let mut last_choice = None;
+        let mut last_choice: Option<(&Range, _, _)> = None;
         for index in slots {
             let slot = &mut pending.slots[index];
             if slot.settled() || slot.part == Part::Follower {
                 continue;
             }
-            let Some(range) = Range::containing(Place::of(&pending.query.wants[index].key.id), site.ranges)
-            else {
-                continue;
-            };
+            let place = Place::of(&pending.query.wants[index].key.id);
+            let same = last_choice.map(|(range, ..)| range).filter(|range| range.span.contains(place));
+            let Some(range) = same.or_else(|| Range::containing(place, site.ranges)) else { continue };
             let untried = || {
                 (0..32)
                     .zip(Stores::candidates(range))
@@ -398,7 +401,8 @@ impl<T> Reads<T> {
             };
             let choice = match last_choice {
                 Some((other, asked, choice))
-                    if asked == slot.asked && Stores::candidates(other).eq(Stores::candidates(range)) =>
+                    if asked == slot.asked
+                        && (same.is_some() || Stores::candidates(other).eq(Stores::candidates(range))) =>
                 {
                     choice
                 }
@@ -417,7 +421,7 @@ impl<T> Reads<T> {
             slot.unanswered += 1;
             match groups.iter_mut().find(|group| group.0 == store) {
                 Some(group) => group.2.push(index),
-                None => groups.push((store, address, vec![index])),
+                None => groups.push((store, address, smallvec![index])),
             }
         }
 
