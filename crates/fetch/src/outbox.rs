@@ -117,6 +117,28 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_long_way_to_all_stores_halves_the_budget_and_a_queue_within_them_does_not() {
+        let packets_in_a_second = |way| {
+            let (mut outbox, mut packets) = (Outbox::default(), std::collections::BTreeSet::new());
+            for (now, port) in (0..1_000_000).step_by(50).map(Moment).zip((0..21).cycle()) {
+                outbox.add(Address::from(([127, 0, 0, 1], port)), (), false, now);
+                outbox.release(
+                    Duration::from_millis(40),
+                    Duration::from_millis(way),
+                    63,
+                    now,
+                    |store, ()| {
+                        packets.insert((now, store));
+                        true
+                    },
+                );
+            }
+            packets.len() / 100
+        };
+        assert_eq!([3, 12, 24, 39].map(packets_in_a_second), [33, 33, 16, 16]);
+    }
+
+    #[test]
     fn gets_that_came_after_the_clock_was_read_leave_too() {
         let (mut outbox, mut sent) = (Outbox::default(), 0);
         for (port, at) in [(1, 5), (1, 9), (2, 5), (2, 9)] {

@@ -103,8 +103,6 @@ struct Get {
     timeouts: u32,
     /// Whether the store was already suspect. Trying it must not use up the budget for hedges.
     is_probe: bool,
-    /// Whether it is the last of its packet.
-    is_timed: bool,
     race: Race,
 }
 
@@ -432,10 +430,7 @@ impl<T> Reads<T> {
             let is_first = slots.len() <= LONG_GET && pending.slots[slots[0]].asked.is_power_of_two();
             let start = (is_first && !pending.is_large).then(|| self.stores.race(store, now)).flatten();
             let race = if start.is_some() { Race::Planned } else { Race::None };
-            self.gets.insert(
-                id,
-                Get { read, store, address, slots, sent: now, timeouts: 0, is_probe, is_timed: false, race },
-            );
+            self.gets.insert(id, Get { read, store, address, slots, sent: now, timeouts: 0, is_probe, race });
             self.outbox.add(address, (id, start), pending.query.is_urgent, now);
         }
         if pending.slots.iter().any(Slot::is_waiting) {
@@ -480,7 +475,7 @@ impl<T> Reads<T> {
                 (Race::None, _) => Rank::Alone,
                 (Race::Planned | Race::Begun, _) => Rank::Won,
             };
-            self.stores.answered(get.store, round_trip, get.is_timed.then_some(timing), rank, io.now());
+            self.stores.answered(get.store, round_trip, timing, rank, io.now());
             if let Some(pending) = needed_by {
                 pending.waits.add(wait);
                 // A refusal is quick to give, and beats nobody.
@@ -569,7 +564,7 @@ impl<T> Reads<T> {
 
     /// Sends the gets that the outbox lets go.
     fn send(&mut self, now: Moment, io: &mut dyn Io) {
-        let (round_trip, way, mut last_gets) = (self.stores.round_trip(), self.stores.way(), Vec::new());
+        let (round_trip, way) = (self.stores.round_trip(), self.stores.way());
         self.outbox.release(round_trip, way, self.cover.stores(), now, |store, (id, start)| {
             let Some(get) = self.gets.get_mut(&id) else { return false };
             let Some(pending) = self.pending.get(&get.read).filter(|pending| pending.needs(get)) else {
@@ -581,13 +576,8 @@ impl<T> Reads<T> {
             self.hedges.push(Reverse((pending.deadline.min(due), id)));
             let (query, time_left) = (pending.query.part(&get.slots), pending.deadline.since(now));
             io.send(Peer::At(store), Read::Get { id, query, time_left }.into());
-            last_gets.pop_if(|(other, _)| *other == store);
-            last_gets.push((store, id));
             true
         });
-        last_gets
-            .into_iter()
-            .for_each(|(_, id)| _ = self.gets.entry(id).and_modify(|get| get.is_timed = true));
     }
 
     /// Hedges a get that has had no answer yet, or gives its read up.

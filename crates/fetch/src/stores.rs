@@ -186,27 +186,17 @@ impl Stores {
 
     /// Takes an answer. One that another replica beat says nothing of how long a read should take. Nor does one from
     /// a store that has lost by far, unless it has been raced again.
-    ///
-    /// Only one get of each packet comes with its `timing`, and is measured. The others fare alike, and would make a few
-    /// milliseconds seem to be all of the recent past, in which round trips had hardly varied.
-    pub fn answered(
-        &mut self,
-        store: NodeId,
-        took: Duration,
-        timing: Option<Timing>,
-        rank: Rank,
-        now: Moment,
-    ) {
+    pub fn answered(&mut self, store: NodeId, took: Duration, timing: Timing, rank: Rank, now: Moment) {
         // Only late gets are raced. Without the others, every store that is asked often would seem to be slow.
         if matches!(rank, Rank::Won | Rank::Alone) && !self.has_lost(store) {
             self.outliers.add_delay(store, Duration::ZERO, now);
         }
         let has_lost = self.has_lost(store);
-        if let Some(timing) = timing.filter(|_| rank == Rank::Won || rank == Rank::Alone && !has_lost) {
+        if rank == Rank::Won || rank == Rank::Alone && !has_lost {
             self.all.measure(took);
             self.timeout.measure_held(timing.held);
         }
-        if !has_lost && timing.is_some() {
+        if !has_lost {
             self.timeout.measure(took, &self.all);
         }
         let is_prompt = match rank {
