@@ -22,7 +22,7 @@ So a key costs a third more CPU in a flood, and nothing more otherwise. The send
 
 `cargo test -p hence-sim --lib wide_fleet::table -- --ignored --nocapture` has 63 stores and a serving machine in each zone, which stands for 35. One host in eight stalls for 16% of the time and has a queue of 6 ms on the way.
 The others stall for 4%. *Warming* keeps 384 cold pages of 11 ids outstanding at each gateway, and gives the share of the stores' time that they were given work for. Stalls leave at most 0.95.
-*The peak* is 14,400 reads a second at each machine, of which 6.5% are cold pages and a quarter miss one id. No row refused a call. Each is one seed, and one change by itself unless it says otherwise.
+*The peak* is 14,400 reads a second at each machine, of which 6.5% are cold pages and a quarter miss one id. No row refused a call. Each is one seed, and one change by itself unless it says otherwise. [A patch](runs/warming-a-wide-fleet.patch) has the trials.
 
 | | Warming | With a store of each zone at half speed | A cold page at the peak: median, 85th and 99th percentile, ms | |
 |---|--:|--:|---|---|
@@ -40,7 +40,7 @@ The others stall for 4%. *Warming* keeps 384 cold pages of 11 ids outstanding at
 
 A store at half speed was given 0.46 of a sound one's time, so it was full and its replicas had the rest. With queues of 30 ms at the busy hosts, warming went from 0.69 to 0.77, and the peak's p99 from 38 ms to 36.
 
-**Timing one get of each packet lost.** A packet's gets fare alike, so the estimate of round trips sees only the last packet or two, and we guessed that this caused needless hedges. Timing one gained nothing here.
+**Timing one get of each packet (6e9eae59) lost.** A packet's gets fare alike, so the estimate of round trips sees only the last packet or two, and we guessed that this caused needless hedges. Timing one gained nothing here.
 It also followed a surge more slowly: `a_step_from_no_executors_and_cold_caches_keeps_nobody_waiting` failed with 5 seeds of 16. That test is near its limit anyway, and fails with 1 of 16 both before all these changes and after.
 
 On [a rehearsal](runs/before-the-second-peak.md), the network that was full was a serving machine's own. So the budget now halves as the way to all stores grows from 12 ms to 24.
