@@ -17,7 +17,7 @@
 #include <time.h>
 #include <unistd.h>
 
-struct controls { int64_t clock_ahead_s, sync_us, write_us_per_kib, hangs, sync_error, lists_writes, failing_reads_percent, fails_ledger, stalls_followers, stalls_senders; };
+struct controls { int64_t clock_ahead_s, sync_us, write_us_per_kib, hangs, sync_error, lists_writes, failing_reads_percent, fails_ledger, stalls_followers, stalls_senders, stalls_gateway; };
 // A write is followed by the bytes that it replaced. A sync covers the first `offset` bytes of the list.
 struct entry { uint64_t is_sync, inode, offset, old_size, replaced; };
 
@@ -48,10 +48,16 @@ static int is_sender(void) {
     return !prctl(PR_GET_NAME, name) && strstr(name, "-s") && (strstr(name, "relay") || strstr(name, "cache") || strstr(name, "store"));
 }
 
+static int is_gateway(void) {
+    char name[16];
+    return !prctl(PR_GET_NAME, name) && !strcmp(name, "gateway");
+}
+
 // Every role reads the clock in each turn.
 int clock_gettime(clockid_t clock, struct timespec *time) {
     while (controls->stalls_followers && is_follower()) usleep(1000);
     while (controls->stalls_senders && is_sender()) usleep(1000);
+    while (controls->stalls_gateway && is_gateway()) usleep(1000);
     if (!true_clock) true_clock = dlsym(RTLD_NEXT, "clock_gettime");
     int result = true_clock(clock, time);
     if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) time->tv_sec += controls->clock_ahead_s;

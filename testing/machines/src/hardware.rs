@@ -36,6 +36,8 @@ pub struct Condition {
     pub stalls_followers: bool,
     /// The sender threads of the relay, the store and the cache server get no core.
     pub stalls_senders: bool,
+    /// The gateway's thread gets no core, if it has one to itself.
+    pub stalls_gateway: bool,
 }
 
 impl Condition {
@@ -50,6 +52,7 @@ impl Condition {
         fails_ledger: false,
         stalls_followers: false,
         stalls_senders: false,
+        stalls_gateway: false,
     };
 }
 
@@ -106,6 +109,7 @@ impl Hardware {
             condition.fails_ledger.into(),
             condition.stalls_followers.into(),
             condition.stalls_senders.into(),
+            condition.stalls_gateway.into(),
         ];
         // In place, as the node has the file mapped.
         let file = File::options().write(true).open(&self.controls)?;

@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use super::aimed::*;
 use super::caches::*;
 use super::cluster::{MACHINES, Role::*};
-use super::gateways::part_gateways;
+use super::gateways::*;
 use super::growth::add_ledgers;
 use super::harms::*;
 use super::images::*;
@@ -203,6 +203,8 @@ pub const KINDS: &[Kind] = &[
         .needs_namespaces()
         .may_stop_service(),
     fault("part gateways under barriers", part_gateways).needs_namespaces().may_stop_service(),
+    fault("stall gateways that carry heartbeats", stall_carriers),
+    fault("patch the map behind frozen nodes", patch_behind_frozen_nodes),
     fault("outlast requests' time limit", outlast_requests).may_stop_service(),
     fault("kill a serving machine", |nemesis| signal_serving_machines(nemesis, 1, Signal::KILL)),
     fault("kill two serving machines", |nemesis| signal_serving_machines(nemesis, 2, Signal::KILL)),
