@@ -69,8 +69,14 @@ We reckoned that choosing among replicas would save 15% of those. With hedges th
 | 158 | That build and priority | 7 s | 4 waits were too long. Slow reads had spent a median of 61 ms running or waiting for a core |
 | 158 | That build, at equal priority | 8 s | Ended at the shrink, when no controller answered a command |
 
-The lower priority did not help, and is gone. We think that the cause is the lack of cores. But the last row differs from the second only in its builds of Hence and of the check, and in the host's other work, so **we have not ruled out carried heartbeats**.
-`hence-check run --colocated --gateways 27`, which uses them on three machines, passed. The next step is both builds in turn, optimized, on more cores.
+The lower priority did not help, and is gone. We think that the cause is the lack of cores. The last row differs from the second only in its builds of Hence and of the check, and in the host's other work, which left carried heartbeats under suspicion.
+`hence-check run --colocated --gateways 27`, which uses them on three machines, passed.
+
+**A `quick` build of fa4691e3 then passed at 158 nodes,** in one run on the same six cores. The longest wait was 3.2 s. The busiest controller ran for 7 to 12% of the time and waited for a core for 32 to 92%, while gateways and cache servers took up to 2.5 cores.
+So controllers were starved, and not busy. The earlier build was not run beside it.
+
+Reading found no fault either. At that size a role is down after 8 s. A gateway holds a heartbeat for a third of a second at most, and one that is 2 s late is gone round.
+The narrowest margin comes after that: controllers drop an agent's carried loads until its next roll, which may take 4.3 s of the 8.5 that they allow. `hence-check` now stalls such a gateway, and requires that no executor is given up.
 
 A simulation of 3,500 machines was stopped after a quarter of an hour, in a development build, and seemed still to be founding. Each of its 8,600 roles walks the whole map at every version that it gets.
 
