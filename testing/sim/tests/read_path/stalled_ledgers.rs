@@ -80,7 +80,8 @@ fn a_relay_that_missed_a_stalled_leaders_last_word_is_kept_for_as_long_as_reques
 
 #[test]
 fn a_relay_that_goes_on_a_little_after_the_others_is_kept_whenever_the_stall_ends() {
-    for end in (400..700).step_by(20) {
-        assert_eq!(moves_with_stalls(0..end + 100, 0..end), 0, "after {end} ms");
+    // Each ends just before the cache decides. Only in some is a rival probed in between.
+    for end in (490..4000).step_by(500) {
+        assert_eq!(moves_with_stalls(0..end + 200, 0..end), 0, "after {end} ms");
     }
 }
