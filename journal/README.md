@@ -145,6 +145,7 @@ Begin with the first two.
 | [why-the-peak-failed](why-the-peak-failed.md) | Packets at the storage machines, caches that a stalled ledger emptied, and how long warming takes |
 | [a-cold-pages-hops](a-cold-pages-hops.md) | Misses through a relay, through one on each machine, or straight to the stores |
 | [runs/last-runs](runs/last-runs.md) | The demo, the tests and the checks, on the code as it now is |
+| [runs/slow-machines](runs/slow-machines.md) | Slow links, disks and machines at 60% of the top rate, and a stall as a cache's index doubles |
 | [runs/twelve-machines](runs/twelve-machines.md) | The top rate for each core on separate machines, and bursts and faults again: floors missed |
 | [runs/forty-nine-machines](runs/forty-nine-machines.md) | 49 machines against 7, and what gives way |
 | [runs/waits-on-seven-machines](runs/waits-on-seven-machines.md) | No switch sets p99, but the driver had |

@@ -14,6 +14,8 @@ after two failed health checks. On borrowed machines, one in eight lost over a t
 
 ## What it gains
 
+[Later runs](runs/slow-machines.md) were on a quiet machine, at six times this rate.
+
 `scenario slowness ROW --rate 4000 --users 20000 --seconds 12`, with quick builds, once each, on six cores of a host whose load average was 55 to 150. The top rate was not searched for,
 so this is not known to be 60% of it. Each figure is the seconds over 20/50 ms, of 12. Up to two of the four seconds before a fault were over as well.
 

@@ -1,0 +1,95 @@
+# Slow machines at 60% of the top rate
+
+**The question.** Do the limits, 20 ms for reads and 50 for writes, hold again within 5 s of each fault of `scripts/scenario slowness`? The goals are 2 s for a slow link or machine,
+writes within 1 s of the disks' return, and no second over the limits for a slow or lost store.
+
+**The answer.** Eight of the nine faults met the floor, the disks with nothing to spare. A slow serving machine did not: the limits held again after 2 s, and were broken later.
+The backup and the leader took 3 s. No answer was wrong in any run that ended. [The table](../../docs/internals/scaling.md#slow-machines) is the third series below.
+
+**The method.** Plain release builds on a virtual machine of 32 cores that ran nothing else, on a shared host. Two rows ran at once, each with its driver on 16 cores, unless a row says otherwise.
+The rate was 24,000 requests/s. The top rate was not searched for: 40,000 is the trained build's on 8 cores, and the most that this fleet was tried at, with 150,000 users.
+No executor was killed, and a ledger had only seconds of receipts to copy. Seconds count from 1, and each pair is the worst second's p99 of reads and of writes, in ms.
+
+## First series: fa4691e3, 150,000 users, 14 s
+
+| Row | Seconds over the limits | Worst | Refused or lost |
+|---|---|--:|--:|
+| No fault | 11 | 42; 30 | 0 |
+| No fault, at 34,000/s | 6 | 45; 75 | 0 |
+| No fault, at 40,000/s | 4 | 81; 128 | 0 |
+| `relay-link` | 1, 2 | 117; 311 | 0 |
+| `backup` | 1 to 3 | 69; 182 | 0 |
+| `leader` | 1, 2 | 77; 135 | 0 |
+| `serving` | Cut off after 160 s | | |
+| `store` | 11 | 45; 48 | 0 |
+| `disks` | 1 to 4 | 1,507; 1,237 | 2,574 |
+| `lost-store` | None | 10; 27 | 0 |
+| `import` | 2 | 14; 71 | 0 |
+| `copies` | None | 8; 28 | 0 |
+
+- **The single stall** came after about 420,000 requests, at any rate. In a profile, each cache then took 85 ms to make all the huge pages of its next index. Since 015b170a they are made one by one.
+- **`serving`** loaded its data through calls, as the driver had been given HAProxy's address (f1d2b83d).
+- **The import's** second was that of its commit, when readers found stores overdue. It was not traced further.
+
+## Second series: before and after 015b170a, in turns, 14 s
+
+| Row | Users | Before: seconds over | Worst | After: seconds over | Worst |
+|---|--:|---|--:|---|--:|
+| No fault, at 34,000/s | 150,000 | 6 | 47; 85 | None | 6; 28 |
+| No fault, at 40,000/s | 150,000 | 4 | 61; 91 | None | 13; 31 |
+| `store` | 150,000 | None | 6; 27 | None | 20; 33 |
+| `serving` | 150,000 | 1 to 6, 8 | 958; 766 | 1 to 13 | 414; 582 |
+| No fault, at 34,000/s | 150,000 | 5, 6 | 102; 40 | | |
+| No fault, at 40,000/s | 150,000 | 2 to 9, 11, 12 | 95; 106 | | |
+| `disks` | 816,000 | | | 1 to 6 | 2,327; 1,401 |
+| `serving` | 816,000 | | | 12 of them | 430; 680 |
+
+Every `serving` and `disks` here missed the floor, with 11,000 to 14,000 and 3,854 requests refused or lost. In the last three of the six turns the drivers were 2 to 26 ms late, where they had been 1 or 2,
+and four of those six runs were over the limits before any fault. So the third series gave these two rows the whole machine.
+
+## Third series: 816,000 users, 20 s
+
+The builds were ca955f34 with the changes from b8912349 to 53e226ce. The last of those was left out of the rows marked †.
+
+| Row | Cores | Seconds over the limits | Worst | Refused or lost |
+|---|--:|---|--:|--:|
+| No fault | 16 | None | 7; 36 | 0 |
+| `relay-link` † | 16 | 1, 2 | 104; 253 | 0 |
+| `backup` † | 16 | 1 to 3 | 146; 148 | 0 |
+| `leader` † | 16 | 1 to 3 | 22; 101 | 0 |
+| `serving` | 32 | 1, 2, 15, 16 | 354; 477 | 9,747 |
+| `serving`, with 150,000 users | 32 | 1, 2, 17, 18 | 297; 506 | 8,645 |
+| `store` † | 16 | None | 4; 31 | 0 |
+| `disks` | 32 | 1 to 5 | 2,073; 1,352 | 2,988 |
+| `disks -- --connections 4096` † | 32 | 1, 2 | 121; 487 | 0 |
+| `lost-store` † | 16 | None | 15; 29 | 0 |
+| `import` † | 16 | None | 7; 28 | 0 |
+| `copies` | 16 | None | 13; 30 | 0 |
+
+- **The backup** was replaced after 1.8 s. Its machine also had a cache's relay, which was left after 2.8 s.
+- **After the disks,** the first stalled writes were logged as answered within 0.1 s, in the two earlier series. But they take all of the driver's 1,536 connections in about half a second, so reads queue in the driver, and that queue takes 5 s to clear.
+  With 12,288 connections it took 2 s. Writes are refused during the stall too, which is not counted here, and the refusal wrongly names CPU.
+- **The serving machine's later stall was not traced.** The driver itself was 82 and 225 ms late then, and 1 or 2 ms in the seconds around. One suspect is its pool: HAProxy closes the connections of the first burst after 10 idle seconds,
+  and the driver drops all its idle ones when it meets one such. In a smaller run it held 358 closed connections from the 11th second on.
+- **Counting a gateway's long turns** (53e226ce) gained little. It was found slow after 1.6 and 1.8 s, against 1.9 twice. We had expected about 1.1.
+
+## On a crowded host
+
+With loads of 18 to 160, six runs at 1,000 to 9,000 requests/s served to try the scenario and to take the profile. `backup` was over for 2 s of 8, and `serving` for 4 of 6, 2 of 8 and 14 of 20.
+Another `serving` was stopped while it loaded through calls. The profiled run had no fault, and was over for 54 s of 55.
+
+`scenario guard` on six cores answered 2,700, 6,000, 6,400 and 6,400 calls a second from 16, 64, 250 and 1,000 clients. Calls on other values had a p99 of 15 to 43 ms, and none failed.
+On 3895a386 a timeline's median was 0.45 to 0.64 ms with no unfollows, and 0.42 to 0.49 after 50,000. A map of 100,000 was drained from its front at 15,900 a second.
+
+The five outside cases about load pass on a `quick` build of 3895a386, the import's and the slow link's on six cores. On fa4691e3 those two had failed on two cores, where they need four:
+the import's refused 151,039 requests, though it kept its caches, and the link's details were not kept. A third failed there because `Hence-Load` was the whole host's, which has been fixed since.
+
+## What moved on the fleet
+
+From the logs of [the whole peak](the-whole-peak.md), where about a third of the 124 serving machines lost over a tenth of their time in any second of the second try:
+
+| What | Found |
+|---|---|
+| Gateways | Two fell idle in the second try, as an ejected one does. Each had lost about half of its time or more. Ejections were not logged then |
+| Shards | Caches left a relay 735 times in that try, and 401 of those left the same three of 69. No shard was emptied by such a move, though 9 may have been in the first try |
+| Executors | Those of 23 machines were moved in the first try, just after their shards had been emptied. The five caches that were recorded were up to 100% busy then, and their executors starved. Since 8c0d8035 a busy server does not say that it is slow |
