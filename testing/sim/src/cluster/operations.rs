@@ -50,6 +50,13 @@ impl Cluster {
         self.edit(Edit::Scale { app: APP.into(), min: Some(executors), max: Some(executors), idle: None });
     }
 
+    /// Otherwise the operator also tries the controller that has yet to join, and waits 400 ms each time.
+    #[cfg(test)]
+    pub fn ask_only_founding_controllers(&mut self) {
+        let founders = super::addresses(&self.nodes[..self.nodes.len() - UNJOINED], Role::Controller);
+        self.world.drive(self.operator, |operator: &mut Operator, _| operator.controllers = founders);
+    }
+
     pub(super) fn add_key(&mut self, label: &str, bearer: &str) {
         let key =
             AppKey { label: label.into(), hash: *blake3::hash(bearer.as_bytes()).as_bytes(), made: GENESIS };

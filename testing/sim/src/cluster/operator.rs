@@ -15,7 +15,7 @@ pub struct Operator {
     pub edits: VecDeque<Edit>,
     /// The map that came with the last acknowledgement.
     pub last_result: Option<Arc<Map>>,
-    controllers: Vec<Address>,
+    pub controllers: Vec<Address>,
     /// Numbers the first edit.
     done: u64,
     due: Moment,

@@ -1,6 +1,7 @@
 //! Busy machines whose caches fall behind. The stores could serve two fifths of their capacity, if all of it missed.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use hence_simnet::Fate;
@@ -8,7 +9,7 @@ use hence_wire::map::Role;
 use hence_wire::message::admin::Edit;
 use hence_wire::message::miss::Miss;
 use hence_wire::message::watch::Watch;
-use hence_wire::{Message, Settings};
+use hence_wire::{Address, Message, Settings};
 
 use super::rig::{CAPACITY, MACHINES, MILLISECOND, Rig, SECOND, Traffic, usual};
 use super::{USERS, simulate};
@@ -88,12 +89,53 @@ fn a_stuck_cache_costs_its_users_under_a_second() {
     });
 }
 
+/// What has been overheard of the caches.
+#[derive(Default)]
+struct Caches {
+    /// Misses of keys that their cache had read before, and while all relays were well.
+    repeated_misses: Cell<usize>,
+    /// The others: those of calls that another machine's gateway sent there.
+    cold_misses: Cell<usize>,
+    /// The relay that last fed any of them.
+    relay: Cell<Option<Address>>,
+    is_a_relay_frozen: Cell<bool>,
+}
+
+/// They must still be empty.
+fn overhear_caches(rig: &mut Rig) -> Rc<Caches> {
+    let (caches, mut kept) = (Rc::<Caches>::default(), BTreeSet::new());
+    let heard = caches.clone();
+    rig.cluster.world.set_filter(move |envelope| {
+        match envelope.message {
+            Message::Miss(Miss::Read { query, .. }) => {
+                for entry in query.wants.iter().map(|want| (envelope.to, want.key.clone())) {
+                    let misses =
+                        if kept.contains(&entry) { &heard.repeated_misses } else { &heard.cold_misses };
+                    misses.update(|count| count + 1);
+                    if !heard.is_a_relay_frozen.get() {
+                        kept.insert(entry);
+                    }
+                }
+            }
+            Message::Watch(Watch::Changes { .. }) => heard.relay.set(Some(envelope.from)),
+            _ => {}
+        }
+        Fate::Deliver
+    });
+    caches
+}
+
+/// Until a cache has left its frozen relay, its machine's gateway rightly sends some calls to the others, which miss.
 #[test]
-fn neither_a_change_of_shards_nor_a_frozen_relay_makes_misses() {
+fn neither_a_change_of_shards_nor_a_frozen_relay_costs_a_cache_its_keys() {
     simulate(|round_trip| {
-        let (mut rig, traffic) = (Rig::warm(round_trip, USERS), usual(0.7, USERS));
+        let (mut rig, traffic) = (Rig::cold(round_trip), usual(0.7, USERS));
+        let caches = overhear_caches(&mut rig);
+        rig.cluster.ask_only_founding_controllers();
+        rig.warm_up(USERS);
         let start = rig.offer(&traffic, SECOND).start;
-        let misses = count_misses(&mut rig);
+        caches.cold_misses.set(0);
+        caches.repeated_misses.set(0);
         for shards in [2, 1, 2] {
             let from = rig.cluster.map().settings;
             rig.cluster
@@ -101,14 +143,21 @@ fn neither_a_change_of_shards_nor_a_frozen_relay_makes_misses() {
             rig.offer(&traffic, SECOND);
             assert_eq!(rig.cluster.map().shards(), usize::from(shards));
         }
-        let changing = start..rig.cluster.world.now();
-        let relay = rig.host_with(Role::Relay);
+        let (changing, cold_while_changing) = (start..rig.cluster.world.now(), caches.cold_misses.take());
+        let relay = rig.cluster.world.host_of(caches.relay.get().expect("the caches are fed"));
         rig.cluster.world.pause(relay);
-        let frozen = rig.offer(&usual(0.4, USERS), 2 * SECOND);
+        caches.is_a_relay_frozen.set(true);
+        let leaving = rig.offer(&usual(0.4, USERS), 300 * MILLISECOND);
+        let cold_while_leaving = caches.cold_misses.take();
+        let frozen = leaving.start..rig.offer(&usual(0.4, USERS), 1700 * MILLISECOND).end;
         rig.finish(start);
+        println!("Cold misses: {cold_while_changing} and {cold_while_leaving}");
         rig.pages(&changing).assert_within_limits();
         rig.pages(&frozen).assert_within(300 * MILLISECOND);
-        assert!(misses.get() < 100, "{misses:?}");
+        assert_eq!(caches.repeated_misses.get(), 0);
+        assert!(cold_while_changing + caches.cold_misses.get() < 100, "and then {:?}", caches.cold_misses);
+        // What one machine's pages read in 100 ms.
+        assert!(cold_while_leaving < 740);
     });
 }
 
