@@ -109,6 +109,18 @@ impl Cluster {
         }
     }
 
+    /// Lets the app send, and has `receiver` get the requests of the gateways that now run.
+    #[cfg(test)]
+    pub fn answer_sends_with(
+        &mut self,
+        receiver: impl FnMut(hence_gateway::Delivery) + Clone + Send + 'static,
+    ) {
+        self.allow_sends();
+        for gateway in addresses(&self.nodes, Role::Gateway) {
+            self.world.drive(gateway, |front: &mut Front, _| front.gateway.send_with(receiver.clone()));
+        }
+    }
+
     /// A dead gateway refuses the connection, which is as good as a 503.
     pub fn submit(&mut self, call: Call) {
         let (send, gateways) = (call.send, addresses(&self.nodes, Role::Gateway));

@@ -24,9 +24,13 @@ impl Cluster {
         self.deploy();
         self.add_key("key", BEARER);
         if self.plan.sends {
-            self.edit(Edit::Allow { app: APP.into(), origin: "http://outside".into(), allowed: true });
+            self.allow_sends();
         }
         self.scale(random);
+    }
+
+    pub(super) fn allow_sends(&mut self) {
+        self.edit(Edit::Allow { app: APP.into(), origin: "http://outside".into(), allowed: true });
     }
 
     /// Deploys other code in place of the workload's, with no executor yet.

@@ -6,6 +6,7 @@
 
 mod commits;
 mod lagging_caches;
+mod large_responses;
 mod rig;
 mod slow_machines;
 mod timed_jobs;
