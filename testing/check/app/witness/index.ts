@@ -9,6 +9,7 @@ import { counter, feed, map, max, memo, mutation, query, register, set, versions
 export * from "./catalog";
 export * from "./errands";
 export * from "./erasing";
+export * from "./floods";
 export * from "./jobs";
 export * from "./lopsided";
 export * from "./users";

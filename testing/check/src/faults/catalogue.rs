@@ -6,6 +6,7 @@ use rustix::process::Signal;
 use super::aimed::*;
 use super::caches::*;
 use super::cluster::{MACHINES, Role::*};
+use super::floods::{flood_stores, load_ledgers};
 use super::gateways::*;
 use super::growth::add_ledgers;
 use super::harms::*;
@@ -294,6 +295,16 @@ pub const KINDS: &[Kind] = &[
     fault("read one set very many times", read_one_set_often),
     fault("miss one large value very many times", miss_one_value_often),
     fault("fan out to colliding ids", fan_out_to_colliding_ids),
+    fault("flood stores as they restart", |nemesis| flood_stores(nemesis, restart_in_turn)),
+    fault("flood stores as ranges move", |nemesis| flood_stores(nemesis, |it| move_storage(it, import)))
+        .loses_disks(),
+    fault("flood stores as 20% of reads fail", |nemesis| flood_stores(nemesis, |it| fail_reads(it, 20)))
+        .may_stop_service(),
+    fault("load ledgers, and kill a leader", |nemesis| load_ledgers(nemesis, |it| on_leader(it, kill_node))),
+    fault("load ledgers, and stutter members", |nemesis| load_ledgers(nemesis, |it| stutter(it, Storage))),
+    fault("load ledgers, and throttle a leader", |nemesis| {
+        load_ledgers(nemesis, |it| on_leader(it, throttle))
+    }),
     fault("lose an id on every replica, recover", lose_id).loses_disks(),
     fault("lose every ledger, and restore the backup elsewhere", lose_ledgers)
         .may_stop_service()

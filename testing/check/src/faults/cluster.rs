@@ -30,6 +30,7 @@ const ERASING: &str = include_str!("../../app/witness/erasing.ts");
 const JOBS: &str = include_str!("../../app/witness/jobs.ts");
 const CATALOG: &str = include_str!("../../app/witness/catalog.ts");
 const LOPSIDED: &str = include_str!("../../app/witness/lopsided.ts");
+const FLOODS: &str = include_str!("../../app/witness/floods.ts");
 const TOOLS: &str = "hardware";
 const PATIENCE: Duration = Duration::from_secs(90);
 
@@ -286,6 +287,7 @@ impl Cluster {
         fs::write(folder.join("watches.ts"), WATCHES)?;
         fs::write(folder.join("catalog.ts"), CATALOG)?;
         fs::write(folder.join("lopsided.ts"), LOPSIDED)?;
+        fs::write(folder.join("floods.ts"), FLOODS)?;
         self.hence(&["deploy", &folder.to_string_lossy()])
     }
 

@@ -6,6 +6,7 @@ mod caches;
 pub mod catalogue;
 mod cluster;
 mod disks;
+mod floods;
 mod gateways;
 mod growth;
 mod harms;

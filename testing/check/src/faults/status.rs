@@ -38,6 +38,8 @@ struct Listed {
     pid: Option<i32>,
     app: Option<String>,
     ledgers: Vec<usize>,
+    #[serde(default)]
+    gauges: BTreeMap<String, Option<f64>>,
 }
 
 #[derive(Deserialize)]
@@ -119,6 +121,13 @@ impl Cluster {
 
     pub fn waiting_for(&self) -> Result<String> {
         Ok(self.status()?.waiting_for.join("\n"))
+    }
+
+    /// By the process of each store.
+    pub fn keys_read_in_batches(&self) -> Result<BTreeMap<i32, u64>> {
+        let keys =
+            |node: Listed| Some((node.pid?, (*node.gauges.get("store.keys_read_in_batches")?)? as u64));
+        Ok(self.insist(Cluster::status)?.nodes.into_iter().filter_map(keys).collect())
     }
 
     pub fn ledgers(&self) -> Result<Vec<Ledger>> {

@@ -1,9 +1,10 @@
-//! The clients. They only send and write down; nothing here judges an answer.
+//! The clients. They only send and write down; none but the [`floods`] judges an answer.
 
 mod browsers;
 mod caller;
 mod erasures;
 mod errands;
+pub mod floods;
 mod generate;
 mod http;
 mod jobs;
