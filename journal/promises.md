@@ -12,7 +12,7 @@ All assume [what no cluster could tell](../docs/guide/guarantees.md#what-no-clus
 - Names *in italics* are the independent checks' own scripts, which are not in this repository.
 - "Nothing" means nothing from outside: the project's other tests may have it.
 
-[The tenth check](runs/promises-tenth-check.md) has the latest verdict on each. For those that it did not try, see the [ninth](runs/promises-ninth-check.md), [eighth](runs/promises-eighth-check.md), [seventh](runs/promises-seventh-check.md), [sixth](runs/promises-sixth-check.md),
+[The eleventh check](runs/promises-eleventh-check.md) has the latest verdict on each. For those that it did not try, see the [tenth](runs/promises-tenth-check.md), [ninth](runs/promises-ninth-check.md), [eighth](runs/promises-eighth-check.md), [seventh](runs/promises-seventh-check.md), [sixth](runs/promises-sixth-check.md),
 [fifth](runs/promises-fifth-check.md), [fourth](runs/promises-fourth-check.md), [third](runs/promises-third-check.md), [second](runs/promises-second-check.md) and [first](runs/promises-after-the-fixes.md).
 The first seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P31, P33, P41, P54, P59, P60 and P75, which this file has at 282b1eab.
 
@@ -169,7 +169,7 @@ The first seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P3
 | P161 | A clone adds nothing to a backup that has gone on since its disks were copied. *One that starts first may take it, unless it is a local cluster on a machine with other ids.* | operating (Backups) | `clones.rs` |
 | P162 | `hence export` gives every key of an app at one snapshot, with all that was acknowledged before it began, or else nothing. | operating (Exporting an app) | "export and delete an app as stores are killed", with no writes to that app; `online_export.rs`; from inside, `--focus backups` |
 | P163 | `hence upgrade` stops nothing unless the new build opens every folder and loads every app. No client that retries gets a failure, and tokens and idempotency keys stay good. | operating (Upgrading) | `upgrades.rs` and "upgrade every machine", both from a build to itself unless `HENCE_TEST_OLD_PROGRAM` is set for the first |
-| P164 | Once `hence delete` has exited with 0, no gateway serves the app, a new one of its name or the family declared again starts empty, and the bytes go within `--purge-after-s`. It clears nothing else. The family's expiries go too, and a write that was held up throughout is refused. | operating (Deleting an app or a family) | "export and delete an app as stores are killed", for one key of the successor; `deleted_apps.rs` |
+| P164 | Once `hence delete` has exited with 0, no gateway serves the app, a new one of its name or the family declared again starts empty, and the bytes go within `--purge-after-s`. It clears nothing else. The family's expiries go too, and a write or a clear that was held up throughout is refused. Other families' expiries do not wait for it. | operating (Deleting an app or a family) | "export and delete an app as stores are killed", for one key of the successor; `deleted_apps.rs`; a held-up clear only from inside, in the ledger's `deletions.rs` |
 | P165 | P89 holds though storage nodes cannot reach the backup, or hang on it. P91 holds of a restore in parts, which serves nothing until every part of one date is there. | operating (Backups; Restoring from a backup) | `shared_backups.rs` |
 | P166 | A deletion that is interrupted goes on when it is run again, after a restore too. Until then `hence status` warns, and no deploy can use the name or the family. No old request reaches the app's successor. | operating (Deleting an app or a family) | `deleted_apps.rs`; nothing for the warning, or for a call that a frozen machine holds throughout |
 | P167 | An export replaces no file, has only its own app's keys, and is for its owner alone. Stores let go of its snapshot once it has been paused for 30 s. | operating (Exporting an app) | `online_export.rs`; nothing for the owner or the pause |
@@ -183,6 +183,7 @@ The first seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P3
 |---|---|---|---|
 | P97 | Each call, and each run of a memo, sees the app's top level as the deploy left it. What it changes there is its own, and is gone when it ends. | contract; guide (A module's variables); SECURITY | *module state*; from inside, `scripts/audit` |
 | P98 | A method or the client throws on an option that it does not know, and a deploy fails on a `tsconfig.json` or `package.json` that it cannot read. Neither goes on with another meaning. | CHANGELOG | *unknown options, unread config* |
+| P175 | Calls to an app whose code no longer loads get `503 broken_code`, and apply nothing. | guide (Errors) | `deploys.rs` |
 
 ## Users and secrets
 
@@ -216,7 +217,7 @@ The first seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P3
 | P115 | A job that throws, or uses up a request's time, is tried ten times, 1, 2, 4… s apart, and is then kept until it is retried or discarded. A fault of the platform is no try. | The same | `jobs.rs`, for the tenth try and after; from inside, `jobs/src/steps.rs` for the waits and the simulation for faults |
 | P116 | No job or timer starts after `hence jobs --pause` has returned, but for those that executors had been given. A restored cluster has the jobs of its snapshot, paused. | The same; operating (Restoring) | `jobs.rs`, with no fault; from inside, the gateway's `jobs.rs` for a lapsed lease and the simulation for restores |
 | P117 | A busy executor gives jobs a tenth of its time. | guide (Jobs and timers) | `scenario jobs`; from inside, `executor/src/run_queue.rs` |
-| P118 | An export has an app's jobs. An import takes them only into a stopped app that has none and has never run one, so none is lost or runs twice. | operating (Going on without a backup) | `jobs.rs` |
+| P118 | An export has an app's jobs. An import takes them only into a stopped app that has none and has never run one, so none is lost or runs twice. After a restart or a restore, the app must also have no data. | operating (Going on without a backup) | `jobs.rs` |
 
 ## Erasing, and requests to the outside
 
@@ -236,6 +237,7 @@ The first seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P3
 | P159 | `hence each` runs its function once for each id, loses no edit under the same guard, and exits 0 only when all have run. | The same | Only `migrations.rs`, through one round of deaths |
 | P170 | A try waits 10 s, and checks the server's certificate. A request that a dead gateway had in hand is sent again 30 s after it was taken. | The same | sends and `sends.rs`, that it is sent again; nothing for the times, or over HTTPS |
 | P171 | No expiry or request starts after `hence jobs --pause` has returned. Neither another date nor a plain clear cancels an expiry. | The same; guide (Families) | `clears.rs` and `sends.rs`, with no fault; nothing for cancelling |
+| P174 | A clear whose options have no date throws, and erases nothing. | guide (Families) | `clears.rs` |
 
 ## Live queries
 
@@ -283,8 +285,10 @@ The first seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P3
 | P119 | Calls on a busy value of a guard each see all before them, and none is answered until those and it are saved. Only one run of each counts. | guide (Functions) | guards; `busy_guards.rs` |
 | P120 | A busy value's queue holds up no other value, and its excess gets 429. A request or a job that has lost races for 250 ms is given a turn. | guide (Functions) | Nothing; `scenario guard` only prints the other values' latency |
 | P121 | At most two copies of a call run at a time at one gateway. Each copy of a mutation gets the first outcome, and a token that holds it. Each copy of a query has a run of its own. | flow-control; guide (HTTP) | exactly once, sessions; `copies.rs`; queries only from inside |
-| P122 | A relay, ledger's member, store or serving machine that is much slower than its fellows is left with no operator, and used again 30 s after it was last found slow. | operating (Slow machines) | `scenario slowness` only prints its effect; "throttle a ledger's leader" and "throttle a ledger's backup" judge only answers and progress |
+| P122 | A relay, ledger's member, store or serving machine that is much slower than its fellows is left with no operator, and used again 30 s after it was last found slow. A ledger node that relapses stays out for up to four minutes. | operating (Slow machines) | `scenario slowness` only prints its effect; "throttle a ledger's leader" and "throttle a ledger's backup" judge only answers and progress |
 | P123 | Load, a single pause, or slowness that most share has nobody left. If every disk stalls, nothing fails over, and writes go on when the disks do. | operating (Slow machines) | progress, "stall every disk", for the writes; the rest from inside, in the ledger's `detector.rs` and `slow_syncs.rs` and the simulation |
+| P172 | A ledger that saves 4,000 writes a second moves to a leader of its own within seconds of a failover, and waits 300 ms for a late member, but not twice in a row. Every other promise holds meanwhile. | operating (Slow machines) | The "load ledgers" faults judge only answers and progress; the rest from inside, in the ledger's `fleet.rs` |
+| P173 | A flooded store reads on its other cores too, and gives the same answers. | ARCHITECTURE; rules (910) | The "flood stores" faults |
 
 ## Caches, memos and the web's globals
 
@@ -295,3 +299,12 @@ The first seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P3
 | P126 | The web's globals answer as Node's do, but for the differences listed. `crypto`'s random values never repeat between calls, and a memo that uses them is not kept. Over 10,000 rounds of PBKDF2 hold up only other long calls. | guide (Differences from Node) | Nothing; from inside, the runtime's `web.rs` and the bundler's `packages/web` |
 | P127 | A file whose top-level counter or generator a mutation moves on is named once in `hence logs`. *Every call still gets the same values from it (P97).* | guide (A module's variables) | Nothing; from inside, the runtime's `isolation.rs` |
 | P128 | Forged JWTs reach neither an executor nor the issuer, and push no good token out of a gateway's memory. | SECURITY (What is bounded) | Nothing |
+
+## The npm package
+
+Its tests are in [`package.test.mjs`](../sdk/npm/test/package.test.mjs).
+
+| | Promise | Source | Checked by |
+|---|---|---|---|
+| P176 | The package needs only Node, and has no dependencies or install script. Exit statuses and signals pass through its launcher. A machine that cannot run it is told what it lacks. | guide (Installing) | Its tests, on one kind of machine |
+| P177 | Test clusters can run side by side, and each is removed when its test's process ends, even by `SIGKILL`. | guide (Testing an app) | Its tests |
