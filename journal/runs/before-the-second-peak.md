@@ -33,3 +33,7 @@ A cache warmed in 74 s, at 200,000 keys a second at first, with its own thread 8
 
 **One serving machine in eight set the p99.** Its cores were half idle, so the load that it reported moved no user away. But it sent at most 15,600 packets a second where others sent 21,000, and took 115 s to warm.
 We take its tunnel to have been full. The driver's balancer now also weighs a gateway by how long its answers take.
+
+## 49 machines, with loaded stores
+
+**The question.** The stores above were nearly idle. Do flooded ones now warm the caches at that pace, and does the weighing help? And do 28 serving and 21 storage machines, with default settings, now hold 400,000 requests/s?
