@@ -37,3 +37,19 @@ We take its tunnel to have been full. The driver's balancer now also weighs a ga
 ## 49 machines, with loaded stores
 
 **The question.** The stores above were nearly idle. Do flooded ones now warm the caches at that pace, and does the weighing help? And do 28 serving and 21 storage machines, with default settings, now hold 400,000 requests/s?
+
+**The answer.** They do. Caches warmed in 64 to 85 s, with no store's thread over 50% busy. No answer was wrong, and only three moves of ledgers were logged.
+
+**The method** was [the last run's](forty-nine-machines-again.md), with 14 ledgers. The build was trained: 53e226ce with the changes of 6e9eae59 to 2458cec4. Each step offered 401,000 requests/s, in this order:
+
+| Drivers | Untimed, then timed, s | Refused | Reads' p99 by window, ms | Writes' | Pages of present users that missed | µs a request, whole machines |
+|---|---|--:|--:|--:|--:|--:|
+| As usual | 30, 30 | 0 | **35 to 38** | **59 to 63** | 4.1% | 424 |
+| Four threads and not six | 15, 25 | 3,534, while untimed | 57 to 90 | 65 to 72 | 46% | 474 |
+| Without the weighing | Did not run | | | | | |
+| As usual | 15, 25 | 0 | **37 to 41** | **59 to 71** | 3.9% | 423 |
+
+Two steps were our mistakes. Fewer threads were to give fewer packets, but they deal the users out to drivers anew, and so sent most to cold caches. And the cluster refused the older driver as another build.
+**So what the weighing gains by itself was not measured.** The step that missed this rate before had a plain build, and three untimed seconds.
+
+These three rehearsals cost 117 core-hours.
