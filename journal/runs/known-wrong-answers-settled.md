@@ -48,7 +48,7 @@ Snowflakes need a worker's number for each generator, and each call is one. [The
 |---|---|---|
 | `Hence-Load`, for a cluster on one core | It had always been the whole host's load, as on 282b1eab. The check of it passed only while the host was full too | It counts the node's own cores |
 | `a_job_that_always_runs_out_of_time_fails` | Beside 40 busy loops on two cores it failed four times of four. In the three that were read, `hence jobs` or the import's check failed: they read the buckets in 136 trips, each on new connections, and the test's history is 4 s. We had guessed at the job's own clock | Ten trips. It passed four times of four there |
-| `neither_a_change_of_shards_nor_a_frozen_relay_makes_misses` | Any change of messages acts as a new seed, and 10 of seeds 2 to 41 fail. Seven have 121 to 297 misses, against a limit of 100. In the one that was traced, no cache lost a key: the stalled machine's gateway sent 27 calls to the others, where each missed its 11 keys. In three an edit is late; in the one traced, the simulated operator asked a controller that does not exist three times | Since replaced by a test of the keys that caches keep |
+| `neither_a_change_of_shards_nor_a_frozen_relay_makes_misses` | Any change of messages acts as a new seed, and 10 of seeds 2 to 41 fail. Seven have 121 to 297 misses, against a limit of 100. In the one that was traced, no cache lost a key: the stalled machine's gateway sent 27 calls to the others, where each missed its 11 keys. In three an edit is late; in the one traced, the simulated operator asked a controller that does not exist three times | **Not changed.** Its own seed passes. A test of the keys that caches keep now stands beside it |
 | Timed jobs while clocks disagree | A dead machine's clock counts only at controllers that knew it, so one that restarts has another median for good. A store that hears only that one goes by its date. This is one cause. In the lost seed the median kept moving, as it would if two simulated clocks shared an address, and so a vote; that was not confirmed | Scripted as an expected failure. To let such votes lapse would give a few wrong clocks the date whenever machines are off |
 
 300 responses of 1 MiB at once [took too long to save](the-write-path-checked.md#on-real-processes) on two cores, so their claims ran out and the requests left again. That is within "at least once", and is now a known issue.

@@ -89,6 +89,32 @@ fn a_stuck_cache_costs_its_users_under_a_second() {
     });
 }
 
+/// This fails on a quarter of its seeds: where the frozen relay stalls a machine, whose calls then miss on the others, or
+/// the operator waits for a controller that has not joined. The next test tells those from a cache that loses keys.
+#[test]
+fn neither_a_change_of_shards_nor_a_frozen_relay_makes_misses() {
+    simulate(|round_trip| {
+        let (mut rig, traffic) = (Rig::warm(round_trip, USERS), usual(0.7, USERS));
+        let start = rig.offer(&traffic, SECOND).start;
+        let misses = count_misses(&mut rig);
+        for shards in [2, 1, 2] {
+            let from = rig.cluster.map().settings;
+            rig.cluster
+                .edit(Edit::Settings { to: Settings { shards, ..from.clone() }.into(), from: from.into() });
+            rig.offer(&traffic, SECOND);
+            assert_eq!(rig.cluster.map().shards(), usize::from(shards));
+        }
+        let changing = start..rig.cluster.world.now();
+        let relay = rig.host_with(Role::Relay);
+        rig.cluster.world.pause(relay);
+        let frozen = rig.offer(&usual(0.4, USERS), 2 * SECOND);
+        rig.finish(start);
+        rig.pages(&changing).assert_within_limits();
+        rig.pages(&frozen).assert_within(300 * MILLISECOND);
+        assert!(misses.get() < 100, "{misses:?}");
+    });
+}
+
 /// What has been overheard of the caches.
 #[derive(Default)]
 struct Caches {
