@@ -3,7 +3,7 @@
 **The limits were not held: 406 of 900 windows missed them, and 1.1% of reads were refused.** None of 114 million answers was wrong, no write was refused, and an executor was killed every 20 s.
 CPU a request rose by a quarter in the first hour. It and memory were level for the last 15 minutes, but by then 7.6 of the 8 cores were busy, so CPU had little room to rise.
 
-This is the only run: `scripts/hold 25500 --threads 4 --pin`, with a `quick` build of 4ec6dd27, over HTTP/2. The host's other 20 cores and its disk were busy with builds and tests, at a load of 50 to 400. A request cost 236 µs from the start, against
+A [later run](seventy-five-minutes-again.md) had default settings. This one was `scripts/hold 25500 --threads 4 --pin`, with a `quick` build of 4ec6dd27, over HTTP/2. The host's other 20 cores and its disk were busy with builds and tests, at a load of 50 to 400. A request cost 236 µs from the start, against
 about 180 over HTTP/1.1 on a quiet host. The run had priority on its own cores. The driver was the limit in 25 windows.
 
 | What was bent | |
