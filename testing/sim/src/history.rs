@@ -112,6 +112,8 @@ pub struct Seen {
     pub token: View,
     /// What each remove says that it covers, by id and member.
     pub removes: BTreeMap<(Text, Text), View>,
+    /// The token could not tell what some write covers. So the run was to be refused, and only asked for a receipt.
+    pub is_undecided: bool,
 }
 
 pub struct Run {
@@ -223,7 +225,8 @@ impl History {
         match message {
             Message::Append(Append::Submit { attempt, .. } | Append::Detour { attempt, .. }) => {
                 if let Some(id) = RunId::of(&attempt.outcome) {
-                    let seen = self.note_seen(id, from, &attempt.writes);
+                    let is_undecided = attempt.only_asks && attempt.writes.is_empty();
+                    let seen = Seen { is_undecided, ..self.note_seen(id, from, &attempt.writes) };
                     if attempt.follows().is_some() {
                         return self.chained.submitted(id, seen);
                     }

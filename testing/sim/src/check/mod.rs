@@ -56,3 +56,8 @@ pub fn all(history: &History) -> Result<(), Failure> {
     let model = Model::new(history).map_err(|detail| Failure::new("values", detail))?;
     CHECKERS.iter().try_for_each(|(name, check)| check(&model).map_err(|detail| Failure::new(name, detail)))
 }
+
+#[cfg(test)]
+pub fn values_alone(history: &History) -> Verdict {
+    values::check(&Model::new(history)?)
+}

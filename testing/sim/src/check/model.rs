@@ -14,6 +14,9 @@ use super::records::Records;
 use crate::history::{History, RunId};
 use crate::workload::program::{Change, FEED_KEEPS, Family, Function, Part, Step};
 
+/// Stands for a read that may be anything: a refused run's, of a key to which it has written with `onlySeen`.
+pub const UNDECIDED: &str = "(undecided)";
+
 pub struct Model<'a> {
     pub history: &'a History,
     /// In stamp order.
@@ -136,6 +139,10 @@ impl<'a> Model<'a> {
             .collect();
         let cleared = edits.iter().rposition(|edit| matches!(edit.change, Change::Clear));
         let edits = &edits[cleared.map_or(0, |at| at + 1)..];
+        if edits.iter().any(|edit| edit.is_only_seen() && edit.record.is_none() && self.was_refused(edit.run))
+        {
+            return json!(UNDECIDED);
+        }
         let amounts = edits.iter().filter_map(|edit| edit.amount());
         match (family, part) {
             (Family::Marks | Family::Register, _) => json!(edits.last().and_then(|edit| edit.value())),
@@ -173,6 +180,12 @@ impl<'a> Model<'a> {
                 }
             }
         }
+    }
+
+    /// Whether a run was undecided, and no client got its outcome.
+    fn was_refused(&self, run: RunId) -> bool {
+        self.history.runs[&run].seen.is_undecided
+            && self.history.answers.iter().all(|answer| answer.run != run)
     }
 
     /// Each feed is read until an entry is lower than `limit` of the feeds' newest.
@@ -223,9 +236,8 @@ impl<'a> Model<'a> {
     }
 
     fn saw(&self, later: &Edit, earlier: &Edit) -> bool {
-        let only_seen = matches!(later.change, Change::PutSeen | Change::RemoveSeen { .. });
         match (later.record, earlier.record) {
-            (_, Some(record)) if only_seen && later.record != Some(record) => {
+            (_, Some(record)) if later.is_only_seen() && later.record != Some(record) => {
                 let (seen, stamp) = (&self.history.runs[&later.run].seen, self.saved[record].stamp);
                 // An old token may leave a contested insert that it has seen. It must remove any other.
                 let covered = match later.change {
@@ -243,6 +255,10 @@ impl<'a> Model<'a> {
 }
 
 impl Edit<'_> {
+    fn is_only_seen(&self) -> bool {
+        matches!(self.change, Change::PutSeen | Change::RemoveSeen { .. })
+    }
+
     fn value(&self) -> Option<String> {
         let RunId { request, nonce } = self.run;
         matches!(self.change, Change::Put | Change::PutSeen | Change::PutField { .. } | Change::Append)

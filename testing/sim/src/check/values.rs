@@ -8,6 +8,7 @@
 use hence_wire::message::invoke::Outcome;
 use serde_json::Value;
 
+use super::model::UNDECIDED;
 use super::{Model, Verdict};
 
 pub fn check(model: &Model) -> Verdict {
@@ -19,7 +20,7 @@ pub fn check(model: &Model) -> Verdict {
             }
             Outcome::Threw(_) => None,
         };
-        if got != expected {
+        if !got.as_ref().zip(expected.as_ref()).map_or(got == expected, agree) {
             let show = |reads: Option<Value>| reads.map_or("a throw".into(), |reads| reads.to_string());
             let steps = serde_json::to_string(&model.history.program(id).steps).expect("steps serialize");
             return Err(format!(
@@ -31,6 +32,15 @@ pub fn check(model: &Model) -> Verdict {
         }
     }
     Ok(())
+}
+
+fn agree((got, expected): (&Value, &Value)) -> bool {
+    match (got, expected) {
+        (Value::Array(got), Value::Array(expected)) => {
+            got.len() == expected.len() && got.iter().zip(expected).all(agree)
+        }
+        _ => got == expected || expected == UNDECIDED,
+    }
 }
 
 /// Undoes the app's `abbreviate`, which writes a run of N dashes as `~N~`.

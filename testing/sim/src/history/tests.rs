@@ -1,4 +1,4 @@
-//! Which token a run is held to, when its request was sent with several.
+//! Which token a run is held to, when its request was sent with several, or with one that is too old.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use hence_wire::message::append::{Attempt, Claim, Issued};
 use hence_wire::message::invoke::{self, Refusal};
 
 use super::*;
-use crate::workload::program::Function;
+use crate::workload::program::{Change, Function, Part, Step};
 
 const GATEWAY: u16 = 1;
 const LEDGER: u16 = 3;
@@ -81,20 +81,26 @@ fn answer(history: &mut History, id: u64) {
 /// Submits a remove that covers this, and gives the token that the model will hold it to.
 fn held_to(history: &mut History, covers: View) -> View {
     let op = Op::RemoveSeen("member".into(), Box::new(covers));
+    let writes = vec![Write { family: Family::Set.stored(), op, ids: [Text::from("id")].into() }];
+    submit(history, writes, Outcome::Threw("<0.7>".into()));
+    history.runs[&RUN].seen.token.clone()
+}
+
+/// With no writes, it only asks for a receipt.
+fn submit(history: &mut History, writes: Vec<Write>, outcome: Outcome) {
     let attempt = Attempt {
         claim: Claim { key: 0, fingerprint: 0, issued: Issued::Unknown },
         guard: None,
         view: View::at(Time(20)),
-        writes: vec![Write { family: Family::Set.stored(), op, ids: [Text::from("id")].into() }],
-        outcome: Outcome::Threw("<0.7>".into()),
+        only_asks: writes.is_empty(),
+        writes,
+        outcome,
         barrier: false,
-        only_asks: false,
         rerun_within: None,
         link: None,
     };
     let submit = Append::Submit { id: 0, ledger: 0, attempt: Arc::new(attempt) };
     overhear(history, EXECUTOR, LEDGER, Message::Append(submit));
-    history.runs[&RUN].seen.token.clone()
 }
 
 #[test]
@@ -126,4 +132,25 @@ fn a_remove_that_covers_more_than_any_token_is_a_complaint() {
     let mut history = sent(&[(newer(), EXECUTOR), (older(), EXECUTOR)]);
     held_to(&mut history, View::at(Time(16)));
     assert_eq!(history.complaints.len(), 1);
+}
+
+/// A run puts to one of two empty keys with `onlySeen`, reads both, and is undecided.
+fn judge_undecided(reads: Value, is_answered: bool) -> Result<(), String> {
+    let (mut history, family) = (sent(&[(older(), EXECUTOR)]), Family::Versions);
+    history.requests[0].program.steps = vec![
+        Step::Write { family, ids: vec!["own".into()], change: Change::PutSeen, tag: 0 },
+        Step::Read { family, ids: vec!["own".into(), "other".into()], part: Part::Whole },
+    ];
+    history.answers.retain(|_| is_answered);
+    let result = serde_json::json!({ "request": RUN.request, "nonce": RUN.nonce, "reads": [reads] });
+    submit(&mut history, Vec::new(), Outcome::Returned(result.to_string().as_str().into()));
+    crate::check::values_alone(&history)
+}
+
+#[test]
+fn only_a_refused_run_may_misread_and_only_its_undecided_key() {
+    let (own, other) = (serde_json::json!([["guess"], []]), serde_json::json!([["0.7.0"], ["guess"]]));
+    assert_eq!(judge_undecided(own.clone(), false), Ok(()));
+    assert!(judge_undecided(own, true).is_err());
+    assert!(judge_undecided(other, false).is_err());
 }
