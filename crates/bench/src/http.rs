@@ -5,10 +5,12 @@
 
 use std::cell::RefCell;
 use std::io::{self, Write};
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{self, Waker};
 
 use anyhow::{Context, Result, bail, ensure};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsConnector;
@@ -166,7 +168,7 @@ impl Gateway {
         if let Some(pool) = &self.http2 {
             return pool.send(request, async || self.connect().await).await;
         }
-        let idle = self.idle.borrow_mut().pop();
+        let idle = self.idle.borrow_mut().pop().and_then(if_open);
         let mut stream = match idle {
             Some(stream) => stream,
             // Boxed, or the handshake's state would be part of every request's future.
@@ -216,6 +218,13 @@ impl Gateway {
         write!(bytes, "Content-Length: {}\r\n\r\n{arguments}", arguments.len())?;
         Ok(bytes)
     }
+}
+
+/// Drops an idle connection that the other end has closed, as HAProxy does after 10 s. That is no failure, and says nothing
+/// of its siblings. The runtime already knows that an open one has nothing to read, so this seldom costs a system call.
+fn if_open(mut stream: Box<dyn Stream>) -> Option<Box<dyn Stream>> {
+    let mut context = task::Context::from_waker(Waker::noop());
+    Pin::new(&mut stream).poll_read(&mut context, &mut ReadBuf::new(&mut [0])).is_pending().then_some(stream)
 }
 
 /// Writes `bytes`, and reads the answer into the same buffer.
@@ -279,4 +288,38 @@ fn connector(target: &Target) -> Result<TlsConnector> {
         .with_no_client_auth();
     config.alpn_protocols.extend(target.http2.then(|| b"h2".to_vec()));
     Ok(Arc::new(config).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn connections_that_were_closed_while_idle_fail_no_call_and_go_one_at_a_time() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let closed = (0..100).map(|_| Box::new(tokio::io::duplex(1).0) as Box<dyn Stream>);
+        let gateway = Gateway {
+            address: listener.local_addr().unwrap().to_string(),
+            tls: None,
+            app: "app".into(),
+            fixed_headers: String::new(),
+            idle: RefCell::new(closed.collect()),
+            http2: None,
+            places: Semaphore::new(100),
+        };
+        // It takes only one connection, which the second call must therefore use again.
+        tokio::spawn(async move {
+            let (mut socket, _) = listener.accept().await.unwrap();
+            drop(listener);
+            while socket.read(&mut [0; 1024]).await.is_ok_and(|bytes| bytes > 0) {
+                socket.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n").await.unwrap();
+            }
+        });
+        for _ in 0..2 {
+            assert_eq!(gateway.send(Request::default()).await.unwrap().status, 200);
+        }
+        assert_eq!(gateway.idle.borrow().len(), 100);
+    }
 }
