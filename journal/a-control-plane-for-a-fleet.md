@@ -78,8 +78,8 @@ So controllers were starved, and not busy. The earlier build was not run beside 
 Reading found no fault either. At that size a role is down after 8 s. A gateway holds a heartbeat for a third of a second at most, and one that is 2 s late is gone round.
 The narrowest margin comes after that: controllers drop an agent's carried loads until its next roll, which may take 4.3 s of the 8.5 that they allow. `hence-check` now stalls such a gateway, and requires that no executor is given up. Another fault has nodes sleep through patches of the map while controllers restart.
 
-**One of ten rounds of the first fault failed,** with `--colocated --gateways 27`, and its cause is not known. No answer was wrong and no executor was given up, but two writes waited 16 and 19 s.
-For 22 s the cluster answered a fifteenth of its usual rate, and calls held executors for 30 to 150 ms each. That began as the third gateway was stalled, and 2 s after a large compile had started on the host. It ended as the executors shrank to one.
+**One of ten rounds of the first fault failed,** with `--colocated --gateways 27`, when [the check was starved of cores](bugs/a-compile-starved-the-check.md). No answer was wrong and no executor was given up, but two writes waited 16 and 19 s.
+For 22 s the cluster answered a fifteenth of its usual rate, and calls held executors for 30 to 150 ms each. That began just after a large compile had started on the host, and over a second before the third gateway was stalled. It ended as the executors shrank to one.
 The check itself fills five of its six cores. But 40 spinning processes for 4 s, three times, made waits of 4.6 s at most, which did not last. A round with three gateways on two cores passed, with a wait of 12 s.
 
 The second fault passed in all four runs, with waits of 3.7 to 7 s. The one that was traced was for executors' CPU, so after two runs it was made shorter, with clients watching only while nodes wake.

@@ -33,7 +33,7 @@ so this is not known to be 60% of it. Each figure is the seconds over 20/50 ms, 
 
 The first two and the fourth and fifth figures of the last column were taken at a load of 122, when the p99 of calm seconds was about 15 ms. The last four rows owe nothing to this design.
 Neither release failed over when the one ledger's disks stalled together, so that row measures only how fast the backlog clears. Failovers in vain need several ledgers on a node, and were ended in the simulation.
-Of the two seconds, about one goes in gathering the evidence. Ledgers were small here. A member is left only once its successor has copied the receipts, and that was not timed on a large one.
+Of the two seconds, about one goes in gathering the evidence. Ledgers were small here. A member is left only once its successor has copied the receipts, which [a simulation](runs/slow-machines.md#with-an-hours-receipts) puts at up to a minute for a large one.
 
 With the rule about load (a0af0071), a `dev` build at a load of 103 was over the limits for the first 2 s of the slow link and of the stopped backup, 3 s of the serving machine, and 4 s after the disks.
 The link and the serving machine each had one more such second later. 57, 0, 253 and 18 requests were refused or lost.

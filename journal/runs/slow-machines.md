@@ -4,7 +4,7 @@
 writes within 1 s of the disks' return, and no second over the limits for a slow or lost store.
 
 **The answer.** Eight of the nine faults met the floor, the disks with nothing to spare. A slow serving machine did not: the limits held again after 2 s, and were broken later.
-The backup and the leader took 3 s. No answer was wrong in any run that ended. [The table](../../docs/internals/scaling.md#slow-machines) is the third series below.
+The backup and the leader took 3 s, and [with an hour's receipts](#with-an-hours-receipts) would miss the floor too. No answer was wrong in any run that ended. [The table](../../docs/internals/scaling.md#slow-machines) is the third series below.
 
 **The method.** Plain release builds on a virtual machine of 32 cores that ran nothing else, on a shared host. Two rows ran at once, each with its driver on 16 cores, unless a row says otherwise.
 The rate was 24,000 requests/s. The top rate was not searched for: 40,000 is the trained build's on 8 cores, and the most that this fleet was tried at, with 150,000 users.
@@ -68,10 +68,45 @@ The builds were ca955f34 with the changes from b8912349 to 53e226ce. The last of
 
 - **The backup** was replaced after 1.8 s. Its machine also had a cache's relay, which was left after 2.8 s.
 - **After the disks,** the first stalled writes were logged as answered within 0.1 s, in the two earlier series. But they take all of the driver's 1,536 connections in about half a second, so reads queue in the driver, and that queue takes 5 s to clear.
-  With 12,288 connections it took 2 s. Writes are refused during the stall too, which is not counted here, and the refusal wrongly names CPU.
-- **The serving machine's later stall was not traced.** The driver itself was 82 and 225 ms late then, and 1 or 2 ms in the seconds around. One suspect is its pool: HAProxy closes the connections of the first burst after 10 idle seconds,
-  and the driver drops all its idle ones when it meets one such. In a smaller run it held 358 closed connections from the 11th second on.
+  With 12,288 connections it took 2 s. Gateways also [log refusals](#refusals-while-disks-stall) during the stall, which are not counted here.
+- **In [the serving machine's later stall](#the-serving-machines-later-stall)** the driver itself was 82 and 225 ms late, and 1 or 2 ms in the seconds around.
 - **Counting a gateway's long turns** (53e226ce) gained little. It was found slow after 1.6 and 1.8 s, against 1.9 twice. We had expected about 1.1.
+
+## The serving machine's later stall
+
+`scenario slowness serving --rate 1000 --users 5000 --seconds 40` ran twice on 650457dd's nodes, on four crowded cores, while `ss` counted connections and packets each second.
+The runs were over the limits for 39 and 6 seconds, and before the fault too, so only their counts mean anything.
+
+- **The slow machine is not let back in.** HAProxy sent it no call from the third second to the fortieth. The first run was counted only from the tenth, with the same result.
+- **The driver's pool had a fault.** HAProxy closes the connections of a burst once they have been idle for 10 s. The next call to take one failed, and its thread then dropped all its idle ones, sound or not.
+  In the first run 146 went within a second, when 7 were opened. The driver now sees that a connection is closed before it sends, and replaces only that one. In the second run 5 and then 40 went, as just so many were opened.
+
+**That this was the whole stall is not shown.** It fits the time, 13 to 15 s after the burst, and that no row without HAProxy had one. But to close a thread's 512 connections takes about 7 ms of CPU, and to open as many 13, which is far from 225.
+The row has not been run again at its full rate, so it still counts as a miss.
+
+## Refusals while disks stall
+
+With `disks --rate 3000 -- --mix timeline=40,react=60`, all three gateways began to log refusals for want of `cpu` after 1.6 or 1.7 s. That is the 1.5 s after which the driver hangs up on a write, and the 150 ms for which a queue may keep such a call.
+So these are calls that nobody waits for any more. A stall alone makes no queue shed.
+
+A gateway learns what calls wait for only from their answers, and stalled writes have none. So it names what the function last queued for. To name the ledger, executors would have to report on calls that are still under way.
+That is [a known issue](../../docs/known-issues.md).
+
+## With an hour's receipts
+
+At 24,000 requests/s the ledger saves about 2,900 writes a second, which leave 700 tables in an hour. A successor asks for one table at a time, and 2,400 [took about 10 s](../finding-a-receipt.md).
+The ledger's `fleet::times_to_leave` copies them at that speed in simulation, with one seed, while a member runs for 20 ms of each 100. These are the seconds until it is left:
+
+| Tables | The leader | The first backup | The second backup |
+|--:|--:|--:|--:|
+| 80 | 4.6 | 4.6 | 3.0 |
+| 240 | 8.0 | 3.9 | 8.3 |
+| 700 | 18.4 | 6.5 | 18.8 |
+| 2,400 | 57.4 | 16.2 | 57.1 |
+
+So **both rows would miss 5 s**. A successor asks the second backup first, and keeps any source that answers within a second, even the slow member. When it was made to begin with the first backup, those two columns changed places.
+The leader's did not change. From the code, that is because backups turn down a stretch that they do not yet know to be saved, and the successor moves on to the leader.
+To pass over the slow member would take the worst cases to about 7 and 16 s, and still miss. It was not built.
 
 ## On a crowded host
 

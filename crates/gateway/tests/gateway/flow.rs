@@ -122,6 +122,36 @@ fn a_refusal_names_the_resource_and_the_node() {
     assert_eq!(rig.last_problem, Some(Problem::Overloaded(cause)));
 }
 
+/// Only answers say what calls have waited for, and writes that wait for a stalled disk have none yet.
+#[test]
+#[should_panic(expected = "an idle executor is blamed")]
+fn known_issue_calls_abandoned_behind_stalled_writes_are_put_down_to_cpu() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    rig.send(call("key", None));
+    rig.run(100);
+    (0..1000).for_each(|_| _ = rig.send(Call { arguments: STUCK, ..call("key", None) }));
+    let queued = rig.send(call("key", None)) as u64;
+    rig.run(1500);
+    assert_eq!(rig.last_problem, None, "a stall refuses nobody who still waits");
+    rig.world.drive(rig.gateway, |gateway: &mut Gateway, io| gateway.abandon(queued, io.now()));
+    rig.run(200);
+    let is_for_cpu =
+        matches!(rig.last_problem, Some(Problem::Overloaded(it)) if it.resource == Resource::Cpu);
+    assert!(!is_for_cpu, "an idle executor is blamed");
+}
+
+/// A queue that grows slowly still sends calls that have waited nearly 150 ms, however long they then take.
+#[test]
+#[should_panic(expected = "the longest wait")]
+fn known_issue_the_onset_of_a_mild_overload_keeps_slow_calls_for_over_200_ms() {
+    let mut rig = rig(MILLISECOND / 5, 68 * MILLISECOND);
+    rig.offer(4, 2000);
+    let onset = rig.offer(6, 2000);
+    rig.run(500);
+    let longest = rig.calls[onset].iter().map(|sent| sent.took).max().unwrap();
+    assert!(longest < 200 * MILLISECOND, "the longest wait is {longest:?}");
+}
+
 #[test]
 fn a_queue_that_grows_only_until_the_window_has_opened_is_not_an_overload() {
     let mut rig = rig(Duration::ZERO, 100 * MILLISECOND);

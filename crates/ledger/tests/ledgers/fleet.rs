@@ -32,7 +32,11 @@ struct Fleet {
 impl Fleet {
     /// The ledgers are founded on three nodes, as the others have yet to join.
     fn new(seed: u64, nodes: u32, ledgers: usize) -> Fleet {
-        let mut cluster = Cluster::new(seed, 3, ledgers, Tuning { loaded_writes: 10, ..Tuning::default() });
+        Fleet::with_tuning(seed, nodes, ledgers, Tuning::default())
+    }
+
+    fn with_tuning(seed: u64, nodes: u32, ledgers: usize, tuning: Tuning) -> Fleet {
+        let mut cluster = Cluster::new(seed, 3, ledgers, Tuning { loaded_writes: 10, ..tuning });
         (3..nodes).for_each(|_| cluster.add_node());
         cluster.world.run_for(seconds(6 * ledgers as u64));
         let executor = cluster.world.add_probe("executor");
@@ -194,6 +198,41 @@ fn a_leader_whose_own_link_is_slow_does_not_blame_one_backup_after_another() {
     }
     fleet.run_for(seconds(120));
     assert_eq!(fleet.epochs(), before);
+}
+
+/// How long a ledger with so many tables of receipts keeps the member at a place, once that is stopped 80% of the time.
+/// Here a table holds one write, and takes a round trip of 4 ms to copy, as one of 15,000 receipts does on real disks.
+fn time_to_leave(place: usize, tables: u64) -> Duration {
+    let mut fleet = Fleet::with_tuning(1, 6, 1, Tuning { table_bytes: 1, ..Tuning::default() });
+    fleet.run_for(STEP * (STEPS_A_WRITE * tables - fleet.steps) as u32);
+    let hosts = fleet.cluster.hosts.clone();
+    for (&from, &to) in hosts.iter().flat_map(|from| hosts.iter().map(move |to| (from, to))) {
+        fleet.cluster.world.set_delay(from, to, Duration::from_micros(1900)..Duration::from_micros(2100));
+    }
+    let (victim, began) = (fleet.cluster.map().ledgers[0].members[place].node, fleet.cluster.world.now());
+    while fleet.is_member(victim) && fleet.cluster.world.now() < began + seconds(120) {
+        fleet.cluster.world.pause(fleet.cluster.host(victim));
+        fleet.run_for(millis(80));
+        fleet.cluster.world.resume(fleet.cluster.host(victim));
+        fleet.run_for(millis(20));
+    }
+    fleet.cluster.world.now() - began
+}
+
+/// 700 tables are an hour's receipts at 2,900 writes a second.
+#[test]
+#[should_panic(expected = "the member is left in time")]
+fn known_issue_a_slow_member_stays_while_an_hours_receipts_are_copied() {
+    assert!(time_to_leave(2, 80) < seconds(5));
+    assert!(time_to_leave(2, 700) < seconds(5), "the member is left in time");
+}
+
+#[test]
+#[ignore = "prints a table for docs/operate/slow-machines.md"]
+fn times_to_leave() {
+    for tables in [80, 240, 700, 2400] {
+        println!("{tables} tables: {:.1?}", [0, 1, 2].map(|place| time_to_leave(place, tables)));
+    }
 }
 
 /// Each minute, a quarter of the hosts change how much they steal.
