@@ -20,4 +20,8 @@ Each of the two writes went through ten functions in turn, and a call of just on
 
 **Not known.** Which cores the compile had was not recorded. The app was also shrinking to one executor when the timers recovered, so the record alone cannot say that the compile's thinning out was enough.
 
+**A try at settling that failed too.** It ran the fault on 650457dd, on four crowded cores and at a niceness of 10, with twelve spinning processes from second 3 to 24. But it was starved without them: calls took 300 ms, and timers were 200 ms late.
+Within 5 s of their end, 360 attempts ended in a second, against about 40. Then the rate fell again for good, at about the time that the app was scaled to 30 executors and to one, and gateways refused calls for want of CPU.
+Ten checks of progress failed, with waits of up to 27 s, and the check said that the cluster had not recovered. No answer was wrong. That second fall was not traced, and the clients' timers were mostly on time for 10 s of it.
+
 **No fix.** Neither Hence nor the fault was changed, and the round still counts as failed. With 27 gateways the check needs six cores to itself.
