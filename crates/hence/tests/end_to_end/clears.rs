@@ -52,7 +52,7 @@ fn a_cleared_key_of_any_kind_is_as_new_and_its_id_leaves_every_disk() {
     assert_eq!(client.read(reads("a secret id")), only("a secret"));
 
     assert_eq!(
-        client.write(in_turn([clears("a secret id", json!({})), reads("a secret id")])),
+        client.write(in_turn([clears("a secret id", Value::Null), reads("a secret id")])),
         never_written()
     );
     client.write(clears("a secret that was never written", Value::Null));
