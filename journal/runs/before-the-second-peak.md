@@ -53,3 +53,7 @@ Two steps were our mistakes. Fewer threads were to give fewer packets, but they 
 **So what the weighing gains by itself was not measured.** The step that missed this rate before had a plain build, and three untimed seconds.
 
 These three rehearsals cost 117 core-hours.
+
+## Seven machines, for comparison
+
+**The question.** What does a request cost on 4 serving and 3 storage machines, with the same build and load a machine as those 49? The only such figure is of another build.
