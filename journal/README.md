@@ -151,6 +151,8 @@ Begin with the first two.
 | [runs/waits-on-seven-machines](runs/waits-on-seven-machines.md) | No switch sets p99, but the driver had |
 | [runs/forty-nine-machines-again](runs/forty-nine-machines-again.md) | 336,000 a second within the wider limits |
 | [runs/the-whole-peak](runs/the-whole-peak.md) | 193 machines, whose caches never became warm |
+| [runs/before-the-second-peak](runs/before-the-second-peak.md) | What the lab's tunnel carries; one slow machine in eight; 400,000 a second on 49, and their cost against 7 |
+| [runs/the-whole-peak-again](runs/the-whole-peak-again.md) | 201 machines answer the peak's rate, miss its limits, and collapse in the fifth minute |
 | [runs/top-rate-after-the-speed-work](runs/top-rate-after-the-speed-work.md) | A quarter less CPU, and no run within the limits |
 | [runs/top-rate-undivided](runs/top-rate-undivided.md) | 1.54 times the top rate of 282b1eab, and every run |
 | [runs/seventy-five-minutes](runs/seventy-five-minutes.md) | Memory levels off, a request gets a quarter dearer, and a crowded host misses the limits |

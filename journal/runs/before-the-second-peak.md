@@ -57,3 +57,15 @@ These three rehearsals cost 117 core-hours.
 ## Seven machines, for comparison
 
 **The question.** What does a request cost on 4 serving and 3 storage machines, with the same build and load a machine as those 49? The only such figure is of another build.
+
+**The answer.** 298 µs on whole machines, of which 169 are Hence's own. **So 49 machines cost 1.42 times as much, and miss our floor of 1.2.** The 1.14 that we reported before compared unlike builds.
+
+One step of 57,300 requests/s, with one ledger, had a p99 of 12 to 14 ms for reads and 28 to 32 for writes. Its hosts took at most 4% of a machine's time, against 23% among the 49.
+
+| µs a request | Executors | HTTP and gateway | Caches | Stores | Relays | Ledgers | Keys a cold page missed |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 7 machines | 60 | 60 | 16 | 14 | 6 | 7 | 7.5 |
+| 49 | 89 | 65 | 44 | 33 | 12 | 13 | 16 |
+| [201](the-whole-peak-again.md), at 1.5 million | 114 | 63 | 60 | 41 | 20 | 9 | 23 |
+
+A gateway's work is level. The rest grows with the misses, as more users share fewer of a cache's posts, and with the changes that each cache is sent.
