@@ -134,14 +134,25 @@ impl Doomed {
 
 const NO_DISK: &str = "no running node has a member's disk";
 
-#[test]
-fn a_ledgers_three_disks_are_lost_in_a_power_failure_while_the_stores_have_folded_unequally() {
-    let doomed = Doomed::with("--storage 3 --ledgers 2");
+fn lose_three_disks(doomed: &Doomed) {
     let tallies = doomed.stop_under_load(&doomed.nodes);
     (0..3).for_each(|member| fs::remove_dir_all(doomed.folder(member).join("ledger")).unwrap());
     doomed.start(&doomed.nodes);
     doomed.expect_refusal(NO_DISK);
     doomed.expect_a_whole_restore(&tallies);
+}
+
+#[test]
+fn a_ledgers_three_disks_are_lost_in_a_power_failure_while_the_stores_have_folded_unequally() {
+    lose_three_disks(&Doomed::with("--storage 3 --ledgers 2"));
+}
+
+/// The stores have those writes and nothing has their receipts, so a ledger that went on would apply the retries again.
+#[test]
+fn a_ledgers_three_disks_are_lost_once_the_stores_have_folded_writes_that_are_then_retried() {
+    let mut doomed = Doomed::with("--storage 3 --ledgers 1");
+    wait_until_committed(&mut doomed.client, &store_folders(&doomed.cluster), "the first marker");
+    lose_three_disks(&doomed);
 }
 
 #[test]
