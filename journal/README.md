@@ -143,6 +143,7 @@ Begin with the first two.
 | [leaders-on-a-fleet](leaders-on-a-fleet.md) | Why ledgers kept moving and came to share leaders, and what a leader's packets are |
 | [warming-a-wide-fleet](warming-a-wide-fleet.md) | Batches in a flooded store, which wait a read reports, and which packet leaves first |
 | [why-the-peak-failed](why-the-peak-failed.md) | Packets at the storage machines, caches that a stalled ledger emptied, and how long warming takes |
+| [why-the-peak-collapsed](why-the-peak-collapsed.md) | A cache that leaves all its relays at once cannot keep up, and why caches keep growing |
 | [a-cold-pages-hops](a-cold-pages-hops.md) | Misses through a relay, through one on each machine, or straight to the stores |
 | [runs/last-runs](runs/last-runs.md) | The demo, the tests and the checks, on the code as it now is |
 | [runs/slow-machines](runs/slow-machines.md) | Slow links, disks and machines at 60% of the top rate, and a stall as a cache's index doubles |
