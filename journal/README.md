@@ -181,6 +181,7 @@ Begin with the first two.
 | [runs/live-queries-rounds-and-senders](runs/live-queries-rounds-and-senders.md) | An independent check of live queries, barriers in groups, patches and sender threads |
 | [runs/outages-by-fault](runs/outages-by-fault.md) | The longest waits under 100 faults, and which fault catches each broken rule |
 | [runs/scaling-scenarios](runs/scaling-scenarios.md) | Waking, bloat, gaps, shrinking and the rest, against their goals |
+| [runs/final-seeds-and-scale](runs/final-seeds-and-scale.md) | An independent check: unused seeds, two failures traced, and the scenarios of scale at full size |
 | [runs/seeds-without-each-rule](runs/seeds-without-each-rule.md) | What fails in the simulation when a rule is taken out |
 | [an-npm-package](an-npm-package.md) | A launcher that execs, and test clusters that outlive no test |
 | [simulation](simulation.md) | The whole cluster from a seed |

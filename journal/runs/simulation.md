@@ -1,6 +1,6 @@
 # Long runs of the simulation
 
-The runs since backups and admission are [on a page of their own](seeds-and-cost-of-recovery.md).
+The runs since backups and admission are [on a page of their own](seeds-and-cost-of-recovery.md), and so are [the latest](final-seeds-and-scale.md).
 
 ## With real losses
 

@@ -5,13 +5,15 @@ use std::rc::Rc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use hence_simnet::Fate;
+use hence_causal::Time;
+use hence_simnet::{Fate, GENESIS};
 use hence_wire::Message;
 use hence_wire::map::Role;
+use hence_wire::message::control::Control;
 use hence_wire::message::dispatch::Dispatch;
 use hence_wire::message::invoke::Bundle;
 
-use super::rig::{Rig, SECOND};
+use super::rig::{MACHINES, Rig, SECOND};
 use super::simulate;
 
 const APP: &str = "import { mutation } from 'hence';
@@ -60,4 +62,34 @@ fn known_issue_timed_jobs_wait_while_stores_go_by_another_date() {
         is_overdue.fetch_or(!runs_on_time(&mut rig, &controllers[..2]), Relaxed);
     });
     assert!(!is_overdue.into_inner(), "the job is overdue");
+}
+
+/// An address has one vote, that of its newest heartbeat. A simulated gateway shares an agent's, but not its clock.
+#[test]
+#[should_panic(expected = "the date swings")]
+fn known_issue_the_date_swings_while_two_clocks_share_the_deciding_address() {
+    let swings = AtomicBool::new(false);
+    simulate(|round_trip| {
+        for gateway in 0..MACHINES {
+            let mut rig = Rig::cold(round_trip);
+            // Four of the nine addresses, and half of a fifth.
+            let mut slow = rig.cluster.nodes_with(Role::Store)[..4].to_vec();
+            slow.push(rig.cluster.nodes_with(Role::Gateway)[gateway]);
+            slow.iter().for_each(|&node| rig.cluster.set_clock(rig.cluster.nodes[node].computer, -3600));
+            rig.offer(&[], 2 * SECOND);
+            let given = Rc::new([Cell::new(false), Cell::new(false)]);
+            let noted = given.clone();
+            rig.cluster.world.set_filter(move |it| {
+                if let Message::Control(Control::Pulse(pulse)) = it.message
+                    && pulse.wall > Time::ZERO
+                {
+                    noted[usize::from(pulse.wall < GENESIS)].set(true);
+                }
+                Fate::Deliver
+            });
+            rig.offer(&[], 3 * SECOND);
+            swings.fetch_or(given.iter().all(Cell::get), Relaxed);
+        }
+    });
+    assert!(!swings.into_inner(), "the date swings");
 }
