@@ -171,6 +171,7 @@ Begin with the first two.
 | [runs/the-write-path-checked](runs/the-write-path-checked.md) | An independent check of added ledgers, clears, expiry, sends and `hence each` |
 | [runs/test-command-and-cases-after-recovery](runs/test-command-and-cases-after-recovery.md) | Four failures of the test command, the outside cases, and doubts that have no test |
 | [runs/test-command-and-cases-after-the-speed-work](runs/test-command-and-cases-after-the-speed-work.md) | Eleven failures, of which one is not traced |
+| [runs/the-outside-cases-on-the-final-code](runs/the-outside-cases-on-the-final-code.md) | 183 outside scripts with 13 failures traced, folders of 282b1eab, the demo and the package |
 | [an-outside-check](an-outside-check.md) | Checking the promises on what clients see |
 | [runs/promises-after-the-fixes](runs/promises-after-the-fixes.md) | The first of the checks of [every promise](promises.md) since b050f8b, which that page lists |
 | [runs/read-errors-and-holes](runs/read-errors-and-holes.md) | An independent check of read errors, recoveries and upgrades, and of the tests that were changed with them |
