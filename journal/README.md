@@ -156,6 +156,7 @@ Begin with the first two.
 | [runs/the-whole-peak-again](runs/the-whole-peak-again.md) | 201 machines answer the peak's rate, miss its limits, and collapse in the fifth minute |
 | [runs/top-rate-after-the-speed-work](runs/top-rate-after-the-speed-work.md) | A quarter less CPU, and no run within the limits |
 | [runs/top-rate-undivided](runs/top-rate-undivided.md) | 1.54 times the top rate of 282b1eab, and every run |
+| [runs/top-rate-with-pinned-executors](runs/top-rate-with-pinned-executors.md) | The trained build against 282b1eab again, with each role's CPU |
 | [runs/seventy-five-minutes](runs/seventy-five-minutes.md) | Memory levels off, a request gets a quarter dearer, and a crowded host misses the limits |
 | [runs/seventy-five-minutes-again](runs/seventy-five-minutes-again.md) | With default settings CPU and heaps level off, and most windows that miss the limits come with the host's delays |
 | [runs/thirty-minutes-at-seventy-percent](runs/thirty-minutes-at-seventy-percent.md) | Ten windows over the limits, and p99 during folds, merges, scrubs, a copy and purges |
