@@ -28,7 +28,9 @@ pub async fn run(options: &Options) -> Result<()> {
         tokio::time::sleep(BETWEEN_KILLS).await;
         crowd.check()?;
         let Some(victim) = fastrand::choice(cluster.executors().await?) else { continue };
-        let runs_there = |chain, link| roster.choices(&affinity(chain, link)).next() == Some(victim.address);
+        // A slot whose executors keep dying young moves to another machine, and keeps its affinities.
+        let first_address = roster.slots.get(victim.slot as usize).copied().flatten();
+        let runs_there = |chain, link| roster.choices(&affinity(chain, link)).next() == first_address;
         let chains = chains.chains.borrow();
         let busy = chains.iter().enumerate().filter(|(_, chain)| chain.in_flight > 0);
         let through: u64 = busy
