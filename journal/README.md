@@ -167,7 +167,8 @@ Begin with the first two.
 | [promises](promises.md) | Every promise, and what checks it |
 | [fleet](fleet.md) | An earlier design on 200 machines: faults, load and cost |
 | [runs/promises-eighth-check](runs/promises-eighth-check.md) | The last check of every promise in one undivided run |
-| [runs/promises-tenth-check](runs/promises-tenth-check.md) | The latest check of every promise |
+| [runs/promises-eleventh-check](runs/promises-eleventh-check.md) | The latest check of every promise, also under overload |
+| [runs/promises-tenth-check](runs/promises-tenth-check.md) | The check before it, which also had added ledgers and twelve gateways |
 | [runs/the-read-path-checked](runs/the-read-path-checked.md) | An independent check of the speed work on memos, caches, relays and stores |
 | [runs/the-write-path-checked](runs/the-write-path-checked.md) | An independent check of added ledgers, clears, expiry, sends and `hence each` |
 | [runs/test-command-and-cases-after-recovery](runs/test-command-and-cases-after-recovery.md) | Four failures of the test command, the outside cases, and doubts that have no test |

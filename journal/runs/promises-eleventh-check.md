@@ -2,6 +2,72 @@
 
 An independent check read the changes since fa4691e3, brought [the list of promises](../promises.md) up to date, and judged what clients sent and got against it.
 
+**No run lost a write, applied one twice or gave a wrong answer.** On 650457dd all 32 promises held through all 158 faults.
+The same faults **under overload failed progress in four of nine shares**. Three had one cause, which 85060a9b fixes, and then passed. In the fourth, the fault's own test cannot be relied on under overload.
+Only the runs listed for 85060a9b were made after that fix.
+
+## The runs
+
+650457dd was built by `scripts/release`, and 85060a9b with `--profile quick`, which is slower. Each cluster had four cores of a host of 32, whose load was 70 to 360. The check's limits were its own.
+The whole runs had `-- --shards 2`, four ledgers at first, and random seeds. "Overload" is `--rooms 32 --pause-ms 2`.
+Rows with † had their folders in memory, and cores that compiles could use too: those took a third of them in one sample. The other shares had a disk, and cores of their own.
+
+| Commit | Seed | `hence-check run` | Faults | Operations | 429s | Result |
+|---|---|---|--:|--:|--:|---|
+| 650457dd | 518724 | `--share 1/3`, 13 minutes | 53 | 368,252 | 7 | Passed |
+| | | `--share 2/3`, 16 minutes | 53 | 398,634 | 2,430 | Passed |
+| | | `--share 3/3`, 12 minutes | 52 | 318,254 | 5,437 | Passed |
+| 650457dd | 248520 | Overload, `--share 1/9` † | 18 | 311,899 | 270,716 | Passed |
+| | | 2/9 † | 18 | 470,813 | 364,973 | Passed |
+| | | 3/9 † | 12 of 18 | 314,552 | 183,284 | **Failed** progress (a) |
+| | | 4/9 | 13 of 18 | 276,663 | 268,436 | **Failed** progress (a) |
+| | | 5/9 | 18 | 438,064 | 479,477 | Passed |
+| | | 6/9 | 17 | 417,258 | 395,366 | Passed |
+| | | 7/9 † | 17 | 624,546 | 404,689 | **Failed** progress (b) |
+| | | 8/9 | 17 | 624,154 | 682,916 | Passed |
+| | | 9/9 | 2 of 17 | 45,104 | 37,222 | **Failed** progress (a) |
+| 85060a9b | 248520 | Overload, `--share 3/9` † | 18 |  | | Not yet judged |
+| | | 4/9 | 18 | 384,261 | 871,189 | Passed |
+| | | 9/9 | 17 | 440,129 | 912,358 | Passed |
+| 85060a9b | 274906 | [The fifth check's overload](promises-fifth-check.md) | 5 | 188,334 | 289,698 | Passed. The longest write waited 8.0 s |
+
+## The failures
+
+**(a) Five writes waited 16 to 22 s after an outage had ended** (P55, P66). The faults were "lose every ledger, and restore the backup elsewhere", "outlast requests' time limit" and "recover without a member", which lasted 26 to 33 s.
+
+By then each client paused for 2 to 5 s between attempts and took three gateways in turn, so it came to each every 7 to 14 s. A retry's [seniority](../seniority-for-retries.md) lapsed after 3 s and half of what it had waited at that gateway.
+A restart or a 503 had ended what it had, so every later attempt counted as a first one, and nearly all were refused within 250 ms. The client library's pauses also grow beyond 3 s.
+
+A mutation with an idempotency key now keeps its seniority for 30 s. No other client's call can pass for it, which was the reason for the short limit.
+The test is `a_write_whose_client_has_backed_off_through_an_outage_gains_seniority`. The three shares were then run once more, with the same seed.
+Share 4 had over twice the refusals for each operation that time. How much of that is the slower build's, and how much the fix's, was not measured.
+
+A query, or a mutation with no key, is known only by its arguments, and still lapses after 3 s. None failed here, but it is a [known issue](../../docs/known-issues.md).
+
+**(b) "fill all disks" said that writes did not resume.** They did: the last 507 came within about 2 s of there being room, and no operation broke the limit of 15 s.
+The fault wants no request to be 2 s old at one moment, and under overload some mostly are. It was neither changed nor run again.
+
+**(c) Two limits that the check prints, but does not judge, were missed** (P56), as they have been [on four cores before](../what-a-killed-executor-costs.md). In milliseconds, without overload:
+
+| | Limit | Measured |
+|---|--:|--:|
+| Executors killed: p99 of reads | 20 | **361** |
+| Executors killed: p99 of writes | 50 | **653** |
+| Executors frozen: p99 of reads | 250 | 132 |
+| A ledger's member fails: the longest write of six faults | 1,500 | 870 |
+
+[The tenth check's failures](promises-tenth-check.md#the-failures) did not come again on cores of their own. In those faults the longest write waited 2.7 s, and `pageOften` was answered.
+
+## The verdict on each promise
+
+| Verdict | Promises |
+|---|---|
+| **Broken** under overload, and fixed for mutations with keys | P55, P66 (a) |
+| **Missed**, but not judged | P56 (c) |
+| Held | P173, and those that [held in the tenth check](promises-tenth-check.md#the-verdict-on-each-promise) but for P130 |
+| Held, in the part that was tried | P130, P172, and the tenth check's but for P132, P135 and P136 |
+| Not tried | The rest. No run had `--growing`, `--colocated`, more than three gateways or short-lived receipts |
+
 ## The code that was read
 
 No way to lose a write or to answer wrongly was found in these:
@@ -26,3 +92,20 @@ No test on real processes wrote fast enough to load a ledger, or showed that a s
 Each fault prints how many keys were read in batches, or how many writes a second a ledger had, as both depend on the machine.
 
 Two of them were tried on a debug build without rule 910. Each of the two got a wrong count, and 13 other promises failed.
+On that build `hence verify` also took 13.3 s to pass after the read errors, with thousands of spans to read again. No optimized build missed the 10 s.
+
+These runs had only the new faults, and all passed. "Earlier" is a release build from shortly before 650457dd, without its last changes to fetches.
+
+| Commit | Seed | Faults and settings | Cores | What each fault reached |
+|---|---|---|--:|---|
+| Earlier | 875754 | "flood stores", in a first form that did each twice | 2 | 4,367 to 186,012 keys in batches |
+| Earlier | 730856 | "flood stores", `--cache-mb 4 --purge-after-s 120 --shards 2` | 4 | 3,519 to 345,918 |
+| Earlier | 482820 | "load ledgers", `--ledgers 2` | 6 | 5,177 to 5,768 writes a second a ledger |
+| 650457dd | 269521 | The same | 4, shared | 1,363 to 3,739 |
+| 85060a9b | 865235 | The same | 4 | 3,411 to 3,856 |
+| 85060a9b | 773108 | The same, with `--ledgers 1` | 4 | 7,178 to 9,300 |
+
+A ledger is loaded from 4,000, so only the third and the last row show that. In the whole run the floods had 32 to 109,888 keys read in batches, but **loaded none of its four ledgers**.
+No run on real processes was seen to part two loaded ledgers that shared a leader.
+
+Two short trials on the earlier build chose the overload's size. One with 24 rooms passed. One with 12 was stopped after three minutes, in a long fault, and not judged.
