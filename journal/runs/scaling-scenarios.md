@@ -1,6 +1,6 @@
 # The scaling scenarios, against their goals
 
-Each is a command of `scripts/scenario`. [Scaling](../../docs/internals/scaling.md) has the present behaviour.
+Each is a command of `scripts/scenario`. [Scaling](../../docs/internals/scaling.md) has the present behaviour. [The latest runs](final-seeds-and-scale.md#the-scenarios-of-scale) have a page of their own.
 
 Unless it says otherwise, a figure is from one run on one 32-core machine, over loopback. *Quiet* means that nothing else
 ran. *Shared* means 16 cores of a machine with a load average of 30 to 100, so those times are rough.
