@@ -3,7 +3,8 @@
 An independent check read the changes since fa4691e3, brought [the list of promises](../promises.md) up to date, and judged what clients sent and got against it.
 
 **No run lost a write, applied one twice or gave a wrong answer.** On 650457dd all 32 promises held through all 158 faults.
-The same faults **under overload failed progress in four of nine shares**. Three had one cause, which 85060a9b fixes, and then passed. In the fourth, the fault's own test cannot be relied on under overload.
+The same faults **under overload failed progress in four of nine shares**. Three had one cause, which 85060a9b fixes. In the fourth, the fault's own test cannot be relied on under overload.
+Of those three, two then passed. **The other got further, and failed progress in later faults. That is not fixed.**
 Only the runs listed for 85060a9b were made after that fix.
 
 ## The runs
@@ -26,10 +27,12 @@ Rows with † had their folders in memory, and cores that compiles could use too
 | | | 7/9 † | 17 | 624,546 | 404,689 | **Failed** progress (b) |
 | | | 8/9 | 17 | 624,154 | 682,916 | Passed |
 | | | 9/9 | 2 of 17 | 45,104 | 37,222 | **Failed** progress (a) |
-| 85060a9b | 248520 | Overload, `--share 3/9` † | 18 |  | | Not yet judged |
+| 85060a9b | 248520 | Overload, `--share 3/9` † | 18 | 500,159 | 1,033,139 | **Failed** progress (d, e) |
 | | | 4/9 | 18 | 384,261 | 871,189 | Passed |
 | | | 9/9 | 17 | 440,129 | 912,358 | Passed |
 | 85060a9b | 274906 | [The fifth check's overload](promises-fifth-check.md) | 5 | 188,334 | 289,698 | Passed. The longest write waited 8.0 s |
+| 650457dd | 248520 | Overload, `--only 'jump all wall clocks'` | 2 | 102,235 | 169,641 | **Failed** progress (d) |
+| 85060a9b | 248520 | The same | 2 | 83,509 | 136,127 | **Failed** progress (d) |
 
 ## The failures
 
@@ -42,7 +45,7 @@ A mutation with an idempotency key now keeps its seniority for 30 s. No other cl
 The test is `a_write_whose_client_has_backed_off_through_an_outage_gains_seniority`. The three shares were then run once more, with the same seed.
 Share 4 had over twice the refusals for each operation that time. How much of that is the slower build's, and how much the fix's, was not measured.
 
-A query, or a mutation with no key, is known only by its arguments, and still lapses after 3 s. None failed here, but it is a [known issue](../../docs/known-issues.md).
+A query, or a mutation with no key, is known only by its arguments, and still lapses after 3 s. That is a [known issue](../../docs/known-issues.md).
 
 **(b) "fill all disks" said that writes did not resume.** They did: the last 507 came within about 2 s of there being room, and no operation broke the limit of 15 s.
 The fault wants no request to be 2 s old at one moment, and under overload some mostly are. It was neither changed nor run again.
@@ -56,13 +59,22 @@ The fault wants no request to be 2 s old at one moment, and under overload some 
 | Executors frozen: p99 of reads | 250 | 132 |
 | A ledger's member fails: the longest write of six faults | 1,500 | 870 |
 
-[The tenth check's failures](promises-tenth-check.md#the-failures) did not come again on cores of their own. In those faults the longest write waited 2.7 s, and `pageOften` was answered.
+**(d) About 1,100 operations waited over 15 s in "jump all wall clocks" under overload** (P55, P66). Not fixed. The fault replays old writes without waiting for answers: 6,972 in 20 s, beside 800 new ones, into a cluster that was already refusing most calls.
+The one that was traced waited 28 s, through 20 refusals for want of CPU. Its waits in the queue, of up to 2.6 s, show that it had seniority. So most likely retries came faster than their half of the turns, and the clocks played no part.
+
+The fix for (a) did not cause it. Alone, this fault and its sibling failed on both builds, with 11 such waits before the fix and 65 after. The second build is also the slower, so whether the fix makes it worse is not known.
+It has a known issue, but no expected failure.
+
+**(e) Two reads waited 15 and 29 s in that run**, while gateways were frozen or cut off as users' keys were rotated (P55, P66). Not fixed. They were refused 19 and 25 times.
+The second was mostly refused within 300 ms however long it had waited, so it had little or no seniority. Either that lapsed, or other clients' equal queries spent it; the record does not say which.
+
+Without overload, [the tenth check's failures](promises-tenth-check.md#the-failures) did not come again. In those faults the longest write waited 2.7 s, and `pageOften` was answered.
 
 ## The verdict on each promise
 
 | Verdict | Promises |
 |---|---|
-| **Broken** under overload, and fixed for mutations with keys | P55, P66 (a) |
+| **Broken** under overload | P55, P66 (a, d, e). Only (a) is fixed |
 | **Missed**, but not judged | P56 (c) |
 | Held | P173, and those that [held in the tenth check](promises-tenth-check.md#the-verdict-on-each-promise) but for P130 |
 | Held, in the part that was tried | P130, P172, and the tenth check's but for P132, P135 and P136 |
