@@ -91,7 +91,9 @@ fn old_objects_expire_and_a_missing_one_is_named() {
     let (first_rows, earliest) = (files_in(&rows), date(&cluster, "earliest_ms"));
     cluster.run(&format!("backup start {TO} --keep-s 2 --renew-s 1"));
     eventually("the first images have gone", || first_rows.iter().all(|it| !it.exists()).then_some(()));
-    assert!(!first_rows.is_empty() && date(&cluster, "earliest_ms") > earliest);
+    assert!(!first_rows.is_empty());
+    // The writer reports its window only after it has removed what fell out of it.
+    eventually("the window has moved", || (date(&cluster, "earliest_ms") > earliest).then_some(()));
     destroy(&cluster);
 
     let verify = || s3.command(&cluster, &format!("backup verify {TO} --offline"));
