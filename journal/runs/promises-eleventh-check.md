@@ -5,7 +5,7 @@ An independent check read the changes since fa4691e3, brought [the list of promi
 **No run lost a write, applied one twice or gave a wrong answer.** On 650457dd all 32 promises held through all 158 faults.
 The same faults **under overload failed progress in four of nine shares**. Three had one cause, which 85060a9b fixes. In the fourth, the fault's own test cannot be relied on under overload.
 Of those three, two then passed. **The other got further, and failed progress in later faults. That is not fixed.**
-Only the runs listed for 85060a9b were made after that fix.
+After that fix the whole run was repeated without overload, on a slower build. **One of its eight shares failed progress, which is not fixed either** (f, in the last section). The other 31 promises held.
 
 ## The runs
 
@@ -74,8 +74,8 @@ Without overload, [the tenth check's failures](promises-tenth-check.md#the-failu
 
 | Verdict | Promises |
 |---|---|
-| **Broken** under overload | P55, P66 (a, d, e). Only (a) is fixed |
-| **Missed**, but not judged | P56 (c) |
+| **Broken** under overload, also one that a fault's own replays make | P55, P66 (a, d, e, f). Only (a) is fixed |
+| **Missed**, but not judged | P56 (c, and the last section) |
 | Held | P173, and those that [held in the tenth check](promises-tenth-check.md#the-verdict-on-each-promise) but for P130 |
 | Held, in the part that was tried | P130, P172, and the tenth check's but for P132, P135 and P136 |
 | Not tried | The rest. No run had `--growing`, `--colocated`, more than three gateways or short-lived receipts |
@@ -121,3 +121,46 @@ A ledger is loaded from 4,000, so only the third and the last row show that. In 
 No run on real processes was seen to part two loaded ledgers that shared a leader.
 
 Two short trials on the earlier build chose the overload's size. One with 24 rooms passed. One with 12 was stopped after three minutes, in a long fault, and not judged.
+
+## The whole run, repeated after the last fix
+
+Another independent check ran all 158 faults once more: `hence-check run --seed 518724 --share N/8 -- --shards 2`, with the default load.
+The program was the quick build of 85060a9b. No node's code differs between that and bc4a1cb9. The checker was built from 69c1707e, so its HTTP client had 5669fea1.
+The eight shares ran at once, on four cores each and one disk. They filled the host, whose load reached 222. With no fault, a share's longest write took about 0.7 to 1.1 s in the seven that ended first.
+
+| Share | Faults | Operations | 429s | Result |
+|---|--:|--:|--:|---|
+| 1/8 | 20 | 102,433 | 91,123 | **Failed** progress (f) |
+| 2/8 | 20 | 82,905 | 0 | Passed |
+| 3/8 | 20 | 73,200 | 2,642 | Passed |
+| 4/8 | 20 | 55,553 | 952 | Passed |
+| 5/8 | 20 | 82,204 | 4,479 | Passed |
+| 6/8 | 20 | 50,975 | 0 | Passed |
+| 7/8 | 19 | 74,460 | 34 | Passed |
+| 8/8 | 19 | 159,534 | 1,463 | Passed |
+
+**(f) Three replayed writes waited 15 to 16 s in "jump all wall clocks"** (P55, P66). Not fixed, and not run again. Each was refused about 30 times for want of CPU, and then got a 200.
+This looks like (d), but here the fault's own 29,097 replays made the overload. The fault goes on while clients wait, and so do its replays: it lasted 104 s, against 14.5 s on 650457dd.
+The build was slower this time, and the shares were eight, not three, so whether 85060a9b plays a part is not known.
+
+The limits that are printed but not judged (P56) were missed by more than before. In milliseconds:
+
+| | Limit | Measured |
+|---|--:|--:|
+| Executors killed: p99 of reads | 20 | **384** |
+| Executors killed: p99 of writes | 50 | **966** |
+| Executors frozen: p99 of reads | 250 | **255** |
+| A ledger's member fails: the longest write of six faults | 1,500 | **2,802**, and over the limit in four |
+
+The floods had 3,303 to 78,532 keys read in batches. No ledger was loaded: each had 205 to 381 writes a second.
+
+Six changes to tests were read too. **Two are looser than what they replaced.**
+
+| Commit | Test | As strict as before? |
+|---|---|---|
+| 32bf5dfe | `a_cleared_key_of_any_kind…` | Yes. Another test asserts that empty options are refused |
+| 7759c1e6 | `a_request_leaves_once…` | Yes. It asserts the same, and only sends the redirected request later |
+| bc4a1cb9 | `old_objects_expire…` | **No.** The reported window had to have moved once the old images were gone, and now has 90 s more. The writer does store the window, remove, and then report, so the old test could fail. But the new one would also pass a writer that removed first. Reading the stored window at once would show that |
+| 4d5d129e | The scenario of gaps | Yes. Its kills, audit and limit are the same |
+| 1dbe2f81 | The simulation's check of values | **No, on purpose.** It excuses a refused run's read of a key that it wrote with `onlySeen`. All that a client gets is still judged, and a new test holds it to that |
+| 69c1707e | `a_ledgers_three_disks_are_lost…` | Yes. It keeps the old test and adds one |
