@@ -12,11 +12,12 @@ mod error;
 pub mod format;
 mod plan;
 mod reader;
+mod revocations;
 pub mod storage;
 mod writer;
 
 pub use copier::Helper;
 pub use error::{Error, Flaw, Result};
 pub use plan::Plan;
-pub use reader::Backup;
-pub use writer::{OpenStorage, Tuning, Writer};
+pub use reader::{Backup, last_commit};
+pub use writer::{DIVERGED, OpenStorage, Tuning, Writer};

@@ -9,7 +9,7 @@ use hence_lattice::spans::Spans;
 use hence_wire::map::Map;
 
 use crate::dates::cut_between;
-use crate::format::{Commit, Head, Label, Link, Object, Point, Window};
+use crate::format::{Commit, Fork, Head, Label, Link, Object, Point, Window};
 use crate::storage::{Pending, Storage};
 use crate::{Error, Flaw, Plan, Result};
 
@@ -56,6 +56,17 @@ impl Backup {
     /// Whether it was taken of the cluster that has this map.
     pub fn is_of(&self, map: &Map) -> bool {
         self.objects.label.cluster == Label::cluster_of(map)
+    }
+
+    /// Whether that cluster has come by way of the backup's end, as a clone or one whose disks have gone back has not.
+    pub fn is_in_history_of(&self, map: &Map) -> bool {
+        self.last.is_in_history_of(map)
+    }
+
+    /// A date after the backup's end at which its cluster was running with another history.
+    pub fn outlived_at(&self) -> Result<Option<u64>> {
+        let dates = self.objects.list(Fork::FOLDER)?.into_iter().filter_map(|name| Fork::date_of(&name));
+        Ok(dates.max().filter(|&date_ms| date_ms > self.head().date_ms))
     }
 
     /// The first and the last cut that can be restored.
@@ -152,6 +163,11 @@ impl Backup {
     }
 }
 
+/// The commit that a writer would go on from.
+pub fn last_commit(storage: Arc<dyn Storage>) -> Result<Option<Commit>> {
+    Ok(Objects::open(storage)?.last_stored()?.map(|(commit, _)| commit))
+}
+
 /// Reads the objects of one backup.
 #[derive(Clone)]
 pub(crate) struct Objects {
@@ -202,8 +218,24 @@ impl Objects {
         link.map_or(Ok(T::default()), |link| self.get(link))
     }
 
+    /// Begins to check that these objects are there. What it returns waits for that.
+    pub fn begin_find(&self, names: &[String]) -> impl FnOnce() -> Result<()> + use<> {
+        let searches = Vec::from_iter(names.iter().map(|name| (name.clone(), self.storage.begin_find(name))));
+        || searches.into_iter().try_for_each(|(name, search)| finish(search, &name))
+    }
+
     pub fn list(&self, folder: &str) -> Result<Vec<String>> {
         self.storage.list(folder).map_err(|error| Flaw::from(error).of(folder))
+    }
+
+    /// The last commit, whatever the head says.
+    pub fn last_stored(&self) -> Result<Option<(Commit, Link)>> {
+        for folder in self.list(Commit::FOLDER)?.iter().rev() {
+            if let Some(number) = self.list(folder)?.iter().rev().find_map(|it| Commit::number_of(it)) {
+                return self.named(&Commit::name(number)).map(Some);
+            }
+        }
+        Ok(None)
     }
 
     /// The newest head. A writer may replace it between the listing and the reading.
@@ -232,7 +264,7 @@ pub(crate) fn ahead<I: Iterator>(count: usize, items: I) -> impl Iterator<Item =
     })
 }
 
-fn finish(reading: Pending<Vec<u8>>, name: &str) -> Result<Vec<u8>> {
+fn finish<T>(reading: Pending<T>, name: &str) -> Result<T> {
     reading.wait().map_err(|error| Flaw::from(error).of(name))
 }
 

@@ -20,6 +20,11 @@ pub enum Error {
     #[error("it is the backup of another cluster")]
     OtherCluster,
     #[error(
+        "the cluster does not go on from the backup's log: that is a clone's, or the cluster's disks have gone back in time, \
+         in which case restore the backup instead"
+    )]
+    OtherStart,
+    #[error(
         "ledger {0} does not go on from the backup's log, as after its disks have gone back in time; restore the backup instead"
     )]
     OtherHistory(LedgerId),

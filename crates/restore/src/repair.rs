@@ -27,6 +27,9 @@ pub fn plan_repair(backup: &Backup, map: &Map, lost: &Spans) -> Result<Plan> {
     if !backup.is_of(map) {
         return Err(Error::OtherCluster);
     }
+    if !backup.is_in_history_of(map) {
+        return Err(Error::OtherStart);
+    }
     Ok(backup.plan_some(backup.head().time, lost, &Spans::default())?)
 }
 

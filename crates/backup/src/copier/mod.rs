@@ -25,13 +25,30 @@ use crate::writer::Failure;
 
 /// A source that has lost its connection to the helper is told of it again after this long.
 const OFFER_AGAIN: Duration = Duration::from_millis(200);
+/// How often a task that waits for its uploads looks at them, and how often it says that it goes on.
+const LOOK_AGAIN: Duration = Duration::from_millis(2);
+const REPORT_AGAIN: Duration = Duration::from_millis(250);
 
 /// Some tasks that are under way. It is a part of a machine.
 #[derive(Default)]
 pub(crate) struct Copier {
     /// By the task's id.
-    copies: BTreeMap<u64, (Address, Uploads, Box<dyn Copy>)>,
+    copies: BTreeMap<u64, Copying>,
     reports: Vec<Report>,
+}
+
+struct Copying {
+    source: Address,
+    uploads: Uploads,
+    copy: Box<dyn Copy>,
+    held: Option<Held>,
+    reported: Moment,
+}
+
+/// What waits for a task's uploads. The thread does not, so slow storage is not taken for a helper that hangs.
+enum Held {
+    Message(Box<Message>),
+    Outcome(Outcome),
 }
 
 /// What has come of a task, or that it goes on.
@@ -39,7 +56,7 @@ pub(crate) struct Report {
     pub id: u64,
     pub source: Address,
     pub outcome: Result<Outcome, Failure>,
-    /// With the last report. They may still be on their way.
+    /// With the last report. They have ended, but may have failed.
     pub uploads: Option<Uploads>,
 }
 
@@ -64,49 +81,87 @@ impl Copier {
             Work::Log(work) => Box::new(LogCopy::new(task, work, io.now())),
             Work::Image { span, snapshot } => Box::new(ImageCopy::new(task, span, snapshot, io)),
         };
-        self.copies.insert(task.id, (task.source, Uploads::new(Objects { storage, label }, task.time), copy));
+        let uploads = Uploads::new(Objects { storage, label }, task.time);
+        self.copies
+            .insert(task.id, Copying { source: task.source, uploads, copy, held: None, reported: io.now() });
     }
 
     pub fn cancel(&mut self, id: u64) {
-        self.copies.remove(&id).into_iter().for_each(|(_, uploads, _)| uploads.discard());
+        self.copies.remove(&id).into_iter().for_each(|it| it.uploads.discard());
     }
 
     pub fn receive(&mut self, message: Message, io: &mut dyn Io) {
-        let expecting = self.copies.iter_mut().find(|(_, (_, _, copy))| copy.expects(&message));
-        let Some((&id, (_, uploads, copy))) = expecting else { return };
-        if let Some(outcome) = copy.receive(message, uploads, io).transpose() {
-            self.report(id, outcome);
+        let expecting = self.copies.iter_mut().find(|(_, it)| it.held.is_none() && it.copy.expects(&message));
+        if let Some((&id, copying)) = expecting {
+            copying.held = Some(Held::Message(message.into()));
+            self.release(id, io);
         }
     }
 
     pub fn lost(&mut self, peer: Peer) {
-        let cut_off = self.copies.iter().filter(|(_, (source, ..))| Peer::At(*source) == peer);
-        Vec::from_iter(cut_off.map(|(&id, _)| id))
+        let is_cut_off =
+            |it: &Copying| Peer::At(it.source) == peer && !matches!(it.held, Some(Held::Outcome(_)));
+        Vec::from_iter(self.copies.iter().filter(|(_, it)| is_cut_off(it)).map(|(&id, _)| id))
             .into_iter()
             .for_each(|id| self.report(id, Ok(Outcome::Silent)));
     }
 
     pub fn poll(&mut self, io: &mut dyn Io) -> Moment {
-        let polled = Vec::from_iter(self.copies.iter_mut().map(|(&id, (_, _, copy))| (id, copy.poll(io))));
-        let due =
-            polled.into_iter().filter_map(|(id, polled)| polled.map_err(|it| self.report(id, Ok(it))).ok());
-        due.min().unwrap_or(Moment::NEVER)
+        let mut due = Moment::NEVER;
+        for id in Vec::from_iter(self.copies.keys().copied()) {
+            self.release(id, io);
+            let Some(copying) = self.copies.get_mut(&id) else { continue };
+            if copying.held.is_none() {
+                match copying.copy.poll(io) {
+                    Ok(next) => due = due.min(next),
+                    Err(outcome) => self.report(id, Ok(outcome)),
+                }
+                continue;
+            }
+            due = due.min(io.now() + LOOK_AGAIN);
+            if io.now() >= copying.reported + REPORT_AGAIN {
+                copying.reported = io.now();
+                self.report(id, Ok(Outcome::Working));
+            }
+        }
+        due
     }
 
     pub fn take_reports(&mut self) -> Vec<Report> {
         std::mem::take(&mut self.reports)
     }
 
+    /// Goes on with what a task holds, as far as its uploads allow.
+    fn release(&mut self, id: u64, io: &mut dyn Io) {
+        let Copying { uploads, copy, held, .. } = self.copies.get_mut(&id).expect("the task is under way");
+        match held.take() {
+            Some(Held::Message(message)) if uploads.has_room() => {
+                match copy.receive(*message, uploads, io).transpose() {
+                    Some(Ok(outcome)) if has_objects(&outcome) => {
+                        *held = Some(Held::Outcome(outcome));
+                        self.release(id, io);
+                    }
+                    Some(outcome) => self.report(id, outcome),
+                    None => {}
+                }
+            }
+            Some(Held::Outcome(outcome)) if uploads.have_ended() => self.report(id, Ok(outcome)),
+            waiting => *held = waiting,
+        }
+    }
+
     fn report(&mut self, id: u64, outcome: Result<Outcome, Failure>) {
-        let (source, goes_on) = (self.copies[&id].0, matches!(outcome, Ok(Outcome::Working)));
-        let mut uploads = if goes_on { None } else { self.copies.remove(&id).map(|(_, uploads, _)| uploads) };
-        if let Some(useless) =
-            uploads.take_if(|_| !matches!(outcome, Ok(Outcome::Log(Ok(_)) | Outcome::Image(Ok(_)))))
-        {
+        let (source, goes_on) = (self.copies[&id].source, matches!(outcome, Ok(Outcome::Working)));
+        let mut uploads = if goes_on { None } else { self.copies.remove(&id).map(|it| it.uploads) };
+        if let Some(useless) = uploads.take_if(|_| !outcome.as_ref().is_ok_and(has_objects)) {
             useless.discard();
         }
         self.reports.push(Report { id, source, outcome, uploads });
     }
+}
+
+fn has_objects(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Log(Ok(_)) | Outcome::Image(Ok(_)))
 }
 
 /// Runs beside a storage node's ledgers and store, and does the tasks that they pass on from the writer. So data goes from

@@ -11,6 +11,8 @@ use crate::storage::Pending;
 use crate::writer::Failure;
 
 const MAX_UNDER_WAY: usize = 32;
+/// The last rows of an image, and its contents.
+const PUTS_A_MESSAGE: usize = 2;
 
 pub struct Uploads {
     pub objects: Objects,
@@ -40,6 +42,16 @@ impl Uploads {
             upload => self.under_way.push_back(upload),
         }
         Ok(sealed.link)
+    }
+
+    /// Whether the most that one message leads to can be put without a wait.
+    pub fn has_room(&self) -> bool {
+        self.under_way.iter().rev().skip(MAX_UNDER_WAY - PUTS_A_MESSAGE).all(Pending::has_ended)
+    }
+
+    /// Whether none is still on its way.
+    pub fn have_ended(&self) -> bool {
+        self.under_way.iter().all(Pending::has_ended)
     }
 
     /// Waits until no more than so many are `left` under way.

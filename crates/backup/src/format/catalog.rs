@@ -7,6 +7,7 @@ use hence_causal::{StartId, Time};
 use hence_lattice::Span;
 use hence_lattice::spans::Spans;
 use hence_wire::Dates;
+use hence_wire::backup::Target;
 use hence_wire::map::{CodeId, Map};
 use hence_wire::message::archive::Held;
 use hence_wire::message::invoke::Bundle;
@@ -78,6 +79,40 @@ impl Object for Head {
     const FOLDER: &str = "head";
 }
 
+/// Says that at the date in its name the cluster was running with another history. Each replaces the one before.
+#[derive(Serialize, Deserialize)]
+pub struct Fork;
+
+impl Fork {
+    /// The name of the one for this date.
+    pub fn name(date_ms: u64) -> String {
+        format!("{}/{date_ms:016}", Fork::FOLDER)
+    }
+
+    /// The date in such a name.
+    pub fn date_of(name: &str) -> Option<u64> {
+        Commit::number_of(name)
+    }
+}
+
+impl Object for Fork {
+    const FOLDER: &str = "fork";
+}
+
+/// What the operator chose. The backup keeps it, so that it outlasts a stop.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Options {
+    pub keep: Duration,
+    pub renew_after: Duration,
+    pub hold_bytes: u64,
+}
+
+impl From<&Target> for Options {
+    fn from(&Target { keep, renew_after, hold_bytes, .. }: &Target) -> Options {
+        Options { keep, renew_after, hold_bytes }
+    }
+}
+
 /// Adds all that every ledger saved in `after < time <= end.time`, and says what else a restore to then needs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Commit {
@@ -91,6 +126,9 @@ pub struct Commit {
     /// The cluster's latest cold start, unless an earlier release wrote this.
     #[serde(default)]
     pub start: Option<StartId>,
+    /// Those that it was written with, unless an earlier release did that.
+    #[serde(default)]
+    pub options: Option<Options>,
     /// The log has no gap after this time.
     pub log_start: Time,
     /// The previous commit's end, or else `log_start`.

@@ -9,6 +9,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::OptionFuture;
 use futures_util::{StreamExt, TryStreamExt};
 use hence_wire::backup::BucketAccess;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential};
@@ -18,9 +19,11 @@ use object_store::{
     ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, StaticCredentialProvider,
 };
 use tokio::runtime::Runtime;
+use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{MAX_OBJECT_BYTES, Pending, Storage};
+use crate::format::{Object, Rows};
 
 /// Begins the name of a place in a bucket.
 pub const SCHEME: &str = "s3://";
@@ -29,6 +32,8 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_BYTES_A_SECOND: u64 = 32 << 10;
 /// A listing may have hundreds of pages.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(120);
+/// With more puts of rows than this, a slow link has too little left for each, and for the log.
+const ROWS_AT_ONCE: usize = 2;
 
 /// Requests go on here while their callers do other things.
 static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
@@ -45,6 +50,7 @@ pub struct Bucket {
     store: AmazonS3,
     prefix: Path,
     runtime: &'static Runtime,
+    turns_of_rows: Arc<Semaphore>,
 }
 
 #[derive(Debug)]
@@ -87,6 +93,7 @@ impl Bucket {
             store: store.with_http_connector(Direct(client)).build().map_err(explain)?,
             prefix,
             runtime: RUNTIME.as_ref().map_err(io::Error::kind)?,
+            turns_of_rows: Arc::new(Semaphore::new(ROWS_AT_ONCE)),
         })
     }
 
@@ -99,7 +106,11 @@ impl Bucket {
         call: impl Future<Output = io::Result<T>> + Send + 'static,
     ) -> Pending<T> {
         let (runtime, task) = (self.runtime, AbortOnDropHandle::new(self.runtime.spawn(call)));
-        Pending::UnderWay(Box::new(move || runtime.block_on(task)?))
+        let handle = task.abort_handle();
+        Pending::UnderWay {
+            has_ended: Box::new(move || handle.is_finished()),
+            wait: Box::new(move || runtime.block_on(task)?),
+        }
     }
 }
 
@@ -117,7 +128,17 @@ impl Storage for Bucket {
     }
 
     fn begin_create(&self, name: &str, bytes: Vec<u8>) -> Pending<()> {
-        self.begin(create(self.store.clone(), self.path(name), bytes.into()))
+        let turns = name.starts_with(Rows::FOLDER).then(|| self.turns_of_rows.clone());
+        let creation = create(self.store.clone(), self.path(name), bytes.into());
+        self.begin(async move {
+            let _turn = OptionFuture::from(turns.map(Semaphore::acquire_owned)).await;
+            creation.await
+        })
+    }
+
+    fn begin_find(&self, name: &str) -> Pending<()> {
+        let (store, path) = (self.store.clone(), self.path(name));
+        self.begin(async move { within(TIMEOUT, store.head(&path)).await.map(drop) })
     }
 
     fn read(&self, name: &str) -> io::Result<Vec<u8>> {

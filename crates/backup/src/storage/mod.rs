@@ -27,15 +27,23 @@ pub fn open(to: &str, access: Option<&BucketAccess>) -> io::Result<Arc<dyn Stora
 #[must_use]
 pub enum Pending<T> {
     Done(io::Result<T>),
-    UnderWay(Box<dyn FnOnce() -> io::Result<T> + Send>),
+    UnderWay { has_ended: Box<dyn Fn() -> bool + Send>, wait: Box<dyn FnOnce() -> io::Result<T> + Send> },
 }
 
 impl<T> Pending<T> {
+    /// Whether [`Pending::wait`] would return at once.
+    pub fn has_ended(&self) -> bool {
+        match self {
+            Pending::Done(_) => true,
+            Pending::UnderWay { has_ended, .. } => has_ended(),
+        }
+    }
+
     /// Blocks until it has ended.
     pub fn wait(self) -> io::Result<T> {
         match self {
             Pending::Done(outcome) => outcome,
-            Pending::UnderWay(wait) => wait(),
+            Pending::UnderWay { wait, .. } => wait(),
         }
     }
 }
@@ -44,7 +52,8 @@ impl<T> Pending<T> {
 ///
 /// The calls that have defaults are for storage that is far away, where many must be under way at once.
 pub trait Storage: Send + Sync {
-    /// Makes an object, whole or not at all, and returns once it is durable. Fails with `AlreadyExists` if the name is taken.
+    /// Makes an object, whole or not at all, and returns once it is durable. Fails with `AlreadyExists` only if the name is
+    /// known to be another object's.
     fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
 
     /// Fails with `NotFound` if there is no such object.
@@ -62,6 +71,11 @@ pub trait Storage: Send + Sync {
 
     fn begin_read(&self, name: &str) -> Pending<Vec<u8>> {
         Pending::Done(self.read(name))
+    }
+
+    /// Fails with `NotFound` if there is no such object.
+    fn begin_find(&self, name: &str) -> Pending<()> {
+        Pending::Done(self.read(name).map(drop))
     }
 
     /// A folder comes after all that is in it.

@@ -9,10 +9,10 @@ use hence_causal::{Time, rules};
 
 use super::Failure;
 use crate::copier::Uploads;
-use crate::format::{Commit, Head, Label, LedgerPart, Link, Object, Point, Sealed};
+use crate::format::{Commit, Fork, Head, Label, LedgerPart, Link, Object, Point, Sealed};
 use crate::reader::{Objects, unless_missing};
 use crate::storage::Storage;
-use crate::{Backup, Flaw, Result};
+use crate::{Backup, Error, Flaw, Result};
 
 pub struct Catalog {
     pub objects: Objects,
@@ -35,10 +35,16 @@ impl Catalog {
         let objects = Objects { storage, label };
         let mut catalog = Catalog { uploads: Uploads::new(objects.clone(), Time::ZERO), objects, tip: None };
         catalog.uploads.check_label()?;
-        // A head that is missing or damaged is about to be replaced.
-        let head = catalog.objects.head().ok().flatten();
-        catalog.tip =
-            catalog.last_stored()?.map(|(commit, link)| Tip { stored_end: commit.end.time, commit, link });
+        // A head that is missing or damaged is about to be replaced. One that cannot be read may tell of a lost commit.
+        let head = match catalog.objects.head() {
+            Err(error @ Error::Object { flaw: Flaw::Unreadable(_), .. }) => return Err(error.into()),
+            head => head.ok().flatten(),
+        };
+        catalog.tip = catalog.objects.last_stored()?.map(|(commit, link)| Tip {
+            stored_end: commit.end.time,
+            commit,
+            link,
+        });
         match (head, &mut catalog.tip) {
             (Some(head), Some(tip)) if head.commit == tip.link => tip.commit.extend_to(head.end),
             (Some(head), tip) if tip.as_ref().is_none_or(|tip| head.number >= tip.commit.number) => {
@@ -47,16 +53,6 @@ impl Catalog {
             _ => {}
         }
         Ok(catalog)
-    }
-
-    fn last_stored(&self) -> Result<Option<(Commit, Link)>> {
-        for folder in self.objects.list(Commit::FOLDER)?.iter().rev() {
-            if let Some(number) = self.objects.list(folder)?.iter().rev().find_map(|it| Commit::number_of(it))
-            {
-                return self.objects.named(&Commit::name(number)).map(Some);
-            }
-        }
-        Ok(None)
     }
 
     /// The last commit, extended to the head's end.
@@ -96,6 +92,8 @@ impl Catalog {
         self.check_tip()?;
         if rules::holds(831) {
             self.uploads.wait_until(0)?;
+            // The volume may have been replaced by a copy that was made before they were put.
+            self.objects.begin_find(&self.uploads.names)()?;
         }
         let sealed = commit.seal_as(self.objects.label.backup, Commit::name(commit.number));
         // It may be stored even if that seems to fail.
@@ -126,12 +124,22 @@ impl Catalog {
         if draft.after < draft.end.time { self.append(draft) } else { Ok(()) }
     }
 
+    /// Leaves word for a restore that the cluster is running at this date, with a history that the backup lacks.
+    pub fn note_fork(&self, date_ms: u64) -> Result<(), Failure> {
+        self.replace(Fork::FOLDER, &Fork.seal_as(self.objects.label.backup, Fork::name(date_ms)))
+    }
+
     fn replace_head(&self) -> Result<(), Failure> {
         let Tip { commit, link, .. } = self.tip.as_ref().expect("a head follows its commit");
         let head = Head { number: commit.number, commit: link.clone(), end: commit.end };
-        self.create(&head.seal_as(self.objects.label.backup, head.name()))?;
-        let heads = self.objects.list(Head::FOLDER)?;
-        heads.iter().take_while(|&name| *name < head.name()).try_for_each(|name| self.remove(name))
+        self.replace(Head::FOLDER, &head.seal_as(self.objects.label.backup, head.name()))
+    }
+
+    /// Stores an object, and removes those that sort before it in its `folder`.
+    fn replace(&self, folder: &str, sealed: &Sealed) -> Result<(), Failure> {
+        self.create(sealed)?;
+        let names = self.objects.list(folder)?;
+        names.iter().take_while(|&name| *name < sealed.link.name).try_for_each(|name| self.remove(name))
     }
 
     fn remove(&self, name: &str) -> Result<(), Failure> {

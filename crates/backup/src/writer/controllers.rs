@@ -14,8 +14,11 @@ use hence_wire::backup::{Progress, Target};
 use hence_wire::ballot::Rank;
 use hence_wire::map::{Map, NodeId, Role};
 use hence_wire::message::archive::{Archive, News, WriterReport};
+use hence_wire::message::invoke::Invoke;
 use hence_wire::{Address, Io, Moment, Peer};
 
+use super::code::HeldCode;
+use super::encoded_size;
 use super::maps::{Change, restores_differently};
 
 /// The time between the reports of a writer at work. A deploy's place in the log is known to within this.
@@ -27,8 +30,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 const LATELY: Duration = Duration::from_secs(1);
 /// This machine's wall clock is more exact than the median of all, unless it is this far from it.
 const MAX_CLOCK_ERROR: Duration = Duration::from_secs(1);
-/// Past this many, the oldest gives way to the next. A later map will do for any cut.
-const MAX_CHANGES: usize = 32;
+/// Once the changes take about this much, the newest gives way to the next, and the dates between the two are refused.
+const MAX_BYTES_OF_CHANGES: usize = 128 << 20;
 
 pub struct Controllers {
     node: NodeId,
@@ -38,6 +41,8 @@ pub struct Controllers {
     /// The changes that the backup may lack. They outlast a session, so that a cut from while the storage was away
     /// gets the map of its own time.
     changes: VecDeque<Change>,
+    /// The code that they have brought.
+    pub code: HeldCode,
     /// Every ledger has closed this time.
     pub frontier: Time,
     confirmed: Time,
@@ -59,6 +64,7 @@ impl Controllers {
             home,
             map: None,
             changes: VecDeque::new(),
+            code: HeldCode::default(),
             frontier: Time::ZERO,
             confirmed: Time::ZERO,
             unanswered: BTreeMap::new(),
@@ -93,14 +99,24 @@ impl Controllers {
 
     /// Keeps a change, and those before it that cuts from `needed_from` on need.
     fn note_change(&mut self, change: &Change, needed_from: Time) {
+        let kept = self.changes.len() - self.outdated_at(needed_from);
+        let is_full = kept * encoded_size(&change.map) > MAX_BYTES_OF_CHANGES;
         match self.changes.back_mut() {
             // It may have missed a change and its reversal. Its map must outrank that, which another writer may have saved.
             Some(last) if !restores_differently(&last.map, &change.map) => last.map = change.map.clone(),
+            Some(last) if is_full => *last = Change { from: last.from, ..change.clone() },
             _ => self.changes.push_back(change.clone()),
         }
-        self.changes
-            .drain(..self.outdated_at(needed_from).max(self.changes.len().saturating_sub(MAX_CHANGES)));
+        self.changes.drain(..self.outdated_at(needed_from));
         self.changes[0].from = Time::ZERO;
+        self.hold_code(needed_from);
+    }
+
+    /// Holds the code that has been deployed since the backup's `head`.
+    fn hold_code(&mut self, head: Time) {
+        let mut named = self.changes.iter().skip(self.outdated_at(head)).map(|it| it.map.named_code());
+        let saved = named.next().unwrap_or_default();
+        self.code.want(named.flatten().filter(|id| !saved.contains(id)).collect());
     }
 
     /// Whether the map is as new as any that a record up to `time` was written under.
@@ -127,6 +143,7 @@ impl Controllers {
     /// Takes word of a commit, by this writer or another. A longer log is no help while images are lacking.
     pub fn note_progress(&mut self, progress: Progress) {
         let before = self.progress.replace(progress).unwrap_or_default();
+        self.hold_code(progress.head);
         if (progress.latest > before.latest || progress.imaged > before.imaged)
             && self.failure.take().is_some()
         {
@@ -135,7 +152,7 @@ impl Controllers {
     }
 
     /// Takes a controller's answer. Returns its map if that is new.
-    pub fn hear(&mut self, from: Peer, news: News, io: &dyn Io) -> Option<Change> {
+    pub fn hear(&mut self, from: Peer, news: News, io: &mut dyn Io) -> Option<Change> {
         let now = io.now();
         if news.date > Time::ZERO {
             self.median = Some((news.date, news.asked, now));
@@ -161,6 +178,9 @@ impl Controllers {
             news.progress.into_iter().for_each(|progress| self.note_progress(progress));
         }
         self.frontier = self.frontier.max(news.frontier);
+        if let Some(id) = self.code.next() {
+            io.send(from, Invoke::AskCode(id).into());
+        }
         let all = self.addresses();
         if let Some((frontier, answered)) = self.unanswered.get_mut(&news.asked) {
             answered.insert(from);

@@ -7,6 +7,7 @@
 //! catalog. It blocks on the storage, so it needs a thread of its own.
 
 mod catalog;
+mod code;
 mod controllers;
 mod expiry;
 mod images;
@@ -23,6 +24,7 @@ use hence_causal::LedgerId;
 use hence_wire::backup::Target;
 use hence_wire::map::NodeId;
 use hence_wire::message::archive::Archive;
+use hence_wire::message::invoke::Invoke;
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
 use crate::storage::Storage;
@@ -39,6 +41,13 @@ const MAX_SLOW_TURN: Duration = Duration::from_secs(15);
 const REST_FACTOR: u32 = 30;
 const MAX_REST: Duration = Duration::from_secs(10);
 const BACKLOG_AFTER: Duration = Duration::from_secs(6);
+/// A take-over throws away the images that are under way, and those may be what slows the writer down. So the others wait this much
+/// longer, and as long again as the images have taken.
+const IMAGING_GRACE: Duration = Duration::from_secs(1);
+
+/// The failure that writers report of a backup which can never have the cluster's writes.
+pub const DIVERGED: &str = "the backup has a history that the cluster has since lost, or that of a clone, so nothing is added to it: \
+                            keep it, and start one elsewhere";
 
 /// Sizes and times that affect cost and never correctness. Simulations shrink them.
 #[derive(Clone, Copy, Debug)]
@@ -66,10 +75,7 @@ pub(crate) enum Failure {
     OtherFolder,
     #[error("another writer has taken over")]
     Overtaken,
-    #[error(
-        "the backup has a history that the cluster has since lost, or that of a clone, so nothing is added to it: keep \
-         it, and start one elsewhere"
-    )]
+    #[error("{DIVERGED}")]
     Diverged,
     #[error("ledger {0} gives no more of its log")]
     NoLog(LedgerId),
@@ -134,6 +140,10 @@ impl Writer {
 
     fn fail(&mut self, failure: Failure, io: &mut dyn Io) {
         let wasted = self.session.as_ref().map(|session| io.now().since(session.moved)).unwrap_or_default();
+        if let (Failure::Diverged, Some(session)) = (&failure, &self.session) {
+            // The next session tries again.
+            _ = session.note_fork(self.controllers.date(io));
+        }
         self.stand_by(io);
         if matches!(failure, Failure::Unwritable(..)) && self.controllers.failure.is_some() {
             self.stands_by_until = self.stands_by_until + MAX_REST.min(REST_FACTOR * wasted);
@@ -167,6 +177,10 @@ impl Writer {
         if let Some(progress) = session.commit(&self.controllers, io)? {
             self.controllers.note_progress(progress);
             self.controllers.hurry();
+            // Operators hear of the new window before the old one's files go.
+            self.controllers.poll(Some(busy_for(session, self.slowest_turn, io.now())), io);
+            io.flush();
+            session.sweep(io);
             return Ok(io.now());
         }
         Ok(due)
@@ -174,7 +188,10 @@ impl Writer {
 }
 
 impl Machine for Writer {
-    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+    fn receive(&mut self, from: Peer, mut message: Message, io: &mut dyn Io) {
+        if let Message::Invoke(Invoke::Code(id, bundle)) = &mut message {
+            *bundle = self.controllers.code.hear(*id, bundle.take());
+        }
         let result = match (message, &mut self.session) {
             (Message::Archive(Archive::News(news)), session) => {
                 let must_yield = news.busy.is_some_and(|other| other < self.node || session.is_none());
@@ -207,13 +224,25 @@ impl Machine for Writer {
             Moment::NEVER
         });
         self.note_turn(began, io.now());
-        let busy_for = self.session.as_ref().map(|_| STAND_BY + SLOW_TURNS * self.slowest_turn);
+        let busy_for = self.session.as_ref().map(|it| busy_for(it, self.slowest_turn, io.now()));
         self.turn_due = due.min(self.controllers.poll(busy_for, io)).max(io.now());
         self.turn_due
     }
 }
 
+/// How long the other writers are to stand by.
+fn busy_for(session: &Session, slowest_turn: Duration, now: Moment) -> Duration {
+    let grace = session.imaging_since().map(|since| MAX_SLOW_TURN.min(IMAGING_GRACE + now.since(since)));
+    STAND_BY + SLOW_TURNS * slowest_turn + grace.unwrap_or_default()
+}
+
 /// The next multiple of `period` after `now`. What is timed by this happens together.
 fn next_tick(now: Moment, period: Duration) -> Moment {
     Moment((now.0 + 1).next_multiple_of(period.as_micros() as u64))
+}
+
+/// Stands for the memory that something takes.
+fn encoded_size(value: &impl serde::Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("it has come in a message")
 }

@@ -113,6 +113,16 @@ impl Session {
         Time(self.catalog.last().map_or(0, |last| last.end.time.0) + 1)
     }
 
+    /// See [`Tasks::imaging_since`].
+    pub fn imaging_since(&self) -> Option<Moment> {
+        self.tasks.imaging_since()
+    }
+
+    /// See [`Catalog::note_fork`].
+    pub fn note_fork(&self, date: Time) -> Result<(), Failure> {
+        self.catalog.note_fork(date.as_millis())
+    }
+
     pub fn close(self, io: &mut dyn Io) {
         self.tasks.close(io);
         self.catalog.uploads.discard();
@@ -129,7 +139,7 @@ impl Session {
             Message::Invoke(Invoke::Code(id, bundle)) => {
                 return self.maps.receive(id, bundle.as_deref(), &mut self.catalog.uploads, io);
             }
-            message => self.tasks.receive(message, &mut self.catalog.uploads, io),
+            message => self.tasks.receive(message, &self.catalog.uploads, io),
         }
         Ok(())
     }
@@ -237,13 +247,15 @@ impl Session {
         let Some(end) = self.cut.take_if(is_ready) else { return Ok(None) };
         let draft = self.catalog.draft();
         let start = Some(controllers.map().starts.latest());
-        let mut commit = self.complete(Commit { end, start, ..draft.clone() }, io)?;
+        let mut commit =
+            self.complete(Commit { end, start, options: Some((&self.target).into()), ..draft.clone() }, io)?;
         let window = commit.window;
-        // A backup that cannot drop its old end must still go on.
-        let warn = |error| tracing::warn!("old parts of the backup do not expire: {error}");
-        self.expiry.shorten(&mut commit, self.target.keep, || self.catalog.backup()).unwrap_or_else(warn);
+        self.expiry
+            .shorten(&mut commit, self.target.keep, || self.catalog.backup())
+            .unwrap_or_else(warn_of_expiry);
         let is_idle = commit.ledgers.iter().all(|part| part.log.is_empty())
             && commit.window == window
+            && commit.options == draft.options
             && (commit.start, commit.log_start, &commit.images, &commit.maps)
                 == (draft.start, draft.log_start, &draft.images, &draft.maps);
         match (draft.is_restorable(), commit.is_restorable()) {
@@ -260,11 +272,17 @@ impl Session {
             latest: commit.window.map_or(Time::ZERO, |it| it.latest.time),
             imaged: self.images.share(),
         };
-        let expired = commit.expired;
         if is_idle { self.catalog.extend_to(end) } else { self.catalog.append(commit) }?;
-        self.expiry.sweep(expired, &self.catalog.objects, || self.catalog.backup()).unwrap_or_else(warn);
-        self.moved = io.now();
         Ok(Some(progress))
+    }
+
+    /// Follows each commit, and removes some of what has expired.
+    pub fn sweep(&mut self, io: &dyn Io) {
+        let expired = self.catalog.last().map_or(Time::ZERO, |last| last.expired);
+        self.expiry
+            .sweep(expired, &self.catalog.objects, || self.catalog.backup())
+            .unwrap_or_else(warn_of_expiry);
+        self.moved = io.now();
     }
 
     /// Stores all that has come up to the end of a draft, and adds it to that.
@@ -293,4 +311,9 @@ impl Session {
         }
         Ok(commit)
     }
+}
+
+/// A backup that cannot drop its old end must still go on.
+fn warn_of_expiry(error: crate::Error) {
+    tracing::warn!("old parts of the backup do not expire: {error}");
 }

@@ -76,14 +76,12 @@ impl Cluster {
 
     /// Makes a new copy give up all backups that came with it.
     pub fn leave_backups_to_original(&self, map: &mut Map) -> Result<()> {
-        if self.is_new_copy(map)? {
-            write_json(&self.dir.join(OWN_BACKUPS), &Vec::<u64>::new())?;
-            if let Some(target) = map.backup.take() {
-                eprintln!(
-                    "This folder is a copy, and has no backup: {} is the original's. `hence backup start` one in another folder.",
-                    target.to
-                );
-            }
+        write_json(&self.dir.join(OWN_BACKUPS), &Vec::<u64>::new())?;
+        if let Some(target) = map.backup.take() {
+            eprintln!(
+                "This folder is a copy, and has no backup: {} is the original's. `hence backup start` one in another folder.",
+                target.to
+            );
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hence_backup::{Backup, Plan};
 use hence_causal::Time;
 use hence_lattice::Span;
@@ -99,14 +99,18 @@ impl Restore {
         ensure!(self.part.is_none() || cluster.description.local.is_none(), ONLY_ON_MANY_MACHINES);
         let begun = begun_in(&cluster, &backup, chosen)?;
         let cut = begun.or(chosen).unwrap_or(latest.time);
-        let plan = backup.plan(cut, &self.share()?)?;
+        let mut plan = backup.plan(cut, &self.share()?)?;
         if begun.is_some() {
             eprintln!("Going on with the restore that was begun in {}", dir.display());
             let rows = self.scratch.rebuild(dir, &plan)?;
             return Ok((cluster, plan, rows));
         }
+        if self.at.is_none() {
+            check_latest(&backup, latest.date_ms)?;
+        }
         let date = super::logs::date(Time::from_millis(self.at.unwrap_or(latest.date_ms)));
         eprintln!("Restoring the cluster as it was at {date}");
+        revoke_keys(&backup, &mut plan);
         // Until there is a map to say so. Otherwise `hence up` would make an empty cluster here if this were killed.
         write_file(&dir.join(RESTORE_NOTE), "A restore into this folder has begun.\n")?;
         let founded = self.found(cluster, &backup, &plan);
@@ -152,6 +156,30 @@ impl Restore {
         cluster.remember(&map);
         cluster.save()?;
         Ok((cluster, rows))
+    }
+}
+
+/// Nothing tells a clone from its original, so only the operator knows which of two histories is wanted.
+fn check_latest(backup: &Backup, latest_ms: u64) -> Result<()> {
+    let Some(date_ms) = backup.outlived_at()? else { return Ok(()) };
+    bail!(
+        "its cluster was still running at {}, with another history, of which the backup has nothing. Either a clone took the \
+         backup, or the cluster's disks went back in time. To restore the history that it has, give --at {latest_ms}",
+        super::logs::date(Time::from_millis(date_ms))
+    )
+}
+
+fn revoke_keys(backup: &Backup, plan: &mut Plan) {
+    let before = plan.map.apps.clone();
+    if let Err(error) = backup.revoke_keys(&mut plan.map, plan.cut) {
+        eprintln!(
+            "Keys that may have been revoked since are left out, as {error}. Make others with `hence key APP --new`"
+        );
+    }
+    for (name, app) in before {
+        for key in app.keys.iter().filter(|key| !plan.map.apps[&name].keys.contains(key)) {
+            eprintln!("The key {} of {name} stays revoked", key.label);
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -32,6 +33,15 @@ pub fn assert_says(text: String, words: &str) {
 pub fn assert_verified(cluster: &Cluster) {
     cluster.wait_until_whole();
     assert_says(cluster.run("backup verify backup"), "the same as the cluster's");
+}
+
+/// The files of its backup, but for the note that another history leaves there.
+pub fn history_in(cluster: &Cluster) -> Vec<PathBuf> {
+    let paths = fs::read_dir(cluster.backup_folder()).unwrap().map(|entry| entry.unwrap().path());
+    let folders = paths.filter(|path| path.is_dir() && !path.ends_with("fork"));
+    let mut files = Vec::from_iter(folders.flat_map(|folder| files_in(&folder)));
+    files.sort();
+    files
 }
 
 #[test]
@@ -314,9 +324,9 @@ fn a_cluster_that_has_gone_back_in_time_adds_nothing_to_its_backup() {
     succeeds(Command::new("cp").arg("-a").arg(cluster.dir()).arg(&image));
     cluster.up("");
     client.write(json!([["set.add", "histories", "first"]]));
-    cluster.wait_until_backed_up();
+    let date = cluster.wait_until_backed_up();
     destroy(&cluster);
-    let files = files_in(&cluster.backup_folder());
+    let files = history_in(&cluster);
 
     fs::rename(image, cluster.dir()).unwrap();
     cluster.up("");
@@ -324,11 +334,11 @@ fn a_cluster_that_has_gone_back_in_time_adds_nothing_to_its_backup() {
     await_output(&cluster, "status", "a history that the cluster has since lost");
     cluster.run("backup stop");
     assert_says(cluster.refuses("backup start backup"), "a history that the cluster has since lost");
-    assert_eq!(files_in(&cluster.backup_folder()), files);
+    assert_eq!(history_in(&cluster), files);
     cluster.run("backup start second");
     destroy(&cluster);
 
-    let (_new, mut client) = cluster.restore(&client, "--storage 3");
+    let (_new, mut client) = cluster.restore(&client, &format!("--storage 3 --at {date}"));
     assert_eq!(client.read(json!([["set.members", "histories"]])), json!([["first"]]));
 }
 

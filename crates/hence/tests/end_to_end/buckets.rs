@@ -8,6 +8,7 @@ use serde_json::Value;
 use crate::backups::{assert_says, await_output, now_ms};
 use crate::full_disks::BRISK;
 use crate::harness::{Client, Cluster, Mishap, S3, Tallies, eventually, fails, succeeds};
+use crate::machines::Foreground;
 use crate::restores::{destroy, files_in, read_every_kind, write_every_kind};
 
 const TO: &str = "s3://bucket/backups/first";
@@ -92,8 +93,7 @@ fn old_objects_expire_and_a_missing_one_is_named() {
     cluster.run(&format!("backup start {TO} --keep-s 2 --renew-s 1"));
     eventually("the first images have gone", || first_rows.iter().all(|it| !it.exists()).then_some(()));
     assert!(!first_rows.is_empty());
-    // The writer reports its window only after it has removed what fell out of it.
-    eventually("the window has moved", || (date(&cluster, "earliest_ms") > earliest).then_some(()));
+    assert!(date(&cluster, "earliest_ms") > earliest);
     destroy(&cluster);
 
     let verify = || s3.command(&cluster, &format!("backup verify {TO} --offline"));
@@ -127,4 +127,20 @@ fn a_bucket_that_cannot_hold_a_backup_is_refused_with_the_reason() {
     assert_says(fails(&mut start("s3://bucket")), "not empty");
     assert_says(cluster.run("backup stop"), "No backup is running");
     succeeds(start(&format!("{TO}/")).env("AWS_ACCESS_KEY_ID", format!("{}\r", S3::KEY_ID)));
+}
+
+#[test]
+fn images_that_take_long_to_upload_are_kept() {
+    let (s3, (cluster, mut client)) = (S3::new(), Cluster::serving_with("--storage 3"));
+    write_every_kind(&mut client, 1);
+    s3.suffer(Mishap::SlowRows(Duration::from_secs(6)));
+    let log = cluster.scratch.path().join("start.log");
+    let _start = Foreground::start(&mut s3.command(&cluster, &format!("backup start {TO}")), &log);
+    eventually("a slow image counts", || {
+        let status = cluster.run("status");
+        (status.contains("% of the keys") && !status.contains("copied 0%")).then_some(())
+    });
+    s3.suffer(Mishap::None);
+    wait_until_backed_up(&cluster);
+    assert_says(cluster.run(&format!("backup verify {TO}")), "the same as the cluster's");
 }

@@ -5,6 +5,8 @@
 #![allow(clippy::disallowed_methods)]
 
 mod added_ledgers;
+mod backup_commands;
+mod backup_storage;
 mod backups;
 mod bad_input;
 mod balancer;

@@ -86,11 +86,12 @@ impl Storage for Distant {
 
     fn begin_create(&self, name: &str, bytes: Vec<u8>) -> Pending<()> {
         let (folder, name) = (self.0.clone(), name.to_owned());
-        Pending::UnderWay(Box::new(move || {
+        let wait = Box::new(move || {
             let is_away =
                 matches!(*folder.condition.lock().expect("there is one thread"), Condition::Unmounted);
             if is_away { Err(ErrorKind::TimedOut.into()) } else { folder.create(&name, &bytes) }
-        }))
+        });
+        Pending::UnderWay { has_ended: Box::new(|| true), wait }
     }
 
     fn read(&self, name: &str) -> io::Result<Vec<u8>> {

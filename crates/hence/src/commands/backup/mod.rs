@@ -1,17 +1,20 @@
 //! Starting and stopping the continuous backup, and saying how far it has come.
 
+mod ending;
 mod location;
 mod verify;
 
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use hence_backup::format::{BackupId, Label, Object};
+use ending::catch_up;
+pub use ending::finish_before_down;
+use hence_backup::format::{BackupId, Label, Object, Options};
 use hence_backup::storage::{Folder, Storage};
 use hence_causal::Time;
 use hence_wire::backup::Target;
-use hence_wire::map::{Map, Role};
+use hence_wire::map::Map;
 use hence_wire::message::admin::{Edit, Status};
 pub use location::Location;
 use serde::Serialize;
@@ -22,18 +25,25 @@ use crate::terminal::{print, spinner, wait};
 
 /// `hence status` warns of a backup that is further behind than this.
 const MAX_LAG: Duration = Duration::from_secs(10);
-/// `start` gives up once every writer has been failing for this long.
-const FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long `status` waits for the first word of the writer of a cluster that has just started.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
+const DEFAULTS: Options = Options {
+    keep: Duration::from_secs(7 * 86_400),
+    renew_after: Duration::from_secs(86_400),
+    hold_bytes: 1 << 30,
+};
 
 #[derive(clap::Subcommand)]
 pub enum Backup {
     // Off by default, as it needs a place apart from the cluster. It is the only way back from more than two lost disks, so
     // turn it on for any data that matters. Its threads took about 1% of the CPU. See journal/sharing-a-backup.md.
     Start(Start),
-    /// Stops the backup. What it has can still be restored, or gone on with
-    Stop,
+    /// Stops the backup, once it has all that has been acknowledged. It can still be restored, or gone on with
+    Stop {
+        /// Stop at once, though it may lack the latest writes
+        #[arg(long)]
+        force: bool,
+    },
     /// Shows the dates between which a restore is possible
     Status {
         /// Read the backup in this folder or s3://BUCKET/PREFIX, and ask no cluster
@@ -53,15 +63,15 @@ pub enum Backup {
 pub struct Start {
     /// A folder, which controllers and storage nodes see at the same path, or s3://BUCKET/PREFIX. It must be new, empty or this cluster's backup
     to: String,
-    /// How far back it can be restored. Older files are removed
-    #[arg(long, value_name = "S", default_value_t = 7 * 86_400, value_parser = clap::value_parser!(u32).range(1..))]
-    keep_s: u32,
-    /// How often each key is copied anew. A restore replays up to this much of the log
-    #[arg(long, value_name = "S", default_value_t = 86_400, value_parser = clap::value_parser!(u32).range(1..))]
-    renew_s: u32,
-    /// The most log that each ledger holds while the backup is behind. Past that, every key is copied anew
-    #[arg(long, value_name = "MB", default_value_t = 1024)]
-    hold_mb: u32,
+    /// How far back it can be restored. Older files are removed [default: as before, or a week]
+    #[arg(long, value_name = "S", value_parser = clap::value_parser!(u32).range(1..))]
+    keep_s: Option<u32>,
+    /// How often each key is copied anew. A restore replays up to this much of the log [default: as before, or a day]
+    #[arg(long, value_name = "S", value_parser = clap::value_parser!(u32).range(1..))]
+    renew_s: Option<u32>,
+    /// The most log that each ledger holds while the backup is behind. Past that, every key is copied anew [default: as before, or 1024]
+    #[arg(long, value_name = "MB")]
+    hold_mb: Option<u32>,
 }
 
 impl Backup {
@@ -69,7 +79,7 @@ impl Backup {
         match self {
             Backup::Start(start) => start.run(&Cluster::open(dir)?),
             Backup::Verify(verify) => verify.run(dir),
-            Backup::Stop => stop(&Cluster::open(dir)?),
+            Backup::Stop { force } => ending::stop(&Cluster::open(dir)?, force),
             Backup::Status { to, json } => {
                 let (earliest_ms, latest_ms) = match to {
                     Some(to) => stored_window(&to).with_context(|| format!("cannot use {to}"))?,
@@ -90,29 +100,31 @@ impl Backup {
 
 impl Start {
     fn run(self, cluster: &Cluster) -> Result<()> {
-        let before = cluster.status()?;
-        let running = before.map.backup.as_ref();
+        let status = cluster.status()?;
+        let running = status.map.backup.as_ref();
         let location = Location::new(&self.to, running)?;
         let to = &location.to;
         if let Some(other) = running.filter(|running| running.to != *to) {
             bail!("the cluster is being backed up to {}: `hence backup stop` first", other.to);
         }
-        let label = claim(cluster, &location, &before.map)
+        let label = claim(cluster, &location, &status.map)
             .with_context(|| format!("cannot back up to {to}"))?
             .backup
             .0;
         let running = running.filter(|running| running.label == label);
+        let before = running.map_or_else(|| stored_options(&location), |running| Ok(running.into()))?;
+        let seconds = |count: u32| Duration::from_secs(count.into());
         let target = Target {
             id: running.map_or_else(crate::random_seed, |running| running.id),
             to: to.into(),
             access: location.access.clone(),
             label,
-            keep: Duration::from_secs(self.keep_s.into()),
-            renew_after: Duration::from_secs(self.renew_s.into()),
-            hold_bytes: u64::from(self.hold_mb) << 20,
+            keep: self.keep_s.map_or(before.keep, seconds),
+            renew_after: self.renew_s.map_or(before.renew_after, seconds),
+            hold_bytes: self.hold_mb.map_or(before.hold_bytes, |it| u64::from(it) << 20),
         };
         cluster.edit(Edit::Backup(Some(target.clone())))?;
-        if let Some(failure) = catch_up(cluster, &target, Duration::MAX)? {
+        if let Some(failure) = catch_up(cluster, &target, Duration::MAX)?.as_ref().map(obstacle) {
             ensure!(running.is_none(), "the backup is held up: {failure}");
             cluster.edit(Edit::Backup(None))?;
             bail!("no backup was started: {failure}");
@@ -122,6 +134,13 @@ impl Start {
     }
 }
 
+/// The options that a stopped backup had. If an earlier release did not note them, it keeps as much as it has.
+fn stored_options(location: &Location) -> Result<Options> {
+    let last = hence_backup::last_commit(location.storage.clone())?.unwrap_or_default();
+    let kept = last.window.map(|it| it.latest.time.since(it.earliest.time)).unwrap_or_default();
+    Ok(last.options.unwrap_or(Options { keep: kept.max(DEFAULTS.keep), ..DEFAULTS }))
+}
+
 /// Gives a new backup its label, or checks the one that it has.
 fn claim(cluster: &Cluster, location: &Location, map: &Map) -> Result<Label> {
     let storage = &*location.storage;
@@ -129,8 +148,11 @@ fn claim(cluster: &Cluster, location: &Location, map: &Map) -> Result<Label> {
     let label = if names.iter().any(|name| name == Label::FOLDER) {
         Label::unseal(&storage.read(Label::FOLDER)?, None, Label::FOLDER)?.0
     } else {
-        // A file system's root has a `lost+found` from the start.
-        ensure!(names.iter().all(|name| name == "lost+found"), "it is not empty, and holds no backup");
+        // A file system's root has a `lost+found` from the start, and an interrupted `start` may have left a draft of the label.
+        ensure!(
+            names.iter().all(|name| name == "lost+found" || Folder::is_unfinished(name)),
+            "it is not empty, and holds no backup"
+        );
         let label = Label { backup: BackupId(crate::random_seed()), cluster: Label::cluster_of(map) };
         cluster.note_own_backup(label.backup.0)?;
         if location.access.is_none() {
@@ -168,51 +190,6 @@ fn check_create_only(storage: &dyn Storage) -> Result<()> {
         Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => Ok(()),
         Err(error) => Err(error.into()),
     }
-}
-
-/// Waits until all that has been acknowledged can be restored. Returns why not, if the writers keep failing.
-fn catch_up(cluster: &Cluster, target: &Target, timeout: Duration) -> Result<Option<String>> {
-    let (mut failing_since, mut failure) = (None, None);
-    let mut cuts = Vec::new();
-    wait("Backing up", timeout, || {
-        let status = cluster.status()?;
-        ensure!(
-            status.map.backup.as_ref().is_some_and(|it| it.id == target.id),
-            "the backup has been stopped"
-        );
-        // The cut after the one that it finds may have been chosen already, but not the one after that.
-        let progress = status.backup.progress.unwrap_or_default();
-        if cuts.last() < Some(&progress.head) {
-            cuts.push(progress.head);
-        }
-        let is_fresh = |&cut: &Time| progress.latest >= cut;
-        if cuts.get(2).is_some_and(is_fresh) {
-            return Ok(None);
-        }
-        let mut writers = status.roles.iter().filter(|role| role.role == Role::Controller && role.up);
-        let failed = Vec::from_iter(status.backup.failures.iter().map(|(node, _)| *node));
-        let all_fail = !failed.is_empty() && writers.all(|writer| failed.contains(&writer.node));
-        failing_since = all_fail.then(|| failing_since.unwrap_or_else(Instant::now));
-        if failing_since.is_some_and(|since| since.elapsed() > FAILURE_TIMEOUT) {
-            failure = Some(obstacle(&status));
-            return Ok(None);
-        }
-        Ok(Some(obstacle(&status)))
-    })?;
-    Ok(failure)
-}
-
-fn stop(cluster: &Cluster) -> Result<()> {
-    let status = cluster.status()?;
-    let Some(target) = &status.map.backup else {
-        print("No backup is running");
-        return Ok(());
-    };
-    let has_all = matches!(catch_up(cluster, target, MAX_LAG), Ok(None));
-    cluster.edit(Edit::Backup(None))?;
-    let lack = if has_all { "" } else { "; it was behind, and lacks the latest writes" };
-    print(format!("Stopped backing up to {}{lack}", target.to));
-    Ok(())
 }
 
 fn stored_window(to: &str) -> Result<(u64, u64)> {

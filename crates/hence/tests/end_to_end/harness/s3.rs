@@ -16,6 +16,8 @@ use super::{Client, Cluster, Ports, eventually};
 pub enum Mishap {
     None,
     Delay(Duration),
+    /// Each put of rows takes this long, as on a slow link.
+    SlowRows(Duration),
     /// A put that has succeeded is answered with 500.
     LostAnswers,
     /// As servers that predate conditional writes do.
@@ -107,8 +109,12 @@ fn forward(mut client: TcpStream, port: u16, mishap: Mishap) -> io::Result<()> {
     let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
     let mut body = vec![0; length.unwrap_or(0)];
     request.read_exact(&mut body)?;
-    if let Mishap::Delay(delay) = mishap {
-        std::thread::sleep(delay);
+    match mishap {
+        Mishap::Delay(delay) => std::thread::sleep(delay),
+        Mishap::SlowRows(delay) if head.starts_with("PUT") && head.contains("/rows/") => {
+            std::thread::sleep(delay)
+        }
+        _ => {}
     }
     let (mut server, mut answer) = (TcpStream::connect(("127.0.0.1", port))?, Vec::new());
     server.write_all(&[head.trim_end().as_bytes(), b"\r\nconnection: close\r\n\r\n", &body].concat())?;
