@@ -4,9 +4,9 @@
 
 **How it showed.** While the storage was away, an app was deployed, written to and deleted; or 40 keys were made. The backup caught up and verified, and the dates before those were refused.
 
-**The cause.** Writers kept only the last 32 changes of the map, and no code, which the registry deletes at once.
+**The cause.** Writers kept only the last 32 changes of the map, and no code, which the registry deletes at once. While their storage hung they heard of none.
 
-**The fix.** Every writer, at work or not, fetches newly deployed code and holds it until the backup is past it. Changes are bounded by size, and past that the newest gives way, and not the oldest.
+**The fix.** A watcher beside each writer, on a thread of its own, follows the map and holds new code until a writer reports that map as saved. A first try let code go by the time of the backup's head, and lost a deploy that came just after a commit. Changes are bounded by size, and past that the newest gives way, and not the oldest.
 
 **The test.** `a_date_before_many_changes_of_the_map…` and `code_that_came_and_went…`.
 

@@ -20,4 +20,4 @@ pub use copier::Helper;
 pub use error::{Error, Flaw, Result};
 pub use plan::Plan;
 pub use reader::{Backup, last_commit};
-pub use writer::{DIVERGED, OpenStorage, Tuning, Writer};
+pub use writer::{Changes, DIVERGED, OpenStorage, Tuning, Watcher, Writer};

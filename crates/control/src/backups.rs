@@ -34,16 +34,18 @@ impl Backups {
         if self.target != target(map) {
             *self = Backups { target: target(map), ..Backups::default() };
         }
-        if report.target == self.target && map.nodes.contains_key(&report.node) {
+        if let Some(node) =
+            report.node.filter(|it| report.target == self.target && map.nodes.contains_key(it))
+        {
             if report.progress.map(|it| it.head) > self.progress.map(|it| it.head) {
                 self.progress = report.progress;
             }
-            self.busy_until.insert(report.node, now + report.busy_for);
-            self.failures.remove(&report.node);
-            self.failures.extend(report.failure.map(|failure| (report.node, failure)));
+            self.busy_until.insert(node, now + report.busy_for);
+            self.failures.remove(&node);
+            self.failures.extend(report.failure.map(|failure| (node, failure)));
         }
         let is_wanted = map.rank() > report.map && self.target.or(report.target).is_some();
-        let busy = self.busy_until.iter().find(|&(&node, &until)| node != report.node && now < until);
+        let busy = self.busy_until.iter().find(|&(&node, &until)| Some(node) != report.node && now < until);
         News {
             asked: report.asked,
             map: is_wanted.then(|| map.clone()),

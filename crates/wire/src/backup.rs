@@ -6,6 +6,7 @@ use hence_causal::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::auth::Secret;
+use crate::ballot::Rank;
 use crate::map::NodeId;
 
 /// Where the cluster is backed up to, and how.
@@ -52,6 +53,8 @@ pub struct Link {
 pub struct Progress {
     /// It needs no entry up to here from any ledger.
     pub head: Time,
+    /// Nor does it need any map up to this one, or their code.
+    pub map: Rank,
     /// The first and the last date that can be restored, in milliseconds since 1970.
     pub window_ms: Option<(u64, u64)>,
     /// The cluster's time at the last of those.

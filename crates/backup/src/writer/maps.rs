@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::Time;
+use hence_wire::ballot::Rank;
 use hence_wire::map::{CodeId, Map};
 use hence_wire::message::invoke::{Bundle, Invoke};
 use hence_wire::{Address, Io, Moment, Peer};
@@ -13,7 +14,7 @@ use super::Failure;
 use crate::copier::Uploads;
 use crate::format::{Link, SavedMap};
 
-const ASK_AGAIN: Duration = Duration::from_millis(500);
+pub const ASK_AGAIN: Duration = Duration::from_millis(500);
 
 /// A new map, and what is known of when it was made.
 #[derive(Clone)]
@@ -31,6 +32,8 @@ pub struct Maps {
     pub saved: Option<Map>,
     /// Those since.
     unsaved: VecDeque<Change>,
+    /// The last that it has been given, whether or not that had to be saved.
+    pub adopted: Option<Rank>,
     /// What is stored of the code that any of them names.
     code: BTreeMap<CodeId, Link>,
     /// When it last got some.
@@ -46,16 +49,23 @@ pub fn restores_differently(one: &Map, other: &Map) -> bool {
 
 impl From<SavedMap> for Maps {
     fn from(SavedMap { map, code, .. }: SavedMap) -> Maps {
-        Maps { saved: Some(map), code, ..Maps::default() }
+        Maps { adopted: Some(map.rank()), saved: Some(map), code, ..Maps::default() }
     }
 }
 
 impl Maps {
     pub fn adopt(&mut self, change: Change) {
+        self.adopted = Some(change.map.rank());
         let newest = self.unsaved.back().map(|it| &*it.map).or(self.saved.as_ref());
         if newest.is_none_or(|old| restores_differently(old, &change.map)) {
             self.unsaved.push_back(change);
         }
+    }
+
+    /// No map up to this one has yet to be saved.
+    pub fn saved_through(&self) -> Rank {
+        if self.unsaved.is_empty() { self.adopted } else { self.saved.as_ref().map(Map::rank) }
+            .unwrap_or_default()
     }
 
     /// The code that the first map with any missing lacks, and that map's place among the unsaved.

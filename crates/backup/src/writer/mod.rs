@@ -7,7 +7,7 @@
 //! catalog. It blocks on the storage, so it needs a thread of its own.
 
 mod catalog;
-mod code;
+mod changes;
 mod controllers;
 mod expiry;
 mod images;
@@ -15,6 +15,7 @@ mod maps;
 mod session;
 mod tail;
 mod tasks;
+mod watcher;
 
 use std::io;
 use std::sync::Arc;
@@ -28,8 +29,10 @@ use hence_wire::message::invoke::Invoke;
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
 use crate::storage::Storage;
-use controllers::Controllers;
+pub use changes::Changes;
+use controllers::{Activity, Controllers};
 use session::Session;
+pub use watcher::Watcher;
 
 /// A writer that has stopped, or has heard of another at work, waits from one to three times this long.
 const STAND_BY: Duration = Duration::from_millis(400);
@@ -103,13 +106,19 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// The writer of `node`, whose controller is at `controller`.
-    pub fn new(node: NodeId, controller: Address, open: OpenStorage, tuning: Tuning) -> Writer {
+    /// The writer of `node`, whose controller is at `controller`. It shares `changes` with a [`Watcher`].
+    pub fn new(
+        node: NodeId,
+        controller: Address,
+        changes: Changes,
+        open: OpenStorage,
+        tuning: Tuning,
+    ) -> Writer {
         Writer {
             node,
             open,
             tuning,
-            controllers: Controllers::new(node, controller),
+            controllers: Controllers::new(node, controller, changes),
             session: None,
             stands_by_until: Moment(0),
             turn_due: Moment::NEVER,
@@ -178,7 +187,7 @@ impl Writer {
             self.controllers.note_progress(progress);
             self.controllers.hurry();
             // Operators hear of the new window before the old one's files go.
-            self.controllers.poll(Some(busy_for(session, self.slowest_turn, io.now())), io);
+            self.controllers.poll(activity(session, self.slowest_turn, io.now()), io);
             io.flush();
             session.sweep(io);
             return Ok(io.now());
@@ -190,18 +199,20 @@ impl Writer {
 impl Machine for Writer {
     fn receive(&mut self, from: Peer, mut message: Message, io: &mut dyn Io) {
         if let Message::Invoke(Invoke::Code(id, bundle)) = &mut message {
-            *bundle = self.controllers.code.hear(*id, bundle.take());
+            *bundle = self.controllers.changes.lock().hear_code(*id, bundle.take());
         }
         let result = match (message, &mut self.session) {
             (Message::Archive(Archive::News(news)), session) => {
                 let must_yield = news.busy.is_some_and(|other| other < self.node || session.is_none());
-                let change = self.controllers.hear(from, news, io);
+                let has_map = news.map.is_some();
+                self.controllers.hear(from, news, io);
                 if must_yield
                     || session.as_ref().is_some_and(|it| Some(&it.target) != self.controllers.target())
                 {
                     return self.stand_by(io);
                 }
-                session.as_mut().zip(change).map_or(Ok(()), |(session, change)| session.adopt(change))
+                session.iter_mut().filter(|_| has_map).for_each(|session| session.adopt(&self.controllers));
+                Ok(())
             }
             (message, Some(session)) => session.receive(message, io),
             (_, None) => Ok(()),
@@ -224,25 +235,22 @@ impl Machine for Writer {
             Moment::NEVER
         });
         self.note_turn(began, io.now());
-        let busy_for = self.session.as_ref().map(|it| busy_for(it, self.slowest_turn, io.now()));
-        self.turn_due = due.min(self.controllers.poll(busy_for, io)).max(io.now());
+        let activity = self
+            .session
+            .as_ref()
+            .map_or(Activity::StandingBy, |it| activity(it, self.slowest_turn, io.now()));
+        self.turn_due = due.min(self.controllers.poll(activity, io)).max(io.now());
         self.turn_due
     }
 }
 
-/// How long the other writers are to stand by.
-fn busy_for(session: &Session, slowest_turn: Duration, now: Moment) -> Duration {
+/// What a writer with this session reports.
+fn activity(session: &Session, slowest_turn: Duration, now: Moment) -> Activity {
     let grace = session.imaging_since().map(|since| MAX_SLOW_TURN.min(IMAGING_GRACE + now.since(since)));
-    STAND_BY + SLOW_TURNS * slowest_turn + grace.unwrap_or_default()
+    Activity::Writing(STAND_BY + SLOW_TURNS * slowest_turn + grace.unwrap_or_default())
 }
 
 /// The next multiple of `period` after `now`. What is timed by this happens together.
 fn next_tick(now: Moment, period: Duration) -> Moment {
     Moment((now.0 + 1).next_multiple_of(period.as_micros() as u64))
-}
-
-/// Stands for the memory that something takes.
-fn encoded_size(value: &impl serde::Serialize) -> usize {
-    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
-        .expect("it has come in a message")
 }

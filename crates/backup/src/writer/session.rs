@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use hence_causal::{Time, rules};
 use hence_wire::backup::{Progress, Target};
-use hence_wire::map::Map;
 use hence_wire::message::invoke::Invoke;
 use hence_wire::{Io, Message, Moment, Peer};
 
@@ -75,11 +74,7 @@ impl Session {
             cut_due: now,
             moved: now,
         };
-        // Another writer may have saved a later map than some of these.
-        let saved = session.maps.saved.as_ref().map(Map::rank);
-        for change in controllers.maps_since(session.after_head(), saved) {
-            session.adopt(change.clone())?;
-        }
+        session.adopt(controllers);
         if session.catalog.last().is_none() {
             session.start_log(controllers, now);
         }
@@ -128,10 +123,12 @@ impl Session {
         self.catalog.uploads.discard();
     }
 
-    /// Takes a new map.
-    pub fn adopt(&mut self, change: Change) -> Result<(), Failure> {
-        self.maps.adopt(Change { from: change.from.max(self.after_head()), ..change });
-        Ok(())
+    /// Takes the maps that are new to it. Another writer may have saved a later one than some that its node has heard of.
+    pub fn adopt(&mut self, controllers: &Controllers) {
+        let after_head = self.after_head();
+        for change in controllers.changes.lock().since(after_head, self.maps.adopted) {
+            self.maps.adopt(Change { from: change.from.max(after_head), ..change });
+        }
     }
 
     pub fn receive(&mut self, message: Message, io: &mut dyn Io) -> Result<(), Failure> {
@@ -268,6 +265,7 @@ impl Session {
         }
         let progress = Progress {
             head: end.time,
+            map: self.maps.saved_through(),
             window_ms: commit.window.map(|it| (it.earliest.date_ms, it.latest.date_ms)),
             latest: commit.window.map_or(Time::ZERO, |it| it.latest.time),
             imaged: self.images.share(),

@@ -1,10 +1,10 @@
-//! The continuous backup's threads: a writer beside each controller, and a helper on each storage node. They are threads of their
+//! The continuous backup's threads: a writer and its watcher beside each controller, and a helper on each storage node. They are threads of their
 //! own, so that storage which hangs holds up nothing else.
 
 use std::sync::mpsc;
 
 use anyhow::{Context, Result};
-use hence_backup::{Helper, OpenStorage, Tuning, Writer, storage};
+use hence_backup::{Changes, Helper, OpenStorage, Tuning, Watcher, Writer, storage};
 use hence_net::Driver;
 use hence_wire::Machine;
 use hence_wire::map::{Node, NodeId, Role};
@@ -14,7 +14,12 @@ use crate::cluster::Cluster;
 /// Starts those that the node's roles call for. `ended` is told why one stopped.
 pub fn spawn(cluster: &Cluster, id: NodeId, node: &Node, ended: &mpsc::Sender<Result<()>>) -> Result<()> {
     if let Some(&controller) = node.roles.get(&Role::Controller) {
-        run("backup", cluster, ended, move |open| Writer::new(id, controller, open, Tuning::default()))?;
+        let changes = Changes::default();
+        let watcher = Watcher::new(id, controller, changes.clone());
+        run("backup-watcher", cluster, ended, |_| watcher)?;
+        run("backup", cluster, ended, move |open| {
+            Writer::new(id, controller, changes, open, Tuning::default())
+        })?;
     }
     let sources =
         Vec::from_iter([Role::Ledger, Role::Store].iter().filter_map(|it| node.roles.get(it).copied()));

@@ -39,17 +39,23 @@ fn a_copy_of_the_backup_on_storage_nodes_gets_none_of_its_log() {
 }
 
 #[test]
-fn a_date_before_many_changes_of_the_map_is_restored_once_the_storage_is_back() {
+fn a_date_before_many_changes_of_the_map_is_restored_once_hung_storage_is_back() {
     let (cluster, mut client) = Cluster::serving_with("--storage 3");
     let (folder, away) = (cluster.backup_folder(), cluster.scratch.path().join("away"));
     cluster.back_up();
     fs::rename(&folder, &away).unwrap();
+    // Whoever reads a pipe waits for as long as it is open.
+    fs::create_dir(&folder).unwrap();
+    succeeds(Command::new("mkfifo").arg(folder.join("label")));
+    let pipe = fs::File::options().read(true).write(true).open(folder.join("label")).unwrap();
     client.write(json!([["counter.add", "n", 1]]));
     let date = now_ms() + 1000;
     sleep(Duration::from_secs(1) + APART);
     client.write(json!([["counter.add", "n", 1]]));
     (0..34).for_each(|_| drop(cluster.run("key contract --new")));
+    fs::remove_dir_all(&folder).unwrap();
     fs::rename(&away, &folder).unwrap();
+    drop(pipe);
     cluster.run("backup stop");
 
     let (_new, mut client) = cluster.restore(&client, &format!("--storage 3 --at {date}"));

@@ -108,7 +108,8 @@ pub struct Copied {
 /// A writer's heartbeat.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct WriterReport {
-    pub node: NodeId,
+    /// `None` from one that only watches the map.
+    pub node: Option<NodeId>,
     /// When it was sent, by the writer's clock. The answer says this back.
     pub asked: Moment,
     pub map: crate::ballot::Rank,

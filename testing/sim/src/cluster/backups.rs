@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hence_backup::format::{BackupId, Label};
 use hence_backup::storage::{Memory, Pending, Storage};
-use hence_backup::{Helper, OpenStorage, Writer};
+use hence_backup::{Changes, Helper, OpenStorage, Watcher, Writer};
 use hence_simnet::Random;
 use hence_wire::backup::Target;
 use hence_wire::map::Role;
@@ -16,6 +16,7 @@ use super::Cluster;
 
 const WRITER_PORT: u16 = 8;
 const HELPER_PORT: u16 = 9;
+const WATCHER_PORT: u16 = 10;
 
 /// How the backup's storage behaves.
 #[derive(Default)]
@@ -116,7 +117,10 @@ impl Cluster {
             if index.is_multiple_of(2) { folder } else { Arc::new(Distant(folder)) };
         let opening = |storage: Arc<dyn Storage>| -> OpenStorage { Box::new(move |_| Ok(storage.clone())) };
         if let Some(&controller) = node.roles.get(&Role::Controller) {
-            let writer = Writer::new(node.id?, controller, opening(storage.clone()), *tuning);
+            let changes = Changes::default();
+            let watcher = Watcher::new(node.id?, controller, changes.clone());
+            self.world.start(node.host, node.host.address(WATCHER_PORT), watcher);
+            let writer = Writer::new(node.id?, controller, changes, opening(storage.clone()), *tuning);
             self.world.start(node.host, node.host.address(WRITER_PORT), writer);
         }
         let sources =
