@@ -228,7 +228,7 @@ fn a_store_that_returns_from_past_a_recovery_stops_the_cluster() {
     fs::rename(&backup, &hidden).unwrap();
     doomed.start(doomed.all_but(&doomed.members[1..]));
     doomed.add_two_nodes_until_advised();
-    doomed.cluster.run("backup stop");
+    doomed.cluster.run("backup stop --force");
     doomed.cluster.run("ledger recover");
 
     doomed.stop(&doomed.members[..1]);

@@ -35,7 +35,7 @@ fn a_date_that_a_downtime_leaves_in_doubt_is_refused_for_the_two_around_it() {
     fs::rename(old.backup_folder(), &away).unwrap();
     client.write(json!([["counter.add", "a", 1]]));
     let date = quiet_date();
-    old.run("down");
+    old.refuses("down");
     sleep(LONG_DOWNTIME);
     fs::rename(&away, old.backup_folder()).unwrap();
     old.up("");
@@ -85,7 +85,7 @@ fn a_date_that_may_be_before_a_deploy_is_refused_if_a_restart_has_lost_when_that
     fs::rename(old.backup_folder(), &away).unwrap();
     let date = quiet_date();
     deploy(&old, 2);
-    old.run("down");
+    old.refuses("down");
     fs::rename(&away, old.backup_folder()).unwrap();
     old.up("");
     old.wait_until_backed_up();
