@@ -1,11 +1,25 @@
 //! Mends or refuses the classes that oxc would compile wrongly.
 
-use oxc::ast::ast::{Class, ClassBody, ClassElement, Program, Statement};
+use oxc::ast::ast::{Class, ClassBody, ClassElement, Decorator, Program, Statement};
 use oxc::ast_visit::{Visit, VisitMut, walk, walk_mut};
 use oxc::span::Span;
 
 use crate::Error;
 use crate::compile::Source;
+
+/// The engine has no decorators, and one on a field that is removed or moved would vanish with it.
+pub fn refuse_decorators(program: &Program, source: &Source) -> Result<(), Error> {
+    struct First(Option<Span>);
+    impl<'a> Visit<'a> for First {
+        fn visit_decorator(&mut self, it: &Decorator<'a>) {
+            self.0.get_or_insert(it.span);
+        }
+    }
+    let mut first = First(None);
+    first.visit_program(program);
+    let problem = "decorators are not supported: compile this file with tsc, and import what that makes";
+    first.0.map_or(Ok(()), |span| Err(source.error(span.start, problem)))
+}
 
 /// A field with `declare` is only a type, but oxc may evaluate its key.
 pub fn drop_declared_fields(program: &mut Program) {

@@ -114,6 +114,7 @@ fn script(
     program.hashbang = None;
     let format = if program.source_type.is_module() { Format::Module } else { Format::CommonJs };
 
+    classes::refuse_decorators(&program, source)?;
     names::keep_anonymous(&allocator, &mut program);
     if source_type.is_typescript() {
         classes::drop_declared_fields(&mut program);
