@@ -1,6 +1,6 @@
 //! What all of an app's engines share: its code, its manifest and its limits.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::OnceCell;
 
 use hence_wire::map::Manifest;
 use hence_wire::message::invoke::{Bundle, Module};
@@ -13,16 +13,6 @@ pub struct App {
     /// All that the app may use. It is empty only during the run of the top level that decides it.
     pub manifest: OnceCell<Manifest>,
     pub limits: Limits,
-    pub warm_up: Cell<WarmUp>,
-}
-
-/// Whether an app's engines rehearse.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub enum WarmUp {
-    #[default]
-    Tried,
-    /// A rehearsal has gone wrong, and would only waste time again.
-    GivenUp,
 }
 
 impl App {

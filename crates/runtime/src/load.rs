@@ -1,11 +1,11 @@
-//! Makes an engine: runs the app's top level, seals it, and [rehearses](api::rehearse) its schemas.
+//! Makes an engine: runs the app's top level, and seals it.
 
 use std::cell::Cell;
 use std::hash::{BuildHasher, RandomState};
 use std::rc::Rc;
 
 use crate::api;
-use crate::app::{App, WarmUp};
+use crate::app::App;
 use crate::engine::Engine;
 use crate::quickjs::{Attempt, Breach, Embedder, Promise, Usage, Vm};
 use crate::report::{missing_global, report_of};
@@ -37,24 +37,18 @@ impl TopLevel {
     }
 
     /// It goes up whenever code outside any call looks at the clock or draws a random number.
-    pub fn uses_of_chance(&self, vm: &Vm) -> u64 {
+    fn uses_of_chance(&self, vm: &Vm) -> u64 {
         vm.clock_reads() + self.draws.get()
     }
 }
 
 /// The error is for the app's developer.
 pub fn load(app: Rc<App>) -> Result<Rc<Engine>, String> {
-    let engine = Engine::new(app.clone())?;
+    let engine = Engine::new(app)?;
     let before = engine.top_level.uses_of_chance(&engine.vm);
     at_top_level(&engine, run_top_level)?;
     let salt =
         if engine.top_level.uses_of_chance(&engine.vm) == before { 0 } else { engine.top_level.draw() };
-    if app.warm_up.get() == WarmUp::Tried && at_top_level(&engine, api::rehearse).is_err() {
-        // It may have left anything half done.
-        drop(engine);
-        app.warm_up.set(WarmUp::GivenUp);
-        return load(app);
-    }
     engine.vm.take_overflow();
     engine.top_level.salt.set(salt);
     engine.top_level.bytes.set(engine.vm.memory());

@@ -13,8 +13,6 @@ unsafe extern "C" {
     fn hence_used_seed(runtime: *mut sys::JSRuntime) -> *mut *const c_char;
     fn hence_seal(context: *mut sys::JSContext) -> c_int;
     fn hence_unseal(context: *mut sys::JSContext);
-    fn hence_forbid_own_code(context: *mut sys::JSContext, forbids: bool);
-    fn hence_find_instances(context: *mut sys::JSContext, name: sys::JSAtom) -> sys::JSValue;
     fn hence_changed_variables(context: *mut sys::JSContext) -> sys::JSValue;
     fn hence_files_that_count(context: *mut sys::JSContext) -> sys::JSValue;
     fn hence_count_changes(context: *mut sys::JSContext) -> u32;
@@ -79,21 +77,6 @@ impl Vm {
     pub fn unseal(&self) {
         // SAFETY: the context is alive.
         unsafe { hence_unseal(self.context) }
-    }
-
-    /// An array of the sealed objects that have or inherit a property, but for prototypes.
-    pub fn find_instances(&self, name: &str) -> Attempt<Js> {
-        // SAFETY: the context is alive.
-        self.own(unsafe { hence_find_instances(self.context, self.atom(name)?.raw()) })
-    }
-
-    /// Does `work`, in which only packages' functions can run. Any other is [refused](Vm::take_refusal).
-    pub fn without_own_code<T>(&self, work: impl FnOnce() -> T) -> T {
-        // SAFETY: the context is alive.
-        unsafe { hence_forbid_own_code(self.context, true) };
-        let result = work();
-        unsafe { hence_forbid_own_code(self.context, false) };
-        result
     }
 
     /// An array with the name, and then the module, of each of the app's variables that the draft in place has changed.

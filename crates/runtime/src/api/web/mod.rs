@@ -49,7 +49,7 @@ pub(super) fn install(engine: &Engine) -> Attempt<()> {
         for &(name, method) in group.natives {
             engine.natives.install(vm, natives.get(), name, Native::Web(method))?;
         }
-        // It counts as a package's code, which a schema may run while it is rehearsed.
+        // It counts as a package's code, and not as the app's own.
         let script = vm.run_script(&format!("node_modules/({})", group.globals[0]), group.script)?;
         let made = vm.call(script.get(), Ref::UNDEFINED, &[natives.get()])?;
         for name in group.globals {
