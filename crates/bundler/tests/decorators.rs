@@ -14,7 +14,9 @@ fn any_decorator_fails_the_deploy() {
         ] {
             let folder = tempfile::tempdir().unwrap();
             let config = format!(r#"{{ "compilerOptions": {{ "target": "{target}" }} }}"#);
-            let code = format!("const hidden = () => {{}};\nexport abstract class User {{ {member} }}");
+            let code = format!(
+                "import {{ query }} from 'hence'; export const hidden = () => {{}}, main = query(hidden);\nexport abstract class User {{ {member} }}"
+            );
             std::fs::write(folder.path().join("tsconfig.json"), config).unwrap();
             std::fs::write(folder.path().join("index.ts"), code).unwrap();
             let error =

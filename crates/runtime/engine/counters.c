@@ -1,5 +1,5 @@
 /* Finds the files whose counters and generators the draft in place has moved on. The next call will get the same values from
-   them, so ids that are made of those overwrite each other. No guarantee rests on it.
+   them. It serves only messages: `repeats.rs` decides whether a call is refused.
 
    Whatever counts or generates changes a number that the top level left into another, where a cache mostly adds to what is there. */
 
@@ -41,13 +41,13 @@ static bool moves_a_number(JSContext *ctx, struct Change *change) {
     }
 }
 
-/* An array of their names, with repeats. A seeded file is left out, as each call that uses it gets a seed of its own. */
-JSValue hence_files_that_count(JSContext *ctx) {
+/* An array of their names, with repeats, or of all the files that made a change. */
+JSValue hence_changing_files(JSContext *ctx, bool only_counting) {
     JSValue found = JS_NewArray(ctx);
     JSAtom last = JS_ATOM_NULL;
     for (uint32_t index = 0; index < ctx->rt->extras.draft.count && JS_IsObject(found); index++) {
         struct Change *change = &ctx->rt->extras.draft.changes[index];
-        if (change->file != last && change->file != JS_ATOM_NULL && moves_a_number(ctx, change) && !find_seeded(ctx->rt, change->file))
+        if (change->file != last && change->file != JS_ATOM_NULL && (!only_counting || moves_a_number(ctx, change)))
             add_fast_array_element(ctx, JS_VALUE_GET_OBJ(found), JS_AtomToString(ctx, last = change->file), 0);
     }
     return found;

@@ -1,7 +1,9 @@
 //! What all of an app's engines share: its code, its manifest and its limits.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 
+use hence_lattice::Text;
+use hence_wire::TableSet;
 use hence_wire::map::Manifest;
 use hence_wire::message::invoke::{Bundle, Module};
 
@@ -13,9 +15,17 @@ pub struct App {
     /// All that the app may use. It is empty only during the run of the top level that decides it.
     pub manifest: OnceCell<Manifest>,
     pub limits: Limits,
+    /// The functions that have changed the top level and given a caller a result, which may have been an id.
+    pub changing_callees: RefCell<TableSet<Text>>,
+    /// The same of memos, by their places.
+    pub changing_memos: RefCell<TableSet<u32>>,
 }
 
 impl App {
+    pub fn is_mutation(&self, function: &str) -> bool {
+        self.manifest.get().and_then(|it| it.functions.get(function)).is_some_and(|it| it.mutation)
+    }
+
     /// Whether its code has this name anywhere, other than as a part of a longer one.
     pub fn has_word(&self, word: &str) -> bool {
         let is_letter = |it: char| it.is_ascii_alphanumeric() || it == '_';

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hence_causal::View;
 use hence_jobs::expiry::Expiry;
-use hence_lattice::{Family, Json, Kind, Part, Selector, Write};
+use hence_lattice::{Family, Json, Kind, Part, Selector, Text, Write};
 use hence_wire::auth::{Environment, Secrets, User};
 use hence_wire::message::invoke::Outcome;
 
@@ -13,6 +13,9 @@ use crate::DecodedSlot;
 
 /// One run of one function. The host picks these, and uses none for two calls at once.
 pub type CallId = u64;
+
+/// How deeply `ctx.call`s may nest.
+pub const MAX_CALL_DEPTH: u32 = 32;
 
 /// The most keys in one [`Host::read_batch`].
 pub const BATCH: usize = 32;
@@ -47,6 +50,16 @@ pub trait Host {
     /// The answer to the question's selector. `None` is a miss: the host fetches the key and
     /// calls [`crate::Runtime::resume`].
     fn read(&mut self, question: &Question, id: &str) -> Option<(Part<'_>, Option<&DecodedSlot>)>;
+
+    /// As [`Host::read`], but a key that is not at hand is not fetched.
+    fn peek(&mut self, question: &Question, id: &str) -> Option<Part<'_>> {
+        self.read(question, id).map(|(part, _)| part)
+    }
+
+    /// The function and the arguments that a call was [started](crate::Runtime::start) with. They are needed to check its ids.
+    fn invocation(&self, _call: CallId) -> Option<(Text, Json)> {
+        None
+    }
 
     /// A quicker way to [`Host::read`] up to [`BATCH`] keys. It hands `found` those that are at hand, each
     /// with its place among `ids`. The others are then asked for one at a time.

@@ -1,6 +1,6 @@
 //! Makes an engine: runs the app's top level, and seals it.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::hash::{BuildHasher, RandomState};
 use std::rc::Rc;
 
@@ -15,8 +15,7 @@ use crate::report::{missing_global, report_of};
 pub struct TopLevel {
     salt: Cell<u64>,
     bytes: Cell<usize>,
-    /// How many random numbers have been drawn outside any call.
-    draws: Cell<u64>,
+    seeded_file: OnceCell<String>,
 }
 
 impl TopLevel {
@@ -30,25 +29,31 @@ impl TopLevel {
         self.bytes.get()
     }
 
-    /// A random number for the top level, which has no host.
-    pub fn draw(&self) -> u64 {
-        self.draws.update(|count| count + 1);
-        RandomState::new().hash_one(0)
+    /// The first file that drew a random number, if any did. Whatever the top level made may then hold a seed.
+    pub fn seeded_file(&self) -> Option<&str> {
+        self.seeded_file.get().map(String::as_str)
     }
 
-    /// It goes up whenever code outside any call looks at the clock or draws a random number.
-    fn uses_of_chance(&self, vm: &Vm) -> u64 {
-        vm.clock_reads() + self.draws.get()
+    /// A random number for the top level, which has no host.
+    pub fn draw(&self, vm: &Vm) -> Attempt<u64> {
+        if self.seeded_file().is_none() {
+            _ = self.seeded_file.set(vm.running_file()?);
+        }
+        Ok(random())
     }
+}
+
+fn random() -> u64 {
+    RandomState::new().hash_one(0)
 }
 
 /// The error is for the app's developer.
 pub fn load(app: Rc<App>) -> Result<Rc<Engine>, String> {
     let engine = Engine::new(app)?;
-    let before = engine.top_level.uses_of_chance(&engine.vm);
+    let before = engine.vm.clock_reads();
     at_top_level(&engine, run_top_level)?;
-    let salt =
-        if engine.top_level.uses_of_chance(&engine.vm) == before { 0 } else { engine.top_level.draw() };
+    let is_repeatable = engine.vm.clock_reads() == before && engine.top_level.seeded_file().is_none();
+    let salt = if is_repeatable { 0 } else { random() };
     engine.vm.take_overflow();
     engine.top_level.salt.set(salt);
     engine.top_level.bytes.set(engine.vm.memory());

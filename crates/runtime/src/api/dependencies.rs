@@ -64,7 +64,7 @@ impl RunningMemo {
         let outer = self.0.replace(Some(dependencies));
         let result = vm.noting_inspections(&mut inspected, work);
         // Whether the stack runs out depends on how deep the caller was.
-        if vm.take_overflow() || vm.clock_reads() != clock_reads || vm.has_used_seed() {
+        if vm.take_overflow() || vm.clock_reads() != clock_reads {
             self.depend_on_chance();
         }
         (Dependencies { inspected, ..self.0.replace(outer).expect("it was put there above") }, result)

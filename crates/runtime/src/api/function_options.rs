@@ -5,6 +5,7 @@ use hence_wire::auth::Access;
 use hence_wire::map::{COMPUTED_GUARD, Function, USER_GUARD};
 
 use super::check::must_be;
+use super::declare::Declared;
 use super::{Native, check, jobs};
 use crate::engine::Engine;
 use crate::json::Unencodable;
@@ -18,14 +19,13 @@ struct Computed {
     value: Js,
 }
 
-/// Returns what the manifest is to say of a function, and its body with the checks that its options ask for.
-pub(super) fn apply(engine: &Engine, mutation: bool, options: Ref, body: Ref) -> Attempt<(Function, Js)> {
+pub(super) fn apply(engine: &Engine, mutation: bool, options: Ref, body: Ref) -> Attempt<Declared> {
     let vm = &engine.vm;
-    let [access, schema, barrier, guard, every, cron] = if mutation {
-        check::options(vm, options, ["access", "args", "barrier", "guard", "every", "cron"])?
+    let [access, schema, barrier, guard, every, cron, repeats_ids] = if mutation {
+        check::options(vm, options, ["access", "args", "barrier", "guard", "every", "cron", "repeatsIds"])?
     } else {
         let [access, schema] = check::options(vm, options, ["access", "args"])?;
-        [access, schema, Js::UNDEFINED, Js::UNDEFINED, Js::UNDEFINED, Js::UNDEFINED]
+        [access, schema, Js::UNDEFINED, Js::UNDEFINED, Js::UNDEFINED, Js::UNDEFINED, Js::UNDEFINED]
     };
     let has_schema = is_schema(vm, schema.get())?;
     let (guard, computed) = guard_from(vm, guard.get(), has_schema)?;
@@ -38,7 +38,9 @@ pub(super) fn apply(engine: &Engine, mutation: bool, options: Ref, body: Ref) ->
         timer: jobs::timer(vm, every.get(), cron.get())?,
     };
     let is_plain = !has_schema && computed.is_none();
-    Ok((function, if is_plain { vm.keep(body) } else { with_checks(engine, body, schema.get(), computed)? }))
+    let handler = if is_plain { vm.keep(body) } else { with_checks(engine, body, schema.get(), computed)? };
+    let repeats_ids = check::flag(vm, "repeatsIds", repeats_ids.get())?;
+    Ok(Declared { handler, traits: function, repeats_ids, name: None })
 }
 
 fn access_from(vm: &Vm, access: Ref) -> Attempt<Access> {

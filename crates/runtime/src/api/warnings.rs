@@ -33,17 +33,18 @@ impl Warnings {
     }
 
     fn warn_of_counters(&self, engine: &Engine, only_packages: bool) -> Attempt<()> {
-        let found = engine.vm.files_that_count()?;
-        for at in 0..engine.vm.length(found.get())? {
-            let file = engine.vm.display(engine.vm.element(found.get(), at)?.get())?;
-            let file = file.trim_end_matches("?script");
+        // Each call that changes such a top level has a seed of its own.
+        if engine.top_level.seeded_file().is_some() {
+            return Ok(());
+        }
+        for file in engine.vm.changing_files(true)? {
             let is_wanted = !only_packages || file.contains("node_modules/");
-            if is_wanted && self.0.borrow_mut().files.insert(file.into()) {
+            if is_wanted && self.0.borrow_mut().files.insert(file.clone()) {
                 warn(
                     engine,
                     &format!(
                         "{file} moved on a counter or a generator of the top level's. Each call begins with that as the deploy \
-                         left it, so all get the same values, and ids that are made of them overwrite each other. Use ctx.uuid()"
+                         left it, so all get the same values. For an id, use ctx.uuid()"
                     ),
                 )?;
             }

@@ -9,12 +9,11 @@ use super::{Attempt, Js, Vm, ask};
 
 unsafe extern "C" {
     fn hence_take_refusal(runtime: *mut sys::JSRuntime) -> *const c_char;
-    fn hence_note_draw(context: *mut sys::JSContext) -> c_int;
-    fn hence_used_seed(runtime: *mut sys::JSRuntime) -> *mut *const c_char;
+    fn hence_running_file(context: *mut sys::JSContext) -> sys::JSValue;
     fn hence_seal(context: *mut sys::JSContext) -> c_int;
     fn hence_unseal(context: *mut sys::JSContext);
     fn hence_changed_variables(context: *mut sys::JSContext) -> sys::JSValue;
-    fn hence_files_that_count(context: *mut sys::JSContext) -> sys::JSValue;
+    fn hence_changing_files(context: *mut sys::JSContext, only_counting: bool) -> sys::JSValue;
     fn hence_count_changes(context: *mut sys::JSContext) -> u32;
     fn hence_switch_drafts(context: *mut sys::JSContext, other: *mut Draft);
     fn hence_free_draft(context: *mut sys::JSContext, draft: *mut Draft);
@@ -27,6 +26,13 @@ pub struct Draft {
     count: u32,
     room: u32,
     context: *mut sys::JSContext,
+}
+
+impl Draft {
+    /// It must not be in place.
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
 }
 
 impl Drop for Draft {
@@ -48,23 +54,14 @@ impl Vm {
         unsafe { hence_take_refusal(self.runtime).as_ref().and_then(|it| CStr::from_ptr(it).to_str().ok()) }
     }
 
-    /// The top level has drawn a random number, which may seed a generator in the running file. See `engine/seeds.c`.
-    pub fn note_draw(&self) -> Attempt<()> {
+    /// That of the innermost function which is no built-in.
+    pub fn running_file(&self) -> Attempt<String> {
         // SAFETY: the context is alive.
-        ask::check(unsafe { hence_note_draw(self.context) }).map(drop)
+        self.file_name(&self.own(unsafe { hence_running_file(self.context) })?)
     }
 
-    /// Whether a change to the top level may have moved such a generator on.
-    pub fn has_used_seed(&self) -> bool {
-        // SAFETY: the runtime's memory is still there.
-        unsafe { !hence_used_seed(self.runtime).read().is_null() }
-    }
-
-    /// The name of the file that seeded it, which is then forgotten.
-    pub fn take_used_seed(&self) -> Option<String> {
-        // SAFETY: the runtime's memory is still there, and the name is freed only with it.
-        let name = unsafe { hence_used_seed(self.runtime).replace(ptr::null()) };
-        (!name.is_null()).then(|| unsafe { CStr::from_ptr(name) }.to_string_lossy().into())
+    fn file_name(&self, name: &Js) -> Attempt<String> {
+        Ok(self.display(name.get())?.trim_end_matches("?script").into())
     }
 
     /// Ends the top level. From now on, what it made is changed only in drafts.
@@ -85,10 +82,11 @@ impl Vm {
         self.own(unsafe { hence_changed_variables(self.context) })
     }
 
-    /// An array of the files whose code has, in the draft in place, changed a number that the top level left.
-    pub fn files_that_count(&self) -> Attempt<Js> {
+    /// The files whose code made the changes in the draft in place, or only those that changed a number into another.
+    pub fn changing_files(&self, only_counting: bool) -> Attempt<Vec<String>> {
         // SAFETY: the context is alive.
-        self.own(unsafe { hence_files_that_count(self.context) })
+        let found = self.own(unsafe { hence_changing_files(self.context, only_counting) })?;
+        (0..self.length(found.get())?).map(|at| self.file_name(&self.element(found.get(), at)?)).collect()
     }
 
     /// How many objects and variables the draft in place has copied.

@@ -1,0 +1,55 @@
+//! Whether a call's answer may rest on changes to the top level, which the next call will not see.
+
+use std::cell::Cell;
+
+use crate::engine::Engine;
+
+/// What a call has done to the top level.
+#[derive(Clone, Copy, Default)]
+pub struct Changed {
+    /// By its own code, or by a run of a memo.
+    pub here: bool,
+    pub in_memo: bool,
+    /// It has had the result of a callee or a memo that is known to make changes.
+    pub elsewhere: bool,
+}
+
+/// Which calls use the draft that is in place, and have none of their own. Only in a [trial](crate::trial) do any.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Sharing {
+    #[default]
+    None,
+    AllButMemos,
+    All,
+}
+
+/// Of the call whose step this is.
+#[derive(Default)]
+pub struct Changes {
+    pub changed: Cell<Changed>,
+    pub sharing: Cell<Sharing>,
+}
+
+impl Changes {
+    /// The draft in place is not empty.
+    #[cold]
+    pub fn note(&self, engine: &Engine) {
+        let in_memo = engine.memo.is_running();
+        self.changed.update(|it| Changed { here: true, in_memo: it.in_memo || in_memo, ..it });
+        if engine.top_level.seeded_file().is_some() {
+            engine.memo.depend_on_chance();
+        }
+    }
+
+    pub fn note_elsewhere(&self) {
+        self.changed.update(|it| Changed { elsewhere: true, ..it });
+    }
+
+    pub fn is_trial(&self) -> bool {
+        self.sharing.get() != Sharing::None
+    }
+
+    pub fn shares_draft(&self, is_memo: bool) -> bool {
+        self.sharing.get() == Sharing::All || self.is_trial() && !is_memo
+    }
+}

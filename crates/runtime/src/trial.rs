@@ -1,0 +1,256 @@
+//! A **trial** runs a call that has ended again, with its callees, to learn which ids it would write under. It has no effect.
+//!
+//! Its time and its random numbers are given, so two trials differ only in what they are meant to. It never waits: the call has
+//! fetched what it read, so a key that is not at hand is taken for a new one, which is empty.
+
+use std::cell::RefCell;
+use std::collections::{BTreeSet, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hence_jobs::expiry::Expiry;
+use hence_lattice::{Json, Op, Part, Selector, Text, Value, Write};
+use hence_wire::auth::{Environment, User};
+use hence_wire::message::invoke::Outcome;
+use hence_wire::{Table, TableSet};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::call::{self, Call};
+use crate::changes::Sharing;
+use crate::engine::Engine;
+use crate::quickjs::{Breach, Draft, Usage};
+use crate::running::{Current, Role};
+use crate::{CallId, DecodedSlot, Host, MAX_CALL_DEPTH, MemoQuestion, Question, Recalled, Step, api};
+
+/// The trials of one call.
+pub struct Trials<'a> {
+    pub host: &'a mut dyn Host,
+    pub call: CallId,
+    pub function: Text,
+    pub arguments: Json,
+    /// What [`Host::mark`] said as the call began.
+    pub mark: u32,
+    /// For `Date`, in Unix milliseconds.
+    pub date: i64,
+    /// What they have taken so far.
+    pub cpu: Duration,
+}
+
+/// What a trial made, as far as it came. Ids and memos are hashed.
+#[derive(Default)]
+pub struct Made {
+    /// Each family with an id that was written, and its member or field. Also each job's function with its arguments.
+    pub ids: BTreeSet<(u64, u64)>,
+    /// The first result of each memo and argument.
+    pub memos: Table<u64, u64>,
+    pub result: Option<Json>,
+}
+
+#[derive(Default)]
+struct Notes {
+    made: Made,
+    /// Those that the last step began.
+    callees: Vec<(CallId, Text, Json)>,
+    /// Whether the running function has `repeatsIds`.
+    repeats_ids: bool,
+}
+
+fn hash(it: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(it)
+}
+
+impl Trials<'_> {
+    /// Runs one from the top level as `draft` has it, and leaves its changes there. All of them together have one slice.
+    pub fn run(
+        &mut self,
+        engine: &Engine,
+        draft: &mut Draft,
+        sharing: Sharing,
+        seed: u64,
+    ) -> Result<Made, Step> {
+        let (vm, limits, notes) = (&engine.vm, &engine.app.limits, RefCell::<Notes>::default());
+        if vm.is_wrecked() {
+            return Ok(Made::default());
+        }
+        let depth = u32::from(self.host.is_callee(self.call));
+        let mut host = TrialHost {
+            real: self.host,
+            notes: &notes,
+            first_mark: self.mark,
+            random: StdRng::seed_from_u64(seed),
+            callees: 0,
+            written: TableSet::default(),
+            assigned: Table::default(),
+            empty: None,
+            items: String::new(),
+        };
+        let current = Current { id: self.call, serial: engine.running.issue_serial(), role: Role::default() };
+        let (mut used, slice) = (Usage::default(), limits.slice);
+        engine.changes.sharing.set(sharing);
+        let (outcome, breach) = engine.running.during(current, &mut host, || {
+            let work = || run_call(engine, &notes, &self.function, &self.arguments, depth);
+            vm.at_date(self.date, || {
+                vm.in_draft(draft, || vm.run(engine, &mut used, limits.allowance(), slice, work))
+            })
+        });
+        engine.changes.sharing.set(Sharing::None);
+        engine.broken_limit.take_complaint(vm);
+        vm.take_overflow();
+        self.cpu += used.cpu;
+        let result = if let Some(Outcome::Returned(json)) = outcome { Some(json) } else { None };
+        match matches!(breach, Some(Breach::Slice)) || slice.is_some_and(|slice| self.cpu > slice) {
+            true => Err(Step::OverSlice),
+            false => Ok(Made { result, ..notes.take().made }),
+        }
+    }
+}
+
+fn run_call(engine: &Engine, notes: &RefCell<Notes>, function: &str, arguments: &str, depth: u32) -> Outcome {
+    let role = Role { is_mutation: engine.app.is_mutation(function), is_for_client: depth == 0 };
+    let repeats_ids = engine.declarations.borrow().repeats_ids(function);
+    let (mut call, mut callees) = (Call::new(engine, role), VecDeque::new());
+    let mut ended: Option<(CallId, Outcome)> = None;
+    while depth <= MAX_CALL_DEPTH && !engine.vm.has_broken_limit() {
+        notes.borrow_mut().repeats_ids = repeats_ids;
+        let result = call.nested_step(engine, |engine| match &ended {
+            None => call::begin(engine, function, arguments).map(Some),
+            Some((callee, outcome)) => api::settle_callee(engine, *callee, outcome).map(|()| None),
+        });
+        callees.extend(notes.borrow_mut().callees.drain(..));
+        match (result, callees.pop_front()) {
+            (Ok(Some(json)), _) => return Outcome::Returned(json),
+            (Err(report), _) => return Outcome::Threw(report.encode()),
+            (Ok(None), Some((callee, function, arguments))) => {
+                ended = Some((callee, run_call(engine, notes, &function, &arguments, depth + 1)));
+            }
+            (Ok(None), None) => break,
+        }
+    }
+    Outcome::Threw("a limit has been broken".into())
+}
+
+struct TrialHost<'a> {
+    real: &'a mut dyn Host,
+    notes: &'a RefCell<Notes>,
+    first_mark: u32,
+    random: StdRng,
+    callees: CallId,
+    /// Hashes of keys. Such a key is read as the real call left it, unless the read is of what is in `assigned`.
+    written: TableSet<u64>,
+    /// Registers and fields, by the hash of their family, id and field.
+    assigned: Table<u64, Option<Json>>,
+    /// These two hold the answer for a key that is not at hand.
+    empty: Option<Value>,
+    items: String,
+}
+
+impl TrialHost<'_> {
+    fn note_id(&self, kind: u64, id: u64) {
+        let mut notes = self.notes.borrow_mut();
+        if !notes.repeats_ids {
+            notes.made.ids.insert((kind, id));
+        }
+    }
+}
+
+impl Host for TrialHost<'_> {
+    fn read(&mut self, question: &Question, id: &str) -> Option<(Part<'_>, Option<&DecodedSlot>)> {
+        let &Question { call, family, ref selector, .. } = question;
+        let field = if let Selector::Element(field) = selector { Some(field) } else { None };
+        if let Some(json) = self.assigned.get(&hash((family, id, field))) {
+            return Some((json.as_deref().map_or(Part::Absent, Part::Json), None));
+        }
+        let is_written = self.written.contains(&hash((family, id)));
+        let mark = if is_written { self.real.mark(call) } else { self.first_mark };
+        let found = self.real.peek(&Question { call, mark, family, selector: selector.clone() }, id);
+        let part = found.unwrap_or_else(|| {
+            let empty = self.empty.insert(Value::empty(family.kind()));
+            if let Value::Feed(feed) = empty {
+                feed.widen(u32::MAX);
+            }
+            empty.part(selector, &mut self.items)
+        });
+        Some((part, None))
+    }
+
+    fn recall(&mut self, question: MemoQuestion, arguments: &[&str], found: &mut Recalled) {
+        self.real.recall(question, arguments, found);
+    }
+
+    fn remember(&mut self, question: MemoQuestion, memo: hence_memo::Memo) {
+        let name = hash((question.function, memo.argument));
+        self.notes.borrow_mut().made.memos.entry(name).or_insert(hash(memo.json));
+    }
+
+    fn mark(&self, call: CallId) -> u32 {
+        if self.written.is_empty() { self.first_mark } else { self.real.mark(call) }
+    }
+
+    fn write(&mut self, _: CallId, Write { family, op, ids }: Write) -> Result<(), String> {
+        let element = match &op {
+            Op::Insert(name) | Op::AssignField(name, _) => Some(name),
+            _ => None,
+        };
+        let removes = matches!(
+            op,
+            Op::Assign(None) | Op::AssignField(_, None) | Op::Remove(_) | Op::RemoveSeen(..) | Op::Clear
+        );
+        for id in ids.iter().map(Text::as_str) {
+            self.written.insert(hash((family, id)));
+            if let Op::Assign(json) | Op::AssignField(_, json) = &op {
+                self.assigned.insert(hash((family, id, element)), json.clone());
+            }
+            if !removes {
+                self.note_id(hash(family), hash((id, element)));
+            }
+        }
+        Ok(())
+    }
+
+    fn call(
+        &mut self,
+        _: CallId,
+        function: &str,
+        arguments: Json,
+        _: Option<&str>,
+    ) -> Result<CallId, String> {
+        self.callees += 1;
+        self.notes.borrow_mut().callees.push((self.callees, function.into(), arguments));
+        Ok(self.callees)
+    }
+
+    fn user(&self, call: CallId) -> Option<&Arc<User>> {
+        self.real.user(call)
+    }
+
+    fn environment(&self, call: CallId) -> Option<&Environment> {
+        self.real.environment(call)
+    }
+
+    fn schedule(
+        &mut self,
+        _: CallId,
+        function: &str,
+        arguments: Json,
+        _: Option<u64>,
+    ) -> Result<String, String> {
+        self.note_id(hash(function), hash(&*arguments));
+        Ok(self.random().to_string())
+    }
+
+    fn expire(&mut self, _: CallId, _: &Expiry, _: u64) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn now(&self, call: CallId) -> u64 {
+        self.real.now(call)
+    }
+
+    fn random(&mut self) -> u64 {
+        self.random.next_u64()
+    }
+
+    fn log(&mut self, _: CallId, _: &str, _: &str) {}
+}

@@ -1,0 +1,222 @@
+//! A new id is new, or the call is refused.
+
+mod support;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hence_runtime::{Limits, Step};
+use support::{App, bundle, with_modules};
+
+/// As packages keep them: a counter, a table and a set.
+const GENERATORS: [&str; 3] = [
+    "let n = Math.random(); export const next = () => n++",
+    "const table = Float64Array.from([0], Math.random); export const next = () => table[0]++",
+    "const id = Math.random(), all = new Set(); export const next = () => id + all.add({}).size",
+];
+
+#[test]
+fn a_generator_that_the_top_level_seeded_gives_no_two_calls_the_same_number() {
+    for generator in GENERATORS {
+        for body in ["next()", "counters.get(ctx, ctx.uuid()).then(next)", "ctx.call(inner)", "kept.get(ctx)"]
+        {
+            let code = format!(
+                "import {{ next }} from 'node_modules/ids'; const kept = memo(next);
+                 export const inner = query(next), main = query((ctx) => {body})"
+            );
+            let mut app =
+                App::load(&with_modules(&code, &[("node_modules/ids", generator)]), Limits::default());
+            app.host.cached = Some(Default::default());
+            let numbers = BTreeSet::from_iter((0..3).map(|_| app.call("main", "{}")));
+            assert!(
+                numbers.len() == 3 && numbers.iter().all(|it| it.parse::<f64>().is_ok()),
+                "{body}: {numbers:?}"
+            );
+            let logs = app.host.logs;
+            assert!(logs.len() == 1 && logs[0].starts_with("warn: node_modules/ids drew"), "{logs:?}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_a_packages_that_the_app_seeded() {
+    let code = "import { from } from 'node_modules/ids'; export const main = query(from(Math.random()))";
+    let bundle = with_modules(code, &[("node_modules/ids", "export const from = (n) => () => n++")]);
+    let mut app = App::load(&bundle, Limits::default());
+    assert_ne!(app.call("main", "{}"), app.call("main", "{}"));
+}
+
+#[test]
+fn nor_does_one_whose_seed_another_file_drew() {
+    let generator =
+        "import { draw } from 'node_modules/chance'; let n = draw(); export const next = () => n++";
+    let modules = [
+        ("node_modules/chance", "export const draw = () => Math.random() + 1"),
+        ("node_modules/ids", generator),
+    ];
+    for next in [&generator.replace("export ", ""), "import { next } from 'node_modules/ids'"] {
+        let code = format!("{next}; export const main = query(next)");
+        let mut app = App::load(&with_modules(&code, &modules), Limits::default());
+        assert_ne!(app.call("main", "{}"), app.call("main", "{}"), "{next}");
+    }
+}
+
+#[test]
+fn such_a_call_loads_no_engine_where_others_would_wait_for_that() {
+    let code = "let n = Math.random(); export const main = query(() => n++)";
+    let limits = Limits { slice: Some(Duration::from_millis(500)), ..Limits::default() };
+    assert_eq!(App::load(&bundle(code), limits).start("main", "{}").1, Step::OverSlice);
+}
+
+#[test]
+fn a_call_that_changes_nothing_shares_a_seeded_top_level() {
+    let code = "import { seed } from 'node_modules/ids';
+        export const main = query(() => (Math.random(), seed()))";
+    let package = format!("{}; export const seed = () => n", GENERATORS[0]);
+    let mut app = App::load(&with_modules(code, &[("node_modules/ids", &package)]), Limits::default());
+    assert_eq!(app.call("main", "{}"), app.call("main", "{}"));
+    assert_eq!(app.host.logs, [""; 0]);
+}
+
+/// An app that imports `next` from a package.
+fn with_ids(package: &str, code: &str) -> App {
+    let code = format!("import {{ next }} from 'node_modules/ids'; {code}");
+    let class = "export class Generator { next() { return String(this.state++) } }";
+    let modules = [("node_modules/ids", package), ("node_modules/generator", class)];
+    App::load(&with_modules(&code, &modules), Limits::default())
+}
+
+const SEEDED: &str = "import { Generator } from 'node_modules/generator';
+    const it = new Generator(); it.state = Math.random(); export const next = () => it.next()";
+const COUNTER: &str = "let n = 0; export const next = () => 'o' + ++n";
+const PUT: &str = "export const main = mutation((ctx) => maps.put(ctx, 'all', next(), 1));";
+
+#[track_caller]
+fn assert_refused(answer: &str, case: &str) {
+    assert!(
+        answer.starts_with("threw: ") && answer.contains("generator in node_modules/"),
+        "{case}: {answer}"
+    );
+}
+
+#[test]
+fn a_generator_may_be_in_another_file_than_its_seed() {
+    let code = "export const main = mutation((ctx, _, id = next()) => (maps.put(ctx, 'all', id, 1), id))";
+    let mut app = with_ids(SEEDED, code);
+    assert_eq!(BTreeSet::from([(); 3].map(|()| app.call("main", "{}"))).len(), 3);
+}
+
+#[test]
+fn a_write_under_an_id_that_every_call_would_get_is_refused() {
+    for package in [
+        COUNTER,
+        "let last = '0'; export const next = () => last = (parseInt(last, 36) + 1).toString(36)",
+        "let seed = Date.now() % 2147483646 + 1; export const next = () => String(seed = seed * 16807 % 2147483647)",
+        "const all = new Set(); export const next = () => String(all.add({}).size)",
+        "export const next = () => String(globalThis.n = (globalThis.n ?? 0) + 1)",
+        "const unrelated = Math.random(); let n = 0; export const next = () => String(++n)",
+        "let last = 0, n = 0; export function next() {
+           const now = Date.now();
+           if (now < last) throw Error('the clock went back');
+           n = now == last ? n + 1 : 0; last = now;
+           return `${now}-${n}`;
+         }",
+    ] {
+        assert_refused(&with_ids(package, PUT).call("main", "{}"), package);
+    }
+}
+
+#[test]
+fn so_it_is_however_the_id_reaches_the_write() {
+    for body in [
+        "registers.put(ctx, next(), 1)",
+        "sets.add(ctx, 'all', next())",
+        "feeds.appendMany(ctx, ['all', next()], 1)",
+        "registers.put(ctx, ctx.uuid(), 1); registers.put(ctx, next(), 1)",
+        "const id = next(); await counters.get(ctx, id); registers.put(ctx, id, 1)",
+        "const id = ctx.uuid(); registers.put(ctx, id, {}); (await registers.get(ctx, id)).a; sets.add(ctx, 'all', next())",
+        "registers.put(ctx, await kept.get(ctx), 1)",
+        "registers.put(ctx, await ctx.call(make), 1)",
+        "await ctx.call(put, next())",
+        "await ctx.call(makeAndPut)",
+        "for (const end = Date.now() + 5; Date.now() < end;); registers.put(ctx, next(), 1)",
+    ] {
+        let code = format!(
+            "const kept = memo(next);
+             export const make = query(next), put = mutation((ctx, id) => registers.put(ctx, id, 1));
+             export const makeAndPut = mutation((ctx) => registers.put(ctx, next(), 1));
+             export const main = mutation(async (ctx) => {{ {body} }})"
+        );
+        let mut app = with_ids(COUNTER, &code);
+        app.host.cached = Some(Default::default());
+        for _ in 0..2 {
+            assert_refused(&app.call("main", "{}"), body);
+        }
+    }
+}
+
+#[test]
+fn a_mutation_may_say_that_its_ids_are_meant_to_repeat() {
+    let code = "export const main = mutation({ repeatsIds: true }, (ctx) => maps.put(ctx, 'all', next(), 1));
+        export const outer = mutation((ctx) => (next(), ctx.call(main)))";
+    let mut app = with_ids(COUNTER, code);
+    assert_eq!([app.call("main", "{}"), app.call("outer", "{}")], ["null"; 2]);
+}
+
+#[test]
+fn other_changes_to_the_top_level_are_not_refused_and_apply_once() {
+    let pool = "let pool = []; export function next() {
+          if (!pool.length) pool = [...crypto.getRandomValues(new Uint32Array(16))];
+          return String(pool.pop());
+        }";
+    for (package, body) in [
+        (COUNTER, "registers.put(ctx, 'last', next())"),
+        (COUNTER, "registers.put(ctx, ctx.uuid() + next(), 1)"),
+        (COUNTER, "next(); registers.put(ctx, `shard ${Math.random() < 0.9}`, 1)"),
+        (COUNTER, "next(); registers.put(ctx, String(Date.now()), 1)"),
+        (COUNTER, "if (next() == 'o1') registers.put(ctx, 'first', 1)"),
+        (COUNTER, "if (next() != 'o1') throw 0; registers.put(ctx, 'first', 1)"),
+        (pool, "registers.put(ctx, next(), 1)"),
+        (pool, "registers.put(ctx, String(next() % 2), 1)"),
+        ("let made; export const next = () => made ??= 'one'", "registers.put(ctx, next(), 1)"),
+    ] {
+        let code = format!(
+            "export const main = mutation((ctx) => {{ {body}; counters.add(ctx, 'n', 1); return counters.get(ctx, 'n') }})"
+        );
+        let mut app = with_ids(package, &code);
+        for count in 1..=30 {
+            assert_eq!(app.call("main", "{}"), count.to_string(), "{body}");
+        }
+    }
+}
+
+#[test]
+fn a_calls_memos_do_not_share_a_seeds_values() {
+    for ids in ["await kept.getMany(ctx, [1, 2, 3])", "[next(), await kept.get(ctx)]"] {
+        let code = format!(
+            "const kept = memo(next);
+             export const main = mutation(async (ctx) => {{ for (const id of {ids}) maps.put(ctx, 'all', id, 1) }});
+             export const show = query(async (ctx) => {ids})"
+        );
+        for function in ["main", "show"] {
+            assert_refused(&with_ids(SEEDED, &code).call(function, "{}"), ids);
+        }
+    }
+    let code = "let table; const kept = memo((ctx, n) => (table ??= [5, 6])[n]);
+        export const main = query((ctx) => (next(), kept.getMany(ctx, [0, 1])))";
+    assert_eq!(with_ids(SEEDED, code).call("main", "{}"), "[5,6]");
+}
+
+#[test]
+fn a_chain_of_callees_that_use_a_seed_does_not_double_at_each_depth() {
+    let code = "export const main = mutation(async (ctx, depth) => {
+          if (depth > 1) await ctx.call(main, depth - 1);
+          registers.put(ctx, next(), 1);
+        })";
+    let mut app = with_ids(SEEDED, code);
+    assert_eq!(app.call("main", "8"), "null");
+    let first = app.host.calls;
+    assert!(first <= 8 * 9 / 2, "{first} calls");
+    assert_eq!(app.call("main", "8"), "null");
+    assert_eq!(app.host.calls - first, 8);
+}
