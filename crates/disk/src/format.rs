@@ -56,19 +56,16 @@ impl Format {
     /// Checks the folder, and makes and marks it if it is new. Call this before writing anything there.
     pub fn claim(&self, folder: &Path) -> io::Result<()> {
         self.check(folder)?;
-        let folder = std::path::absolute(folder)?;
         let mark = folder.join(self.mark());
         if !mark.try_exists()? {
-            let new_folders = folder.ancestors().position(Path::exists).unwrap_or(0);
-            fs::create_dir_all(&folder)?;
+            fs::create_dir_all(folder)?;
             let mut earlier = self.extends.iter().map(|earlier| folder.join(Format::new(earlier).mark()));
             match earlier.find(|mark| mark.exists()) {
                 Some(earlier) => fs::rename(earlier, &mark)?,
                 None => drop(File::create(&mark)?),
             }
-            mark.ancestors().take(new_folders + 3).try_for_each(|path| File::open(path)?.sync_all())?;
         }
-        Ok(())
+        crate::sync_path(folder)
     }
 
     fn mark(&self) -> String {

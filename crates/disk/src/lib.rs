@@ -13,6 +13,7 @@ pub mod budget;
 mod cache;
 mod cpu;
 mod direct;
+mod folders;
 mod format;
 mod salvage;
 mod space;
@@ -28,6 +29,7 @@ pub use cache::{
 };
 pub use cpu::{CoreTimes, thread_time, use_all_cores};
 pub use direct::{Extent, open_direct, read_directly, read_from_device, read_patiently};
+pub use folders::{make_folder, sync_path};
 pub use format::Format;
 pub use salvage::{Patience, is_read_error, read_salvaging};
 pub use space::{Ballast, Volume, folder_bytes, is_full, wait_for_room};

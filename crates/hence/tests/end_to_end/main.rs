@@ -45,6 +45,7 @@ mod machines;
 mod memos;
 mod migrations;
 mod murmurline;
+mod new_folders;
 mod offline_export;
 mod old_images;
 mod online_export;

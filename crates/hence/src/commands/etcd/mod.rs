@@ -137,6 +137,7 @@ impl Etcd {
         client_port: u16,
     ) -> Result<Command> {
         let (EtcdMember { host, port, scheme }, listen) = (own, resolve(&own.host)?);
+        self.make_folders().with_context(|| format!("cannot make {}", self.data.display()))?;
         let mut command = Command::new("etcd");
         command.arg("--data-dir").arg(&self.data).args(identity).args([
             format!("--listen-client-urls={scheme}://{}", Address::new(listen, client_port)),
@@ -174,6 +175,12 @@ impl Etcd {
         }
         command.args(&self.more);
         Ok(command)
+    }
+
+    /// etcd syncs its files, but not the names of the folders that it makes for them. It makes the log's by a rename, which it syncs.
+    fn make_folders(&self) -> std::io::Result<()> {
+        cluster::make_private(&self.data.join("member/snap"))?;
+        self.log_folder().parent().map_or(Ok(()), |above| hence_disk::make_folder(above, 0o700))
     }
 
     fn log_folder(&self) -> PathBuf {
