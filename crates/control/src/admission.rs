@@ -8,7 +8,8 @@
 //! - **All the others have answered.** This is a *cold start*. Each change is on most controllers' disks before
 //!   it is called done, so the newest of their maps has it unless most of those disks have lost it. In case they have,
 //!   the storage nodes are asked for their copies too: all of them, if anything shows that disks have been lost or restored.
-//! - **Most have answered, and it is released**, by an operator or by `Settings::recover_after`.
+//! - **Most have answered, and it is released**, by an operator or by `Settings::recover_after`. A partition is as silent as a
+//!   death, so the setting releases it only if [one old disk could hide nothing](outlasts_an_old_disk).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -64,6 +65,8 @@ pub struct Evidence<'a> {
     pub storage: Option<&'a StorageCopies>,
     /// Whether each controller saved a copy when it joined, so that one with none has lost its disk.
     pub all_had_copies: bool,
+    /// Whether the registry is a single file that is in no node's folder, so that no node's old disk takes it back.
+    pub registry_stands_apart: bool,
 }
 
 /// One process's wait to be admitted.
@@ -151,11 +154,16 @@ impl Admission {
             now < *at + RELEASE_STANDS && self.absent.iter().all(|name| without.contains(name))
         });
         let recover_after = map.settings.recover_after;
+        let has_its_copy = |node| council.word_of(node).is_some_and(|it| it.saved > Rank::default());
+        let is_safe_unaided = || {
+            (evidence.registry_stands_apart && evidence.registry == RegistryState::Current && !is_in_doubt)
+                || outlasts_an_old_disk(members.iter().map(|&node| (map.machine(node), has_its_copy(node))))
+        };
         evidence.registry != RegistryState::Unasked
             && self.most_have_answered
             && (self.absent.is_empty()
                 || is_released
-                || (!recover_after.is_zero() && has_waited(recover_after)))
+                || (!recover_after.is_zero() && has_waited(recover_after) && is_safe_unaided()))
     }
 
     /// What an operator should know of the wait, if it is for anyone.
@@ -170,6 +178,14 @@ impl Admission {
             format!("its controller has restarted, and waits for {names}{more}, which may know of later changes; {advice}")
         })
     }
+}
+
+/// Whether every majority of some voters has one that is there with its disk, even if any one machine is left out as an old image.
+/// Each voter is given as its machine, and whether it is there with its disk.
+pub fn outlasts_an_old_disk<M: PartialEq>(voters: impl IntoIterator<Item = (M, bool)>) -> bool {
+    let voters = Vec::from_iter(voters);
+    let sound = |old: &M| voters.iter().filter(|(machine, is_there)| *is_there && machine != old).count();
+    voters.iter().all(|(old, _)| 2 * sound(old) >= voters.len())
 }
 
 fn is_vouched_for(council: &Council, map: &Map) -> bool {

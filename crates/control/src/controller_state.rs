@@ -102,7 +102,7 @@ impl ControllerState {
             leases: Leases::new(&map, io),
             code_cache: CodeCache::default(),
             collector: Collector::default(),
-            edit_queue: EditQueue::new(io.now()),
+            edit_queue: EditQueue::default(),
             committer: Committer::default(),
             backups: Backups::default(),
             retirements,
@@ -131,7 +131,6 @@ impl ControllerState {
         self.news = self.news.after(&self.map, &map);
         if self.news.of_serving == map.version {
             self.leases.require(&map);
-            self.edit_queue.serving_since = io.now();
         }
         self.map_sender.follow(&map);
         self.liveness.adopt(&map);

@@ -29,7 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::{assert_rule, rules};
-use hence_wire::ballot::{Ballot, Rank};
+use hence_wire::ballot::{Ballot, Edition, Rank};
 use hence_wire::cadence::HEARTBEAT;
 use hence_wire::map::{Map, NodeId, Role};
 use hence_wire::message::control::Control;
@@ -290,6 +290,15 @@ impl Council {
     /// Whether most controllers have on their disks the apps, and their code, of a map that passes the test.
     pub fn most_have_saved(&self, test: impl Fn(Rank) -> bool) -> bool {
         self.most(|word| test(word.saved))
+    }
+
+    pub fn note_enforced(&mut self, enforced: Edition) {
+        self.own.enforced = enforced;
+    }
+
+    /// Whether no gateway can have leases from a majority, and yet judge calls by what this map has changed.
+    pub fn most_enforce(&self, edition: Edition) -> bool {
+        self.most(|word| word.enforced >= edition)
     }
 
     /// Sends a message to the controllers of its maps, and to any other that has lately spoken to it.

@@ -45,8 +45,6 @@ struct Pending {
     is_stored: bool,
     stage: Stage,
     deadline: Moment,
-    /// A moment by which it had been carried out, perhaps in an earlier try.
-    made: Option<Moment>,
 }
 
 impl Pending {
@@ -116,18 +114,17 @@ impl Pending {
 pub struct Spread<'a> {
     pub gateways_have: &'a dyn Fn(u64) -> bool,
     pub ledgers_have: &'a dyn Fn(u64) -> bool,
-    /// Whether some gateway may still take calls without a version that was made at that moment.
-    pub may_be_missed: &'a dyn Fn(u64, Moment) -> bool,
+    /// Whether no gateway can take calls without it, not even one that is cut off, removed or replaced.
+    pub is_enforced: &'a dyn Fn(u64) -> bool,
     /// Whether most controllers have it on their disks, so that it outlasts the registry.
     pub is_saved: &'a dyn Fn(u64) -> bool,
     /// Whether enough storage nodes have it to outlast those too.
     pub is_copied: &'a dyn Fn(u64) -> bool,
 }
 
+#[derive(Default)]
 pub struct EditQueue {
     pending: Vec<Pending>,
-    /// Since when this controller has had every edit that concerns gateways.
-    pub serving_since: Moment,
 }
 
 pub fn answer(to: Peer, id: u64, reply: Result<Reply, Declined>, io: &mut dyn Io) {
@@ -135,10 +132,6 @@ pub fn answer(to: Peer, id: u64, reply: Result<Reply, Declined>, io: &mut dyn Io
 }
 
 impl EditQueue {
-    pub fn new(now: Moment) -> EditQueue {
-        EditQueue { pending: Vec::new(), serving_since: now }
-    }
-
     pub fn is_full(&self) -> bool {
         self.pending.len() >= MAX_PENDING
     }
@@ -156,17 +149,7 @@ impl EditQueue {
         // The deadline runs from its sending, as it may have lain in a socket. A moment that is yet to come is another clock's.
         let sent = ticket.map_or(now, |ticket| ticket.sent_after);
         let (stage, deadline) = (Stage::Unread, if sent <= now { sent + EDIT_TIMEOUT } else { now });
-        self.pending.push(Pending {
-            from,
-            id,
-            edit,
-            ticket,
-            code,
-            is_stored: false,
-            stage,
-            deadline,
-            made: None,
-        });
+        self.pending.push(Pending { from, id, edit, ticket, code, is_stored: false, stage, deadline });
     }
 
     /// Takes the registry's answer to storing code. After a passing error, the deploy times out.
@@ -289,7 +272,7 @@ impl EditQueue {
 
     /// Answers those that are done or have waited too long.
     pub fn poll(&mut self, map: &Arc<Map>, spread: &Spread, trouble: Option<&str>, io: &mut dyn Io) {
-        let Spread { gateways_have, ledgers_have, may_be_missed, is_saved, is_copied } = spread;
+        let Spread { gateways_have, ledgers_have, is_enforced, is_saved, is_copied } = spread;
         let now = io.now();
         self.pending.retain_mut(|pending| {
             let late = now >= pending.deadline;
@@ -313,11 +296,7 @@ impl EditQueue {
                         "it is in effect, but too few nodes have saved it: see `hence status`".into(),
                     ))
                 }
-                // A revocation is done only once every gateway has it, or a lease has passed.
-                Stage::Spreading(version)
-                    if pending.edit.revokes()
-                        && may_be_missed(version, *pending.made.get_or_insert(self.serving_since)) =>
-                {
+                Stage::Spreading(version) if pending.edit.revokes() && !is_enforced(version) => {
                     if !late {
                         return true;
                     }

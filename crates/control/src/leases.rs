@@ -25,6 +25,9 @@
 //!
 //! A member may be two processes, if one is a clone. So a gateway counts only grants of one [term](crate::council), and
 //! "starts" above means "is admitted": from then on every majority with the old process has a member in a later term.
+//!
+//! A revocation is done by the same argument as a barrier. A controller **enforces** a map once all who may hold its leases have
+//! that, whether or not they are still among the cluster's nodes, and the command waits until most controllers do.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -32,13 +35,15 @@ use std::time::Duration;
 
 use hence_causal::{LedgerId, Time, View};
 use hence_lattice::Json;
-use hence_wire::map::Map;
+use hence_wire::ballot::Edition;
+use hence_wire::map::{Map, Role};
 use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
-use hence_wire::message::control::Control;
+use hence_wire::message::control::{Control, Renewal};
 use hence_wire::message::floors::{FloorReport, Round};
 use hence_wire::message::invoke::Outcome;
 use hence_wire::{Io, Moment, Peer, Table};
 
+use crate::liveness::MISSED;
 use crate::rounds::{self, Contact, Rounds};
 
 const PROBE_AGAIN: Duration = Duration::from_millis(50);
@@ -51,6 +56,10 @@ struct Holder {
     contact: Contact,
     floor: Time,
     expires: Moment,
+    /// It uses no lease from this controller under an earlier map.
+    map: Edition,
+    /// Since when it has been renewing with that map, though it needs a later one.
+    behind: Option<Moment>,
 }
 
 enum Probe {
@@ -64,9 +73,12 @@ enum Probe {
 
 pub struct Leases {
     council: u64,
-    /// The version of the map that a gateway needs in order to judge calls, and its era.
-    map_version: u64,
-    era: u64,
+    /// The map that a gateway needs in order to judge calls.
+    required: Edition,
+    /// For how long a running lease is renewed without that, while it is on its way.
+    grace: Duration,
+    /// No holder has an earlier map than this.
+    held_by_all: Edition,
     /// The term in which this controller may grant and clear, if it is admitted.
     term: Option<u64>,
     /// Since when most of the council has been known to know of it.
@@ -97,12 +109,17 @@ pub struct Leases {
     cleared: Time,
 }
 
+fn grace(map: &Map) -> Duration {
+    MISSED * map.heartbeat(Role::Gateway)
+}
+
 impl Leases {
     pub fn new(map: &Map, io: &mut dyn Io) -> Leases {
         Leases {
             council: map.council(),
-            map_version: map.version,
-            era: map.ballot.era,
+            required: map.edition(),
+            grace: grace(map),
+            held_by_all: Edition::default(),
             term: None,
             council_known: None,
             lease: if hence_causal::rules::holds(16) {
@@ -138,8 +155,20 @@ impl Leases {
 
     /// Has later grants end a gateway's lapse only once it has this map.
     pub fn require(&mut self, map: &Map) {
-        self.map_version = map.version;
-        self.era = map.ballot.era;
+        self.required = map.edition();
+        self.grace = grace(map);
+    }
+
+    /// The latest map, up to its own, whose apps and settings every holder of a lease from this controller has.
+    pub fn enforced(&mut self, own: &Map, now: Moment) -> Edition {
+        if self.term.is_none() || !self.have_run_out(Some(self.started), now) {
+            return Edition::default();
+        }
+        if self.held_by_all < self.required {
+            let running = self.holders.values().filter(|holder| now < holder.expires);
+            self.held_by_all = running.map(|holder| holder.map).fold(self.required, Edition::min);
+        }
+        if self.held_by_all < self.required { self.held_by_all } else { own.edition() }
     }
 
     /// Takes the present term, or `None` while this controller is not admitted.
@@ -189,29 +218,35 @@ impl Leases {
         self.fresh.push_back((now, frontier));
     }
 
-    pub fn renew(
-        &mut self,
-        contact: Contact,
-        holder: u64,
-        council: u64,
-        asked: Moment,
-        floor: Time,
-        now: Moment,
-    ) -> Option<Control> {
+    pub fn renew(&mut self, peer: Peer, renewal: Renewal, now: Moment) -> Option<Control> {
+        let Renewal { holder, address, council, asked, floor, map } = renewal;
         if council != self.council || !self.is_granting() {
             return None;
         }
         self.holders.retain(|_, holder| now < holder.expires);
         let granted = self.granted_floor();
         // One that has a lease may go on using it, and never see this grant.
-        let holder = self.holders.entry(holder).or_insert(Holder { contact, floor: granted, expires: now });
-        *holder = Holder { contact, floor: holder.floor.max(floor), expires: now + self.lease };
+        let (contact, required) = (Contact { peer, address }, self.required);
+        let new = Holder { contact, floor: granted, expires: now, map: required, behind: None };
+        let holder = self.holders.entry(holder).or_insert(new);
+        holder.contact = contact;
+        holder.floor = holder.floor.max(floor);
         self.may_have_cleared = true;
+        if map > holder.map {
+            (holder.map, holder.behind) = (map, None);
+        }
+        // One that asks, but never gets the map, must not hold up a revocation for ever.
+        if holder.map < required && now > *holder.behind.get_or_insert(now) + self.grace {
+            return None;
+        }
+        holder.expires = now + self.lease;
+        let ((era, map_version), least) = (required, holder.map);
         Some(Control::Grant {
             council,
             term: self.term?,
-            map_version: self.map_version,
-            era: self.era,
+            map_version,
+            era,
+            least,
             asked,
             floor: granted,
             cleared: self.clear(now),

@@ -33,6 +33,7 @@ mod placement;
 mod rounds;
 mod starts;
 
+pub use admission::outlasts_an_old_disk;
 pub use agent::{Agent, AgentConfig, Equip, Launch, Launched, Launcher, Processes, Processors};
 pub use controller::{Controller, JOINED_AN_OLD_MAP};
 pub use deletions::{check_deploy as check_against_deletions, dropped_families};

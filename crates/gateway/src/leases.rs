@@ -13,15 +13,17 @@
 //! A majority must be of one *term*: its controllers agree on which process each of them is. Otherwise a controller and
 //! its clone could be the shared member of two majorities that do not meet.
 //!
-//! Nothing here trusts two clocks to agree, only that they run at about the same rate.
+//! Nothing here trusts two clocks to agree, only that they run at about the same rate. A hypervisor may stop the monotonic
+//! clock along with its machine, so **a lease ends as soon as either that or the wall clock says so**.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hence_causal::Time;
 use hence_follow::Uplink;
+use hence_wire::ballot::Edition;
 use hence_wire::map::{Map, Role};
-use hence_wire::message::control::Control;
+use hence_wire::message::control::{Control, Renewal};
 use hence_wire::message::floors::{FloorReport, Floors, Round};
 use hence_wire::{Address, Io, Moment, Peer};
 
@@ -36,9 +38,17 @@ pub struct Grant {
     pub term: u64,
     pub map_version: u64,
     pub era: u64,
+    pub least: Edition,
     pub asked: Moment,
     pub floor: Time,
     pub cleared: Time,
+}
+
+/// The end of a lease, by each of this machine's clocks.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct End {
+    moment: Moment,
+    wall: Time,
 }
 
 #[derive(Default)]
@@ -47,7 +57,7 @@ struct Granted {
     asked: Option<Moment>,
     /// That of its last word. It has granted the other two in this term.
     term: u64,
-    until: Moment,
+    until: End,
     cleared: Time,
     /// Until then it expects another round.
     in_rounds_until: Moment,
@@ -71,15 +81,15 @@ pub struct Leases {
     length: Duration,
     renewal: Duration,
     controllers: BTreeMap<Address, Granted>,
-    /// When a renewal was last sent to any controller. It is kept only to check leases against.
-    last_asked: Moment,
+    /// When the renewals of the last lease's length were sent, and what the wall clock showed.
+    renewals: VecDeque<(Moment, Time)>,
     /// The times of the first and the last barrier that are held.
     first_awaited: Option<Time>,
     last_awaited: Option<Time>,
     next_renewal: Moment,
     floor: Time,
     /// The two of these that a majority has granted.
-    until: Moment,
+    until: End,
     cleared: Time,
 }
 
@@ -96,12 +106,26 @@ impl Leases {
             || !controllers().all(|address| self.controllers.contains_key(&address))
         {
             self.controllers = controllers().map(|address| (address, Granted::default())).collect();
-            (self.council, self.until) = (map.council(), Moment(0));
+            (self.council, self.until) = (map.council(), End::default());
         }
     }
 
-    pub fn grant(&mut self, from: Address, grant: Grant, now: Moment) {
-        let Grant { council, term, map_version, era, asked, floor, cleared } = grant;
+    /// Asks every controller again in this turn.
+    pub fn renew_now(&mut self) {
+        self.controllers.values_mut().for_each(|granted| granted.asked = None);
+        self.next_renewal = Moment(0);
+    }
+
+    /// Ends the lease if the wall clock has passed its end. This must come between a request's arrival and its start.
+    pub fn heed_wall_clock(&mut self, now: Moment, wall: Time) {
+        if now < self.until.moment && wall >= self.until.wall {
+            self.until.moment = now;
+            self.renew_now();
+        }
+    }
+
+    pub fn grant(&mut self, from: Address, grant: Grant, now: Moment, wall: Time) {
+        let Grant { council, term, map_version, era, least, asked, floor, cleared } = grant;
         let Some(granted) = self.controllers.get_mut(&from).filter(|_| council == self.council) else {
             return;
         };
@@ -109,21 +133,27 @@ impl Leases {
             self.floor = self.floor.max(floor);
         }
         // A grant may have been long on its way, and the controller's count began before it left.
-        let start = if hence_causal::rules::holds(16) { asked } else { now };
+        let renewal = self.renewals.iter().find(|(sent, _)| *sent == asked).copied();
+        let (start, start_by_wall) =
+            if hence_causal::rules::holds(16) { renewal.unwrap_or((asked, Time::ZERO)) } else { (now, wall) };
         // Rule 86: operators' commands do not wait for a gateway that is cut off, so it may have missed some.
         let has_its_map = (era, map_version) <= (self.era, self.map_version);
         granted.enter(term);
+        let is_running = now < granted.until.moment && wall < granted.until.wall;
         // Rule 501. Each era has a start, without which no token may be judged or signed.
-        if (now < granted.until && era <= self.era) || has_its_map {
-            granted.until = granted.until.max(start + self.length);
+        if (is_running && era <= self.era && least <= (self.era, self.map_version)) || has_its_map {
+            granted.until =
+                granted.until.max(End { moment: start + self.length, wall: start_by_wall + self.length });
         }
         granted.cleared = granted.cleared.max(cleared);
         self.until = self.until.max(self.by_majority(from, |granted| granted.until));
         self.cleared = self.cleared.max(self.by_majority(from, |granted| granted.cleared));
+        self.heed_wall_clock(now, wall);
 
         let keeps_to_cleared = self.floor >= self.cleared || !hence_causal::rules::holds(15);
         assert!(keeps_to_cleared, "rule 15: this gateway's floor is below a time that was cleared");
-        let runs_from_asking = start <= self.last_asked || !hence_causal::rules::holds(16);
+        let last_asked = self.renewals.back().map(|&(sent, _)| sent);
+        let runs_from_asking = Some(start) <= last_asked || !hence_causal::rules::holds(16);
         assert!(runs_from_asking, "rule 16: a lease starts later than it was asked for");
     }
 
@@ -181,17 +211,17 @@ impl Leases {
 
     /// The floor for a request that starts now, if one may.
     pub fn floor(&self, now: Moment) -> Option<Time> {
-        (now < self.until || !hence_causal::rules::holds(hence_causal::rules::CAUSALITY))
+        (now < self.until.moment || !hence_causal::rules::holds(hence_causal::rules::CAUSALITY))
             .then_some(self.floor)
     }
 
     /// Whether a majority has granted leases that were asked for after a moment.
     pub fn were_asked_for_after(&self, moment: Moment) -> bool {
-        self.until > moment + self.length
+        self.until.moment > moment + self.length
     }
 
     pub fn has_just_lapsed(&self, within: Duration, now: Moment) -> bool {
-        self.floor(now).is_none() && now < self.until + within
+        self.floor(now).is_none() && now < self.until.moment + within
     }
 
     /// No gateway will start a request below this.
@@ -234,9 +264,11 @@ impl Leases {
             let turn_after = |moment: Moment| Moment(moment.0 + period - (moment.0 + phase) % period);
             if granted.asked.is_none_or(|asked| now >= turn_after(asked)) {
                 granted.asked = Some(now);
-                self.last_asked = now;
+                self.renewals.retain(|&(sent, _)| now < sent + self.length);
+                self.renewals.push_back((now, io.wall()));
                 let (address, council, floor) = (self.address, self.council, self.floor);
-                let renew = Control::Renew { holder, address, council, asked: now, floor };
+                let map = (self.era, self.map_version);
+                let renew = Control::Renew(Renewal { holder, address, council, asked: now, floor, map });
                 io.send(Peer::At(controller), renew.into());
                 uplink.flush(controller, io);
             }

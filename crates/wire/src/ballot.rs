@@ -27,4 +27,11 @@ impl Map {
     pub fn rank(&self) -> Rank {
         Rank { ballot: self.ballot, version: self.version }
     }
+
+    pub fn edition(&self) -> Edition {
+        (self.ballot.era, self.version)
+    }
 }
+
+/// A chosen map's era and version, by which it is ordered among the others.
+pub type Edition = (u64, u64);

@@ -68,8 +68,16 @@ fn with_recover_after(controllers: usize, millis: u64) -> Machines {
 }
 
 #[test]
-fn recover_after_releases_a_majority_if_half_of_all_have_their_own_disks() {
-    for (controllers, wipes_one, waits) in [(5, false, false), (5, true, true), (4, true, false)] {
+fn recover_after_releases_a_majority_only_if_one_old_disk_could_hide_nothing() {
+    let cases = [
+        (5, 4, false, false),
+        (5, 4, true, true),
+        (5, 3, false, true),
+        (4, 3, false, false),
+        (4, 3, true, true),
+        (3, 2, false, true),
+    ];
+    for (controllers, started, wipes_one, waits) in cases {
         let mut machines = with_recover_after(controllers, 10_000);
         machines.stop(0..5);
         machines
@@ -77,7 +85,7 @@ fn recover_after_releases_a_majority_if_half_of_all_have_their_own_disks() {
             .iter()
             .take(wipes_one.into())
             .for_each(|it| it.controllers_copy.restore(&Default::default()));
-        machines.boot(0..3);
+        machines.boot(0..started);
         assert!(machines.waits_for(1).is_some());
         machines.world.run_for(ms(3000));
         assert_eq!(machines.waits_for(1).is_some(), waits);
@@ -164,8 +172,7 @@ fn the_only_controller_undoes_nothing_when_it_returns_from_an_image_with_the_reg
 
 /// The `old` machines return from images beside those that were `cut` off, and make a majority of the registry with them.
 /// The images are made `age` before the cut. Both are given by their places among the ledger's members.
-fn return_from_images(cut: &[usize], old: &[usize], age: u64, restarts_all: bool, seed: u64) {
-    let mut machines = Machines::start(5, 5, seed);
+fn return_from_images(mut machines: Machines, cut: &[usize], old: &[usize], age: u64, restarts_all: bool) {
     let [cut, old] = [cut, old].map(|places| Vec::from_iter(places.iter().map(|&it| machines.members()[it])));
     let images = Vec::from_iter(old.iter().map(|&it| machines.image(it)));
     machines.world.run_for(ms(age));
@@ -210,8 +217,13 @@ fn return_from_images(cut: &[usize], old: &[usize], age: u64, restarts_all: bool
 fn rules_510_and_511_one_machine_that_returns_from_an_image_across_a_partition_forks_nothing() {
     for seed in 0..3 {
         let old = seed as usize;
-        return_from_images(&[(old + 1) % 3, (old + 2) % 3], &[old], 5000, false, seed);
+        return_from_images(Machines::start(5, 5, seed), &[(old + 1) % 3, (old + 2) % 3], &[old], 5000, false);
     }
+}
+
+#[test]
+fn recover_after_lets_no_old_image_fork_the_cluster() {
+    return_from_images(with_recover_after(5, 1000), &[1, 2], &[0], 5000, false);
 }
 
 /// These three disks, and their registry, are just as a loss of power would have left them when the third member stopped.
@@ -219,7 +231,7 @@ fn rules_510_and_511_one_machine_that_returns_from_an_image_across_a_partition_f
 fn rule_511_two_images_made_as_the_third_member_stopped_fork_nothing() {
     for seed in 0..3 {
         let cut = seed as usize;
-        return_from_images(&[cut], &[(cut + 1) % 3, (cut + 2) % 3], 0, true, seed);
+        return_from_images(Machines::start(5, 5, seed), &[cut], &[(cut + 1) % 3, (cut + 2) % 3], 0, true);
     }
 }
 

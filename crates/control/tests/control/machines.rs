@@ -12,7 +12,7 @@ use hence_simnet::{Fate, Host, World};
 use hence_wire::map::{Map, NodeId, Role};
 use hence_wire::message::admin::{Admin, Command, Declined, Edit, Reply};
 use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
-use hence_wire::message::control::Control;
+use hence_wire::message::control::{Control, Renewal};
 use hence_wire::message::invoke::Outcome;
 use hence_wire::{Address, Message, Moment, Peer, Settings};
 
@@ -215,8 +215,9 @@ impl Machines {
 
     /// The term in which a machine's controller grants a lease, if it does.
     pub fn grant(&mut self, index: usize) -> Option<u64> {
-        let council = self.map(index)?.council();
-        let renew = Control::Renew { holder: 1, address: None, council, asked: Moment(0), floor: Time::MAX };
+        let (council, map) = self.map(index).map(|map| (map.council(), map.edition()))?;
+        let renew =
+            Control::Renew(Renewal { holder: 1, council, floor: Time::MAX, map, ..Renewal::default() });
         match self.ask(self.controller(index), renew, 20)? {
             Message::Control(Control::Grant { term, .. }) => Some(term),
             other => panic!("not a grant: {other:?}"),

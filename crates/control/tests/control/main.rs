@@ -13,5 +13,6 @@ mod names;
 mod patches;
 mod pulses;
 mod restores;
+mod revocations;
 mod stand_ins;
 mod starts;

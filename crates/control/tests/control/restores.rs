@@ -87,6 +87,8 @@ fn rule_266_a_revocation_outwaits_the_lease_of_a_gateway_that_is_cut_off() {
     cluster
         .world
         .set_filter(move |it| if [it.from, it.to].contains(&gateway) { Fate::Break } else { Fate::Deliver });
+    // The stand-in asks for no lease by itself.
+    assert_eq!(cluster.granting(before.council(), &cluster.controllers.clone()), 3);
     let began = cluster.world.now();
     revoke_first_key(&mut cluster);
     assert!(cluster.world.now() - began > before.settings.lease, "that gateway may still take the key");

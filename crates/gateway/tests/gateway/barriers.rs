@@ -73,6 +73,44 @@ fn a_gateway_that_was_frozen_waits_for_the_new_floor() {
     assert_eq!((rig.calls[read].status, rig.seen(0)[0].token.snapshot()), (Some(200), BARRIER));
 }
 
+/// To the gateway, a pause that its monotonic clock misses is an instant in which the controllers have gone on without it.
+/// Returns the snapshot of a read that comes straight after.
+fn read_after_a_missed_pause(shown_by_wall_clock: Duration) -> hence_causal::Time {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    rig.set(&[0, 1, 2], |controller| controller.cleared = BARRIER);
+    rig.world.set_wall_error(rig.world.host_of(rig.gateway), shown_by_wall_clock.as_secs() as i64);
+    let read = rig.send(call("echo", None));
+    rig.run(10);
+    assert_eq!(rig.calls[read].status, Some(200));
+    rig.seen(0)[0].token.snapshot()
+}
+
+#[test]
+fn a_pause_that_only_the_wall_clock_shows_ends_the_lease() {
+    assert_eq!(read_after_a_missed_pause(1000 * MILLISECOND), BARRIER);
+}
+
+/// Either its wall clock shows the lapse, or the controllers' next grants do.
+#[test]
+fn a_lease_that_has_lapsed_in_a_missed_pause_returns_only_with_the_new_map() {
+    for (wall_error, least) in [(5, (0, 0)), (0, (0, 2))] {
+        let mut rig = Rig::new(1, Duration::ZERO);
+        rig.set(&[0, 1, 2], |controller| {
+            (controller.map.version, controller.least, controller.withholds_map) = (2, least, true)
+        });
+        rig.world.set_wall_error(rig.world.host_of(rig.gateway), wall_error);
+        rig.run(1000);
+        rig.offer(1, 100);
+        assert!(rig.seen(0).is_empty());
+    }
+}
+
+#[test]
+#[should_panic(expected = "a barrier is missed")]
+fn known_issue_a_pause_that_no_clock_shows_leaves_the_lease_running() {
+    assert_eq!(read_after_a_missed_pause(Duration::ZERO), BARRIER, "a barrier is missed");
+}
+
 #[test]
 fn a_late_grant_is_no_lease() {
     let mut rig = Rig::new(1, Duration::ZERO);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hence_causal::Time;
 use hence_wire::flow::{Overloaded, Resource, Wait};
 use hence_wire::map::{App, AppKey, CodeId, Function, Manifest, Map, Node, Role, Scale};
-use hence_wire::message::control::{Control, Demand, Pulse};
+use hence_wire::message::control::{Control, Demand, Pulse, Renewal};
 use hence_wire::message::floors::{FloorReport, Floors};
 use hence_wire::message::invoke::{
     Answer, Bundle, IdempotencyKey, Invoke, Load, Outcome, Refusal, Request, Roster, Stats,
@@ -75,6 +75,7 @@ pub struct Controller {
     pub map: Map,
     pub withholds_map: bool,
     pub term: u64,
+    pub least: hence_wire::ballot::Edition,
     pub rosters: BTreeMap<&'static str, Vec<Address>>,
     pub floor: Time,
     pub cleared: Time,
@@ -92,6 +93,7 @@ impl Controller {
             map,
             withholds_map: false,
             term: 0,
+            least: Default::default(),
             rosters,
             floor: Time::ZERO,
             cleared: Time::ZERO,
@@ -121,7 +123,7 @@ impl Machine for Controller {
                     io.send(from, Invoke::Roster(Arc::new(roster)).into());
                 }
             }
-            Message::Control(Control::Renew { council, asked, .. }) => {
+            Message::Control(Control::Renew(Renewal { council, asked, .. })) => {
                 self.gateway = Some(from);
                 // No real controller clears a time above the floor that it grants (rule 15).
                 let floor = self.floor.max(self.cleared);
@@ -129,8 +131,17 @@ impl Machine for Controller {
                 let (term, era) = (self.term, self.map.ballot.era);
                 io.send(
                     from,
-                    Control::Grant { council, term, map_version, era, asked, floor, cleared: self.cleared }
-                        .into(),
+                    Control::Grant {
+                        council,
+                        term,
+                        map_version,
+                        era,
+                        least: self.least,
+                        asked,
+                        floor,
+                        cleared: self.cleared,
+                    }
+                    .into(),
                 );
             }
             Message::Control(Control::AwaitClearing { time, .. }) => self.awaited = Some((from, time)),

@@ -101,7 +101,7 @@ flags! {
     lease_ms: lease in MILLISECONDS, 100.., "How long a gateway serves without hearing from most controllers";
     suspect_after_ms: suspect_after in MILLISECONDS, 3.., "How long a node may be silent before it is given up on; a whole ledger waits two fifths of this";
     repair_after_s: repair_after in SECONDS, 1.., "How long a store may be down before its ranges are copied elsewhere";
-    recover_after_s: recover_after in SECONDS, 0.., "How long restarted ledgers, controllers and etcd wait for an absent minority; 0 is for ever. Only for disks that cannot roll back";
+    recover_after_s: recover_after in SECONDS, 0.., "How long restarted ledgers, controllers and etcd wait for an absent minority; 0 is for ever. Only if no two machines can roll back together";
     scrub_rest_s: scrub_rest in SECONDS, 1.., "How long a storage node rests between scrubs of its files";
     purge_after_s: purge_after in SECONDS, 1.., "How long deleted data may stay on the disks";
     copy_mb_s: copy_rate in MEGABYTES, 0.., "How fast one store may copy ranges from others; 0 is no limit";

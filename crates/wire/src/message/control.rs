@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::council::{CopyState, Gossip};
 use super::patch::Patch;
-use crate::ballot::Rank;
+use crate::ballot::{Edition, Rank};
 use crate::map::{Epoch, Map, NodeId, Role};
 use crate::{Moment, Room, Space};
 
@@ -55,16 +55,7 @@ pub enum Control {
     ProbeRegistry,
     RegistryAnswers,
 
-    /// A gateway starts no request below `floor`, and asks for its lease to run from `asked`.
-    /// `holder` is random, and new each time the gateway starts. `council` is [`Map::council`].
-    Renew {
-        holder: u64,
-        /// Where other gateways reach it, unless it has been removed from the map.
-        address: Option<crate::Address>,
-        council: u64,
-        asked: Moment,
-        floor: Time,
-    },
+    Renew(Renewal),
     /// The gateway may use this lease once it has raised its floor to `floor`. No gateway with a
     /// lease from this controller will start a request below `cleared`.
     /// It counts only while `council` is that of the gateway's map. It ends a lapse only if that map is
@@ -75,6 +66,8 @@ pub enum Control {
         term: u64,
         map_version: u64,
         era: u64,
+        /// It extends a running lease only under this map, or a later one. The controller counts on that.
+        least: Edition,
         asked: Moment,
         floor: Time,
         cleared: Time,
@@ -95,6 +88,21 @@ pub enum Control {
     /// A gateway's load on an app: sent as often as heartbeats, and at once if the app has no
     /// executor. Controllers send gateways an `Invoke::Revision` when an app's roster changes.
     Demand(Demand),
+}
+
+/// A gateway starts no request below `floor`, and asks for its lease to run from `asked`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Renewal {
+    /// Random, and new each time the gateway starts.
+    pub holder: u64,
+    /// Where other gateways reach it, unless it has been removed from the map.
+    pub address: Option<crate::Address>,
+    /// [`Map::council`].
+    pub council: u64,
+    pub asked: Moment,
+    pub floor: Time,
+    /// It judges calls by this map, or a later one.
+    pub map: Edition,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

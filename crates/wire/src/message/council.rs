@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::Address;
-use crate::ballot::{Ballot, Rank};
+use crate::ballot::{Ballot, Edition, Rank};
 use crate::map::NodeId;
 
 /// One process's claim to be a certain controller. The greater supersedes the lesser.
@@ -45,6 +45,8 @@ pub struct Gossip {
     pub chosen: Rank,
     /// Its disk has this map's apps and their code.
     pub saved: Rank,
+    /// Every gateway that may hold one of its leases has this map's apps and settings, or later ones.
+    pub enforced: Edition,
 }
 
 /// What a storage node has of the map. Both are zero if it has had none.

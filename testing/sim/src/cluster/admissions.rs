@@ -10,7 +10,7 @@ use super::Cluster;
 
 impl Cluster {
     /// Does what `hence ledger recover` does for controllers, but only if they are right to wait for it: one is away,
-    /// no majority serves, and `recover_after` is not set. Nodes that are destroyed count as away, as do those in `away`.
+    /// no majority serves, and `recover_after` is not set or too many are away for it. Nodes that are destroyed count as away, as do those in `away`.
     pub fn release_stranded_controllers(&mut self, away: &[usize]) -> bool {
         let (map, is_away) = (self.map(), |node: &usize| away.contains(node) || self.nodes[*node].destroyed);
         let listed = |node: &usize| map.nodes.values().any(|listed| listed.name == self.nodes[*node].name);
@@ -21,7 +21,7 @@ impl Cluster {
         let lacks_storage = self.registry_has_gone_back && self.nodes_with(Role::Store).iter().any(is_away);
         if (present == members && !lacks_storage)
             || 2 * serving > members.len()
-            || !map.settings.recover_after.is_zero()
+            || (!map.settings.recover_after.is_zero() && 2 * present.len() >= members.len() + 2)
         {
             return false;
         }

@@ -10,7 +10,8 @@
 //!   entry. Waiting members start, newest log first, until a bare majority runs. No election can then do without the newest log.
 //!   The rest wait until that majority serves.
 //!
-//! Otherwise it waits, until an operator or `Settings::recover_after` has it go on without those that are absent.
+//! Otherwise it waits, until an operator or `Settings::recover_after` has it go on without those that are absent. The setting
+//! does so only if they are too few to have made a majority with one machine that has since gone back.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, mpsc};
@@ -164,8 +165,10 @@ impl Restarted<'_> {
         let count = |kinds: &[Other]| found.iter().filter(|it| kinds.contains(it)).count();
         // Then it is for them to admit this one.
         let most_are_running = is_majority(count(&[Other::Running]), &found);
-        let most_have_disks = is_majority(1 + count(&[Other::Running, Other::Ahead, Other::Behind]), &found);
-        let recover_after = (most_have_disks && found.contains(&Other::Silent))
+        let has_its_log = |it: &Other| matches!(it, Other::Running | Other::Ahead | Other::Behind);
+        let others = self.others.iter().zip(&found).map(|(member, it)| (&member.host, has_its_log(it)));
+        let is_safe_unaided = hence_control::outlasts_an_old_disk(others.chain([(&self.own.host, true)]));
+        let recover_after = (is_safe_unaided && found.contains(&Other::Silent))
             .then(|| self.cluster.recover_after())
             .flatten();
 
