@@ -1,0 +1,27 @@
+//! Keeps a cluster's certificates, keys and secrets out of any git repository that its folder lies in.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::Path;
+
+pub const FILE: &str = ".gitignore";
+/// What a crash may leave of a file that was being written.
+const DRAFTS: &str = ".tmp??????";
+
+/// Has git ignore these `entries` of a folder, which may be a project's own, with other files and rules.
+pub fn add(folder: &Path, entries: &[&str]) -> io::Result<()> {
+    let path = folder.join(FILE);
+    let rules = match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        rules => rules?,
+    };
+    let rules = String::from_utf8_lossy(&rules);
+    let itself = rules.is_empty().then_some(FILE);
+    let wanted = entries.iter().copied().chain([DRAFTS]).chain(itself).map(|entry| format!("/{entry}"));
+    let lacking = Vec::from_iter(wanted.filter(|rule| rules.lines().all(|line| line != rule)));
+    if lacking.is_empty() {
+        return Ok(());
+    }
+    let text = format!("\n# A Hence cluster, with its keys and secrets\n{}\n", lacking.join("\n"));
+    File::options().append(true).create(true).open(path)?.write_all(text.as_bytes())
+}

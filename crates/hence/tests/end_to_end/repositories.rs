@@ -1,0 +1,18 @@
+//! A cluster's folder within a git repository.
+
+use std::process::Command;
+
+use crate::harness::{Cluster, succeeds};
+
+#[test]
+fn git_takes_nothing_of_a_cluster_and_all_else_in_its_folder() {
+    for (own, expected) in [(&[][..], ""), (&[".gitignore", "notes"], "cluster/.gitignore\ncluster/notes")] {
+        let cluster = Cluster::unstarted();
+        let git = |words: &[&str]| succeeds(Command::new("git").current_dir(&cluster.scratch).args(words));
+        std::fs::create_dir(cluster.dir()).unwrap();
+        own.iter().for_each(|name| std::fs::write(cluster.dir().join(name), "dist").unwrap());
+        cluster.up("--storage 3");
+        git(&["init", "--quiet"]);
+        assert_eq!(git(&["ls-files", "--others", "--exclude-per-directory=.gitignore"]), expected);
+    }
+}
