@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use hence_lattice::Text;
 use hence_wire::logs::Logs;
+use hence_wire::map::Map;
 use hence_wire::message::admin::{Command, Declined, LogLine, Reply};
 use hence_wire::message::invoke::{Outcome, Request, Stats};
 use hence_wire::usage::AppUsage;
@@ -31,7 +32,7 @@ pub struct Functions {
 
 impl Functions {
     /// Counts a call that was started, and so names a function that exists.
-    pub fn record(&mut self, request: &Request, response: &Response, took: Duration, io: &dyn Io) {
+    pub fn record(&mut self, request: &Request, response: &Response, took: Duration, map: &Map, io: &dyn Io) {
         let Request { app, function, .. } = request;
         let mut all = self.usage.lock().expect("a panic aborts");
         let usage = all.entry(app.clone()).or_default().entry(function.clone()).or_default();
@@ -50,7 +51,7 @@ impl Functions {
             *next_line = io.now() + LINE_EVERY;
             let text = format!("{function}: slow call: {} ms, {}", took.as_millis(), explain(response));
             tracing::warn!("{app}: {text}");
-            self.slow_calls.add(app, LogLine { at: io.wall(), text });
+            self.slow_calls.add(app, map, LogLine { at: io.wall(), text });
         }
     }
 

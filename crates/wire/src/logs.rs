@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hence_lattice::Text;
 
+use crate::map::Map;
 use crate::message::admin::{LogLine, Reply};
 
 const BYTES_AN_APP: usize = 1 << 20;
@@ -15,6 +16,7 @@ struct Log {
     dropped: u64,
 }
 
+/// By [namespace](crate::deletion), so that no app is shown the lines of an earlier one of its name.
 #[derive(Default)]
 pub struct Logs(BTreeMap<Text, Log>);
 
@@ -23,8 +25,8 @@ fn weight(line: &LogLine) -> usize {
 }
 
 impl Logs {
-    pub fn add(&mut self, app: &Text, line: LogLine) {
-        let log = self.0.entry(app.clone()).or_default();
+    pub fn add(&mut self, app: &str, map: &Map, line: LogLine) {
+        let log = self.0.entry(map.namespace(app).into()).or_default();
         log.bytes += weight(&line);
         log.lines.push_back(line);
         while let Some(oldest) = log.lines.pop_front_if(|_| log.bytes > BYTES_AN_APP) {
@@ -32,8 +34,17 @@ impl Logs {
         }
     }
 
-    pub fn read(&self, app: &str, after: u64) -> Reply {
-        let Some(log) = self.0.get(app) else { return Reply::Logs { lines: Vec::new(), next: 0 } };
+    /// Drops the lines of apps that have been deleted.
+    pub fn follow(&mut self, map: &Map) {
+        let is_current = |namespace: &str| {
+            let app = namespace.rsplit_once('#').map_or(namespace, |(app, _)| app);
+            map.deletions.namespace_for(app).is_none_or(|current| current == namespace)
+        };
+        self.0.retain(|namespace, _| is_current(namespace));
+    }
+
+    pub fn read(&self, namespace: &str, after: u64) -> Reply {
+        let Some(log) = self.0.get(namespace) else { return Reply::Logs { lines: Vec::new(), next: 0 } };
         let next = log.dropped + log.lines.len() as u64;
         // A reader that is ahead was reading this agent before it restarted.
         let seen = if after > next { 0 } else { after.saturating_sub(log.dropped) };

@@ -116,8 +116,10 @@ impl Agent {
                 Launched::Ready { id, pid } => self.supervisor.ready(id, pid, io),
                 Launched::Exited { id } => self.supervisor.exited(id, io),
                 Launched::Printed { id, line } => {
-                    if let Some((app, _)) = self.supervisor.berth_of(id) {
-                        self.logs.add(app, LogLine { at: io.wall(), text: line });
+                    if let Some((app, _)) = self.supervisor.berth_of(id)
+                        && let Some(map) = self.uplink.map()
+                    {
+                        self.logs.add(app, map, LogLine { at: io.wall(), text: line });
                     }
                     continue;
                 }
@@ -162,6 +164,7 @@ impl Machine for Agent {
                 }
                 if self.uplink.receive(from, message, io) {
                     self.tend_due = now;
+                    self.uplink.map().into_iter().for_each(|map| self.logs.follow(map));
                 }
             }
             (Message::Fleet(Fleet::Assign { controller, assignment }), _)

@@ -71,6 +71,8 @@ fn last<T>(lines: &[T], count: usize) -> &[T] {
 #[serde(default)]
 pub struct Tail {
     app: String,
+    /// That of the app whose lines have been `read`.
+    namespace: String,
     read: Vec<(Process, u64)>,
     /// Why the last call may have left lines out.
     unanswered: Option<String>,
@@ -88,11 +90,13 @@ impl Tail {
         let status = cluster.status();
         self.unanswered = status.as_ref().err().map(|error| error.to_string());
         let Ok(status) = status else { return Vec::new() };
+        let namespace = status.map.namespace(&self.app);
+        if std::mem::replace(&mut self.namespace, namespace.into()) != namespace {
+            self.read.clear();
+        }
         let mut read = BTreeMap::from_iter(self.read.drain(..));
-        let command = |node| Command::Logs {
-            app: self.app.as_str().into(),
-            after: read.get(&node).copied().unwrap_or(0),
-        };
+        let command =
+            |node| Command::Logs { app: namespace.into(), after: read.get(&node).copied().unwrap_or(0) };
         let answers = cluster.ask_each(&status, &[Role::Agent, Role::Gateway], command);
         let mut all: Vec<LogLine> = Vec::new();
         self.down.clear();

@@ -253,3 +253,18 @@ fn an_unfinished_deletion_holds_up_no_other_familys_expiries() {
     cluster.run(delete);
     assert_says(cluster.run("jobs app"), "0 due, 0 later");
 }
+
+#[test]
+fn a_successor_has_none_of_a_deleted_apps_log() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3 --request-limit-s 3");
+    let log_after = |text: &str| {
+        let source =
+            "import { query } from 'hence'; export const say = query((ctx, text) => console.log(text));";
+        cluster.deploy(&cluster.write_app("app", source)).call("say", json!(text)).ok();
+        eventually("it is logged", || Some(cluster.run("logs app")).filter(|log| log.contains(text)))
+    };
+    log_after("private");
+    cluster.run("delete app --yes");
+    assert!(!log_after("hello").contains("private"));
+}
