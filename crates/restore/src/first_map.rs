@@ -32,18 +32,23 @@ pub fn first_map(empty: Map, plan: &Plan, rows: &Rebuild, restoring: Restoring) 
         restoring: Some(restoring),
         apps,
         deletions,
-        import: plan.map.import.clone().map(|import| concluded(import, rows)),
+        import: plan.map.import.clone().map(|import| concluded(import, rows, plan.cut)),
         ..empty
     }
 }
 
 /// The map of a cut may be a little ahead of it or behind it, and no store has staged anything. So an import
 /// is done just if the rows have it, and its name then keeps it from being run again. Any other may be.
-fn concluded(mut import: Import, rows: &Rebuild) -> Import {
-    let phase = |id: Time| rows.import_time(id).map_or(Phase::Aborted, Phase::Done);
+fn concluded(mut import: Import, rows: &Rebuild, cut: Time) -> Import {
+    let phase = |id: Time, noted: Phase| match (rows.import_time(id), noted) {
+        (Some(time), _) => Phase::Done(time),
+        // Stores that an earlier build restored or repaired list none of the imports before that.
+        (None, Phase::Done(time)) if time <= cut => noted,
+        _ => Phase::Aborted,
+    };
     if rules::holds(564) {
-        import.phase = phase(import.id);
-        import.earlier.iter_mut().for_each(|earlier| earlier.phase = phase(earlier.id));
+        import.phase = phase(import.id, import.phase);
+        import.earlier.iter_mut().for_each(|earlier| earlier.phase = phase(earlier.id, earlier.phase));
     }
     import
 }

@@ -388,7 +388,7 @@ pub struct Rows {
     runs: Arc<[Arc<Run>]>,
     /// The number of the last fold in them. It is `None` for those of a store that has nothing whole.
     pub fold: Option<u64>,
-    pub(super) imports: Imports,
+    pub imports: Imports,
 }
 
 impl Rows {

@@ -1,0 +1,13 @@
+# Restored and repaired stores forgot all imports
+
+**Found by** an independent test of the operator's commands.
+
+**How it showed.** After `hence storage recover`, an `onlySeen` remove with a token from before an import deleted 40 of 40 imported members. And a restore of a restored cluster ran `hence import --name seed` again, which wiped later writes.
+
+**Cause.** Imported rows have provisional stamps, which a list of imports resolves. A copy took that list from its source's manifest, and rebuilt rows have no manifest.
+
+**Fix.** A copy also takes the list from the rows that it reads. A restore believes a map that says an import was done before the cut, for backups of clusters that an earlier build restored. Such clusters' stores still lack the list.
+
+**Test.** `a_named_import_is_still_done_after_two_restores`, `a_late_remove_spares_what_was_imported_after_a_repair_too`.
+
+**Cost.** None.
