@@ -29,10 +29,17 @@ pub struct State {
     limit: u32,
 }
 
+pub struct Shown {
+    pub json: String,
+    /// Whether the limit has left some out.
+    pub has_more: bool,
+}
+
 impl State {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         let (has_family, has_id) = (self.family.is_some(), self.id.is_some());
-        let (app, json) = (self.app.clone(), self.read(cluster)?);
+        let (app, limit) = (self.app.clone(), self.limit);
+        let Shown { json, has_more } = self.read(cluster)?;
         if !has_family {
             let families: BTreeMap<String, String> = serde_json::from_str(&json)?;
             let map = cluster.status()?.map;
@@ -45,11 +52,14 @@ impl State {
         } else {
             print(json);
         }
+        if has_more {
+            eprintln!("There are more than these {limit}: give a higher --limit, or see `hence export`");
+        }
         Ok(())
     }
 
     /// The families with their kinds, a family's ids, or a value, as JSON.
-    pub fn read(self, cluster: &Cluster) -> Result<String> {
+    pub fn read(self, cluster: &Cluster) -> Result<Shown> {
         let (State { app, family, id, limit }, status) = (self, status_after_calls(cluster)?);
         let deployed = app_named(&status.map, &app)?;
         let families = &deployed.manifest.families;
@@ -58,7 +68,7 @@ impl State {
                 .iter()
                 .filter(|(name, _)| !hence_jobs::Hidden::has_name(name))
                 .map(|(name, family)| (name.as_str(), format!("{:?}", family.kind).to_lowercase()));
-            return Ok(serde_json::Value::from_iter(kinds).to_string());
+            return Ok(Shown { json: serde_json::Value::from_iter(kinds).to_string(), has_more: false });
         };
         let kind = families.get(name.as_str()).map(|family| family.kind);
         let kind =
@@ -66,18 +76,23 @@ impl State {
         let family = Family::new(status.map.namespace(&app), &name, kind);
         let failed = |why: String| anyhow!("{why}; see `hence status`");
 
+        let one_more = limit.saturating_add(1);
         let Some(id) = id else {
-            let ids = cluster
-                .run(hence_store::List::new(&status, family, limit as usize), |machine| machine.outcome())?;
-            return Ok(json!(ids.map_err(failed)?).to_string());
+            let list = hence_store::List::new(&status, family, one_more as usize);
+            let mut ids = cluster.run(list, |machine| machine.outcome())?.map_err(failed)?;
+            let has_more = ids.len() > limit as usize;
+            ids.truncate(limit as usize);
+            return Ok(Shown { json: json!(ids).to_string(), has_more });
         };
         let selector = match kind {
-            Kind::Set | Kind::Map => Selector::Page { after: None, limit },
-            Kind::Feed => Selector::Newest(limit),
+            Kind::Set | Kind::Map => Selector::Page { after: None, limit: one_more },
+            Kind::Feed => Selector::Newest(one_more),
             _ => Selector::Whole,
         };
         let want = Want { key: Key { family, id: id.into() }, selector };
-        Ok(to_json(&look_up(cluster, &status, vec![want])?[0], limit))
+        let value = &look_up(cluster, &status, vec![want])?[0];
+        let json = to_json(value, limit);
+        Ok(Shown { has_more: json != to_json(value, one_more), json })
     }
 }
 

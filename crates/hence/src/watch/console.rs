@@ -74,7 +74,7 @@ pub fn answer(request: &Request, dir: &Path) -> Response {
         "/api/status" => {
             |cluster, _| Ok(serde_json::to_string(&Report::from(&cluster.status()?).with_overview())?)
         }
-        "/api/state" => |cluster, body| serde_json::from_slice::<State>(body)?.read(cluster),
+        "/api/state" => |cluster, body| Ok(serde_json::from_slice::<State>(body)?.read(cluster)?.json),
         "/api/call" => |cluster, body| serde_json::from_slice::<Call>(body)?.send(cluster),
         "/api/top" => {
             |cluster, body| Ok(serde_json::to_string(&serde_json::from_slice::<Top>(body)?.read(cluster)?)?)

@@ -112,3 +112,16 @@ fn down_fails_where_it_cannot_see_the_processes() {
     let complaint = fails(unshare().args([env!("CARGO_BIN_EXE_hence"), "down", "--dir"]).arg(cluster.dir()));
     assert!(complaint.contains("cannot be seen from here"), "{complaint}");
 }
+
+#[test]
+fn state_says_when_its_limit_leaves_some_out() {
+    let (cluster, mut client) = Cluster::serving();
+    client.write(serde_json::json!([["set.add", "a", "x"], ["set.add", "a", "y"], ["set.add", "b", "x"]]));
+    crate::harness::eventually("it shows", || (!cluster.run("state contract set").is_empty()).then_some(()));
+    for (words, has_more) in
+        [("--limit 1", true), ("--limit 2", false), ("a --limit 1", true), ("a --limit 2", false)]
+    {
+        let output = cluster.command(&format!("state contract set {words}")).output().unwrap();
+        assert_eq!(String::from_utf8_lossy(&output.stderr).contains("There are more"), has_more, "{words}");
+    }
+}
