@@ -4,11 +4,11 @@ use std::fs::File;
 use std::io::{BufReader, BufWriter, Seek};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hence_jobs::queue::Field;
 use hence_jobs::{Hidden, MAX_JOBS_A_REQUEST, each, steps};
 use hence_lattice::{Family, Text};
-use hence_wire::map::Map;
+use hence_wire::map::{COMPUTED_GUARD, Map};
 use hence_wire::message::admin::Edit;
 use hence_wire::message::dispatch::{Action, Progress, Step};
 use hence_wire::message::survey::Selection;
@@ -66,10 +66,15 @@ impl Each {
         let declared = app.manifest.families.get(family.as_str()).filter(|_| !Hidden::has_name(family));
         let declared = declared
             .with_context(|| format!("there is no family {family}; `hence state {name}` lists them"))?;
-        ensure!(
-            app.manifest.functions.get(function.as_str()).is_some_and(|it| it.mutation),
-            "{name} has no mutation named {function}"
-        );
+        let mutation = app.manifest.functions.get(function.as_str()).filter(|it| it.mutation);
+        let mutation = mutation.with_context(|| format!("{name} has no mutation named {function}"))?;
+        if let Some(guard) = mutation.guard.as_deref().filter(|it| !["id", COMPUTED_GUARD].contains(it)) {
+            bail!(
+                "{function} guards on {guard:?}, but these jobs have only {{ id }} and no user, so they would not take \
+                 turns with the app's edits. Export it under a new name, with guard: {{ name: {guard:?}, value: \
+                 ({{ id }}) => id }}, or whichever value the edits of that id have"
+            );
+        }
         ensure!(!app.jobs_paused && app.scale.max > 0, "{name} is stopped, or its jobs are paused");
         Ok(Family::new(map.namespace(name), family, declared.kind))
     }

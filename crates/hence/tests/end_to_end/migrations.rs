@@ -54,3 +54,15 @@ fn each_id_is_migrated_once_and_no_edit_is_lost_while_nodes_die() {
     client.call("flush", json!({})).ok();
     assert_eq!(client.call("tally", json!({})).ok(), json!([5500, edits + 1]));
 }
+
+#[test]
+fn a_migration_whose_guard_does_not_follow_from_its_id_is_refused() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    let more = "export const byCaller = mutation({ guard: '$user' }, () => {}), byOther = mutation({ guard: 'user' }, () => {});
+        export const computed = mutation({ guard: { name: '$user', value: ({ id }) => id } }, () => {});";
+    cluster.deploy(&cluster.write_app("app", &format!("{APP}{more}")));
+    assert!(cluster.refuses("each app users byCaller").contains(r#"{ name: "$user", value:"#));
+    assert!(cluster.refuses("each app users byOther").contains(r#"{ name: "user", value:"#));
+    cluster.run("each app users computed");
+}
