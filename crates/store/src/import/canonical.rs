@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 /// Every integer with up to this many digits is a JavaScript number, and is written as it stands.
 const MAX_EXACT_DIGITS: usize = 15;
+const FIRST_UNSAFE_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 
 /// Appends well-formed `json` to `out`, or says why no function could have written it.
 pub fn write(json: &str, out: &mut Vec<u8>) -> Result<(), String> {
@@ -83,14 +84,36 @@ fn write_number(json: &str, out: &mut Vec<u8>) -> Result<usize, String> {
     if text.len() <= MAX_EXACT_DIGITS && text.bytes().all(|byte| byte.is_ascii_digit()) {
         out.extend_from_slice(text.as_bytes());
     } else {
-        let number = text.parse().ok().filter(|number: &f64| number.is_finite());
-        let number = number.ok_or("a number is too large for JavaScript")?;
+        let number = parse_number(text)?;
         match long_power_of_two(number) {
             Some(long) => out.extend_from_slice(long.as_bytes()),
             None => out.extend_from_slice(ryu_js::Buffer::new().format(number).as_bytes()),
         }
     }
     Ok(text.len())
+}
+
+/// Reads a number as JavaScript does, unless that would change its whole part.
+pub fn parse_number(text: &str) -> Result<f64, String> {
+    let number = text.parse().ok().filter(|number: &f64| number.is_finite());
+    let number = number.ok_or("a number is too large for JavaScript")?;
+    if number.abs() < FIRST_UNSAFE_INTEGER {
+        return Ok(number);
+    }
+    let mut buffer = ryu_js::Buffer::new();
+    let (given, kept) = (significant_digits(text), buffer.format(number));
+    // Other programs print a float with more digits than it needs.
+    let is_a_float = text.contains(['e', 'E'])
+        && given == significant_digits(&format!("{number:.*e}", given.len().min(400) - 1));
+    if is_a_float || given == significant_digits(kept) {
+        return Ok(number);
+    }
+    Err(format!("JavaScript would round the number {text:.40} to {kept}: give it as a string"))
+}
+
+fn significant_digits(number: &str) -> String {
+    let mantissa = number.chars().take_while(|it| !matches!(it, 'e' | 'E'));
+    String::from_iter(mantissa.filter(char::is_ascii_digit)).trim_matches('0').into()
 }
 
 /// QuickJS shortens a number only by rounding it to the nearest. So it gives 17 digits to some powers of two,
@@ -185,7 +208,7 @@ mod tests {
                 "[5.684341886080802e-14, -6.189700196426902e26]",
                 "[5.6843418860808015e-14,-6.1897001964269014e+26]",
             ),
-            ("[true, false, -12, 0.10, 9007199254740993]", "[true,false,-12,0.1,9007199254740992]"),
+            ("[true, false, -12, 0.10, 9007199254740992]", "[true,false,-12,0.1,9007199254740992]"),
             (r#"{"b":1,"10":{"1":0,"0":[]},"a":2,"\u0039":3}"#, r#"{"9":3,"10":{"0":[],"1":0},"b":1,"a":2}"#),
             (
                 r#"{"01":0,"4294967295":0,"-1":0,"4294967294":0}"#,
@@ -194,6 +217,22 @@ mod tests {
         ] {
             assert_eq!(canonical(given).unwrap(), expected);
             assert_eq!(canonical(expected).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn a_number_whose_whole_part_would_change_is_refused() {
+        for number in [
+            "9007199254740993",
+            "-1541815603606036481",
+            "1541815603606036481.0",
+            "1.541815603606036481e18",
+            "1152921504606846976",
+        ] {
+            assert!(canonical(number).unwrap_err().contains("would round"), "{number}");
+        }
+        for number in ["1541815603606036500", "0.10000000000000001", "1.000000000000000053e+300"] {
+            assert!(canonical(number).is_ok(), "{number}");
         }
     }
 
