@@ -68,9 +68,8 @@ fn begin(name: &Text, family: &Option<Text>, command: u64, map: &mut Map) -> Res
     if family.is_none() {
         map.apps.remove(name);
         *map.deletions.apps.entry(name.clone()).or_default() += 1;
-        // The next app of this name has not had that import.
-        map.import.iter_mut().filter(|import| import.app == *name).for_each(|import| import.name.clear());
     }
+    map.import.iter_mut().filter(|_| family.is_none()).for_each(|import| import.forget(name));
     Ok(Deletion { family: family.clone(), namespace, names, command })
 }
 

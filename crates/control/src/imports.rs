@@ -45,6 +45,12 @@ pub fn apply(edit: &ImportEdit, map: &mut Map) -> Result<(), String> {
                 if !last.precedes(id) || (is_same && !name.is_empty() && last.phase != Phase::Aborted) {
                     return Ok(());
                 }
+                // A command tells a repeat by its lines, but only if both have one part.
+                if last.done_before(app).any(|it| it.name == *name && (*parts > 1 || it.end.is_none())) {
+                    return Err(format!(
+                        "an import into {app} named {name} is done already; to make another, give it another name"
+                    ));
+                }
             }
             if !(1..=MAX_PARTS).contains(parts) || name.len() > MAX_NAME_BYTES {
                 return Err(format!(
@@ -149,16 +155,48 @@ pub struct Committer {
     saved: Option<(Time, Time)>,
     /// The last import whose record the ledger has refused, as it may have forgotten an earlier one.
     expired: Option<Time>,
+    fence: Option<Fence>,
+}
+
+/// Rule 363: ledgers put off an app's guarded writes once they hear that its import is committing.
+struct Fence {
+    import: Time,
+    /// The era and version of a map that says so.
+    map: (u64, u64),
+    /// A time past all that they had stamped before, once all have heard.
+    stamped: Option<Time>,
+}
+
+impl Fence {
+    fn stamped(&mut self, map: &Map, liveness: &Liveness, now: Moment) -> Option<Time> {
+        let heartbeats = liveness.present(Role::Ledger, now).map(|it| &it.heartbeat);
+        let informed = heartbeats.filter(|it| (it.era, it.map_version) >= self.map);
+        let details: Table<NodeId, &Detail> = informed.map(|it| (it.node, &it.report.detail)).collect();
+        let mut members = map.ledgers.iter().flat_map(|epoch| &epoch.members);
+        self.stamped = self.stamped.or_else(|| {
+            members.try_fold(Time::ZERO, |latest, member| match details.get(&member.node)? {
+                Detail::Ledger(logs) => Some(logs.iter().map(|log| log.last).fold(latest, Time::max)),
+                _ => Some(latest),
+            })
+        });
+        self.stamped
+    }
 }
 
 impl Committer {
     /// Sends the record of an import that is committing, unless that has just been done or it is saved.
-    pub fn submit(&mut self, map: &Map, liveness: &Liveness, io: &mut dyn Io) {
+    pub fn submit(&mut self, map: &Map, liveness: &Liveness, frontier: Time, io: &mut dyn Io) {
         let is_due = |it: &&Import| {
             it.phase == Phase::Committing && self.saved.is_none_or(|(saved, _)| saved != it.id)
         };
         let Some(import) = map.import.as_ref().filter(is_due) else { return };
         let Some(leader) = map.leader(0).filter(|_| io.now() >= self.due) else { return };
+        let (era, version) = (map.ballot.era, map.version);
+        self.fence.take_if(|fence| (fence.import, fence.map.0) != (import.id, era));
+        let fence = self.fence.get_or_insert(Fence { import: import.id, map: (era, version), stamped: None });
+        if fence.stamped(map, liveness, io.now()).is_none_or(|time| frontier < time) {
+            return;
+        }
         let key = u128::from(Place::of("import").0) << 64 | u128::from(import.id.0);
         // Rule 310. A voter shows that there is no record until some time, and the ledger's receipts show the rest.
         let voters = liveness.present(Role::Store, io.now()).map(|store| &store.heartbeat.report);

@@ -10,11 +10,18 @@
 
 use std::collections::BTreeMap;
 
-use hence_lattice::{Family, Key, Kind, Op, Text, Write};
+use hence_lattice::{Family, Json, Key, Kind, MAX_JSON_DEPTH, Op, Text, Write};
 use hence_wire::import::Import;
 use hence_wire::map::{App, Declaration, Map};
+use serde::de::IgnoredAny;
+use uuid::Uuid;
 
 use crate::Hidden;
+use crate::expiry::Expiry;
+use crate::queue::{Bucket, Field, Stored};
+
+/// More than any job takes, and far from an overflow.
+const MAX_STEPS: u64 = u32::MAX as u64;
 
 /// A max that has a value once the app has run a job. No manifest has its family, so it is neither exported nor imported.
 pub fn mark(app: &str) -> Key {
@@ -29,7 +36,10 @@ pub(crate) fn write_mark(app: &str) -> Write {
 /// The families that an import may name. The hidden ones are left out unless the app is stopped, so that its jobs go on.
 pub fn families_of(app: &App) -> BTreeMap<Text, Declaration> {
     let mut families = app.manifest.families.clone();
-    families.retain(|name, _| app.scale.max == 0 || !Hidden::has_name(name));
+    families.retain(|name, _| !Hidden::has_name(name));
+    if app.scale.max == 0 {
+        families.extend(Hidden::ALL.map(Hidden::declaration));
+    }
     families
 }
 
@@ -45,4 +55,45 @@ pub fn must_wait(writes: &[Write], map: &Map) -> bool {
         let hidden = Hidden::ALL.map(|hidden| hidden.family(map.namespace(&import.app)));
         writes.iter().any(|write| hidden.contains(&write.family))
     })
+}
+
+/// Refuses a field of `$jobs` that no request could have written. A step removes only the field that its job should have.
+pub fn check_waiting(id: &str, name: &str, json: &str) -> Result<(), String> {
+    // No step is taken from there.
+    if Bucket::with_id(id).is_none() {
+        return Ok(());
+    }
+    let field = Field::parse(name).filter(|field| field.to_string() == name && field.step <= MAX_STEPS);
+    let field = field.ok_or_else(|| {
+        format!("{name:.80} is no job's name: that is a date of 16 digits, a lower-case UUID and a step, with / between")
+    })?;
+    if id == Bucket::of_expiry(field.job).id() {
+        let expiry = serde_json::from_str::<Expiry>(json);
+        return expiry.map(drop).map_err(|error| format!("{name} is no expiry: {error}"));
+    }
+    check_job(id, field.job, &[false, true], json).map(drop)
+}
+
+/// The same for a field of `$failed`.
+pub fn check_failed(id: &str, name: &str, json: &str) -> Result<(), String> {
+    let job = name.parse().ok().filter(|job: &Uuid| job.to_string() == name);
+    let job = job.ok_or_else(|| format!("{name:.80} is no failed job's name: that is a lower-case UUID"))?;
+    let failure = check_job(id, job, &[false], json)?.failure.filter(|it| it.steps <= MAX_STEPS);
+    failure.map(drop).ok_or_else(|| format!("the job {job} does not say how it failed"))
+}
+
+fn check_job(id: &str, job: Uuid, timed: &[bool], json: &str) -> Result<Stored, String> {
+    if timed.iter().all(|&is_timed| Bucket::of(job, is_timed).id() != id) {
+        return Err(format!("the job {job} does not belong under the id {id}"));
+    }
+    let stored: Stored = serde_json::from_str(json).map_err(|error| format!("{job} is no job: {error}"))?;
+    let claims = stored.task.user.as_ref().map(|user| &user.claims);
+    let is_sound =
+        |json: &Json| Json::depth(json) <= MAX_JSON_DEPTH && serde_json::from_str::<IgnoredAny>(json).is_ok();
+    if !claims.into_iter().chain([&stored.task.arguments]).all(is_sound) {
+        return Err(format!(
+            "the arguments and claims of the job {job} must be JSON, nested at most {MAX_JSON_DEPTH} deep"
+        ));
+    }
+    Ok(stored)
 }

@@ -11,10 +11,10 @@ use serde::de::DeserializeOwned;
 
 /// Rule 361: raise this when the map gains a field. A build that does not know the field would drop it at its next swap.
 /// The checksum does not cover it, so no number is used that is one bit from an earlier one.
-const FORMAT: &str = "hence-registry-10";
+const FORMAT: &str = "hence-registry-13";
 /// Their documents only lack some fields, or have some that are no longer used, so they are read as they are.
-const EARLIER_FORMATS: [&str; 4] =
-    ["hence-registry-2", "hence-registry-4", "hence-registry-7", "hence-registry-8"];
+const EARLIER_FORMATS: [&str; 5] =
+    ["hence-registry-2", "hence-registry-4", "hence-registry-7", "hence-registry-8", "hence-registry-10"];
 /// Follows the format if the JSON is compressed.
 const GZIP: &str = "-gzip";
 

@@ -1,6 +1,6 @@
 //! Turns fully merged rows into the lines that `hence import` reads. Importing them gives every key the value that it had.
 //!
-//! A key of any size takes bounded memory: a large set, map or feed goes on several lines.
+//! A key of any size takes bounded memory: a large one goes on several lines.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -8,16 +8,14 @@ use std::io::{Seek, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use hence_causal::Stamp;
 use hence_lattice::{Family, Json, Kind, Text};
 
 use crate::engine::pack::{Packed, text};
 use crate::engine::{Cell, Fault, Result, RowKey};
-use crate::import::MAX_LINE_BYTES;
 use crate::layout::scalar::Number;
 use crate::layout::{collection, feed};
 
-/// A set, map or feed goes on to another line before it passes this size.
+/// A key goes on to another line before it passes this size.
 const LINE_BYTES: usize = 1 << 20;
 
 /// Writes the lines of some families. It must be shown rows in their order.
@@ -39,14 +37,14 @@ struct Key {
     kind: Kind,
     /// How each of its lines begins.
     names: String,
+    /// How many elements its lines have had so far.
+    written: usize,
 }
 
 /// What has been written.
 #[derive(Default)]
 pub struct Summary {
     pub keys: u64,
-    /// The family and id of each key with more versions than one line may have. An import keeps its last line alone.
-    pub split_versions: Vec<String>,
 }
 
 impl<W: Write> Lines<W> {
@@ -63,7 +61,7 @@ impl<W: Write> Lines<W> {
             self.end_key()?;
             if let Some(family) = self.families.get(&row.family) {
                 let names = format!(r#""family":{},"id":{}"#, quoted(family), quoted(text(row.id)?));
-                self.key = Some(Key { kind, names });
+                self.key = Some(Key { kind, names, written: 0 });
                 self.summary.keys += 1;
             }
         }
@@ -99,21 +97,12 @@ impl<W: Write> Lines<W> {
     /// Writes the last key, and gives back the writer.
     pub fn finish(mut self) -> Result<(W, Summary)> {
         self.end_key()?;
-        self.summary.split_versions.dedup();
         Ok((self.out, self.summary))
     }
 
     fn add(&mut self, item: String) -> Result<()> {
-        let Key { kind, names } = self.key.as_ref().expect("rows of other families are passed over");
-        let is_full = match kind {
-            Kind::Versions => {
-                let bytes = line(*kind, names, &[]).len() + self.item_bytes + item.len();
-                self.items.len() == Stamp::MAX_LEDGERS || bytes > MAX_LINE_BYTES
-            }
-            _ => self.item_bytes + item.len() > LINE_BYTES,
-        };
-        if is_full && !self.items.is_empty() {
-            self.summary.split_versions.extend((*kind == Kind::Versions).then(|| format!("{{{names}}}")));
+        let Key { kind, .. } = self.key.as_ref().expect("rows of other families are passed over");
+        if self.item_bytes + item.len() > LINE_BYTES && !self.items.is_empty() {
             let (is_feed, line) = (*kind == Kind::Feed, self.take_line());
             if is_feed {
                 let start = self.spill.stream_position()?;
@@ -129,11 +118,12 @@ impl<W: Write> Lines<W> {
     }
 
     fn take_line(&mut self) -> String {
-        let Some(Key { kind, names }) = &self.key else { return String::new() };
+        let Some(Key { kind, names, written }) = &mut self.key else { return String::new() };
         if *kind == Kind::Feed {
             self.items.reverse();
         }
-        let line = line(*kind, names, &self.items);
+        let line = line(*kind, names, *written, &self.items);
+        *written += self.items.len();
         self.items.clear();
         self.item_bytes = 0;
         line
@@ -153,13 +143,15 @@ impl<W: Write> Lines<W> {
     }
 }
 
-fn line(kind: Kind, names: &str, items: &[String]) -> String {
+fn line(kind: Kind, names: &str, written: usize, items: &[String]) -> String {
     let (open, close) = match kind {
         Kind::Register | Kind::Counter | Kind::Max => ("", ""),
         Kind::Versions | Kind::Set | Kind::Feed => ("[", "]"),
         Kind::Map => ("{", "}"),
     };
-    ["{", names, r#","value":"#, open, &items.join(","), close, "}\n"].concat()
+    let after =
+        if kind == Kind::Versions && written > 0 { format!(r#","after":{written}"#) } else { String::new() };
+    ["{", names, &after, r#","value":"#, open, &items.join(","), close, "}\n"].concat()
 }
 
 /// A set's member, or a map's field with its value.

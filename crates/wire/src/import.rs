@@ -40,9 +40,14 @@ pub struct Import {
 }
 
 /// What the map keeps of an import once the next has begun.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EarlierImport {
     pub id: Time,
+    /// It is empty if that is not known, or the app is gone.
+    #[serde(default)]
+    pub app: Text,
+    #[serde(default)]
+    pub name: Text,
     /// `Done` or `Aborted`.
     pub phase: Phase,
     /// Where its input ended, if it had one part. One with more has a name, which stands for its input.
@@ -54,7 +59,19 @@ impl Import {
     pub fn history(&self) -> Vec<EarlierImport> {
         let end = if let [end] = self.ends[..] { end } else { None };
         let kept = &self.earlier[self.earlier.len().saturating_sub(MAX_EARLIER - 1)..];
-        [kept, &[EarlierImport { id: self.id, phase: self.phase, end }]].concat()
+        let (app, name) = (self.app.clone(), self.name.clone());
+        [kept, &[EarlierImport { id: self.id, app, name, phase: self.phase, end }]].concat()
+    }
+
+    /// The earlier imports into `app` that took effect, the newest first.
+    pub fn done_before<'a>(&'a self, app: &'a str) -> impl Iterator<Item = &'a EarlierImport> {
+        self.earlier.iter().rev().filter(move |it| it.app == app && matches!(it.phase, Phase::Done(_)))
+    }
+
+    /// Lets every import into `app` be made again, as their keys are being deleted. None of them is under way.
+    pub fn forget(&mut self, app: &str) {
+        let apps = self.earlier.iter_mut().map(|it| &mut it.app).chain([&mut self.app]);
+        apps.filter(|it| *it == app).for_each(|it| *it = Text::default());
     }
 
     /// How far the import `id` has come and where its `part` ends, if it is this one or one that is remembered.

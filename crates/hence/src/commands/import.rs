@@ -20,8 +20,9 @@ use indicatif::{HumanBytes, HumanCount, ProgressBar};
 
 use super::export_date::ExportDate;
 use super::imported_jobs::JobsCheck;
+use super::lost::has_cleared;
 use crate::cluster::{Cluster, app_named};
-use crate::terminal::{print, spinner};
+use crate::terminal::{print, spinner, wait};
 
 /// A batch ends with the line that brings it to this size. Changing it makes a resumed input look like another.
 const BATCH_BYTES: usize = 4 << 20;
@@ -43,6 +44,9 @@ pub struct Import {
     /// Names the import. If the cluster's last import had this name and is done, nothing is read
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     name: Option<String>,
+    /// Imports lines that have been imported before, which undoes every write to their keys since
+    #[arg(long, conflicts_with_all = ["name", "abort"])]
+    again: bool,
     // Off by default, as one command already parses on several cores. Turn it on if its machine is full while the stores
     // are not. That gain was not measured apart. See journal/quicker-loading.md.
     /// This command's part, from 0/N to N-1/N, of an import that N commands make together
@@ -79,12 +83,14 @@ impl Import {
 
         let total_bytes = total_bytes(&self.files)?;
         let (part, parts) = self.part.unwrap_or((0, 1));
+        let is_named = self.name.is_some();
         let request = ImportRequest {
             app: app.as_str().into(),
             name: self.name.unwrap_or_default().into(),
             part,
             parts,
             window_bytes: (self.window_mb as usize) << 20,
+            may_repeat: self.again,
         };
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = self.threads.map_or(cores.min(8), |threads| threads as usize);
@@ -125,6 +131,13 @@ impl Import {
                 let seconds = began.elapsed().as_secs_f64();
                 print(format!("Imported {lines} lines ({bytes}) into {app} in {seconds:.1} s"));
             }
+            (Err(error @ ImportError::Repeat { id, is_of_latest }), _) => {
+                abort(cluster, id)?;
+                // After other lines, the caller may well mean to go back to these.
+                ensure!(is_of_latest || is_named, "nothing was imported, as {error}");
+                await_barrier(cluster)?;
+                print(format!("Nothing is left to do, as {error}"));
+            }
             (Err(ImportError::Input(why)), Some(id)) if abort(cluster, id).is_ok() => {
                 bail!("{why}; nothing was imported")
             }
@@ -144,6 +157,14 @@ impl Import {
 /// Aborts the import `id`, unless it has been committed.
 fn abort(cluster: &Cluster, id: Time) -> Result<()> {
     cluster.edit(Edit::Import(ImportEdit::Abort { id })).map(drop)
+}
+
+/// Returns once no request can miss an import that is done.
+fn await_barrier(cluster: &Cluster) -> Result<()> {
+    let done = cluster.status()?.frontier;
+    wait("Waiting for the gateways", Duration::MAX, || {
+        Ok((!has_cleared(cluster, &cluster.status()?, done)).then(|| "they may still miss the import".into()))
+    })
 }
 
 /// The size of all the files, or `None` if one is a stream and so can be read only once.

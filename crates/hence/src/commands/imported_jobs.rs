@@ -10,7 +10,7 @@ use anyhow::Result;
 use hence_jobs::{Hidden, imports, timer};
 use hence_lattice::{Family, Key, Selector, Value};
 use hence_store::import::{BadLine, Batch, Schema};
-use hence_wire::message::admin::Status;
+use hence_wire::message::admin::{Edit, Status};
 use hence_wire::message::read::Want;
 use hence_wire::message::survey::Selection;
 
@@ -19,7 +19,7 @@ use super::state::look_up;
 use crate::cluster::{Cluster, app_named};
 
 const REFUSAL: &str = "it could replace the app's own jobs. The families $jobs, $failed and $timers go only into an app \
-    that uses them, is stopped by `hence scale APP --max 0`, and has no job that waits or has failed. Stop it, use a new \
+    that is stopped by `hence scale APP --max 0`, and has no job that waits or has failed. Stop it, use a new \
     app, or leave those lines out";
 
 const REPEAT: &str = "this app has run jobs, or has data, so it may have run these. Use a new app, or leave out the \
@@ -49,6 +49,8 @@ impl JobsCheck {
         let Some(allowed) = has_jobs.then(|| self.await_check()).flatten() else { return parsed };
         let mut schema = schema.clone();
         schema.kept.clone_from(&allowed.timers_in_use);
+        schema.check_fields(Hidden::Jobs.name(), imports::check_waiting);
+        schema.check_fields(Hidden::Failed.name(), imports::check_failed);
         if allowed.has_run_jobs {
             [Hidden::Jobs, Hidden::Failed].iter().for_each(|hidden| schema.refuse(hidden.name(), REPEAT));
         }
@@ -77,7 +79,12 @@ fn check(cluster: &Cluster, app: &str) -> Result<Option<Allowed>> {
     await_ledgers("Checking that the app has no jobs", map.version, cluster)?;
     let status = super::scans::status_after_all_writes(cluster)?;
     let allowed = read_past_runs(cluster, &status, app)?;
-    Ok((!super::jobs::has_any(cluster, status, app)?).then_some(allowed))
+    if super::jobs::has_any(cluster, status, app)? {
+        return Ok(None);
+    }
+    // Its code may run jobs, and schedule none.
+    cluster.edit(Edit::UseJobs { app: app.into() })?;
+    Ok(Some(allowed))
 }
 
 fn read_past_runs(cluster: &Cluster, status: &Status, app: &str) -> Result<Allowed> {

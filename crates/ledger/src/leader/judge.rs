@@ -127,6 +127,9 @@ impl PendingBatch {
         }
 
         let Some(guard) = *guard else { return Ok(Decision::Accept) };
+        if let Some(verdict) = super::imports::objection(attempt, cx.map) {
+            return Ok(Decision::Now(verdict));
+        }
         if let Some(&index) = self.guards.get(&guard) {
             let last = &self.entries[index].record.origin;
             return Ok(if view.contains(last.stamp) {

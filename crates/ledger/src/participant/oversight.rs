@@ -88,6 +88,7 @@ impl Participant {
             ledger,
             epoch: self.replica.log.epoch,
             closed,
+            last: self.replica.log.last,
             whole: self.is_whole(cx),
             is_sealed: matches!(self.duty, Duty::Sealed(_)),
             refusal: self.refusal(cx),

@@ -16,6 +16,12 @@ use crate::engine::pack::{MAX_NUMBER, put_chunk, put_number};
 /// There is room for the largest value and its names. A larger set, map or feed goes on several lines.
 pub const MAX_LINE_BYTES: usize = MAX_WRITE_BYTES + (1 << 20);
 
+/// Comes before the versions of a line that adds to the one before it. No JSON is empty.
+pub(super) const GOES_ON: &[u8] = b"";
+
+/// Is shown a map's id, and a field's name and value. It says what is wrong with them.
+pub type FieldCheck = fn(&str, &str, &str) -> Result<(), String>;
+
 /// The families that an import may name, and the reason for each that it may not.
 #[derive(Clone, Default)]
 pub struct Schema {
@@ -29,6 +35,7 @@ struct Declared {
     family: Family,
     /// How many entries a feed keeps.
     keep: u64,
+    check: FieldCheck,
 }
 
 /// A string that is copied only if it has escapes.
@@ -44,6 +51,9 @@ struct Fields<'a> {
     id: Name<'a>,
     #[serde(borrow)]
     value: &'a RawValue,
+    /// How many of its key's versions are on the lines before it.
+    #[serde(default)]
+    after: u32,
 }
 
 /// An object's fields as they come, with any repeats.
@@ -75,7 +85,7 @@ impl Schema {
     pub fn of(import: &Import, namespace: &str) -> Schema {
         let families = import.families.iter().map(|(name, declaration)| {
             let family = Family::new(namespace, name, declaration.kind);
-            (name.clone(), Ok(Declared { family, keep: declaration.keep }))
+            (name.clone(), Ok(Declared { family, keep: declaration.keep, check: |_, _, _| Ok(()) }))
         });
         Schema { families: families.collect(), kept: Vec::new() }
     }
@@ -83,6 +93,13 @@ impl Schema {
     /// Has a family's lines refused, for this reason.
     pub fn refuse(&mut self, family: &str, why: &'static str) {
         self.families.insert(family.into(), Err(why));
+    }
+
+    /// Has every field of a family of maps checked.
+    pub fn check_fields(&mut self, family: &str, check: FieldCheck) {
+        if let Some(Ok(declared)) = self.families.get_mut(family) {
+            declared.check = check;
+        }
     }
 
     /// Returns the key of a line, and appends its value to `items` as [`Line`](super::batch::Line) has it.
@@ -101,8 +118,8 @@ impl Schema {
         if !line.trim_start().starts_with('{') {
             return Err("it must be a JSON object with a family, an id and a value".into());
         }
-        let Fields { family: Name(name), id, value } = serde_json::from_str(line).map_err(explain)?;
-        let Declared { family, keep } = self
+        let Fields { family: Name(name), id, value, after } = serde_json::from_str(line).map_err(explain)?;
+        let Declared { family, keep, check } = self
             .families
             .get(&*name)
             .copied()
@@ -118,6 +135,9 @@ impl Schema {
                 format!("{name:?} is a {}, so its value must be {what}", format!("{kind:?}").to_lowercase())
             }
         };
+        if after > 0 && kind != Kind::Versions {
+            return Err("only a line of versions may have the field `after`".into());
+        }
         match kind {
             Kind::Register => write_value(raw, &id.0, "", items)?,
             Kind::Counter => {
@@ -132,16 +152,16 @@ impl Schema {
             }
             Kind::Max => {
                 serde_json::from_str::<f64>(value).map_err(expected("a number"))?;
-                // The standard parser rounds as JavaScript does.
-                let number: f64 = value.parse().map_err(|_| "the number cannot be read")?;
-                items.extend_from_slice(&number.to_le_bytes());
+                items.extend_from_slice(&canonical::parse_number(value)?.to_le_bytes());
             }
             Kind::Versions | Kind::Feed => {
                 let values: Vec<&RawValue> = serde_json::from_str(value).map_err(expected("an array"))?;
                 if kind == Kind::Feed {
                     put_number(items, keep.min(MAX_NUMBER));
-                } else if values.len() > Stamp::MAX_LEDGERS {
+                } else if after as usize + values.len() > Stamp::MAX_LEDGERS {
                     return Err(format!("a key may be given up to {} versions", Stamp::MAX_LEDGERS));
+                } else if after > 0 {
+                    put_chunk(items, GOES_ON);
                 }
                 for value in values {
                     put_value(items, "", value)?;
@@ -161,6 +181,7 @@ impl Schema {
                     return Err(format!("an object has the key {:?} twice", field.0));
                 }
                 for (field, value) in &fields {
+                    check(&id.0, &field.0, value.get())?;
                     put_chunk(items, field.checked()?);
                     put_value(items, &field.0, value)?;
                 }

@@ -5,9 +5,11 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use hence_causal::Stamp;
 use hence_lattice::{Adds, Count, Json, Kind, Span};
 
+use super::json::GOES_ON;
 use super::staged::{Union, field_of};
 use crate::engine::pack::{Packed, put_chunk};
 use crate::engine::{Cell, Fault, Result, RowKey, RowKeyBuf, Run, Sink};
@@ -56,7 +58,7 @@ impl<'a> Preparer<'a> {
                 Number::Sum(Count(sum)).write(head, sink)?;
             }
             Kind::Max => sink(head, first.cell()?)?,
-            Kind::Versions => versions::write_imported(head, self.stamp, Packed(&value()?), sink)?,
+            Kind::Versions => return self.versions(union, head, sink),
             Kind::Set | Kind::Map => return self.collection(union, head, sink),
             Kind::Feed => {
                 let keep = Packed(&value()?).number()?;
@@ -67,6 +69,19 @@ impl<'a> Preparer<'a> {
             union.advance()?;
         }
         Ok(())
+    }
+
+    /// The last line counts, with those that it goes on from. They are held in memory, as any read of the key holds them.
+    fn versions(&self, union: &mut Union, head: RowKey, sink: &mut Sink) -> Result<()> {
+        let mut lines: Vec<Bytes> = Vec::new();
+        while let Some(row) = union.row().filter(|row| row.key().is_same_key(head)) {
+            if lines.last().is_none_or(|later| Packed(later).next() == Some(GOES_ON)) {
+                lines.push(row.value(&union.reader)?.ok_or(Fault::Malformed)?);
+            }
+            union.advance()?;
+        }
+        let values = lines.iter().rev().flat_map(|line| Packed(line)).filter(|&json| json != GOES_ON);
+        versions::write_imported(head, self.stamp, &Vec::from_iter(values), sink)
     }
 
     fn collection(&mut self, union: &mut Union, head: RowKey, sink: &mut Sink) -> Result<()> {

@@ -70,6 +70,13 @@ pub fn write(pieces: &[Checked], share: &Spans, stamp: Stamp, sink: &mut Sink) -
                 put_number(&mut keep, Packed(items).number()?);
                 sink(head, Cell::Inline(&keep))?;
             }
+            Kind::Versions => {
+                for (line, age) in lines {
+                    parts.add(|name| name.extend(age), |value| value.extend(line.items));
+                }
+                parts.drain(head, sink)?;
+                continue;
+            }
             _ => {
                 let (last, age) = lines.iter().min_by_key(|(_, age)| age).expect("a key has a line");
                 sink(head.with_part(age), Cell::Inline(last.items))?;

@@ -5,7 +5,7 @@ use hence_causal::Stamp;
 use hence_lattice::{Json, Op, Versions};
 
 use super::Delta;
-use crate::engine::pack::{Packed, text};
+use crate::engine::pack::text;
 use crate::engine::{Cell, Fault, Reader, Result, RowKey, Sink};
 
 /// The stamps of a key's versions, oldest first, as they are stored. See [`Reader::resolve`].
@@ -63,8 +63,8 @@ pub fn fold<'a>(
 }
 
 /// Writes the rows for versions that one import brings. Their stamps count up from its provisional one.
-pub fn write_imported(head: RowKey, first: Stamp, values: Packed, sink: &mut Sink) -> Result<()> {
-    let named = || (first.0..).map(u64::to_be_bytes).zip(values.take(Stamp::MAX_LEDGERS));
+pub fn write_imported(head: RowKey, first: Stamp, values: &[&[u8]], sink: &mut Sink) -> Result<()> {
+    let named = || (first.0..).map(u64::to_be_bytes).zip(values.iter().take(Stamp::MAX_LEDGERS));
     write_head(head, named().map(|(stamp, _)| stamp), sink)?;
     named().try_for_each(|(stamp, json)| sink(head.with_part(&stamp), Cell::Inline(json)))
 }

@@ -130,6 +130,7 @@ impl Machine for Ledger {
             ledger: 0,
             epoch: 1,
             closed: self.closed,
+            last: self.closed,
             whole: true,
             is_sealed: false,
             refusal: None,

@@ -134,7 +134,14 @@ fn hear(importer: &mut Importer<Slow>, map: Map) {
 fn an_edit_quotes_its_controllers_clock_so_that_it_is_not_made_late() {
     let mut world = hence_simnet::World::new(1);
     let (controller, host) = (world.add_probe("controller"), world.add_host("command"));
-    let request = ImportRequest { app: "test".into(), name: "".into(), part: 0, parts: 1, window_bytes: 1 };
+    let request = ImportRequest {
+        app: "test".into(),
+        name: "".into(),
+        part: 0,
+        parts: 1,
+        window_bytes: 1,
+        may_repeat: false,
+    };
     world.start(
         host,
         host.address(1),
@@ -162,7 +169,14 @@ fn an_edit_quotes_its_controllers_clock_so_that_it_is_not_made_late() {
 fn a_command_that_joined_an_import_of_other_lines_fails_even_once_that_has_left_the_map() {
     let controller = Address::from(([127, 0, 0, 1], 1));
     let mut map = map_with(controller);
-    let request = ImportRequest { app: "test".into(), name: "".into(), part: 0, parts: 1, window_bytes: 1 };
+    let request = ImportRequest {
+        app: "test".into(),
+        name: "".into(),
+        part: 0,
+        parts: 1,
+        window_bytes: 1,
+        may_repeat: false,
+    };
     let (has_ended, mut io) = (Rc::new(Cell::new(false)), Outbox::default());
     let mut importer = Importer::new(Arc::new(map.clone()), request, Slow(has_ended.clone()));
     let id = Time(1000);
@@ -187,7 +201,14 @@ fn a_command_that_joined_an_import_of_other_lines_fails_even_once_that_has_left_
 /// The outcome of a command with no lines that sees its import being staged, and then only a later import.
 fn outcome_after(last: Import, successors: u64, is_slow: bool) -> Option<Result<Imported, ImportError>> {
     let map = map_with(Address::from(([127, 0, 0, 1], 1)));
-    let request = ImportRequest { app: "test".into(), name: "".into(), part: 0, parts: 1, window_bytes: 1 };
+    let request = ImportRequest {
+        app: "test".into(),
+        name: "".into(),
+        part: 0,
+        parts: 1,
+        window_bytes: 1,
+        may_repeat: false,
+    };
     let has_ended = Rc::new(Cell::new(!is_slow));
     let mut importer = Importer::new(Arc::new(map.clone()), request, Slow(has_ended.clone()));
     let staging = import(last.id, None, Phase::Staging);
@@ -252,8 +273,14 @@ fn with_an_import_begun() -> Cluster {
 fn resume_after(other: &'static str, is_stream: bool, window_bytes: usize) {
     let mut cluster = with_an_import_begun();
     let send = |cluster: &mut Cluster, input: Letters, window_bytes| {
-        let request =
-            ImportRequest { app: "test".into(), name: "name".into(), part: 0, parts: 2, window_bytes };
+        let request = ImportRequest {
+            app: "test".into(),
+            name: "name".into(),
+            part: 0,
+            parts: 2,
+            window_bytes,
+            may_repeat: false,
+        };
         let (host, map) = (cluster.world.add_host("command"), cluster.map().into());
         cluster.world.start(host, host.address(1), Importer::new(map, request, input));
         cluster.world.run_for(seconds(4));
@@ -300,8 +327,14 @@ fn known_issue_another_stream_spoils_an_import_that_a_store_lags_far_behind() {
 fn a_longer_input_for_a_part_that_has_ended_does_not_spoil_the_import() {
     let mut cluster = with_an_import_begun();
     let mut send = |part, batches| {
-        let request =
-            ImportRequest { app: "test".into(), name: "name".into(), part, parts: 2, window_bytes: 1 };
+        let request = ImportRequest {
+            app: "test".into(),
+            name: "name".into(),
+            part,
+            parts: 2,
+            window_bytes: 1,
+            may_repeat: false,
+        };
         let (host, map) = (cluster.world.add_host("command"), cluster.map().into());
         cluster.world.start(host, host.address(1), Importer::new(map, request, Lines(batches, None)));
         cluster.world.run_for(seconds(4));

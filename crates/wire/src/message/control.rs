@@ -256,6 +256,8 @@ pub struct LedgerReport {
     pub ledger: LedgerId,
     pub epoch: u64,
     pub closed: Time,
+    /// The time of the last entry in this member's log, saved or not.
+    pub last: Time,
     /// This member holds all of the ledger's records and receipts.
     pub whole: bool,
     /// This member has sealed the epoch, so its leader can save nothing.

@@ -95,6 +95,7 @@ impl Importing {
         let (parts, begins) = (random.pick(&[1, 1, 2, 3]), now + random.span(&(Duration::ZERO..length)));
         let command = |part: usize| Command {
             request: ImportRequest {
+                may_repeat: true,
                 app: APP.into(),
                 name: run.request.to_string().into(),
                 part: part as u32,

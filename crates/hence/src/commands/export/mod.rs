@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use hence_jobs::Hidden;
 use hence_lattice::{Family, Kind, Text};
 use hence_store::jsonl::{Lines, Summary};
 use hence_wire::map::{Declaration, Map};
@@ -86,7 +87,10 @@ impl Draft {
         let folder = beside().with_context(|| format!("cannot write in {}", export.parent().display()))?;
 
         let named = |(name, it): (&Text, &Declaration)| (Family::new(namespace, name, it.kind), name.clone());
-        let declared = BTreeMap::from_iter(app.manifest.families.iter().map(named));
+        // Jobs run whether or not the present code schedules any.
+        let is_of_jobs = |name: &str| [Hidden::Jobs, Hidden::Failed].map(Hidden::name).contains(&name);
+        let jobs = app.retired.families.iter().filter(|(name, _)| is_of_jobs(name));
+        let declared = BTreeMap::from_iter(app.manifest.families.iter().chain(jobs).map(named));
         // Only a deploy that allows a loss can change a kind, and the map does not say from which.
         let of_any_kind = app.retired.losses.keys().flat_map(|name| {
             Kind::ALL.map(|kind| {
@@ -125,11 +129,4 @@ fn finish_part(part: Part) -> Result<Vec<Summary>> {
 
 fn thread_count() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS)
-}
-
-/// What to say if so many keys are among the [`Summary::split_versions`].
-fn finding_of_split_versions(keys: usize) -> Option<String> {
-    (keys > 0).then(|| {
-        format!("{keys} keys have more versions than one line may have. An import keeps only those of a key's last line")
-    })
 }

@@ -10,7 +10,7 @@ use hence_store::jsonl::Summary;
 use hence_wire::message::admin::Status;
 use hence_wire::message::survey::Selection;
 
-use super::{Draft, Export, Written, finding_of_split_versions, finish_part, thread_count};
+use super::{Draft, Export, Written, finish_part, thread_count};
 use crate::cluster::Cluster;
 use crate::commands::scans::{self, status_after_all_writes};
 use crate::terminal::spinner;
@@ -20,8 +20,7 @@ pub fn write(export: &Export, cluster: &Cluster) -> Result<Written> {
         let status = status_after_all_writes(cluster)?;
         let (draft, _spinner) = (Draft::new(export, &status.map)?, spinner("Exporting"));
         let summaries = write_snapshot(cluster, &status, &draft).context("nothing was exported")?;
-        let finding = finding_of_split_versions(summaries.iter().map(|it| it.split_versions.len()).sum());
-        Ok((draft, summaries.iter().map(|it| it.keys).sum(), Vec::from_iter(finding)))
+        Ok((draft, summaries.iter().map(|it| it.keys).sum(), Vec::new()))
     })
 }
 

@@ -25,7 +25,6 @@ pub struct Report {
     /// For each ledger, how many logs go to its end.
     ledger_copies: Vec<usize>,
     unused_folders: BTreeMap<String, String>,
-    split_versions: Vec<String>,
 }
 
 /// The keys that came from one store's folder.
@@ -81,7 +80,6 @@ impl Report {
                 .iter()
                 .map(|(path, why)| (path.display().to_string(), why.clone()))
                 .collect(),
-            split_versions: summaries().flat_map(|summary| summary.split_versions.clone()).collect(),
         }
     }
 
@@ -102,7 +100,6 @@ impl Report {
         );
         let unapplied = BTreeSet::from_iter(self.parts.iter().flat_map(|part| &part.unapplied_imports));
         lines.extend(unapplied.iter().map(|it| format!("Lost: some keys lack the import of {}", date(it.0))));
-        lines.extend(super::finding_of_split_versions(self.split_versions.len()));
         lines.push(match self.whole {
             true => "Nothing is known to be lost".into(),
             false => format!("This is no causal snapshot: a write may show without its cause. {FILE} has each span and time"),
