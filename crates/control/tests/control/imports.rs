@@ -5,16 +5,18 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use hence_causal::Time;
+use hence_follow::Uplink;
 use hence_lattice::Kind;
 use hence_registry::Memory;
 use hence_simnet::Fate;
 use hence_wire::import::{Import, ImportEdit, Phase, Position};
-use hence_wire::map::{Declaration, Manifest};
+use hence_wire::map::{Declaration, Manifest, Role};
 use hence_wire::message::admin::{Declined, Edit};
 use hence_wire::message::append::Append;
 use hence_wire::{Message, Moment};
 
 use crate::cluster::{Cluster, deploy, ms};
+use crate::stand_ins::Listener;
 
 /// Changes the import in the registry, past the controllers.
 pub fn rewrite(registry: &Memory, change: impl FnOnce(&mut Import)) {
@@ -68,6 +70,9 @@ fn an_imports_record_is_not_sent_again_while_the_registry_is_down() {
     cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
     let begin = ImportEdit::Begin { id: Time(5_000), app: "app".into(), name: "".into(), parts: 1 };
     cluster.edit(0, Edit::Import(begin)).unwrap();
+    // The record waits for a heartbeat of the ledger's.
+    let (host, uplink) = (cluster.world.add_host("reporter"), Uplink::new(cluster.identity(7), Role::Ledger));
+    cluster.world.start(host, host.address(1), Listener { uplink, rosters: Vec::new() });
     let (sent, registry) = (Rc::new(Cell::new(0)), cluster.registry.clone());
     let counted = sent.clone();
     cluster.world.set_filter(move |envelope| {
