@@ -12,18 +12,25 @@ use crate::formats::contents;
 use crate::harness::{Client, Cluster, eventually, succeeds};
 
 /// A server that keeps every request, for as long as it lives.
-struct Mock {
+pub struct Mock {
     origin: String,
-    requests: Arc<Mutex<Vec<Request<String>>>>,
+    pub requests: Arc<Mutex<Vec<Request<String>>>>,
     _runtime: tokio::runtime::Runtime,
 }
 
 impl Mock {
     /// `respond` may block. It is told how many requests have had that path.
     fn serve(respond: impl Fn(&Request<String>, usize) -> Response<String> + Send + Sync + 'static) -> Mock {
+        Mock::serve_at("127.0.0.1:0", respond)
+    }
+
+    pub fn serve_at(
+        address: &str,
+        respond: impl Fn(&Request<String>, usize) -> Response<String> + Send + Sync + 'static,
+    ) -> Mock {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let listener = runtime.block_on(tokio::net::TcpListener::bind(address)).unwrap();
         let (origin, requests) = (
             format!("http://{}", listener.local_addr().unwrap()),
             Arc::<Mutex<Vec<Request<String>>>>::default(),
@@ -63,7 +70,7 @@ impl Mock {
     }
 }
 
-fn response(status: u16, body: &str) -> Response<String> {
+pub fn response(status: u16, body: &str) -> Response<String> {
     Response::builder().status(status).header("location", "/elsewhere").body(body.into()).unwrap()
 }
 

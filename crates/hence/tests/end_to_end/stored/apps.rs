@@ -4,19 +4,15 @@ use serde_json::json;
 
 use super::recording::SECRET;
 use super::{Facts, assert_opens_whole, unpack};
-use crate::harness::{Client, Cluster, succeeds};
+use crate::harness::{Cluster, succeeds};
 use crate::jobs::await_counts;
 use crate::users::{ONE, TWO, status_everywhere};
 
 const ARCHIVE: &str = "03ac5f14-apps";
 
-fn client_of(app: &str, cluster: &Cluster, facts: &Facts) -> Client {
-    Client::new(cluster.status().gateways, app, facts.other_app_keys[app].clone())
-}
-
 #[track_caller]
 fn assert_apps_are_whole(cluster: &Cluster, facts: &Facts) {
-    let mut club = client_of("club", cluster, facts);
+    let mut club = facts.client_of("club", cluster);
     assert_eq!([ONE, TWO].map(|key| status_everywhere(&club, key)), [200, 401]);
     assert_eq!(club.call("reveal", json!({"name": "TOKEN"})).ok(), SECRET);
 
@@ -24,7 +20,7 @@ fn assert_apps_are_whole(cluster: &Cluster, facts: &Facts) {
     await_counts(cluster, [20, 1, 0]);
     cluster.run("jobs jobs --resume");
     await_counts(cluster, [0, 1, 0]);
-    let tally = client_of("jobs", cluster, facts).call("tally", json!({"first": 0, "count": 20})).ok();
+    let tally = facts.client_of("jobs", cluster).call("tally", json!({"first": 0, "count": 20})).ok();
     assert_eq!(tally, json!([0, 20, 0]));
 }
 

@@ -6,6 +6,7 @@
 mod apps;
 mod backup;
 mod recording;
+mod waiting;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -30,6 +31,9 @@ pub struct Facts {
     /// Steps for the contract app's `read`, and what each gave at the end.
     reads: Vec<(Value, Value)>,
     receipts: Vec<Receipt>,
+    /// Those of the other apps, by name.
+    #[serde(default)]
+    other_receipts: BTreeMap<String, Vec<Receipt>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,7 +45,27 @@ struct Receipt {
     body: Value,
 }
 
+impl Receipt {
+    fn of(client: &mut Client, function: &str, key: String, arguments: Value) -> Receipt {
+        let answer = client.send(function, &key, arguments.clone());
+        Receipt { function: function.into(), key, arguments, status: answer.status, body: answer.body }
+    }
+
+    #[track_caller]
+    fn assert_is_kept(&self, client: &mut Client) {
+        let Receipt { function, key, arguments, status, body } = self;
+        let answer = client.send(function, key, arguments.clone());
+        assert_eq!(answer.status, *status, "the retry of {key}: {}", answer.body);
+        // A 410 is no saved outcome, and tells the present time.
+        assert!(*status == 410 || answer.body == *body, "the retry of {key}: {}", answer.body);
+    }
+}
+
 impl Facts {
+    fn client_of(&self, app: &str, cluster: &Cluster) -> Client {
+        Client::new(cluster.status().gateways, app, self.other_app_keys[app].clone())
+    }
+
     /// Asserts that every key reads as it did.
     #[track_caller]
     pub fn assert_values(&self, client: &mut Client) {
@@ -57,12 +81,7 @@ impl Facts {
             client.token.clone_from(token);
             client.call("nothing", json!({})).ok();
         }
-        for Receipt { function, key, arguments, status, body } in &self.receipts {
-            let answer = client.send(function, key, arguments.clone());
-            assert_eq!(answer.status, *status, "the retry of {key}: {}", answer.body);
-            // A 410 is no saved outcome, and tells the present time.
-            assert!(*status == 410 || answer.body == *body, "the retry of {key}: {}", answer.body);
-        }
+        self.receipts.iter().for_each(|receipt| receipt.assert_is_kept(&mut client));
         self.assert_values(&mut client);
         client
     }

@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use serde_json::{Value, json};
 
-use super::{FACTS, Facts, Receipt, archive};
+use super::{FACTS, Facts, Receipt, archive, waiting};
 use crate::harness::{Client, Cluster, eventually, succeeds, uuid_v7};
 use crate::store_files::{flip, lose_victim, store_folders, wait_until_committed, wait_until_trimmed};
 use crate::users;
@@ -78,9 +78,7 @@ impl Recording {
     }
 
     fn keep_receipt(&mut self, function: &str, key: String, arguments: Value) {
-        let answer = self.client.send(function, &key, arguments.clone());
-        let (function, status, body) = (function.into(), answer.status, answer.body);
-        self.facts.receipts.push(Receipt { function, key, arguments, status, body });
+        self.facts.receipts.push(Receipt::of(&mut self.client, function, key, arguments));
     }
 
     fn keep_receipts(&mut self, round: u32) {
@@ -214,6 +212,38 @@ fn apps() {
     recording.keep_receipts(1);
     recording.cluster.wait_until_backed_up();
     recording.pack("apps");
+}
+
+/// Jobs, timers, expiries and a send wait in the folder, in a backup and in exports.
+#[test]
+#[ignore = "it writes an archive"]
+fn waiting() {
+    let mut recording = Recording::start(&format!("--ledgers 2 {LASTING_RECEIPTS}"));
+    recording.write_round(0);
+    recording.keep_receipts(0);
+    recording.import();
+    recording.wait_until_folded("large of round 0");
+    let cluster = &recording.cluster;
+    cluster.run("settings --request-limit-s 30 --history-s 40");
+    cluster.back_up();
+
+    let mut client = waiting::deploy(cluster);
+    eventually("the rare timer has run", || {
+        (client.call("state", json!({})).ok()["counts"][3] == 1).then_some(())
+    });
+    cluster.run("jobs waiting --pause");
+    let calls = [("begin", format!("http://{}/", waiting::RECEIVER)), ("claim", "Ada".into())];
+    let receipts = calls.map(|(name, argument)| Receipt::of(&mut client, name, name.into(), json!(argument)));
+    recording.facts.other_receipts = [("waiting".into(), receipts.into())].into();
+    recording.facts.other_app_keys = [("waiting".into(), client.key)].into();
+
+    recording.write_round(1);
+    recording.keep_receipts(1);
+    for app in ["contract", "waiting"] {
+        recording.cluster.run(&format!("export {app} {app}-export"));
+    }
+    recording.cluster.wait_until_backed_up();
+    recording.pack("waiting");
 }
 
 /// A ledger is lost and recovered, an id is discarded and then salvaged, and a receipt's life passes.

@@ -1,0 +1,100 @@
+//! What had yet to happen in a folder, a backup or an export happens once: jobs, timers, expiries and sends.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use super::recording::SECRET;
+use super::{Facts, assert_opens_whole, unpack};
+use crate::harness::{Client, Cluster, eventually, has_namespace, succeeds};
+use crate::sends::{Mock, response};
+
+const ARCHIVE: &str = "929ce747-waiting";
+pub const APP: &str = include_str!("../../apps/waiting/index.ts");
+/// The stored send names it, so each test has a network of its own.
+pub const RECEIVER: &str = "127.0.0.1:8099";
+
+/// Deploys the app, with what its send needs.
+pub fn deploy(cluster: &Cluster) -> Client {
+    let client = cluster.deploy(&cluster.write_app("waiting", APP));
+    cluster.run(&format!("allow waiting http://{RECEIVER}"));
+    let file = cluster.scratch.path().join("secret");
+    fs::write(&file, SECRET).unwrap();
+    succeeds(cluster.command("secret waiting TOKEN").stdin(fs::File::open(file).unwrap()));
+    client
+}
+
+/// There is none outside the test's own network.
+fn receiver_for(test: &str) -> Option<Mock> {
+    has_namespace("--net", &format!("stored::waiting::{test}")).then(|| {
+        succeeds(Command::new("ip").args(["link", "set", "lo", "up"]));
+        Mock::serve_at(RECEIVER, |_, _| response(201, ""))
+    })
+}
+
+/// Waits until only the job and the expiry of the next century are left.
+#[track_caller]
+fn assert_all_happens_once(cluster: &Cluster, client: &mut Client, receiver: &Mock) {
+    eventually("all that is due has run", || {
+        let jobs: Value = serde_json::from_str(&cluster.run_until_it_succeeds("jobs waiting --json")).ok()?;
+        (json!([jobs["due"], jobs["later"], jobs["failed"]]) == json!([0, 2, 0])).then_some(())
+    });
+    let ticks = client.call("ticks", json!({})).ok().as_f64().unwrap();
+    eventually("the timer runs", || {
+        (client.call("ticks", json!({})).ok().as_f64()? > ticks + 1.0).then_some(())
+    });
+    let state = client.call("state", json!({})).ok();
+    assert_eq!(state, json!({"counts": [1, 1, 0, 1, 201, 1], "codes": [null, "lasting"]}));
+    let requests = receiver.requests.lock().unwrap();
+    let sent = requests.iter().map(|it| (it.headers()["authorization"].to_str().unwrap(), &it.body()[..]));
+    assert_eq!(Vec::from_iter(sent), [(SECRET, "é")]);
+}
+
+#[track_caller]
+fn retry_and_resume(cluster: &Cluster, facts: &Facts) -> Client {
+    let mut client = facts.client_of("waiting", cluster);
+    facts.other_receipts["waiting"].iter().for_each(|receipt| receipt.assert_is_kept(&mut client));
+    cluster.run("jobs waiting --resume");
+    client
+}
+
+#[test]
+fn a_cluster_of_929ce747_opens_whole() {
+    let Some(receiver) = receiver_for("a_cluster_of_929ce747_opens_whole") else { return };
+    let (cluster, facts, _) = assert_opens_whole(ARCHIVE);
+    assert_all_happens_once(&cluster, &mut retry_and_resume(&cluster, &facts), &receiver);
+    let key = receiver.requests.lock().unwrap()[0].headers()["idempotency-key"].clone();
+    assert_eq!(key.to_str().unwrap(), facts.other_receipts["waiting"][0].body);
+}
+
+#[test]
+fn its_backup_is_restored_whole() {
+    let Some(receiver) = receiver_for("its_backup_is_restored_whole") else { return };
+    let ((old, mut facts), new) = (unpack(ARCHIVE), Cluster::unstarted());
+    succeeds(&mut new.restore_command(&old, "--storage 3"));
+    facts.tokens.clear();
+    facts.assert_all(&new);
+    assert_all_happens_once(&new, &mut retry_and_resume(&new, &facts), &receiver);
+    new.wait_until_whole();
+}
+
+#[test]
+fn its_exports_are_imported_whole() {
+    let Some(receiver) = receiver_for("its_exports_are_imported_whole") else { return };
+    let ((old, facts), (new, mut contract)) = (unpack(ARCHIVE), Cluster::serving_with("--storage 3"));
+    let import = |app: &str| {
+        let files = fs::read_dir(old.scratch.path().join(format!("{app}-export"))).unwrap();
+        let files = files.map(|entry| entry.unwrap().path());
+        let lines = files.filter(|path| path.extension().is_some_and(|it| it == "jsonl"));
+        succeeds(new.command(&format!("import {app}")).args(lines));
+    };
+    import("contract");
+    facts.assert_values(&mut contract);
+
+    let mut client = deploy(&new);
+    new.run("scale waiting --max 0");
+    import("waiting");
+    new.run("scale waiting --max 1");
+    assert_all_happens_once(&new, &mut client, &receiver);
+}
