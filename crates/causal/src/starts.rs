@@ -44,6 +44,19 @@ pub struct LedgerEnd {
     pub reserved: Time,
 }
 
+impl Start {
+    fn lacks_end(&self, ledger: LedgerId) -> bool {
+        self.ends.iter().all(|end| end.ledger != ledger)
+    }
+
+    fn note_end(&mut self, end: LedgerEnd, ledgers: usize) {
+        self.ends.extend(self.lacks_end(end.ledger).then_some(end));
+        // A view that trades a reference to one ledger has a snapshot that another may never have reached.
+        let has_all = self.ends.iter().filter(|end| usize::from(end.ledger) < ledgers).count() == ledgers;
+        self.ceiling = self.ceiling.or(self.ends.iter().map(|end| end.reserved).max().filter(|_| has_all));
+    }
+}
+
 impl Starts {
     pub fn latest(&self) -> StartId {
         self.0.last().map_or(0, |start| start.id)
@@ -68,17 +81,20 @@ impl Starts {
 
     /// Whether the latest start has yet to learn where this ledger ended.
     pub fn lacks_end(&self, ledger: LedgerId) -> bool {
-        self.0.last().is_some_and(|start| start.ends.iter().all(|end| end.ledger != ledger))
+        self.0.last().is_some_and(|start| start.lacks_end(ledger))
     }
 
-    /// Gives the latest start the end of a ledger, if it lacks that. Only the first so many `ledgers` can have had records.
+    /// Gives the end of a ledger to the latest start, and to any before that was cut short with only some. Only the first so many
+    /// `ledgers` can have had records.
     pub fn note_end(&mut self, end: LedgerEnd, ledgers: usize) {
-        let is_lacked = self.lacks_end(end.ledger);
-        let Some(start) = self.0.last_mut().filter(|_| is_lacked) else { return };
-        start.ends.push(end);
-        // A view that trades a reference to one ledger has a snapshot that another may never have reached.
-        let has_all = start.ends.iter().filter(|end| usize::from(end.ledger) < ledgers).count() == ledgers;
-        start.ceiling = start.ceiling.or(start.ends.iter().map(|end| end.reserved).max().filter(|_| has_all));
+        let Some((latest, earlier)) = self.0.split_last_mut() else { return };
+        let cut_short = earlier.iter_mut().filter(|start| start.ceiling.is_none() && !start.ends.is_empty());
+        cut_short.chain([latest]).for_each(|start| start.note_end(end, ledgers));
+    }
+
+    /// Whether what came about while `id` was the latest start may be lost: every ledger has gone on from its disks alone since.
+    pub fn may_have_lost(&self, id: StartId) -> bool {
+        self.after(id).is_none_or(|later| later.iter().any(|start| start.ceiling.is_some()))
     }
 
     pub fn knows(&self, id: StartId) -> bool {
@@ -147,6 +163,26 @@ mod tests {
         let starts = restarted(3);
         assert!(starts.has_view(1, &write(500, 2)) && starts.has_view(1, &View::at(Time(500))));
         assert!(!starts.has_view(1, &write(11, 0)));
+    }
+
+    #[test]
+    fn a_return_that_takes_two_starts_bounds_views_as_one_does() {
+        let mut starts = restarted(3);
+        starts.push(3);
+        let end = |ledger, last| LedgerEnd { ledger, epoch: 2, last: Time(last), reserved: Time(last) };
+        for ends in [vec![end(2, 30)], vec![end(0, 900), end(1, 900), end(2, 30)]] {
+            let mut starts = starts.clone();
+            ends.into_iter().for_each(|end| starts.note_end(end, 3));
+            assert_eq!([30, 31].map(|time| starts.has_view(1, &View::at(Time(time)))), [true, false]);
+            assert!(starts.has_view(2, &write(800, 0)));
+        }
+    }
+
+    /// The reader has seen a lost record from 22. One that had seen an idle ledger close 23 has the same view.
+    #[test]
+    #[should_panic(expected = "it passes")]
+    fn known_issue_a_view_from_within_a_reservation_of_the_images_passes() {
+        assert!(!restarted(2).has_view(1, &View::at(Time(23))), "it passes");
     }
 
     #[test]

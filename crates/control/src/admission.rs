@@ -128,10 +128,10 @@ impl Admission {
         let mut lacks_any_copy = false;
         if let Some(copies) = evidence.storage.filter(|_| rules::holds(513)) {
             let silent = copies.silent(map);
-            // The map may be from when there were fewer controllers. Of three storage nodes, one is on no old image.
+            // The map may be from when there were fewer controllers. Of three storage machines, one is on no old image.
             // The registry will do instead, unless there are so few controllers that all may have gone back with it.
-            let has_a_witness = copies.0.len() >= COPIES
-                || (evidence.registry == RegistryState::Current && members.len() >= COPIES);
+            let has_a_witness = map.machines(&Vec::from_iter(copies.0.keys().copied())) >= COPIES
+                || (evidence.registry == RegistryState::Current && map.machines(&members) >= COPIES);
             let has_heard_enough = has_a_witness
                 && (council.chosen().is_some()
                     || (copies.any_exists() && (!map.is_spread(&silent) || has_waited(STORAGE_TIMEOUT))));
@@ -142,7 +142,7 @@ impl Admission {
             lacks_any_copy = evidence.all_had_copies
                 && words().any(|it| it.saved == Rank::default())
                 && council.chosen().is_none()
-                && map.ledgers.iter().any(|epoch| epoch.number == 0);
+                && map.ledgers.iter().take(map.founding_ledgers().into()).any(|epoch| epoch.number == 0);
         }
         self.absent = absent
             .iter()

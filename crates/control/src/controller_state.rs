@@ -144,10 +144,13 @@ impl ControllerState {
     pub fn announce(&mut self, map: &Arc<Map>, io: &mut dyn Io) {
         let newcomer = map.nodes.len() > self.map.nodes.len() && map.council() == self.map.council();
         let for_gateways = self.news.after(&self.map, map).of_serving == map.version;
+        // A cache must be rid of a lost history before any request of the new one reaches it.
+        let has_other_starts = map.starts != self.map.starts;
         self.map_sender.follow(map);
         for node_role in self.liveness.node_roles() {
             let hurried = match node_role.heartbeat.role {
                 Role::Controller => false,
+                _ if has_other_starts => true,
                 role if role.is_numerous() => for_gateways && role == Role::Gateway,
                 _ => !newcomer,
             };
@@ -291,8 +294,11 @@ impl ControllerState {
         following.min(probing).min(hurrying).min(self.fleet.due()).min(self.chores_due)
     }
 
-    /// Passes a turn in which its map is not known to be chosen, so that it only listens.
-    pub fn idle(&mut self, now: Moment) {
+    /// Passes a turn in which its map is not known to be chosen, so that it only listens, and makes room for one that will be.
+    pub fn idle(&mut self, registry: &mut dyn Registry, now: Moment) {
+        if self.collector.is_due(|| false, now) {
+            self.collector.start(registry, now);
+        }
         self.chores_due = now;
     }
 

@@ -30,7 +30,9 @@ impl<M> HistoryCheck<M> {
 }
 
 fn has_come_from(map: &Map, earlier: &Map) -> bool {
-    let reached = earlier.ledgers.iter().map(|epoch| epoch.start).max().unwrap_or_default();
+    // A start's ceiling leaves out a ledger that was being added, which may have run on for longer.
+    let followed = earlier.ledgers.iter().take(earlier.followed_ledgers().into());
+    let reached = followed.map(|epoch| epoch.start).max().unwrap_or_default();
     map.starts.has(earlier.starts.latest(), reached, |end| {
         earlier.ledgers.get(usize::from(end.ledger)).is_some_and(|epoch| epoch.number > end.epoch)
     })

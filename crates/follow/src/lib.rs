@@ -4,6 +4,7 @@
 mod backup_tasks;
 mod date;
 mod follower;
+mod lineage;
 mod patcher;
 mod tail;
 mod uplink;

@@ -44,7 +44,7 @@ mod waker;
 
 pub use client::Client;
 pub use clock::{now, wall};
-pub use driver::{Driver, Ended, FIRST_HOST_TOKEN, Host, Tenant};
+pub use driver::{Driver, Ended, FIRST_HOST_TOKEN, Host, STARTS_AFRESH, Tenant};
 pub use endpoint::Endpoint;
 pub use links::Counters;
 pub use listener::{Listener, has_hung_up, raise_file_limit, reserve_descriptors};

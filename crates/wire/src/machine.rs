@@ -88,6 +88,9 @@ pub trait Io {
     /// Stops the whole node at the end of this turn, saying why. Nothing further is sent.
     fn halt(&mut self, reason: String);
 
+    /// Has the node halt and start again, with nothing in memory, unless it has a role with a disk.
+    fn start_afresh(&mut self) {}
+
     /// Has the process look for the controllers in the registry, if it can. Returns where they were in the last map
     /// that it read there, if that is above this version.
     fn find_controllers(&mut self, _newer_than: u64) -> Option<Vec<Address>> {

@@ -251,3 +251,32 @@ fn restarted_controllers_learn_the_chosen_map_though_they_start_with_a_later_one
     assert_eq!(machines.waits_for(1), None);
     machines.expect_apps_of(&unchosen, 0..3);
 }
+
+#[test]
+fn a_ledger_that_is_being_added_keeps_no_controller_waiting() {
+    let mut machines = Machines::start(3, 3, 1);
+    machines.stop(0..3);
+    let mut grown = machines.registry.map();
+    grown.grow_ledgers(2);
+    grown.version += 1;
+    assert!(hence_registry::Backend::swap(&machines.registry, &grown).unwrap());
+    machines.all[0].controllers_copy.restore(&Default::default());
+    machines.all_had_copies = true;
+    machines.boot(0..3);
+    assert_eq!(machines.waits_for(1), None);
+}
+
+#[test]
+fn three_storage_nodes_on_two_machines_are_no_witnesses() {
+    let mut machines = Machines::start(5, 1, 1);
+    let mut second = machines.registry.map().nodes[&3].clone();
+    second.machine = Some(machines.controller(1).ip());
+    machines.edit(0, Edit::Join(second)).unwrap();
+    machines.world.run_for(ms(3000));
+    machines.stop(0..5);
+    machines.registry.set_down(true);
+    machines.boot(0..3);
+    assert_eq!(machines.waits_for(0), Some("m3 m4".into()));
+    machines.boot([3]);
+    assert_eq!(machines.waits_for(0), None);
+}

@@ -62,6 +62,8 @@ pub struct Machines {
     pub registry: Memory,
     pub all: Vec<Computer>,
     pub controllers: usize,
+    /// What controllers that start from now on are told of the copies that all began with.
+    pub all_had_copies: bool,
     client: Address,
 }
 
@@ -85,7 +87,7 @@ impl Machines {
             link: Link::default(),
         };
         let (all, client) = (hosts.into_iter().map(computer).collect(), world.add_probe("client"));
-        let mut machines = Machines { world, registry, all, controllers, client };
+        let mut machines = Machines { world, registry, all, controllers, all_had_copies: false, client };
         machines.boot(0..count);
         machines.deploy(0, "first").unwrap();
         assert!(matches!(machines.write(0, 0), Some(Verdict::Saved(_))));
@@ -114,7 +116,7 @@ impl Machines {
             self.world.start(
                 it.host,
                 it.host.address(CONTROLLER),
-                controller.keeping(open(&it.controllers_copy)),
+                controller.keeping(open(&it.controllers_copy)).expecting_copies(self.all_had_copies),
             );
         }
     }

@@ -107,3 +107,23 @@ fn a_patch_that_leads_to_another_history_stops_a_node_as_the_whole_map_would() {
     let heard = cluster.world.received(cluster.client);
     assert!(heard.iter().any(|(_, it)| matches!(it, Message::Control(Control::LostHistory { node: 8 }))));
 }
+
+#[test]
+fn an_added_ledger_that_ran_on_alone_is_no_sign_of_a_lost_history() {
+    use hence_causal::{LedgerEnd, Time};
+    let mut cluster = Cluster::start();
+    let mut saved = cluster.registry.map();
+    saved.nodes.get_mut(&1).unwrap().roles.insert(Role::Controller, cluster.client);
+    saved.grow_ledgers(2);
+    (saved.ledgers[1].number, saved.ledgers[1].start) = (2, Time(900));
+    let mut restarted = Map { version: saved.version + 1, ..saved.clone() };
+    restarted.starts.push(saved.starts.latest() + 1);
+    restarted.starts.note_end(LedgerEnd { ledger: 0, epoch: 1, last: Time(10), reserved: Time(20) }, 1);
+    cluster.replace_first_gateway(HistoryCheck::new(cluster.listener(), 8, Some(saved.into())));
+    cluster.world.drive(cluster.gateways[0], |node: &mut HistoryCheck<Listener>, io| {
+        node.receive(Peer::Caller(0), Control::Map(restarted.into()).into(), io)
+    });
+    cluster.world.run_for(ms(20));
+    let heard = cluster.world.received(cluster.client);
+    assert!(!heard.iter().any(|(_, it)| matches!(it, Message::Control(Control::LostHistory { .. }))));
+}

@@ -1,8 +1,10 @@
 //! The map's list of cold starts.
 
-use hence_wire::Peer;
+use hence_control::Controller;
+use hence_registry::{Registry, Request, Response};
 use hence_wire::map::Epoch;
 use hence_wire::message::control::{Amendment, Control};
+use hence_wire::{Moment, Peer};
 
 use crate::cluster::{Cluster, ms};
 
@@ -29,4 +31,44 @@ fn rule_502_a_ledger_goes_on_from_its_disks_only_once_no_gateway_can_lack_the_st
         assert_eq!(took > before.settings.lease, is_cut_off, "{took:?}");
         assert!(starts.latest() != before.starts.latest() && !starts.lacks_end(0));
     }
+}
+
+/// A registry that refuses every swap until something is collected, as etcd does while its alarm stands.
+struct Alarmed {
+    registry: Box<dyn Registry>,
+    is_cleared: bool,
+    refusal: Option<Response>,
+}
+
+impl Registry for Alarmed {
+    fn submit(&mut self, request: Request, now: Moment) {
+        self.is_cleared |= matches!(request, Request::Collect(_));
+        match request {
+            Request::Swap { map, .. } if !self.is_cleared => {
+                self.refusal = Some(Response::Swap(map, Err(std::io::ErrorKind::StorageFull.into())))
+            }
+            request => self.registry.submit(request, now),
+        }
+    }
+
+    fn next(&mut self, now: Moment) -> Option<Response> {
+        self.refusal.take().or_else(|| self.registry.next(now))
+    }
+
+    fn due(&self) -> Moment {
+        self.registry.due()
+    }
+}
+
+#[test]
+fn a_cold_start_makes_room_in_the_registry() {
+    let mut cluster = Cluster::start();
+    cluster.controllers.into_iter().for_each(|host| cluster.world.kill(host));
+    for (index, node) in (0..3).zip(1..) {
+        let registry = Alarmed { registry: cluster.registry.client(), is_cleared: false, refusal: None };
+        let controller = Controller::new(cluster.identity(node), Box::new(registry));
+        cluster.world.start(cluster.controllers[index], cluster.controller(index), controller);
+    }
+    cluster.world.run_for(ms(8000));
+    assert_eq!(cluster.granting(cluster.registry.map().council(), &cluster.controllers.clone()), 3);
 }

@@ -74,6 +74,16 @@ impl Cluster {
         Ok(nodes.filter_map(|node| Path::new(&node.dir).parent()?.parent()).any(is_original))
     }
 
+    /// Why a new copy of a cluster whose map is in etcd does not start: both would go by that one map.
+    pub fn refusal_to_share_etcd(&self, map: &Map) -> String {
+        format!(
+            "this folder is a copy, and the map in etcd is that of the cluster which has {}; if this one is to take its \
+             place, stop that for good, move its folder away, and delete {}",
+            map.nodes.values().next().map_or("", |node| &node.dir),
+            self.dir.join(FOLDER).display()
+        )
+    }
+
     /// Makes a new copy give up all backups that came with it.
     pub fn leave_backups_to_original(&self, map: &mut Map) -> Result<()> {
         write_json(&self.dir.join(OWN_BACKUPS), &Vec::<u64>::new())?;

@@ -115,6 +115,37 @@ fn tokens_from_after_images_of_a_stopped_cluster_are_refused() {
 }
 
 #[test]
+fn serving_nodes_that_run_on_keep_nothing_of_the_lost_history() {
+    let (cluster, mut writer) = Cluster::serving_with("--storage 3 --serving 2");
+    writer.call("barrier", json!({ "steps": add() })).ok();
+    let roles = ["ledger", "controller"];
+    let images = Images::of_running(&cluster, &roles);
+    write_and_read(&mut writer);
+    let (with_disks, executors) = (roles.map(|role| cluster.nodes(role)), cluster.nodes("executor"));
+    with_disks.iter().flatten().for_each(|node| node.freeze());
+    images.go_back();
+    with_disks.iter().flatten().for_each(|node| node.kill());
+    for node in with_disks.iter().flatten() {
+        let is_running = || std::fs::read_link(format!("/proc/{}/exe", node.pid.unwrap())).is_ok();
+        eventually("it has ended", || (!is_running()).then_some(()));
+    }
+    cluster.run_until_it_succeeds("up --detach");
+
+    assert!(!executors.is_empty());
+    for gateway in &writer.gateways {
+        let mut reader = Client { gateways: vec![gateway.clone()], ..writer.stranger() };
+        assert_eq!(reader.read(get()), json!([1]));
+    }
+    eventually("the executors that held its records have gone", || {
+        cluster
+            .nodes("executor")
+            .iter()
+            .all(|new| executors.iter().all(|old| old.pid != new.pid))
+            .then_some(())
+    });
+}
+
+#[test]
 fn controllers_that_have_seen_more_than_all_of_a_ledgers_disks_do_not_let_it_go_on() {
     let (cluster, mut writer) = Cluster::serving_with("--storage 3 --serving 1");
     let images = Images::of_running(&cluster, &["ledger"]);

@@ -255,6 +255,22 @@ fn a_local_cluster_can_use_etcd_and_tls() {
 }
 
 #[test]
+fn a_copy_that_cannot_see_the_original_does_not_share_its_etcd() {
+    let fleet = Fleet::init("etcd", 1);
+    let _etcd = fleet.start("etcd", 0);
+    let (original, copy) = (Cluster::unstarted(), Cluster::unstarted());
+    original.up(&format!("--storage 3 --serving 1 --registry etcd://{}:{}", host(0), fleet.etcd_port));
+    original.run("down");
+    succeeds(Command::new("cp").arg("-aT").arg(original.dir()).arg(copy.dir()));
+    std::fs::rename(original.dir(), original.dir().with_extension("unseen")).unwrap();
+    let refusal = copy.refuses(&format!("up --detach --port {}", copy.ports.first));
+    assert!(refusal.contains("is a copy") && refusal.contains("folder.json"), "{refusal}");
+
+    std::fs::remove_file(copy.dir().join("folder.json")).unwrap();
+    copy.up("");
+}
+
+#[test]
 fn spares_come_and_go_with_disk_use() {
     let fleet = Fleet::init("etcd", 1);
     let _etcd = fleet.start("etcd", 0);

@@ -1,0 +1,59 @@
+//! Whether what a process remembers is of the cluster's present history.
+//!
+//! When every ledger goes on from its disks, those may be old images, and the new history passes through the same times as the
+//! lost one. Nothing in a cached row, a memo or a floor says which it is from. So **a node with no disk outlives no such start**.
+//! One with a disk has its own evidence, and stops the cluster if that has gone back.
+
+use std::time::Duration;
+
+use hence_causal::{StartId, Starts, Time};
+
+/// Far more than a role's word of the closed time can lag. Ledgers that get this much further have not stopped.
+const RUNNING_ON: Duration = Duration::from_secs(10);
+
+pub struct Lineage {
+    /// All that the process remembers is known to be of the history that this start began.
+    start: StartId,
+    /// A later one, and the closed time when that was first seen.
+    unproven: Option<(StartId, Time)>,
+}
+
+impl Lineage {
+    pub fn new(starts: &Starts) -> Lineage {
+        Lineage { start: starts.latest(), unproven: None }
+    }
+
+    /// Takes a new map's starts, and the highest time that was known to be closed before it came.
+    pub fn is_broken_by(&mut self, starts: &Starts, closed: Time) -> bool {
+        // Only the controllers had restarted then.
+        if let Some((start, _)) = self.unproven.take_if(|(_, then)| closed > *then + RUNNING_ON) {
+            self.start = start;
+        }
+        let latest = starts.latest();
+        if latest != self.unproven.map_or(self.start, |(start, _)| start) {
+            self.unproven = Some((latest, closed));
+        }
+        starts.may_have_lost(self.start)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hence_causal::LedgerEnd;
+
+    use super::*;
+
+    #[test]
+    fn only_a_start_that_the_ledgers_did_not_run_through_breaks_it() {
+        for (ran_on_for, is_broken) in [(1, true), (60, false)] {
+            let mut starts = Starts::default();
+            starts.push(1);
+            let mut lineage = Lineage::new(&starts);
+            starts.push(2);
+            assert!(!lineage.is_broken_by(&starts, Time(5)));
+            let last = Time(5) + Duration::from_secs(ran_on_for);
+            starts.note_end(LedgerEnd { ledger: 0, epoch: 1, last, reserved: last }, 1);
+            assert_eq!(lineage.is_broken_by(&starts, last), is_broken);
+        }
+    }
+}
