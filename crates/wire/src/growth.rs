@@ -193,6 +193,15 @@ mod tests {
         map
     }
 
+    /// It may have acknowledged writes by now, yet no frontier would show that its disks are old.
+    #[test]
+    #[should_panic(expected = "any disks pass")]
+    fn known_issue_an_added_ledger_has_no_ceiling_until_the_cutover_is_recorded() {
+        let mut map = grown(&[2, 3]);
+        map.ledgers[0].counts = map.counts();
+        assert!(map.unfollowed_through(2) < Time::MAX, "any disks pass");
+    }
+
     fn owners(key: u128, counts: &Counts) -> Vec<LedgerId> {
         std::iter::successors(Some(founding_owner(key, counts[0])), |&at| counts.next_owner(key, at))
             .collect()

@@ -401,6 +401,21 @@ fn a_folder_that_was_replaced_at_its_own_address_does_not_take_the_name_back_fro
 }
 
 #[test]
+fn a_copy_of_a_replaced_folder_is_refused_though_it_first_found_nobody_to_ask() {
+    let fleet = Fleet::init("etcd", 1);
+    let (etcd, path) = (fleet.start("etcd", 0), |name| fleet.cluster.scratch.path().join(name));
+    assert!(fleet.start_n("old", 0, "first").1);
+    assert!(fleet.start_n("new", 0, "replacement").1);
+    crate::identity::copy(&path("old"), &path("restored"));
+    drop(etcd);
+    let alone = fleet.spawn_n("restored", 1, "alone");
+    eventually("it has tried", || fleet.log("alone").contains("waiting to join").then_some(()));
+    drop(alone);
+    let _etcd = fleet.start("etcd", 0);
+    assert!(!fleet.start_n("restored", 1, "again").1, "it took the name back");
+}
+
+#[test]
 fn a_controller_that_has_lost_its_disk_starts_while_etcd_is_down() {
     let fleet = Fleet::init("etcd", 1);
     let etcd = fleet.start("etcd", 0);

@@ -120,6 +120,16 @@ fn nor_do_three_members_go_on_by_themselves_from_such_disks() {
     expect_refusal(&mut script, "it had gone further than the disks");
 }
 
+/// No store or controller has passed the image, so all is as if the other two disks had been lost just as it was made.
+#[test]
+#[should_panic(expected = "a write is lost")]
+fn known_issue_an_old_last_copy_that_nobody_has_passed_counts_as_whole() {
+    let (mut script, _) = one_old_disk_is_left();
+    script.members()[1..].iter().for_each(|&node| bring_back(&mut script, node, Image::default()));
+    script.wait(seconds(20));
+    assert!(script.epoch().number == 1 || script.replay().keys == [0, 1], "a write is lost");
+}
+
 #[test]
 fn an_order_that_was_refused_is_not_carried_out_on_the_next_disk_to_come() {
     let (mut script, _) = one_old_disk_is_left();

@@ -698,6 +698,22 @@ fn a_ledger_is_founded_again_only_if_no_store_has_followed_it_and_then_stops() {
     }
 }
 
+/// Every process that runs has just what it had in the cluster's first minute.
+#[test]
+#[should_panic(expected = "it is founded again")]
+fn known_issue_a_ledger_is_founded_again_if_the_controllers_have_gone_back_too() {
+    let mut script = Script::new(6, Tuning::default());
+    script.write(0);
+    let members = script.members();
+    let strangers = restore_from_before_the_founding(&mut script);
+    script.registry.borrow_mut().closed = Default::default();
+    script.edit(|map| map.nodes.retain(|node, _| !members.contains(node)));
+    strangers.iter().for_each(|&node| script.disk(node).wipe());
+    start(&mut script, &strangers);
+    script.wait(seconds(20));
+    assert_eq!(script.epoch().number, 0, "it is founded again");
+}
+
 /// As for rule 103, but the emptied node writes the restored registry's epoch to its disk, and restarts.
 #[test]
 fn rule_130_an_emptied_node_is_no_witness_after_it_has_restarted_again() {
