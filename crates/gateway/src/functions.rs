@@ -51,7 +51,7 @@ impl Functions {
             *next_line = io.now() + LINE_EVERY;
             let text = format!("{function}: slow call: {} ms, {}", took.as_millis(), explain(response));
             tracing::warn!("{app}: {text}");
-            self.slow_calls.add(app, map, LogLine { at: io.wall(), text });
+            self.slow_calls.add(map.namespace(app).into(), LogLine { at: io.wall(), text });
         }
     }
 

@@ -25,8 +25,8 @@ fn weight(line: &LogLine) -> usize {
 }
 
 impl Logs {
-    pub fn add(&mut self, app: &str, map: &Map, line: LogLine) {
-        let log = self.0.entry(map.namespace(app).into()).or_default();
+    pub fn add(&mut self, namespace: Text, line: LogLine) {
+        let log = self.0.entry(namespace).or_default();
         log.bytes += weight(&line);
         log.lines.push_back(line);
         while let Some(oldest) = log.lines.pop_front_if(|_| log.bytes > BYTES_AN_APP) {

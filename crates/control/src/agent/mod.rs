@@ -9,11 +9,12 @@ mod shares;
 mod start_failures;
 mod supervisor;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
 use hence_follow::{Identity, Uplink};
+use hence_lattice::Text;
 use hence_wire::map::{NodeId, Role};
 use hence_wire::message::admin::{Admin, Command, Declined, LogLine};
 use hence_wire::message::control::{Control, Report};
@@ -55,6 +56,8 @@ pub struct Agent {
     cache_server: Option<Address>,
     supervisor: Supervisor,
     logs: Logs,
+    /// That of each process's app, when it started.
+    namespaces: BTreeMap<u64, Text>,
     assignment: Assignment,
     /// Whose assignment it is, and when that came.
     leader: Option<(NodeId, Peer, Moment)>,
@@ -76,6 +79,7 @@ impl Agent {
             cache_server: None,
             supervisor: Supervisor::new(config.host, config.ports, launcher),
             logs: Logs::default(),
+            namespaces: BTreeMap::new(),
             assignment: Assignment::new(),
             leader: None,
             informed: BTreeSet::new(),
@@ -110,16 +114,27 @@ impl Agent {
         self.leader.take_if(|(_, peer, _)| *peer == through);
     }
 
+    /// The map may lack a process's app. One that ran before the deletion is the old app's, and any other the next one's.
+    fn namespace_of(&self, process: u64) -> Option<Text> {
+        let ((app, _), map) = self.supervisor.berth_of(process).zip(self.uplink.map())?;
+        let at_start = self.namespaces.get(&process).filter(|_| !map.apps.contains_key(app));
+        Some(at_start.cloned().or_else(|| map.deletions.namespace_for(app)).unwrap_or_else(|| app.clone()))
+    }
+
     fn take_events(&mut self, io: &mut dyn Io) {
         while let Some(event) = self.supervisor.launcher().next() {
             match event {
-                Launched::Ready { id, pid } => self.supervisor.ready(id, pid, io),
-                Launched::Exited { id } => self.supervisor.exited(id, io),
+                Launched::Ready { id, pid } => {
+                    self.supervisor.ready(id, pid, io);
+                    self.namespaces.extend(self.namespace_of(id).map(|namespace| (id, namespace)));
+                }
+                Launched::Exited { id } => {
+                    self.supervisor.exited(id, io);
+                    self.namespaces.remove(&id);
+                }
                 Launched::Printed { id, line } => {
-                    if let Some((app, _)) = self.supervisor.berth_of(id)
-                        && let Some(map) = self.uplink.map()
-                    {
-                        self.logs.add(app, map, LogLine { at: io.wall(), text: line });
+                    if let Some(namespace) = self.namespace_of(id) {
+                        self.logs.add(namespace, LogLine { at: io.wall(), text: line });
                     }
                     continue;
                 }
