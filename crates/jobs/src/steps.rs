@@ -188,7 +188,7 @@ impl Writer {
                 expiry::conclude(&self.app, self.jobs, &task).into_iter().chain(mark).collect()
             }
             // Its executor schedules the jobs, as a function would.
-            Action::Each { .. } => Vec::new(),
+            Action::Each { .. } => vec![crate::each::write_note(&self.app, &task)],
             Action::Retry { job } => {
                 let progress = Progress { tries: 0, ..step.progress };
                 vec![self.write_failed(job, None), self.enqueue(next_field(job, 0), false, task, progress)]

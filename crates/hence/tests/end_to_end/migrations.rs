@@ -66,3 +66,21 @@ fn a_migration_whose_guard_does_not_follow_from_its_id_is_refused() {
     assert!(cluster.refuses("each app users byOther").contains(r#"{ name: "user", value:"#));
     cluster.run("each app users computed");
 }
+
+#[test]
+fn an_interrupted_migration_is_finished_by_the_next_and_a_finished_one_begins_afresh() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    let mut client = cluster.deploy(&cluster.write_app("app", APP));
+    client.call("fill", json!({})).ok();
+    let mut first = cluster.command("each app users migrate").spawn().unwrap();
+    eventually("one is migrated", || (client.call("tally", json!({})).ok()[0] != 0).then_some(()));
+    first.kill().unwrap();
+    first.wait().unwrap();
+    client.call("edit", json!({"id": "\"5499"})).ok();
+    for migrated_once in [5500, 0] {
+        assert!(cluster.run("each app users migrate").contains("for 5500 ids"));
+        client.call("flush", json!({})).ok();
+        assert_eq!(client.call("tally", json!({})).ok()[0], migrated_once);
+    }
+}
