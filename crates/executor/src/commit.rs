@@ -204,6 +204,7 @@ impl Commits {
             }
             // Its code has been replaced, so it is not run again here.
             Verdict::FamilyDeleted => Next::Refuse(Refusal::Unavailable),
+            Verdict::OutcomeUnknown => Next::Refuse(Refusal::KeyExpired),
             Verdict::StorageFull => Next::Refuse(Refusal::StorageFull),
             Verdict::KeyExpired if matches!(attempt.claim.issued, Issued::Dated(_)) => {
                 Next::RefuseForDate(Refusal::KeyExpired)

@@ -1,9 +1,10 @@
 //! The line that heads an export, `{"exported":UNIX_MS}`, and what an import does about it.
 //!
 //! An export has no receipts, so the cluster that imports it cannot tell a retry from a new request. It therefore
-//! refuses every dated key from before the export. Every ledger has heard of that before the import's input ends, and
-//! so before any of its lines shows.
+//! refuses every dated key from before the export, and [those that such lines list](super::used_keys). Every ledger has
+//! heard of that before the import's input ends, and so before any of its lines shows.
 
+use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use hence_wire::map::Role;
 use hence_wire::message::admin::Edit;
 use serde::Deserialize;
 
+use super::used_keys::{self, UsedKey};
 use crate::cluster::Cluster;
 use crate::terminal::wait;
 
@@ -27,6 +29,8 @@ pub const LEDGERS_HEAR_WITHIN: Duration = Duration::from_secs(60);
 #[serde(deny_unknown_fields)]
 struct Header {
     exported: u64,
+    #[serde(default)]
+    used: Vec<UsedKey>,
 }
 
 /// The latest date in an import's input, in Unix milliseconds. Parsers raise it, and the command acts on it.
@@ -34,6 +38,8 @@ struct Header {
 pub struct ExportDate {
     read: AtomicU64,
     applied: AtomicU64,
+    /// Those that have been read, and have no receipts yet.
+    used: Mutex<Vec<UsedKey>>,
 }
 
 impl ExportDate {
@@ -44,24 +50,29 @@ impl ExportDate {
             if before.last().is_none_or(|&byte| byte == b'\n') {
                 let end = memchr::memchr(b'\n', rest).unwrap_or(rest.len());
                 let bad = |why| BadLine { index: memchr::memchr_iter(b'\n', before).count() as u64, why };
-                self.read.fetch_max(date_in(&rest[..end]).map_err(bad)?, SeqCst);
+                let header = parse_header(&rest[..end]).map_err(bad)?;
+                self.read.fetch_max(header.exported, SeqCst);
+                self.used.lock().expect("a panic aborts").extend(header.used);
                 rest[..end].fill(b' ');
             }
         }
         Ok(())
     }
 
-    /// Whether the ledgers have yet to hear of a date that has been read.
+    /// Whether the ledgers have yet to hear of a date or a key that has been read.
     pub fn is_pending(&self) -> bool {
         self.applied.load(SeqCst) < self.read.load(SeqCst)
+            || !self.used.lock().expect("a panic aborts").is_empty()
     }
 
     /// Returns once every member of every ledger refuses the keys from before the dates that have been read.
     pub fn expire_keys(&self, cluster: &Cluster) -> Result<()> {
-        if !self.is_pending() {
+        // The lock holds the parsers back meanwhile.
+        used_keys::save(cluster, self.used.lock().expect("a panic aborts").drain(..).as_slice())?;
+        let date = self.read.load(SeqCst);
+        if date <= self.applied.load(SeqCst) {
             return Ok(());
         }
-        let date = self.read.load(SeqCst);
         let version = cluster.edit(Edit::ExpireKeys(Time::from_millis(date)))?.version;
         await_ledgers("Expiring the exported cluster's keys", version, cluster)?;
         self.applied.store(date, SeqCst);
@@ -80,11 +91,11 @@ pub fn await_ledgers(activity: &'static str, version: u64, cluster: &Cluster) ->
     })
 }
 
-fn date_in(line: &[u8]) -> Result<u64, String> {
-    let Header { exported } = serde_json::from_slice(line)
+fn parse_header(line: &[u8]) -> Result<Header, String> {
+    let header: Header = serde_json::from_slice(line)
         .map_err(|_| r#"an export's first line is {"exported":N}, with N in Unix milliseconds"#)?;
-    if exported > (hence_net::wall() + MAX_AHEAD).as_millis() {
+    if header.exported > (hence_net::wall() + MAX_AHEAD).as_millis() {
         return Err("this export is dated in the future: check the clocks of both machines".into());
     }
-    Ok(exported)
+    Ok(header)
 }

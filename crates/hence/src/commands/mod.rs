@@ -17,6 +17,7 @@ mod imported_jobs;
 mod jobs;
 mod keys;
 mod ledger;
+mod ledger_logs;
 mod logs;
 mod lost;
 mod machines;
@@ -32,6 +33,7 @@ mod storage;
 mod top;
 mod up;
 mod upgrade;
+mod used_keys;
 mod verify;
 
 use std::path::PathBuf;

@@ -37,8 +37,8 @@ pub enum Storage {
     },
     /// Deletes ids that no store can read, so that a cluster with no backup can go on without them
     ///
-    /// Every key with such an id is deleted, in every app and family, with whatever has been written to it since it was
-    /// lost. That cannot be undone, though the stores keep the files. To delete all that is lost:
+    /// Every key with such an id is deleted, in every app and family. It refuses if any has been written to since it was
+    /// lost. It cannot be undone, though the stores keep the files. To delete all that is lost:
     /// `hence storage lost | hence storage delete --spans -`
     Delete {
         /// The ids; `-` reads them from standard input, one a line
@@ -47,6 +47,9 @@ pub enum Storage {
         /// They are spans, as `hence storage lost` prints them
         #[arg(long)]
         spans: bool,
+        /// Also erase the sound writes that they have had lately
+        #[arg(long)]
+        with_later_writes: bool,
     },
     /// Repairs from the backup the ids that no store can read, with every write
     Recover {
@@ -65,7 +68,9 @@ impl Storage {
                 if keep { Ok(()) } else { nodes.iter().try_for_each(|name| super::up::remove(dir, name)) }
             }
             Storage::Lost { ids } => super::lost::list(&cluster, ids),
-            Storage::Delete { names, spans } => super::lost::delete(&cluster, names, spans),
+            Storage::Delete { names, spans, with_later_writes } => {
+                super::lost::delete(&cluster, names, spans, with_later_writes)
+            }
             Storage::Recover { repair } => super::lost::recover(&cluster, &repair),
             Storage::Fill { id } => {
                 let node = node_named(&cluster.status()?.map, &id)?;

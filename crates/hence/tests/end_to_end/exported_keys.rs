@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::json;
 
-use crate::harness::{Client, Cluster, uuid_v7};
+use crate::harness::{Client, Cluster, succeeds, uuid_v7};
 
 fn header(date: SystemTime) -> String {
     json!({"exported": date.duration_since(UNIX_EPOCH).unwrap().as_millis()}).to_string()
@@ -39,5 +39,23 @@ fn a_key_from_before_an_export_gets_410_from_the_cluster_that_imports_it() {
         assert_eq!(values, json!([10 + round, {"exported": 1}]));
         cluster.run("down");
         cluster.up("--history-s 50");
+    }
+}
+
+#[test]
+fn a_used_key_with_no_date_or_a_later_one_gets_410_too() {
+    let (old, mut client) = Cluster::serving();
+    let keys = ["order-1042".into(), uuid_v7(SystemTime::now() + Duration::from_secs(600))];
+    keys.iter().for_each(|key| assert_eq!(add(&mut client, key), 200));
+    old.run("export contract online");
+    old.run("down");
+    old.run("export contract offline --offline");
+    for export in ["online", "offline"] {
+        let (new, mut client) = Cluster::serving();
+        let files = old.scratch.path().join(export).read_dir().unwrap().map(|it| it.unwrap().path());
+        succeeds(new.command("import contract").args(files.filter(|it| !it.ends_with("report.json"))));
+        keys.iter().for_each(|key| assert_eq!(add(&mut client, key), 410));
+        assert_eq!(add(&mut client, "order-1043"), 200);
+        assert_eq!(client.read(json!([["counter.get", "a"]])), json!([3]));
     }
 }

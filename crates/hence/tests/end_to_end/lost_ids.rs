@@ -16,7 +16,9 @@ use crate::store_files::{
 pub fn delete_lost(cluster: &Cluster) {
     let path = cluster.scratch.path().join("lost");
     fs::write(&path, format!("\u{feff}{}\n", cluster.run("storage lost")).replace('\n', "\r\n")).unwrap();
-    succeeds(cluster.command("storage delete --spans -").stdin(fs::File::open(path).unwrap()));
+    succeeds(
+        cluster.command("storage delete --with-later-writes --spans -").stdin(fs::File::open(path).unwrap()),
+    );
 }
 
 /// Checks that the id `victim` is refused, repairs it, and returns what `steps` then read.
@@ -304,4 +306,38 @@ fn a_lost_id_and_then_a_lost_ledger_are_refused_and_then_restored_with_every_wri
     let read =
         client.read(json!([["counter.get", "victim"], ["counter.get", "sound"], ["register.get", "victim"]]));
     assert!(read == json!([7, 7, format!("value of victim{}", ".".repeat(1500))]));
+}
+
+#[test]
+fn a_deletion_erases_no_later_write_unless_it_is_told_to() {
+    let (cluster, mut client, _) = with_trimmed_victim();
+    lose_victim(&cluster, |folder| assert!(flip(folder, "value of victim") > 0));
+    client.write(json!([["counter.add", "victim", 7]]));
+    assert!(cluster.refuses("storage delete victim").contains("erase 1 acknowledged writes"));
+    assert_eq!(cluster.run("storage lost victim"), "victim");
+    cluster.run("storage delete victim --with-later-writes");
+    assert_eq!(client.read(json!([["counter.get", "victim"]])), json!([0]));
+}
+
+#[test]
+fn a_late_remove_spares_what_was_imported_after_a_repair_too() {
+    let source = "import { mutation, query, set } from 'hence';
+        const blocked = set('blocked');
+        export const unblock = mutation((ctx) => blocked.remove(ctx, 'victim', 'eve', { onlySeen: true }));
+        export const isBlocked = query((ctx) => blocked.has(ctx, 'victim', 'eve'));";
+    let (cluster, mut writer) = Cluster::serving_with(&format!("{BRISK} {PURGING}"));
+    let mut late = cluster.deploy(&cluster.write_app("app", source));
+    assert_eq!(late.call("isBlocked", json!({})).ok(), false);
+    let line = json!({"family": "blocked", "id": "victim", "value": ["eve"]});
+    fs::write(cluster.scratch.path().join("lines"), line.to_string()).unwrap();
+    cluster.run("import app lines");
+    cluster.back_up();
+    writer.write(json!([["register.put", "a", "after the import"]]));
+    wait_until_trimmed(&store_folders(&cluster), "after the import");
+    lose_victim(&cluster, |folder| eventually("it is gone", || fs::remove_dir_all(folder).ok()));
+    cluster.repair();
+    late.call("unblock", json!({})).ok();
+    cluster.run("down");
+    cluster.up("");
+    assert_eq!(late.call("isBlocked", json!({})).ok(), true);
 }

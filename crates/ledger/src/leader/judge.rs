@@ -180,6 +180,9 @@ impl PendingBatch {
 }
 
 fn repeat(claim: &Claim, first: Receipt) -> Verdict {
+    if first.claim.fingerprint == Claim::USED_ELSEWHERE {
+        return Verdict::OutcomeUnknown;
+    }
     if claim.fingerprint != first.claim.fingerprint {
         return Verdict::KeyReused;
     }

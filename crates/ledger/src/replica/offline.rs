@@ -3,20 +3,25 @@
 //! A log is loaded as a restart would load it. Of the latest epoch's logs every entry counts, as the last batch may have
 //! been acknowledged before any log said that it was saved. An older log counts as far as its epoch's end.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use hence_causal::{LedgerId, Time};
 use hence_lattice::Record;
+use hence_wire::Moment;
 use hence_wire::map::{Epoch, Map};
-use hence_wire::message::replicate::Stretch;
+use hence_wire::message::replicate::{Entry, Receipt, Stretch};
 use itertools::Itertools;
 
+use super::frames::{Kind, Name};
+use super::table::Table;
 use super::{Files, Log, gaps};
 use crate::disk::ReadOnlyDisk;
 
 const READ_BYTES: usize = 1 << 20;
+const RECEIPTS_AT_ONCE: usize = 256;
 
 /// The logs in some nodes' folders.
 pub struct Remains {
@@ -29,6 +34,7 @@ struct Disk {
     files: Files,
     /// By ledger.
     logs: Vec<Log>,
+    tables: Vec<Name>,
 }
 
 struct Ledger {
@@ -82,18 +88,46 @@ impl Remains {
     /// All the records after a time that are left, in the order of their stamps.
     pub fn records(&self, after: Time) -> impl Iterator<Item = io::Result<Arc<Record>>> {
         let stamp = |record: &io::Result<Arc<Record>>| record.as_ref().ok().map(|record| record.stamp());
-        let ledgers = (0..self.ledgers.len()).map(move |ledger| self.records_of(ledger, after));
+        let ledgers = (0..self.ledgers.len())
+            .map(move |ledger| self.entries_of(ledger, after).map_ok(|entry| entry.record.clone()));
         ledgers.kmerge_by(move |one, other| stamp(one) < stamp(other))
     }
 
-    fn records_of(&self, ledger: usize, mut after: Time) -> impl Iterator<Item = io::Result<Arc<Record>>> {
+    /// Shows `take` all the receipts that are left, some more than once.
+    pub fn read_receipts<E: From<io::Error>>(
+        &self,
+        mut take: impl FnMut(&[Receipt]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut read = BTreeSet::new();
+        for disk in &self.disks {
+            let Disk { files, tables, .. } = &mut *disk.lock().expect("a panic ends the process");
+            for &name in &*tables {
+                let Some((table, _)) = Table::decode(name, &files.read_whole(name)?, Moment(0)) else {
+                    continue;
+                };
+                let Stretch { after, through } = table.summary.stretch;
+                if let Some(receipts) =
+                    table.all(files)?.filter(|_| read.insert((name.ledger, after, through)))
+                {
+                    take(&receipts)?;
+                }
+            }
+        }
+        let entries = (0..self.ledgers.len()).flat_map(|ledger| self.entries_of(ledger, Time::ZERO));
+        for entries in &entries.chunks(RECEIPTS_AT_ONCE) {
+            take(&entries.map_ok(|entry| entry.receipt()).collect::<io::Result<Vec<_>>>()?)?;
+        }
+        Ok(())
+    }
+
+    fn entries_of(&self, ledger: usize, mut after: Time) -> impl Iterator<Item = io::Result<Arc<Entry>>> {
         let pieces = &self.ledgers[ledger].pieces;
         let next = move || {
             let &(held, disk) = pieces.get(pieces.partition_point(|(held, _)| held.through <= after))?;
             let wanted = Stretch { after: after.max(held.after), ..held };
             let read = self.disks[disk].lock().expect("a panic ends the process").read(ledger, wanted);
             after = read.as_ref().map_or(Time::MAX, |(_, reached)| *reached);
-            Some(read.map(|(records, _)| records))
+            Some(read.map(|(entries, _)| entries))
         };
         std::iter::from_fn(next).flatten_ok()
     }
@@ -108,17 +142,18 @@ impl Disk {
             Log::read_files(&names, &mut files, 0).map(|(log, _)| log)
         };
         let logs = (0..=names.iter().map(|name| name.ledger).max().unwrap_or(0)).map(load).try_collect()?;
-        Ok(Disk { folder, files, logs })
+        let tables = names.into_iter().filter(|name| name.kind == Kind::Receipts).collect();
+        Ok(Disk { folder, files, logs, tables })
     }
 
-    /// The first records of a stretch that it held when it was opened, and the time that they go to.
-    fn read(&mut self, ledger: usize, stretch: Stretch) -> io::Result<(Vec<Arc<Record>>, Time)> {
+    /// The first entries of a stretch that it held when it was opened, and the time that they go to.
+    fn read(&mut self, ledger: usize, stretch: Stretch) -> io::Result<(Vec<Arc<Entry>>, Time)> {
         let (entries, reached) = self.logs[ledger].read(stretch, READ_BYTES, &mut self.files)?;
         if reached == stretch.after {
             let folder = self.folder.display();
             return Err(io::Error::other(format!("{folder} no longer reads as it did a moment ago")));
         }
-        Ok((entries.iter().map(|entry| entry.record.clone()).collect(), reached))
+        Ok((entries, reached))
     }
 }
 

@@ -111,6 +111,9 @@ pub struct Claim {
 }
 
 impl Claim {
+    /// The fingerprint of a key that an import has brought, whose outcome stayed in the exported cluster.
+    pub const USED_ELSEWHERE: u64 = u64::MAX;
+
     /// Whether it is for a function's outcome, and so belongs to its key's ledger. The platform's own records may go to any.
     pub fn is_a_request(&self) -> bool {
         self.fingerprint != 0
@@ -162,6 +165,8 @@ pub enum Verdict {
     /// The guard's last record is not in the attempt's view, or the link that it follows has not counted. Join this token and run again.
     Behind(View),
     KeyReused,
+    /// The key was [used elsewhere](Claim::USED_ELSEWHERE).
+    OutcomeUnknown,
     /// The key has no receipt, but may have had one. If the key has no date, that is said of this attempt alone.
     KeyExpired,
     /// The key has neither a receipt nor a date, and its call seems too old at this cluster time (rule 85).

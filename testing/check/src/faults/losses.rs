@@ -45,6 +45,8 @@ pub fn delete_lost(cluster: &Cluster) -> Result<()> {
         return Ok(());
     }
     cluster
-        .hence(&Vec::from_iter(["storage", "delete", "--spans"].into_iter().chain(spans.lines())))
+        .hence(&Vec::from_iter(
+            ["storage", "delete", "--with-later-writes", "--spans"].into_iter().chain(spans.lines()),
+        ))
         .map(drop)
 }

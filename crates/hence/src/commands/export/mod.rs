@@ -15,8 +15,10 @@ use hence_jobs::Hidden;
 use hence_lattice::{Family, Kind, Text};
 use hence_store::jsonl::{Lines, Summary};
 use hence_wire::map::{Declaration, Map};
+use hence_wire::message::replicate::Receipt;
 use tempfile::TempDir;
 
+use super::used_keys;
 use crate::cluster::{Cluster, app_named, keep_new_files_private};
 use crate::terminal::print;
 
@@ -105,6 +107,18 @@ impl Draft {
         outputs.extend(retired.filter(|(_, families)| !families.is_empty()));
         outputs.iter().try_for_each(|(folder, _)| fs::create_dir_all(folder))?;
         Ok(Draft { folder, scratch: beside()?, outputs, date: UNIX_EPOCH.elapsed()? })
+    }
+
+    /// `read` shows its argument the cluster's receipts. There is no file unless it needs one.
+    fn write_used_keys(
+        &self,
+        read: impl FnOnce(&mut dyn FnMut(&[Receipt]) -> Result<()>) -> Result<()>,
+    ) -> Result<()> {
+        let path = self.folder.path().join("used-keys.jsonl");
+        let mut file = BufWriter::new(File::create_new(&path)?);
+        read(&mut |receipts| used_keys::write(receipts, self.date.as_millis() as u64, &mut file))?;
+        let file = file.into_inner()?;
+        Ok(if file.metadata()?.len() == 0 { fs::remove_file(path) } else { file.sync_all() }?)
     }
 
     fn begin_part(&self, number: usize) -> Result<Part> {

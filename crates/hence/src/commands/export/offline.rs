@@ -36,6 +36,7 @@ pub fn write(export: &Export, cluster: &Cluster) -> Result<Written> {
         Ok((sources, finish_part(part)?))
     });
     let written = written.into_iter().collect::<Result<_>>().context("nothing was exported")?;
+    draft.write_used_keys(|write| ledgers.read_receipts(write))?;
     let report = Report::new(written, &stores, &ledgers);
     write_json(&draft.folder.path().join(report::FILE), &report)?;
     Ok((draft, report.keys, report.findings()))

@@ -4,14 +4,17 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::mpsc::{Receiver, sync_channel};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use hence_causal::Time;
 use hence_store::Page;
 use hence_store::jsonl::Summary;
 use hence_wire::message::admin::Status;
+use hence_wire::message::replicate::{Part, Piece, Stretch};
 use hence_wire::message::survey::Selection;
 
 use super::{Draft, Export, Written, finish_part, thread_count};
 use crate::cluster::Cluster;
+use crate::commands::ledger_logs;
 use crate::commands::scans::{self, status_after_all_writes};
 use crate::terminal::spinner;
 
@@ -20,6 +23,13 @@ pub fn write(export: &Export, cluster: &Cluster) -> Result<Written> {
         let status = status_after_all_writes(cluster)?;
         let (draft, _spinner) = (Draft::new(export, &status.map)?, spinner("Exporting"));
         let summaries = write_snapshot(cluster, &status, &draft).context("nothing was exported")?;
+        let so_far = Stretch { after: Time::ZERO, through: status.frontier };
+        draft.write_used_keys(|write| {
+            ledger_logs::read(cluster, Part::Receipts, so_far, |piece| match piece {
+                Piece::Receipts(_, receipts) => write(&receipts),
+                _ => bail!("a ledger has answered another question"),
+            })
+        })?;
         Ok((draft, summaries.iter().map(|it| it.keys).sum(), Vec::new()))
     })
 }
