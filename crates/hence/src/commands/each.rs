@@ -160,7 +160,8 @@ fn list(cluster: &Cluster, family: Family) -> Result<Vec<File>> {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(BufWriter::new(tempfile::tempfile()?)),
         };
-        let mut keys = page.keys()?.into_iter().filter(|key| key.family == family);
+        let keys = page.keys()?.into_iter().filter(|key| key.family == family);
+        let mut keys = keys.sorted_by(|one, other| each::order(&one.id).cmp(&each::order(&other.id)));
         Ok(keys.try_for_each(|key| serde_json::to_writer(&mut *file, &key.id))?)
     })?;
     let rewound = |file: BufWriter<File>| {

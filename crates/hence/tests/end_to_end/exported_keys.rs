@@ -59,3 +59,15 @@ fn a_used_key_with_no_date_or_a_later_one_gets_410_too() {
         assert_eq!(client.read(json!([["counter.get", "a"]])), json!([3]));
     }
 }
+
+#[test]
+#[should_panic(expected = "it is applied again")]
+fn known_issue_an_undated_key_counts_as_new_in_a_successor_that_imports_its_export() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 3 --request-limit-s 3");
+    assert_eq!(add(&mut client, "order-1042"), 200);
+    cluster.run("export contract out");
+    cluster.run("delete contract --yes");
+    let mut client = cluster.deploy_contract();
+    cluster.run("import contract out/used-keys.jsonl");
+    assert_eq!(add(&mut client, "order-1042"), 410, "it is applied again");
+}
