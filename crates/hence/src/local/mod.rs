@@ -98,6 +98,9 @@ impl<'a> Local<'a> {
     /// Returns once each has taken its place, and will outlive this process and its terminal.
     pub fn start(&self, nodes: &[Planned]) -> Result<Started> {
         std::fs::create_dir_all(self.cluster.dir.join("logs"))?;
+        if let Err(error) = Cluster::keep_from_git(&self.cluster.dir) {
+            eprintln!("Cannot write a .gitignore in {}: {error}", self.cluster.dir.display());
+        }
         drop(lock(&self.cluster.dir.join(STARTING))?);
         let mut started = Started(Vec::new());
         for node in nodes {

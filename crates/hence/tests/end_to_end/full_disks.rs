@@ -216,7 +216,7 @@ fn other_keys_are_read_while_lost_ids_are_repaired_or_deleted_on_full_disks() {
             std::thread::sleep(Duration::from_millis(500));
         }
     };
-    let deletion = start("storage delete doomed");
+    let deletion = start("storage delete doomed --with-later-writes");
     keep_full();
     assert_readable(&mut client, 0..5);
     let repair = start("storage recover");
