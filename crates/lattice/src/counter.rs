@@ -32,6 +32,13 @@ impl Count {
         if number.is_nan() || number.abs() > i64::MAX as f64 {
             return Err("at most 2^63 in size");
         }
+        // Such a float is coarser than a billionth, so the nearest billionth would keep its error.
+        if number.abs() >= f64::from(1 << 23)
+            && number.fract() != 0.0
+            && let Some(as_written) = Count::from_decimal(&number.to_string())
+        {
+            return Ok(as_written);
+        }
         let units = number.fract() * UNIT as f64;
         if (units - units.round()).abs() > tolerance(number) * UNIT as f64 {
             return Err(
@@ -105,6 +112,13 @@ mod tests {
                 let units = whole * UNIT + part;
                 assert_eq!([units, -units].map(|it| Count(it).to_number()), [nearest, -nearest]);
             }
+        }
+    }
+
+    #[test]
+    fn a_large_amount_is_taken_as_it_was_written() {
+        for amount in ["20000000.1", "-9000000.05", "123456789.12", "4611686018427387904"] {
+            assert_eq!(Count::from_number(amount.parse().unwrap()).unwrap().to_string(), amount);
         }
     }
 
