@@ -3,7 +3,8 @@
 //! A `package.json` or `tsconfig.json` that is there and cannot be read never passes for absent: the code would mean something
 //! else. It is noted and [fails the deploy](Resolver::check_configs), even where an import that is not found would not.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -25,6 +26,11 @@ pub struct Resolver {
     folder: PathBuf,
     for_import: Finder,
     for_require: Finder,
+    /// For an import as Node has it, which knows no `module` field.
+    for_node: Finder,
+    /// The `main` files that an import has passed over for a `module`, and those that it must not.
+    passed_over: RefCell<BTreeSet<String>>,
+    required_mains: BTreeSet<String>,
     /// Follows a `tsconfig.json`'s `references`.
     projects: oxc_resolver::Resolver,
     /// What is wrong with the first configuration that could not be read.
@@ -76,7 +82,17 @@ impl Resolver {
         let projects =
             ResolveOptions { tsconfig: Some(TsconfigDiscovery::Auto), ..ResolveOptions::default() };
         let projects = oxc_resolver::Resolver::new(projects);
-        Ok(Resolver { folder, for_import, for_require, projects, unreadable: OnceCell::new() })
+        let for_node = Finder::new(options("import", &["browser", "main"]));
+        Ok(Resolver {
+            folder,
+            for_import,
+            for_require,
+            for_node,
+            passed_over: RefCell::default(),
+            required_mains: BTreeSet::new(),
+            projects,
+            unreadable: OnceCell::new(),
+        })
     }
 
     /// Fails if any answer so far has lacked a configuration that could not be read.
@@ -178,7 +194,20 @@ impl Resolver {
     }
 
     pub fn import(&self, importer: &str, specifier: &str) -> Result<String, String> {
-        self.resolve(&self.for_import, importer, specifier)
+        let found = self.resolve(&self.for_import, importer, specifier)?;
+        match self.resolve(&self.for_node, importer, specifier) {
+            Ok(main) if self.required_mains.contains(&main) => return Ok(main),
+            Ok(main) if main != found => _ = self.passed_over.borrow_mut().insert(main),
+            _ => {}
+        }
+        Ok(found)
+    }
+
+    /// Has imports take a package's `main` if that is required anyway, so that it is loaded once. Returns whether any now differs.
+    pub fn prefer_mains(&mut self, is_required: impl Fn(&String) -> bool) -> bool {
+        let before = self.required_mains.len();
+        self.required_mains.extend(self.passed_over.take().into_iter().filter(is_required));
+        self.required_mains.len() > before
     }
 
     pub fn require(&self, importer: &str, specifier: &str) -> Result<String, String> {
