@@ -270,8 +270,8 @@ declare module "hence" {
     by?: T extends object ? keyof T & string : never;
     /** More entries to merge in, in any order: for example, those of a feed of another family. */
     with?: readonly T[];
-    /** Only entries that rank strictly lower. For the next page, give the last entry, or its field `by`. */
-    below?: number | string | null;
+    /** For the next page, the last entry, unchanged. A number or a string leaves only entries that rank strictly lower. */
+    below?: T | number | string | null;
   }
 
   // `keep` is off by default, as it destroys older entries for good. It bounds a feed's size, so give it where only the

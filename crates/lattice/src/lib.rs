@@ -33,7 +33,7 @@ pub use elements::{Element, Elements, Stretch};
 pub use feed::{Feed, Window};
 pub use json::Json;
 pub use key::{Family, Key, Kind, Place, Span, Tag};
-pub use limits::{MAX_JSON_DEPTH, MAX_NAME_BYTES, MAX_WRITE_BYTES, max_value_bytes};
+pub use limits::{MAX_JSON_DEPTH, MAX_NAME_BYTES, MAX_READ_BYTES, MAX_WRITE_BYTES, max_value_bytes};
 pub use packed_map::PackedMap;
 pub use part::{Items, Part};
 pub use prefetch::prefetch;

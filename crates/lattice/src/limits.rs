@@ -4,6 +4,8 @@
 pub const MAX_NAME_BYTES: usize = 1024;
 /// The most that the [weights](crate::Write::weight) of one request's writes may add up to.
 pub const MAX_WRITE_BYTES: usize = 8 << 20;
+/// The most that one read of one key may hold.
+pub const MAX_READ_BYTES: usize = 32 << 20;
 /// How deeply a value's arrays and objects may nest.
 pub const MAX_JSON_DEPTH: usize = 1000;
 /// The weight of a write to one key, apart from its id, its field and its value.

@@ -119,7 +119,22 @@ proptest! {
         check(feeds, given, limit, (|&number| json!(number), None));
     }
 
-    /// Entries of one rank come in any order, and any of them may take the last places.
+    #[test]
+    fn pages_below_an_entry_show_each_entry_once(
+        mut feeds in prop::collection::vec(prop::collection::vec((0..4u8, 0..20u8), 0..20), 0..5),
+        limit in 1..8usize,
+    ) {
+        feeds.iter_mut().for_each(|feed| feed.sort_by_key(|&(at, _)| at));
+        let entry = |&(at, other): &(u8, u8)| json!({ "at": at, "other": 10 + other });
+        let all = Vec::from_iter(BTreeSet::from_iter(feeds.concat()).iter().rev().map(entry));
+        let mut app = filled(feeds.iter().map(|feed| feed.iter().map(entry).collect::<Value>()).collect());
+        let mut last = None;
+        for page in all.chunks(limit).chain([&[][..]]) {
+            assert_eq!(merge(&mut app, feeds.len(), limit, json!({ "by": "at", "below": last })), json!(page));
+            last = page.last();
+        }
+    }
+
     #[test]
     fn entries_that_share_ranks_merge_as_their_ranks_sort(
         mut feeds in prop::collection::vec(prop::collection::vec((0..RANKS.len(), 0..3u8), 0..40), 0..4),
@@ -216,4 +231,26 @@ fn feeds_that_hit_are_billed_once_though_another_misses() {
     app.host.cached = Some(app.host.values.keys().filter(|(_, id)| id != "14").cloned().collect());
     let cold = merge(&mut app, 15, 1, Value::Null);
     assert!(warm.is_array() && cold == warm, "{:.100}", cold.to_string());
+}
+
+#[test]
+fn the_last_page_of_the_longest_feed_is_given() {
+    let limits = Limits { cpu: Duration::from_secs(60), ..Limits::default() };
+    let mut app = App::load(&support::bundle(APP), limits);
+    app.call("fill", &json!([Vec::from_iter(0..250_000)]).to_string());
+    assert_eq!(merge(&mut app, 1, 20, json!({ "below": 2 })), json!([1, 0]));
+}
+
+#[test]
+fn a_deep_page_asks_for_no_more_than_one_read_may_hold() {
+    let fill = "export const more = mutation((ctx) => {
+        for (let at = 0; at < 2100; at++) long.append(ctx, '0', { at, text: 'x'.repeat(20_000) });
+    })";
+    let limits = Limits { cpu: Duration::from_secs(60), ..Limits::default() };
+    let mut app = App::load(&support::bundle(&format!("{APP} {fill}")), limits);
+    app.call("more", "{}");
+    for below in [1580, 500] {
+        assert_eq!(merge(&mut app, 1, 2, json!({ "by": "at", "below": below }))[0]["at"], below - 1);
+    }
+    assert!(app.host.largest_list <= 32 << 20, "{}", app.host.largest_list);
 }

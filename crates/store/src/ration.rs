@@ -11,7 +11,7 @@ use hence_wire::Moment;
 
 /// The most that an answer may hold without the ration, and with it.
 pub const SMALL_BYTES: usize = 1 << 20;
-pub const LARGE_BYTES: usize = 32 << 20;
+pub const LARGE_BYTES: usize = hence_lattice::MAX_READ_BYTES;
 const BYTES_A_SECOND: f64 = (32 << 20) as f64;
 /// Lets a second large answer be read beside the first.
 const MAX_SAVED: usize = 2 * LARGE_BYTES;

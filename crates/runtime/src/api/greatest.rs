@@ -69,7 +69,7 @@ impl<'a> Ranked<'a> {
 
     #[inline]
     pub fn is_below(&self, rank: &Rank) -> bool {
-        (self.prefix, self.text) < (rank.prefix, &rank.text)
+        *self < Ranked { prefix: rank.prefix, text: &rank.text, json: &rank.json }
     }
 }
 
@@ -79,20 +79,25 @@ fn prefix_of_number(number: f64) -> u128 {
     Class::Number.prefix(u128::from(bits) << 64)
 }
 
-/// A number or a string that entries may be ranked by.
+/// A number or a string that entries may be ranked by, or one entry's place among those of its rank.
 pub struct Rank {
     prefix: u128,
     text: String,
+    json: String,
 }
 
 impl Rank {
     pub fn of_number(number: f64) -> Rank {
         // JSON has only one zero.
-        Rank { prefix: prefix_of_number(number + 0.0), text: String::new() }
+        Rank { prefix: prefix_of_number(number + 0.0), text: String::new(), json: String::new() }
     }
 
     pub fn of_text(text: String) -> Rank {
-        Rank { prefix: Ranked::plain(&text).prefix, text }
+        Rank { prefix: Ranked::plain(&text).prefix, text, json: String::new() }
+    }
+
+    pub fn of_entry(Ranked { prefix, text, json }: Ranked) -> Rank {
+        Rank { prefix, text: text.into(), json: json.into() }
     }
 }
 
@@ -144,8 +149,21 @@ impl Greatest {
     }
 
     #[inline]
-    pub fn is_above(&self, kept: &Kept, entry: Ranked) -> bool {
+    fn is_above(&self, kept: &Kept, entry: Ranked) -> bool {
         kept.prefix > entry.prefix || kept.prefix == entry.prefix && self.ranked(kept) > entry
+    }
+
+    /// Whether it is above all that a feed may have before `entry`. Entries of one number or string are appended in any order.
+    #[inline]
+    pub fn outranks(&self, kept: &Kept, entry: Ranked) -> bool {
+        let may_tie = kept.prefix == entry.prefix && entry.prefix != Class::Other.prefix(0);
+        self.is_above(kept, entry) && !(may_tie && self.ranked(kept).text == entry.text)
+    }
+
+    /// Whether all that are kept [outrank](Greatest::outranks) it.
+    #[inline]
+    pub fn all_outrank(&self, entry: Ranked) -> bool {
+        self.sorted.last().is_none_or(|lowest| self.outranks(lowest, entry))
     }
 
     /// Takes an entry, with its JavaScript `string` if there is one. `None` if `limit` others are known to be above it.
