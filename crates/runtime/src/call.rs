@@ -214,8 +214,7 @@ fn encode_result(engine: &Engine, value: Ref) -> Attempt<Json> {
     let vm = &engine.vm;
     let max_bytes = engine.app.limits.result_bytes;
     let json = match engine.running.role().is_for_client {
-        true => engine.codec.encode(vm, value, max_bytes),
-        // Another function would take a `{}` for the value, and might store it.
+        true => engine.codec.encode_for_client(vm, value, max_bytes),
         false => engine.memo.with_holes(|holes| engine.codec.encode_for_caller(vm, value, max_bytes, holes)),
     };
     match json {

@@ -87,7 +87,7 @@ fn data_of(engine: &Engine, error: Ref) -> Attempt<Option<Json>> {
     if vm.property(error, "~appError")?.get().is_nullish() {
         return Ok(None);
     }
-    let data = engine.codec.encode(vm, vm.property(error, "data")?.get(), MAX_DATA_BYTES);
+    let data = engine.codec.encode_for_client(vm, vm.property(error, "data")?.get(), MAX_DATA_BYTES);
     data.map(Some).map_err(|why| unencodable(vm, "an AppError's data", why, MAX_DATA_BYTES))
 }
 

@@ -9,9 +9,9 @@ use hence_wire::message::invoke::{Invoke, Outcome};
 use crate::rig::{CALLER, Outbox, call, connect_cache, request, start};
 
 #[test]
-fn only_a_client_is_given_an_empty_object_for_a_set() {
+fn only_a_client_is_given_an_error_without_its_message() {
     let app = "import { query } from 'hence';
-        export const inner = query(() => new Set([1])), outer = query((ctx) => ctx.call(inner, {}));";
+        export const inner = query(() => Error('why')), outer = query((ctx) => ctx.call(inner, {}));";
     let io = &mut Outbox::default();
     let mut executor = start(app, Limits::default(), io);
     request(&mut executor, 0, "inner", io);
@@ -19,23 +19,23 @@ fn only_a_client_is_given_an_empty_object_for_a_set() {
     call(&mut executor, 2, "inner", io);
     connect_cache(&mut executor, io);
     (0..10).for_each(|_| _ = executor.poll(io));
-    let mut refusals = Vec::from_iter(io.sent.drain(..).filter_map(|(_, message)| {
+    let mut messages = Vec::from_iter(io.sent.drain(..).filter_map(|(_, message)| {
         let (id, outcome) = match message {
             Invoke::Reply { id, reply, .. } => (id, reply.expect("none is refused").outcome),
             Invoke::Return { id, returned } => (id, returned.expect("none is refused").outcome),
             _ => return None,
         };
-        Some((id, matches!(outcome, Outcome::Threw(error) if error.contains("cannot hold a Set"))))
+        Some((id, matches!(outcome, Outcome::Returned(json) if json.contains("why"))))
     }));
-    refusals.sort_unstable();
-    assert_eq!(refusals, [(0, false), (1, true), (2, true)]);
+    messages.sort_unstable();
+    assert_eq!(messages, [(0, false), (1, true), (2, true)]);
 }
 
 #[test]
 fn a_client_is_given_the_same_by_the_slow_lane() {
     let app = |spins| {
         format!(
-            "import {{ query }} from 'hence'; export const main = query(() => {{ while ({spins}); return new Set([1]) }});"
+            "import {{ query }} from 'hence'; export const main = query(() => {{ while ({spins}); return Error('why') }});"
         )
     };
     let io = &mut Outbox::default();

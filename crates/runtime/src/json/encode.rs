@@ -49,6 +49,11 @@ impl Codec {
         self.walk(vm, value, max_bytes, Opaque::Refused, None)
     }
 
+    /// As strict, but an error is written as `JSON.stringify` has it: its message may not be for the client to see.
+    pub fn encode_for_client(&self, vm: &Vm, value: Ref, max_bytes: usize) -> Result<Json, Unencodable> {
+        self.walk(vm, value, max_bytes, Opaque::EmptiedIfError, None)
+    }
+
     /// As strict, but an error is written as its message and its fields. `Promise.allSettled` gives those, for one.
     /// If there are `holes`, a traced integer is not inspected, but listed there under its trace's index.
     pub fn encode_for_caller(
@@ -100,8 +105,15 @@ type Written = Result<(), Unencodable>;
 #[derive(Clone, Copy, PartialEq)]
 enum Opaque {
     Emptied,
+    EmptiedIfError,
     Refused,
     RefusedUnlessError,
+}
+
+impl Opaque {
+    fn empties(self, object: Ref) -> bool {
+        self == Opaque::Emptied || self == Opaque::EmptiedIfError && object.is_error()
+    }
 }
 
 /// The objects that a value lies in, the innermost first.
@@ -268,7 +280,7 @@ impl<'a> Walk<'a> {
             return Ok(());
         } else if self.opaque == Opaque::RefusedUnlessError && object.is_error() {
             self.error_fields(&path)?
-        } else if let Some(kind) = self.vm.opaque_kind(object).filter(|_| self.opaque != Opaque::Emptied) {
+        } else if let Some(kind) = self.vm.opaque_kind(object).filter(|_| !self.opaque.empties(object)) {
             return Err(Unencodable::Opaque(kind));
         } else if let Some(length) = self.ask(|vm| vm.array_length(object))? {
             self.elements(length, &path)?
