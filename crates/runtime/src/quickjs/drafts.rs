@@ -25,7 +25,15 @@ pub struct Draft {
     changes: *mut c_void,
     count: u32,
     room: u32,
+    last_match: LastMatch,
     context: *mut sys::JSContext,
+}
+
+#[repr(C)]
+struct LastMatch {
+    pattern: *mut c_void,
+    input: *mut c_void,
+    from: u32,
 }
 
 impl Draft {
@@ -40,7 +48,8 @@ impl Drop for Draft {
     fn drop(&mut self) {
         // SAFETY: the context's memory is still there, and a draft that is in place is not in a `Draft`.
         unsafe {
-            if self.count > 0 && !sys::JS_GetContextOpaque(self.context).is_null() {
+            let holds_memory = self.count > 0 || !self.last_match.input.is_null();
+            if holds_memory && !sys::JS_GetContextOpaque(self.context).is_null() {
                 hence_free_draft(self.context, self);
             }
         }
@@ -96,7 +105,8 @@ impl Vm {
     }
 
     pub fn draft(&self) -> Draft {
-        Draft { changes: ptr::null_mut(), count: 0, room: 0, context: self.context }
+        let last_match = LastMatch { pattern: ptr::null_mut(), input: ptr::null_mut(), from: 0 };
+        Draft { changes: ptr::null_mut(), count: 0, room: 0, last_match, context: self.context }
     }
 
     /// Does `work` with the top level as `draft` has it, and notes its changes there.
