@@ -16,6 +16,8 @@ fn the_use_of_a_missing_global_fails_the_call_even_if_it_is_caught() {
     for (code, name) in [
         ("new Request('https://a')", "Request"),
         ("new Headers()", "Headers"),
+        ("new MessageChannel()", "MessageChannel"),
+        ("new TextDecoderStream()", "TextDecoderStream"),
         ("await 0; setTimeout(1)", "setTimeout"),
         ("new Intl.DateTimeFormat()", "Intl"),
         ("'a'.localeCompare('b', 'sv')", "Intl"),

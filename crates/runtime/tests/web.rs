@@ -147,3 +147,39 @@ fn paths_of_other_schemes_end_as_the_url_standard_says() {
         assert_eq!(evaluate(&format!("return new URL('{url}').pathname")), format!("{path:?}"));
     }
 }
+
+#[test]
+fn a_walk_over_parameters_goes_on_after_a_break() {
+    let body = "const walk = new URLSearchParams('a=1&b=2').keys(), [first] = walk; return [first, ...walk]";
+    assert_eq!(evaluate(body), r#"["a","b"]"#);
+}
+
+#[test]
+fn a_key_is_refused_for_the_right_reason() {
+    let rsa = |bytes: usize, e: &str| {
+        format!(
+            "'jwk', {{ kty: 'RSA', n: number({bytes}), e: '{e}', d: number({bytes}),
+               ...Object.fromEntries(['p', 'q', 'dp', 'dq', 'qi'].map((it) => [it, number({bytes} / 2)])) }},
+             {{ name: 'RSA-PSS', hash: 'SHA-256' }}, false, ['sign']"
+        )
+    };
+    let hmac = "'raw', new Uint8Array(4), { name: 'HMAC', hash: 'SHA-256', length: 256 }, false, ['sign']";
+    let point = "'raw', new Uint8Array(65).fill(4), { name: 'ECDSA', namedCurve: 'P-256' }, true, ['verify']";
+    let answers = [&rsa(320, "AQAB"), &rsa(256, "Aw"), &rsa(256, "AQAB"), hmac, point].map(|arguments| {
+        evaluate(&format!(
+            "const number = (bytes) => new Uint8Array(bytes).fill(255).toBase64();
+             return crypto.subtle.importKey({arguments}).then(() => 'a key', (error) => error.name)"
+        ))
+    });
+    let expected = ["NotSupportedError", "NotSupportedError", "DataError", "DataError", "DataError"];
+    assert_eq!(answers, expected.map(|it| format!("{it:?}")));
+}
+
+#[test]
+fn a_modulus_is_exported_without_a_leading_zero() {
+    let body =
+        "const n = new Uint8Array(257).fill(255, 1).toBase64(), how = { name: 'RSA-PSS', hash: 'SHA-256' };
+        const key = await crypto.subtle.importKey('jwk', { kty: 'RSA', n, e: 'AQAB' }, how, true, ['verify']);
+        return (await crypto.subtle.exportKey('jwk', key)).n.slice(0, 4)";
+    assert_eq!(evaluate(body), r#""____""#);
+}

@@ -46,7 +46,7 @@
   function describe({ name, pair, hash, parts }) {
     if (name === "HMAC") return { name, hash: { name: hash }, length: 8 * parts[0].length };
     if (pair !== "RSA") return name === "ECDSA" ? { name, namedCurve: pair } : { name };
-    const modulus = parts[0].subarray(parts[0].findIndex(Boolean));
+    const modulus = parts[0];
     const modulusLength = 8 * modulus.length + 24 - Math.clz32(modulus[0]);
     return { name, modulusLength, publicExponent: parts[1].slice(), hash: { name: hash } };
   }
@@ -87,7 +87,7 @@
     if (purpose.name === "PBKDF2" && extractable) fail("SyntaxError", "a key for PBKDF2 cannot be extractable");
     if (purpose.name === "HMAC" && !parts[0].length) fail("DataError", "a key for HMAC cannot be empty");
     const fault = purpose.pair && natives.faultOfKey(purpose.pair, parts);
-    if (fault) fail("DataError", fault);
+    if (fault) fail(fault[0], fault[1]);
     return new CryptoKey(natives, { ...purpose, parts, type, usages, extractable: !!extractable });
   }
 
@@ -103,7 +103,9 @@
     return (purpose.pair && jwk.d === undefined ? fields.slice(0, fields.indexOf("d")) : fields).map((field) => {
       try {
         // @ts-expect-error: the engine is newer than the types.
-        return Uint8Array.fromBase64(jwk[field].replaceAll("-", "+").replaceAll("_", "/"));
+        const bytes = Uint8Array.fromBase64(jwk[field].replaceAll("-", "+").replaceAll("_", "/"));
+        // Some issuers of keys put a zero before a number.
+        return kty === "RSA" ? bytes.slice(bytes.findIndex(Boolean)) : bytes;
       } catch {
         return expect(false, field);
       }
@@ -196,6 +198,9 @@
     async importKey(format, data, algorithm, extractable, [...usages]) {
       const purpose = purposeOf(algorithm, format === "jwk" ? SIGNERS : [...SIGNERS, "PBKDF2"]);
       const parts = format === "jwk" ? readJwk(purpose, data, extractable, usages) : readParts(format, purpose, data);
+      if (purpose.name === "HMAC" && algorithm.length !== undefined && bitsOf(algorithm, purpose) !== 8 * parts[0].length) {
+        fail("DataError", "the key does not have that length");
+      }
       return makeKey(purpose, parts, extractable, usages);
     },
 

@@ -42,7 +42,14 @@ pub const GROUP: Group = Group {
         }),
         ("writeKey", |it| it.engine.vm.byte_array(&key(it, 0)?.to_der())),
         ("faultOfKey", |it| {
-            key(it, 0)?.check().err().map_or(Ok(Js::NULL), |fault| it.engine.vm.string(&fault))
+            let (vm, key) = (&it.engine.vm, key(it, 0)?);
+            let fault = match key.check_support() {
+                Ok(()) => key.check().err().map(|why| ("DataError", why)),
+                Err(why) => Some(("NotSupportedError", why)),
+            };
+            fault.map_or(Ok(Js::NULL), |(name, why)| {
+                vm.array_of([name, &why].into_iter().map(|it| vm.string(it)))
+            })
         }),
         ("sign", sign),
         ("verify", |it| Ok(Js::boolean(key(it, 2)?.verify(scheme(it)?, &it.bytes(4)?, &it.bytes(5)?)))),

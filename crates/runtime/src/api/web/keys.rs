@@ -1,5 +1,6 @@
 //! Keys for signatures: their forms in DER, and ring's use of them. Nothing here knows JavaScript.
 
+use ring::agreement::{self, EphemeralPrivateKey};
 use ring::rand::SystemRandom;
 use ring::rsa::{KeyPairComponents, PublicKeyComponents};
 use ring::signature::{
@@ -8,7 +9,8 @@ use ring::signature::{
 use yasna::models::ObjectIdentifier;
 use yasna::{ASN1Result, BERReader, BERReaderSeq, DERWriter, Tag};
 
-/// What ring verifies with. It signs with up to 4,096.
+/// What ring signs with, and what it verifies with.
+const RSA_SIGNING_BITS: [usize; 3] = [2048, 3072, 4096];
 const RSA_BITS: std::ops::RangeInclusive<usize> = 2048..=8192;
 /// Begins a point of a curve that is given by both of its coordinates.
 const UNCOMPRESSED: &[u8] = &[4];
@@ -26,6 +28,16 @@ pub struct Curve {
     bytes: usize,
     signing: &'static schemes::EcdsaSigningAlgorithm,
     verifying: &'static schemes::EcdsaVerificationAlgorithm,
+    agreement: &'static agreement::Algorithm,
+}
+
+impl Curve {
+    /// Ring tells that only as it agrees on a secret.
+    fn has_point(&self, point: &[u8]) -> bool {
+        let point = agreement::UnparsedPublicKey::new(self.agreement, point);
+        let own = EphemeralPrivateKey::generate(self.agreement, &SystemRandom::new());
+        own.and_then(|own| agreement::agree_ephemeral(own, &point, |_| ())).is_ok()
+    }
 }
 
 static P256: Curve = Curve {
@@ -33,12 +45,14 @@ static P256: Curve = Curve {
     bytes: 32,
     signing: &schemes::ECDSA_P256_SHA256_FIXED_SIGNING,
     verifying: &schemes::ECDSA_P256_SHA256_FIXED,
+    agreement: &agreement::ECDH_P256,
 };
 static P384: Curve = Curve {
     id: &[1, 3, 132, 0, 34],
     bytes: 48,
     signing: &schemes::ECDSA_P384_SHA384_FIXED_SIGNING,
     verifying: &schemes::ECDSA_P384_SHA384_FIXED,
+    agreement: &agreement::ECDH_P384,
 };
 
 impl KeyType {
@@ -210,16 +224,34 @@ impl Key {
         PublicKeyComponents { n: self.number(0), e: self.number(1) }
     }
 
+    /// Says why ring cannot use the key, though it may be sound.
+    pub fn check_support(&self) -> Result<(), String> {
+        let KeyType::Rsa = self.of else { return Ok(()) };
+        let (modulus, exponent) = (self.number(0), self.number(1));
+        let bits = 8 * modulus.len() - modulus.first().map_or(0, |byte| byte.leading_zeros() as usize);
+        let exponent = exponent.iter().fold(0u64, |sum, &byte| sum.saturating_mul(256) | u64::from(byte));
+        let least_exponent = if self.is_private() { 65_537 } else { 3 };
+        if !RSA_BITS.contains(&(8 * modulus.len())) {
+            Err(format!("an RSA key must have from {} to {} bits", RSA_BITS.start(), RSA_BITS.end()))
+        } else if self.is_private() && !RSA_SIGNING_BITS.contains(&bits) {
+            Err(format!("a private RSA key must have one of {RSA_SIGNING_BITS:?} bits"))
+        } else if !(least_exponent..1 << 33).contains(&exponent) {
+            Err(format!("this RSA key's exponent must be at least {least_exponent}, and below 2^33"))
+        } else {
+            Ok(())
+        }
+    }
+
     /// Says why the key is of no use. Ring would only say that each signature is wrong.
     pub fn check(&self) -> Result<(), String> {
         let has_parts_of = |bytes| self.parts.iter().all(|part| part.len() == bytes);
         match self.of {
-            KeyType::Rsa if !RSA_BITS.contains(&(8 * self.number(0).len())) => {
-                Err(format!("an RSA key must have from {} to {} bits", RSA_BITS.start(), RSA_BITS.end()))
-            }
             KeyType::Ecdsa(curve) if !has_parts_of(curve.bytes) => Err("the key has the wrong length".into()),
             KeyType::Ed25519 if !has_parts_of(32) => Err("the key has the wrong length".into()),
             _ if self.is_private() => self.signer().map(drop),
+            KeyType::Ecdsa(curve) if !curve.has_point(&self.point()) => {
+                Err("the point is not on the curve".into())
+            }
             _ => Ok(()),
         }
     }

@@ -12,6 +12,24 @@
     return parts;
   }
 
+  /** It goes by place, as the list may be replaced meanwhile. A generator would end at a `break`. */
+  class Walk {
+    #pairs; #pick; #at = 0;
+
+    constructor(pairs, pick) {
+      this.#pairs = pairs;
+      this.#pick = pick;
+    }
+
+    next() {
+      const pairs = this.#pairs(), done = this.#at >= pairs.length;
+      return { value: done ? undefined : this.#pick(pairs[this.#at++]), done };
+    }
+    [Symbol.iterator]() { return this; }
+    get [Symbol.toStringTag]() { return "URLSearchParams Iterator"; }
+  }
+  Object.setPrototypeOf(Walk.prototype, Object.getPrototypeOf(Object.getPrototypeOf([].values())));
+
   /** Makes some parameters those of a URL. */
   let attach;
 
@@ -77,12 +95,9 @@
       this.#onChange?.();
     }
 
-    *entries() {
-      // By place, as the list may be replaced meanwhile.
-      for (let at = 0; at < this.#pairs.length; at++) yield this.#pairs[at].slice();
-    }
-    *keys() { for (const pair of this.entries()) yield pair[0]; }
-    *values() { for (const pair of this.entries()) yield pair[1]; }
+    entries() { return new Walk(() => this.#pairs, (pair) => pair.slice()); }
+    keys() { return new Walk(() => this.#pairs, (pair) => pair[0]); }
+    values() { return new Walk(() => this.#pairs, (pair) => pair[1]); }
     [Symbol.iterator]() { return this.entries(); }
     forEach(visit, receiver) { for (const [name, value] of this.entries()) visit.call(receiver, value, name, this); }
     toString() { return printQuery(this.#pairs); }
