@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hence_runtime::{Limits, Step};
+use hence_wire::message::invoke::Outcome;
 use support::{App, bundle, with_modules};
 
 /// As packages keep them: a counter, a table and a set.
@@ -219,4 +220,17 @@ fn a_chain_of_callees_that_use_a_seed_does_not_double_at_each_depth() {
     assert!(first <= 8 * 9 / 2, "{first} calls");
     assert_eq!(app.call("main", "8"), "null");
     assert_eq!(app.host.calls - first, 8);
+}
+
+/// Only the executor that ran a callee knows that it changed the top level.
+#[test]
+#[should_panic(expected = "the id came from elsewhere")]
+fn known_issue_an_id_from_a_counter_on_another_executor_is_not_refused() {
+    let code = "export const make = query(next);
+        export const main = mutation(async (ctx) => registers.put(ctx, await ctx.call(make, {}, { affinity: 'a' }), 1))";
+    let mut app = with_ids(COUNTER, code);
+    let (call, _) = app.start("main", "{}");
+    let (callee, ..) = app.host.callees.pop().unwrap();
+    let step = app.runtime.settle(call, callee, with_ids(COUNTER, code).run("make", "{}"), &mut app.host);
+    assert!(matches!(step, Step::Done(Outcome::Threw(_))), "the id came from elsewhere");
 }
