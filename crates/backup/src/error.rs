@@ -26,6 +26,11 @@ pub enum Error {
          between two updates of the backup; their dates are {earlier_ms} and {later_ms}"
     )]
     UnknownTime { earlier_ms: u64, later_ms: u64 },
+    #[error(
+        "the cluster's clocks were put back, and showed that date {times} times; choose one with --occurrence, from 1 \
+         for the first to {times} for the last"
+    )]
+    RepeatedDate { times: usize },
 }
 
 /// What is wrong with one object.

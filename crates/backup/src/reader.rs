@@ -8,7 +8,6 @@ use hence_causal::Time;
 use hence_lattice::spans::Spans;
 use hence_wire::map::Map;
 
-use crate::dates::cut_between;
 use crate::format::{Commit, Fork, Head, Label, Link, Object, Point, Window};
 use crate::storage::{Pending, Storage};
 use crate::{Error, Flaw, Plan, Result};
@@ -79,24 +78,6 @@ impl Backup {
         self.last.end
     }
 
-    /// The cut for a date in the window, in milliseconds since 1970.
-    pub fn cut_at(&self, date_ms: u64) -> Result<Time> {
-        let Window { earliest, latest } = self.window()?;
-        if !(earliest.date_ms..=latest.date_ms).contains(&date_ms) {
-            return Err(self.outside_window());
-        }
-        if let Some(point) = [latest, earliest].iter().find(|point| point.date_ms == date_ms) {
-            return Ok(point.time);
-        }
-        let commit = self.stored(self.first_commit(|commit| commit.end.date_ms >= date_ms)?.number)?;
-        // Nothing has happened between a commit's stored end and the head's.
-        let cut = match commit.previous.as_ref().filter(|_| date_ms < commit.end.date_ms) {
-            Some(previous) => cut_between(&self.objects.get(previous)?, &commit, date_ms, &self.objects)?,
-            None => commit.end.time,
-        };
-        Ok(cut.clamp(earliest.time, latest.time))
-    }
-
     /// What it takes to restore `spans` as they were at `cut`.
     pub fn plan(&self, cut: Time, spans: &Spans) -> Result<Plan> {
         self.plan_some(cut, spans, spans)
@@ -110,7 +91,7 @@ impl Backup {
         Plan::new(self.clone(), cut, spans, needed)
     }
 
-    fn outside_window(&self) -> Error {
+    pub(crate) fn outside_window(&self) -> Error {
         self.last.window.map_or(Error::Incomplete, |Window { earliest, latest }| Error::OutsideWindow {
             earliest_ms: earliest.date_ms,
             latest_ms: latest.date_ms,

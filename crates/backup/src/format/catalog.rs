@@ -15,7 +15,7 @@ use hence_wire::message::replicate::{Horizon, Stretch};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{BackupId, Encoding, Link, Object, Sealed};
+use super::{BackupId, Clocks, Encoding, Link, Object, Sealed};
 use crate::{Flaw, Result};
 
 const COMMITS_A_FOLDER: u64 = 10_000;
@@ -148,6 +148,8 @@ pub struct Commit {
     pub maps: Vec<(Time, Link)>,
     /// That of the whole backup, up to this commit.
     pub window: Option<Window>,
+    #[serde(default)]
+    pub clocks: Clocks,
 }
 
 impl Commit {
@@ -171,6 +173,11 @@ impl Commit {
     /// has begun with a cold start. That follows another start than the commit's, or found the ledgers to end earlier.
     pub fn is_in_history_of(&self, map: &Map) -> bool {
         self.start.is_none_or(|start| map.starts.has(start, self.end.time, |_| false))
+    }
+
+    /// Its end, by a clock that counts only the time which is known to have passed.
+    pub fn elapsed(&self) -> Time {
+        self.end.time - self.clocks.skipped
     }
 
     /// Whether its end can be restored.

@@ -24,10 +24,12 @@
 //! registry and the stores keep them, whose stored forms every release reads anyway.
 
 mod catalog;
+mod clocks;
 mod entries;
 mod object;
 
 pub use catalog::*;
+pub use clocks::{Clocks, Jump, MAX_ERROR};
 pub use entries::{Entries, Receipts};
 pub use hence_wire::backup::Link;
 pub use object::{BackupId, Encoding, Object, Sealed};

@@ -97,7 +97,7 @@ impl Controllers {
 
     /// What the wall clocks show.
     pub fn date(&self, io: &dyn Io) -> Time {
-        let Some((median, asked, heard)) = self.median else { return io.wall() };
+        let (median, asked, heard) = self.median.expect("no map is taken before the date");
         let (low, high) = (median + io.now().since(heard), median + io.now().since(asked));
         if (low - MAX_CLOCK_ERROR..high + MAX_CLOCK_ERROR).contains(&io.wall()) { io.wall() } else { low }
     }
@@ -124,7 +124,8 @@ impl Controllers {
         if news.date > Time::ZERO {
             self.median = Some((news.date, news.asked, now));
         }
-        if let Some(map) = news.map.filter(|map| map.rank() > self.rank()) {
+        // This machine's own clock may be a year out, so nothing begins without the median.
+        if let Some(map) = news.map.filter(|map| map.rank() > self.rank() && self.median.is_some()) {
             let saved = self.progress.map_or(Time::ZERO, |it| it.head);
             let needed_from = if self.target().is_some() { saved } else { Time::MAX };
             let (from, heard_ms) = (Time(self.changes.lock().confirmed.0 + 1), self.date(io).as_millis());

@@ -44,7 +44,7 @@ enum Step {
 
 impl Expiry {
     /// Has the `next` commit of a backup drop what is older than `keep`, if it is time for that. That is counted from
-    /// the latest cut, so a backup that is held up loses nothing.
+    /// the latest cut, so a backup that is held up loses nothing, and leaves out the jumps of cluster time.
     pub fn shorten(
         &mut self,
         next: &mut Commit,
@@ -55,12 +55,12 @@ impl Expiry {
         let Some(window) = next.window.filter(is_due) else { return Ok(()) };
         let Some(backup) = backup() else { return Ok(()) };
         self.due = window.latest.time + keep / STEPS;
-        let limit = window.latest.time - keep;
-        let mut base = backup.stored(backup.first_commit(|commit| commit.end.time > limit)?.number)?;
-        if base.end.time > limit && base.number > next.oldest {
+        let limit = window.latest.time - next.clocks.skipped - keep;
+        let mut base = backup.stored(backup.first_commit(|commit| commit.elapsed() > limit)?.number)?;
+        if base.elapsed() > limit && base.number > next.oldest {
             base = backup.stored(base.number - 1)?;
         }
-        if !base.is_restorable() || base.end.time > limit || base.end.time <= window.earliest.time {
+        if !base.is_restorable() || base.elapsed() > limit || base.end.time <= window.earliest.time {
             return Ok(());
         }
 

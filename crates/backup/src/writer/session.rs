@@ -39,6 +39,9 @@ pub struct Session {
     /// The end of the next commit, once that has been chosen, and when it is to be.
     cut: Option<Point>,
     cut_due: Moment,
+    /// The moments of that cut, and of the last that it has committed.
+    cut_moment: Moment,
+    head_moment: Option<Moment>,
     /// When it last opened or committed.
     pub moved: Moment,
 }
@@ -72,6 +75,8 @@ impl Session {
             expiry: Expiry::default(),
             cut: None,
             cut_due: now,
+            cut_moment: now,
+            head_moment: None,
             moved: now,
         };
         session.adopt(controllers);
@@ -210,6 +215,7 @@ impl Session {
             asked = asked.min(reading.asked);
         }
         self.cut_due = next_tick(io.now(), self.tuning.interval);
+        self.cut_moment = asked;
         Some(Point { time, date_ms: (controllers.date(io) - io.now().since(asked)).as_millis() })
     }
 
@@ -246,11 +252,16 @@ impl Session {
         let start = Some(controllers.map().starts.latest());
         let mut commit =
             self.complete(Commit { end, start, options: Some((&self.target).into()), ..draft.clone() }, io)?;
+        let elapsed = self.head_moment.replace(self.cut_moment).map(|head| self.cut_moment.since(head));
+        let is_steady = draft.previous.is_some() && commit.clocks.advance(draft.end, end, elapsed);
+        commit.clocks.note_epochs(controllers.map().ledgers.iter().map(|it| it.number).sum(), end.time);
         let window = commit.window;
+        commit.clocks.jumps.retain(|jump| window.is_some_and(|it| it.earliest.time <= jump.from.time));
         self.expiry
             .shorten(&mut commit, self.target.keep, || self.catalog.backup())
             .unwrap_or_else(warn_of_expiry);
-        let is_idle = commit.ledgers.iter().all(|part| part.log.is_empty())
+        let is_idle = is_steady
+            && commit.ledgers.iter().all(|part| part.log.is_empty())
             && commit.window == window
             && commit.options == draft.options
             && (commit.start, commit.log_start, &commit.images, &commit.maps)

@@ -38,6 +38,9 @@ pub struct Restore {
     /// The date to go back to, in milliseconds since 1970; `hence backup status TO` shows the choice [default: the latest]
     #[arg(long, value_name = "MS")]
     at: Option<u64>,
+    /// Which time that date was shown, if the cluster's clocks were put back: 1 for the first
+    #[arg(long, value_name = "N", requires = "at")]
+    occurrence: Option<std::num::NonZeroUsize>,
     // Off by default, as each part reads the whole log. It divides the images, so turn it on if they are more than one
     // machine can read in good time. That gain was not measured. See journal/sharing-a-backup.md.
     /// Shares the work among N commands, on any machines. Part 0 founds the cluster, and returns when all is restored
@@ -67,6 +70,12 @@ impl Restore {
         Ok(())
     }
 
+    fn cut_at(&self, backup: &Backup, date_ms: u64) -> Result<Time> {
+        let Some(number) = self.occurrence else { return Ok(backup.cut_at(date_ms)?) };
+        let cut = backup.cuts_at(date_ms)?.get(number.get() - 1).copied();
+        cut.with_context(|| format!("the cluster's clocks did not show that date {number} times"))
+    }
+
     /// The places that this command restores.
     fn share(&self) -> Result<Spans> {
         let (index, count) = self.part.unwrap_or((0, 1));
@@ -79,7 +88,8 @@ impl Restore {
         let (cluster, backup) =
             (Cluster::open(dir).context(ONLY_ON_MANY_MACHINES)?, Location::new(&self.to, None)?.open()?);
         ensure!(cluster.description.is_for_restore, ONLY_ON_MANY_MACHINES);
-        let plan = backup.plan(backup.cut_at(self.at.expect("--part requires it"))?, &self.share()?)?;
+        let plan =
+            backup.plan(self.cut_at(&backup, self.at.expect("--part requires it"))?, &self.share()?)?;
         let rows = self.scratch.rebuild(dir, &plan)?;
         await_machines(&cluster)?;
         // The cluster must be restoring this very cut, as it would take rows of another date like any others.
@@ -91,7 +101,7 @@ impl Restore {
     /// Rebuilds the rows, and founds the cluster unless an earlier run has.
     fn prepare(&self, dir: &Path) -> Result<(Cluster, Plan, Rebuilt)> {
         let backup = Location::new(&self.to, None)?.open()?;
-        let chosen = self.at.map(|date_ms| backup.cut_at(date_ms)).transpose()?;
+        let chosen = self.at.map(|date_ms| self.cut_at(&backup, date_ms)).transpose()?;
         let latest = backup.window()?.latest;
         Cluster::make_folder(dir)?;
         let _turn = take_turn(dir)?;

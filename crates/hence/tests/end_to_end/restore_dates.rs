@@ -1,9 +1,12 @@
 //! `hence restore --at`, for dates at which the backup was not being written.
 
 use std::fs;
+use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
 
+use hence_backup::Backup;
+use hence_backup::storage::Folder;
 use serde_json::json;
 
 use crate::backups::now_ms;
@@ -90,4 +93,18 @@ fn a_date_that_may_be_before_a_deploy_is_refused_if_a_restart_has_lost_when_that
     old.up("");
     old.wait_until_backed_up();
     assert!(fails(&mut new.restore_command(&old, &format!("--at {date}"))).contains("their dates are"));
+}
+
+#[test]
+fn a_quiet_date_keeps_its_cut() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 3");
+    cluster.back_up();
+    let date = quiet_date();
+    let cut = || {
+        cluster.wait_until_backed_up();
+        Backup::open(Arc::new(Folder::new(cluster.backup_folder()))).unwrap().cut_at(date).unwrap()
+    };
+    let before = cut();
+    client.write(json!([["counter.add", "a", 1]]));
+    assert_eq!(cut(), before);
 }
