@@ -195,7 +195,7 @@ declare module "hence" {
      * no write that saw it, and a concurrent write either for everyone or for nobody.
      *
      * With `at`, in Unix milliseconds, a job does so at that date, and until then the key reads as before. To ask again for
-     * the same date adds nothing, and to ask for another cancels nothing.
+     * the same date adds nothing, another date replaces it, and a plain clear cancels it.
      */
     clear(ctx: MutationContext, id: string, options?: { at: number }): void;
   }

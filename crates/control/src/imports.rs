@@ -210,6 +210,7 @@ impl Committer {
             outcome: Outcome::Returned(Json::from("null")),
             barrier: true,
             only_asks: false,
+            terms: Default::default(),
             rerun_within: None,
             link: None,
         });

@@ -398,6 +398,7 @@ impl Leases {
                 outcome: Outcome::Returned(Json::from("null")),
                 barrier: false,
                 only_asks: false,
+                terms: Default::default(),
                 rerun_within: None,
                 link: None,
             });

@@ -6,7 +6,7 @@ use std::time::Duration;
 use hence_causal::{Stamp, StartId, Time};
 use hence_jobs::outgoing::Exchange;
 use hence_jobs::queue::{Bucket, Field, Stored};
-use hence_jobs::{Hidden, expiry, timer};
+use hence_jobs::{Hidden, Now, expiry, timer};
 use hence_lattice::{Elements, Family, Json, Key, Op, Selector, Text, Value, Write};
 use hence_wire::flow::Flow;
 use hence_wire::map::{self, Map, NodeId, Role, Timer};
@@ -16,6 +16,7 @@ use hence_wire::{Io, Moment, Peer};
 
 use crate::agenda::{Agenda, Source};
 use crate::gateways::Gateways;
+use crate::unripe::Unripe;
 use crate::window::{StepId, Window};
 
 /// How many sources one read asks for, and how many fields of each. The last only shows where to go on.
@@ -30,6 +31,10 @@ const READ_PAUSE: Duration = Duration::from_millis(50);
 pub const SWEEP_EVERY: Duration = Duration::from_millis(100);
 /// A step is prompt if it takes less than this part of the limit on a request.
 const PROMPT: u32 = 6;
+/// A job need not wait for a snapshot to make up so much of its way to the date.
+const SNAPSHOT_LAG: Duration = Duration::from_secs(1);
+/// Snapshots move on no more often than this.
+const TICK: Duration = Duration::from_millis(10);
 const LOG_EVERY: Duration = Duration::from_secs(10);
 
 /// What an app needs of the dispatcher, for one event.
@@ -84,9 +89,8 @@ pub struct App {
     /// Whether a step of one of its jobs is known to be saved.
     has_run_job: bool,
     expiries_a_page: usize,
-    /// The last record that took a batch of expiries. Only the first of its fields names that step.
-    last_batch: Option<Stamp>,
     agenda: Agenda,
+    unripe: Unripe,
     window: Window,
     reading: Option<Reading>,
     next_read: Moment,
@@ -107,8 +111,8 @@ impl App {
             deleted_family: None,
             has_run_job: false,
             expiries_a_page: PAGE,
-            last_batch: None,
             agenda: Agenda::default(),
+            unripe: Unripe::default(),
             window: Window::default(),
             reading: None,
             next_read: Moment(0),
@@ -162,11 +166,13 @@ impl App {
                 match job {
                     Some(_) => self.agenda.rewind(&source, field),
                     None if !source.has_expiries() => self.note_taken((source, field)),
-                    None if self.last_batch.replace(stamp) != Some(stamp) => {
+                    // A request has moved or cancelled it, which is no sign of any dispatcher.
+                    None if stamp.time().as_millis() < field.at
+                        && !self.window.holds(&(source.clone(), field)) => {}
+                    None => {
                         self.agenda.rewind(&source, field);
                         self.note_taken((source, field));
                     }
-                    None => {}
                 }
             }
             Op::Assign(Some(state)) => {
@@ -223,13 +229,15 @@ impl App {
             self.abandon_read();
         }
         self.window.sweep(now, |(source, field)| self.agenda.rewind(source, *field));
+        let next_ripe = self.unripe.release(&mut self.agenda, cx.frontier);
         if !self.is_paused && self.reading.is_none() && now >= self.next_read && cx.gateways.is_any_usable() {
             self.read(cx);
         }
-        let is_idle =
-            self.window.is_empty() && self.reading.is_none() && (self.is_paused || !self.agenda.has_more());
+        let has_more = self.agenda.has_more() || next_ripe.is_some();
+        let is_idle = self.window.is_empty() && self.reading.is_none() && (self.is_paused || !has_more);
         let next_job =
             self.agenda.next_date(cx.date).map_or(SWEEP_EVERY, |at| Duration::from_millis(at - cx.date));
+        let next_job = next_ripe.map_or(next_job, |it| it.max(TICK).min(next_job));
         self.due = if is_idle { Moment::NEVER } else { now + next_job.min(SWEEP_EVERY) };
     }
 
@@ -309,22 +317,30 @@ impl App {
         cx: &mut Context,
     ) -> Option<Field> {
         let is_timed = matches!(source, Source::Bucket(bucket) if bucket.is_timed());
+        let (mut unripe, mut rest) = (Vec::new(), None);
         for (place, (name, json)) in fields.page(Some(&cursor.just_before()), PAGE as u32).enumerate() {
             let Some(field) = Field::parse(name).filter(|field| place == 0 || *field > cursor) else {
                 continue;
             };
             if place + 1 == PAGE || !self.may_start(source, field.at, is_timed, cx) {
-                return Some(field);
+                rest = Some(field);
+                break;
             }
-            let Some(Stored { task, progress, .. }) = Stored::parse(json) else { continue };
+            let Some(Stored { task, progress, lead, .. }) = Stored::parse(json) else { continue };
             let Field { job, at, .. } = field;
+            let ripe = lead.time_of(at) - SNAPSHOT_LAG;
+            if is_timed && ripe > reading.snapshot {
+                unripe.push((field, ripe));
+                continue;
+            }
             let action = match Exchange::of(&task.function, &task.arguments) {
                 Some(_) => Action::Send { job, at, is_timed },
                 None => Action::Run { job, at, is_timed },
             };
             self.start(Found { id: (source.clone(), field), action, progress, task }, reading, cx);
         }
-        None
+        self.unripe.pass_over(source, &unripe, reading.snapshot);
+        rest
     }
 
     /// Starts the expiries that are due in a page, or else returns the first. The rest of the bucket is read once that step's
@@ -338,18 +354,32 @@ impl App {
         cx: &mut Context,
     ) -> Option<Field> {
         let Source::Bucket(bucket) = *source else { return None };
-        let (deleted, date) = (self.deleted_family.clone(), cx.date);
-        let all = || fields.page(Some(&cursor.just_before()), reading.expiries_a_page as u32);
-        let page = || all().filter(|(_, json)| deleted.as_ref().is_none_or(|it| !expiry::is_of(it, json)));
-        let Some(first) = page().find_map(|(name, _)| Field::parse(name)) else {
-            return all().filter_map(|(name, _)| Field::parse(name)).last().filter(|last| *last > cursor);
-        };
+        let page = Vec::from_iter(fields.page(Some(&cursor.just_before()), reading.expiries_a_page as u32));
+        let (mut due, mut unripe, mut first, mut rest) = (Vec::new(), Vec::new(), None, None);
+        for &(name, json) in &page {
+            let Some(field) = Field::parse(name) else { continue };
+            if field.at > cx.date {
+                rest = Some(field);
+                break;
+            }
+            rest = Some(field).filter(|_| page.len() == reading.expiries_a_page && field > cursor);
+            match expiry::lead_of(json).time_of(field.at) {
+                _ if self.deleted_family.as_ref().is_some_and(|it| expiry::is_of(it, json)) => {}
+                fence if fence > reading.snapshot => unripe.push((field, fence)),
+                _ => {
+                    first.get_or_insert(field);
+                    due.push((name, json));
+                }
+            }
+        }
+        self.expiries_a_page =
+            self.expiries_a_page.max(2 * (due.len() + unripe.len())).min(expiry::MAX_BATCH);
+        self.unripe.pass_over(source, &unripe, reading.snapshot);
+        let Some(first) = first else { return rest };
         if !self.may_start(source, first.at, true, cx) {
             return Some(first);
         }
-        let due = || page().take_while(|(name, _)| Field::parse(name).is_none_or(|field| field.at <= date));
-        self.expiries_a_page = self.expiries_a_page.max(2 * due().count()).min(expiry::MAX_BATCH);
-        let (action, progress, task) = expiry::batch(bucket, due(), reading.snapshot);
+        let (action, progress, task) = expiry::batch(bucket, due.into_iter(), reading.snapshot);
         self.start(Found { id: (source.clone(), first), action, progress, task }, reading, cx);
         None
     }
@@ -363,9 +393,19 @@ impl App {
         cx: &mut Context,
     ) -> Option<Field> {
         let (function, state) = (source.id(), state.and_then(timer::State::parse).unwrap_or_default());
-        let (action, at) = state.next(self.timers.get(&function)?);
+        let now = Now { date: cx.date, time: reading.snapshot };
+        let (action, at, ripe) = state.next_as_of(self.timers.get(&function)?, now);
         if !self.may_start(source, at, true, cx) {
+            // If the clocks are put back meanwhile, that date may not come for years.
+            let expected =
+                reading.snapshot + Duration::from_millis(at.saturating_sub(cx.date)) + SNAPSHOT_LAG;
+            self.unripe.pass_over(source, &[(Field::default(), expected)], reading.snapshot);
             return Some(Field { at, ..Field::default() });
+        }
+        let ripe = ripe - SNAPSHOT_LAG;
+        if ripe > reading.snapshot {
+            self.unripe.pass_over(source, &[(Field::default(), ripe)], reading.snapshot);
+            return None;
         }
         let id = (source.clone(), Field { step: state.steps, ..Field::default() });
         let task = Task { function, arguments: "{}".into(), user: None };

@@ -20,6 +20,7 @@ mod app;
 mod dispatcher;
 mod gateways;
 mod standby;
+mod unripe;
 mod window;
 
 pub use dispatcher::Dispatcher;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hence_causal::{Time, View, rules};
 use hence_jobs::outgoing::Exchange;
-use hence_jobs::{MAX_JOBS_A_REQUEST, each, expiry, steps};
+use hence_jobs::{MAX_JOBS_A_REQUEST, Now, each, expiry, steps};
 use hence_lattice::{Json, Write};
 use hence_runtime::Host;
 use hence_wire::Moment;
@@ -75,7 +75,7 @@ impl StepClock {
 
 impl Work {
     /// The one for a job that is running.
-    fn job_writer(&self, id: JobId) -> Cow<'_, steps::Writer> {
+    pub(crate) fn job_writer(&self, id: JobId) -> Cow<'_, steps::Writer> {
         let namespace = self.jobs.get(&id).and_then(|job| job.run.manifest.as_ref()?.namespace.as_ref());
         namespace.map_or(Cow::Borrowed(&self.usual_job_writer), |it| Cow::Owned(steps::Writer::new(it)))
     }
@@ -135,15 +135,19 @@ impl Work {
         request.run.barrier &= failure.is_none();
         let (function, arguments) = (request.root.function.clone(), request.root.arguments.clone());
         let task = Task { function, arguments, user: request.scope.caller.user.clone() };
-        let now = request.scope.now.as_millis();
+        let now = request.now();
         if let Action::Each { walk } = step.action {
             writes.extend(
                 each::jobs(walk, step.number, &task)
                     .map(|(id, task)| request.schedule(&writer, id, task, None)),
             );
         }
+        let own = writes.len();
         writes.extend(writer.conclude(step, task, failure, now));
-        Some(steps::Saved::new(step, failure, now).outcome())
+        if step.action.runs_function() || matches!(step.action, Action::SetTimer { .. }) {
+            request.run.upkeep = own..writes.len();
+        }
+        Some(steps::Saved::new(step, failure, now.date).outcome())
     }
 }
 
@@ -153,7 +157,11 @@ impl Job {
         let guard =
             self.run.manifest.as_ref().and_then(|it| it.functions.get(&task.function)?.guard.as_ref());
         let guard = guard.map(|name| claim::guard(name, &task.arguments, &self.scope.caller));
-        writer.schedule(id, task, guard, at, self.scope.now.as_millis())
+        writer.schedule(id, task, guard, at, self.now())
+    }
+
+    pub(crate) fn now(&self) -> Now {
+        Now { date: self.scope.now.as_millis(), time: self.scope.view.snapshot() }
     }
 
     /// The least that its `ctx.now()` may be.

@@ -12,7 +12,7 @@ use hence_causal::{LedgerId, Stamp, Time, View, rules};
 use hence_lattice::{Family, Op, Origin, Record, Write};
 use hence_wire::failure::Failure;
 use hence_wire::flow::{Resource, Wait};
-use hence_wire::message::append::{Append, Attempt, Claim, CommitTime, Issued, Verdict};
+use hence_wire::message::append::{Append, Attempt, Claim, CommitTime, Issued, Terms, Verdict};
 use hence_wire::message::invoke::{IdempotencyKey, Outcome, Refusal};
 use hence_wire::{Io, Moment, Peer};
 
@@ -243,6 +243,7 @@ pub fn attempt(
             .filter(|_| job.scope.guard.is_some()),
         writes: if is_undecided { Vec::new() } else { writes },
         outcome,
+        terms: Terms { fence: None, upkeep: job.run.upkeep.clone() },
         ..question(job, key, programs)
     })
 }
@@ -274,6 +275,7 @@ fn question(job: &Job, key: &IdempotencyKey, programs: &Programs) -> Attempt {
         view: job.scope.view.clone(),
         barrier: false,
         only_asks: true,
+        terms: Default::default(),
         rerun_within: None,
         link: None,
         writes: Vec::new(),

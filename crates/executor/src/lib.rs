@@ -26,6 +26,7 @@ mod cut_off;
 mod decoded;
 mod ending;
 mod executor;
+mod expiries;
 mod folded;
 mod forecast;
 mod guard_queues;

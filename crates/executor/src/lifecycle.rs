@@ -21,7 +21,8 @@ use crate::admission::{self, NotStarted};
 use crate::commit::{self, Next, Settled};
 use crate::cut_off::PASS_OVER;
 use crate::ending::Ending;
-use crate::job::{Job, JobId, RootKind, Run, Stage};
+use crate::expiries;
+use crate::job::{Job, JobId, RootKind, Run, Stage, Wake};
 use crate::submission::Submission;
 
 /// After this many steps or this long the turn ends, so that answers leave and new messages are seen.
@@ -109,6 +110,12 @@ impl Executor {
             // What the turn has to send is not kept waiting for a long step.
             let time = if steps == 0 { Duration::MAX } else { MAX_TURN.saturating_sub(last.since(began)) };
             let Some((queue, wake)) = self.work.ready.pop(time) else { return };
+            if let Wake::Resume(call) = wake
+                && let Some((id, next)) = self.work.resume_attempt(call)
+            {
+                self.after_dates(id, next, io);
+                continue;
+            }
             let Some((id, step)) = self.runner.step(wake, last, &self.link.lag, &mut self.work, io) else {
                 continue;
             };
@@ -206,8 +213,20 @@ impl Executor {
     fn commit(&mut self, id: JobId, outcome: Outcome, writes: Vec<Write>, io: &mut dyn Io) {
         let Some(job) = self.work.jobs.get(&id) else { return };
         match commit::attempt(job, outcome, writes, &self.runner.programs, io.now()) {
-            Some(attempt) => self.begin_attempt(id, attempt, io),
+            Some(attempt) => {
+                let next = self.work.change_dates(id, attempt);
+                self.after_dates(id, next, io);
+            }
             None => self.refuse(id, Refusal::Unavailable, io),
+        }
+    }
+
+    fn after_dates(&mut self, id: JobId, next: expiries::Next, io: &mut dyn Io) {
+        match next {
+            expiries::Next::Wait => {}
+            expiries::Next::Submit(attempt) => self.begin_attempt(id, attempt, io),
+            expiries::Next::SubmitFirst(attempt) => self.replace_attempt(id, attempt, io),
+            expiries::Next::Restart(token) => self.restart(id, &token, io.now()),
         }
     }
 
@@ -271,6 +290,8 @@ impl Executor {
                 self.guard_queues.lost_race(job, io.now());
                 self.restart(id, &token, io.now());
             }
+            // That says nothing of the request's own key.
+            Next::Refuse(_) if job.run.preliminaries.is_some() => self.refuse(id, Refusal::Unavailable, io),
             Next::Refuse(refusal) => self.refuse(id, refusal, io),
             Next::RefuseForDate(refusal) => {
                 match commit::question_after_move(job, refusal, &self.runner.programs) {
@@ -297,7 +318,7 @@ impl Executor {
         }
     }
 
-    /// Answers a request with its saved outcome, unless that sends it on to another guard.
+    /// Answers a request with its saved outcome, unless that sends it on to another guard, or is only a preliminary's.
     fn settle(
         &mut self,
         id: JobId,
@@ -305,8 +326,15 @@ impl Executor {
         is_own: bool,
         io: &mut dyn Io,
     ) {
+        let Some(job) = self.work.jobs.get_mut(&id) else { return };
+        if let Some(preliminaries) = &mut job.run.preliminaries {
+            job.scope.view.unite(&token);
+            return match preliminaries.pop() {
+                Some(attempt) => self.begin_attempt(id, attempt, io),
+                None => self.restart(id, &token, io.now()),
+            };
+        }
         if let Some(Failure::Moved(guard)) = Failure::of(&outcome) {
-            let Some(job) = self.work.jobs.get_mut(&id) else { return };
             let start = job.move_to_guard(guard, is_own, io.now());
             return self.restart(id, &token, start);
         }

@@ -70,10 +70,16 @@ impl Directory {
         {
             return Err("a deploy has changed the timer");
         }
+        if let Action::RunTimer { before: Some(before), .. } = order.step.action
+            && date.as_millis() >= before
+        {
+            return Err("the clocks disagree");
+        }
         let key = steps::key(&order);
         let Order { app: name, task: Task { function, arguments, user }, step, .. } = order;
         Ok(Request {
             busy_guard: None,
+            has_had_jobs: hence_jobs::are_retired_in(app),
             id: 0,
             secrets: self.secrets_of(&name),
             app: name,

@@ -12,7 +12,7 @@ use uuid::Uuid;
 use crate::expiry::{self, Expiry};
 use crate::outgoing::{self, Exchange};
 use crate::queue::{Bucket, Field, LastFailure, Stored};
-use crate::{Hidden, imports, timer};
+use crate::{Hidden, Lead, Now, imports, timer};
 
 /// A job that has thrown this often has failed. A timer waits for its next period.
 pub const MAX_TRIES: u32 = 10;
@@ -115,10 +115,15 @@ impl Writer {
         Writer { app: app.into(), jobs, failed, timers, mark: imports::write_mark(app) }
     }
 
+    pub fn app(&self) -> &str {
+        &self.app
+    }
+
     /// The write that makes a job. With no date `at` it is due at once.
-    pub fn schedule(&self, job: Uuid, task: Task, guard: Option<u128>, at: Option<u64>, now: u64) -> Write {
+    pub fn schedule(&self, job: Uuid, task: Task, guard: Option<u128>, at: Option<u64>, now: Now) -> Write {
         let progress = Progress { guard: guard.map(Uuid::from_u128), ..Progress::default() };
-        self.enqueue(Field { at: now.max(at.unwrap_or(0)), job, step: 0 }, at.is_some(), task, progress)
+        let field = Field { at: now.date.max(at.unwrap_or(0)), job, step: 0 };
+        self.enqueue((field, now.lead()), at.is_some(), task, progress)
     }
 
     /// The write that has a key cleared at a date.
@@ -131,11 +136,11 @@ impl Writer {
         writes.iter().filter(|write| write.family == self.jobs).count()
     }
 
-    fn enqueue(&self, field: Field, is_timed: bool, task: Task, progress: Progress) -> Write {
+    fn enqueue(&self, (field, lead): (Field, Lead), is_timed: bool, task: Task, progress: Progress) -> Write {
         Bucket::of(field.job, is_timed).write(
             self.jobs,
             field,
-            Some(crate::to_json(&Stored { task, progress, failure: None })),
+            Some(crate::to_json(&Stored { task, progress, lead, failure: None })),
         )
     }
 
@@ -144,9 +149,10 @@ impl Writer {
     }
 
     /// What a step writes, given how its function failed, if it did. It always replaces the state that it came from.
-    pub fn conclude(&self, step: &Step, task: Task, failure: Option<Failure>, now: u64) -> Vec<Write> {
+    pub fn conclude(&self, step: &Step, task: Task, failure: Option<Failure>, now: Now) -> Vec<Write> {
         let next = failure.map(|failure| Next::after(failure, step.progress));
-        let next_field = |job, pause| Field { at: now + pause, job, step: step.number + 1 };
+        let next_field =
+            |job, pause| (Field { at: now.date + pause, job, step: step.number + 1 }, now.lead());
         let mark = step.may_be_first.then(|| self.mark.clone());
         let replace = |job, at, is_timed, successor: Option<Write>| {
             let removal =
@@ -160,11 +166,11 @@ impl Writer {
                     let (message, data) = failure.parts();
                     let failure = Some(LastFailure {
                         steps: step.number + 1,
-                        at: now,
+                        at: now.date,
                         message: message.into(),
                         data: data.map(Into::into),
                     });
-                    self.write_failed(job, Some(&Stored { task, progress, failure }))
+                    self.write_failed(job, Some(&Stored { task, progress, lead: Lead::default(), failure }))
                 }
             })
         };
@@ -184,9 +190,8 @@ impl Writer {
                 replace(job, at, true, successor)
             }
             Action::Expire { .. } if step.starter == expiry::OUTRUN => Vec::new(),
-            Action::Expire { .. } => {
-                expiry::conclude(&self.app, self.jobs, &task).into_iter().chain(mark).collect()
-            }
+            // Its executor adds the rest, once it has read the keys' dates.
+            Action::Expire { .. } => Vec::from_iter(mark),
             // Its executor schedules the jobs, as a function would.
             Action::Each { .. } => vec![crate::each::write_note(&self.app, &task)],
             Action::Retry { job } => {
@@ -196,12 +201,14 @@ impl Writer {
             Action::Discard { job } => vec![self.write_failed(job, None)],
             Action::RunTimer { schedule, .. } | Action::SetTimer { schedule } => {
                 let (progress, retry_at) = match next {
-                    Some(Next { progress, pause: Some(pause) }) => (progress, Some(now + pause)),
+                    Some(Next { progress, pause: Some(pause) }) => (progress, Some(now.date + pause)),
                     _ => (Progress { guard: step.progress.guard, ..Progress::default() }, None),
                 };
                 let state = timer::State {
                     steps: step.number + 1,
-                    last: now,
+                    last: now.date,
+                    lead: Some(now.lead()),
+                    agreed: if let Action::RunTimer { agreed, .. } = step.action { agreed } else { 0 },
                     retry_at,
                     progress,
                     schedule: Some(schedule),
@@ -226,15 +233,19 @@ mod tests {
     fn a_job_that_throws_waits_twice_as_long_each_time_and_then_fails_until_it_is_retried() {
         let (writer, job) = (Writer::new("app"), Uuid::from_u128(7));
         let task = || Task { function: "f".into(), arguments: "{}".into(), user: None };
-        let (mut put, mut dates) = (writer.schedule(job, task(), None, None, 0), Vec::new());
+        let (mut put, mut dates) = (writer.schedule(job, task(), None, None, Now::at(0)), Vec::new());
         while put.family == writer.jobs {
             let (name, stored) = field_of(&put);
             let Field { at, step: number, .. } = Field::parse(name).unwrap();
             let action = Action::Run { job, at, is_timed: Bucket::with_id(&put.ids[0]).unwrap().is_timed() };
             let step =
                 Step { action, number, progress: stored.unwrap().progress, starter: 1, may_be_first: false };
-            let mut writes =
-                writer.conclude(&step, task(), Some(Failure::Error { message: "no", data: None }), at);
+            let mut writes = writer.conclude(
+                &step,
+                task(),
+                Some(Failure::Error { message: "no", data: None }),
+                Now::at(at),
+            );
             assert_eq!((field_of(&writes[0]), &writes[0].ids), ((name, None), &put.ids));
             dates.push(at / 1000);
             put = writes.remove(1);
@@ -250,7 +261,7 @@ mod tests {
             starter: 0,
             may_be_first: false,
         };
-        let writes = writer.conclude(&retry, task(), None, 0);
+        let writes = writer.conclude(&retry, task(), None, Now::at(0));
         assert_eq!((field_of(&writes[0]), &writes[0].ids), ((field_of(&put).0, None), &put.ids));
         assert_eq!(field_of(&writes[1]).1.unwrap().progress, Progress::default());
     }

@@ -6,9 +6,17 @@
 use chrono::DateTime;
 use croner::Cron;
 use croner::parser::{CronParser, Seconds, Year};
+use hence_causal::Time;
 use hence_wire::map::Timer;
 use hence_wire::message::dispatch::{Action, Progress};
 use serde::{Deserialize, Serialize};
+
+use crate::{Lead, Now};
+
+/// A step that is dated more than so many milliseconds ahead was taken under clocks that have since been put back.
+const FAR_AHEAD: u64 = 30_000;
+/// Cluster time tells when it really was to within this.
+const MAX_ERROR: u64 = 2000;
 
 /// A timer's register. This is part of the disk format. The default is that of one that has never run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -23,6 +31,16 @@ pub struct State {
     /// The [`schedule`] under which the last step was taken.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub schedule: Option<u32>,
+    /// As of the last step, unless an earlier release took that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lead: Option<Lead>,
+    /// The date of the last step before this one at which the clocks were not ahead of cluster time.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub agreed: u64,
+}
+
+fn is_zero(date: &u64) -> bool {
+    *date == 0
 }
 
 /// Tells one `every` or `cron` from another. This is part of the disk format.
@@ -33,6 +51,22 @@ pub fn schedule(timer: &Timer) -> u32 {
 impl State {
     pub fn parse(json: &str) -> Option<State> {
         serde_json::from_str(json).ok()
+    }
+
+    /// As [`State::next`], and the cluster time from which that is due. If its last steps were dated by clocks that had jumped
+    /// ahead and have been corrected, it counts from when they really were.
+    pub fn next_as_of(&self, timer: &Timer, now: Now) -> (Action, u64, Time) {
+        let Some(lead) = self.lead.filter(|lead| lead.0 > 0 && self.last > now.date + FAR_AHEAD) else {
+            let (action, at) = self.next(timer);
+            return (action, at, self.lead.filter(|_| at > 0).map_or(Time::ZERO, |lead| lead.time_of(at)));
+        };
+        let ago = now.time.since(lead.time_of(self.last)).as_millis() as u64;
+        let last = self.agreed.max((now.date + MAX_ERROR).saturating_sub(ago));
+        let (mut action, at) = State { last, retry_at: None, ..*self }.next(timer);
+        if let Action::RunTimer { before, .. } = &mut action {
+            *before = Some(self.last - FAR_AHEAD / 2);
+        }
+        (action, at, Time::ZERO)
     }
 
     /// What its next step does, and the date from which that is due.
@@ -47,7 +81,8 @@ impl State {
             Timer::Every(period) => self.last.saturating_add(1).checked_next_multiple_of(*period),
         };
         let at = next_period.into_iter().chain(self.retry_at).fold(crate::MAX_DATE, u64::min);
-        (Action::RunTimer { at, schedule }, at)
+        let agreed = if self.lead.is_some_and(|lead| lead.0 > 0) { self.agreed } else { self.last };
+        (Action::RunTimer { at, schedule, agreed, before: None }, at)
     }
 
     /// Whether any of its steps may have run the function. A `cron`'s first does not.

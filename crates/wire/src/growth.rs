@@ -233,6 +233,7 @@ mod tests {
                 outcome: Outcome::Returned("null".into()),
                 barrier: false,
                 only_asks: false,
+                terms: Default::default(),
                 rerun_within: None,
                 link: None,
             };

@@ -235,6 +235,7 @@ fn a_misdated_key_is_refused_within_four_seconds_at_the_slowest_heartbeats() {
         outcome: Outcome::Returned("1".into()),
         barrier: false,
         only_asks: false,
+        terms: Default::default(),
         rerun_within: None,
         link: None,
     });

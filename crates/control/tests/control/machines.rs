@@ -236,6 +236,7 @@ impl Machines {
             outcome: Outcome::Returned(Json::from("null")),
             barrier: false,
             only_asks: false,
+            terms: Default::default(),
             rerun_within: None,
             link: None,
         });

@@ -74,6 +74,7 @@ pub fn map(controllers: &[Address]) -> Map {
 pub struct Controller {
     pub map: Map,
     pub withholds_map: bool,
+    pub withholds_date: bool,
     pub term: u64,
     pub least: hence_wire::ballot::Edition,
     pub rosters: BTreeMap<&'static str, Vec<Address>>,
@@ -92,6 +93,7 @@ impl Controller {
         Controller {
             map,
             withholds_map: false,
+            withholds_date: false,
             term: 0,
             least: Default::default(),
             rosters,
@@ -112,7 +114,8 @@ impl Machine for Controller {
                 if !self.withholds_map {
                     io.send(from, Control::Map(Arc::new(self.map.clone())).into());
                 }
-                let pulse = Pulse { wall: io.wall(), asked: heartbeat.sent, ..Pulse::default() };
+                let wall = if self.withholds_date { Time::ZERO } else { io.wall() };
+                let pulse = Pulse { wall, asked: heartbeat.sent, ..Pulse::default() };
                 io.send(from, Control::Pulse(pulse).into());
                 for (&app, executors) in &self.rosters {
                     let roster = Roster {

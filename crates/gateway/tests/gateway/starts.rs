@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use hence_causal::{Signer, StartId, Starts, View};
-use hence_gateway::Call;
+use hence_follow::Identity;
+use hence_gateway::{Call, Gateway};
 
 use crate::rig::{MILLISECOND, Rig, call};
 
@@ -52,4 +53,21 @@ fn rule_500_a_token_is_signed_only_under_a_lease() {
         rig.run(1000);
         assert_eq!(rig.calls[slow].status, Some(status));
     }
+}
+
+#[test]
+fn a_gateway_that_has_not_heard_the_date_starts_no_call() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    rig.set(&[0, 1, 2], |controller| controller.withholds_date = true);
+    let host = rig.world.add_host("booted");
+    let identity = Identity { node: 9, tenure: 0, pid: 0, controllers: rig.controllers.clone() };
+    rig.gateway = host.address(1);
+    rig.world.start(host, rig.gateway, Gateway::new(identity));
+    rig.run(100);
+    let early = rig.send(call("echo", None));
+    rig.run(100);
+    assert_eq!(rig.seen(0).len(), 0);
+    rig.set(&[0, 1, 2], |controller| controller.withholds_date = false);
+    rig.run(900);
+    assert_eq!(rig.calls[early].status, Some(200));
 }

@@ -253,7 +253,7 @@ impl Reader<'_> {
 
     /// Takes a failed job's next step, and returns once the stores show that.
     fn take_step(&mut self, job: Uuid, action: Action, starter: NodeId) -> Result<()> {
-        let Some(Stored { task, progress, failure: Some(failure) }) = self.find_failed(job)? else {
+        let Some(Stored { task, progress, failure: Some(failure), .. }) = self.find_failed(job)? else {
             bail!("{0} has no failed job {job}; `hence jobs {0} --failed` lists them", self.app);
         };
         let order =

@@ -106,6 +106,7 @@ impl UsedKey {
             .date
             .map_or(Issued::Undated { sent: frontier }, |date| Issued::Dated(Time::from_millis(date)));
         Attempt {
+            terms: Default::default(),
             claim: Claim { key: self.key.as_u128(), fingerprint: Claim::USED_ELSEWHERE, issued },
             guard: self.guard.map(|guard| guard.as_u128()),
             view: View::at(frontier),

@@ -149,3 +149,24 @@ fn a_key_of_any_kind_expires_at_its_date_however_often_that_is_asked_for() {
     await_counts(r#""due":0,"later":7,"#);
     assert_eq!(client.read(reads("tomorrow")), only("old"));
 }
+
+#[test]
+fn a_timer_that_only_clears_runs_on_a_full_cluster() {
+    const APP: &str = "import { map, mutation, query } from 'hence';
+        const heap = map('heap');
+        export const write = mutation((ctx, { steps }) => steps.forEach((it) => heap.put(ctx, 'all', ctx.uuid(), it)));
+        export const first = query((ctx) => heap.entries(ctx, 'all', { limit: 1 }));
+        export const sweep = mutation({ every: 200 }, (ctx) => heap.clear(ctx, 'all'));";
+    let cluster = Cluster::unstarted();
+    cluster.up(&format!("--storage 3 --store-disk-mb 16 {}", full_disks::BRISK));
+    let mut client = cluster.deploy(&cluster.write_app("swept", APP));
+    cluster.run("jobs swept --pause");
+    let mut batches = 0..;
+    eventually("the cluster is full", || {
+        let batch = batches.next()?;
+        let values = (0..25).map(|index| json!(full_disks::value(batch, index)));
+        try_to_write(&mut client, &uuid_v7(SystemTime::now()), values.collect()).filter(|it| it.0 == 507)
+    });
+    cluster.run("jobs swept --resume");
+    eventually("it has swept", || (client.call("first", json!({})).ok() == json!([])).then_some(()));
+}

@@ -30,7 +30,7 @@ const NOTES: &str = "import { counter, memo, mutation, query, register } from 'h
       counts.add(ctx, id, 1);
     });
     const ids = Array.from({ length: 500 }, (_, id) => `${id}`);
-    export const expireAll = mutation((ctx, { at, counted }) => ids.forEach((id) => {
+    export const expireAll = mutation((ctx, { at, counted, prefix = '' }) => ids.map((id) => prefix + id).forEach((id) => {
       (counted ? counts : notes).clear(ctx, id, { at }), counts.add(ctx, id, 1);
     }));
     export const get = query((ctx, { id }) => noted.get(ctx, id));
@@ -238,7 +238,7 @@ fn an_unfinished_deletion_holds_up_no_other_familys_expiries() {
     cluster.run("jobs app --pause");
     // Many of the counts' expiries share a bucket with more than a page of earlier ones.
     for at in 1..=7 {
-        client.call("expireAll", json!({"at": at, "counted": at == 7})).ok();
+        client.call("expireAll", json!({"at": at, "counted": at == 7, "prefix": format!("{at}/")})).ok();
     }
     cluster.write_app("app", WITHOUT_NOTES);
     cluster.run("deploy app");

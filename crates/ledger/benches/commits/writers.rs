@@ -63,6 +63,7 @@ pub fn attempt(issued: Issued, writes: Vec<Write>, io: &mut dyn Io) -> Arc<Attem
         outcome: Outcome::Returned("null".into()),
         barrier: false,
         only_asks: false,
+        terms: Default::default(),
         rerun_within: None,
         link: None,
     })

@@ -161,6 +161,7 @@ impl PendingBatch {
             outcome: Outcome::Returned("null".into()),
             barrier: false,
             only_asks: false,
+            terms: Default::default(),
             rerun_within: None,
             link: None,
         };

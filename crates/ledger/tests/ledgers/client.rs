@@ -30,6 +30,7 @@ pub fn attempt(key: u64, mark: u64, guard: Option<u128>, view: View) -> Attempt 
         outcome: Outcome::Returned(mark.as_str().into()),
         barrier: false,
         only_asks: false,
+        terms: Default::default(),
         rerun_within: None,
         link: None,
     }

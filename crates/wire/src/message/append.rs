@@ -1,6 +1,7 @@
 //! Saving a request's outcome in a ledger, and reading a record back from it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -63,6 +64,16 @@ pub struct Attempt {
     pub rerun_within: Option<Duration>,
     /// Present if the next request with its guard may run on its writes before they are saved.
     pub link: Option<Link>,
+    pub terms: Terms,
+}
+
+/// What jobs and expiries ask of an attempt's ledger.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Terms {
+    /// If it would be stamped above this time, it must run again on a snapshot that has reached it.
+    pub fence: Option<Time>,
+    /// These of its writes only replace what the platform has stored, and so need no room.
+    pub upkeep: Range<usize>,
 }
 
 /// An attempt's place in a chain of them.

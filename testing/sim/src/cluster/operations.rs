@@ -186,6 +186,7 @@ impl Cluster {
             outcome: Outcome::Returned("null".into()),
             barrier: true,
             only_asks: false,
+            terms: Default::default(),
             rerun_within: None,
             link: None,
         });

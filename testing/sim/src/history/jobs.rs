@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hence_causal::{Stamp, Time};
+use hence_jobs::expiry::{self, Expiry};
 use hence_jobs::queue::{Bucket, Field, Stored};
 use hence_jobs::{Hidden, outgoing, timer};
 use hence_lattice::{Family, Kind, Op, Record, Text};
@@ -52,13 +53,15 @@ pub struct Jobs {
     pub received: Vec<Received>,
     /// The jobs that are requests, or were.
     pub requests: BTreeSet<u128>,
-    /// How many keys each record has cleared.
-    pub clears: BTreeMap<Stamp, usize>,
+    /// The keys that each record has cleared, by the ids that their expiries have as jobs.
+    pub clears: BTreeSet<(Stamp, u128)>,
     pub reports: BTreeMap<Stamp, Report>,
     /// The functions whose jobs have had a try counted against them.
     pub throwers: BTreeSet<Text>,
     /// Whether each record put or removed a field.
     pub fields: BTreeSet<(Stamp, Bucket, Field, bool)>,
+    /// The cluster time that each field waits for, beside its date.
+    ripe: BTreeMap<Field, Time>,
     timer_states: BTreeMap<Stamp, timer::State>,
     /// That of the last request to be sent to an executor.
     pub date: Time,
@@ -75,10 +78,11 @@ impl Jobs {
             has_sends,
             received: Vec::new(),
             requests: BTreeSet::new(),
-            clears: BTreeMap::new(),
+            clears: BTreeSet::new(),
             reports: BTreeMap::new(),
             throwers: BTreeSet::new(),
             fields: BTreeSet::new(),
+            ripe: BTreeMap::new(),
             timer_states: BTreeMap::new(),
             date: Time::ZERO,
             orders: Vec::new(),
@@ -100,11 +104,13 @@ impl Jobs {
         let ([reports, jobs, timers], stamp) = (self.families, record.stamp());
         let whole = self.stamped.remove(&stamp);
         let writes = &whole.as_deref().unwrap_or(record).writes;
-        if let count @ 1.. = writes.iter().filter(|write| write.op == Op::Clear).count() {
-            self.clears.entry(stamp).or_insert(count);
-        }
         for write in writes {
             match &write.op {
+                Op::Clear if write.family != jobs => {
+                    let key =
+                        Expiry { family: "Expiring".into(), kind: Kind::Counter, id: write.ids[0].clone() };
+                    self.clears.insert((stamp, key.job().as_u128()));
+                }
                 Op::Assign(Some(json)) if write.family == reports => {
                     self.reports
                         .entry(stamp)
@@ -121,6 +127,10 @@ impl Jobs {
                         }
                         Some(job) if job.progress.tries > 0 => _ = self.throwers.insert(job.task.function),
                         _ => {}
+                    }
+                    if let Some(((_, field), json)) = place.zip(job.as_deref()) {
+                        let lead = Stored::parse(json).map_or_else(|| expiry::lead_of(json), |job| job.lead);
+                        self.ripe.insert(field, lead.time_of(field.at));
                     }
                     self.fields.extend(place.map(|(bucket, field)| (stamp, bucket, field, job.is_some())));
                 }
@@ -142,10 +152,11 @@ impl Jobs {
         waiting
     }
 
-    /// The date from which each job that is stored is due, in milliseconds.
-    pub fn waiting(&self) -> Vec<u64> {
+    /// The date from which each job that is stored is due, in milliseconds, if it has waited long enough by `time`.
+    pub fn waiting(&self, time: Time) -> Vec<u64> {
         self.stored()
             .into_iter()
+            .filter(|(bucket, field)| !bucket.is_timed() || self.ripe[field] <= time)
             .map(|(bucket, field)| if bucket.is_timed() { field.at } else { 0 })
             .collect()
     }
@@ -158,7 +169,7 @@ impl Jobs {
     pub fn go_back_to(&mut self, cut: Time) {
         self.stamped.clear();
         self.orders.clear();
-        self.clears.retain(|stamp, _| stamp.time() <= cut);
+        self.clears.retain(|(stamp, _)| stamp.time() <= cut);
         self.reports.retain(|stamp, _| stamp.time() <= cut);
         self.fields.retain(|(stamp, ..)| stamp.time() <= cut);
         self.timer_states.retain(|stamp, _| stamp.time() <= cut);

@@ -49,6 +49,7 @@ fn sent(sends: &[(View, u16)]) -> History {
         history.sends.push(Send { request: 0, at, answers_before: send, tokens: vec![send] });
         let request = invoke::Request {
             busy_guard: None,
+            has_had_jobs: false,
             maybe_seen: Default::default(),
             id: send as u64,
             app: "steps".into(),
@@ -89,6 +90,7 @@ fn held_to(history: &mut History, covers: View) -> View {
 /// With no writes, it only asks for a receipt.
 fn submit(history: &mut History, writes: Vec<Write>, outcome: Outcome) {
     let attempt = Attempt {
+        terms: Default::default(),
         claim: Claim { key: 0, fingerprint: 0, issued: Issued::Unknown },
         guard: None,
         view: View::at(Time(20)),

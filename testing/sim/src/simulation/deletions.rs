@@ -141,6 +141,7 @@ impl Simulation {
             outcome: Outcome::Returned("null".into()),
             barrier: true,
             only_asks: false,
+            terms: Default::default(),
             rerun_within: None,
             link: None,
         });

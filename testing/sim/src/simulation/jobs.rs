@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hence_causal::Time;
+use hence_causal::{Stamp, Time};
 use hence_wire::map::Role;
 use hence_wire::message::admin::Edit;
 use hence_wire::message::dispatch::{Dispatch, Order};
@@ -60,7 +60,10 @@ impl Simulation {
 
     /// Waits until all has run that was due at the last audit.
     pub(super) fn await_jobs(&mut self) -> Result<(), Failure> {
-        let Some(date) = self.cluster.history.borrow().jobs.as_ref().map(|jobs| jobs.date) else {
+        let now = |jobs: &crate::history::jobs::Jobs| {
+            (jobs.date, jobs.stamps().max().map_or(Time::ZERO, Stamp::time))
+        };
+        let Some((date, time)) = self.cluster.history.borrow().jobs.as_ref().map(now) else {
             return Ok(());
         };
         self.await_until(self.now() + TO_RUN, |this| {
@@ -69,7 +72,8 @@ impl Simulation {
             let jobs = history.jobs.as_ref().expect("it had them before");
             // Clocks that were wrong may have been put back since.
             let date = date.min(jobs.date).as_millis();
-            match (jobs.waiting().into_iter().filter(|&at| at <= date).count(), jobs.timer_due() <= date) {
+            match (jobs.waiting(time).into_iter().filter(|&at| at <= date).count(), jobs.timer_due() <= date)
+            {
                 (0, false) => Ok(()),
                 (count, timer) => {
                     Err(format!("{count} jobs are overdue, and whether the timer is is {timer}"))

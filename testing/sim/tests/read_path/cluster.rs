@@ -145,6 +145,7 @@ impl Cluster {
             outcome: Outcome::Returned("null".into()),
             barrier: false,
             only_asks: false,
+            terms: Default::default(),
             rerun_within: None,
             link: None,
         });

@@ -1,0 +1,70 @@
+//! Expiries whose keys are given other dates, or cleared, while they wait or run.
+
+use std::time::{Duration, Instant};
+
+use serde_json::json;
+
+use crate::harness::{Client, Cluster, eventually, together};
+
+const CODES: &str = "import { counter, mutation, query, register } from 'hence';
+    const [codes, calls] = [register('codes'), counter('calls')];
+    export const reuse = mutation((ctx, { id }) => { codes.clear(ctx, id), codes.put(ctx, id, 'new') });
+    export const read = query((ctx, { ids }) => codes.getMany(ctx, ids));";
+const EXPIRING: &str = "
+    export const issue = mutation((ctx, { id, code, life }) => {
+      codes.put(ctx, id, code), codes.clear(ctx, id, { at: ctx.now() + life });
+    });
+    export const hit = mutation({ guard: 'id' }, async (ctx, { id }) => {
+      const at = (Math.floor(ctx.now() / 500) + 1) * 500;
+      calls.add(ctx, id, 1), calls.clear(ctx, id, { at });
+      return [at, await calls.get(ctx, id)];
+    });";
+
+fn serving() -> (Cluster, Client) {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    let client = cluster.deploy(&cluster.write_app("codes", &[CODES, EXPIRING].concat()));
+    (cluster, client)
+}
+
+#[test]
+fn a_key_that_is_renewed_or_cleared_outlives_its_old_date() {
+    let (cluster, mut client) = serving();
+    cluster.run("jobs codes --pause");
+    let ids = ["renewed", "reused", "reused by later code", "shortened", "witness"];
+    for (id, life) in ids.into_iter().zip([2000, 2000, 2000, 600_000, 2500]) {
+        client.call("issue", json!({"id": id, "code": "old", "life": life})).ok();
+    }
+    client.call("issue", json!({"id": ids[0], "code": "new", "life": 600_000})).ok();
+    client.call("reuse", json!({"id": ids[1]})).ok();
+    client.call("issue", json!({"id": ids[3], "code": "old", "life": 1000})).ok();
+    cluster.deploy(&cluster.write_app("codes", CODES));
+    client.call("reuse", json!({"id": ids[2]})).ok();
+    cluster.run("jobs codes --resume");
+    eventually("one is left", || {
+        cluster.run("jobs codes --json").contains(r#""due":0,"later":1,"#).then_some(())
+    });
+    let codes = eventually("the others have expired", || {
+        Some(client.call("read", json!({"ids": ids})).ok()).filter(|it| it[3].is_null() && it[4].is_null())
+    });
+    assert_eq!(codes, json!(["new", "new", "new", null, null]));
+}
+
+#[test]
+fn a_rate_limit_counts_every_call_in_its_own_window() {
+    let (_cluster, mut client) = serving();
+    client.call("hit", json!({"id": "warm"})).ok();
+    let end = Instant::now() + Duration::from_secs(6);
+    let hits = together(4, |_| {
+        let (mut client, mut hits) = (client.stranger(), Vec::<(u64, usize)>::new());
+        while Instant::now() < end {
+            hits.push(serde_json::from_value(client.call("hit", json!({"id": "ada"})).ok()).unwrap());
+        }
+        hits
+    });
+    let mut hits = hits.concat();
+    hits.sort();
+    for window in hits.chunk_by(|one, other| one.0 == other.0) {
+        assert!(window.iter().map(|&(_, count)| count).eq(1..=window.len()), "{window:?}");
+    }
+}

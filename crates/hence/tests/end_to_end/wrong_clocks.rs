@@ -1,0 +1,120 @@
+//! Wall clocks that jump, and are corrected.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use hence_machines::hardware::{self, Condition, Hardware};
+use serde_json::{Value, json};
+
+use crate::backups::now_ms;
+use crate::harness::{Client, Cluster, eventually, succeeds};
+
+const APP: &str = "import { counter, mutation, query } from 'hence';
+    const counts = counter('counts');
+    export const add = mutation((ctx, { id }) => counts.add(ctx, id, 1));
+    export const keep = mutation((ctx) => {
+      const at = ctx.now() + 30 * 86_400_000;
+      counts.add(ctx, 'kept', 1), counts.clear(ctx, 'kept', { at }), ctx.schedule(add, { id: 'late' }, { at });
+    });
+    export const soon = mutation((ctx) => ctx.schedule(add, { id: 'soon' }, { at: ctx.now() + 1500 }));
+    export const count = query((ctx, { id }) => counts.get(ctx, id));
+    export const now = query((ctx) => ctx.now());";
+const TIMER: &str = "export const tick = mutation({ every: 300 }, (ctx) => counts.add(ctx, 'ticks', 1));";
+const FORTY_DAYS: i64 = 40 * 86_400;
+
+/// A cluster whose processes all have one wall clock, which can be set.
+struct Clocked {
+    cluster: Cluster,
+    client: Client,
+    hardware: Hardware,
+    keys: std::ops::RangeFrom<u32>,
+}
+
+impl Clocked {
+    fn serving(app: &str, options: &str) -> Clocked {
+        let cluster = Cluster::unstarted();
+        hardware::compile(cluster.scratch.path()).unwrap();
+        let hardware = Hardware::new(cluster.scratch.path(), "all").unwrap();
+        let mut up =
+            cluster.command(&format!("up --detach --port {} --storage 3 {options}", cluster.ports.first));
+        hardware.attach(&mut up);
+        succeeds(&mut up);
+        let client = cluster.deploy(&cluster.write_app("app", app));
+        Clocked { cluster, client, hardware, keys: 0.. }
+    }
+
+    /// Its key has no date.
+    fn call(&mut self, function: &str, id: &str) -> Value {
+        self.client.send(function, &self.keys.next().unwrap().to_string(), json!({"id": id})).ok()
+    }
+
+    fn count(&mut self, id: &str) -> u64 {
+        self.call("count", id).as_u64().unwrap()
+    }
+
+    fn set_clock(&mut self, clock_ahead_s: i64) {
+        self.hardware.set(Condition { clock_ahead_s, ..Condition::SOUND }).unwrap();
+        eventually("the date has followed", || {
+            let ahead_ms = self.call("now", "").as_i64().unwrap() - now_ms() as i64;
+            (ahead_ms.abs_diff(clock_ahead_s * 1000) < 5000).then_some(())
+        });
+    }
+
+    fn await_a_timed_job(&mut self) {
+        let before = self.count("soon");
+        self.call("soon", "");
+        eventually("the job has run", || (self.count("soon") > before).then_some(()));
+    }
+}
+
+#[test]
+fn nothing_comes_due_early_if_the_clocks_are_fast_or_slow_for_a_while() {
+    let mut it = Clocked::serving(APP, "");
+    for (at_first, then) in [(0, FORTY_DAYS), (-FORTY_DAYS, 0)] {
+        it.set_clock(at_first);
+        it.call("keep", "");
+        it.set_clock(then);
+        it.await_a_timed_job();
+    }
+    assert_eq!([it.count("kept"), it.count("late")], [2, 0]);
+}
+
+#[test]
+fn a_timer_goes_on_once_fast_clocks_are_corrected() {
+    let mut it = Clocked::serving(&[APP, TIMER].concat(), "");
+    for ahead in [0, FORTY_DAYS, 0] {
+        it.set_clock(ahead);
+        let before = it.count("ticks");
+        eventually("the timer runs", || (it.count("ticks") > before + 4).then_some(()));
+    }
+}
+
+#[test]
+fn a_fast_clock_neither_shortens_a_backup_nor_hides_its_dates() {
+    let mut it = Clocked::serving(APP, "--receipt-life-s 4");
+    it.cluster.back_up();
+    let mut dates = Vec::new();
+    // Cluster time takes up the second jump, and does so only after a receipt's life.
+    for (ahead, seconds) in [(0, 1), (FORTY_DAYS, 8), (0, 1)] {
+        it.set_clock(ahead);
+        for _ in 0..2 * seconds {
+            sleep(Duration::from_millis(500));
+            it.call("add", "paid");
+        }
+        if ahead == 0 {
+            let (paid, since) = (it.count("paid"), now_ms());
+            let is_recent = |date: &u64| (since..=now_ms()).contains(date);
+            dates.push((
+                eventually("it is dated", || Some(it.cluster.wait_until_backed_up()).filter(is_recent)),
+                paid,
+            ));
+        }
+    }
+    it.call("add", "paid");
+    it.cluster.wait_until_backed_up();
+    it.cluster.run("down");
+    for (date, paid) in dates {
+        let (_new, mut client) = it.cluster.restore(&it.client, &format!("--storage 3 --at {date}"));
+        assert_eq!(client.call("count", json!({"id": "paid"})).ok(), paid);
+    }
+}
