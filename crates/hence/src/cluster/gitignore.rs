@@ -16,12 +16,14 @@ pub fn add(folder: &Path, entries: &[&str]) -> io::Result<()> {
         rules => rules?,
     };
     let rules = String::from_utf8_lossy(&rules);
-    let itself = rules.is_empty().then_some(FILE);
+    // A file that the cluster made ignores itself. A project's own is not ours to hide or close.
+    let is_ours = rules.is_empty() || rules.lines().any(|line| line.strip_prefix('/') == Some(FILE));
+    let itself = is_ours.then_some(FILE);
     let wanted = entries.iter().copied().chain([DRAFTS]).chain(itself).map(|entry| format!("/{entry}"));
     let lacking = Vec::from_iter(wanted.filter(|rule| rules.lines().all(|line| line != rule)));
-    if lacking.is_empty() {
-        return Ok(());
+    if !lacking.is_empty() {
+        let text = format!("\n# A Hence cluster, with its keys and secrets\n{}\n", lacking.join("\n"));
+        File::options().append(true).create(true).open(&path)?.write_all(text.as_bytes())?;
     }
-    let text = format!("\n# A Hence cluster, with its keys and secrets\n{}\n", lacking.join("\n"));
-    File::options().append(true).create(true).open(path)?.write_all(text.as_bytes())
+    if is_ours { super::close(&path) } else { Ok(()) }
 }
