@@ -30,8 +30,8 @@ const NOTES: &str = "import { counter, memo, mutation, query, register } from 'h
       counts.add(ctx, id, 1);
     });
     const ids = Array.from({ length: 500 }, (_, id) => `${id}`);
-    export const expireAll = mutation((ctx, { at, counted, prefix = '' }) => ids.map((id) => prefix + id).forEach((id) => {
-      (counted ? counts : notes).clear(ctx, id, { at }), counts.add(ctx, id, 1);
+    export const expireAll = mutation((ctx, { at, counted, prefix = '' }) => ids.forEach((id) => {
+      counted ? counts.clear(ctx, id, { at }) : notes.clear(ctx, prefix + id, { at }), counts.add(ctx, id, 1);
     }));
     export const get = query((ctx, { id }) => noted.get(ctx, id));
     export const counted = query((ctx, { id }) => counts.get(ctx, id));";
