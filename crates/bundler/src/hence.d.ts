@@ -68,8 +68,10 @@ declare module "hence" {
   export interface Incoming {
     /** 0 if there was no answer. */
     status: number;
-    /** Its first MiB, read as UTF-8. */
+    /** Decompressed, and read in the charset that its `Content-Type` names, or else as UTF-8. */
     body: string;
+    /** Present if `body` is only the first MiB, or only what came before a fault or the timeout, or has U+FFFD for bytes that are no text. */
+    bodyError?: "too_long" | "broken_off" | "not_text";
   }
 
   export interface ScheduleOptions {

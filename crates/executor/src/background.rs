@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hence_causal::{Time, View, rules};
 use hence_jobs::outgoing::Exchange;
-use hence_jobs::{MAX_JOBS_A_REQUEST, Now, each, expiry, steps};
+use hence_jobs::{MAX_JOBS_A_REQUEST, Now, each, expiry, lineage, steps};
 use hence_lattice::{Json, Write};
 use hence_runtime::Host;
 use hence_wire::Moment;
@@ -21,7 +21,7 @@ use rand::Rng;
 use crate::cache_link::CacheLink;
 use crate::claim;
 use crate::ending::Ending;
-use crate::job::{CallId, Job, JobId, Stage, Work};
+use crate::job::{Call, CallId, Job, JobId, Stage, Work};
 
 /// A step's function is stopped with this part of the limit on a request left, so that its failure can still be saved.
 const TIME_TO_SAVE: u32 = 15;
@@ -88,11 +88,16 @@ impl Work {
         arguments: Json,
         at: Option<u64>,
     ) -> Result<String, String> {
-        let job = self.calls.get(&call).ok_or("the call is over")?.job;
+        let Call { job, ref mut lineage, .. } = *self.calls.get_mut(&call).ok_or("the call is over")?;
         let request = self.jobs.get(&job).ok_or("the request is over")?;
-        let mut random = [0; 16];
-        self.random.fill_bytes(&mut random);
-        let id = uuid::Builder::from_random_bytes(random).into_uuid();
+        let id = match lineage {
+            Some(lineage) => lineage.name(function, &arguments),
+            None => {
+                let mut random = [0; 16];
+                self.random.fill_bytes(&mut random);
+                uuid::Builder::from_random_bytes(random).into_uuid()
+            }
+        };
         let task = Task { function: function.into(), arguments, user: request.scope.caller.user.clone() };
         let write = request.schedule(&self.job_writer(job), id, task, at);
         self.write(call, write).map(|()| id.to_string())
@@ -138,7 +143,7 @@ impl Work {
         let now = request.now();
         if let Action::Each { walk } = step.action {
             writes.extend(
-                each::jobs(walk, step.number, &task)
+                each::jobs(walk, step.number, self.random.next_u64(), &task)
                     .map(|(id, task)| request.schedule(&writer, id, task, None)),
             );
         }
@@ -158,6 +163,13 @@ impl Job {
             self.run.manifest.as_ref().and_then(|it| it.functions.get(&task.function)?.guard.as_ref());
         let guard = guard.map(|name| claim::guard(name, &task.arguments, &self.scope.caller));
         writer.schedule(id, task, guard, at, self.now())
+    }
+
+    /// What the ids of its jobs follow from, if it takes a step.
+    pub(crate) fn cause(&self, manifest: &Manifest, app: &str) -> Option<uuid::Uuid> {
+        let (step, function) = (self.step.as_deref()?, &self.root.function);
+        let timer = manifest.functions.get(function)?.timer.as_ref();
+        lineage::cause(step, manifest.namespace(app), function, timer, self.now().date)
     }
 
     pub(crate) fn now(&self) -> Now {
@@ -182,8 +194,8 @@ impl Job {
             Action::Expire { read_at } => self.scope.view = View::at(read_at),
             Action::Send { .. } => self.run.barrier = rules::holds(814),
             Action::Sent { .. }
-                if let Some(complaint) =
-                    Exchange::of(&self.root.function, &self.root.arguments).and_then(|it| it.complaint()) =>
+                if let Some(complaint) = Exchange::of(&self.root.function, &self.root.arguments)
+                    .and_then(|it| it.complaint(step.number)) =>
             {
                 return Some(Outcome::Threw(complaint));
             }

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use hence_causal::Time;
+use hence_jobs::hash;
 use hence_wire::auth::Caller;
 use hence_wire::map::{COMPUTED_GUARD, USER_GUARD};
 use hence_wire::message::append::{Claim, Issued};
@@ -15,14 +16,6 @@ use crate::canonical;
 use crate::job::{Job, Root};
 
 const YEAR_2100_MILLIS: u64 = 4_102_444_800_000;
-
-fn hash(parts: &[&[u8]]) -> u128 {
-    let mut hasher = blake3::Hasher::new();
-    for part in parts {
-        hasher.update(&(part.len() as u32).to_le_bytes()).update(part);
-    }
-    u128::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0])
-}
 
 pub fn claim(app: &str, key: &IdempotencyKey, job: &Job) -> Claim {
     let Job { scope, moves, root: Root { function, arguments, .. }, .. } = job;

@@ -131,7 +131,8 @@ impl Sends {
             Ok(mut request) => {
                 request
                     .headers_mut()
-                    .insert(IDEMPOTENCY_KEY, job.to_string().try_into().expect("a UUID is plain text"));
+                    .entry(IDEMPOTENCY_KEY)
+                    .or_insert(job.to_string().try_into().expect("a UUID is plain text"));
                 (self.deliver)(Delivery { request, reply });
             }
             Err(why) => reply.send(Err(why)),
@@ -160,12 +161,12 @@ impl Sends {
                 attempt.exchange.request.origin()
             );
         }
-        let Incoming { status, body } = response.unwrap_or_default();
-        let response = Some(Incoming {
-            status,
-            body: if attempt.exchange.then.is_some() { body } else { String::new() },
-        });
-        attempt.order.task.arguments = Exchange { response, ..attempt.exchange.clone() }.to_json();
+        let mut response = response.unwrap_or_default();
+        if attempt.exchange.then.is_none() {
+            response.body.clear();
+        }
+        attempt.order.task.arguments =
+            Exchange { response: Some(response), ..attempt.exchange.clone() }.to_json();
         Some(attempt)
     }
 }

@@ -97,8 +97,8 @@ pub(crate) fn write_note(app: &str, batch: &Task) -> Write {
     Write { family, op: Op::Assign(Some(crate::to_json(&note))), ids: [id].into() }
 }
 
-/// The jobs that such a step makes, with their ids.
-pub fn jobs(walk: u64, step: u64, batch: &Task) -> impl Iterator<Item = (Uuid, Task)> {
+/// The jobs that such a step makes, with their ids. Walks are counted afresh after an import, so `random` keeps those apart.
+pub fn jobs(walk: u64, step: u64, random: u64, batch: &Task) -> impl Iterator<Item = (Uuid, Task)> {
     let (ids, _) = parse(batch);
     (step * MAX_JOBS_A_REQUEST as u64..).zip(ids).map(move |(number, id)| {
         let task = Task {
@@ -107,7 +107,7 @@ pub fn jobs(walk: u64, step: u64, batch: &Task) -> impl Iterator<Item = (Uuid, T
             user: None,
         };
         // The lowest bit does not choose a bucket.
-        (Uuid::from_u64_pair(walk, number << 1), task)
+        (Uuid::from_u64_pair(walk, random << 40 | number << 1), task)
     })
 }
 

@@ -27,6 +27,7 @@ pub mod each;
 pub mod expiry;
 pub mod imports;
 mod lead;
+pub mod lineage;
 pub mod outgoing;
 pub mod queue;
 pub mod steps;
@@ -99,6 +100,15 @@ pub fn note_use_by(app: &mut App) {
     if !Hidden::Jobs.is_used_by(app) {
         app.retired.families.extend([Hidden::Jobs, Hidden::Failed].map(Hidden::declaration));
     }
+}
+
+/// A name for a list of parts. This is part of the disk format.
+pub fn hash(parts: &[&[u8]]) -> u128 {
+    let mut hasher = blake3::Hasher::new();
+    for part in parts {
+        hasher.update(&(part.len() as u32).to_le_bytes()).update(part);
+    }
+    u128::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0])
 }
 
 fn to_json(value: &impl serde::Serialize) -> hence_lattice::Json {

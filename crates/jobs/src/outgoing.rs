@@ -13,6 +13,7 @@
 //! - A request leaves only once its claim is saved, and has been cleared as a barrier is. So its own request's writes have
 //!   counted, and no call that begins afterwards misses them.
 //! - `Sent` and the next `Send` are the same step, with one receipt. So of all responses only one reaches `then`.
+//! - No request ends unnoticed: it got a 2xx, or `then` gets its last response, or it is kept as failed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -31,7 +32,9 @@ pub const TIMEOUT: Duration = Duration::from_secs(10);
 pub const MAX_BODY_BYTES: usize = 1 << 20;
 /// How long a claim lasts, in milliseconds.
 pub const CLAIM: u64 = 30_000;
-/// Has the job's id in every try.
+/// The longest that a receiver may have a request wait.
+const MAX_RETRY_AFTER: Duration = Duration::from_hours(24);
+/// Has the job's id in every try, unless the app has set it.
 pub const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 
 /// Its task's arguments. This and all in it is part of the disk format.
@@ -40,6 +43,9 @@ pub struct Exchange {
     pub request: Outgoing,
     /// A mutation, and an object for its arguments.
     pub then: Option<(Text, Json)>,
+    /// How many tries the receiver has turned away without beginning them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub turned_away: Option<u64>,
     /// Only in the step that saves it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub response: Option<Incoming>,
@@ -68,6 +74,37 @@ pub enum Header {
 pub struct Incoming {
     pub status: u16,
     pub body: String,
+    #[serde(default, rename = "bodyError", skip_serializing_if = "Option::is_none")]
+    pub body_error: Option<BodyError>,
+    /// The app is not shown this.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub retry_after: Duration,
+}
+
+/// Why a response's `body` is not all that the receiver meant.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BodyError {
+    TooLong,
+    BrokenOff,
+    NotText,
+}
+
+/// What a response says of its request.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fate {
+    Taken,
+    Refused,
+    /// Only another try can tell.
+    Open,
+}
+
+/// What may follow the step that saves a response.
+pub(crate) struct Sequel {
+    pub again: Task,
+    pub then: Option<Task>,
+    /// The least pause before another try, in milliseconds. `None` if the response is final.
+    pub least_pause: Option<u64>,
 }
 
 impl Outgoing {
@@ -86,7 +123,12 @@ impl Outgoing {
         let method: Method = parsed
             .filter(|it| ![Method::CONNECT, Method::TRACE].contains(it))
             .ok_or_else(|| format!("{method:?} is no method that can be sent"))?;
+        let has_body = self.body.is_some() || [Method::POST, Method::PUT, Method::PATCH].contains(&method);
+        let body = self.body.clone().unwrap_or_default();
         let mut request = Request::builder().method(method).uri(&self.url);
+        if has_body {
+            request = request.header(header::CONTENT_LENGTH, body.len());
+        }
         for (name, value) in &self.headers {
             let parsed = name.parse().ok().filter(|name| !is_reserved(name));
             let name: HeaderName = parsed.ok_or_else(|| format!("{name:?} is no header that can be set"))?;
@@ -97,22 +139,19 @@ impl Outgoing {
                     .ok_or_else(|| format!("the secret {secret} is not set: see `hence secret`"))?
                     .expose(),
             };
-            let mut filled = HeaderValue::from_str(text)
+            let mut filled = HeaderValue::from_bytes(text.as_bytes())
                 .map_err(|_| format!("the header {name} has a control character"))?;
             filled.set_sensitive(matches!(value, Header::Secret { .. }));
             request = request.header(name, filled);
         }
-        request
-            .body(self.body.clone().unwrap_or_default())
-            .map_err(|error| format!("the url cannot be sent: {error}"))
+        request.body(body).map_err(|error| format!("the url cannot be sent: {error}"))
     }
 }
 
-/// These would name another host, change how the request is framed, or replace its key.
+/// These would name another host, or change how the request is framed.
 fn is_reserved(name: &HeaderName) -> bool {
     use header::*;
-    [HOST, CONNECTION, CONTENT_LENGTH, EXPECT, TE, TRAILER, TRANSFER_ENCODING, UPGRADE, IDEMPOTENCY_KEY]
-        .contains(name)
+    [HOST, CONNECTION, CONTENT_LENGTH, EXPECT, TE, TRAILER, TRANSFER_ENCODING, UPGRADE].contains(name)
 }
 
 impl Exchange {
@@ -125,19 +164,46 @@ impl Exchange {
         crate::to_json(self)
     }
 
-    /// What went wrong, if its response calls for another try.
-    pub fn complaint(&self) -> Option<String> {
-        match (self.response.as_ref()?.status, self.request.origin()) {
-            (0, origin) => Some(format!("{origin} gave no answer")),
-            (status @ (408 | 429 | 500..600), origin) => Some(format!("{origin} answered {status}")),
-            _ => None,
+    /// Goes by the response that the step of this number saves.
+    fn fate(&self, step: u64) -> Fate {
+        // Before its own claim, each try that was turned away took two steps. Any other may still be under way.
+        let may_be_in_progress = step / 2 > self.turned_away.unwrap_or(0);
+        match self.status() {
+            200..300 => Fate::Taken,
+            0 | 408 | 429 | 500..600 => Fate::Open,
+            // That is how a receiver which knows the key answers a repeat of what it has not finished.
+            409 if may_be_in_progress => Fate::Open,
+            _ => Fate::Refused,
         }
     }
 
-    /// Splits the task of a step that saves a response into that of another try, and that of `then`.
-    pub(crate) fn split(task: Task) -> (Task, Option<Task>) {
-        let Some(mut exchange) = Exchange::of(&task.function, &task.arguments) else { return (task, None) };
-        let response = crate::to_json(&exchange.response.take());
+    fn status(&self) -> u16 {
+        self.response.as_ref().map_or(0, |response| response.status)
+    }
+
+    /// What went wrong, unless the response that this step saves is a success, or is for `then` to judge.
+    pub fn complaint(&self, step: u64) -> Option<String> {
+        let origin = self.request.origin();
+        match (self.fate(step), self.status()) {
+            (Fate::Taken, _) => None,
+            (Fate::Refused, _) if self.then.is_some() => None,
+            (_, 0) => Some(format!("{origin} gave no answer")),
+            (_, status) => Some(format!("{origin} answered {status}")),
+        }
+    }
+
+    /// Takes the task and the number of a step that saves a response.
+    pub(crate) fn sequel(task: Task, step: u64) -> Sequel {
+        let Some(mut exchange) = Exchange::of(&task.function, &task.arguments) else {
+            return Sequel { again: task, then: None, least_pause: Some(0) };
+        };
+        let is_open = exchange.fate(step) == Fate::Open;
+        let mut response = exchange.response.take().unwrap_or_default();
+        let retry_after = std::mem::take(&mut response.retry_after).min(MAX_RETRY_AFTER);
+        if matches!(response.status, 408 | 429) {
+            *exchange.turned_away.get_or_insert(0) += 1;
+        }
+        let response = crate::to_json(&response);
         let again = Task { arguments: exchange.to_json(), ..task };
         let then = exchange.then.map(|(function, object)| {
             let rest = object.strip_prefix('{').unwrap_or("}");
@@ -145,7 +211,7 @@ impl Exchange {
                 format!(r#"{{"response":{}{}{rest}"#, &*response, if rest == "}" { "" } else { "," });
             Task { function, arguments: arguments.as_str().into(), user: again.user.clone() }
         });
-        (again, then)
+        Sequel { again, then, least_pause: is_open.then_some(retry_after.as_millis() as u64) }
     }
 }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::expiry::{self, Expiry};
-use crate::outgoing::{self, Exchange};
+use crate::outgoing::{self, Exchange, Sequel};
 use crate::queue::{Bucket, Field, LastFailure, Stored};
 use crate::{Hidden, Lead, Now, imports, timer};
 
@@ -18,7 +18,7 @@ use crate::{Hidden, Lead, Now, imports, timer};
 pub const MAX_TRIES: u32 = 10;
 /// The pause after a first throw, in milliseconds. It doubles with each.
 const FIRST_PAUSE: u64 = 1000;
-/// No pause is as long as this.
+/// No pause after a throw is as long as this.
 pub const MAX_PAUSE: u64 = FIRST_PAUSE << MAX_TRIES;
 
 /// The idempotency key of every attempt at a step. This is part of the disk format.
@@ -159,7 +159,7 @@ impl Writer {
                 Bucket::of(job, is_timed).write(self.jobs, Field { at, job, step: step.number }, None);
             Vec::from_iter([removal].into_iter().chain(successor).chain(mark.clone()))
         };
-        let put_off = |job, is_timed: bool, task| {
+        let put_off = |job, is_timed: bool, task, next: Option<Next>| {
             next.zip(failure).map(|(Next { progress, pause }, failure)| match pause {
                 Some(pause) => self.enqueue(next_field(job, pause), is_timed || pause > 0, task, progress),
                 None => {
@@ -175,17 +175,24 @@ impl Writer {
             })
         };
         match step.action {
-            Action::Run { job, at, is_timed } => replace(job, at, is_timed, put_off(job, is_timed, task)),
+            Action::Run { job, at, is_timed } => {
+                replace(job, at, is_timed, put_off(job, is_timed, task, next))
+            }
             Action::Send { job, at, is_timed } => {
                 let claim = self.enqueue(next_field(job, outgoing::CLAIM), true, task, step.progress);
                 replace(job, at, is_timed, Some(claim))
             }
             Action::Sent { job, at } => {
-                let successor = match Exchange::split(task) {
-                    (_, Some(then)) if next.is_none_or(|next| next.pause.is_none()) => {
+                let Sequel { again, then, least_pause } = Exchange::sequel(task, step.number);
+                let next = next.map(|next| Next {
+                    pause: next.pause.zip(least_pause).map(|(own, asked)| own.max(asked)),
+                    ..next
+                });
+                let successor = match then {
+                    Some(then) if next.is_none_or(|next| next.pause.is_none()) => {
                         Some(self.enqueue(next_field(job, 0), false, then, Progress::default()))
                     }
-                    (again, _) => put_off(job, true, again),
+                    _ => put_off(job, true, again, next),
                 };
                 replace(job, at, true, successor)
             }

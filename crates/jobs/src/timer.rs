@@ -77,8 +77,7 @@ impl State {
             // Times from before this pattern was deployed were not missed.
             Timer::Cron(_) if is_new => return (Action::SetTimer { schedule }, 0),
             Timer::Every(_) if self.steps == 0 => Some(0),
-            Timer::Cron(pattern) => parse_cron(pattern).ok().and_then(|cron| next_match(&cron, self.last)),
-            Timer::Every(period) => self.last.saturating_add(1).checked_next_multiple_of(*period),
+            _ => next_period(timer, self.last),
         };
         let at = next_period.into_iter().chain(self.retry_at).fold(crate::MAX_DATE, u64::min);
         let agreed = if self.lead.is_some_and(|lead| lead.0 > 0) { self.agreed } else { self.last };
@@ -90,6 +89,14 @@ impl State {
         let is_cron =
             |timer: &Timer| matches!(timer, Timer::Cron(_)) && self.schedule == Some(schedule(timer));
         self.steps > u64::from(timer.is_some_and(is_cron))
+    }
+}
+
+/// When the period after that of `date` begins.
+pub(crate) fn next_period(timer: &Timer, date: u64) -> Option<u64> {
+    match timer {
+        Timer::Cron(pattern) => next_match(&parse_cron(pattern).ok()?, date),
+        Timer::Every(period) => date.saturating_add(1).checked_next_multiple_of(*period),
     }
 }
 

@@ -1,12 +1,15 @@
 //! Sends apps' requests to the outside, on a thread that starts with the first of them.
 
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
+use encoding_rs::{Encoding, UTF_8};
 use hence_gateway::Delivery;
-use hence_jobs::outgoing::{Incoming, MAX_BODY_BYTES, TIMEOUT};
+use hence_jobs::outgoing::{BodyError, Incoming, MAX_BODY_BYTES, TIMEOUT};
 use hence_net::Waker;
 use hyper::Request;
-use reqwest::Client;
+use hyper::header::{CONTENT_TYPE, DATE, HeaderName, RETRY_AFTER};
+use reqwest::{Client, Response};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::OnceCell;
 
@@ -54,13 +57,47 @@ impl Clients {
             if is_secure { client } else { client.tls_certs_only([]) }.build()
         };
         let client = self.0[usize::from(is_secure)].get_or_try_init(build).await?;
-        let (mut response, mut body) = (client.execute(request.try_into()?).await?, Vec::new());
-        while body.len() < MAX_BODY_BYTES
-            && let Some(chunk) = response.chunk().await?
-        {
-            body.extend_from_slice(&chunk);
+        Ok(read(client.execute(request.try_into()?).await?).await)
+    }
+}
+
+/// A status that has come is the answer, whatever becomes of the body.
+async fn read(mut response: Response) -> Incoming {
+    let mut bytes = Vec::new();
+    let cut = loop {
+        match response.chunk().await {
+            Ok(Some(chunk)) => bytes.extend_from_slice(&chunk),
+            Ok(None) => break None,
+            Err(_) => break Some(BodyError::BrokenOff),
         }
-        body.truncate(MAX_BODY_BYTES);
-        Ok(Incoming { status: response.status().as_u16(), body: String::from_utf8_lossy(&body).into() })
+        if bytes.len() > MAX_BODY_BYTES {
+            bytes.truncate(MAX_BODY_BYTES);
+            break Some(BodyError::TooLong);
+        }
+    };
+    let (body, _, is_malformed) = charset(&response).unwrap_or(UTF_8).decode(&bytes);
+    Incoming {
+        status: response.status().as_u16(),
+        body: body.into(),
+        body_error: cut.or(is_malformed.then_some(BodyError::NotText)),
+        retry_after: retry_after(&response).unwrap_or_default(),
+    }
+}
+
+fn header(response: &Response, name: HeaderName) -> Option<&str> {
+    response.headers().get(name)?.to_str().ok()
+}
+
+fn charset(response: &Response) -> Option<&'static Encoding> {
+    let media_type: mime::Mime = header(response, CONTENT_TYPE)?.parse().ok()?;
+    Encoding::for_label(media_type.get_param(mime::CHARSET)?.as_str().as_bytes())
+}
+
+/// A date counts from the receiver's own clock, if it shows that.
+fn retry_after(response: &Response) -> Option<Duration> {
+    let date = |name| httpdate::parse_http_date(header(response, name)?).ok();
+    match header(response, RETRY_AFTER)?.parse() {
+        Ok(seconds) => Duration::try_from_secs_f64(seconds).ok(),
+        Err(_) => date(RETRY_AFTER)?.duration_since(date(DATE).unwrap_or_else(SystemTime::now)).ok(),
     }
 }

@@ -49,12 +49,18 @@ pub(super) fn send(engine: &Engine, this: Ref, request: Ref, then: Ref, argument
         let Environment { secrets, origins } = host.environment(call).unwrap_or(&none);
         request.prepare(secrets, origins).map_err(|why| engine.vm.throw_error(&why))
     })?;
-    add_job(engine, call, outgoing::FUNCTION, Exchange { request, then, response: None }.to_json(), None)
+    add_job(
+        engine,
+        call,
+        outgoing::FUNCTION,
+        Exchange { request, then, turned_away: None, response: None }.to_json(),
+        None,
+    )
 }
 
 fn outgoing_from(engine: &Engine, request: Ref) -> Attempt<Outgoing> {
     let json = context::encode_arguments(engine, "a request", request, MAX_ARGUMENT_BYTES)?;
-    let request: Outgoing = serde_json::from_str(&json).map_err(|error| {
+    let request: Outgoing = serde_json::from_str(&well_formed(&json)).map_err(|error| {
         engine.vm.throw_new(ErrorKind::Type, format!("the request cannot be sent: {error}"))
     })?;
     let url = ada_url::Url::parse(&request.url, None).ok();
@@ -63,6 +69,23 @@ fn outgoing_from(engine: &Engine, request: Ref) -> Attempt<Outgoing> {
         must_be(&engine.vm, ErrorKind::Type, "url", "a URL with http or https, and no user or password")
     })?;
     Ok(Outgoing { url: url.href().into(), ..request })
+}
+
+/// Puts U+FFFD for each half of a surrogate pair that stands alone, as `fetch` does.
+fn well_formed(json: &str) -> String {
+    let unit = |text: &str| u16::from_str_radix(text.strip_prefix("\\u")?.get(..4)?, 16).ok();
+    let (mut mended, mut rest) = (String::new(), json);
+    while let Some(at) = rest.find('\\') {
+        let (before, escape) = rest.split_at(at);
+        let (text, length) = match unit(escape) {
+            Some(0xd800..0xdc00) if matches!(unit(&escape[6..]), Some(0xdc00..0xe000)) => (&escape[..12], 12),
+            Some(0xd800..0xe000) => ("\u{fffd}", 6),
+            _ => (&escape[..2], 2),
+        };
+        mended.extend([before, text]);
+        rest = &escape[length..];
+    }
+    mended + rest
 }
 
 pub(super) fn clear(engine: &Engine, call: CallId, family: Family, id: Ref, options: Ref) -> Attempt<Js> {

@@ -42,7 +42,7 @@ impl Outside {
             let choice = if received.iter().any(|it| it.run == run) { 0 } else { io.random() % 12 };
             let key = request.headers()[IDEMPOTENCY_KEY].as_bytes().into();
             received.push(Received { run, key, sends_before: history.sends.len() });
-            let with = |status| Ok(Incoming { status, body: request.into_body() });
+            let with = |status| Ok(Incoming { status, body: request.into_body(), ..Incoming::default() });
             let (response, delay) = match choice {
                 1 => (with(503), 0),
                 2 => (Err("it was cut off".into()), 0),

@@ -28,7 +28,7 @@ fn repeats(sends: usize) -> usize {
     let (note, requests) = channel();
     rig.cluster.answer_sends_with(move |Delivery { request, reply }| {
         note.send(request.uri().to_string()).unwrap();
-        reply.send(Ok(Incoming { status: 200, body: "x".repeat(BODY_BYTES) }));
+        reply.send(Ok(Incoming { status: 200, body: "x".repeat(BODY_BYTES), ..Incoming::default() }));
     });
     rig.cluster.world.set_cost(|message| match message {
         Message::Invoke(_) if codec::size(message) > BODY_BYTES => STEP_COST,

@@ -1,4 +1,4 @@
-// The app of `end_to_end/sends.rs`.
+// The app of `end_to_end/sends/`.
 import { feed, type Incoming, mutation, type Outgoing, query, register } from "hence";
 
 const posts = register<boolean>("posts");
@@ -17,3 +17,18 @@ export const post = mutation((ctx, { id, request, throws }: { id: string; reques
 
 export const exists = query((ctx, id: string) => posts.get(ctx, id));
 export const responsesTo = query((ctx, ids: string[]) => Promise.all(ids.map((id) => responses.newest(ctx, id))));
+
+export const postPreview = mutation((ctx, { url, text }: { url: string; text: string }) => {
+  const body = text.slice(0, -1);
+  ctx.send({ url: `${url}?${body.at(-1)}`, body, headers: { Title: text, "Idempotency-Key": "own" } }, answered, { id: "preview" });
+});
+
+export const notify = mutation((ctx, url: string) => ctx.send({ url }));
+
+export const notifyAll = mutation({ access: "internal" }, async (ctx, origin: string) => {
+  const paths = ["a", "a", "b", "c", "d"].toSorted(() => Math.random() - 0.5);
+  for (const path of paths) ctx.send({ url: `${origin}/${path}` });
+  await Promise.all(paths.map((affinity) => ctx.call(notify, `${origin}/callee`, { affinity })));
+  ctx.schedule(notify, `${origin}/later`, { at: ctx.now() + 1 });
+});
+export const notifyAllSoon = mutation((ctx, origin: string) => ctx.schedule(notifyAll, origin));

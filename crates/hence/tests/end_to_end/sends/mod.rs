@@ -1,5 +1,8 @@
 //! `ctx.send` and `hence allow`, against a mock on loopback.
 
+mod causes;
+mod responses;
+
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 
@@ -77,7 +80,7 @@ pub fn response(status: u16, body: &str) -> Response<String> {
 fn serving(options: &str) -> (Cluster, Client) {
     let cluster = Cluster::unstarted();
     cluster.up(options);
-    let client = cluster.deploy(&cluster.write_app("sends", include_str!("../apps/sends/index.ts")));
+    let client = cluster.deploy(&cluster.write_app("sends", include_str!("../../apps/sends/index.ts")));
     (cluster, client)
 }
 
@@ -117,18 +120,13 @@ fn a_request_leaves_once_with_its_secret_and_its_last_response_comes_back_once()
     let [job, again] =
         [(); 2].map(|()| client.send("post", "key", json!({"id": "full", "request": request})).ok());
     assert_eq!(job, again);
-    ["flaky", "large"].iter().for_each(|id| drop(mock.post(&mut client, id)));
-    // A gateway logs only the first of a burst of troubles, so the 307 must not overtake the 503.
-    eventually("it is tried again", || {
-        (mock.paths().iter().filter(|it| *it == "/flaky").count() > 1).then_some(())
-    });
-    mock.post(&mut client, "moved");
+    ["flaky", "large", "moved"].iter().for_each(|id| drop(mock.post(&mut client, id)));
 
     let once = |status: u16, body: &str| json!([{"status": status, "body": body}]);
     let expected = json!([once(200, "é"), once(200, "é"), once(307, "")]);
     assert_eq!(responses(&cluster, &mut client, json!(["full", "flaky", "moved"])), expected);
     let large: Value = serde_json::from_str(&cluster.run("state sends responses large")).unwrap();
-    assert!(large == once(200, &"\u{1}".repeat(1 << 20)));
+    assert!(large == json!([{"status": 200, "body": "\u{1}".repeat(1 << 20), "bodyError": "too_long"}]));
     assert_eq!(mock.paths(), ["/flaky", "/flaky", "/full?q=a%20b", "/large", "/moved"]);
     let sent = mock.requests.lock().unwrap().iter().find(|it| it.method() == "POST").cloned().unwrap();
     let headers =
@@ -228,7 +226,7 @@ fn an_apps_successor_sends_its_own_requests_and_gets_no_response_to_the_old_ones
     eventually("it has been sent", || mock.paths().pop());
     cluster.run("delete sends --yes");
 
-    let mut new = cluster.deploy(&cluster.write_app("sends", include_str!("../apps/sends/index.ts")));
+    let mut new = cluster.deploy(&cluster.write_app("sends", include_str!("../../apps/sends/index.ts")));
     assert!(!cluster.run("allow sends").contains(&mock.origin));
     cluster.run(&format!("allow sends {}", mock.origin));
     let digest = new.live("responsesTo", "0", "", json!(["new"])).header("Hence-Digest").to_owned();

@@ -1,0 +1,15 @@
+# A restore sent a request again under a new key
+
+**Found by** an independent test of `ctx.send`.
+
+**How it showed.** A job that waited at the backup's moment ran in both clusters, and its charge had two keys.
+
+**The cause.** A job's id, which is its request's key, was random in each run.
+
+**The fix.** The jobs that a job or a timer makes are named by their cause, their content, and how many like them came before (`jobs/src/lineage.rs`). Callees get a cause in the same way. An app may also set the key.
+
+Numbering the requests in order was rejected. It would survive a date in the body, but a job that walks a list could give one order the key of another, which the receiver would drop.
+
+**The cost.** Two hashes for each job or mutation that a job makes or calls. A request that differs in its second run, or whose client repeats a mutation that the restore has undone, has a new key unless the app sets one.
+
+**Test.** `a_job_that_runs_again_after_a_restore_sends_each_request_under_the_same_key`.
