@@ -23,30 +23,44 @@ pub struct Reading<'a> {
 }
 
 /// Every machine's wall clock. A machine has one vote however many nodes it runs.
-pub struct Clocks<'a>(Vec<Reading<'a>>);
+pub struct Clocks<'a> {
+    readings: Vec<Reading<'a>>,
+    /// The latest cluster time that is known. It settles a tie.
+    closed: Time,
+}
 
 impl<'a> Clocks<'a> {
-    pub fn new(mut readings: Vec<Reading<'a>>) -> Clocks<'a> {
+    pub fn new(mut readings: Vec<Reading<'a>>, closed: Time) -> Clocks<'a> {
         readings.sort_by_key(|reading| reading.date);
-        Clocks(readings)
+        Clocks { readings, closed }
     }
 
-    /// The latest date that most clocks have reached. A machine that has not been heard from counts as slow.
+    /// A machine that has not been heard from counts as slow.
     pub fn median(&self) -> Time {
-        self.0.get(self.0.len().saturating_sub(1) / 2).map_or(Time::ZERO, |reading| reading.date)
+        self.median_of(&self.readings)
+    }
+
+    /// Of two middle clocks that disagree, the one nearer to cluster time is taken for right.
+    fn median_of(&self, readings: &[Reading]) -> Time {
+        let Some(last) = readings.len().checked_sub(1) else { return Time::ZERO };
+        let (low, high) = (readings[last / 2].date, readings[last.div_ceil(2)].date);
+        let is_tied = low > Time::ZERO && distance(low, high) >= AGREEMENT;
+        if is_tied && distance(high, self.closed) < distance(low, self.closed) { high } else { low }
     }
 
     /// Whether hearing from the remaining machines could not move the median far.
     pub fn is_settled(&self) -> bool {
-        let agreeing = self.0.iter().filter(|reading| distance(reading.date, self.median()) < AGREEMENT);
-        self.0.iter().all(|reading| reading.date > Time::ZERO) || 2 * agreeing.count() > self.0.len()
+        let (all, median) = (&self.readings, self.median());
+        let agreeing = all.iter().filter(|reading| distance(reading.date, median) < AGREEMENT);
+        all.iter().all(|reading| reading.date > Time::ZERO) || 2 * agreeing.count() > all.len()
     }
 
-    /// The median of the clocks that have been heard, if there are several and they all agree.
-    pub fn unanimous(&self) -> Option<Time> {
-        let heard = &self.0[self.0.partition_point(|reading| reading.date == Time::ZERO)..];
+    /// The median of the clocks that have been heard, if they are most, or several that all agree.
+    pub fn median_so_far(&self) -> Option<Time> {
+        let heard = &self.readings[self.readings.partition_point(|reading| reading.date == Time::ZERO)..];
         let agree = distance(heard.first()?.date, heard.last()?.date) < AGREEMENT;
-        (agree && heard.len() >= MIN_UNANIMOUS).then(|| heard[(heard.len() - 1) / 2].date)
+        let will_do = 2 * heard.len() > self.readings.len() || (agree && heard.len() >= MIN_UNANIMOUS);
+        will_do.then(|| self.median_of(heard))
     }
 
     /// Reports how far the clocks are from each other and from `cluster_time`, if that is known.
@@ -56,7 +70,7 @@ impl<'a> Clocks<'a> {
         if median == Time::ZERO {
             return;
         }
-        let fresh = || self.0.iter().filter(|reading| reading.is_fresh);
+        let fresh = || self.readings.iter().filter(|reading| reading.is_fresh);
         let wrong: Vec<_> = fresh().filter(|reading| distance(reading.date, median) >= AGREEMENT).collect();
         let worst = fresh().map(|reading| distance(reading.date, median)).max().unwrap_or_default();
         let cluster_time = cluster_time.unwrap_or(median);
@@ -72,7 +86,7 @@ impl<'a> Clocks<'a> {
             report.warnings.push(format!(
                 "the wall clocks of {} of {} machines disagree with the median: {}",
                 wrong.len(),
-                self.0.len(),
+                self.readings.len(),
                 named.join(", ")
             ));
         }
@@ -107,6 +121,31 @@ fn offset(date: Time, from: Time) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const DAY: u64 = 86_400_000_000;
+
+    /// Clocks that show these days, in a cluster whose time is at day 50. Day 0 has not been heard.
+    fn clocks(days: &[u64]) -> Clocks<'static> {
+        let reading = |day| Reading { node: "", date: Time(day * DAY), is_fresh: true };
+        Clocks::new(days.iter().map(reading).collect(), Time(50 * DAY))
+    }
+
+    #[test]
+    fn most_machines_give_a_date_though_their_clocks_disagree() {
+        let day = |days: &[u64]| clocks(days).median_so_far().map(|date| date.0 / DAY);
+        assert_eq!(day(&[0, 0, 1, 50, 50, 50]), Some(50));
+        assert_eq!(day(&[0, 1, 50, 99]), Some(50));
+        assert_eq!(day(&[0, 0, 0, 0, 50, 50, 50]), Some(50));
+        assert_eq!(day(&[0, 0, 0, 1, 1, 50]), None);
+    }
+
+    #[test]
+    fn cluster_time_settles_an_even_split() {
+        assert_eq!(clocks(&[0, 1, 51]).median_so_far(), Some(Time(51 * DAY)));
+        assert_eq!(clocks(&[1, 1, 51, 51]).median(), Time(51 * DAY));
+        assert_eq!(clocks(&[51, 99]).median(), Time(51 * DAY));
+        assert_eq!(clocks(&[0, 51]).median(), Time::ZERO);
+    }
 
     #[test]
     fn the_median_is_within_its_bounds_whatever_the_silent_machines_show() {

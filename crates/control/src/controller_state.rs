@@ -311,7 +311,8 @@ impl ControllerState {
         self.pulse.down = self.liveness.down(map, now);
         // One that is cut off knows only what the wall clocks said before, and they may have been set since.
         let is_cut_off = self.controllers_up(now).count() < self.majority();
-        self.pulse.wall = if is_cut_off { Time::ZERO } else { self.liveness.wall(map, now) };
+        self.pulse.wall =
+            if is_cut_off { Time::ZERO } else { self.liveness.wall(map, self.pulse.closed, now) };
         self.pulse.date_bounds = self.liveness.date_bounds(map, now);
         self.pulse_taken = now;
         self.history.forget_silent_witnesses(now);
@@ -507,7 +508,11 @@ impl ControllerState {
             ("slowest_ledger".into(), f64::from(self.follower.slowest().unwrap_or_default())),
         ];
         let cluster_time = (frontier > Time::ZERO).then(|| frontier + lag);
-        self.liveness.clocks(&self.map, now).report(cluster_time, self.leads(now), &mut report);
+        self.liveness.clocks(&self.map, self.pulse.closed, now).report(
+            cluster_time,
+            self.leads(now),
+            &mut report,
+        );
         report
     }
 }

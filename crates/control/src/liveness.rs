@@ -18,7 +18,7 @@ pub const MISSED: u32 = 4;
 /// How long a new controller waits for most wall clocks to agree, if it has not heard them all. The
 /// machines that it has not heard by then have no vote until it does: they may be switched off.
 const WAIT_FOR_CLOCKS: Duration = Duration::from_secs(10);
-/// How long it waits if all that it has heard agree. No gateway serves until then.
+/// How long it waits if it has heard most, or all that it has heard agree. No gateway serves until then.
 const SHORT_WAIT_FOR_CLOCKS: Duration = Duration::from_secs(3);
 
 /// One role of one node, as last heard from.
@@ -231,11 +231,11 @@ impl Liveness {
     }
 
     /// The median of the wall clocks, or zero while it may be that of a few wrong ones.
-    pub fn wall(&self, map: &Map, now: Moment) -> Time {
-        let clocks = self.clocks(map, now);
+    pub fn wall(&self, map: &Map, closed: Time, now: Moment) -> Time {
+        let clocks = self.clocks(map, closed, now);
         let median = if clocks.is_settled() { clocks.median() } else { Time::ZERO };
         let will_do = median == Time::ZERO && now.since(self.listening_since) >= SHORT_WAIT_FOR_CLOCKS;
-        clocks.unanimous().filter(|_| will_do).unwrap_or(median)
+        clocks.median_so_far().filter(|_| will_do).unwrap_or(median)
     }
 
     fn has_a_vote(&self, node: NodeId, role: Role, now: Moment) -> bool {
@@ -258,7 +258,7 @@ impl Liveness {
     }
 
     /// Each machine's wall clock, by the newest heartbeat of any node on it.
-    pub fn clocks<'a>(&self, map: &'a Map, now: Moment) -> Clocks<'a> {
+    pub fn clocks<'a>(&self, map: &'a Map, closed: Time, now: Moment) -> Clocks<'a> {
         let mut machines = BTreeMap::new();
         for (&id, node) in &map.nodes {
             for &role in node.roles.keys().filter(|&&role| self.has_a_vote(id, role, now)) {
@@ -272,7 +272,7 @@ impl Liveness {
                 }
             }
         }
-        Clocks::new(machines.into_values().map(|(_, reading)| reading).collect())
+        Clocks::new(machines.into_values().map(|(_, reading)| reading).collect(), closed)
     }
 
     pub fn stores(&self, map: &Map, now: Moment) -> Stores<'_> {
