@@ -15,6 +15,7 @@ export class Credential {
   /** Whether it must be renewed before it is sent. */
   isSpent: boolean;
   readonly #options: CredentialOptions;
+  readonly #onUser: (id: unknown) => void;
   #bearer: Token;
   #subject?: { id: unknown };
 
@@ -28,11 +29,17 @@ export class Credential {
     }
   }
 
-  constructor(options: CredentialOptions) {
+  /** `onUser` is told whose each token is. */
+  constructor(options: CredentialOptions, onUser: (id: unknown) => void) {
     Credential.check(options);
+    this.#onUser = onUser;
     const { key, token } = (this.#options = options);
     this.isSpent = typeof token === "function";
     this.#bearer = typeof token === "string" ? token : key;
+  }
+
+  get isAnonymous(): boolean {
+    return !this.#bearer;
   }
 
   /** Asks for the token, and says whether it is another than before. */
@@ -40,6 +47,7 @@ export class Credential {
     const [{ token }, before] = [this.#options, this.#bearer];
     const bearer = typeof token === "function" ? await token() : before;
     const id = subjectOf(bearer);
+    this.#onUser(id);
     if (id !== (this.#subject ??= { id }).id) throw new Error("the user has changed since this call began");
     this.#bearer = bearer;
     this.isSpent = false;

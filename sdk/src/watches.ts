@@ -43,6 +43,7 @@ export class Watches {
   #refresh?: Promise<unknown>;
   /** Since when the results have lacked a new watch or one of the client's writes. */
   #staleSince?: number;
+  #user?: { id: unknown };
 
   constructor(ask: Ask) {
     this.#ask = ask;
@@ -64,6 +65,14 @@ export class Watches {
     // Writes in quick succession would have every answer dropped, so now and then one lets an answer arrive first.
     const isStarved = performance.now() - (this.#staleSince ?? Infinity) > MIN_GAP_MS;
     if (isStarved && this.#refresh) await unlessAborted(this.#refresh, AbortSignal.timeout(MAX_HOLD_MS)).catch(() => {});
+    if (this.#turn) this.#askAgain();
+  }
+
+  /** Takes word of who is signed in. What was asked for anyone else is dropped, and each watch gets its outcome afresh. */
+  belongTo(id: unknown): void {
+    if (id === (this.#user ??= { id }).id) return;
+    this.#user = { id };
+    for (const watch of this.#all) watch.digest = undefined;
     if (this.#turn) this.#askAgain();
   }
 

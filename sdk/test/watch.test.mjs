@@ -118,3 +118,21 @@ test("one watch too many, or an unknown option, is refused at once", async (t) =
   assert.throws(() => hence.watch("a", {}, () => {}), /256 watches at most/);
   stops.forEach((stop) => stop());
 });
+
+test("a watch follows a change of user, whether a call or its own answer shows it", async (t) => {
+  const jwt = (sub) => sub && `h.${btoa(JSON.stringify({ sub }))}.s`;
+  for (const [next, calls] of [["bob", true], ["bob", false], [null, false]]) {
+    let user = "ada";
+    const one = await watched(t), hence = client([one], { key: undefined, token: () => jwt(user) }), a = watch(t, hence, "a");
+    (await one.next()).answer("t1", { digest: "1", result: 1 });
+    const adas = await one.next();
+    user = next;
+    if (calls) await hence.call("read");
+    adas.answer("t2", { digest: "2", result: "for Ada alone" });
+    const again = await one.next();
+    again.answer("t3", { digest: "3", result: 3 });
+    assert.deepEqual([await a.next(), await a.next()], [1, 3]);
+    assert.deepEqual([again.wait, again.headers.authorization ?? null], ["0", next && `Bearer ${jwt(next)}`]);
+    a.stop();
+  }
+});

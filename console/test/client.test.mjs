@@ -1,0 +1,43 @@
+// The client, as built in sdk/dist, in Chromium, against a scripted gateway.
+import assert from "node:assert/strict";
+import { execSync } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { test } from "node:test";
+import { chromium } from "playwright-core";
+
+/** Opens a page that has `client`, which is signed in as whoever `user` names. */
+async function open(t, answer) {
+  const server = createServer((request, response) => {
+    if (request.method === "POST") return request.resume().on("end", () => answer(request, response));
+    if (!request.url.endsWith(".js")) return response.setHeader("Content-Type", "text/html").end();
+    response.setHeader("Content-Type", "text/javascript").end(readFileSync(new URL(`../../sdk/dist${request.url}`, import.meta.url)));
+  });
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? String(execSync("command -v chromium")).trim() });
+  t.after(() => browser.close().finally(() => server.close()));
+  const page = await browser.newPage();
+  await page.goto(`http://127.0.0.1:${server.address().port}`);
+  await page.evaluate(async () => {
+    const { Client } = await import("/index.js");
+    const token = () => `h.${btoa(JSON.stringify({ sub: window.user }))}.s`;
+    Object.assign(window, { user: "ada", client: new Client({ app: "app", gateways: [location.origin], token, patienceMs: 60_000 }) });
+  });
+  return page;
+}
+
+test("neither a watch nor a call gives the outcome of a user who has signed out", async (t) => {
+  const page = await open(t, async ({ headers }, response) => {
+    const { sub } = JSON.parse(atob(headers.authorization.split(".")[1]));
+    if (sub === "ada") await page.evaluate(() => (window.user = "bob"));
+    response.setHeader("Hence-Session", "t").end(JSON.stringify([{ digest: sub, result: sub }]));
+  });
+  const shown = await page.evaluate(async () => {
+    const { promise, resolve } = Promise.withResolvers();
+    const watched = await promise.finally(window.client.watch("me", {}, resolve));
+    window.user = "ada";
+    return [watched, await window.client.call("me").catch(({ code }) => code)];
+  });
+  assert.deepEqual(shown, ["bob", "no_token"]);
+});
