@@ -41,3 +41,12 @@ test("neither a watch nor a call gives the outcome of a user who has signed out"
   });
   assert.deepEqual(shown, ["bob", "no_token"]);
 });
+
+test("a refusal of the browser's own second copy does not say that nothing was applied", async (t) => {
+  let copies = 0;
+  const page = await open(t, ({ socket }, response) =>
+    ++copies === 1 ? socket.resetAndDestroy() : response.writeHead(401).end(`{"code":"unauthorized"}`),
+  );
+  const applied = await page.evaluate(() => window.client.call("pay").catch((error) => error.applied));
+  assert.deepEqual([copies, applied], [2, "unknown"]);
+});
