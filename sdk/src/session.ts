@@ -17,6 +17,7 @@ type Send<T> = (tokens: string, all: boolean) => Promise<T>;
  */
 export class Session {
   #tokens = new Set<string>();
+  #joins = 0;
   #inFlight = 0;
   #waiting: (() => void)[] = [];
 
@@ -27,7 +28,14 @@ export class Session {
 
   /** From now on, sees whatever another session had seen and written when it made `saved`. */
   join(saved: string): void {
+    const before = this.#tokens.size;
     for (const token of saved.split(",")) if (token.trim()) this.#tokens.add(token.trim());
+    if (this.#tokens.size > before) this.#joins++;
+  }
+
+  /** How often `join` has added something. The answer to a request from before may lack it. */
+  get joins(): number {
+    return this.#joins;
   }
 
   /** Gives up these tokens, and with them the promise to see what they had seen. */

@@ -37,6 +37,7 @@ type Ask = (body: string, waitMs: number, signal: AbortSignal) => Promise<Outcom
 export class Watches {
   readonly #all = new Set<Watch>();
   readonly #ask: Ask;
+  readonly #joins: () => number;
   /** Ends the call or the pause under way. There is none while nothing is watched. */
   #turn?: AbortController;
   /** The call under way, if it was told not to wait. */
@@ -45,7 +46,9 @@ export class Watches {
   #staleSince?: number;
   #user?: { id: unknown };
 
-  constructor(ask: Ask) {
+  /** `joins` counts the other sessions that the client's has joined. */
+  constructor(ask: Ask, joins: () => number) {
+    this.#joins = joins;
     this.#ask = ask;
   }
 
@@ -110,7 +113,9 @@ export class Watches {
   async #exchange(watches: Watch[], waitMs: number, signal: AbortSignal): Promise<void> {
     const item = ({ name, args, digest }: Watch) =>
       `{"function":${JSON.stringify(name)},"args":${args},"unless":${JSON.stringify(digest ?? null)}}`;
+    const joins = this.#joins();
     const outcomes = await this.#ask(`[${watches.map(item).join(",")}]`, waitMs, signal);
+    if (this.#joins() !== joins) this.#askAgain();
     signal.throwIfAborted();
     this.#staleSince = undefined;
     watches.forEach((watch, index) => {

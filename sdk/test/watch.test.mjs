@@ -136,3 +136,13 @@ test("a watch follows a change of user, whether a call or its own answer shows i
     a.stop();
   }
 });
+
+test("no result lacks a write that the session has joined", async (t) => {
+  const one = await watched(t), hence = client([one]), a = watch(t, hence, "a");
+  const early = await one.next();
+  hence.session.join("late");
+  early.answer("t1", { digest: "1", result: "without the write" });
+  const again = await one.next();
+  again.answer("t2", { digest: "2", result: 2 });
+  assert.deepEqual([await a.next(), again.wait, again.session], [2, "0", "late,t1"]);
+});
