@@ -363,14 +363,25 @@ impl ControllerState {
             |node, role| (node, role) == (own, Role::Controller) || self.liveness.is_up(node, role, now);
         let ledgers_have =
             |version: u64| self.liveness.ledgers_have(&self.map, version.min(self.news.of_keeps), now);
-        self.edit_queue.draft(
+        let mut draft = self.edit_queue.draft(
             &self.map,
             self.leases.council_may_change(now),
             &is_up,
             ledgers_have,
             registry,
             io,
-        )
+        )?;
+        for (name, app) in &mut draft.apps {
+            let before = self.map.apps.get(name);
+            if before.is_none_or(|before| before.code != app.code) {
+                hence_jobs::timer::note_deploy(
+                    before,
+                    app,
+                    self.liveness.wall(&self.map, self.pulse.closed, now),
+                );
+            }
+        }
+        Some(draft)
     }
 
     /// The map without the retired mutations that can no longer be retried, if there are any.

@@ -83,6 +83,7 @@ pub struct App {
     pub jobs: Family,
     pub timer_states: Family,
     timers: BTreeMap<Text, Timer>,
+    crons: map::Crons,
     is_paused: bool,
     /// The family that is being deleted. Its expiries are passed over, as ledgers would refuse any batch that had one.
     deleted_family: Option<Text>,
@@ -107,6 +108,7 @@ impl App {
             jobs: Hidden::Jobs.family(namespace),
             timer_states: Hidden::Timers.family(namespace),
             timers: BTreeMap::new(),
+            crons: map::Crons::default(),
             is_paused: false,
             deleted_family: None,
             has_run_job: false,
@@ -125,6 +127,7 @@ impl App {
     pub fn follow(&mut self, app: &map::App, ahead: impl Fn(&Source) -> Option<Vec<NodeId>>) {
         let functions = app.manifest.functions.iter();
         self.timers = functions.filter_map(|(name, it)| Some((name.clone(), it.timer.clone()?))).collect();
+        self.crons = app.crons.clone();
         self.is_paused = app.jobs_paused || app.scale.max == 0;
         if self.is_paused {
             self.agenda.stand_back();
@@ -394,7 +397,10 @@ impl App {
     ) -> Option<Field> {
         let (function, state) = (source.id(), state.and_then(timer::State::parse).unwrap_or_default());
         let now = Now { date: cx.date, time: reading.snapshot };
-        let (action, at, ripe) = state.next_as_of(self.timers.get(&function)?, now);
+        let timer = self.timers.get(&function)?;
+        let is_set_anew = !self.crons.are_unbroken || state.is_new_to(timer);
+        let deployed = self.crons.since.get(&function).copied().filter(|_| is_set_anew);
+        let (action, at, ripe) = state.next_as_of(timer, deployed, now);
         if !self.may_start(source, at, true, cx) {
             // If the clocks are put back meanwhile, that date may not come for years.
             let expected =

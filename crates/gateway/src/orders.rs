@@ -65,7 +65,7 @@ impl Directory {
             return Err("the cluster has restarted");
         }
         let declared = || app.manifest.functions.get(&order.task.function)?.timer.as_ref();
-        if let Action::RunTimer { schedule, .. } | Action::SetTimer { schedule } = order.step.action
+        if let Action::RunTimer { schedule, .. } | Action::SetTimer { schedule, .. } = order.step.action
             && declared().map(timer::schedule) != Some(schedule)
         {
             return Err("a deploy has changed the timer");

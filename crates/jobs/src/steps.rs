@@ -206,14 +206,18 @@ impl Writer {
                 vec![self.write_failed(job, None), self.enqueue(next_field(job, 0), false, task, progress)]
             }
             Action::Discard { job } => vec![self.write_failed(job, None)],
-            Action::RunTimer { schedule, .. } | Action::SetTimer { schedule } => {
+            Action::RunTimer { schedule, .. } | Action::SetTimer { schedule, .. } => {
                 let (progress, retry_at) = match next {
                     Some(Next { progress, pause: Some(pause) }) => (progress, Some(now.date + pause)),
                     _ => (Progress { guard: step.progress.guard, ..Progress::default() }, None),
                 };
                 let state = timer::State {
                     steps: step.number + 1,
-                    last: now.date,
+                    last: if let Action::SetTimer { since: Some(since), .. } = step.action {
+                        since
+                    } else {
+                        now.date
+                    },
                     lead: Some(now.lead()),
                     agreed: if let Action::RunTimer { agreed, .. } = step.action { agreed } else { 0 },
                     retry_at,

@@ -7,7 +7,8 @@ use chrono::DateTime;
 use croner::Cron;
 use croner::parser::{CronParser, Seconds, Year};
 use hence_causal::Time;
-use hence_wire::map::Timer;
+use hence_lattice::Text;
+use hence_wire::map::{App, Crons, Timer};
 use hence_wire::message::dispatch::{Action, Progress};
 use serde::{Deserialize, Serialize};
 
@@ -54,8 +55,11 @@ impl State {
     }
 
     /// As [`State::next`], and the cluster time from which that is due. If its last steps were dated by clocks that had jumped
-    /// ahead and have been corrected, it counts from when they really were.
-    pub fn next_as_of(&self, timer: &Timer, now: Now) -> (Action, u64, Time) {
+    /// ahead and have been corrected, it counts from when they really were. A `cron` counts from when it was `deployed`.
+    pub fn next_as_of(&self, timer: &Timer, deployed: Option<u64>, now: Now) -> (Action, u64, Time) {
+        if let since @ Some(_) = deployed.filter(|&it| self.last < it && it <= now.date + FAR_AHEAD) {
+            return (Action::SetTimer { schedule: schedule(timer), since }, 0, Time::ZERO);
+        }
         let Some(lead) = self.lead.filter(|lead| lead.0 > 0 && self.last > now.date + FAR_AHEAD) else {
             let (action, at) = self.next(timer);
             return (action, at, self.lead.filter(|_| at > 0).map_or(Time::ZERO, |lead| lead.time_of(at)));
@@ -72,16 +76,22 @@ impl State {
     /// What its next step does, and the date from which that is due.
     pub fn next(&self, timer: &Timer) -> (Action, u64) {
         let schedule = schedule(timer);
-        let is_new = self.steps == 0 || self.schedule.is_some_and(|last| last != schedule);
         let next_period = match timer {
             // Times from before this pattern was deployed were not missed.
-            Timer::Cron(_) if is_new => return (Action::SetTimer { schedule }, 0),
+            Timer::Cron(_) if self.is_new_to(timer) => {
+                return (Action::SetTimer { schedule, since: None }, 0);
+            }
             Timer::Every(_) if self.steps == 0 => Some(0),
             _ => next_period(timer, self.last),
         };
         let at = next_period.into_iter().chain(self.retry_at).fold(crate::MAX_DATE, u64::min);
         let agreed = if self.lead.is_some_and(|lead| lead.0 > 0) { self.agreed } else { self.last };
         (Action::RunTimer { at, schedule, agreed, before: None }, at)
+    }
+
+    /// Whether it has yet to take a step under this `every` or `cron`.
+    pub fn is_new_to(&self, timer: &Timer) -> bool {
+        self.steps == 0 || self.schedule.is_some_and(|last| last != schedule(timer))
     }
 
     /// Whether any of its steps may have run the function. A `cron`'s first does not.
@@ -100,14 +110,38 @@ pub(crate) fn next_period(timer: &Timer, date: u64) -> Option<u64> {
     }
 }
 
+/// Dates each `cron` that an app did not have `before` a deploy or a rollback. The `date` is zero if it is not known.
+pub fn note_deploy(before: Option<&App>, app: &mut App, date: Time) {
+    let has = |app: &App, name: &Text, timer: &Timer| {
+        app.manifest.functions.get(name).is_some_and(|it| it.timer.as_ref() == Some(timer))
+    };
+    let dates = crons_of(app).filter_map(|(name, timer)| {
+        let since = match before.filter(|before| has(before, name, timer)) {
+            Some(before) => *before.crons.since.get(name)?,
+            None => date.as_millis(),
+        };
+        (since > 0).then(|| (name.clone(), since))
+    });
+    let is_kept = |(name, timer)| has(app, name, timer);
+    let are_unbroken = before.is_none_or(|it| it.crons.are_unbroken && crons_of(it).all(is_kept));
+    app.crons = Crons { since: dates.collect(), are_unbroken };
+}
+
+fn crons_of(app: &App) -> impl Iterator<Item = (&Text, &Timer)> {
+    let timers = app.manifest.functions.iter().filter_map(|(name, it)| Some((name, it.timer.as_ref()?)));
+    timers.filter(|(_, timer)| matches!(timer, Timer::Cron(_)))
+}
+
 /// Says what is wrong with a pattern, for its developer.
 pub fn check_cron(pattern: &str) -> Result<(), String> {
     next_match(&parse_cron(pattern)?, 0).map(drop).ok_or_else(|| "no date matches it".into())
 }
 
 fn parse_cron(pattern: &str) -> Result<Cron, String> {
-    let parser = CronParser::builder().seconds(Seconds::Disallowed).year(Year::Disallowed).build();
-    parser.parse(pattern).map_err(|error| error.to_string())
+    // As in crontab(5), the two fields of the day are alternatives only if neither begins with a star.
+    let needs_both = pattern.split_whitespace().skip(2).step_by(2).any(|day| day.starts_with('*'));
+    let parser = CronParser::builder().seconds(Seconds::Disallowed).year(Year::Disallowed);
+    parser.dom_and_dow(needs_both).build().parse(pattern).map_err(|error| error.to_string())
 }
 
 fn next_match(cron: &Cron, after: u64) -> Option<u64> {
@@ -151,6 +185,13 @@ mod tests {
         {
             let state = State { steps: 5, last: NOW, schedule: Some(schedule(&before)), ..State::default() };
             assert_eq!(state.next(&daily).0.runs_function(), runs);
+        }
+    }
+
+    #[test]
+    fn a_day_field_that_begins_with_a_star_must_match_along_with_the_other() {
+        for (pattern, days) in [("0 8 */2 * SAT", 8), ("0 8 1-7 * */7", 23)] {
+            assert_eq!(due(Timer::Cron(pattern.into()), NOW, None), NOW + days * 24 * HOUR);
         }
     }
 

@@ -74,6 +74,7 @@ fn running(map: &Map, code: CodeId) -> Map {
         secrets: Default::default(),
         origins: Default::default(),
         jobs_paused: false,
+        crons: Default::default(),
     };
     Map { version: map.version + 1, apps: [("app".into(), app)].into(), ..map.clone() }
 }

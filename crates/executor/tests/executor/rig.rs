@@ -179,6 +179,7 @@ pub fn callee(view: View, id: u64, function: &str) -> Call {
             view,
             seen,
             maybe_seen: Default::default(),
+            is_job: false,
             now: FRONTIER,
             guard: None,
             roster: 1,

@@ -50,6 +50,7 @@ pub fn map(controllers: &[Address]) -> Map {
         secrets: Default::default(),
         origins: Default::default(),
         jobs_paused: false,
+        crons: Default::default(),
     };
     Map {
         version: 1,

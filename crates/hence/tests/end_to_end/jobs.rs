@@ -383,3 +383,37 @@ fn a_job_that_always_runs_out_of_time_fails() {
     await_counts(&cluster, [0, 0, 1]);
     assert!(cluster.run("jobs jobs --failed").contains("ran out of a request's 3 s"));
 }
+
+#[test]
+fn a_cron_that_is_set_again_while_jobs_are_paused_counts_from_that_deploy() {
+    let (cluster, _) = serving("--storage 3");
+    let state = || serde_json::from_str::<Value>(&cluster.run("state jobs $timers tock")).unwrap();
+    let now = crate::backups::now_ms;
+    // It last ran two days ago, and its pattern matched half a day ago.
+    let daily = format!("0 {} * * *", (now() / 3_600_000 + 12) % 24);
+    let schedule = Some(hence_jobs::timer::schedule(&hence_wire::map::Timer::Cron(daily.as_str().into())));
+    let old =
+        hence_jobs::timer::State { steps: 7, last: now() - 48 * 3_600_000, schedule, ..Default::default() };
+    cluster.run("jobs jobs --pause");
+    cluster.deploy(&with_timers(&cluster, "", "cron: '0 0 1 1 *'"));
+    import_while_stopped(&cluster, &json!({"family": "$timers", "id": "tock", "value": old}).to_string());
+    cluster.deploy(&with_timers(&cluster, "", &format!("cron: '{daily}'")));
+    let deployed = now();
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    cluster.run("jobs jobs --resume");
+    eventually("it has taken a step", || (state()["steps"] == 8).then_some(()));
+    assert_eq!(cluster.run("state jobs runs tock"), "[]");
+    assert!(state()["last"].as_u64().unwrap() < deployed + 1000);
+}
+
+#[test]
+fn a_remove_with_only_seen_throws_in_a_job() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    let source = "import { mutation, set } from 'hence';
+        const admins = set('admins');
+        export const revoke = mutation((ctx) => admins.remove(ctx, 'all', 'eve', { onlySeen: true }));
+        export const later = mutation((ctx) => ctx.schedule(revoke, {}));";
+    cluster.deploy(&cluster.write_app("roles", source)).call("later", json!({})).ok();
+    eventually("it has thrown", || cluster.run("logs roles").contains("would remove nothing").then_some(()));
+}

@@ -427,6 +427,7 @@ fn deploy_a_feed(script: &mut Script, keep: u64) {
         secrets: Default::default(),
         origins: Default::default(),
         jobs_paused: false,
+        crons: Default::default(),
     };
     script.edit(|map| drop(map.apps.insert("app".into(), app)));
     script.wait(seconds(1));

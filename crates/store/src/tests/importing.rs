@@ -263,6 +263,7 @@ fn with_an_import_begun() -> Cluster {
         secrets: Default::default(),
         origins: Default::default(),
         jobs_paused: false,
+        crons_since: Default::default(),
     };
     let apps = [("test".into(), app)].into();
     cluster.restore_registry(Map { version: map.version + 1, import, apps, ..map }, 0);

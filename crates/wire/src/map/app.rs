@@ -33,6 +33,17 @@ pub struct App {
     /// None of its jobs is started.
     #[serde(default)]
     pub jobs_paused: bool,
+    #[serde(default)]
+    pub crons: Crons,
+}
+
+/// When an app's `cron` timers were set.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Crons {
+    /// The date of the deploy that set each function's, in milliseconds since 1970, if that is known.
+    pub since: BTreeMap<Text, u64>,
+    /// Whether none has ever been changed or removed. A state from before its deploy has then been imported.
+    pub are_unbroken: bool,
 }
 
 impl App {
@@ -50,6 +61,7 @@ impl App {
             secrets: Secrets::new(),
             origins: Origins::new(),
             jobs_paused: false,
+            crons: Default::default(),
         }
     }
 }

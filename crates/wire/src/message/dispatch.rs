@@ -128,6 +128,8 @@ pub enum Action {
     /// Notes the date from which a `cron` counts, and runs nothing.
     SetTimer {
         schedule: u32,
+        /// `None` for the date of this step.
+        since: Option<u64>,
     },
 }
 

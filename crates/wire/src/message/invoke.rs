@@ -278,6 +278,8 @@ pub struct Scope {
     pub seen: View,
     /// Up to this time, the token cannot tell that its client has not seen a record.
     pub maybe_seen: Time,
+    /// Whether it is a scheduled job or a timer, which has no client.
+    pub is_job: bool,
     /// For `ctx.now()`.
     pub now: Time,
     pub guard: Option<u128>,
