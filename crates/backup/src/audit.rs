@@ -10,7 +10,7 @@ use crate::format::{
     Commit, Contents, Entries, ImageIndex, Link, Object, ReceiptIndex, Receipts, Rows, SavedMap,
 };
 use crate::reader::COMMITS_AHEAD;
-use crate::{Backup, Result};
+use crate::{Backup, Error, Flaw, Result};
 
 struct Audit<'a> {
     backup: &'a Backup,
@@ -28,6 +28,9 @@ impl Backup {
         else {
             return Ok(audit.objects);
         };
+        if !matches!(error, Error::Object { flaw: Flaw::Missing, .. }) {
+            return Err(error);
+        }
         // Its writer may have removed what has expired meanwhile.
         let now = Backup::open(self.objects.storage.clone())?;
         if now.last.window.map(|it| it.earliest) == self.last.window.map(|it| it.earliest) {

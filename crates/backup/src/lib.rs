@@ -13,6 +13,7 @@ pub mod format;
 mod plan;
 mod reader;
 mod revocations;
+mod scrub;
 pub mod storage;
 mod writer;
 
@@ -20,4 +21,5 @@ pub use copier::Helper;
 pub use error::{Error, Flaw, Result};
 pub use plan::Plan;
 pub use reader::{Backup, last_commit};
+pub use scrub::Scrub;
 pub use writer::{Changes, DIVERGED, OpenStorage, Tuning, Watcher, Writer};

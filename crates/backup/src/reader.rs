@@ -34,9 +34,11 @@ impl Backup {
         let mut last: Commit = objects.get(&head.commit)?;
         last.extend_to(head.end);
         let mut last_link = head.commit;
-        // A writer may have stopped between a commit and its head.
-        while let Some((next, link)) =
-            unless_missing(objects.named::<Commit>(&Commit::name(last.number + 1)))?
+        // A writer may have stopped between a commit and its head. One that goes on may be faster than this reader.
+        let newest = objects.last_number()?;
+        while Some(last.number) < newest
+            && let Some((next, link)) =
+                unless_missing(objects.named::<Commit>(&Commit::name(last.number + 1)))?
         {
             if next.previous != Some(last_link) {
                 return Err(Flaw::Foreign.of(&link.name));
@@ -211,27 +213,32 @@ impl Objects {
 
     /// The last commit, whatever the head says.
     pub fn last_stored(&self) -> Result<Option<(Commit, Link)>> {
-        for folder in self.list(Commit::FOLDER)?.iter().rev() {
+        self.last_number()?.map(|number| self.named(&Commit::name(number))).transpose()
+    }
+
+    fn last_number(&self) -> Result<Option<u64>> {
+        for folder in self.list(Commit::FOLDER)?.iter().rev().filter(|it| Commit::number_of(it).is_some()) {
             if let Some(number) = self.list(folder)?.iter().rev().find_map(|it| Commit::number_of(it)) {
-                return self.named(&Commit::name(number)).map(Some);
+                return Ok(Some(number));
             }
         }
         Ok(None)
     }
 
-    /// The newest head. A writer may replace it between the listing and the reading.
+    /// The newest head. If a writer replaces it between the listing and the reading, its name says enough.
     pub fn head(&self) -> Result<Option<Head>> {
-        let mut vanished = None;
-        loop {
-            let mut names = self.list(Head::FOLDER)?;
-            let Some(name) = names.pop().filter(|name| vanished.as_ref() != Some(name)) else {
-                return Ok(None);
-            };
-            if let Some((head, _)) = unless_missing(self.named(&name))? {
-                return Ok(Some(head));
+        let mut names = self.list(Head::FOLDER)?.into_iter().rev();
+        let Some(((number, end), name)) = names.find_map(|name| Some((Head::parse_name(&name)?, name)))
+        else {
+            return Ok(None);
+        };
+        Ok(match (unless_missing(self.named(&name))?, end) {
+            (Some((head, _)), _) => Some(head),
+            (None, Some(end)) => {
+                Some(Head { number, commit: self.named::<Commit>(&Commit::name(number))?.1, end })
             }
-            vanished = Some(name);
-        }
+            (None, None) => None,
+        })
     }
 }
 

@@ -19,6 +19,8 @@ pub struct Backups {
     progress: Option<Progress>,
     busy_until: BTreeMap<NodeId, Moment>,
     failures: BTreeMap<NodeId, String>,
+    damage: BTreeMap<NodeId, Option<String>>,
+    since: Option<Moment>,
 }
 
 impl Backups {
@@ -32,7 +34,7 @@ impl Backups {
         now: Moment,
     ) -> News {
         if self.target != target(map) {
-            *self = Backups { target: target(map), ..Backups::default() };
+            *self = Backups { target: target(map), since: Some(now), ..Backups::default() };
         }
         if let Some(node) =
             report.node.filter(|it| report.target == self.target && map.nodes.contains_key(it))
@@ -41,6 +43,7 @@ impl Backups {
                 self.progress = report.progress;
             }
             self.busy_until.insert(node, now + report.busy_for);
+            self.damage.insert(node, report.damage);
             self.failures.remove(&node);
             self.failures.extend(report.failure.map(|failure| (node, failure)));
         }
@@ -67,7 +70,12 @@ impl Backups {
         if self.target != target(map) {
             return BackupStatus::default();
         }
-        BackupStatus { progress: self.progress, failures: self.failures.clone().into_iter().collect() }
+        BackupStatus {
+            progress: self.progress,
+            failures: self.failures.clone().into_iter().collect(),
+            damage: self.damage.values().flatten().next().cloned(),
+            since: self.since,
+        }
     }
 }
 

@@ -145,6 +145,7 @@ impl Follower {
                 let end = Publish::Replay {
                     ledger,
                     ledgers: LedgerId::MAX,
+ epoch: u64::MAX,
                     stream,
                     after: self.taken,
                     spans: Vec::new(),
@@ -285,7 +286,7 @@ impl Follower {
                 let spans = self.spans.clone();
                 let follow = match stream.closed {
                     Some(after) if self.is_replay => {
-                        Publish::Replay { ledger, ledgers, stream: id, after, spans }
+                        Publish::Replay { ledger, ledgers, epoch: epoch.number, stream: id, after, spans }
                     }
                     after => {
                         Publish::Follow { ledger, ledgers, epoch: epoch.number, stream: id, after, spans }

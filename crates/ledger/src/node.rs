@@ -249,9 +249,9 @@ impl LedgerNode {
                     io.send(from, Publish::NotLeader { ledger, stream }.into());
                 }
             }
-            Publish::Replay { ledger, stream, after, spans, .. } => {
+            Publish::Replay { ledger, epoch, stream, after, spans, .. } => {
                 let taken = self.with_participant(ledger, io, |participant, _| {
-                    Ok(participant.leader().map(|it| it.publisher.replay(from, stream, after, spans)))
+                    Ok(participant.leader().map(|it| it.publisher.replay(from, stream, after, spans, epoch)))
                 });
                 if taken.flatten().is_none() {
                     io.send(from, Publish::NotLeader { ledger, stream }.into());

@@ -5,6 +5,7 @@ use std::time::Duration;
 use hence_causal::Time;
 use serde::{Deserialize, Serialize};
 
+use crate::Moment;
 use crate::auth::Secret;
 use crate::ballot::Rank;
 use crate::map::NodeId;
@@ -69,4 +70,8 @@ pub struct BackupStatus {
     pub progress: Option<Progress>,
     /// Why each of these nodes' writers last gave up, if there has been no progress since.
     pub failures: Vec<(NodeId, String)>,
+    /// What was wrong with the backup when it was last read back.
+    pub damage: Option<String>,
+    /// When the controller first heard of this backup, by its own clock.
+    pub since: Option<Moment>,
 }

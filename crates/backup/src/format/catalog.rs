@@ -71,7 +71,17 @@ pub struct Head {
 impl Head {
     /// A later head's name sorts after an earlier one's.
     pub fn name(&self) -> String {
-        format!("{}/{:012}-{:016}", Head::FOLDER, self.number, self.end.time.0)
+        format!("{}/{:012}-{:016}-{}", Head::FOLDER, self.number, self.end.time.0, self.end.date_ms)
+    }
+
+    /// The number in a head's name, and the end unless an earlier release named it. `None` for any other name.
+    pub fn parse_name(name: &str) -> Option<(u64, Option<Point>)> {
+        let numbers = name.rsplit('/').next()?.split('-').map(|it| it.parse().ok());
+        match numbers.collect::<Option<Vec<u64>>>()?[..] {
+            [number, _] => Some((number, None)),
+            [number, time, date_ms] => Some((number, Some(Point { time: Time(time), date_ms }))),
+            _ => None,
+        }
     }
 }
 

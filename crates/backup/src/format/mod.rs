@@ -3,7 +3,7 @@
 //! ```text
 //! label                 which backup this is, and of which cluster
 //! fork/DATE             when the cluster last ran with another history, if it ever has
-//! head/N-TIME ──► catalog/../N ──► catalog/../N-1 ──► ...
+//! head/N-END  ──► catalog/../N ──► catalog/../N-1 ──► ...
 //!                    ├──► log/..        each ledger's entries in the commit's interval
 //!                    ├──► maps/..       apps, keys and settings ──► code/..
 //!                    ├──► indexes/..    the newest image of each span ──► images/.. ──► rows/..

@@ -13,13 +13,14 @@ use futures_util::future::OptionFuture;
 use futures_util::{StreamExt, TryStreamExt};
 use hence_wire::backup::BucketAccess;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential};
-use object_store::client::{HttpClient, HttpConnector};
+use object_store::client::{HttpClient, HttpConnector, HttpError, HttpErrorKind};
 use object_store::path::Path;
 use object_store::{
     ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, StaticCredentialProvider,
 };
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{MAX_OBJECT_BYTES, Pending, Storage};
@@ -32,6 +33,8 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_BYTES_A_SECOND: u64 = 32 << 10;
 /// A listing may have hundreds of pages.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(120);
+/// The pause before a read is tried again.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// With more puts of rows than this, a slow link has too little left for each, and for the log.
 const ROWS_AT_ONCE: usize = 2;
 
@@ -51,6 +54,7 @@ pub struct Bucket {
     prefix: Path,
     runtime: &'static Runtime,
     turns_of_rows: Arc<Semaphore>,
+    patience: Duration,
 }
 
 #[derive(Debug)]
@@ -63,8 +67,8 @@ impl HttpConnector for Direct {
 }
 
 impl Bucket {
-    /// For `s3://BUCKET/PREFIX`. It sends nothing yet.
-    pub fn new(url: &str, access: &BucketAccess) -> io::Result<Bucket> {
+    /// For `s3://BUCKET/PREFIX`. It sends nothing yet. See [`open`](super::open) for `patience`.
+    pub fn new(url: &str, access: &BucketAccess, patience: Duration) -> io::Result<Bucket> {
         let (bucket, prefix) = parse(url).ok_or_else(|| {
             io::Error::new(ErrorKind::InvalidInput, "write a bucket's name as s3://BUCKET/PREFIX")
         })?;
@@ -94,6 +98,7 @@ impl Bucket {
         Ok(Bucket {
             store: store.with_http_connector(Direct(client)).build().map_err(explain)?,
             prefix,
+            patience,
             runtime: RUNTIME.as_ref().map_err(io::Error::kind)?,
             turns_of_rows: Arc::new(Semaphore::new(ROWS_AT_ONCE)),
         })
@@ -148,13 +153,14 @@ impl Storage for Bucket {
     }
 
     fn begin_read(&self, name: &str) -> Pending<Vec<u8>> {
-        self.begin(read(self.store.clone(), self.path(name)))
+        let (store, path) = (self.store.clone(), self.path(name));
+        self.begin(persist(self.patience, move || read(store.clone(), path.clone())))
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         let path = self.path(folder);
-        let found =
-            self.runtime.block_on(within(LISTING_TIMEOUT, self.store.list_with_delimiter(Some(&path))))?;
+        let list = || within(LISTING_TIMEOUT, self.store.list_with_delimiter(Some(&path)));
+        let found = self.runtime.block_on(persist(self.patience, list))?;
         let paths = found.objects.into_iter().map(|object| object.location).chain(found.common_prefixes);
         // A console makes a folder as an empty object of that name.
         let names = paths
@@ -204,6 +210,25 @@ async fn read(store: AmazonS3, path: Path) -> io::Result<Vec<u8>> {
     Ok(within(time_for(object.meta.size), object.bytes()).await?.into())
 }
 
+/// Calls again while the server is silent or busy, for `patience` from the first time that it is.
+async fn persist<T, F: Future<Output = io::Result<T>>>(
+    patience: Duration,
+    call: impl Fn() -> F,
+) -> io::Result<T> {
+    let mut failing_since = None;
+    loop {
+        let outcome = call().await;
+        let may_pass =
+            |error: &io::Error| matches!(error.kind(), ErrorKind::TimedOut | ErrorKind::ResourceBusy);
+        if !outcome.as_ref().is_err_and(may_pass)
+            || failing_since.get_or_insert_with(Instant::now).elapsed() >= patience
+        {
+            return outcome;
+        }
+        tokio::time::sleep(RETRY_AFTER).await;
+    }
+}
+
 fn time_for(bytes: u64) -> Duration {
     TIMEOUT + Duration::from_secs(bytes / MIN_BYTES_A_SECOND)
 }
@@ -217,12 +242,19 @@ async fn within<T>(limit: Duration, call: impl Future<Output = object_store::Res
 
 /// The same failure always has the same words, so that it is logged once.
 fn explain(error: Error) -> io::Error {
+    let cause = root_cause(error.source().unwrap_or(&error));
+    let mut causes = std::iter::successors(error.source(), |&it| it.source());
+    let broke_off =
+        causes.any(|it| it.downcast_ref().is_some_and(|it: &HttpError| it.kind() != HttpErrorKind::Connect));
     let kind = match error {
         Error::NotFound { .. } => ErrorKind::NotFound,
         Error::AlreadyExists { .. } => ErrorKind::AlreadyExists,
+        _ if broke_off || cause.contains("status code: 5") || cause.contains("status code: 429") => {
+            ErrorKind::ResourceBusy
+        }
         _ => ErrorKind::Other,
     };
-    io::Error::new(kind, without_answer(&root_cause(error.source().unwrap_or(&error))))
+    io::Error::new(kind, without_answer(&cause))
 }
 
 fn root_cause(error: &dyn std::error::Error) -> String {

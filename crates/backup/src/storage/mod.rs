@@ -6,6 +6,7 @@ mod memory;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use bucket::{Bucket, SCHEME};
 pub use folder::Folder;
@@ -15,10 +16,11 @@ pub use memory::Memory;
 /// Far more than any object takes. No more of one is read.
 const MAX_OBJECT_BYTES: u64 = 1 << 30;
 
-/// The storage that a [`Target`](hence_wire::backup::Target) names. Nothing is touched yet.
-pub fn open(to: &str, access: Option<&BucketAccess>) -> io::Result<Arc<dyn Storage>> {
+/// The storage that a [`Target`](hence_wire::backup::Target) names. Nothing is touched yet. If a bucket's server is
+/// silent or busy, a read is tried again for `patience`.
+pub fn open(to: &str, access: Option<&BucketAccess>, patience: Duration) -> io::Result<Arc<dyn Storage>> {
     Ok(match access {
-        Some(access) => Arc::new(Bucket::new(to, access)?),
+        Some(access) => Arc::new(Bucket::new(to, access, patience)?),
         None => Arc::new(Folder::new(to)),
     })
 }

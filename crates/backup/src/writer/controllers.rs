@@ -56,6 +56,8 @@ pub struct Controllers {
     progress: Option<Progress>,
     /// Why this writer last gave up, until the backup gets further.
     pub failure: Option<String>,
+    /// What its node's scrub has found.
+    pub damage: Option<String>,
     due: Moment,
 }
 
@@ -73,6 +75,7 @@ impl Controllers {
             median: None,
             progress: None,
             failure: None,
+            damage: None,
             due: Moment(0),
         }
     }
@@ -174,6 +177,7 @@ impl Controllers {
             progress: self.progress,
             busy_for: busy_for.unwrap_or_default(),
             failure: self.failure.clone(),
+            damage: self.damage.clone(),
         };
         for controller in self.addresses() {
             io.send(Peer::At(controller), Archive::Report(report.clone()).into());

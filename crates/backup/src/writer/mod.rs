@@ -28,6 +28,7 @@ use hence_wire::message::archive::Archive;
 use hence_wire::message::invoke::Invoke;
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
+use crate::Scrub;
 use crate::storage::Storage;
 pub use changes::Changes;
 use controllers::{Activity, Controllers};
@@ -98,6 +99,7 @@ pub struct Writer {
     tuning: Tuning,
     controllers: Controllers,
     session: Option<Session>,
+    scrub: Scrub,
     stands_by_until: Moment,
     /// When this turn was due, and the most that any has lately been late. That is mostly time spent in the storage.
     turn_due: Moment,
@@ -120,6 +122,7 @@ impl Writer {
             tuning,
             controllers: Controllers::new(node, controller, changes),
             session: None,
+            scrub: Scrub::default(),
             stands_by_until: Moment(0),
             turn_due: Moment::NEVER,
             slowest_turn: Duration::ZERO,
@@ -130,6 +133,21 @@ impl Writer {
     /// Whether it is the one at work.
     pub fn is_writing(&self) -> bool {
         self.session.is_some()
+    }
+
+    /// It reports what this finds, if some thread runs it.
+    pub fn with_scrub(self, scrub: Scrub) -> Writer {
+        Writer { scrub, ..self }
+    }
+
+    fn direct_scrub(&mut self) {
+        let (mut scrub, target) = (self.scrub.lock(), self.controllers.target());
+        let running = target.map(|it| it.id);
+        scrub.running = running;
+        scrub.damage.take_if(|(id, _)| Some(*id) != running);
+        let wanted = target.filter(|_| self.session.is_some() || scrub.damage.is_some());
+        scrub.wanted = wanted.map(|it| (it.clone(), self.controllers.map().settings.scrub_rest));
+        self.controllers.damage = scrub.damage.clone().map(|(_, what)| what);
     }
 
     /// Notes that it has been held up `since` then. That is forgotten in a few times as long.
@@ -235,6 +253,7 @@ impl Machine for Writer {
             Moment::NEVER
         });
         self.note_turn(began, io.now());
+        self.direct_scrub();
         let activity = self
             .session
             .as_ref()

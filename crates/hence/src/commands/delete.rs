@@ -54,6 +54,7 @@ impl Delete {
         let what =
             self.family.as_ref().map_or(self.app.clone(), |it| format!("the family {it} of {}", self.app));
         ensure!(self.yes, "this would delete {what} for good; give --yes to go ahead");
+        super::backup::await_backup(cluster)?;
         let (app, command) = (self.app.as_str(), crate::random_seed());
         let mut records = Records {
             cluster,

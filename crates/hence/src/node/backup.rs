@@ -1,10 +1,11 @@
-//! The continuous backup's threads: a writer and its watcher beside each controller, and a helper on each storage node. They are threads of their
+//! The continuous backup's threads: a writer, its watcher and its scrub beside each controller, and a helper on each storage node. They are threads of their
 //! own, so that storage which hangs holds up nothing else.
 
 use std::sync::mpsc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use hence_backup::{Changes, Helper, OpenStorage, Tuning, Watcher, Writer, storage};
+use hence_backup::{Changes, Helper, OpenStorage, Scrub, Tuning, Watcher, Writer, storage};
 use hence_net::Driver;
 use hence_wire::Machine;
 use hence_wire::map::{Node, NodeId, Role};
@@ -17,8 +18,11 @@ pub fn spawn(cluster: &Cluster, id: NodeId, node: &Node, ended: &mpsc::Sender<Re
         let changes = Changes::default();
         let watcher = Watcher::new(id, controller, changes.clone());
         run("backup-watcher", cluster, ended, |_| watcher)?;
+        let scrub = Scrub::default();
+        let scrubbing = scrub.clone();
+        std::thread::Builder::new().name("backup-scrub".into()).spawn(move || scrubbing.run(&opener()))?;
         run("backup", cluster, ended, move |open| {
-            Writer::new(id, controller, changes, open, Tuning::default())
+            Writer::new(id, controller, changes, open, Tuning::default()).with_scrub(scrub)
         })?;
     }
     let sources =
@@ -29,6 +33,11 @@ pub fn spawn(cluster: &Cluster, id: NodeId, node: &Node, ended: &mpsc::Sender<Re
     Ok(())
 }
 
+/// A failure is reported at once, and another node may do better.
+fn opener() -> OpenStorage {
+    Box::new(|it| storage::open(&it.to, it.access.as_ref(), Duration::ZERO))
+}
+
 fn run<M: Machine>(
     name: &'static str,
     cluster: &Cluster,
@@ -37,7 +46,7 @@ fn run<M: Machine>(
 ) -> Result<()> {
     let (mut driver, ended) = (Driver::new(None, cluster.membership())?, ended.clone());
     std::thread::Builder::new().name(name.into()).spawn(move || {
-        let mut machine = make(Box::new(|it| storage::open(&it.to, it.access.as_ref())));
+        let mut machine = make(opener());
         ended.send(driver.run(&mut machine).with_context(|| format!("the thread {name} stopped")))
     })?;
     Ok(())

@@ -91,3 +91,13 @@ fn a_key_stays_revoked_in_a_restore_of_an_earlier_date() {
     add(&mut kept);
     assert_eq!(Client { key, ..kept.stranger() }.call("read", json!({"steps": []})).status, 401);
 }
+
+#[test]
+fn nothing_is_deleted_that_the_backup_could_not_bring_back() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 3");
+    cluster.back_up();
+    fs::rename(cluster.backup_folder(), cluster.scratch.path().join("away")).unwrap();
+    assert_says(cluster.refuses("delete contract --yes"), "the backup is behind");
+    add(&mut client);
+    cluster.run("backup stop --force");
+}

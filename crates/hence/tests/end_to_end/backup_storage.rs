@@ -1,17 +1,41 @@
 //! What the status calls backed up can be restored, whatever the storage has been through.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
 use serde_json::json;
 
-use crate::backups::{assert_verified, now_ms};
+use crate::backups::{assert_says, assert_verified, await_output, now_ms};
 use crate::harness::{Cluster, has_namespace, succeeds};
+use crate::restores::files_in;
 
 /// A date is refused if a later map stands in for its own, unless that is from within two seconds.
 const APART: Duration = Duration::from_secs(3);
+
+/// Whoever reads a pipe waits for as long as it is open.
+struct Hang {
+    folder: PathBuf,
+    pipe: fs::File,
+}
+
+impl Hang {
+    fn begin(cluster: &Cluster) -> Hang {
+        let folder = cluster.backup_folder();
+        fs::rename(&folder, folder.with_file_name("away")).unwrap();
+        fs::create_dir(&folder).unwrap();
+        succeeds(Command::new("mkfifo").arg(folder.join("label")));
+        Hang { pipe: fs::File::options().read(true).write(true).open(folder.join("label")).unwrap(), folder }
+    }
+
+    fn end(self) {
+        fs::remove_dir_all(&self.folder).unwrap();
+        fs::rename(self.folder.with_file_name("away"), &self.folder).unwrap();
+        drop(self.pipe);
+    }
+}
 
 #[test]
 fn a_copy_of_the_backup_on_storage_nodes_gets_none_of_its_log() {
@@ -41,21 +65,16 @@ fn a_copy_of_the_backup_on_storage_nodes_gets_none_of_its_log() {
 #[test]
 fn a_date_before_many_changes_of_the_map_is_restored_once_hung_storage_is_back() {
     let (cluster, mut client) = Cluster::serving_with("--storage 3");
-    let (folder, away) = (cluster.backup_folder(), cluster.scratch.path().join("away"));
     cluster.back_up();
-    fs::rename(&folder, &away).unwrap();
-    // Whoever reads a pipe waits for as long as it is open.
-    fs::create_dir(&folder).unwrap();
-    succeeds(Command::new("mkfifo").arg(folder.join("label")));
-    let pipe = fs::File::options().read(true).write(true).open(folder.join("label")).unwrap();
+    let hang = Hang::begin(&cluster);
+    // Each writer takes over in its turn, and hangs too.
+    sleep(2 * APART);
     client.write(json!([["counter.add", "n", 1]]));
     let date = now_ms() + 1000;
     sleep(Duration::from_secs(1) + APART);
     client.write(json!([["counter.add", "n", 1]]));
     (0..34).for_each(|_| drop(cluster.run("key contract --new")));
-    fs::remove_dir_all(&folder).unwrap();
-    fs::rename(&away, &folder).unwrap();
-    drop(pipe);
+    hang.end();
     cluster.run("backup stop");
 
     let (_new, mut client) = cluster.restore(&client, &format!("--storage 3 --at {date}"));
@@ -86,4 +105,44 @@ fn code_that_came_and_went_while_the_storage_was_away_is_restored() {
 
     let (_new, mut client) = cluster.restore(&client, &format!("--storage 3 --at {date}"));
     assert_eq!(client.call("version", json!({})).ok(), 2);
+}
+
+#[test]
+fn storage_that_hangs_from_the_start_is_warned_of() {
+    let (cluster, _) = Cluster::serving_with("--storage 3");
+    cluster.back_up();
+    cluster.run("down");
+    let hang = Hang::begin(&cluster);
+    cluster.up("");
+    await_output(&cluster, "status", "the backup is behind");
+    hang.end();
+}
+
+#[test]
+fn a_file_that_rots_is_warned_of() {
+    let (cluster, _) = Cluster::serving_with("--storage 3 --scrub-rest-s 1");
+    cluster.back_up();
+    let file = files_in(&cluster.backup_folder().join("code")).remove(0);
+    let mut bytes = fs::read(&file).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    // Writers that gave way may have left copies that nothing names.
+    files_in(&cluster.backup_folder().join("code")).iter().for_each(|file| fs::write(file, &bytes).unwrap());
+    await_output(&cluster, "status", "is damaged");
+    assert_says(cluster.refuses("backup stop"), "the backup's file code/");
+}
+
+#[test]
+fn stray_files_and_a_head_that_goes_once_it_is_listed_stop_no_reader() {
+    let (cluster, _) = Cluster::serving_with("--storage 3");
+    cluster.back_up();
+    cluster.run("down");
+    let (folder, window) = (cluster.backup_folder(), cluster.run("backup status backup"));
+    for head in files_in(&folder.join("head")) {
+        fs::remove_file(&head).unwrap();
+        std::os::unix::fs::symlink("nowhere", head).unwrap();
+    }
+    for stray in ["head/desktop.ini", "catalog/desktop.ini"] {
+        fs::write(folder.join(stray), "[ViewState]").unwrap();
+    }
+    assert_eq!(cluster.run("backup status backup"), window);
 }

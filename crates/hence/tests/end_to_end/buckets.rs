@@ -1,7 +1,7 @@
 //! Backups to S3, against a real server.
 
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
@@ -143,4 +143,16 @@ fn images_that_take_long_to_upload_are_kept() {
     s3.suffer(Mishap::None);
     wait_until_backed_up(&cluster);
     assert_says(cluster.run(&format!("backup verify {TO}")), "the same as the cluster's");
+}
+
+#[test]
+fn a_restore_waits_for_a_busy_server() {
+    let (s3, (cluster, mut client)) = (S3::new(), Cluster::serving_with("--storage 3"));
+    write_every_kind(&mut client, 1);
+    succeeds(&mut s3.command(&cluster, &format!("backup start {TO}")));
+    let values = read_every_kind(&client);
+    destroy(&cluster);
+    s3.suffer(Mishap::BusyUntil(Instant::now() + Duration::from_secs(6)));
+    let (_new, restored) = restore(&s3, &client, "");
+    assert!(read_every_kind(&restored) == values);
 }

@@ -121,6 +121,8 @@ pub struct WriterReport {
     pub busy_for: Duration,
     /// Why it last gave up, if the backup has got no further since.
     pub failure: Option<String>,
+    /// What was wrong with the backup when its node last read it back.
+    pub damage: Option<String>,
 }
 
 /// A controller's answer to a writer.

@@ -29,7 +29,7 @@ pub enum Publish {
     },
     /// The same for a second stream beside that one, which goes over earlier records again. No commit waits
     /// for it. With no `spans`, it ends that stream.
-    Replay { ledger: LedgerId, ledgers: LedgerId, stream: u64, after: Time, spans: Vec<Span> },
+    Replay { ledger: LedgerId, ledgers: LedgerId, epoch: u64, stream: u64, after: Time, spans: Vec<Span> },
     /// The same for a stream from a backup of `epoch`, which serves it as far as it knows the leader to have closed. It
     /// replaces no other, and no commit waits for it.
     Detour {

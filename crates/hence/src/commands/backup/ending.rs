@@ -7,7 +7,7 @@ use hence_wire::backup::Target;
 use hence_wire::map::Role;
 use hence_wire::message::admin::{Edit, Status};
 
-use super::obstacle;
+use super::{ON_DAMAGE, obstacle};
 use crate::cluster::Cluster;
 use crate::local::{Kind, Local};
 use crate::terminal::{print, wait};
@@ -61,6 +61,19 @@ fn has_diverged(status: &Status) -> bool {
         && status.backup.failures.iter().any(|(_, why)| why == hence_backup::DIVERGED)
 }
 
+/// Comes before what only a backup can undo. Until the backup has the app's code, only controllers' memory would.
+pub fn await_backup(cluster: &Cluster) -> Result<()> {
+    let status = cluster.status()?;
+    let Some(target) = status.map.backup.as_ref().filter(|_| !has_diverged(&status)) else { return Ok(()) };
+    match catch_up(cluster, target, STOP_PATIENCE)? {
+        Some(held_up) => bail!(
+            "the backup is behind, and could not undo this: {}. Run this again once it goes on, or after `hence backup stop --force`",
+            obstacle(&held_up)
+        ),
+        None => Ok(()),
+    }
+}
+
 pub fn stop(cluster: &Cluster, force: bool) -> Result<()> {
     let status = cluster.status()?;
     let Some(target) = &status.map.backup else {
@@ -68,6 +81,9 @@ pub fn stop(cluster: &Cluster, force: bool) -> Result<()> {
         return Ok(());
     };
     let waits = !force && !has_diverged(&status);
+    if waits && let Some(damage) = &status.backup.damage {
+        bail!("{damage}; {ON_DAMAGE}");
+    }
     if waits && let Some(held_up) = catch_up(cluster, target, STOP_PATIENCE)? {
         bail!(
             "the backup lacks the latest writes, and is left running: {}. Run this again once it goes on, or with --force to do \

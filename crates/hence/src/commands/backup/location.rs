@@ -2,12 +2,16 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use hence_backup::Backup;
 use hence_backup::storage::{self, SCHEME, Storage};
 use hence_wire::auth::Secret;
 use hence_wire::backup::{BucketAccess, Target};
+
+/// A restore makes millions of reads, and would begin again if one failed.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// A backup's storage, and what a writer needs to open the same.
 pub struct Location {
@@ -30,7 +34,7 @@ impl Location {
             let path: PathBuf = std::path::absolute(to)?.components().collect();
             (path.to_str().context("the folder's path must be UTF-8")?.to_owned(), None)
         };
-        Ok(Location { storage: storage::open(&to, access.as_ref())?, to, access })
+        Ok(Location { storage: storage::open(&to, access.as_ref(), PATIENCE)?, to, access })
     }
 
     /// The backup as it is now.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ending::catch_up;
-pub use ending::finish_before_down;
+pub use ending::{await_backup, finish_before_down};
 use hence_backup::format::{BackupId, Label, Object, Options};
 use hence_backup::storage::{Folder, Storage};
 use hence_causal::Time;
@@ -27,6 +27,7 @@ use crate::terminal::{print, spinner, wait};
 const MAX_LAG: Duration = Duration::from_secs(10);
 /// How long `status` waits for the first word of the writer of a cluster that has just started.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
+const ON_DAMAGE: &str = "put it back, or `hence backup stop --force` and start a backup elsewhere";
 const DEFAULTS: Options = Options {
     keep: Duration::from_secs(7 * 86_400),
     renew_after: Duration::from_secs(86_400),
@@ -201,7 +202,7 @@ fn reported_window(cluster: &Cluster) -> Result<(u64, u64)> {
     let mut status = cluster.status()?;
     ensure!(status.map.backup.is_some(), "no backup is running: `hence backup start` one, or name a folder");
     wait("Asking the backup's writer", REPORT_TIMEOUT, || {
-        if *status.backup == Default::default() {
+        if is_unheard(&status) {
             status = cluster.status()?;
             return Ok(Some(obstacle(&status)));
         }
@@ -209,6 +210,10 @@ fn reported_window(cluster: &Cluster) -> Result<(u64, u64)> {
     })?;
     let window = status.backup.progress.and_then(|progress| progress.window_ms);
     window.with_context(|| format!("no date is known to be restorable: {}", obstacle(&status)))
+}
+
+fn is_unheard(status: &Status) -> bool {
+    status.backup.progress.is_none() && status.backup.failures.is_empty()
 }
 
 /// What the backup is waiting for.
@@ -244,10 +249,15 @@ impl Summary {
         Some(Summary { to: status.map.backup.as_ref()?.to.clone(), behind_ms })
     }
 
-    /// Says why the backup is far behind, if it is.
+    /// Says that the backup is damaged, or why it is far behind.
     pub fn warning(status: &Status) -> Option<String> {
+        if let Some(damage) = &status.backup.damage {
+            return Some(format!("{damage}; {ON_DAMAGE}"));
+        }
         let is_late = Summary::of(status)?.behind_ms.map(|ms| Duration::from_millis(ms) > MAX_LAG);
-        let is_late = is_late.unwrap_or(*status.backup != Default::default());
+        let is_late = is_late.unwrap_or(
+            !is_unheard(status) || status.backup.since.is_some_and(|it| status.taken.since(it) > MAX_LAG),
+        );
         is_late.then(|| format!("the backup is behind: {}", obstacle(status)))
     }
 }

@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 
@@ -18,6 +18,8 @@ pub enum Mishap {
     Delay(Duration),
     /// Each put of rows takes this long, as on a slow link.
     SlowRows(Duration),
+    /// Every request gets 503 until then.
+    BusyUntil(Instant),
     /// A put that has succeeded is answered with 500.
     LostAnswers,
     /// As servers that predate conditional writes do.
@@ -120,6 +122,7 @@ fn forward(mut client: TcpStream, port: u16, mishap: Mishap) -> io::Result<()> {
     server.write_all(&[head.trim_end().as_bytes(), b"\r\nconnection: close\r\n\r\n", &body].concat())?;
     server.read_to_end(&mut answer)?;
     let status = match mishap {
+        Mishap::BusyUntil(end) if Instant::now() < end => 503,
         Mishap::LostAnswers if head.starts_with("PUT") && answer.starts_with(b"HTTP/1.1 200") => 500,
         Mishap::IgnoredConditions if answer.starts_with(b"HTTP/1.1 412") => 200,
         _ => return client.write_all(&answer),
