@@ -10,4 +10,4 @@
 
 **The test.** `a_date_before_many_changes_of_the_map…`, `nothing_is_deleted_that…` and `code_that_came_and_went…`.
 
-**The cost.** While the backup is behind, a controller's node may hold 128 MB of maps and 512 MB of code. With a backup, a deletion begins 2 s later.
+**The cost.** While the backup is behind, a controller's node may hold 128 MB of maps and 512 MB of code. With a backup, a deletion begins two commits later.

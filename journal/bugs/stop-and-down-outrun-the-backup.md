@@ -10,4 +10,4 @@
 
 **The test.** `stop_leaves_a_backup_running_that_lacks_writes`, `down_waits_for_the_backup` and `down_fails_if_the_backup_lacks_writes…`.
 
-**The cost.** With a backup, `down` takes about 2 s longer, or 10 s if that is held up. A first `start` takes up to a second longer.
+**The cost.** With a backup, `down` waits for two commits, which it has the writer make at once; or for 10 s if that is held up.

@@ -5,12 +5,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hence_causal::Time;
 use hence_wire::Moment;
 use hence_wire::backup::{BackupStatus, Progress};
 use hence_wire::map::{Map, NodeId};
 use hence_wire::message::archive::{News, WriterReport};
+
+const HURRY_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Backups {
@@ -21,6 +24,7 @@ pub struct Backups {
     failures: BTreeMap<NodeId, String>,
     damage: BTreeMap<NodeId, Option<String>>,
     since: Option<Moment>,
+    awaited_until: Moment,
 }
 
 impl Backups {
@@ -34,7 +38,12 @@ impl Backups {
         now: Moment,
     ) -> News {
         if self.target != target(map) {
-            *self = Backups { target: target(map), since: Some(now), ..Backups::default() };
+            *self = Backups {
+                target: target(map),
+                since: Some(now),
+                awaited_until: self.awaited_until,
+                ..Backups::default()
+            };
         }
         if let Some(node) =
             report.node.filter(|it| report.target == self.target && map.nodes.contains_key(it))
@@ -57,7 +66,13 @@ impl Backups {
             target: self.target,
             progress: self.progress,
             busy: busy.map(|(&node, _)| node),
+            is_awaited: now < self.awaited_until,
         }
+    }
+
+    /// Notes that a command has begun to wait for the backup.
+    pub fn hurry(&mut self, now: Moment) {
+        self.awaited_until = now + HURRY_FOR;
     }
 
     /// See [`Pulse::backed_up`](hence_wire::message::control::Pulse::backed_up).

@@ -65,7 +65,7 @@ pub struct ControllerState {
     pub collector: Collector,
     pub edit_queue: EditQueue,
     pub committer: Committer,
-    backups: Backups,
+    pub backups: Backups,
     retirements: Retirements,
     pub fleet: Fleet,
     chores_due: Moment,

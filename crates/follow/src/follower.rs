@@ -145,7 +145,7 @@ impl Follower {
                 let end = Publish::Replay {
                     ledger,
                     ledgers: LedgerId::MAX,
- epoch: u64::MAX,
+                    epoch: u64::MAX,
                     stream,
                     after: self.taken,
                     spans: Vec::new(),

@@ -222,6 +222,7 @@ impl Machine for Writer {
         let result = match (message, &mut self.session) {
             (Message::Archive(Archive::News(news)), session) => {
                 let must_yield = news.busy.is_some_and(|other| other < self.node || session.is_none());
+                session.iter_mut().filter(|_| news.is_awaited).for_each(|session| session.hurry(io.now()));
                 let has_map = news.map.is_some();
                 self.controllers.hear(from, news, io);
                 if must_yield

@@ -113,6 +113,12 @@ impl Session {
         Time(self.catalog.last().map_or(0, |last| last.end.time.0) + 1)
     }
 
+    /// Makes the next commit due.
+    pub fn hurry(&mut self, now: Moment) {
+        self.cut_due = self.cut_due.min(now);
+        self.tails.iter_mut().for_each(|tail| tail.hurry(now));
+    }
+
     /// See [`Tasks::imaging_since`].
     pub fn imaging_since(&self) -> Option<Moment> {
         self.tasks.imaging_since()

@@ -89,6 +89,11 @@ impl Tail {
         if self.task.is_some() { Moment::NEVER } else { self.due }
     }
 
+    /// Has it read the leader's clock again soon.
+    pub fn hurry(&mut self, now: Moment) {
+        self.due = self.due.min(now + PERIOD / 5);
+    }
+
     pub fn has_task(&self, id: u64) -> bool {
         self.task.is_some_and(|(own, ..)| own == id)
     }

@@ -35,6 +35,15 @@ impl Cluster {
         }
     }
 
+    /// Has the backup brought up to date without pause for a moment. It is only a hint.
+    pub fn hurry_backup(&self) {
+        for (mut client, _) in self.ask_all(&self.controllers(), AT_ONCE).unwrap_or_default() {
+            client.send(hence_wire::message::archive::Archive::Hurry);
+            // The answer shows that the hint has arrived.
+            _ = ask(&mut client, Command::Status, AT_ONCE);
+        }
+    }
+
     /// The newest map that a controller has.
     pub fn controllers_map(&self) -> Result<Map> {
         Ok(Arc::unwrap_or_clone(self.reach()?.swap_remove(0).1.map))

@@ -3,9 +3,13 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
 
+use hence_backup::Backup;
+use hence_backup::storage::Folder;
+use hence_lattice::Span;
 use serde_json::json;
 
 use crate::backups::{assert_says, assert_verified, await_output, now_ms};
@@ -145,4 +149,38 @@ fn stray_files_and_a_head_that_goes_once_it_is_listed_stop_no_reader() {
         fs::write(folder.join(stray), "[ViewState]").unwrap();
     }
     assert_eq!(cluster.run("backup status backup"), window);
+}
+
+/// An import voids every image, as the log does not have its rows.
+#[test]
+#[should_panic(expected = "taking new images")]
+fn known_issue_the_moment_of_an_import_cannot_be_restored() {
+    let (cluster, _) = Cluster::serving_with("--storage 3");
+    fs::write(cluster.scratch.path().join("lines"), r#"{"family": "counter", "id": "n", "value": 7}"#)
+        .unwrap();
+    cluster.back_up();
+    cluster.run("import contract lines");
+    cluster.run("backup stop");
+    let folder = Arc::new(Folder::new(cluster.backup_folder()));
+    let imported = hence_backup::last_commit(folder.clone()).unwrap().unwrap().images_from;
+    let plan = Backup::open(folder).unwrap().plan(imported, &Span::ALL.into());
+    plan.map(drop).map_err(|error| error.to_string()).unwrap();
+}
+
+/// Receipts are read from the log's entries, so those stay for as long as any is live.
+#[test]
+#[should_panic(expected = "it is still there")]
+fn known_issue_erased_data_stays_in_the_backup_for_a_receipts_life() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 3");
+    let secret = "Zq7Kx2Vw9Jm4";
+    cluster.run("backup start backup --keep-s 1 --renew-s 1");
+    client.write(json!([["register.put", "secret", secret]]));
+    client.write(json!([["register.delete", "secret"]]));
+    for _ in 0..10 {
+        client.write(json!([["counter.add", "n", 1]]));
+        sleep(Duration::from_secs(1));
+    }
+    cluster.run("backup stop");
+    let grep = Command::new("grep").args(["-rqs", secret]).arg(cluster.backup_folder().join("log")).status();
+    assert!(!grep.unwrap().success(), "it is still there");
 }

@@ -15,6 +15,7 @@ mod islands;
 mod losses;
 mod malformed;
 mod moves;
+mod replays;
 mod reprieves;
 mod restarts;
 mod restores;

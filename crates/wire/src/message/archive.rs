@@ -45,6 +45,9 @@ pub enum Archive {
         outcome: Outcome,
         objects: Vec<String>,
     },
+
+    /// To a controller, from a command that has begun to wait for the backup.
+    Hurry,
 }
 
 /// Something to read from a source, and to store in the backup.
@@ -139,6 +142,8 @@ pub struct News {
     pub progress: Option<Progress>,
     /// The first of the other writers that are at work.
     pub busy: Option<NodeId>,
+    /// A command is waiting, so the writer is not to pause between commits.
+    pub is_awaited: bool,
 }
 
 /// How the backup's copy of a log ends, so that the leader can tell whether its own log goes on from there.

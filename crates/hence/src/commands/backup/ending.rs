@@ -23,6 +23,7 @@ const DOWN_PATIENCE: Duration = Duration::from_secs(10);
 pub fn catch_up(cluster: &Cluster, target: &Target, patience: Duration) -> Result<Option<Status>> {
     let (mut failing_since, mut held_up) = (None, None);
     let (mut cuts, mut reached, mut moved) = (Vec::new(), None, Instant::now());
+    cluster.hurry_backup();
     wait("Backing up", Duration::MAX, || {
         let status = cluster.status()?;
         ensure!(
