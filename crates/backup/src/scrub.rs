@@ -1,5 +1,7 @@
 //! Reads a running backup back at a gentle pace, so that damage is found while the cluster still has the data.
 
+#![expect(clippy::disallowed_methods, reason = "it has a thread of its own, which no simulation starts")]
+
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;

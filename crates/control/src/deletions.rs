@@ -28,6 +28,7 @@ pub fn apply(edit: &DeletionEdit, map: &mut Map) -> Result<(), String> {
             };
             map.deletions.unfinished.insert(app.clone(), deletion);
         }
+        DeletionEdit::LostIds(time) => map.deletions.of_lost_ids = map.deletions.of_lost_ids.max(*time),
         DeletionEdit::End { app, command, cleared } => {
             let deletion = map.deletions.unfinished.remove(app).filter(|it| it.command == *command);
             let deletion = deletion.ok_or("another `hence delete` has taken over")?;
@@ -68,8 +69,8 @@ fn begin(name: &Text, family: &Option<Text>, command: u64, map: &mut Map) -> Res
     if family.is_none() {
         map.apps.remove(name);
         *map.deletions.apps.entry(name.clone()).or_default() += 1;
+        map.import.iter_mut().for_each(|import| import.forget(name));
     }
-    map.import.iter_mut().filter(|_| family.is_none()).for_each(|import| import.forget(name));
     Ok(Deletion { family: family.clone(), namespace, names, command })
 }
 

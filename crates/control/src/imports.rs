@@ -11,6 +11,7 @@
 //! A store that reaches the record without having prepared a span must copy that span. So the replicas
 //! that voted are kept until three are synced past the record.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -111,6 +112,14 @@ pub fn check_deploy(app: &Text, map: &Map) -> Result<(), String> {
         "this would change the family {name} while an import into {app} is under way: finish that first, or \
          `hence import {app} --abort`"
     ))
+}
+
+/// Notes which imports came before the losses that a deploy or a rollback has added to those `before` it.
+pub fn note_losses(before: &BTreeMap<Text, u64>, app: &mut App, latest: Option<&Import>) {
+    let Some(import) = latest else { return };
+    let time = if let Phase::Committed(time) | Phase::Done(time) = import.phase { time } else { import.id };
+    let new = app.retired.losses.iter().filter(|&(name, count)| before.get(name) != Some(count));
+    app.retired.imports_before_loss.extend(new.map(|(name, _)| (name.clone(), time)));
 }
 
 /// One that `app` declares otherwise than the lines of an import that has yet to take effect are parsed.

@@ -28,6 +28,11 @@ pub fn mark(app: &str) -> Key {
     Key { family: Family::new(app, Hidden::Jobs.name(), Kind::Max), id: "$ran".into() }
 }
 
+/// A max with the time of the last import into the app that was known by this `sign`. It has the family of the [`mark`].
+pub fn past_import(app: &str, sign: &str) -> Key {
+    Key { id: format!("$import/{}", blake3::hash(sign.as_bytes())).into(), ..mark(app) }
+}
+
 pub(crate) fn write_mark(app: &str) -> Write {
     let Key { family, id } = mark(app);
     Write { family, op: Op::Raise(1.0), ids: [id].into() }
@@ -60,10 +65,10 @@ pub fn must_wait(writes: &[Write], map: &Map) -> bool {
 /// Refuses a field of `$jobs` that no request could have written. A step removes only the field that its job should have.
 pub fn check_waiting(id: &str, name: &str, json: &str) -> Result<(), String> {
     // No step is taken from there.
-    if Bucket::with_id(id).is_none() {
-        return Ok(());
-    }
-    let field = Field::parse(name).filter(|field| field.to_string() == name && field.step <= MAX_STEPS);
+    let Some(bucket) = Bucket::with_id(id) else { return Ok(()) };
+    // An expiry has a date for its step.
+    let most = if bucket.has_expiries() { crate::MAX_DATE } else { MAX_STEPS };
+    let field = Field::parse(name).filter(|field| field.to_string() == name && field.step <= most);
     let field = field.ok_or_else(|| {
         format!("{name:.80} is no job's name: that is a date of 16 digits, a lower-case UUID and a step, with / between")
     })?;

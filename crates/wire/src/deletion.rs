@@ -9,6 +9,9 @@ use hence_causal::Time;
 use hence_lattice::{Family, Kind, Text};
 use serde::{Deserialize, Serialize};
 
+/// About the most that finished deletions take in the map after a deploy.
+const MAX_FINISHED_BYTES: usize = 64 << 10;
+
 /// See the module's header.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Deletions {
@@ -18,6 +21,12 @@ pub struct Deletions {
     pub unfinished: BTreeMap<Text, Deletion>,
     /// The last of each app's name, and of each family, in the order in which they ended.
     pub finished: Vec<Finished>,
+    /// All that have been dropped from those had cleared their keys by this time.
+    #[serde(default)]
+    pub forgotten: Time,
+    /// When `hence storage delete` last began to delete, if there had been any import.
+    #[serde(default)]
+    pub of_lost_ids: Time,
 }
 
 /// A deletion that has ended.
@@ -30,6 +39,24 @@ pub struct Finished {
 }
 
 impl Deletions {
+    /// The finished ones in a namespace that cleared their keys after `time`, but for the [forgotten](Self::forgotten).
+    pub fn since<'a>(&'a self, namespace: &'a str, time: Time) -> impl Iterator<Item = &'a Deletion> {
+        let later = self.finished.iter().filter(move |it| it.cleared > time);
+        later.map(|it| &it.deletion).filter(move |it| it.namespace == namespace)
+    }
+
+    /// Drops the oldest finished ones, if they take much room.
+    pub fn trim(&mut self) {
+        let mut bytes = 0;
+        let kept = self.finished.iter().rev().take_while(|it| {
+            bytes +=
+                size_of::<Finished>() + it.deletion.names.iter().map(|name| name.len() + 3).sum::<usize>();
+            bytes <= MAX_FINISHED_BYTES
+        });
+        let excess = self.finished.len() - kept.count();
+        self.forgotten = self.finished.drain(..excess).map(|it| it.cleared).fold(self.forgotten, Time::max);
+    }
+
     /// Makes those unfinished again that had not cleared their keys by `cut`. One that began after such a one's end had
     /// cleared nothing, and gives way to it, unless it has taken their app out of the map.
     pub fn rewind_to(&mut self, cut: Time) {
@@ -89,6 +116,8 @@ pub enum DeletionEdit {
     Begin { app: Text, family: Option<Text>, command: u64 },
     /// Says that all its keys have been cleared. See [`Finished::cleared`].
     End { app: Text, command: u64, cleared: Time },
+    /// See [`Deletions::of_lost_ids`].
+    LostIds(Time),
 }
 
 #[cfg(test)]

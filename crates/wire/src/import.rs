@@ -19,7 +19,7 @@ use crate::map::Declaration;
 /// The most commands that can share one import.
 pub const MAX_PARTS: u32 = 1024;
 /// How many imports before the latest the map remembers.
-const MAX_EARLIER: usize = 32;
+pub const MAX_EARLIER: usize = 32;
 
 /// The cluster's latest import. There is one at a time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ use hence_follow::Identity;
 use hence_lattice::Kind;
 use hence_registry::{Backend, Memory};
 use hence_simnet::Host;
+use hence_wire::deletion::DeletionEdit;
 use hence_wire::import::ImportEdit;
 use hence_wire::map::{Declaration, Manifest, Map, Node, NodeId, Role};
 use hence_wire::message::admin::{Command, Declined, Edit};
@@ -380,4 +381,23 @@ fn an_imports_copy_of_the_families_counts_towards_the_maps_bound() {
         matches!(&refusal, Some(Declined::Invalid(why)) if why.contains("too little room")),
         "{refusal:?}"
     );
+}
+
+#[test]
+fn deleted_apps_leave_little_in_the_map() {
+    let mut cluster = Cluster::start();
+    for (number, words) in Vec::from_iter(noise(40_000)).chunks(8000).enumerate() {
+        let family =
+            |words: &[String]| (words.concat().into(), Declaration { kind: Kind::Counter, keep: u64::MAX });
+        let (app, command) = (|| "app".into(), 1);
+        let namespace = cluster.registry.map().deletions.namespace_for("app");
+        let manifest =
+            Manifest { families: words.chunks(4).map(family).collect(), namespace, ..Manifest::default() };
+        cluster.edit(0, deploy(&number.to_string(), manifest)).unwrap();
+        assert!(hence_registry::document::encode(&cluster.registry.map().deletions).len() < 1000);
+        let (begin, cleared) = (DeletionEdit::Begin { app: app(), family: None, command }, Time(5));
+        for edit in [begin, DeletionEdit::End { app: app(), command, cleared }] {
+            cluster.edit(0, Edit::Deletion(edit)).unwrap();
+        }
+    }
 }

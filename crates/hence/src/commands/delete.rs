@@ -6,6 +6,9 @@
 //! edit that begins the deletion, and one after the last key. The map lets only the last command to have begun it end it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hence_causal::Time;
@@ -46,7 +49,7 @@ struct Records<'a> {
     cluster: &'a Cluster,
     /// No app has it. It names the guard, and is written to when nothing else is, as a guard counts only records that write.
     fence: Family,
-    last: Time,
+    last: Mutex<Time>,
 }
 
 impl Delete {
@@ -54,12 +57,20 @@ impl Delete {
         let what =
             self.family.as_ref().map_or(self.app.clone(), |it| format!("the family {it} of {}", self.app));
         ensure!(self.yes, "this would delete {what} for good; give --yes to go ahead");
-        super::backup::await_backup(cluster)?;
+        if cluster
+            .controllers_map()?
+            .deletions
+            .unfinished
+            .get(self.app.as_str())
+            .is_none_or(|it| it.family.as_deref() != self.family.as_deref())
+        {
+            super::backup::await_backup(cluster)?;
+        }
         let (app, command) = (self.app.as_str(), crate::random_seed());
-        let mut records = Records {
+        let records = Records {
             cluster,
             fence: Family::new("", app, Kind::Register),
-            last: status_after_all_writes(cluster)?.frontier,
+            last: status_after_all_writes(cluster)?.frontier.into(),
         };
         records.clear(&[])?;
         let begin = DeletionEdit::Begin { app: app.into(), family: self.family.map(Into::into), command };
@@ -67,7 +78,7 @@ impl Delete {
         let deletion = map.deletions.unfinished.get(app).filter(|it| it.command == command);
         let deletion = deletion.context("another `hence delete` has taken over")?;
 
-        let mut finish = || {
+        let finish = || {
             let waiting = spinner("Waiting for the requests that are under way");
             std::thread::sleep(map.settings.request_limit);
             drop(waiting);
@@ -77,12 +88,13 @@ impl Delete {
             if let Some(family) = &deletion.family {
                 records.cancel_expiries(app, family)?;
             }
-            records.conclude()?;
-            let end = DeletionEdit::End { app: app.into(), command, cleared: records.last };
+            let cleared = records.conclude()?;
+            let end = DeletionEdit::End { app: app.into(), command, cleared };
             anyhow::Ok((keys, cluster.edit(Edit::Deletion(end))?.version))
         };
-        let (keys, ended) =
-            finish().context("this command has not finished the deletion; see `hence status`")?;
+        let (keys, ended) = records
+            .keep_guard(map.settings.receipt_life / 4, finish)
+            .context("this command has not finished the deletion; see `hence status`")?;
         await_ledgers("Deleting", ended, cluster)
             .context("it is deleted, but writes may wait if it is declared again; see `hence status`")?;
         print(format!("Deleted {what}, with {keys} keys"));
@@ -91,8 +103,26 @@ impl Delete {
 }
 
 impl Records<'_> {
+    /// Saves a record `every` so often during `work`. Once the last one's receipt has gone, the ledger cannot tell that no
+    /// other command's has followed.
+    fn keep_guard<T>(&self, every: Duration, work: impl FnOnce() -> T) -> T {
+        std::thread::scope(|scope| {
+            let (_working, ended) = channel::<()>();
+            // After a failure, the next record of the work says why.
+            scope.spawn(move || {
+                while ended.recv_timeout(every) == Err(RecvTimeoutError::Timeout) && self.clear(&[]).is_ok() {
+                }
+            });
+            work()
+        })
+    }
+
+    fn last(&self) -> MutexGuard<'_, Time> {
+        self.last.lock().expect("no holder of the lock panics")
+    }
+
     /// Returns how many keys there were.
-    fn clear_all(&mut self, deletion: &Deletion) -> Result<usize> {
+    fn clear_all(&self, deletion: &Deletion) -> Result<usize> {
         let (cluster, families, progress) = (self.cluster, deletion.families(), spinner("Deleting"));
         let (mut count, selection) = (0, Selection::keys_of(families.iter().copied()));
         let mut clear = |keys: BTreeSet<Key>| {
@@ -108,7 +138,7 @@ impl Records<'_> {
     }
 
     /// Removes a family's expiries, which would clear what is written once the family is declared again.
-    fn cancel_expiries(&mut self, app: &str, family: &str) -> Result<()> {
+    fn cancel_expiries(&self, app: &str, family: &str) -> Result<()> {
         let reader = Reader { cluster: self.cluster, status: status_after_all_writes(self.cluster)?, app };
         let (jobs, mut writes) = (Hidden::Jobs.family(reader.status.map.namespace(app)), Vec::new());
         let mut buckets = reader.sizes(Hidden::Jobs)?;
@@ -124,17 +154,19 @@ impl Records<'_> {
         Ok(())
     }
 
-    /// Saves the last record, and returns once every new request sees it.
-    fn conclude(&mut self) -> Result<()> {
+    /// Saves the last record, and returns its time once every new request sees it.
+    fn conclude(&self) -> Result<Time> {
         let cluster = self.cluster;
         self.clear(&[])?;
+        let last = *self.last();
         wait("Deleting", LEDGERS_HEAR_WITHIN, || {
-            let is_done = has_cleared(cluster, &cluster.status()?, self.last);
+            let is_done = has_cleared(cluster, &cluster.status()?, last);
             Ok((!is_done).then(|| "gateways may still read from before that".into()))
-        })
+        })?;
+        Ok(last)
     }
 
-    fn clear(&mut self, keys: &[Key]) -> Result<()> {
+    fn clear(&self, keys: &[Key]) -> Result<()> {
         let fence = [Key { family: self.fence, id: "".into() }];
         let mut writes = BTreeMap::new();
         for Key { family, id } in if keys.is_empty() { &fence } else { keys } {
@@ -144,8 +176,9 @@ impl Records<'_> {
         self.append(writes.into_values().collect())
     }
 
-    fn append(&mut self, writes: Vec<Write>) -> Result<()> {
-        self.last = append_under(Some(self.fence.0.into()), self.cluster, 0, writes, self.last)?;
+    fn append(&self, writes: Vec<Write>) -> Result<()> {
+        let mut last = self.last();
+        *last = append_under(Some(self.fence.0.into()), self.cluster, 0, writes, *last)?;
         Ok(())
     }
 }

@@ -19,6 +19,7 @@ use hence_wire::message::admin::Edit;
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 
 use super::export_date::ExportDate;
+use super::import_repeats::{REPEAT, Refusal, Repeats, keep_earlier};
 use super::imported_jobs::JobsCheck;
 use super::lost::has_cleared;
 use crate::cluster::{Cluster, app_named};
@@ -83,14 +84,16 @@ impl Import {
 
         let total_bytes = total_bytes(&self.files)?;
         let (part, parts) = self.part.unwrap_or((0, 1));
-        let is_named = self.name.is_some();
+        let repeats = Repeats { cluster, app: &app, name: self.name.as_deref().unwrap_or_default() };
+        repeats.check_name(&map, parts)?;
+        keep_earlier(cluster, &status)?;
         let request = ImportRequest {
             app: app.as_str().into(),
-            name: self.name.unwrap_or_default().into(),
+            name: repeats.name.into(),
             part,
             parts,
             window_bytes: (self.window_mb as usize) << 20,
-            may_repeat: self.again,
+            may_repeat: self.again || parts > 1,
         };
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = self.threads.map_or(cores.min(8), |threads| threads as usize);
@@ -109,7 +112,7 @@ impl Import {
             parsed: Vec::new(),
             taken: 0,
         };
-        let (outcome, unused) = cluster.run_with(
+        let ended = cluster.run_with(
             |waker| Importer::new(map, request, input(waker)),
             |importer| {
                 progress.show(|| importer.activity());
@@ -118,25 +121,37 @@ impl Import {
                 {
                     return Some(Err(error));
                 }
-                importer.outcome().map(|outcome| Ok((outcome, importer.unused_import())))
+                if let Some((id, end)) = importer.unconfirmed() {
+                    match cluster
+                        .controllers_map()
+                        .and_then(|map| repeats.is_done(&map, end, importer.families()))
+                    {
+                        Ok(false) => importer.confirm(),
+                        // The lines stay staged.
+                        Err(fault) if !fault.is::<Refusal>() => return Some(Err(fault)),
+                        verdict => return Some(abort(cluster, id).and(verdict).map(|_| None)),
+                    }
+                }
+                importer.outcome().map(|outcome| Ok(Some((outcome, importer.unused_import()))))
             },
         )??;
         drop(progress);
 
+        let Some((outcome, unused)) = ended else {
+            await_barrier(cluster)?;
+            print(format!("Nothing is left to do, as {REPEAT}"));
+            return Ok(());
+        };
         match (outcome, unused.filter(|_| parts == 1)) {
-            (Ok(Imported::Earlier), _) => print("An import of this name is done already"),
+            (Ok(Imported::Earlier(time)), _) => {
+                repeats.check_intact(&status.map, time, None)?;
+                print("An import of this name is done already")
+            }
             (Ok(Imported::Now), _) => {
                 let (lines, bytes) =
                     (HumanCount(read.lines.load(Relaxed)), HumanBytes(read.bytes.load(Relaxed)));
                 let seconds = began.elapsed().as_secs_f64();
                 print(format!("Imported {lines} lines ({bytes}) into {app} in {seconds:.1} s"));
-            }
-            (Err(error @ ImportError::Repeat { id, is_of_latest }), _) => {
-                abort(cluster, id)?;
-                // After other lines, the caller may well mean to go back to these.
-                ensure!(is_of_latest || is_named, "nothing was imported, as {error}");
-                await_barrier(cluster)?;
-                print(format!("Nothing is left to do, as {error}"));
             }
             (Err(ImportError::Input(why)), Some(id)) if abort(cluster, id).is_ok() => {
                 bail!("{why}; nothing was imported")

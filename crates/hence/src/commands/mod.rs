@@ -13,6 +13,7 @@ mod etcd;
 mod export;
 mod export_date;
 mod import;
+mod import_repeats;
 mod imported_jobs;
 mod jobs;
 mod keys;

@@ -101,3 +101,14 @@ fn nothing_is_deleted_that_the_backup_could_not_bring_back() {
     add(&mut client);
     cluster.run("backup stop --force");
 }
+
+#[test]
+fn down_fails_if_the_backup_lacks_writes_from_before_the_ledgers_stopped() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 3");
+    cluster.back_up();
+    fs::rename(cluster.backup_folder(), cluster.scratch.path().join("away")).unwrap();
+    add(&mut client);
+    cluster.nodes("store")[0].kill();
+    cluster.nodes("store")[1].kill();
+    assert_says(cluster.refuses("down"), "is stopped, but its backup lacks the latest writes");
+}

@@ -268,3 +268,10 @@ fn a_successor_has_none_of_a_deleted_apps_log() {
     cluster.run("delete app --yes");
     assert!(!log_after("hello").contains("private"));
 }
+
+#[test]
+fn a_deletion_outlasts_a_receipts_life() {
+    let (cluster, bystander) = Cluster::serving_with("--storage 3 --request-limit-s 20 --receipt-life-s 8");
+    deploy(&cluster);
+    Tallies::during(&bystander, || assert_says(cluster.run("delete app --yes"), "Deleted app"));
+}

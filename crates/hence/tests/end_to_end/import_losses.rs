@@ -155,3 +155,69 @@ fn a_job_that_no_request_could_have_scheduled_is_a_bad_line() {
         assert!(cluster.refuses("import copy lines").contains(complaint));
     }
 }
+
+#[test]
+fn lines_of_a_deleted_family_are_imported_again_but_undo_no_write_to_another() {
+    let (cluster, mut client) = serving();
+    cluster.run("settings --request-limit-s 3");
+    write_total(&cluster, "total", 100);
+    let line = json!({"family": "balances", "id": "a", "value": 5});
+    fs::write(cluster.scratch.path().join("balance"), line.to_string()).unwrap();
+    for words in ["total", "total balance", "balance total --name seed"] {
+        cluster.run(&format!("import app {words}"));
+    }
+    client.call("deposit", json!({"id": "a"})).ok();
+    cluster.deploy(&cluster.write_app("app", &APP.replace("'paid'", "'other'")));
+    cluster.run("delete app --family paid --yes");
+    cluster.run("rollback app");
+    for words in ["balance total --name seed", "total balance", "balance total --name seed"] {
+        assert!(cluster.refuses(&format!("import app {words}")).contains("paid has been deleted"));
+    }
+    cluster.run("import app total");
+    assert_eq!(client.call("total", json!({})).ok(), 100);
+    client.call("pay", json!({})).ok();
+    cluster.run("import app total");
+    assert_eq!(client.call("total", json!({})).ok(), 101);
+    assert_eq!(client.call("balance", json!({"id": "a"})).ok(), 6);
+
+    cluster.write_app("app", &APP.replace("counter('paid')", "register('paid')"));
+    cluster.run("deploy app --allow-loss paid");
+    assert!(cluster.refuses("import app total").contains("paid has been deleted or changed"));
+    cluster.run("import app total --again");
+    assert!(cluster.run("import app total").contains("Nothing is left to do"));
+}
+
+#[test]
+fn a_repeat_is_known_after_the_map_has_forgotten_it() {
+    let (cluster, mut client) = serving();
+    write_total(&cluster, "first", 100);
+    cluster.run("import app first --name seed");
+    client.call("pay", json!({})).ok();
+    cluster.deploy(&cluster.write_app("other", APP));
+    for _ in 0..=hence_wire::import::MAX_EARLIER {
+        cluster.run("import other first --again");
+    }
+    assert!(cluster.run("import app first").contains("--again"));
+    assert!(cluster.refuses("import app first --name seed --part 0/2").contains("done already"));
+    assert_eq!(client.call("total", json!({})).ok(), 101);
+}
+
+#[test]
+fn a_renewed_expiry_is_exported_and_imported() {
+    let (cluster, _) = serving();
+    let app = format!(
+        "{APP} export const end = mutation((ctx, ms) => paid.clear(ctx, 'all', {{ at: ctx.now() + ms }}));"
+    );
+    let mut client = cluster.deploy(&cluster.write_app("app", &app));
+    cluster.run("jobs app --pause");
+    client.call("pay", json!({})).ok();
+    client.call("end", json!(3_600_000)).ok();
+    client.call("end", json!(3000)).ok();
+    assert!(export(&cluster).contains(r#""id":"@"#));
+    let mut copy = cluster.deploy(&cluster.write_app("copy", &app));
+    cluster.run("scale copy --max 0");
+    cluster.run("import copy lines");
+    assert_eq!(cluster.run("state copy paid all"), "1");
+    cluster.run("scale copy --max 1");
+    eventually("it has expired", || (copy.call("total", json!({})).ok() == 0).then_some(()));
+}

@@ -24,7 +24,9 @@ impl DeletedFamilies {
     pub fn forbid(&mut self, attempt: &Attempt, map: &Map) -> bool {
         self.follow(map);
         let is_late = |write: &Write| {
-            self.cleared.get(&self.family_of(write)).is_some_and(|&cleared| attempt.view.snapshot() < cleared)
+            // Any family may be that of a forgotten deletion.
+            let cleared = self.cleared.get(&self.family_of(write)).copied().unwrap_or_default();
+            attempt.view.snapshot() < cleared.max(map.deletions.forgotten)
         };
         attempt.writes.iter().any(is_late) && attempt.claim.is_a_request() && rules::holds(880)
     }

@@ -80,3 +80,19 @@ fn rule_880_a_ledger_that_has_not_heard_of_a_deletions_end_saves_no_held_up_clea
     let verdict = ask(&mut script, 2, Op::Clear, before);
     assert!(matches!(verdict, Verdict::FamilyDeleted), "{verdict:?}");
 }
+
+#[test]
+fn rule_880_holds_once_the_map_has_forgotten_the_deletion() {
+    let (mut script, put) = (Script::new(3, Tuning::default()), || Op::Assign(Some("1".into())));
+    let before = script.write(1).time();
+    begin_deletion(&mut script);
+    let cleared = end_deletion(&mut script);
+    script.edit(|map| {
+        map.deletions.finished[0].deletion.names.extend((0..1000).map(|it| format!("{it:0100}").into()));
+        map.deletions.trim();
+        assert_eq!(map.deletions.finished, []);
+    });
+    script.wait(seconds(1));
+    assert!(matches!(ask(&mut script, 2, put(), before), Verdict::FamilyDeleted));
+    stamp_of(ask(&mut script, 4, put(), cleared));
+}

@@ -1,6 +1,8 @@
 //! Some megabytes of an import's lines, parsed and sorted by key, so that each store's share of them is a
 //! few stretches of bytes.
 
+use std::collections::BTreeSet;
+
 use hence_lattice::spans::Spans;
 use hence_lattice::{Family, Place, Span};
 use xxhash_rust::xxh3::xxh3_64;
@@ -63,6 +65,7 @@ struct Sorted {
     bytes: Vec<u8>,
     /// Each line's place, and where its bytes begin.
     index: Vec<(Place, usize)>,
+    families: BTreeSet<Family>,
 }
 
 impl Batch {
@@ -74,7 +77,7 @@ impl Batch {
     /// Parses and sorts some lines. Those that are blank are passed over.
     pub fn parse(text: &[u8], schema: &Schema) -> Result<Batch, BadLine> {
         let (mut unsorted, mut extents, mut items) = (Vec::with_capacity(text.len()), Vec::new(), Vec::new());
-        let mut start = 0;
+        let (mut start, mut families) = (0, BTreeSet::new());
         for (number, end) in (0..).zip(memchr::memchr_iter(b'\n', text).chain([text.len()])) {
             let line = text[std::mem::replace(&mut start, end + 1)..end].trim_ascii_end();
             if line.is_empty() {
@@ -86,18 +89,27 @@ impl Batch {
             if schema.kept.iter().any(|key| key.family == family && key.id == id) {
                 continue;
             }
+            families.insert(family);
             let (place, begins) = (Place::of(&id), unsorted.len());
             Line { place, id: id.as_bytes(), family, number, items: &items }.write(&mut unsorted);
             extents.push((place, begins, unsorted.len()));
         }
         extents.sort_unstable();
-        let mut sorted =
-            Sorted { bytes: Vec::with_capacity(unsorted.len()), index: Vec::with_capacity(extents.len()) };
+        let mut sorted = Sorted {
+            bytes: Vec::with_capacity(unsorted.len()),
+            index: Vec::with_capacity(extents.len()),
+            families,
+        };
         for (place, begins, ends) in extents {
             sorted.index.push((place, sorted.bytes.len()));
             sorted.bytes.extend_from_slice(&unsorted[begins..ends]);
         }
         Ok(Batch { hash: xxh3_64(text), sorted: Some(sorted) })
+    }
+
+    /// Those that its lines name. `None` if it was only hashed.
+    pub fn families(&self) -> Option<&BTreeSet<Family>> {
+        self.sorted.as_ref().map(|sorted| &sorted.families)
     }
 
     /// Roughly the memory that it takes.
@@ -113,7 +125,7 @@ impl Batch {
 
     /// A checksummed frame of its lines in `spans`.
     pub(crate) fn piece(&self, spans: &Spans) -> Vec<u8> {
-        let Sorted { bytes, index } = self.sorted.as_ref().expect("only a parsed batch is sent");
+        let Sorted { bytes, index, .. } = self.sorted.as_ref().expect("only a parsed batch is sent");
         let offset = |line: usize| index.get(line).map_or(bytes.len(), |(_, offset)| *offset);
         let stretch = |span: Span| {
             let first = index.partition_point(|(place, _)| *place < span.first);

@@ -140,7 +140,7 @@ fn an_edit_quotes_its_controllers_clock_so_that_it_is_not_made_late() {
         part: 0,
         parts: 1,
         window_bytes: 1,
-        may_repeat: false,
+        may_repeat: true,
     };
     world.start(
         host,
@@ -175,7 +175,7 @@ fn a_command_that_joined_an_import_of_other_lines_fails_even_once_that_has_left_
         part: 0,
         parts: 1,
         window_bytes: 1,
-        may_repeat: false,
+        may_repeat: true,
     };
     let (has_ended, mut io) = (Rc::new(Cell::new(false)), Outbox::default());
     let mut importer = Importer::new(Arc::new(map.clone()), request, Slow(has_ended.clone()));
@@ -207,7 +207,7 @@ fn outcome_after(last: Import, successors: u64, is_slow: bool) -> Option<Result<
         part: 0,
         parts: 1,
         window_bytes: 1,
-        may_repeat: false,
+        may_repeat: true,
     };
     let has_ended = Rc::new(Cell::new(!is_slow));
     let mut importer = Importer::new(Arc::new(map.clone()), request, Slow(has_ended.clone()));
@@ -263,7 +263,7 @@ fn with_an_import_begun() -> Cluster {
         secrets: Default::default(),
         origins: Default::default(),
         jobs_paused: false,
-        crons_since: Default::default(),
+        crons: Default::default(),
     };
     let apps = [("test".into(), app)].into();
     cluster.restore_registry(Map { version: map.version + 1, import, apps, ..map }, 0);
@@ -280,7 +280,7 @@ fn resume_after(other: &'static str, is_stream: bool, window_bytes: usize) {
             part: 0,
             parts: 2,
             window_bytes,
-            may_repeat: false,
+            may_repeat: true,
         };
         let (host, map) = (cluster.world.add_host("command"), cluster.map().into());
         cluster.world.start(host, host.address(1), Importer::new(map, request, input));
@@ -334,7 +334,7 @@ fn a_longer_input_for_a_part_that_has_ended_does_not_spoil_the_import() {
             part,
             parts: 2,
             window_bytes: 1,
-            may_repeat: false,
+            may_repeat: true,
         };
         let (host, map) = (cluster.world.add_host("command"), cluster.map().into());
         cluster.world.start(host, host.address(1), Importer::new(map, request, Lines(batches, None)));

@@ -85,6 +85,9 @@ pub struct Retired {
     /// How often an operator has let each family lose data.
     #[serde(default)]
     pub losses: BTreeMap<Text, u64>,
+    /// The imports that took effect before each family's last loss did so by this time.
+    #[serde(default)]
+    pub imports_before_loss: BTreeMap<Text, Time>,
     /// The feeds among `families` that are declared there for code which is yet to go live (rule 311).
     #[serde(default)]
     pub announced: BTreeSet<Text>,

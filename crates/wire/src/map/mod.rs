@@ -39,7 +39,7 @@ pub const MIN_ZONES: usize = 2;
 pub const MAX_RANGES: usize = 16_384;
 /// Each takes about 0.7 KB once it has had many failovers.
 pub const MAX_LEDGERS: u16 = 256;
-/// The most that nodes and apps may take together, compressed. An import's copy of its app's families counts too.
+/// The most that nodes and apps may take together, compressed. An import's copy of its app's families counts too, and so do deletions.
 pub const MAX_NODES_AND_APPS_BYTES: usize = 384 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ use anyhow::{Result, bail, ensure};
 use hence_wire::backup::Target;
 use hence_wire::map::Role;
 use hence_wire::message::admin::{Edit, Status};
+use hence_wire::message::control::Detail;
 
 use super::{ON_DAMAGE, obstacle};
 use crate::cluster::Cluster;
@@ -62,6 +63,15 @@ fn has_diverged(status: &Status) -> bool {
         && status.backup.failures.iter().any(|(_, why)| why == hence_backup::DIVERGED)
 }
 
+/// Whether a ledger has a record that the backup has not. Ledgers go on saving while another one holds the frontier up.
+fn lacks_records(status: &Status) -> bool {
+    let latest = status.backup.progress.map(|it| it.latest);
+    status.roles.iter().any(|role| match &role.report.detail {
+        Detail::Ledger(logs) => logs.iter().any(|log| latest.is_some_and(|latest| latest < log.last)),
+        _ => false,
+    })
+}
+
 /// Comes before what only a backup can undo. Until the backup has the app's code, only controllers' memory would.
 pub fn await_backup(cluster: &Cluster) -> Result<()> {
     let status = cluster.status()?;
@@ -99,7 +109,7 @@ pub fn stop(cluster: &Cluster, force: bool) -> Result<()> {
 }
 
 /// If a cluster that is about to be stopped has a backup, stops its gateways and waits until the backup has all that they have
-/// acknowledged. A cluster that has broken down cannot give it any more, which is said, and is no failure.
+/// acknowledged. If a cluster has broken down so that nothing shows what the backup lacks, that is said, and is no failure.
 pub fn finish_before_down(local: &Local) -> Result<()> {
     let cluster = local.cluster;
     if !local.is_running() {
@@ -119,7 +129,7 @@ pub fn finish_before_down(local: &Local) -> Result<()> {
         .try_for_each(|node| local.stop(node))?;
     match catch_up(cluster, &target, DOWN_PATIENCE) {
         Ok(None) => {}
-        Ok(Some(status)) if status.frontier_age < DOWN_PATIENCE / 2 => bail!(
+        Ok(Some(status)) if status.frontier_age < DOWN_PATIENCE / 2 || lacks_records(&status) => bail!(
             "the cluster is stopped, but its backup lacks the latest writes, so keep its folder: {}",
             obstacle(&status)
         ),
