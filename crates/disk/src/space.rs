@@ -90,7 +90,7 @@ impl Ballast {
     }
 
     /// Repeats `write` while it finds the disk full, giving up more of the ballast each time.
-    fn spend_on<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    pub fn spend_on<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         loop {
             match write() {
                 Err(error) if is_full(&error) && self.shrink() => {}

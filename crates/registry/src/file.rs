@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use hence_disk::Ballast;
 use hence_wire::map::{CodeId, Map};
 use hence_wire::message::invoke::Bundle;
 use serde::de::DeserializeOwned;
@@ -27,6 +28,8 @@ const DRAFT_PREFIX: &str = "draft-";
 const ABANDONED_AFTER: Duration = Duration::from_secs(600);
 /// Code is refused if it would leave less of the disk free, which is room for many drafts of the map.
 const RESERVED_BYTES: u64 = 64 << 20;
+/// For the maps of a restart or a failover, when something else has filled the disk.
+const BALLAST_BYTES: u64 = 8 << 20;
 
 pub struct Folder(pub PathBuf);
 
@@ -117,7 +120,9 @@ impl Backend for Folder {
         new_code: Option<CodeId>,
         is_late: Option<IsLate>,
     ) -> io::Result<bool> {
-        let draft = self.draft(&document::encode(map))?;
+        // Several processes share the ballast, so its size is read each time.
+        let (document, ballast) = (document::encode(map), Ballast::open(&self.0, BALLAST_BYTES)?);
+        let draft = ballast.spend_on(|| self.draft(&document))?;
         let lock = self.lock()?;
         if self.version()? != expected || new_code.is_some_and(|id| !self.0.join(code_name(id)).exists()) {
             return Ok(false);

@@ -1,6 +1,6 @@
 //! Changing the map without a controller, in a registry that may have gone back in time.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use hence_control::MapCopy;
@@ -10,7 +10,20 @@ use hence_wire::message::admin::Declined;
 
 /// The copy of the map, and of its code, in a node's folder.
 pub fn map_copy(node: &Node, role: &str) -> Box<dyn Backend> {
-    hence_registry::open_copy(Path::new(&node.dir).join(format!("{role}-map")))
+    hence_registry::open_copy(folder_of(node, role))
+}
+
+fn folder_of(node: &Node, role: &str) -> PathBuf {
+    Path::new(&node.dir).join(format!("{role}-map"))
+}
+
+/// Where a node may have a copy.
+pub fn folders_in(node: &Node) -> [PathBuf; 2] {
+    [CONTROLLERS_COPY, STORAGE_COPY].map(|role| folder_of(node, role))
+}
+
+pub fn copies_in(node: &Node) -> [Box<dyn Backend>; 2] {
+    folders_in(node).map(hence_registry::open_copy)
 }
 
 /// The folders are apart because a node may have both roles, and each copy has one writer.
@@ -19,8 +32,7 @@ pub const STORAGE_COPY: &str = "storage";
 
 /// The newest map that is not damaged in these nodes' folders. It fails if one cannot be read, as that may be newer.
 pub fn saved_map<'a>(nodes: impl IntoIterator<Item = &'a Node>) -> std::io::Result<Option<Map>> {
-    let copies =
-        nodes.into_iter().flat_map(|node| [CONTROLLERS_COPY, STORAGE_COPY].map(|it| map_copy(node, it)));
+    let copies = nodes.into_iter().flat_map(copies_in);
     let maps = copies.map(|copy| MapCopy::read(&*copy)).collect::<std::io::Result<Vec<_>>>()?;
     Ok(maps.into_iter().flatten().max_by_key(Map::rank))
 }

@@ -200,12 +200,31 @@ pub fn tune(cluster: &Cluster, tuning: &Tuning) -> Result<hence_wire::Settings> 
         else {
             return Ok(to);
         };
-        // Another command may have changed some setting meanwhile.
-        let current = cluster.status()?.map.settings.clone();
         if error.downcast_ref() != Some(&Declined::Invalid(hence_control::SETTINGS_CHANGED.into())) {
             return Err(error);
         }
-        from = current;
+        // Another command has changed some setting meanwhile.
+        from = cluster.status()?.map.settings.clone();
     }
     Ok(from)
+}
+
+#[cfg(test)]
+mod tests {
+    use hence_wire::message::admin::{Command, Reply};
+
+    use super::*;
+    use crate::cluster::tests::with_controller;
+
+    #[test]
+    fn a_change_of_settings_whose_controller_falls_silent_has_an_unknown_outcome() {
+        let mut is_gone = false;
+        let answer = move |command, status| {
+            is_gone |= matches!(command, Command::EditOnce(..));
+            if is_gone { Err(Declined::NotNow("stopping".into())) } else { Ok(Reply::Status(status)) }
+        };
+        let tuning: Tuning = serde_json::from_str(r#"{"cache_mb": 64}"#).unwrap();
+        let error = with_controller(answer, |cluster| tune(cluster, &tuning)).unwrap_err();
+        assert!(error.to_string().contains("outcome unknown"), "{error}");
+    }
 }

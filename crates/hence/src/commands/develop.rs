@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use hence_wire::message::admin::Declined;
 use hence_wire::message::invoke::Bundle;
 
 use super::apps::{Purpose, app_in, deploy, named_after};
@@ -13,6 +14,9 @@ use super::up::{Up, down};
 use crate::cluster::Cluster;
 use crate::local::Local;
 use crate::terminal::{catch_interrupts, interrupted, print, shell_word};
+
+/// Between tries of a deploy that the cluster could not take.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// Makes a folder with a small typed app in it
 #[derive(clap::Args)]
@@ -71,6 +75,7 @@ impl Dev {
         ));
         let (mut tail, mut deployed, mut imported) = (Tail::new(app), None, Vec::new());
         let (mut was_running, mut last_report) = (true, String::new());
+        let mut failed_at: Option<Instant> = None;
         tail.more(cluster);
         while !interrupted() {
             let is_running = may_be_running(cluster);
@@ -80,11 +85,15 @@ impl Dev {
             was_running = is_running;
             let paths = files_in(&self.folder, &cluster.dir).into_iter().chain(imported.clone());
             let sources = Some(BTreeMap::from_iter(paths.filter_map(with_last_change)));
-            if sources != deployed {
-                deployed = sources;
+            let is_saved = sources != deployed;
+            if is_saved || failed_at.is_some_and(|then| then.elapsed() > RETRY_AFTER) {
+                (deployed, failed_at) = (sources, None);
                 let outcome = hence_bundler::bundle(&self.folder).map_err(Into::into).and_then(|code| {
                     imported = files_of(&code.0, &self.folder);
-                    deploy(cluster, app, code, Purpose::Developing)
+                    deploy(cluster, app, code, Purpose::Developing).inspect_err(|error| {
+                        let is_refused = matches!(error.downcast_ref(), Some(Declined::Invalid(_)));
+                        failed_at = (!is_refused).then(Instant::now);
+                    })
                 });
                 match outcome {
                     Ok(report) => {
@@ -93,7 +102,10 @@ impl Dev {
                         report.lines().filter(is_new).for_each(print);
                         last_report = report;
                     }
-                    Err(error) => print(format!("Not deployed: {error:#}")),
+                    Err(error) if is_saved || failed_at.is_none() => {
+                        print(format!("Not deployed: {error:#}"))
+                    }
+                    Err(_) => {}
                 }
             }
             tail.more(cluster).iter().for_each(print);

@@ -3,6 +3,8 @@
 //! Builds with other messages refuse each other, so it asks no node. It reads the registry and the nodes' folders, and changes
 //! neither until every check has passed.
 
+use std::io::ErrorKind::{NotFound, QuotaExceeded, StorageFull};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -77,12 +79,15 @@ fn node_in(folder: &Path) -> Result<Node> {
 
 fn check_nodes_and_apps(cluster: &Cluster, nodes: &[Node]) -> Result<Map> {
     nodes.iter().try_for_each(check_formats)?;
+    let local = cluster.description.local.as_ref().map(|_| cluster.dir.as_path());
+    let shared = local.into_iter().flat_map(|dir| ["logs", "registry"].map(|name| dir.join(name)));
+    shared.chain(nodes.iter().flat_map(folders_of)).try_for_each(|folder| check_takes_writes(&folder))?;
     let mut sources = vec![cluster.registry()?];
     let map = maps::newest(&*sources[0], nodes)?.context("neither the registry nor any folder has a map")?;
     ensure!(map.restoring.is_none(), "a restore is unfinished");
     check_upgrade(&map, nodes)?;
 
-    sources.extend(nodes.iter().map(|node| maps::map_copy(node, maps::CONTROLLERS_COPY)));
+    sources.extend(nodes.iter().flat_map(maps::copies_in));
     for (name, app) in &map.apps {
         load(name, app.code, &sources)
             .with_context(|| format!("{name} does not load, so mend and deploy it first"))?;
@@ -96,6 +101,22 @@ fn check_nodes_and_apps(cluster: &Cluster, nodes: &[Node]) -> Result<Map> {
         }
     }
     Ok(map)
+}
+
+fn folders_of(node: &Node) -> impl Iterator<Item = PathBuf> {
+    let of_data = [Role::Ledger, Role::Store].map(|role| Path::new(&node.dir).join(role_name(role)));
+    [PathBuf::from(&node.dir)].into_iter().chain(of_data).chain(maps::folders_in(node))
+}
+
+/// A node does not start on a folder that takes no write, and after a full restart the others wait for it.
+/// It does start on one that is full, or missing.
+fn check_takes_writes(folder: &Path) -> Result<()> {
+    match tempfile::tempfile_in(folder).and_then(|mut file| file.write_all(&[0]).and(file.sync_all())) {
+        Err(error) if matches!(error.kind(), NotFound | StorageFull | QuotaExceeded) => Ok(()),
+        written => written.with_context(|| {
+            format!("cannot write in {}; mend its disk, or remove its node", folder.display())
+        }),
+    }
 }
 
 /// Runs the code's top level, as an executor will.

@@ -1,5 +1,6 @@
 //! Whether every key and every ledger has three identical copies.
 
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
@@ -27,6 +28,10 @@ pub struct Verify {
     /// Goes on to the end, though it is sure to fail
     #[arg(long)]
     keep_going: bool,
+    // Off by default, as a repair after the loss of a machine is done though that is still down.
+    /// Fails too if any node or member of etcd is down. Give it before you stop another zone
+    #[arg(long)]
+    all_up: bool,
 }
 
 /// How long the comparisons go on once one has found a problem. A small cluster's end by then.
@@ -96,6 +101,8 @@ impl Verify {
         );
         shortfall.map_or(Ok(()), |it| it.await_repair(cluster))?;
         cluster.await_controllers()?;
+        check_presence(&cluster.status()?, self.all_up)?.into_iter().for_each(print);
+        ensure!(!self.all_up || Shortfall::of(cluster).is_none(), "a member of etcd is down");
 
         let (keys, ranges, ledgers) = (findings.keys, findings.ranges, map.ledgers.len());
         print(match self.quick {
@@ -110,6 +117,23 @@ impl Verify {
         });
         Ok(())
     }
+}
+
+/// Fails if most controllers are down, or with `all_up` any node. Returns a warning if fewer are.
+fn check_presence(status: &Status, all_up: bool) -> Result<Option<String>> {
+    let down = |role: Option<Role>| {
+        let down = status.roles.iter().filter(|it| !it.up && role.is_none_or(|role| role == it.role));
+        Vec::from_iter(BTreeSet::from_iter(down.map(|it| status.map.nodes[&it.node].name.as_str())))
+    };
+    let (nodes, controllers) = (down(None), down(Some(Role::Controller)));
+    ensure!(!all_up || nodes.is_empty(), "these nodes are down: {}", nodes.join(", "));
+    let names = controllers.join(", ");
+    ensure!(
+        2 * controllers.len() < status.map.with_role(Role::Controller).count(),
+        "no failure can be mended while these controllers are down: {names}"
+    );
+    Ok((!controllers.is_empty())
+        .then(|| format!("Warning: stop no other controller while these are down: {names}")))
 }
 
 /// What is wrong with the ledgers. An `audit` reads them all, which nobody need wait for if the command is sure to fail.

@@ -74,3 +74,22 @@ fn most_controllers_are_replaced_at_new_addresses_on_empty_disks() {
     }));
     expect_a_barrier(&mut client);
 }
+
+#[test]
+fn verify_tells_whether_another_zone_may_be_stopped() {
+    let (cluster, _client) = Cluster::serving_with("--storage 3 --serving 1");
+    let controllers = cluster.nodes("controller");
+    let comes_to_refuse = |words: &str, reason: &str| {
+        eventually(reason, || {
+            let output = cluster.command(words).output().unwrap();
+            (!output.status.success() && String::from_utf8_lossy(&output.stderr).contains(reason))
+                .then_some(())
+        })
+    };
+    cluster.run_until_it_succeeds("verify --all-up");
+    controllers[0].kill();
+    comes_to_refuse("verify --all-up", &format!("these nodes are down: {}", controllers[0].id));
+    assert!(cluster.run_until_it_succeeds("verify").contains("stop no other controller"));
+    controllers[1].kill();
+    comes_to_refuse("verify", "these controllers are down");
+}

@@ -299,3 +299,28 @@ fn the_tutorial_is_true() {
         }
     }
 }
+
+#[test]
+fn dev_deploys_a_save_from_while_the_cluster_was_down() {
+    let cluster = Cluster::unstarted();
+    let log = cluster.scratch.path().join("log");
+    let save = |name| {
+        cluster.write_app(
+            "app",
+            &format!("import {{ query }} from 'hence'; export const {name} = query(() => 1);"),
+        )
+    };
+    save("first");
+    let mut dev =
+        Foreground::start(&mut cluster.command(&format!("dev app --port {}", cluster.ports.first)), &log);
+    let shows =
+        |text: &str| eventually(text, || std::fs::read_to_string(&log).unwrap().contains(text).then_some(()));
+    shows(": first");
+    cluster.run("down");
+    save("second");
+    shows("Not deployed");
+    cluster.run("up --detach");
+    shows(": second");
+    assert_eq!(cluster.run("call app second"), "1");
+    dev.interrupt();
+}

@@ -268,3 +268,22 @@ fn a_store_with_no_room_for_a_copy_keeps_the_rows_that_it_cannot_read() {
     cluster.wait_until_whole();
     assert_readable(&mut client, 0..80);
 }
+
+#[test]
+fn a_local_cluster_starts_though_its_registrys_disk_is_full() {
+    if !has_namespace("--mount", "full_disks::a_local_cluster_starts_though_its_registrys_disk_is_full") {
+        return;
+    }
+    let cluster = Cluster::unstarted();
+    fs::create_dir_all(cluster.dir()).unwrap();
+    succeeds(Command::new("mount").args(["-t", "tmpfs", "-o", "size=512m", "none"]).arg(cluster.dir()));
+    let disk = SmallDisks { folders: vec![cluster.dir()], cluster };
+    disk.cluster.up(&format!("--storage 3 --serving 1 {BRISK}"));
+    let mut client = disk.cluster.deploy_contract();
+    client.write(puts(0));
+    disk.cluster.run("down");
+    disk.fill();
+    disk.cluster.run("up --detach");
+    assert_readable(&mut client, 0..1);
+    disk.cluster.run("down");
+}

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::process::Command;
 
 use serde_json::{Value, json};
 
 use crate::backups::assert_says;
-use crate::harness::{Cluster, Tallies, succeeds};
+use crate::harness::{Cluster, Tallies, has_namespace, succeeds};
 use crate::offline_export::files_of_lines;
 use crate::restores::{read_every_kind, write_every_kind};
 
@@ -66,4 +67,22 @@ fn it_has_one_apps_keys_and_replaces_nothing() {
     assert_eq!(export(&cluster, "other", "out"), [("counter/own".into(), json!(1))].into());
     assert_says(cluster.refuses("export contract out"), "exists already");
     assert_says(cluster.refuses("export unknown second"), "there is no app");
+}
+
+#[test]
+fn it_follows_a_link_and_says_what_to_name_in_a_volume() {
+    if !has_namespace("--mount", "online_export::it_follows_a_link_and_says_what_to_name_in_a_volume") {
+        return;
+    }
+    let (cluster, mut client) = Cluster::serving_with("--storage 3 --serving 1");
+    client.write(json!([["counter.add", "a", 1]]));
+    let path = |name| cluster.scratch.path().join(name);
+    ["folder", "volume"].into_iter().for_each(|name| fs::create_dir(path(name)).unwrap());
+    std::os::unix::fs::symlink(path("folder"), path("link")).unwrap();
+    assert_eq!(export(&cluster, "contract", "link")["counter/a"], 1);
+
+    succeeds(Command::new("mount").arg("--bind").args([path("volume"), path("volume")]));
+    assert_says(cluster.refuses("export contract volume"), "name a new folder in it");
+    assert_eq!(export(&cluster, "contract", "volume/export")["counter/a"], 1);
+    succeeds(Command::new("umount").arg(path("volume")));
 }

@@ -114,3 +114,14 @@ fn rows_that_are_lost_before_an_import_has_been_backed_up_are_refused_by_name() 
         (refusal.contains("nothing was repaired") && refusal.contains(&lost)).then_some(())
     });
 }
+
+#[test]
+fn damage_that_no_store_has_noticed_is_repaired() {
+    let (cluster, mut client) =
+        Cluster::serving_with(&BRISK.replace("--scrub-rest-s 1", "--scrub-rest-s 3600"));
+    cluster.back_up();
+    let value = put_trimmed_victim(&cluster, &mut client);
+    store_folders(&cluster).iter().for_each(|folder| assert!(flip(folder, "value of victim") > 0));
+    assert_ne!(cluster.run("storage recover"), "");
+    assert_eq!(client.read(json!([["register.get", "victim"]])), json!([value]));
+}

@@ -7,7 +7,7 @@ use hence_registry::Location;
 use serde_json::{Value, json};
 
 use crate::backups::assert_says;
-use crate::harness::{Client, Cluster, Tallies, succeeds};
+use crate::harness::{Client, Cluster, Tallies, has_namespace, succeeds};
 use crate::machines::{EVERYTHING, Fleet};
 use crate::restores::{files_in, read_every_kind, write_every_kind};
 
@@ -101,4 +101,35 @@ fn on_many_machines_it_only_checks() {
     );
     assert_says(cluster.refuses("upgrade --check --data mistyped"), "no node's data folder");
     assert_says(cluster.refuses("upgrade"), "on many machines");
+}
+
+#[test]
+fn a_read_only_folder_leaves_the_cluster_serving() {
+    if !has_namespace("--mount", "upgrades::a_read_only_folder_leaves_the_cluster_serving") {
+        return;
+    }
+    let (cluster, mut client) = Cluster::serving_with("--storage 3 --serving 1");
+    let node = cluster.nodes("controller").remove(1);
+    node.kill();
+    let folder = node.dir.unwrap();
+    succeeds(Command::new("mount").args(["--bind", "--read-only"]).args([&folder, &folder]));
+    let refusal = cluster.refuses("upgrade");
+    succeeds(Command::new("umount").arg(&folder));
+    assert_says(refusal, "which is as it was");
+    client.write(json!([["counter.add", "a", 1]]));
+}
+
+#[test]
+fn the_check_finds_code_in_a_storage_nodes_folder() {
+    let (cluster, _client) = Cluster::serving_with("--storage 3 --serving 1");
+    let registry = cluster.dir().join("registry");
+    let map = hence_registry::open(&Location::File(registry.clone())).unwrap().read().unwrap().unwrap();
+    let copy = hence_registry::open_copy(cluster.dir().join("nodes/storage-1/storage-map"));
+    crate::harness::eventually("the node has the code", || copy.code(map.apps["contract"].code).unwrap());
+    let controllers = cluster.nodes("controller");
+    cluster.run("down");
+    for folder in controllers.into_iter().flat_map(|node| node.dir).chain([registry]) {
+        fs::remove_dir_all(folder).unwrap();
+    }
+    assert_says(cluster.run("upgrade --check"), "loads 1 apps");
 }

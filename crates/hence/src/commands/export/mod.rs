@@ -16,6 +16,7 @@ use hence_lattice::{Family, Kind, Text};
 use hence_store::jsonl::{Lines, Summary};
 use hence_wire::map::{Declaration, Map};
 use hence_wire::message::replicate::Receipt;
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use tempfile::TempDir;
 
 use super::used_keys;
@@ -61,10 +62,20 @@ type Written = (Draft, u64, Vec<String>);
 
 impl Export {
     pub fn run(mut self, cluster: &Cluster) -> Result<()> {
-        self.out = std::path::absolute(&self.out)?;
+        // The finished export is renamed to it, which neither follows a link nor enters a volume.
+        self.out = if self.out.exists() || self.out.is_symlink() {
+            self.out.canonicalize()
+        } else {
+            std::path::absolute(&self.out)
+        }
+        .with_context(|| format!("cannot make {}", self.out.display()))?;
         let out = self.out.display();
         let is_free = !self.out.exists() || self.out.read_dir().is_ok_and(|mut names| names.next().is_none());
         ensure!(is_free, "{out} exists already; name a folder that is new or empty");
+        ensure!(
+            !is_mount_point(&self.out),
+            "{out} is a volume; name a new folder in it, such as {out}/export"
+        );
         let (draft, keys, findings) =
             if self.offline { offline::write(&self, cluster) } else { online::write(&self, cluster) }?;
         draft.outputs.iter().try_for_each(|(folder, _)| File::open(folder)?.sync_all())?;
@@ -130,6 +141,11 @@ impl Draft {
         };
         self.outputs.iter().map(begin).collect()
     }
+}
+
+fn is_mount_point(path: &Path) -> bool {
+    statx(CWD, path, AtFlags::empty(), StatxFlags::empty())
+        .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }
 
 fn finish_part(part: Part) -> Result<Vec<Summary>> {
