@@ -147,10 +147,12 @@ impl Map {
     }
 
     /// How far a frontier may have come without this ledger. A higher one shows that the ledger has closed that time.
-    pub fn unfollowed_through(&self, ledger: LedgerId) -> Time {
+    /// It is unknown from when keys begin to move to the ledger until the cutover is recorded.
+    pub fn unfollowed_through(&self, ledger: LedgerId) -> Option<Time> {
         match self.growths.iter().rfind(|growth| growth.from <= ledger && rules::holds(746)) {
-            Some(growth) => growth.cutover.map_or(Time::MAX, |cutover| cutover.time),
-            None => Time::ZERO,
+            Some(Growth { cutover: Some(cutover), .. }) => Some(cutover.time),
+            Some(_) => (ledger >= self.followed_ledgers()).then_some(Time::MAX),
+            None => Some(Time::ZERO),
         }
     }
 
@@ -191,15 +193,6 @@ mod tests {
         map.ledgers.resize(counts[0].into(), Epoch::default());
         counts.iter().for_each(|&count| map.grow_ledgers(count));
         map
-    }
-
-    /// It may have acknowledged writes by now, yet no frontier would show that its disks are old.
-    #[test]
-    #[should_panic(expected = "any disks pass")]
-    fn known_issue_an_added_ledger_has_no_ceiling_until_the_cutover_is_recorded() {
-        let mut map = grown(&[2, 3]);
-        map.ledgers[0].counts = map.counts();
-        assert!(map.unfollowed_through(2) < Time::MAX, "any disks pass");
     }
 
     fn owners(key: u128, counts: &Counts) -> Vec<LedgerId> {

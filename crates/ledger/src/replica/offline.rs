@@ -61,7 +61,7 @@ impl Remains {
         disks.iter_mut().for_each(|disk| disk.logs.resize_with(count, Log::default));
         let ledger = |index: usize| {
             let logs = Vec::from_iter(disks.iter().map(|disk| &disk.logs[index]));
-            let is_shown = reached > map.unfollowed_through(index as LedgerId);
+            let is_shown = map.unfollowed_through(index as LedgerId).is_none_or(|time| reached > time);
             let epoch = map.ledgers.get(index).cloned().unwrap_or_default();
             Ledger::of(&logs, &epoch, if is_shown { reached } else { Time::ZERO })
         };

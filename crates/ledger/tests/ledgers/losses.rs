@@ -238,6 +238,32 @@ fn a_leader_sends_no_batch_after_a_growth_until_its_disk_has_the_counts() {
     assert!(matches!(script.request(1), Verdict::Moved { to: 1, .. }));
 }
 
+#[test]
+fn an_added_ledger_goes_on_from_its_disks_only_once_the_cutover_shows_that_they_are_not_old() {
+    for are_old in [false, true] {
+        let mut script = Script::new(3, Tuning::default());
+        script.edit(|map| map.grow_ledgers(2));
+        script.await_next_epoch();
+        script.wait(seconds(1));
+        let reports = script.registry.borrow().reports.clone().into_values();
+        let cutover = reports.flat_map(|it| it.leading).find(|it| it.ledger == 0).unwrap().cutover;
+        let mut images = [0, 1, 2].map(|node| script.disk(node).image());
+        script.wait(seconds(2));
+        if !are_old {
+            images = [0, 1, 2].map(|node| script.disk(node).image());
+        }
+        (0..3).for_each(|node| script.kill(node));
+        script.registry.borrow_mut().closed = script.wall() - millis(500);
+        (0..).zip(images).for_each(|(node, image)| bring_back(&mut script, node, image));
+        script.wait(seconds(5));
+        assert_eq!(script.map().ledgers[1].number, 1);
+
+        script.edit(|map| map.growths[0].cutover = cutover);
+        script.wait(seconds(5));
+        assert_eq!(script.map().ledgers[1].number, if are_old { 1 } else { 2 });
+    }
+}
+
 fn follow(script: &mut Script, epoch: u64, after: Time) -> Published {
     let follow = Publish::Follow {
         ledger: 0,
