@@ -1,11 +1,12 @@
 //! Mutual TLS between the holders of one cluster's certificates.
 //!
 //! A certificate says only "I belong to this cluster", so addresses may change without a new one.
-//! None expires: a node whose wall clock is wrong must not drop out.
+//! Their dates count for nothing: a node whose wall clock is wrong must not drop out.
 //!
 //! The curves are named, as both libraries default to P-384, whose handshakes cost milliseconds.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
@@ -13,8 +14,9 @@ use rcgen::{
 };
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
 
 /// The name that every member's certificate carries.
@@ -56,6 +58,7 @@ impl Authority {
     /// Admits a member. `hosts` (names or IP addresses) matter only to HTTPS clients and to etcd.
     pub fn issue(&self, name: &str, hosts: &[String]) -> Result<Credentials, BadCredentials> {
         let mut parameters = CertificateParams::new([&[MEMBER.to_owned()], hosts].concat())?;
+        parameters.not_before = Self::parameters().not_before;
         // etcd complains of each request whose certificate has a common name.
         parameters.distinguished_name.remove(DnType::CommonName);
         parameters.distinguished_name.push(DnType::OrganizationalUnitName, name);
@@ -72,10 +75,22 @@ impl Authority {
 
     fn parameters() -> CertificateParams {
         let mut parameters = CertificateParams::default();
+        // etcd and its clients go by the wall clock, which shows this day after a flat battery.
+        parameters.not_before = rcgen::date_time_ymd(1970, 1, 1);
         parameters.distinguished_name.push(DnType::CommonName, "Hence cluster authority");
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::DigitalSignature];
         parameters
+    }
+}
+
+/// A date on which every cluster's certificates are valid, to stand for the wall clock.
+#[derive(Debug)]
+struct FixedDate;
+
+impl TimeProvider for FixedDate {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(1_000_000_000)))
     }
 }
 
@@ -94,13 +109,13 @@ impl Tls {
         let (roots, provider) = (Arc::new(roots), provider());
         let (chain, key) = parse(&credentials.certificate, &credentials.key)?;
 
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
+        let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(FixedDate))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         // All members share one name, so a ticket would mostly be offered to the wrong one.
         client.resumption = rustls::client::Resumption::disabled();
-        let mut server = ServerConfig::builder_with_provider(provider.clone())
+        let mut server = ServerConfig::builder_with_details(provider.clone(), Arc::new(FixedDate))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
             .with_single_cert(chain, key)?;
