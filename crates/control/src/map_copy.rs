@@ -15,6 +15,8 @@ use hence_wire::map::{CodeId, Map, Node, NodeId, Role};
 use hence_wire::message::invoke::Bundle;
 
 const SAVE_AGAIN: Duration = Duration::from_secs(2);
+/// A write that has taken this long counts as failed, until it ends. A disk that is only slow is waited for (rule 515).
+const HUNG_AFTER: Duration = Duration::from_secs(15);
 
 /// The role in whose thread a storage node keeps its copy. A ledger's is the less able to spare time for large code.
 pub fn keeper_of(node: &Node) -> Option<Role> {
@@ -184,21 +186,38 @@ impl MapCopy {
                 self.code_on_disk = code;
                 self.trouble = None;
             }
-            Err(error) => {
-                let trouble = format!("it cannot save its copy of the map: {error}");
-                if self.trouble.is_none() {
-                    tracing::warn!("{trouble}");
-                }
-                self.trouble = Some(trouble);
-            }
+            Err(error) => self.note_trouble(error),
         }
+    }
+
+    fn note_trouble(&mut self, cause: impl std::fmt::Display) {
+        let trouble = format!("it cannot save its copy of the map: {cause}");
+        if self.trouble.is_none() {
+            tracing::warn!("{trouble}");
+        }
+        self.trouble = Some(trouble);
+    }
+
+    /// While the disk hangs, every map fails to be written. Returns when it next needs a turn.
+    fn watch_write(&mut self, now: Moment) -> Moment {
+        let overdue = self.last_write + HUNG_AFTER;
+        if now < overdue {
+            return overdue;
+        }
+        self.note_trouble("its disk does not answer");
+        let had_tried = self.has_tried();
+        self.tried = self.rank();
+        if had_tried { Moment::NEVER } else { now }
     }
 
     /// Starts a write if one is due. One of only ranges comes no sooner than `rest` after the last.
     /// Returns when it next needs a turn.
     pub(crate) fn write(&mut self, rest: Duration, now: Moment) -> Moment {
+        if self.is_writing {
+            return self.watch_write(now).min(self.disk.due());
+        }
         let has_code = self.code_to_write.values().any(Option::is_some);
-        let is_needed = !self.is_writing && (self.written < self.rank() || has_code);
+        let is_needed = self.written < self.rank() || has_code;
         let Some(map) = self.latest.clone().filter(|_| is_needed) else { return self.disk.due() };
         let due = match self.trouble {
             _ if !self.has_tried_essentials() || self.tried < self.epochs_since => now,
@@ -213,6 +232,6 @@ impl MapCopy {
         self.disk.submit(Request::Keep { map, code: code.collect() }, now);
         self.is_writing = true;
         self.last_write = now;
-        self.disk.due()
+        self.watch_write(now).min(self.disk.due())
     }
 }

@@ -182,6 +182,25 @@ fn rule_515_no_node_hears_of_a_failover_or_a_deploy_until_most_controllers_have_
 }
 
 #[test]
+fn controllers_whose_disks_hang_go_on_in_the_end_but_call_no_deploy_done() {
+    let mut machines = Machines::start(6, 3, 1);
+    for index in [0, 1] {
+        machines.stop([index]);
+        machines.boot_with(index, |disk| MapCopy::open(Box::new(disk.clone()), |_| Box::new(Hung)).unwrap());
+        machines.world.run_for(ms(3000));
+    }
+    machines.world.run_for(ms(15_000));
+    let leader = machines.members()[0];
+    machines.stop([leader]);
+    machines.world.run_for(ms(2000));
+    let other = (leader + 1) % 3;
+    assert!(matches!(machines.write(other, 1), Some(Verdict::Saved(_))));
+    assert!(
+        machines.deploy(other, "second").unwrap_err().to_string().contains("too few nodes have saved it")
+    );
+}
+
+#[test]
 fn controllers_whose_disks_fail_go_on_but_call_no_deploy_done() {
     let mut machines = Machines::start(6, 3, 1);
     machines.all[..2].iter().for_each(|it| it.controllers_copy.set_down(true));
