@@ -1,6 +1,10 @@
 //! Members of etcd restart, some on old images of their disks. A frozen process stands for one that is cut off.
 
+use std::net::{TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
+use std::thread::sleep;
+use std::time::Duration;
 
 use crate::harness::eventually;
 use crate::identity::copy;
@@ -121,6 +125,43 @@ fn an_old_image_is_admitted_by_a_majority_while_another_member_is_away() {
     // It votes: there is no majority without it.
     registry.kill(&[1]);
     registry.fleet.ask_etcd(2, "put key newer");
+}
+
+#[test]
+fn an_old_image_ignores_heartbeats_that_its_old_leader_had_queued() {
+    let mut registry = Registry::new();
+    [0, 1].into_iter().for_each(|machine| registry.make_image(machine));
+    let leads = |&machine: &usize| registry.fleet.ask_etcd(machine, "endpoint status").contains("true");
+    let leader = eventually("etcd has a leader", || (0..5).find(leads));
+    let member = usize::from(leader == 0);
+    let others = Vec::from_iter((0..5).filter(|it| ![leader, member].contains(it)));
+    registry.fleet.ask_etcd(member, "put key new");
+    registry.go_back_to_image(member);
+    let peer_port = (host(member), registry.fleet.etcd_port + 1);
+    let deaf = TcpListener::bind(&peer_port).unwrap();
+    sleep(Duration::from_secs(1));
+    registry.signal(&[leader], libc::SIGSTOP);
+    drop(deaf);
+
+    // The member is held between its admission and etcd's start, so that it hears the old leader first.
+    let (gate, folder) = (registry.path("etcd".into()), registry.path(String::new()));
+    let script =
+        r#"[ "$1" = --version ] || until [ -e go ]; do sleep 0.1; done; PATH=${PATH#*:}; exec etcd "$@""#;
+    std::fs::write(&gate, format!("#!/bin/sh\n{script}")).unwrap();
+    std::fs::set_permissions(gate, PermissionsExt::from_mode(0o700)).unwrap();
+    let mut start =
+        registry.fleet.cluster.command(&format!("etcd --address {} --data etcd-{member}", host(member)));
+    start.env("PATH", format!("{}:{}", folder.display(), std::env::var("PATH").unwrap()));
+    registry.members[member] = Some(Foreground::start(&mut start, &folder.join("held.log")));
+    eventually("it is admitted", || registry.fleet.log("held").contains("is admitted").then_some(()));
+    registry.signal(&others, libc::SIGSTOP);
+    std::fs::write(folder.join("go"), "").unwrap();
+    eventually("etcd listens", || TcpStream::connect(&peer_port).ok());
+    registry.signal(&[leader], libc::SIGCONT);
+    sleep(Duration::from_secs(2));
+    assert!(!registry.fleet.log("held").contains("panic"), "{}", registry.fleet.log("held"));
+    registry.signal(&others, libc::SIGCONT);
+    registry.assert_have_new_value(&[member]);
 }
 
 #[test]

@@ -1,9 +1,10 @@
-//! As much of etcd's write-ahead log as tells whose it is, and where it ends.
+//! As much of etcd's write-ahead log as tells whose it is, where it ends, and which term its member is in.
 //!
 //! A file is a run of frames, and then zeros. A frame is a length, a record in protocol buffers, and padding.
 
 use std::fs::File;
 use std::io::{self, BufReader, Read};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use prost::Message;
@@ -31,31 +32,55 @@ impl Log {
     pub fn read(mut files: Vec<PathBuf>) -> io::Result<Option<Log>> {
         files.sort();
         let Some(newest) = files.last() else { return Ok(None) };
-        let (mut reader, mut is_whole) = (Reader::default(), false);
-        // The newest may have no entry yet. The one before was ended because it was full of them.
-        for file in &files[files.len().saturating_sub(2)..] {
-            is_whole = reader.read(file)?;
-        }
-        let Reader { mut log, snapshots, committed, .. } = reader;
+        let Reader { mut log, snapshots, state, end, .. } = Reader::through(&files)?;
         // A leader's snapshot replaces the entries, but only once the member has noted it as committed.
-        log.last = snapshots.into_iter().filter(|&(_, index)| index <= committed).fold(log.last, Ord::max);
-        log.has_only_founding = is_whole && newest.ends_with(FIRST_FILE) && log.last.0 <= FOUNDING_TERM;
+        log.last =
+            snapshots.into_iter().filter(|&(_, index)| index <= state.committed).fold(log.last, Ord::max);
+        log.has_only_founding = end.is_some() && newest.ends_with(FIRST_FILE) && log.last.0 <= FOUNDING_TERM;
         Ok(Some(log))
     }
+}
+
+/// Puts a stopped member in `term`, as a message from that term's leader would, so that it ignores earlier leaders.
+/// A log with a torn or damaged end is left for etcd to judge.
+pub fn raise_term(mut files: Vec<PathBuf>, term: u64) -> io::Result<()> {
+    files.sort();
+    let Reader { state, checksum, end, .. } = Reader::through(&files)?;
+    let Some((newest, end)) = files.last().zip(end).filter(|_| state.term < term) else { return Ok(()) };
+    let data = State { term, ..state }.encode_to_vec();
+    let record =
+        Record { kind: STATE, checksum: crc32c::crc32c_append(checksum, &data), data }.encode_to_vec();
+    let padding = record.len().next_multiple_of(8) - record.len();
+    let head = record.len() as u64 | if padding > 0 { (0x80 | padding as u64) << 56 } else { 0 };
+    let file = File::options().write(true).open(newest)?;
+    file.write_all_at(&[&head.to_le_bytes(), &record[..], &vec![0; padding]].concat(), end)?;
+    file.sync_data()
 }
 
 #[derive(Default)]
 struct Reader {
     log: Log,
     snapshots: Vec<(u64, u64)>,
-    committed: u64,
+    state: State,
     /// Of the data of all records so far.
     checksum: u32,
+    /// Where the last file's next frame would go, unless one of them is torn or damaged.
+    end: Option<u64>,
 }
 
 impl Reader {
-    /// Takes a file's records up to the first that is torn or damaged. Returns whether there is no such.
-    fn read(&mut self, file: &Path) -> io::Result<bool> {
+    fn through(sorted: &[PathBuf]) -> io::Result<Reader> {
+        let mut reader = Reader::default();
+        // The newest may have no entry yet. The one before was ended because it was full of them.
+        for file in &sorted[sorted.len().saturating_sub(2)..] {
+            reader.end = reader.read(file)?;
+        }
+        Ok(reader)
+    }
+
+    /// Takes a file's records up to the first that is torn or damaged. Returns where they end, if there is no such.
+    fn read(&mut self, file: &Path) -> io::Result<Option<u64>> {
+        let mut end = 0;
         let mut file = BufReader::new(File::open(file)?);
         let mut next = |count| {
             let mut bytes = Vec::new();
@@ -64,12 +89,13 @@ impl Reader {
         loop {
             let head = next(8)?.try_into().map_or(0, u64::from_le_bytes);
             if head == 0 {
-                return Ok(next(ZEROS_AT_THE_END)?.iter().all(|&byte| byte == 0));
+                return Ok(next(ZEROS_AT_THE_END)?.iter().all(|&byte| byte == 0).then_some(end));
             }
-            let (record, _padding) = (next(head & u64::from(u32::MAX))?, next(head >> 56 & 7)?);
+            let (record, padding) = (next(head & u64::from(u32::MAX))?, next(head >> 56 & 7)?);
             if self.take(&record).is_none() {
-                return Ok(false);
+                return Ok(None);
             }
+            end += (8 + record.len() + padding.len()) as u64;
         }
     }
 
@@ -86,7 +112,7 @@ impl Reader {
             }
             // An entry replaces any that had its index or a higher one.
             ENTRY => self.log.last = Entry::decode(&*data).map(|it| (it.term, it.index)).ok()?,
-            STATE => self.committed = State::decode(&*data).ok()?.committed,
+            STATE => self.state = State::decode(&*data).ok()?,
             SNAPSHOT => self.snapshots.push(Snapshot::decode(&*data).map(|it| (it.term, it.index)).ok()?),
             CHECKSUM => {}
             _ => return None,
@@ -130,6 +156,8 @@ struct Entry {
 
 #[derive(Message)]
 struct State {
+    #[prost(uint64, tag = "1")]
+    term: u64,
     #[prost(uint64, tag = "3")]
     committed: u64,
 }

@@ -79,8 +79,12 @@ impl Etcd {
         etcd_version()?;
         loop {
             if let Some(log) = self.log()?
-                && restarted::wait(cluster, &config, planned, own, log)? == Admission::Admitted
+                && let Admission::Admitted(term) = restarted::wait(cluster, &config, planned, own, log)?
             {
+                if let Some(term) = term {
+                    wal::raise_term(files_in(&self.log_folder(), "wal")?, term)
+                        .context("cannot write to etcd's log")?;
+                }
                 let members =
                     planned.iter().map(|it| Member { id: 0, name: it.name(), peer_url: it.peer_url() });
                 return Ok(as_existing(own, &Vec::from_iter(members)));

@@ -6,6 +6,7 @@
 //! - **A majority serves without it.** It has that majority save one more entry. Every earlier entry is then on a majority that
 //!   this member is no part of, so it has forgotten nothing that anybody relies on, and is like one that is merely behind. It also
 //!   has them change their leader, as a leader remembers how far each follower has come and never sends that part again.
+//!   It starts in the new leader's term, since messages of the old one may still be on their way.
 //! - **All the others have answered.** While fewer than half of the disks are old or empty, the newest log has every committed
 //!   entry. Waiting members start, newest log first, until a bare majority runs. No election can then do without the newest log.
 //!   The rest wait until that majority serves.
@@ -28,9 +29,9 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// A release is about the fault at hand, and must not decide a later one.
 const RELEASE_STANDS_FOR: Duration = Duration::from_secs(60);
 
-#[derive(PartialEq)]
 pub enum Admission {
-    Admitted,
+    /// With the term of the majority that serves without it, if one does.
+    Admitted(Option<u64>),
     /// The registry no longer lists the member whose disk this is, so it has to enter as a newcomer.
     Removed,
 }
@@ -60,7 +61,7 @@ pub fn wait(
             if let Ok(admission) = verdict.recv_timeout(ASK_AGAIN_AFTER) {
                 return admission;
             } else if this.may_start() {
-                return Admission::Admitted;
+                return Admission::Admitted(None);
             }
         }
     };
@@ -77,7 +78,7 @@ fn wait_for_a_majority(members: &Members, id: u64) -> Admission {
                 return Admission::Removed;
             } else if term > *first_term.get_or_insert(term) {
                 eprintln!("This member is admitted by a majority that serves without it");
-                return Admission::Admitted;
+                return Admission::Admitted(Some(term));
             } else if members.transfer_leadership().is_ok() {
                 continue;
             }
