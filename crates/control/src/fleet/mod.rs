@@ -4,6 +4,7 @@
 //! many slots there are ([`scaler`]) and which agent fills each ([`plan`]). Agents tell every
 //! controller what they run, and a roster is a function of those rolls alone. So all controllers
 //! arrive at the same one without talking, and a new leader takes the rolls as its first plan.
+//! One that does not hear an agent gets its roll from the others, as the leader may still be using it.
 
 mod ejections;
 mod plan;
@@ -36,6 +37,8 @@ const ROUND: Duration = Duration::from_millis(250);
 const GATHER_A_SLOT: Duration = Duration::from_micros(80);
 /// A silent agent's executors may be well. They stay in the roster this long, unless replaced.
 const REMEMBERED: Duration = Duration::from_secs(5);
+/// Meanwhile other controllers are asked this often for its roll.
+const ASK_FOR_ROLL: Duration = Duration::from_secs(1);
 /// The most silent agents that advice names.
 const NAMED: usize = 5;
 
@@ -161,7 +164,22 @@ impl Fleet {
         }
     }
 
-    pub fn receive(&mut self, peer: Peer, message: fleet::Fleet, now: Moment) {
+    /// Asks a controller, which finds the nodes `down`, about the agents that are silent only here.
+    pub fn ask_for_missed_rolls(&self, controller: Peer, down: &[NodeId], map: &Map, io: &mut dyn Io) {
+        let now = io.now();
+        let gone_at =
+            |node| self.agents.get(&node).map_or(self.listening_since + self.roll_call(), |it| it.gone_at);
+        let agents = map.with_role(Role::Agent).map(|(node, _)| node);
+        let missed = Vec::from_iter(
+            agents.filter(|&node| now >= gone_at(node) + ASK_FOR_ROLL && !down.contains(&node)),
+        );
+        if !missed.is_empty() {
+            io.send(controller, fleet::Fleet::AskRolls(missed).into());
+        }
+    }
+
+    pub fn receive(&mut self, peer: Peer, message: fleet::Fleet, io: &mut dyn Io) {
+        let now = io.now();
         let gone_at = now + self.silence();
         match message {
             fleet::Fleet::Roll(roll) => {
@@ -178,6 +196,29 @@ impl Fleet {
                     let used: f32 = busy.iter().map(|(_, cores)| cores).sum();
                     self.ejections.observe_load(agent.roll.agent, used / agent.roll.cores.max(1) as f32, now);
                     (agent.busy, agent.machine_busy, agent.gone_at) = (busy, machine_busy, gone_at);
+                }
+            }
+            fleet::Fleet::AskRolls(agents) => {
+                let heard =
+                    agents.iter().filter_map(|node| self.agents.get(node)).filter(|it| now < it.gone_at);
+                io.send(peer, fleet::Fleet::Rolls(heard.map(|it| it.roll.clone()).collect()).into());
+            }
+            // Such an agent counts as having just gone: it is in the rosters, and in no plan.
+            fleet::Fleet::Rolls(rolls) => {
+                for roll in rolls {
+                    let known = self.agents.get(&roll.agent);
+                    if known.is_none_or(|agent| now >= agent.gone_at) {
+                        let peer = known.map_or(peer, |agent| agent.peer);
+                        let agent = Agent {
+                            peer,
+                            roll,
+                            busy: Vec::new(),
+                            machine_busy: 0.0,
+                            gone_at: now,
+                            told: None,
+                        };
+                        self.agents.insert(agent.roll.agent, agent);
+                    }
                 }
             }
             fleet::Fleet::Assign { .. } | fleet::Fleet::LeaderLost => {}

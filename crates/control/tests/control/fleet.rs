@@ -409,3 +409,16 @@ fn a_controller_that_hears_no_agent_names_them_before_it_asks_for_a_new_machine(
     (4..7).for_each(|node| _ = cluster.edit(0, Edit::Remove { node }).unwrap());
     assert_eq!(advice(&mut cluster), ["room for 3 executors of app: join a machine with an agent"]);
 }
+
+#[test]
+fn rosters_follow_an_agent_that_only_the_leader_hears() {
+    let mut cluster = Cluster::scaled(3, 3);
+    cluster.world.partition(&cluster.agents[..1], &cluster.controllers[1..]);
+    let gateways = cluster.gateways.map(|gateway| cluster.world.host_of(gateway));
+    cluster.world.partition(&gateways, &cluster.controllers[..1]);
+    cluster.load(0.1, ms(15_000));
+    assert_eq!(cluster.serving_by_machine(), [1, 1, 1]);
+    cluster.scale(6, 6);
+    cluster.load(0.1, ms(3000));
+    assert_eq!(cluster.serving_by_machine(), [2, 2, 2]);
+}

@@ -52,6 +52,7 @@ mod offline_export;
 mod old_images;
 mod online_export;
 mod operating;
+mod power_cuts;
 mod registry;
 mod repairs;
 mod repositories;

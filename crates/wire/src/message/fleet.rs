@@ -31,6 +31,10 @@ pub enum Fleet {
         /// The share of its whole machine that was busy meanwhile, whatever with.
         machine_busy: f32,
     },
+    /// From a controller that does not hear these agents, to one that does.
+    AskRolls(Vec<NodeId>),
+    /// The answer.
+    Rolls(Vec<Roll>),
 }
 
 /// An agent's executors.
