@@ -145,15 +145,14 @@ fn an_old_image_ignores_heartbeats_that_its_old_leader_had_queued() {
 
     // The member is held between its admission and etcd's start, so that it hears the old leader first.
     let (gate, folder) = (registry.path("etcd".into()), registry.path(String::new()));
-    let script =
-        r#"[ "$1" = --version ] || until [ -e go ]; do sleep 0.1; done; PATH=${PATH#*:}; exec etcd "$@""#;
+    let script = r#"[ "$1" = --version ] || until [ -e go ]; do touch held; sleep 0.1; done; PATH=${PATH#*:}; exec etcd "$@""#;
     std::fs::write(&gate, format!("#!/bin/sh\n{script}")).unwrap();
     std::fs::set_permissions(gate, PermissionsExt::from_mode(0o700)).unwrap();
     let mut start =
         registry.fleet.cluster.command(&format!("etcd --address {} --data etcd-{member}", host(member)));
     start.env("PATH", format!("{}:{}", folder.display(), std::env::var("PATH").unwrap()));
     registry.members[member] = Some(Foreground::start(&mut start, &folder.join("held.log")));
-    eventually("it is admitted", || registry.fleet.log("held").contains("is admitted").then_some(()));
+    eventually("it is admitted", || folder.join("held").exists().then_some(()));
     registry.signal(&others, libc::SIGSTOP);
     std::fs::write(folder.join("go"), "").unwrap();
     eventually("etcd listens", || TcpStream::connect(&peer_port).ok());
