@@ -123,9 +123,9 @@ test("a refusal says that nothing was applied only of a key that was never sent 
   await assert.rejects(hence.call("f", {}, { idempotencyKey: "mine" }), { applied: "unknown" });
 });
 
-test("an empty key is never sent", async (t) => {
+test("a key that is empty, or that a header would trim, is never sent", async (t) => {
   const one = await gateway(t, (response) => ok(response, "t"));
-  for (const idempotencyKey of ["", " "]) await assert.rejects(client([one]).call("f", {}, { idempotencyKey }), TypeError);
+  for (const idempotencyKey of ["", " ", "x1 ", "\tx1", "x1\n"]) await assert.rejects(client([one]).call("f", {}, { idempotencyKey }), TypeError);
   assert.equal(one.seen.length, 0);
 });
 

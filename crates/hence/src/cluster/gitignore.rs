@@ -27,3 +27,10 @@ pub fn add(folder: &Path, entries: &[&str]) -> io::Result<()> {
     }
     if is_ours { super::close(&path) } else { Ok(()) }
 }
+
+/// The same, for a process that must start even on a full disk.
+pub fn add_or_warn(folder: &Path, entries: &[&str]) {
+    if let Err(error) = add(folder, entries) {
+        tracing::warn!("cannot write a {FILE} in {}: {error}", folder.display());
+    }
+}

@@ -56,6 +56,13 @@ pub struct Call {
     authority: Option<PathBuf>,
 }
 
+/// A header that a gateway will read as just this text. Without its outer spaces it would name something else.
+fn header_for(what: &str, text: &str) -> Result<HeaderValue> {
+    ensure!(!text.trim().is_empty(), "{what} is empty");
+    ensure!(text.trim_ascii() == text, "{what} cannot begin or end with white space");
+    HeaderValue::from_bytes(text.as_bytes()).with_context(|| format!("no header can hold {what}"))
+}
+
 impl Call {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         self.send(cluster).map(print)
@@ -84,11 +91,9 @@ impl Call {
         if internal {
             key = hence_gateway::internal_key(&status.map, blake3::hash(key.as_bytes()).as_bytes());
         }
-        let user = user.map(|id| HeaderValue::from_bytes(id.as_bytes())).transpose();
-        let user = user.context("no header can hold the user's id")?;
+        let user = user.map(|id| header_for("the user's id", &id)).transpose()?;
         if let Some(key) = &idempotency_key {
-            ensure!(!key.trim().is_empty(), "the idempotency key is empty");
-            HeaderValue::from_bytes(key.as_bytes()).context("no header can hold the idempotency key")?;
+            header_for("the idempotency key", key)?;
         }
         // A load balancer may have made attempts of its own, so only a gateway can say that a key was never used.
         let mut may_change_key = !may_be_retry && gateway.is_none();

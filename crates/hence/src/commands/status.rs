@@ -205,9 +205,10 @@ impl Process {
 impl Report {
     /// Voters that wait are asked directly, since no controller may serve until they go on.
     fn on_machines(cluster: &Cluster) -> Result<Report> {
-        let (status, voters) = std::thread::scope(|scope| {
+        let (status, voters, shortfall) = std::thread::scope(|scope| {
             let voters = scope.spawn(|| cluster.waiting_voters());
-            (cluster.status(), voters.join().expect("a panic aborts"))
+            let etcd = scope.spawn(|| super::etcd::Shortfall::of(cluster));
+            (cluster.status(), voters.join().expect("a panic aborts"), etcd.join().expect("a panic aborts"))
         });
         let mut report = match status {
             Ok(status) => Report::from(&status),
@@ -215,6 +216,7 @@ impl Report {
             Err(_) => Report::default(),
         };
         report.waiting_for.extend(voters.iter().map(ToString::to_string));
+        report.warnings.extend(shortfall.map(|it| it.warning()));
         Ok(report)
     }
 

@@ -213,6 +213,10 @@ fn call_takes_any_function_and_any_key_that_a_gateway_does() {
     assert_eq!(cluster.run("call odd random?#%"), r#""other""#);
     let first = cluster.run("call odd random --idempotency-key café");
     assert_eq!(cluster.run("call odd random --idempotency-key café"), first);
+    for option in ["--idempotency-key", "--user"] {
+        let refusal = crate::harness::fails(cluster.command("call odd random").args([option, "café "]));
+        assert!(refusal.contains("white space"), "{refusal}");
+    }
     let complaint = cluster.refuses("call odd random --idempotency-key a\x7f");
     assert!(!complaint.contains("unknown"), "{complaint}");
 }

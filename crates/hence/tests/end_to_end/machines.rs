@@ -531,3 +531,40 @@ fn nodes_at_different_addresses_of_one_machine_hold_one_copy_between_them() {
     };
     assert_eq!([held_at(&host(0)), held_at(&host(1))], [held_at("10.0."); 2], "{status}");
 }
+
+#[test]
+fn status_warns_of_a_member_of_etcd_that_no_controller_has_missed() {
+    let fleet = Fleet::init("etcds", 5);
+    let mut members = Vec::from_iter((0..5).map(|machine| fleet.start("etcd", machine)));
+    let _nodes = Vec::from_iter((0..3).map(|machine| fleet.join(machine, EVERYTHING)));
+    fleet.wait_until_serving(3);
+    drop(members.pop());
+    let warning = format!("etcd does not answer at {}:", host(4));
+    eventually(&warning, || fleet.cluster.run("status").contains(&warning).then_some(()));
+}
+
+#[test]
+#[should_panic(expected = "they wait for each other")]
+fn known_issue_storage_nodes_that_move_during_a_full_restart_wait_with_the_controllers() {
+    let fleet = Fleet::init("etcds", 1);
+    let _etcd = fleet.start("etcd", 0);
+    let start = |first_host: usize| {
+        let controllers = (0..3).map(|machine| fleet.join(machine, "controller,gateway,executor"));
+        Vec::from_iter(controllers.chain((0..3).map(|index| {
+            let (address, port) = (host(first_host + index), fleet.cluster.ports.first);
+            let words = format!("join --roles storage --name s{index} --data s{index} --zone z{index}");
+            let mut command = fleet.cluster.command(&format!("{words} --address {address} --port {port}"));
+            Foreground::start(&mut command, &fleet.cluster.scratch.path().join(format!("s{index}.log")))
+        })))
+    };
+    let nodes = start(3);
+    fleet.wait_until_serving(6);
+    drop(nodes);
+    let _nodes = start(6);
+    let comes_to_serve = (0..20).any(|_| {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        let status = fleet.cluster.command("status --json").output().unwrap().stdout;
+        serde_json::from_slice(&status).is_ok_and(|status: serde_json::Value| status["serving"] == true)
+    });
+    assert!(comes_to_serve, "they wait for each other");
+}

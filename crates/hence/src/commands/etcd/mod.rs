@@ -184,6 +184,7 @@ impl Etcd {
     /// etcd syncs its files, but not the names of the folders that it makes for them. It makes the log's by a rename, which it syncs.
     fn make_folders(&self) -> std::io::Result<()> {
         cluster::make_private(&self.data.join("member/snap"))?;
+        cluster::gitignore::add_or_warn(&self.data, &["member", "member.*"]);
         self.log_folder().parent().map_or(Ok(()), |above| hence_disk::make_folder(above, 0o700))
     }
 

@@ -55,10 +55,11 @@ impl Shortfall {
                 last_admitting = Instant::now();
             }
         }
-        print(format!(
-            "Warning: etcd does not answer at {}; until it does, each such machine counts as lost",
-            self.silent
-        ));
+        print(format!("Warning: {}", self.warning()));
         Ok(())
+    }
+
+    pub fn warning(&self) -> String {
+        format!("etcd does not answer at {}; until it does, each such machine counts as lost", self.silent)
     }
 }
