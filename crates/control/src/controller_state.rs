@@ -21,7 +21,7 @@ use hence_wire::{Io, Moment, Peer, Room};
 use crate::backups::Backups;
 use crate::code_cache::CodeCache;
 use crate::collector::Collector;
-use crate::deploys::Retirements;
+use crate::deploys::{GuardChanges, Retirements};
 use crate::edit_queue::EditQueue;
 use crate::fleet::Fleet;
 use crate::growth::Grower;
@@ -67,6 +67,7 @@ pub struct ControllerState {
     pub committer: Committer,
     pub backups: Backups,
     retirements: Retirements,
+    guard_changes: GuardChanges,
     pub fleet: Fleet,
     chores_due: Moment,
     placement_due: bool,
@@ -106,6 +107,7 @@ impl ControllerState {
             committer: Committer::default(),
             backups: Backups::default(),
             retirements,
+            guard_changes: GuardChanges::default(),
             fleet: Fleet::new(node, &map, io.now()),
             chores_due: io.now(),
             placement_due: false,
@@ -393,6 +395,12 @@ impl ControllerState {
     pub fn advance_import(&self, now: Moment) -> Option<Map> {
         let is_due = self.placement_due && self.leads(now) && self.is_saved;
         is_due.then(|| self.committer.draft(&self.map, &self.liveness, now))?
+    }
+
+    /// The map in which new code may take its guards, if this controller leads and that is safe.
+    pub fn pass_guards(&mut self, now: Moment) -> Option<Map> {
+        let is_due = !self.has_forked && self.leads(now) && self.is_saved;
+        is_due.then(|| self.guard_changes.draft(&self.map, &self.liveness, self.leases.frontier(), now))?
     }
 
     /// The map with more ledgers, or their growth a step further, if this controller leads and that is due.

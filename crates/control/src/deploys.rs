@@ -10,13 +10,19 @@
 //!   kind is part of every key, and each append drops the entries beyond its `keep`.
 //! - Rule 311: a higher `keep` is announced in one map, and its code goes live in a later one, once the
 //!   ledger nodes have noted it. They then keep a request of the old code, which may be held up, from cutting the feed.
+//! - Rule 671: new code may compute other values for its guards. So ledgers take no guarded attempt of earlier code once
+//!   they hear of it, and none of the new until a later map says when all of them had heard.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::replace;
 
+use hence_causal::Time;
 use hence_lattice::{Kind, Text};
 use hence_wire::Moment;
-use hence_wire::map::{App, CodeId, Declaration, Deploy, Manifest, Map, RetiredMutation};
+use hence_wire::map::{App, CodeId, Declaration, Deploy, GuardChange, Manifest, Map, RetiredMutation};
+
+use crate::fence::Fence;
+use crate::liveness::Liveness;
 
 const MAX_EARLIER_DEPLOYS: usize = 5;
 /// How much of an app's earlier code is kept. The last deploy is kept whatever its size.
@@ -114,6 +120,10 @@ fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Resu
             losses.join("; and ")
         ));
     }
+    let mut functions = app.manifest.functions.values().chain(new.manifest.functions.values());
+    if retired.guard_change.is_some() || functions.any(|function| function.computes_guard) {
+        retired.guard_change = Some(GuardChange::Begun(version));
+    }
     let replaced = Deploy {
         code: replace(&mut app.code, new.code),
         code_bytes: replace(&mut app.code_bytes, new.code_bytes),
@@ -147,6 +157,28 @@ fn loss(name: &str, before: &Declaration, after: &Declaration) -> Option<String>
             after.keep
         )
     })
+}
+
+/// Ends the [`GuardChange`]s that deploys begin.
+#[derive(Default)]
+pub struct GuardChanges(Fence<Vec<u64>>);
+
+impl GuardChanges {
+    /// The map in which they are done, once they are.
+    pub fn draft(&mut self, map: &Map, liveness: &Liveness, frontier: Time, now: Moment) -> Option<Map> {
+        let begun = |app: &App| match app.retired.guard_change? {
+            GuardChange::Begun(version) => Some(version),
+            GuardChange::Done(_) => None,
+        };
+        let changes =
+            Some(Vec::from_iter(map.apps.values().filter_map(begun))).filter(|it| !it.is_empty())?;
+        let time = self.0.passed(changes, map, liveness, frontier, now)?;
+        let mut draft = map.clone();
+        for app in draft.apps.values_mut().filter(|app| begun(app).is_some()) {
+            app.retired.guard_change = Some(GuardChange::Done(time));
+        }
+        Some(draft)
+    }
 }
 
 /// Frees the names of retired mutations once no request to them can be retried.

@@ -24,6 +24,7 @@ use hence_wire::message::control::{Detail, Report};
 use hence_wire::message::invoke::Outcome;
 use hence_wire::{Io, Moment, Peer, Table};
 
+use crate::fence::Fence;
 use crate::liveness::Liveness;
 
 const MAX_NAME_BYTES: usize = 200;
@@ -164,32 +165,8 @@ pub struct Committer {
     saved: Option<(Time, Time)>,
     /// The last import whose record the ledger has refused, as it may have forgotten an earlier one.
     expired: Option<Time>,
-    fence: Option<Fence>,
-}
-
-/// Rule 363: ledgers put off an app's guarded writes once they hear that its import is committing.
-struct Fence {
-    import: Time,
-    /// The era and version of a map that says so.
-    map: (u64, u64),
-    /// A time past all that they had stamped before, once all have heard.
-    stamped: Option<Time>,
-}
-
-impl Fence {
-    fn stamped(&mut self, map: &Map, liveness: &Liveness, now: Moment) -> Option<Time> {
-        let heartbeats = liveness.present(Role::Ledger, now).map(|it| &it.heartbeat);
-        let informed = heartbeats.filter(|it| (it.era, it.map_version) >= self.map);
-        let details: Table<NodeId, &Detail> = informed.map(|it| (it.node, &it.report.detail)).collect();
-        let mut members = map.ledgers.iter().flat_map(|epoch| &epoch.members);
-        self.stamped = self.stamped.or_else(|| {
-            members.try_fold(Time::ZERO, |latest, member| match details.get(&member.node)? {
-                Detail::Ledger(logs) => Some(logs.iter().map(|log| log.last).fold(latest, Time::max)),
-                _ => Some(latest),
-            })
-        });
-        self.stamped
-    }
+    /// Rule 363: ledgers put off an app's guarded writes once they hear that this import of it is committing.
+    fence: Fence<Time>,
 }
 
 impl Committer {
@@ -200,10 +177,7 @@ impl Committer {
         };
         let Some(import) = map.import.as_ref().filter(is_due) else { return };
         let Some(leader) = map.leader(0).filter(|_| io.now() >= self.due) else { return };
-        let (era, version) = (map.ballot.era, map.version);
-        self.fence.take_if(|fence| (fence.import, fence.map.0) != (import.id, era));
-        let fence = self.fence.get_or_insert(Fence { import: import.id, map: (era, version), stamped: None });
-        if fence.stamped(map, liveness, io.now()).is_none_or(|time| frontier < time) {
+        if self.fence.passed(import.id, map, liveness, frontier, io.now()).is_none() {
             return;
         }
         let key = u128::from(Place::of("import").0) << 64 | u128::from(import.id.0);

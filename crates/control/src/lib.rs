@@ -18,6 +18,7 @@ mod deletions;
 mod deploys;
 mod edit_queue;
 mod edits;
+mod fence;
 mod fleet;
 mod growth;
 mod history_check;

@@ -19,28 +19,43 @@ const YEAR_2100_MILLIS: u64 = 4_102_444_800_000;
 
 pub fn claim(app: &str, key: &IdempotencyKey, job: &Job) -> Claim {
     let Job { scope, moves, root: Root { function, arguments, .. }, .. } = job;
-    // A client's key is scoped to its guard's value, whether the request begins there or a schema sends it there. Its name
-    // has the guard, which a first move always changes.
-    let plain_moves = u32::from(matches!(key, IdempotencyKey::Client { .. }));
-    let (key, issued) = match key {
+    let counted =
+        |name: u128| hash(&[&name.to_le_bytes(), &moves.to_le_bytes()[..if *moves < 256 { 1 } else { 4 }]]);
+    match key {
         IdempotencyKey::Client { key, sent } => {
             let (app, guard) = (app.as_bytes(), &scope.guard.unwrap_or(0).to_le_bytes());
             let name = match scope.caller.scope() {
                 Some(user) => hash(&[app, guard, key.as_bytes(), user.as_bytes()]),
                 None => hash(&[app, guard, key.as_bytes()]),
             };
-            (name, uuid_v7_time(key).map_or(Issued::Undated { sent: *sent }, Issued::Dated))
+            Claim {
+                key: match job.earlier_visits() {
+                    Some(0) => name,
+                    Some(visits) => hash(&[&name.to_le_bytes(), b"visit", &visits.to_le_bytes()]),
+                    None => counted(name),
+                },
+                // No receipt has the key itself, without which nobody can test a guess at the arguments.
+                fingerprint: hash(&[b"", function.as_bytes(), &canonical::form(arguments), key.as_bytes()])
+                    as u64,
+                issued: uuid_v7_time(key).map_or(Issued::Undated { sent: *sent }, Issued::Dated),
+            }
         }
-        IdempotencyKey::Gateway { nonce, floor } => (*nonce, Issued::After(*floor)),
-    };
-    let count = &moves.to_le_bytes()[..if *moves < 256 { 1 } else { 4 }];
-    let key = if *moves <= plain_moves { key } else { hash(&[&key.to_le_bytes(), count]) };
-    Claim { key, fingerprint: hash(&[b"", function.as_bytes(), &canonical::form(arguments)]) as u64, issued }
+        IdempotencyKey::Gateway { nonce, floor } => Claim {
+            key: if *moves == 0 { *nonce } else { counted(*nonce) },
+            // Only a step's key can come with other arguments.
+            fingerprint: unkeyed_fingerprint(function, if job.step.is_some() { arguments } else { "null" }),
+            issued: Issued::After(*floor),
+        },
+    }
 }
 
-/// The fingerprint in receipts that were saved before arguments were compared by value. It has no empty first part.
-pub fn fingerprint_as_spelt(function: &str, arguments: &str) -> u64 {
-    hash(&[function.as_bytes(), arguments.as_bytes()]) as u64
+fn unkeyed_fingerprint(function: &str, arguments: &str) -> u64 {
+    hash(&[b"", function.as_bytes(), &canonical::form(arguments)]) as u64
+}
+
+/// The fingerprints that earlier releases saved for a call: with no key, and before that with its arguments as they were spelt.
+pub fn earlier_fingerprints(Root { function, arguments, .. }: &Root) -> [u64; 2] {
+    [unkeyed_fingerprint(function, arguments), hash(&[function.as_bytes(), arguments.as_bytes()]) as u64]
 }
 
 /// Names a guard within an app. Arguments that JavaScript reads as equal give the same name, however

@@ -64,7 +64,7 @@ pub enum Next {
     LostRace(View),
     Refuse(Refusal),
     /// Unless there is a [`question_after_move`] to ask first.
-    RefuseForDate(Refusal),
+    RefuseIfNew(Refusal),
 }
 
 impl Commits {
@@ -147,6 +147,7 @@ impl Commits {
                 self.ledger_queues.wait(node, commit_time, submission.last_sent, job.has_resent, io.now());
             job.run.waited(Some(wait));
         }
+        let is_retired = matches!(job.root.kind, RootKind::Request { retired: Some(_), .. });
         match verdict {
             Verdict::Saved(stamp) | Verdict::Chained(Origin { stamp, .. }) => {
                 let attempt = attempt.clone();
@@ -156,6 +157,16 @@ impl Commits {
                     attempt.view = origin.view;
                 }
                 Next::Saved(attempt, stamp)
+            }
+            Verdict::Earlier { outcome, .. }
+                if matches!(
+                    (Failure::of(&outcome), attempt.claim.issued),
+                    (Some(Failure::Moved(_)), Issued::Undated { .. })
+                ) && !is_retired
+                    && rules::holds(672) =>
+            {
+                let terms = Terms { renews: true, ..Terms::default() };
+                Next::Replace(Attempt { outcome, terms, only_asks: false, ..without_writes(attempt) })
             }
             Verdict::Earlier { outcome, mut token, barrier } => {
                 let covers_first_attempt = barrier.is_none_or(|time| time >= token.ceiling());
@@ -182,38 +193,41 @@ impl Commits {
                 submission.turned_down(io.now());
                 Next::Wait
             }
-            Verdict::KeyReused | Verdict::NoReceipt => {
-                let fingerprint = claim::fingerprint_as_spelt(&job.root.function, &job.root.arguments);
-                let refusal = match (verdict, attempt.claim.fingerprint == fingerprint) {
-                    (Verdict::KeyReused, false) => {
-                        let claim = Claim { fingerprint, ..attempt.claim };
-                        let question =
-                            Attempt { claim, only_asks: true, writes: Vec::new(), ..Attempt::clone(attempt) };
-                        return Next::Replace(question);
-                    }
-                    (Verdict::KeyReused, true) => Refusal::KeyReused,
-                    _ if let Some(refusal) = job.run.refusal_of_move => refusal,
-                    // The receipt has just expired.
-                    (_, true) => Refusal::Unavailable,
-                    _ if matches!(job.root.kind, RootKind::Request { retired: Some(_), .. }) => {
-                        Refusal::NoReceipt
-                    }
-                    _ => Refusal::TokenTooOld,
+            Verdict::KeyReused => {
+                let [newer, oldest] = claim::earlier_fingerprints(&job.root);
+                let fingerprint = match attempt.claim.fingerprint {
+                    tried if tried == oldest => return Next::Refuse(Refusal::KeyReused),
+                    tried if tried == newer => oldest,
+                    _ => newer,
                 };
-                Next::Refuse(refusal)
+                Next::Replace(Attempt {
+                    claim: Claim { fingerprint, ..attempt.claim },
+                    only_asks: true,
+                    ..without_writes(attempt)
+                })
             }
+            Verdict::NoReceipt => Next::Refuse(match job.run.refusal_of_move {
+                Some(refusal) => refusal,
+                // The receipt has just expired.
+                None if claim::earlier_fingerprints(&job.root).contains(&attempt.claim.fingerprint) => {
+                    Refusal::Unavailable
+                }
+                None if is_retired => Refusal::NoReceipt,
+                None => Refusal::TokenTooOld,
+            }),
+            Verdict::OtherCode => Next::Refuse(Refusal::OtherCode),
             // Its code has been replaced, so it is not run again here.
             Verdict::FamilyDeleted => Next::Refuse(Refusal::Unavailable),
             Verdict::OutcomeUnknown => Next::Refuse(Refusal::KeyExpired),
-            Verdict::StorageFull => Next::Refuse(Refusal::StorageFull),
+            Verdict::StorageFull => Next::RefuseIfNew(Refusal::StorageFull),
             Verdict::KeyExpired if matches!(attempt.claim.issued, Issued::Dated(_)) => {
-                Next::RefuseForDate(Refusal::KeyExpired)
+                Next::RefuseIfNew(Refusal::KeyExpired)
             }
             // It is the call that is too old, not its key. An earlier attempt at it may have been applied.
             Verdict::KeyExpired => Next::Refuse(Refusal::TimedOut),
             Verdict::Late(time) => Next::Refuse(Refusal::Late(time)),
             Verdict::DateUnchecked => Next::Refuse(Refusal::DateUnchecked),
-            Verdict::KeyFromFuture => Next::RefuseForDate(Refusal::KeyFromFuture),
+            Verdict::KeyFromFuture => Next::RefuseIfNew(Refusal::KeyFromFuture),
         }
     }
 }
@@ -236,6 +250,8 @@ pub fn attempt(
     );
     // An earlier attempt's outcome stands even so.
     let is_undecided = writes.iter().any(old_tokens::is_undecided);
+    let has_run_under_guard =
+        job.scope.guard.is_some() && job.step.as_ref().is_none_or(|it| it.action.runs_function());
     Some(Attempt {
         barrier: job.run.barrier && matches!(outcome, Outcome::Returned(_)),
         only_asks: retired.is_some() || is_undecided,
@@ -243,7 +259,11 @@ pub fn attempt(
             .filter(|_| job.scope.guard.is_some()),
         writes: if is_undecided { Vec::new() } else { writes },
         outcome,
-        terms: Terms { fence: None, upkeep: job.run.upkeep.clone() },
+        terms: Terms {
+            upkeep: job.run.upkeep.clone(),
+            code: has_run_under_guard.then(|| (programs.app.clone(), job.scope.code)),
+            ..Terms::default()
+        },
         ..question(job, key, programs)
     })
 }
@@ -283,25 +303,32 @@ fn question(job: &Job, key: &IdempotencyKey, programs: &Programs) -> Attempt {
     }
 }
 
-/// A key that has a receipt gets it, whatever its date. So if it is a move that has been refused, this first asks for one
+/// What is left of an attempt whose run will not count.
+fn without_writes(attempt: &Attempt) -> Attempt {
+    Attempt {
+        view: attempt.view.clone(),
+        writes: Vec::new(),
+        outcome: Outcome::Returned("null".into()),
+        barrier: false,
+        link: None,
+        terms: Terms::default(),
+        ..*attempt
+    }
+}
+
+/// A key that has a receipt gets it, whatever its date, and with no room too. So if it is a move that has been refused, this first asks for one
 /// under the guard that the move leads to.
 pub fn question_after_move(job: &mut Job, refusal: Refusal, programs: &Programs) -> Option<Attempt> {
     let refused = job.submission()?.attempt.clone();
-    let (Some(Failure::Moved(guard)), RootKind::Request { key: Some(key), .. }) =
-        (Failure::of(&refused.outcome), &job.root.kind)
-    else {
-        return None;
-    };
-    job.scope.guard = Some(guard);
-    job.moves += 1;
+    let Failure::Moved(guard) = Failure::of(&refused.outcome)? else { return None };
+    job.follow_move(guard, &refused.outcome);
     job.run.refusal_of_move = Some(refusal);
+    let RootKind::Request { key: Some(key), .. } = &job.root.kind else { return None };
     Some(Attempt {
         claim: claim::claim(programs.namespace(job.scope.code), key, job),
         guard: Some(claim::app_guard(programs.namespace(job.scope.code), guard)),
-        outcome: Outcome::Returned("null".into()),
         only_asks: true,
-        link: None,
-        ..Attempt::clone(&refused)
+        ..without_writes(&refused)
     })
 }
 

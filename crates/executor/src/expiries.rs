@@ -89,7 +89,7 @@ impl Work {
                         claim: Claim { key, issued: Issued::After(attempt.view.snapshot()), ..attempt.claim },
                         guard: Some(claim::app_guard(app, guard.as_u128())),
                         view: attempt.view.clone(),
-                        terms: Terms { fence: None, upkeep: 0..writes.len() },
+                        terms: Terms { upkeep: 0..writes.len(), ..Terms::default() },
                         writes,
                         outcome: Outcome::Returned("null".into()),
                         barrier: false,

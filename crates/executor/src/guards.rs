@@ -12,7 +12,12 @@
 //! one that has saved a move, and then meets another's, pauses to let its rival finish, for twice as long each time.
 //! Others' moves never count against an attempt.
 //!
-//! Invariant: each move leads to a receipt of its own, whose name has the new guard or the number of moves, so no way runs in a circle.
+//! Invariants:
+//!
+//! - Under each guard, a client's key has a row of receipts, of which all but the last are moves. A request takes the next
+//!   each time that it comes there. So no way runs in a circle, and all that end under one guard meet, wherever they began.
+//! - No move is much older than the outcome that it leads to (rule 672). A key with no date would count as new once the move
+//!   had expired, so an attempt with such a key saves each move again as it follows it.
 
 use std::time::Duration;
 
@@ -42,6 +47,9 @@ pub struct OwnMoves {
     has_saved: bool,
     pause: Duration,
     pub paused_until: Option<Moment>,
+    /// The guards that it has been moved on from.
+    visited: Vec<u128>,
+    is_named_by_moves: bool,
 }
 
 /// What a caller is told whose callee needs another guard.
@@ -102,16 +110,28 @@ impl Job {
         if own.values > MAX_VALUES { Outcome::Threw(UNSETTLED.into()) } else { Failure::Moved(guard).into() }
     }
 
-    /// Takes the guard that its saved outcome names. Returns when it may run again: after a pause if it has a live rival.
-    pub(crate) fn move_to_guard(&mut self, guard: u128, is_own: bool, now: Moment) -> Moment {
-        let (own, mut start) = (&mut self.own_moves, now);
-        if std::mem::replace(&mut own.has_saved, is_own) && !is_own {
-            own.pause = (2 * own.pause).clamp(FIRST_PAUSE, MAX_PAUSE);
-            start = now + own.pause;
-            own.paused_until = Some(start);
-        }
-        self.scope.guard = Some(guard);
+    /// Takes the guard that an outcome names.
+    pub(crate) fn follow_move(&mut self, guard: u128, outcome: &Outcome) {
+        let own = &mut self.own_moves;
+        own.visited.extend(self.scope.guard.replace(guard).filter(|_| !own.is_named_by_moves));
+        own.is_named_by_moves = self.moves > 0 && Failure::is_unsigned_move(outcome);
         self.moves += 1;
-        start
+    }
+
+    /// How often it has been moved on from its guard. `None` if an earlier release's second or later move has led it there.
+    pub(crate) fn earlier_visits(&self) -> Option<u32> {
+        let visits = self.own_moves.visited.iter().filter(|&&guard| Some(guard) == self.scope.guard);
+        (!self.own_moves.is_named_by_moves).then(|| visits.count() as u32)
+    }
+}
+
+impl OwnMoves {
+    /// Returns when it may run again after a move: after a pause if it has a live rival.
+    pub(crate) fn give_way(&mut self, is_own: bool, now: Moment) -> Moment {
+        if !std::mem::replace(&mut self.has_saved, is_own) || is_own {
+            return now;
+        }
+        self.pause = (2 * self.pause).clamp(FIRST_PAUSE, MAX_PAUSE);
+        *self.paused_until.insert(now + self.pause)
     }
 }

@@ -277,13 +277,14 @@ impl Executor {
             Next::Submit => self.submit(id, io),
             Next::Replace(attempt) => self.replace_attempt(id, attempt, io),
             Next::Saved(attempt, stamp) => {
+                let is_own = !attempt.terms.renews;
                 let (settled, record) = commit::saved(attempt, stamp);
                 if let Some(record) = record {
                     self.guard_queues.link_saved(id, job, &record.origin);
                     // The session's next request will most likely come here.
                     self.admission.references.keep(Arc::new(record));
                 }
-                self.settle(id, settled, true, io);
+                self.settle(id, settled, is_own, io);
             }
             Next::Earlier(settled) => self.settle(id, settled, false, io),
             Next::LostRace(token) => {
@@ -293,7 +294,7 @@ impl Executor {
             // That says nothing of the request's own key.
             Next::Refuse(_) if job.run.preliminaries.is_some() => self.refuse(id, Refusal::Unavailable, io),
             Next::Refuse(refusal) => self.refuse(id, refusal, io),
-            Next::RefuseForDate(refusal) => {
+            Next::RefuseIfNew(refusal) => {
                 match commit::question_after_move(job, refusal, &self.runner.programs) {
                     Some(question) => self.replace_attempt(id, question, io),
                     None => self.refuse(id, refusal, io),
@@ -335,7 +336,8 @@ impl Executor {
             };
         }
         if let Some(Failure::Moved(guard)) = Failure::of(&outcome) {
-            let start = job.move_to_guard(guard, is_own, io.now());
+            job.follow_move(guard, &outcome);
+            let start = job.own_moves.give_way(is_own, io.now());
             return self.restart(id, &token, start);
         }
         let Some(mut job) = self.remove_job(id) else { return };

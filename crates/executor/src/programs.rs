@@ -23,7 +23,7 @@ struct Program {
 }
 
 pub struct Programs {
-    app: Text,
+    pub app: Text,
     limits: Limits,
     /// The newest last.
     loaded: Vec<Program>,

@@ -1,9 +1,11 @@
 //! One request that no executor has answered yet, and where its next attempt goes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::{StartId, Time};
 use hence_lattice::Text;
+use hence_wire::map::Map;
 use hence_wire::message::invoke::{IdempotencyKey, Invoke, Request};
 use hence_wire::{Address, Io, Moment, Peer};
 
@@ -37,6 +39,8 @@ pub struct Job {
     /// When the client's first attempt came, if this gateway has refused the call before.
     pub first_attempt: Option<Moment>,
     pub deadline: Moment,
+    /// For a mutation, the map by which it was let in.
+    pub map: Option<Arc<Map>>,
 }
 
 impl Job {
@@ -52,6 +56,7 @@ impl Job {
             held_back: Duration::ZERO,
             waiting_since: arrived,
             first_attempt: None,
+            map: None,
         }
     }
 
@@ -60,6 +65,18 @@ impl Job {
         if let Some(IdempotencyKey::Client { sent, .. }) = &mut self.request.key {
             *sent = time - now.since(self.waiting_since);
         }
+    }
+
+    /// Gives it the code that `map` has, and returns whether that is other code. `None` if it would have to be let in again.
+    pub fn take_code_of(&mut self, map: &Map) -> Option<bool> {
+        let Request { app, function, code, has_had_jobs, .. } = &mut self.request;
+        let (old, new) = (self.map.as_ref()?.apps.get(app)?, map.apps.get(app)?);
+        let (was, is) = (old.manifest.functions.get(function)?, new.manifest.functions.get(function)?);
+        if old.manifest.namespace != new.manifest.namespace || was.access != is.access || !is.mutation {
+            return None;
+        }
+        *has_had_jobs = hence_jobs::are_retired_in(new);
+        Some(std::mem::replace(code, new.code) != new.code)
     }
 
     /// A call on a busy value of a guard queues at its executor. In its function's window it would hold up the other values.

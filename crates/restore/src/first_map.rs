@@ -16,6 +16,8 @@ pub fn first_map(empty: Map, plan: &Plan, rows: &Rebuild, restoring: Restoring) 
     // Jobs that ran after the cut would run again, and an operator may first want to mend what they did.
     let mut apps = plan.map.apps.clone();
     apps.values_mut().for_each(|app| app.jobs_paused |= hence_jobs::are_used_by(app) && rules::holds(686));
+    // No request of earlier code can reach the new ledgers.
+    apps.values_mut().for_each(|app| app.retired.guard_change = None);
     // A deletion is unfinished unless the cut has its last record, and the map may be a little ahead of the cut.
     let mut deletions = plan.map.deletions.clone();
     if rules::holds(881) {

@@ -21,7 +21,7 @@ impl<'a> Failure<'a> {
         match self {
             Failure::Error { message, data: None } => message.trim_start_matches(MARK).into(),
             Failure::Error { message, data: Some(data) } => format!("{MARK}{data}{MARK}{message}"),
-            Failure::Moved(guard) => format!("{MARK}{MARK}{guard}"),
+            Failure::Moved(guard) => format!("{MARK}{MARK}+{guard}"),
         }
     }
 
@@ -36,6 +36,11 @@ impl<'a> Failure<'a> {
     /// `None` if the function returned.
     pub fn of(outcome: &'a Outcome) -> Option<Failure<'a>> {
         if let Outcome::Threw(text) = outcome { Some(Failure::read(text)) } else { None }
+    }
+
+    /// Whether a move's text has no sign, as in earlier releases. They named the receipt that it leads to in another way.
+    pub fn is_unsigned_move(outcome: &Outcome) -> bool {
+        matches!(outcome, Outcome::Threw(text) if matches!(Failure::read(text), Failure::Moved(_)) && !text.contains('+'))
     }
 
     /// Its message and its data.

@@ -30,13 +30,14 @@ const APP: &str = "import { counter, mutation, query } from 'hence';
     export const byUser = mutation({ access: 'anyone', guard: '$user' }, (ctx) => counts.add(ctx, 'a', 1));";
 
 /// An executor that has a call with no credential.
-fn with_call(function: &str, arguments: &str, io: &mut Outbox) -> Executor {
+pub fn with_call(function: &str, arguments: &str, io: &mut Outbox) -> Executor {
+    with_key("01901234-abcd-7000-8000-000000000000", function, arguments, io)
+}
+
+pub fn with_key(key: &str, function: &str, arguments: &str, io: &mut Outbox) -> Executor {
     let mut executor = start(APP, Limits::default(), io);
     let request = Request {
-        key: Some(IdempotencyKey::Client {
-            key: "01901234-abcd-7000-8000-000000000000".into(),
-            sent: Time::ZERO,
-        }),
+        key: Some(IdempotencyKey::Client { key: key.into(), sent: Time::ZERO }),
         arguments: arguments.into(),
         caller: Caller { user: None, is_end_user: true },
         ..query(1, function)
@@ -49,7 +50,7 @@ fn with_call(function: &str, arguments: &str, io: &mut Outbox) -> Executor {
 }
 
 /// Gives the next attempt this verdict, and returns it.
-fn judge(executor: &mut Executor, verdict: Verdict, io: &mut Outbox) -> Arc<Attempt> {
+pub fn judge(executor: &mut Executor, verdict: Verdict, io: &mut Outbox) -> Arc<Attempt> {
     (0..5).for_each(|_| _ = executor.poll(io));
     let Some(Append::Submit { id, attempt, .. }) = io.appends.pop() else { panic!("it has given up") };
     let verdict = Append::Verdict { id, verdict, commit_time: Default::default() };
@@ -92,9 +93,9 @@ fn a_misdated_key_is_refused_only_if_it_has_no_receipt_under_its_computed_guard(
     use Verdict::{KeyExpired, KeyFromFuture, KeyReused, NoReceipt};
     let guard = guard_of_writes("computed", "{}", None);
     for (on_move, verdicts, expected) in [
-        (KeyFromFuture, vec![KeyReused, KeyReused], Refusal::KeyReused),
+        (KeyFromFuture, vec![KeyReused; 3], Refusal::KeyReused),
         (KeyFromFuture, vec![NoReceipt], Refusal::KeyFromFuture),
-        (KeyExpired, vec![KeyReused, KeyReused], Refusal::KeyReused),
+        (KeyExpired, vec![KeyReused; 3], Refusal::KeyReused),
         (KeyExpired, vec![NoReceipt], Refusal::KeyExpired),
     ] {
         let io = &mut Outbox::default();

@@ -8,6 +8,7 @@ mod evictions;
 mod guards;
 mod late_writes;
 mod misses;
+mod receipts;
 mod references;
 mod refusals;
 mod results;

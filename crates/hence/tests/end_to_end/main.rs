@@ -32,6 +32,7 @@ mod families;
 mod formats;
 mod full_disks;
 mod functions;
+mod guard_changes;
 mod harness;
 mod hostile;
 mod identity;

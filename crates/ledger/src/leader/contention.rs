@@ -51,6 +51,7 @@ impl Contention {
     ) -> Decision {
         let (Some(guard), key) = (attempt.guard, attempt.claim.key) else { return decision };
         match decision {
+            _ if attempt.terms.renews => {}
             Decision::Now(Verdict::Behind(_)) | Decision::OnceSaved(Verdict::Behind(_)) => {
                 self.lost(guard, key, attempt.rerun_within.map(|time| now + time + 2 * round), now)
             }

@@ -9,11 +9,13 @@ use std::sync::Arc;
 use hence_causal::{Stamp, View, assert_rule, rules};
 use hence_lattice::{Op, Origin, Record};
 use hence_wire::SecretTable;
+use hence_wire::failure::Failure;
 use hence_wire::message::append::{Attempt, Claim, Expiry, Issued, Verdict};
 use hence_wire::message::invoke::Outcome;
 use hence_wire::message::replicate::{Entry, Receipt};
 
 use super::ownership::Ownership;
+use super::{deploys, imports};
 use crate::context::Context;
 use crate::expiry::{self, MisdatedKeys, Retention};
 use crate::replica::Replica;
@@ -69,10 +71,15 @@ impl PendingBatch {
         cx: &mut Context,
     ) -> io::Result<Decision> {
         let Attempt { claim, guard, view, .. } = attempt;
-        if let Some(&index) = self.claims.get(&claim.key) {
+        let is_renewed = |outcome: &Outcome| attempt.terms.renews && *outcome == attempt.outcome;
+        if let Some(&index) = self.claims.get(&claim.key)
+            && !is_renewed(&self.entries[index].outcome)
+        {
             return Ok(Decision::OnceSaved(repeat(claim, self.entries[index].receipt())));
         }
-        if let Some(receipt) = replica.receipts.of_claim(claim, cx.files)? {
+        if let Some(receipt) = replica.receipts.of_claim(claim, cx.files)?
+            && !is_renewed(&receipt.outcome)
+        {
             assert_rule!(3, receipt.time <= replica.marks().saved, "a receipt's attempt is not saved");
             return Ok(Decision::Now(repeat(claim, receipt)));
         }
@@ -126,8 +133,10 @@ impl PendingBatch {
             return Ok(Decision::Now(Verdict::Behind(View::at(oldest + age / 2))));
         }
 
-        let Some(guard) = *guard else { return Ok(Decision::Accept) };
-        if let Some(verdict) = super::imports::objection(attempt, cx.map) {
+        let Some(guard) = guard.filter(|_| !attempt.terms.renews) else { return Ok(Decision::Accept) };
+        if let Some(verdict) =
+            deploys::objection(attempt, cx.map).or_else(|| imports::objection(attempt, cx.map))
+        {
             return Ok(Decision::Now(verdict));
         }
         if let Some(&index) = self.guards.get(&guard) {
@@ -184,7 +193,9 @@ fn repeat(claim: &Claim, first: Receipt) -> Verdict {
     if first.claim.fingerprint == Claim::USED_ELSEWHERE {
         return Verdict::OutcomeUnknown;
     }
-    if claim.fingerprint != first.claim.fingerprint {
+    // A move has applied nothing. Only the receipt that it leads to can tell whether the key is used.
+    let is_move = matches!(Failure::of(&first.outcome), Some(Failure::Moved(_)));
+    if claim.fingerprint != first.claim.fingerprint && !is_move {
         return Verdict::KeyReused;
     }
     Verdict::Earlier {

@@ -11,6 +11,7 @@ mod detector;
 mod expired_pieces;
 mod failures;
 mod fleet;
+mod forwards;
 mod islands;
 mod losses;
 mod malformed;

@@ -46,6 +46,15 @@ pub struct Crons {
     pub are_unbroken: bool,
 }
 
+/// How far an app's guards have passed from its earlier code, which may have computed other values for them (rule 671).
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum GuardChange {
+    /// The code was replaced after this version of the map. Some ledger may not have heard.
+    Begun(u64),
+    /// No guarded attempt of earlier code is stamped above this time.
+    Done(Time),
+}
+
 impl App {
     /// One that has had only this deploy, and has no keys.
     pub fn new(Deploy { code, code_bytes, manifest }: Deploy, scale: Scale) -> App {
@@ -91,6 +100,9 @@ pub struct Retired {
     /// The feeds among `families` that are declared there for code which is yet to go live (rule 311).
     #[serde(default)]
     pub announced: BTreeSet<Text>,
+    /// Present once code that computes a guard has replaced other code, or been replaced.
+    #[serde(default)]
+    pub guard_change: Option<GuardChange>,
 }
 
 /// A mutation that is no longer exported, but whose receipts may still be asked for.

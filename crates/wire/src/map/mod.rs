@@ -14,8 +14,8 @@ use hence_lattice::{Place, Text};
 use serde::{Deserialize, Serialize};
 
 pub use self::app::{
-    App, AppKey, COMPUTED_GUARD, CodeId, Crons, Declaration, Deploy, Function, Manifest, Retired,
-    RetiredMutation, Scale, Timer, USER_GUARD,
+    App, AppKey, COMPUTED_GUARD, CodeId, Crons, Declaration, Deploy, Function, GuardChange, Manifest,
+    Retired, RetiredMutation, Scale, Timer, USER_GUARD,
 };
 pub use self::epoch::{Branch, End, Epoch, Member};
 pub use self::node::{MachineId, Node, Role, nowhere};

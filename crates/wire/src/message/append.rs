@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::{LedgerId, Stamp, Time, View};
-use hence_lattice::{Family, Origin, Record, Write};
+use hence_lattice::{Family, Origin, Record, Text, Write};
 use serde::{Deserialize, Serialize};
 
 use super::invoke::Outcome;
+use crate::map::CodeId;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Append {
@@ -67,13 +68,17 @@ pub struct Attempt {
     pub terms: Terms,
 }
 
-/// What jobs and expiries ask of an attempt's ledger.
+/// What jobs, expiries and guards ask of an attempt's ledger.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Terms {
     /// If it would be stamped above this time, it must run again on a snapshot that has reached it.
     pub fence: Option<Time>,
     /// These of its writes only replace what the platform has stored, and so need no room.
     pub upkeep: Range<usize>,
+    /// Its outcome is a move that its key has a receipt for already, and is to be saved again.
+    pub renews: bool,
+    /// The app and the code that have run under its guard.
+    pub code: Option<(Text, CodeId)>,
 }
 
 /// An attempt's place in a chain of them.
@@ -116,7 +121,7 @@ impl Attempt {
 pub struct Claim {
     /// A hash of the app, the guard and the idempotency key.
     pub key: u128,
-    /// A hash of the function's name and arguments. It is zero if there is no function.
+    /// A hash of the function's name, its arguments and the key. It is zero if there is no function.
     pub fingerprint: u64,
     pub issued: Issued,
 }
@@ -195,7 +200,9 @@ pub enum Verdict {
     StorageFull,
     /// This node does not lead the ledger, or not yet, or has too much in flight. Send it again.
     NotNow,
-    /// The guard is kept for another request, which may take long. Nothing was saved. Send it again.
+    /// Its guard was computed by other code than the ledger's map has. Nothing was saved.
+    OtherCode,
+    /// The guard is kept for another request or for earlier code, which may take long. Nothing was saved. Send it again.
     GuardKept,
     /// The key has no receipt here, and never will: it belongs `to` that ledger now, which needs a snapshot at or above the
     /// `cutover`. If it may have had one, that ledger may only be asked, and this `expiry` stands unless it has a receipt.

@@ -217,6 +217,8 @@ pub enum Refusal {
     TooManyMisses,
     /// The request's code does not load here, as when it was deployed by a build that allowed more.
     BrokenCode,
+    /// The request's ledger has other code for the app. Its gateway is to send it again, with the newest that it knows.
+    OtherCode,
 }
 
 impl Refusal {
@@ -233,6 +235,7 @@ impl Refusal {
                 | StorageFull
                 | Overloaded(_)
                 | BusyGuard(_)
+                | OtherCode
         )
     }
 }

@@ -7,8 +7,11 @@ use super::{Model, Verdict};
 pub fn check(model: &Model) -> Verdict {
     let mut last_on = BTreeMap::new();
     for (record, saved) in model.saved.iter().enumerate() {
-        let Some(guard) = model.history.program(saved.run).guard else { continue };
-        if let Some(last) = last_on.insert(guard, record).filter(|&last| !saved.saw.contains(last)) {
+        let program = model.history.program(saved.run);
+        let Some(guard) = program.guard else { continue };
+        if let Some(last) =
+            last_on.insert((guard, program.is_respelt()), record).filter(|&last| !saved.saw.contains(last))
+        {
             return Err(format!(
                 "on guard {guard}, {} missed {}",
                 model.describe(record),

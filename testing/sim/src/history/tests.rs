@@ -33,7 +33,8 @@ fn overhear(history: &mut History, from: u16, to: u16, message: Message) {
 /// One request, sent with each token to that executor. A send's id is its index.
 fn sent(sends: &[(View, u16)]) -> History {
     let mut history = History::new();
-    let program = Program { function: Function::Mutation, request: 0, guard: None, steps: Vec::new() };
+    let program =
+        Program { function: Function::Mutation, request: 0, guard: None, shift: None, steps: Vec::new() };
     let arguments = serde_json::to_string(&program).unwrap();
     history.requests.push(Request { program, key: None, reuses_key: false, first_send: 0 });
     for (send, (token, executor)) in sends.iter().enumerate() {

@@ -83,7 +83,8 @@ impl Importing {
         let (now, mut history) = (cluster.world.now(), cluster.history.borrow_mut());
         let run = RunId { request: history.requests.len(), nonce: 0 };
         let (lines, steps) = draw_lines(&plan.habits.mix, run, &mut random);
-        let program = Program { function: Function::Mutation, request: run.request, guard: None, steps };
+        let program =
+            Program { function: Function::Mutation, request: run.request, guard: None, shift: None, steps };
         history.requests.push(Request { program, key: None, reuses_key: false, first_send: 0 });
         let outcome = Outcome::Returned(r#"{"reads":[]}"#.into());
         history.runs.insert(run, Run { view: Default::default(), seen: Default::default(), outcome });

@@ -104,7 +104,8 @@ async function perform(ctx, { run, steps }) {
 }
 
 async function begin(ctx, { request, steps }) {
-  const run = { request, nonce: Math.floor(Math.random() * 2 ** 40), version: VERSION, now: ctx.now() };
+  // The nonce tells which guard a run of `Shifting` or `Respelt` had.
+  const run = { request, nonce: 3 * Math.floor(Math.random() * 2 ** 38) + (VERSION % 3), version: VERSION, now: ctx.now() };
   const reads = await perform(ctx, { run, steps });
   return { request, nonce: run.nonce, now: run.now, reads: steps.every(isRead) ? abbreviate(reads) : reads };
 }
@@ -124,7 +125,9 @@ export const Guarded = mutation({ guard: "guard" }, begin);
 // It shares the guards of `Guarded`.
 export const Computed = mutation({ guard: { name: "guard", value: (args) => args.guard } }, begin);
 // Each deploy changes its guard, so a retry may compute another than the first attempt did.
-export const Shifting = mutation({ guard: { name: "shifting", value: (args) => [args.request, VERSION % 3] } }, begin);
+export const Shifting = mutation({ guard: { name: "shifting", value: (args) => args.shift ?? [args.request, VERSION % 3] } }, begin);
+// Each deploy spells its guards anew, and they must still exclude.
+export const Respelt = mutation({ guard: { name: "respelt", value: (args) => [args.guard, args.shift?.[1] ?? VERSION % 3] } }, begin);
 
 export const innerQuery = query(perform);
 export const innerMutation = mutation(perform);

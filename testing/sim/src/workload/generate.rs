@@ -87,7 +87,7 @@ impl Mix {
             let ids = vec![request.to_string().into()];
             steps.push(Step::Write { family: Family::Marks, ids, change: Change::Put, tag: 0 });
         }
-        Program { function, request, guard, steps }
+        Program { function, request, guard, shift: None, steps }
     }
 
     /// A query that reads every key, and the marks of these requests.
@@ -95,7 +95,7 @@ impl Mix {
         let whole = |family: Family, ids| Step::Read { family, ids, part: family.everything() };
         let shared = self.families.iter().map(|&family| whole(family, (0..self.ids).map(id).collect()));
         let steps = shared.chain([whole(Family::Marks, marks)]).collect();
-        Program { function: Function::Query, request, guard: None, steps }
+        Program { function: Function::Query, request, guard: None, shift: None, steps }
     }
 }
 

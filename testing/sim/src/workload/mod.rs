@@ -260,14 +260,14 @@ impl Workload {
     fn replay(&mut self, session: usize, now: Duration, history: &mut History) {
         let answers = history.answers.len();
         let age = self.random.pick(&[answers, answers.min(10)]);
-        let request = history.answers[answers - 1 - self.random.below(age)].run.request;
+        let RunId { request, nonce } = history.answers[answers - 1 - self.random.below(age)].run;
         let Request { program, key: Some(key), .. } = &history.requests[request] else { return };
         if self.probes.contains(&request) || self.may_count_as_new(request, now, history) {
             return;
         }
-        if self.random.one_in(5) && (is_dated(key) || !self.habits.keys_expire) && !program.has_own_guard() {
+        if self.random.one_in(5) && (is_dated(key) || !self.habits.keys_expire) {
             let other = history.requests.len();
-            let program = Program { request: other, ..program.clone() };
+            let program = Program { request: other, shift: Some((request, nonce % 3)), ..program.clone() };
             self.open_request(Some(session), program, Some(key.clone()), now, history);
             history.requests[other].reuses_key = true;
         } else {

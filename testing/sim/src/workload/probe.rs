@@ -29,7 +29,13 @@ impl Workload {
         let dated = date.map(|date| Some(uuid_v7(date, first + 2)));
         for key in [None, Some(format!("key-{}", first + 1))].into_iter().chain(dated) {
             let request = history.requests.len();
-            let program = Program { function: Function::Mutation, request, guard: None, steps: Vec::new() };
+            let program = Program {
+                function: Function::Mutation,
+                request,
+                guard: None,
+                shift: None,
+                steps: Vec::new(),
+            };
             self.open_request(None, program, key, now, history);
         }
         self.probes.extend(first..history.requests.len());

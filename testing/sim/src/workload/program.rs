@@ -20,23 +20,27 @@ pub struct Program {
     pub function: Function,
     pub request: usize,
     pub guard: Option<u64>,
+    /// For one that reuses a key, what gives it the guard under which that got its outcome.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub shift: Option<(usize, u64)>,
     pub steps: Vec<Step>,
 }
 
 impl Program {
-    /// The export of `app.js` that runs it. Some compute their guards, which makes no difference to the model.
+    /// The export of `app.js` that runs it. Some compute their guards.
     pub fn exported_name(&self) -> String {
         match self.function {
             // A request that reuses a key has the same steps, and so the same export.
+            _ if self.is_respelt() => "Respelt".into(),
             Function::Guarded if self.steps.len() % 2 == 1 => "Computed".into(),
-            _ if self.has_own_guard() => "Shifting".into(),
+            Function::Mutation if self.steps.len() % 4 == 3 => "Shifting".into(),
             function => format!("{function:?}"),
         }
     }
 
-    /// Whether no other request has its guard, so that its key would rightly count as new in another.
-    pub fn has_own_guard(&self) -> bool {
-        self.function == Function::Mutation && self.steps.len() % 4 == 3
+    /// Whether its guard has another name than the rest have, and another value after each deploy.
+    pub fn is_respelt(&self) -> bool {
+        self.function == Function::Guarded && self.steps.len() % 4 == 3
     }
 }
 

@@ -8,7 +8,7 @@ mod waits;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-pub use client::{Client, uuid_v7};
+pub use client::{Answer, Client, uuid_v7};
 pub use cluster::{Cluster, Node, fails, hence, succeeds, transcript};
 pub use hence_ports::Ports;
 pub use s3::{Mishap, S3};

@@ -1,0 +1,63 @@
+//! What receipts are named, and how a retry finds its own.
+
+use hence_causal::{Stamp, Time, View};
+use hence_jobs::hash;
+use hence_wire::failure::Failure;
+use hence_wire::message::append::Verdict;
+use hence_wire::message::invoke::{Invoke, Outcome};
+
+use crate::guards::{judge, with_call, with_key};
+use crate::rig::Outbox;
+
+fn earlier(outcome: Outcome) -> Verdict {
+    Verdict::Earlier { outcome, token: View::default(), barrier: None }
+}
+
+fn saved() -> Verdict {
+    Verdict::Saved(Stamp::new(Time(9), 0))
+}
+
+#[test]
+fn rule_672_a_retry_with_no_date_saves_a_move_again_before_it_follows_it() {
+    let io = &mut Outbox::default();
+    let executor = &mut with_key("order 7", "computed", "{}", io);
+    let verdicts = [earlier(Failure::Moved(7).into()), saved(), saved()];
+    let [first, renewal, next] = verdicts.map(|verdict| judge(executor, verdict, io));
+    assert_eq!((renewal.claim, &renewal.outcome), (first.claim, &Failure::Moved(7).into()));
+    assert!(renewal.terms.renews && !renewal.only_asks && next.guard != first.guard);
+}
+
+#[test]
+fn a_retry_gets_its_outcome_though_there_is_no_room_to_save_its_move_again() {
+    let (io, outcome) = (&mut Outbox::default(), Outcome::Returned("7".into()));
+    let executor = &mut with_key("order 7", "computed", "{}", io);
+    for verdict in [earlier(Failure::Moved(7).into()), Verdict::StorageFull, earlier(outcome.clone())] {
+        judge(executor, verdict, io);
+    }
+    let Some((_, Invoke::Reply { reply, .. })) = io.sent.pop() else { panic!("it has no answer") };
+    assert_eq!(reply.unwrap().outcome, outcome);
+}
+
+#[test]
+fn a_key_has_one_receipt_under_a_guard_after_any_number_of_moves_but_an_earlier_releases() {
+    let name_after = |moves: &[Outcome]| {
+        let io = &mut Outbox::default();
+        let executor = &mut with_call("computed", "{}", io);
+        moves.iter().for_each(|it| drop(judge(executor, earlier(it.clone()), io)));
+        judge(executor, saved(), io).claim.key
+    };
+    let new = [6, 7].map(|guard| Failure::Moved(guard).into());
+    let old = [6, 7].map(|guard| Outcome::Threw(format!("\0\0{guard}")));
+    let direct = name_after(&new[1..]);
+    assert_eq!([name_after(&new), name_after(&old[1..])], [direct; 2]);
+    assert_eq!(name_after(&old), hash(&[&direct.to_le_bytes(), &[2]]));
+}
+
+#[test]
+fn a_receipt_confirms_no_guess_at_its_arguments_without_its_key() {
+    let [one, other] = ["one", "other"].map(|key| {
+        let io = &mut Outbox::default();
+        judge(&mut with_key(key, "byName", r#"{"password":"a"}"#, io), saved(), io).claim.fingerprint
+    });
+    assert_ne!(one, other);
+}

@@ -1,0 +1,17 @@
+//! **A guarded attempt that counts has seen all those of its app's earlier code** (rule 671), if any of that code computes
+//! a guard. The two may give one thing different values, which no ledger could tell were the same guard.
+
+use hence_causal::{View, rules};
+use hence_wire::map::{GuardChange, Map};
+use hence_wire::message::append::{Attempt, Verdict};
+
+/// Why a guarded attempt cannot count, if a deploy is in its way.
+pub fn objection(attempt: &Attempt, map: &Map) -> Option<Verdict> {
+    let (app, code) = attempt.terms.code.as_ref().filter(|_| rules::holds(671))?;
+    let app = map.apps.get(app)?;
+    match app.retired.guard_change? {
+        _ if app.code != *code => Some(Verdict::OtherCode),
+        GuardChange::Begun(_) => Some(Verdict::GuardKept),
+        GuardChange::Done(time) => (attempt.view.snapshot() < time).then(|| Verdict::Behind(View::at(time))),
+    }
+}

@@ -1,0 +1,15 @@
+# A backup confirmed guesses at a password
+
+**Found by** an independent test of retries and guards.
+
+**How it showed.** The backups of unrelated clusters shared eight bytes for each sign-up with the same password, which the app stored only by PBKDF2.
+
+**The cause.** A receipt's fingerprint was a plain hash of the function and its arguments.
+
+**The fix.** The client's idempotency key, which is stored only as a hash, is part of the fingerprint. With no key, the arguments are left out. The cluster's secret would not have served, as a backup has the map.
+
+A key that can be guessed still gives no protection. Only a slow hash of every mutation's arguments would.
+
+**The cost.** A 409 takes one more trip to the ledger, which asks for the earlier form.
+
+**Tests.** `a_receipt_confirms_no_guess_at_its_arguments_without_its_key`.
