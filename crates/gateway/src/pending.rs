@@ -79,6 +79,12 @@ impl Job {
         Some(std::mem::replace(code, new.code) != new.code)
     }
 
+    /// Whether it takes a step that no executor may be given, by the gateway's newest map.
+    pub fn is_paused(&self, map: Option<&Map>) -> bool {
+        self.request.step.as_ref().is_some_and(|step| step.action.can_be_paused())
+            && map.and_then(|map| map.apps.get(&self.request.app)).is_some_and(|app| app.jobs_paused)
+    }
+
     /// A call on a busy value of a guard queues at its executor. In its function's window it would hold up the other values.
     pub fn needs_window(&self) -> bool {
         self.request.busy_guard.is_none()

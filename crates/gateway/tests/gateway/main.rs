@@ -10,6 +10,7 @@ mod http;
 mod http2;
 mod jobs;
 mod local;
+mod pauses;
 mod rig;
 mod rounds;
 mod routing;
