@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use hence_wire::auth::PublicKey;
 use ureq::http::Uri;
+use ureq::tls::{RootCerts, TlsConfig};
 
 pub const MAX_BYTES: u64 = 1 << 20;
 const TIMEOUT: Duration = Duration::from_secs(4);
@@ -29,6 +30,7 @@ pub fn check_url(url: &str) -> Result<Uri> {
 /// Redirects are not followed: the operator has named the only place that is trusted.
 pub fn fetch(url: &str) -> Result<Vec<PublicKey>> {
     let config = ureq::Agent::config_builder().max_redirects(0).proxy(None).timeout_global(Some(TIMEOUT));
+    let config = config.tls_config(TlsConfig::builder().root_certs(RootCerts::PlatformVerifier).build());
     let mut answer = config.http_status_as_error(false).build().new_agent().get(check_url(url)?).call()?;
     ensure!(answer.status() == 200, "it answers {}, and not 200 OK", answer.status());
     let body = answer.body_mut().with_config().limit(MAX_BYTES).read_to_vec()?;

@@ -35,18 +35,20 @@ pub fn read_key_set(json: &[u8]) -> Result<Vec<PublicKey>, BadKeySet> {
 fn public_key(jwk: Value) -> Option<PublicKey> {
     let Jwk { common, algorithm } = serde_json::from_value(jwk).ok()?;
     let is_for = |wanted| common.key_algorithm.is_none_or(|stated| stated == wanted);
+    // RFC 7518 forbids padding, but some issuers have it.
+    let bare = |number: String| number.trim_end_matches('=').to_owned();
     let parameters = match algorithm {
         AlgorithmParameters::RSA(key) if is_for(KeyAlgorithm::RS256) => {
-            KeyParameters::Rsa { n: key.n, e: key.e }
+            KeyParameters::Rsa { n: bare(key.n), e: bare(key.e) }
         }
         AlgorithmParameters::EllipticCurve(key)
             if key.curve == EllipticCurve::P256 && is_for(KeyAlgorithm::ES256) =>
         {
-            KeyParameters::P256 { x: key.x, y: key.y }
+            KeyParameters::P256 { x: bare(key.x), y: bare(key.y) }
         }
         // Its `alg` is "EdDSA" or "Ed25519", by the age of what wrote it, and the curve has no other use.
         AlgorithmParameters::OctetKeyPair(key) if key.curve == EllipticCurve::Ed25519 => {
-            KeyParameters::Ed25519 { x: key.x }
+            KeyParameters::Ed25519 { x: bare(key.x) }
         }
         _ => return None,
     };

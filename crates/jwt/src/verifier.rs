@@ -3,17 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use hence_causal::Time;
 use hence_wire::auth::{Auth, User};
-use jsonwebtoken::errors::{Error, ErrorKind};
-use jsonwebtoken::{DecodingKey, Validation};
+use jsonwebtoken::{Algorithm, DecodingKey};
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use crate::key_set::{algorithm, decoding_key};
 
 const MAX_TOKEN_BYTES: usize = 16 << 10;
-/// A token with no `kid` may fit any key of its algorithm. This bounds what a forged one costs.
-const MAX_KEYS_TRIED: usize = 4;
 /// A token is often used the moment that it is made, by an issuer whose clock may be a little ahead.
 const NOT_BEFORE_LEEWAY: Duration = Duration::from_secs(1);
 
@@ -42,18 +41,23 @@ pub enum BadJwt {
     Early,
 }
 
-impl From<Error> for BadJwt {
-    fn from(error: Error) -> BadJwt {
-        match error.kind() {
-            ErrorKind::InvalidSignature => BadJwt::Signature,
-            ErrorKind::InvalidIssuer => BadJwt::Issuer,
-            ErrorKind::InvalidAudience => BadJwt::Audience,
-            ErrorKind::MissingRequiredClaim(claim) | ErrorKind::InvalidClaimFormat(claim) => {
-                if claim == "iss" { BadJwt::Issuer } else { BadJwt::Audience }
-            }
-            _ => BadJwt::Malformed,
-        }
-    }
+/// `jsonwebtoken` cannot read a header with RFC 9864's name for EdDSA.
+#[derive(serde::Deserialize)]
+struct Header {
+    alg: String,
+    kid: Option<String>,
+    /// Extensions that must be understood. None is.
+    crit: Option<Value>,
+}
+
+fn decode<T: DeserializeOwned>(part: &str) -> Result<T, BadJwt> {
+    let json = BASE64_URL_SAFE_NO_PAD.decode(part).map_err(|_| BadJwt::Malformed)?;
+    serde_json::from_slice(&json).map_err(|_| BadJwt::Malformed)
+}
+
+/// Whether a claim is that text, or a list that has it.
+fn names(claim: &Value, wanted: &str) -> bool {
+    claim == wanted || claim.as_array().is_some_and(|all| all.iter().any(|one| one == wanted))
 }
 
 /// A hash of all that a verdict depends on, besides the token.
@@ -94,13 +98,15 @@ impl Verified {
 struct Key {
     id: Option<String>,
     public: DecodingKey,
-    validation: Validation,
+    algorithm: Algorithm,
     /// It covers the issuer and the audience too.
     fingerprint: Fingerprint,
 }
 
 /// An app's [`Auth`], ready for use.
 pub struct Verifier {
+    issuer: String,
+    audience: String,
     keys: Vec<Key>,
     pub(crate) fingerprint: Fingerprint,
 }
@@ -109,16 +115,12 @@ impl Verifier {
     pub fn new(auth: &Auth) -> Verifier {
         crate::signatures::install();
         let keys = auth.keys.iter().filter_map(|key| {
-            let mut validation = Validation::new(algorithm(&key.parameters));
-            validation.set_issuer(&[&auth.issuer]);
-            validation.set_audience(&[&auth.audience]);
-            validation.set_required_spec_claims(&["iss", "aud"]);
-            // Dates are checked at each use, and by the cluster's clocks rather than this machine's.
-            validation.validate_exp = false;
+            let algorithm = algorithm(&key.parameters);
             let fingerprint = fingerprint(&(&auth.issuer, &auth.audience, key));
-            Some(Key { id: key.id.clone(), public: decoding_key(&key.parameters)?, validation, fingerprint })
+            Some(Key { id: key.id.clone(), public: decoding_key(&key.parameters)?, algorithm, fingerprint })
         });
-        Verifier { keys: keys.collect(), fingerprint: fingerprint(auth) }
+        let (issuer, audience) = (auth.issuer.clone(), auth.audience.clone());
+        Verifier { issuer, audience, keys: keys.collect(), fingerprint: fingerprint(auth) }
     }
 
     /// Whether it would verify a token that this or any other verifier has.
@@ -131,31 +133,37 @@ impl Verifier {
         if token.len() > MAX_TOKEN_BYTES {
             return Err(BadJwt::Malformed);
         }
-        let header = jsonwebtoken::decode_header(token)?;
-        let fits = |key: &&Key| {
-            key.validation.algorithms == [header.alg]
-                && (key.id.is_none() || header.kid.is_none() || key.id == header.kid)
-        };
-        let mut verdict = Err(BadJwt::UnknownKey);
-        for key in self.keys.iter().filter(fits).take(MAX_KEYS_TRIED) {
-            verdict = key.verify(token);
-            if !matches!(verdict, Err(BadJwt::Signature)) {
-                break;
+        let (message, signature) = token.rsplit_once('.').ok_or(BadJwt::Malformed)?;
+        let (header, claims) = message.split_once('.').ok_or(BadJwt::Malformed)?;
+        let Header { alg, kid, crit: None } = decode(header)? else { return Err(BadJwt::Malformed) };
+        let algorithm =
+            if alg == "Ed25519" { Algorithm::EdDSA } else { alg.parse().map_err(|_| BadJwt::Malformed)? };
+        let fits =
+            |key: &&Key| key.algorithm == algorithm && (key.id.is_none() || kid.is_none() || key.id == kid);
+        let mut refusal = BadJwt::UnknownKey;
+        for key in self.keys.iter().filter(fits) {
+            match jsonwebtoken::crypto::verify(signature, message.as_bytes(), &key.public, key.algorithm) {
+                Ok(true) => return self.check_claims(&decode(claims)?, key),
+                Ok(false) => refusal = BadJwt::Signature,
+                Err(_) => return Err(BadJwt::Malformed),
             }
         }
-        verdict
+        Err(refusal)
     }
-}
 
-impl Key {
-    fn verify(&self, token: &str) -> Result<Verified, BadJwt> {
-        let claims = jsonwebtoken::decode::<Value>(token, &self.public, &self.validation)?.claims;
+    fn check_claims(&self, claims: &Value, key: &Key) -> Result<Verified, BadJwt> {
+        if !names(&claims["iss"], &self.issuer) {
+            return Err(BadJwt::Issuer);
+        }
+        if !names(&claims["aud"], &self.audience) {
+            return Err(BadJwt::Audience);
+        }
         let date =
             |claim: &Value| claim.as_f64().map(|seconds| Time((seconds * 1e6) as u64)).ok_or(BadJwt::Undated);
         let user = claims["sub"].as_str().and_then(|id| User::new(id, &claims.to_string()));
         Ok(Verified {
             user: user.ok_or(BadJwt::Subject)?,
-            key: self.fingerprint,
+            key: key.fingerprint,
             not_before: claims.get("nbf").map_or(Ok(Time::ZERO), date)?,
             expires: date(&claims["exp"])?,
         })

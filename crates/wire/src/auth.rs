@@ -28,6 +28,26 @@ pub struct Auth {
     pub keys: Vec<PublicKey>,
     /// Where the keys are fetched again. `None` if they came from a file.
     pub url: Option<String>,
+    /// Differs after every change, and every `hence auth`, so that no fetch from before one counts after it.
+    #[serde(default)]
+    pub revision: u64,
+    /// For at least so long, no controller has been able to read the URL.
+    #[serde(default)]
+    pub unread_s: u64,
+    /// Once that is this long the keys are dropped, as the issuer may have withdrawn them.
+    #[serde(default = "a_day_s")]
+    pub stale_after_s: u64,
+}
+
+fn a_day_s() -> u64 {
+    24 * 3600
+}
+
+impl Auth {
+    /// With keys that are not fetched again.
+    pub fn new(issuer: String, audience: String, keys: Vec<PublicKey>) -> Auth {
+        Auth { issuer, audience, keys, url: None, revision: 0, unread_s: 0, stale_after_s: a_day_s() }
+    }
 }
 
 /// One of an issuer's keys.

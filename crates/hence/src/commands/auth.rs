@@ -24,6 +24,9 @@ pub struct Auth {
     /// The issuer's public keys, for RS256, ES256 or EdDSA. A URL is fetched again every 5 s
     #[arg(long, requires = "issuer", value_name = "FILE_OR_URL")]
     jwks: Option<String>,
+    /// Drop a URL's keys once it has been unreadable for this long [default: as before, or a day]
+    #[arg(long, requires = "jwks", value_name = "N")]
+    stale_after_s: Option<u64>,
     /// Take no JWTs any more
     #[arg(long, conflicts_with_all = ["issuer", "audience", "jwks"])]
     off: bool,
@@ -31,11 +34,14 @@ pub struct Auth {
 
 impl Auth {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
-        let Auth { app, issuer, audience, jwks, off } = self;
+        let Auth { app, issuer, audience, jwks, stale_after_s, off } = self;
         let mut auth = app_named(&cluster.status()?.map, &app)?.auth.clone();
         if off || jwks.is_some() {
+            let stale_after_s = stale_after_s.or(auth.map(|auth| auth.stale_after_s));
             let settings = issuer.zip(audience).zip(jwks);
-            auth = settings.map(|((issuer, audience), jwks)| load(issuer, audience, jwks)).transpose()?;
+            auth = settings
+                .map(|((issuer, audience), jwks)| load(issuer, audience, jwks, stale_after_s))
+                .transpose()?;
             cluster.edit(Edit::Auth { app: app.as_str().into(), auth: auth.clone() })?;
         }
         match auth {
@@ -46,12 +52,14 @@ impl Auth {
     }
 }
 
-fn load(issuer: String, audience: String, jwks: String) -> Result<auth::Auth> {
+fn load(issuer: String, audience: String, jwks: String, stale_after_s: Option<u64>) -> Result<auth::Auth> {
     let is_url = jwks.contains("://");
     let keys = if is_url { key_sets::fetch(&jwks) } else { read(&jwks) };
     let keys = keys.with_context(|| format!("cannot read keys from {jwks}"))?;
     ensure!(!keys.is_empty(), "{jwks} has no signing key for RS256 (of 2,048 bits or more), ES256 or EdDSA");
-    Ok(auth::Auth { issuer, audience, keys, url: is_url.then_some(jwks) })
+    let auth = auth::Auth::new(issuer, audience, keys);
+    let stale_after_s = stale_after_s.unwrap_or(auth.stale_after_s);
+    Ok(auth::Auth { url: is_url.then_some(jwks), revision: getrandom::u64()?, stale_after_s, ..auth })
 }
 
 fn read(path: &str) -> Result<Vec<PublicKey>> {
@@ -61,7 +69,7 @@ fn read(path: &str) -> Result<Vec<PublicKey>> {
     Ok(hence_jwt::read_key_set(&json)?)
 }
 
-fn show(auth::Auth { issuer, audience, keys, url }: auth::Auth) {
+fn show(auth::Auth { issuer, audience, keys, url, unread_s, stale_after_s, .. }: auth::Auth) {
     let key = |key: &PublicKey| {
         (
             "key",
@@ -70,7 +78,10 @@ fn show(auth::Auth { issuer, audience, keys, url }: auth::Auth) {
     };
     let settings =
         [("issuer", issuer), ("audience", audience)].into_iter().chain(url.map(|url| ("jwks", url)));
+    let unread = (unread_s > 0).then(|| {
+        ("unread", format!("for {unread_s} s or more; its keys are dropped after {stale_after_s} s"))
+    });
     table(&Vec::from_iter(
-        settings.chain(keys.iter().map(key)).map(|(name, value)| vec![name.into(), value]),
+        settings.chain(unread).chain(keys.iter().map(key)).map(|(name, value)| vec![name.into(), value]),
     ));
 }

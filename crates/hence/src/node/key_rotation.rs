@@ -1,16 +1,16 @@
 //! Follows the issuers whose keys are at a URL. It runs beside each controller, and they take turns.
 //!
-//! The keys are in the map, so gateways never wait for an issuer, an issuer that is down stops nobody's calls, and
+//! The keys are in the map, so gateways never wait for an issuer, its outage stops nobody's calls for a day, and
 //! neither a large fleet nor a flood of tokens with made-up `kid`s sends it any more requests.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use hence_lattice::Text;
 use hence_wire::Address;
-use hence_wire::auth::Auth;
+use hence_wire::auth::{Auth, PublicKey};
 use hence_wire::map::{Map, NodeId, Role};
 use hence_wire::message::admin::{Command, Edit, Reply};
 
@@ -19,20 +19,22 @@ use crate::key_sets;
 
 /// One controller fetches each URL in each turn.
 const TURN: Duration = Duration::from_secs(5);
+/// An outage is noted in the map so many times before the keys are dropped, so restarts do not begin its count again.
+const NOTES: u64 = 100;
 
 struct Rotation {
     cluster: Cluster,
     node: NodeId,
     controller: Address,
     map: Option<Arc<Map>>,
-    /// The apps whose last fetch failed, which has been logged.
-    failing: BTreeSet<Text>,
+    /// The apps whose last fetch failed, which has been logged, each with its [`Auth::revision`] and since when that has failed.
+    failing: BTreeMap<Text, (u64, Instant)>,
 }
 
 /// Runs it on a thread of its own.
 pub fn spawn(cluster: &Cluster, node: NodeId, controller: Address) -> Result<()> {
     let cluster = Cluster::open(&cluster.dir)?;
-    let mut rotation = Rotation { cluster, node, controller, map: None, failing: BTreeSet::new() };
+    let mut rotation = Rotation { cluster, node, controller, map: None, failing: BTreeMap::new() };
     std::thread::Builder::new().name("key-rotation".into()).spawn(move || {
         loop {
             let (now, length) = (hence_net::wall().as_millis(), TURN.as_millis() as u64);
@@ -66,28 +68,54 @@ impl Rotation {
         let followed =
             Vec::from_iter(auths.filter_map(|(app, auth)| Some((app, auth, auth.url.as_deref()?))));
         let results = in_parallel(&followed, |&(app, auth, url)| rotate(&self.cluster, app, auth, url));
-        for ((app, ..), result) in followed.into_iter().zip(results) {
+        for ((app, auth, _), result) in followed.into_iter().zip(results) {
             match result {
-                Ok(()) if self.failing.remove(app) => {
+                Ok(()) if self.failing.remove(app).is_some() => {
                     tracing::info!("the keys of {app}'s issuer can be fetched again")
                 }
-                Err(error) if self.failing.insert(app.clone()) => {
-                    tracing::warn!(
-                        "cannot renew the keys of {app}'s issuer, so the last ones stay: {error:#}"
-                    )
-                }
-                _ => {}
+                Ok(()) => {}
+                Err(error) => self.count_failure(app, auth, &error),
             }
+        }
+    }
+
+    /// Goes by elapsed time, so no wrong clock drops a key.
+    fn count_failure(&mut self, app: &Text, auth: &Auth, error: &anyhow::Error) {
+        let limit_s = auth.stale_after_s;
+        let (revision, since) = self.failing.entry(app.clone()).or_insert_with(|| {
+            tracing::warn!("cannot renew the keys of {app}'s issuer, which last {limit_s} s: {error:#}");
+            (auth.revision, Instant::now())
+        });
+        if *revision != auth.revision {
+            (*revision, *since) = (auth.revision, Instant::now());
+        }
+        let failed_s = since.elapsed().as_secs();
+        if auth.keys.is_empty() || failed_s <= limit_s / NOTES {
+            return;
+        }
+        // The first note drops nothing: a controller that can read the URL takes it back in its own turn.
+        let unread_s = auth.unread_s + failed_s;
+        let is_stale = auth.unread_s > 0 && unread_s >= limit_s;
+        let keys = if is_stale { Vec::new() } else { auth.keys.clone() };
+        if save(&self.cluster, app, auth, keys, unread_s).is_ok() && is_stale {
+            tracing::error!("{app} takes no JWTs until its issuer's keys can be fetched again");
         }
     }
 }
 
 fn rotate(cluster: &Cluster, app: &Text, auth: &Auth, url: &str) -> Result<()> {
     let keys = key_sets::fetch(url)?;
-    if keys != auth.keys {
-        let count = keys.len();
-        cluster.edit(Edit::RotateKeys { app: app.clone(), from: auth.clone(), keys })?;
-        tracing::info!("{app}'s issuer has changed its keys, and now has {count}");
+    let (count, have_changed) = (keys.len(), keys != auth.keys);
+    if have_changed || auth.unread_s > 0 {
+        save(cluster, app, auth, keys, 0)?;
     }
+    if have_changed {
+        tracing::info!("{app}'s issuer has changed its keys, and now has {count} that can verify a token");
+    }
+    Ok(())
+}
+
+fn save(cluster: &Cluster, app: &Text, from: &Auth, keys: Vec<PublicKey>, unread_s: u64) -> Result<()> {
+    cluster.edit(Edit::RotateKeys { app: app.clone(), from: Box::new(from.clone()), keys, unread_s })?;
     Ok(())
 }

@@ -11,7 +11,7 @@ const TWO: SigningKey = SigningKey(2);
 
 fn auth(jwks: &str) -> Auth {
     let keys = read_key_set(jwks.as_bytes()).unwrap();
-    Auth { issuer: "issuer".into(), audience: "audience".into(), keys, url: None }
+    Auth::new("issuer".into(), "audience".into(), keys)
 }
 
 /// The id of a token's user, so many seconds into 1970.
@@ -126,4 +126,28 @@ fn a_token_is_remembered_by_its_whole_hash_for_as_long_as_it_is_used() {
         assert_eq!(recall(busy).as_deref(), Some("busy"));
     }
     assert_eq!(recall(idle), None);
+}
+
+#[test]
+fn each_of_64_keys_verifies_tokens_with_no_kid_under_either_name_of_its_algorithm() {
+    let keys = Vec::from_iter((1..=64).map(SigningKey));
+    let auth = auth(&key_set(&keys));
+    for (key, alg) in keys.iter().zip(["EdDSA", "Ed25519"].iter().cycle()) {
+        let token = key.token_with_header(json!({ "alg": alg }), "ada", json!({}));
+        assert_eq!(user_at(0, &Verdicts::default(), &auth, &token).unwrap(), "ada");
+    }
+}
+
+#[test]
+fn padded_keys_are_read() {
+    let file = include_str!("from_node.json");
+    let mut padded: Value = serde_json::from_str(file).unwrap();
+    for key in padded["keys"].as_array_mut().unwrap() {
+        for name in ["n", "e", "x", "y"] {
+            if let Some(Value::String(number)) = key.get_mut(name) {
+                number.push_str(&"=".repeat(number.len().next_multiple_of(4) - number.len()));
+            }
+        }
+    }
+    assert_eq!(auth(&padded.to_string()), auth(file));
 }

@@ -100,8 +100,9 @@ pub enum Edit {
     /// Replaces the issuer's keys. It does nothing if the app's settings are no longer `from`.
     RotateKeys {
         app: Text,
-        from: Auth,
+        from: Box<Auth>,
         keys: Vec<PublicKey>,
+        unread_s: u64,
     },
     /// Has stores look for an app's jobs, though its code may schedule none.
     UseJobs {

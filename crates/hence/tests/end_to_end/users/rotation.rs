@@ -2,24 +2,32 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Barrier, Mutex};
 
 use super::*;
 use crate::harness::eventually;
 
 /// Serves whatever the mutex holds, on loopback, and returns its URL.
 fn serve(body: Arc<Mutex<String>>) -> String {
+    serve_with(move || body.lock().unwrap().clone())
+}
+
+fn serve_with(body: impl Fn() -> String + Clone + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}/jwks", listener.local_addr().unwrap());
     std::thread::spawn(move || {
         for mut stream in listener.incoming().flatten() {
-            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
-            let body = body.lock().unwrap();
-            _ = write!(
-                stream,
-                "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}",
-                body.len()
-            );
+            let body = body.clone();
+            std::thread::spawn(move || {
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                let body = body();
+                _ = write!(
+                    stream,
+                    "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}",
+                    body.len()
+                );
+            });
         }
     });
     url
@@ -40,4 +48,44 @@ fn rotated_keys_are_followed_with_a_controller_dead_and_the_last_ones_outlast_a_
     *body.lock().unwrap() = key_set(&[TWO]);
     eventually("the rotation is logged", || logs("club's issuer has changed its keys"));
     assert_eq!([ONE, TWO].map(|signer| status_everywhere(&key, signer)), [401, 200]);
+}
+
+#[test]
+fn a_fetch_from_before_hence_auth_brings_no_withdrawn_key_back() {
+    let (cluster, key) = club();
+    let (fetches, slow_fetch) = (Arc::new(AtomicUsize::new(0)), Arc::new(Barrier::new(2)));
+    let command = slow_fetch.clone();
+    let url = serve_with(move || match fetches.fetch_add(1, Ordering::SeqCst) {
+        1 => {
+            (0..2).for_each(|_| _ = slow_fetch.wait());
+            key_set(&[ONE, TWO])
+        }
+        _ => key_set(&[ONE]),
+    });
+    for _ in 0..2 {
+        cluster.run(&format!("{AUTH} {url}"));
+        command.wait();
+    }
+    for _ in 0..20 {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        assert_eq!(status_everywhere(&key, TWO), 401);
+    }
+}
+
+#[test]
+fn the_keys_of_an_unreadable_issuer_are_dropped_in_the_end_and_come_back_with_it() {
+    let (cluster, key) = club();
+    let body = Arc::new(Mutex::new(key_set(&[ONE])));
+    let trust = format!("{AUTH} {}", serve(body.clone()));
+    cluster.run(&format!("{trust} --stale-after-s 1"));
+    cluster.run(&trust);
+    for (served, logged, status) in
+        [(String::new(), "takes no JWTs until", 401), (key_set(&[ONE]), "has changed its keys", 200)]
+    {
+        *body.lock().unwrap() = served;
+        // Each of three controllers has a turn in 15 s, and the keys outlast three of one's turns.
+        std::thread::sleep(std::time::Duration::from_secs(if status == 401 { 30 } else { 0 }));
+        eventually(logged, || cluster.run("logs --lines 50").contains(logged).then_some(()));
+        assert_eq!(status_everywhere(&key, ONE), status);
+    }
 }

@@ -1,0 +1,13 @@
+# A withdrawn signing key came back, or never went
+
+**How it showed.** A fetch that took 3 s installed a key after `hence auth` had removed it. While the URL then failed, that key was trusted without end.
+
+**The cause.** A fetch applied if the settings were equal to those that it began with, and the command had left them equal. Nothing counted how long a URL had failed.
+
+**The fix.** The settings have a revision, which every command and every change renews. Controllers add elapsed time to a count in the map while they fail, any success clears it, and at a day the keys are dropped. A date in the map was rejected, as a wrong clock would then sign everybody out.
+
+**Tests.** `end_to_end/users/rotation.rs`.
+
+**What it cost.** An issuer that is unreadable for a day stops its app's users. Until then a key that it withdraws meanwhile still works, unless an operator runs `hence auth`.
+
+**Found by** an independent test.
