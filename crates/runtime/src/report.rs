@@ -88,6 +88,7 @@ fn data_of(engine: &Engine, error: Ref) -> Attempt<Option<Json>> {
         return Ok(None);
     }
     let data = engine.codec.encode_for_client(vm, vm.property(error, "data")?.get(), MAX_DATA_BYTES);
+    let data = data.map(|json| engine.running.redacted_data(json.to_string()).as_str().into());
     data.map(Some).map_err(|why| unencodable(vm, "an AppError's data", why, MAX_DATA_BYTES))
 }
 

@@ -101,10 +101,19 @@ impl Running {
 
     /// Strikes the app's secrets out of text that may be logged. It works even after a limit has been broken.
     pub fn redacted(&self, text: String) -> String {
+        self.struck(text, crate::redact)
+    }
+
+    /// The same for an `AppError`'s data, which is JSON.
+    pub fn redacted_data(&self, json: String) -> String {
+        self.struck(json, crate::redaction::redact_data)
+    }
+
+    fn struck(&self, text: String, strike: fn(String, &hence_wire::auth::Secrets) -> String) -> String {
         let Some((host, call)) = self.host.get().zip(self.id()) else { return text };
         // SAFETY: as in `with_host`, which would have taken the pointer out if the host were in use.
         match unsafe { host.as_ref() }.secrets(call) {
-            Some(secrets) => crate::api::redact(text, secrets),
+            Some(secrets) => strike(text, secrets),
             None => text,
         }
     }

@@ -1,0 +1,188 @@
+//! Strikes an app's secrets out of logs and errors.
+
+use std::ops::Range;
+
+use base64::prelude::{BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD, Engine};
+use hence_wire::SecretTable;
+use hence_wire::auth::Secrets;
+
+use crate::json::escaped;
+
+/// A shorter secret would be found in ordinary words, and be given away by where it was struck out.
+const MIN_WHOLE_BYTES: usize = 4;
+/// So would a shorter part of one, such as the scheme of a URL.
+const MIN_PART_BYTES: usize = 12;
+
+/// For a log. Parts of a secret go too, as libraries and the engine cut their messages short.
+pub fn redact(text: String, secrets: &Secrets) -> String {
+    strike(text, secrets, true)
+}
+
+/// For the strings in JSON that a client gets. Parts stay, or a client that can have its words quoted could
+/// guess a secret letter by letter.
+pub fn redact_data(json: String, secrets: &Secrets) -> String {
+    let (mut clean, mut rest) = (String::new(), json.as_str());
+    while let Some(start) = rest.find('"') {
+        let mut values = serde_json::Deserializer::from_str(&rest[start..]).into_iter::<String>();
+        let Some(Ok(text)) = values.next() else { break };
+        clean += &format!("{}\"{}\"", &rest[..start], escaped(&strike(text, secrets, false)));
+        rest = &rest[start + values.byte_offset()..];
+    }
+    clean + rest
+}
+
+fn strike(text: String, secrets: &Secrets, with_parts: bool) -> String {
+    if secrets.is_empty() {
+        return text;
+    }
+    let (decoded, offsets) = percent_decoded(&text);
+    let readings = [Reading::of(text.as_bytes(), None), Reading::of(&decoded, Some(&offsets))];
+    let mut finds = Vec::new();
+    for (name, secret) in secrets {
+        let plain = secret.expose().trim();
+        if plain.len() < MIN_WHOLE_BYTES {
+            continue;
+        }
+        for spelling in spellings(plain) {
+            for reading in &readings {
+                finds.extend(reading.find(spelling.as_bytes()).map(|range| (range, name, false)));
+                let parts = spelling.as_bytes().windows(MIN_PART_BYTES).take_while(|_| with_parts);
+                finds.extend(parts.flat_map(|part| reading.find(part)).map(|range| (range, name, true)));
+            }
+        }
+        let is_part =
+            |range: &Range<usize>| range.len() >= MIN_WHOLE_BYTES && plain.contains(&text[range.clone()]);
+        finds.extend(
+            quoted(&text).take_while(|_| with_parts).filter(is_part).map(|range| (range, name, true)),
+        );
+    }
+    // Finds that overlap go as one, under the name of the first and longest.
+    finds.sort_by_key(|(range, _, is_part)| (range.start, std::cmp::Reverse(range.end), *is_part));
+    let (mut clean, mut done) = (Vec::new(), 0);
+    for (range, name, is_part) in finds {
+        if range.start >= done {
+            clean.extend(&text.as_bytes()[done..range.start]);
+            clean.extend(format!("[{}secret {name}]", if is_part { "part of " } else { "" }).bytes());
+        }
+        done = done.max(range.end);
+    }
+    clean.extend(&text.as_bytes()[done..]);
+    String::from_utf8_lossy(&clean).into()
+}
+
+/// As it is, in a form, in JSON, in JSON within JSON, in hex and in base64.
+fn spellings(plain: &str) -> Vec<String> {
+    let hex = String::from_iter(
+        plain
+            .bytes()
+            .flat_map(|byte| [byte >> 4, byte & 15])
+            .flat_map(|digit| char::from_digit(digit.into(), 16)),
+    );
+    let mut all = vec![
+        plain.into(),
+        plain.replace(' ', "+"),
+        escaped(plain),
+        escaped(&escaped(plain)),
+        hex.to_uppercase(),
+        hex,
+    ];
+    // Other bytes may have been encoded before it, as in a `Basic` header.
+    for skipped in 0..3.min(plain.len() + 1 - MIN_WHOLE_BYTES) {
+        all.extend(
+            [BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD]
+                .map(|code| code.encode(&plain.as_bytes()[skipped..])),
+        );
+    }
+    all.dedup();
+    all
+}
+
+/// What follows each single quote, which is how the engine's errors give what they could not take.
+fn quoted(text: &str) -> impl Iterator<Item = Range<usize>> {
+    let quotes = text.match_indices('\'').map(|(at, _)| at);
+    quotes.clone().zip(quotes.skip(1).chain([text.len()])).map(|(open, close)| open + 1..close)
+}
+
+/// Each part of a URL escapes other bytes, so it is the text that is decoded. Also returns where each byte began.
+fn percent_decoded(text: &str) -> (Vec<u8>, Vec<usize>) {
+    let (mut bytes, mut offsets) = (Vec::new(), vec![0]);
+    let mut rest = if text.contains('%') { text.as_bytes() } else { &[] };
+    while !rest.is_empty() {
+        let mut next = percent_encoding::percent_decode(rest.get(..3).unwrap_or(&[]));
+        let (byte, length) = match (next.next(), next.next()) {
+            (Some(byte), None) => (byte, 3),
+            _ => (rest[0], 1),
+        };
+        rest = &rest[length..];
+        bytes.push(byte);
+        offsets.push(text.len() - rest.len());
+    }
+    (bytes, offsets)
+}
+
+/// A text, or its decoding, indexed for many searches.
+struct Reading<'a> {
+    bytes: &'a [u8],
+    offsets: Option<&'a [usize]>,
+    starts: SecretTable<&'a [u8], Vec<usize>>,
+}
+
+impl<'a> Reading<'a> {
+    fn of(bytes: &'a [u8], offsets: Option<&'a [usize]>) -> Self {
+        let mut starts = SecretTable::<_, Vec<_>>::default();
+        bytes
+            .windows(MIN_WHOLE_BYTES)
+            .enumerate()
+            .for_each(|(at, start)| starts.entry(start).or_default().push(at));
+        Reading { bytes, offsets, starts }
+    }
+
+    /// Where those bytes are in the text.
+    fn find(&self, wanted: &[u8]) -> impl Iterator<Item = Range<usize>> {
+        let offset = |at: usize| self.offsets.map_or(at, |offsets| offsets[at]);
+        let starts = self.starts.get(&wanted[..MIN_WHOLE_BYTES]).into_iter().flatten();
+        starts
+            .filter(|&&at| self.bytes[at..].starts_with(wanted))
+            .map(move |&at| offset(at)..offset(at + wanted.len()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hence_wire::auth::Secret;
+
+    use super::*;
+
+    const TOKEN: &str = "EAA7f3c91d0b2e84a65c7d1f09b";
+
+    fn only(value: &str) -> Secrets {
+        [("S".into(), Secret::new(value.into()))].into()
+    }
+
+    #[test]
+    fn a_secret_is_struck_out_when_it_is_cut_short_or_encoded() {
+        for (secret, text, clean) in [
+            (TOKEN, "token: 'EAA7f3", "token: '[part of secret S]"),
+            (TOKEN, "é 7f3c91d0b2e84a65… é", "é [part of secret S]… é"),
+            ("a b/c=", "?q=a%20b/c=&r=a+b%2Fc%3D 5%", "?q=[secret S]&r=[secret S] 5%"),
+            ("50%41x", "50%41x 50%2541x", "[secret S] [secret S]"),
+            ("hunter2", "68756e74657232 aHVudGVyMg==", "[secret S] [secret S]=="),
+            ("hunter2", "Basic YWRhOmh1bnRlcjI=", "Basic YWRhOmh1[secret S]="),
+            ("https://example.com/hook/1", "it's https://other.test/", "it's https://other.test/"),
+        ] {
+            assert_eq!(redact(text.into(), &only(secret)), clean);
+        }
+    }
+
+    #[test]
+    fn a_client_gets_no_secret_and_no_word_of_whether_a_guess_is_a_part_of_one() {
+        let data = |first: &str| format!(r#"{{"z":"\"{first}","a":["'EAA7f3c91d0b2e8'",1e21]}}"#);
+        assert_eq!(redact_data(data(TOKEN), &only(TOKEN)), data("[secret S]"));
+    }
+
+    #[test]
+    #[should_panic(expected = "it shows")]
+    fn known_issue_a_secret_of_three_bytes_is_logged() {
+        assert!(!redact("pin x7q".into(), &only("x7q")).contains("x7q"), "it shows");
+    }
+}

@@ -1,0 +1,13 @@
+# Logs showed secrets that were cut short or encoded
+
+**How it showed.** `hence logs` had 236 of a token's 243 characters after `JSON.parse`, and all of one in a `URL`'s query. An `AppError` passed one to the client.
+
+**The cause.** Only whole secrets in five spellings were looked for, and the engine cuts a message at 255 bytes.
+
+**The fix.** Any twelve bytes of any spelling are struck out, base64 and hex included, in the text and in its percent-decoding. An `AppError`'s data loses whole secrets only: striking parts would let a client whose words are quoted guess a secret letter by letter. Secrets of under four bytes still show, since striking them out of ordinary words would give them away.
+
+**Tests.** `crates/runtime/src/redaction.rs`.
+
+**What it cost.** Each line costs a search for every secret's parts, which was not measured. Innocent text that shares twelve bytes with a secret, such as its host, is struck out too.
+
+**Found by** an independent test.
