@@ -29,6 +29,7 @@ mod problem;
 mod queue;
 mod reach;
 mod refusals;
+mod rota;
 mod routing;
 mod secrets;
 mod sends;

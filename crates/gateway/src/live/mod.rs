@@ -174,7 +174,7 @@ impl Live {
         }
         let is_rerun = wait.last.is_some();
         if is_rerun {
-            self.quotas.get_mut(wait.question.app()).expect("it has waited").end_rerun();
+            self.quotas.get_mut(wait.question.app()).expect("it has waited").end_rerun(&wait.end_user);
         }
         // What is wrong with a batch's credential or tokens is no one query's outcome.
         let session = match wait.question.is_batch {
@@ -334,7 +334,11 @@ impl Live {
             State::Asleep(due) if due > now => timer = timer.min(due),
             State::Asleep(_) => {
                 wait.state = State::Queued;
-                self.quotas.get_mut(wait.question.app()).expect("it has waited").enqueue(ticket, wait.cpu());
+                self.quotas.get_mut(wait.question.app()).expect("it has waited").enqueue(
+                    ticket,
+                    &wait.end_user,
+                    wait.cpu(),
+                );
             }
             _ => {}
         }
@@ -343,7 +347,7 @@ impl Live {
 
     /// Starts the reruns that their apps can afford. Returns when the next can be.
     fn rerun(&mut self, context: &Context, now: Moment) -> Moment {
-        let mut due = Vec::new();
+        let (mut due, mut put_off) = (Vec::new(), Vec::new());
         for (app, quota) in &mut self.quotas {
             while quota.next_rerun() <= now
                 && let Some(ticket) = quota.dequeue()
@@ -351,11 +355,16 @@ impl Live {
                 let Some(wait) = self.waits.get_mut(&ticket) else { continue };
                 let cpu = wait.cpu();
                 let executors = context.router.roster(app).slots.len() / self.gateways.max(1);
-                quota.begin_rerun(cpu, executors as u32, now);
+                if let Err(later) = quota.begin_rerun(&wait.end_user, cpu, executors as u32, now) {
+                    (wait.state, wait.next_rerun) = (State::Asleep(later), later);
+                    put_off.push((ticket, wait.timer.min(later)));
+                    continue;
+                }
                 wait.next_rerun = now + MIN_RERUN_GAP.max(cpu * REST_FOR_CPU);
                 due.push(ticket);
             }
         }
+        put_off.into_iter().for_each(|(ticket, at)| self.set_timer(ticket, at));
         self.reruns += due.len() as u64;
         due.into_iter().for_each(|ticket| self.run(ticket));
         self.quotas.values().map(Quota::next_rerun).min().unwrap_or(Moment::NEVER)

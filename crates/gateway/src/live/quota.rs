@@ -1,14 +1,14 @@
 //! What one app's waits may take: of the gateway's memory, and of the executors' time.
 //!
 //! Reruns queue by what they cost, and each queue gets the same share of that time. So a backlog of costly ones does not
-//! stand before a cheap one.
+//! stand before a cheap one. Within a queue users take turns, and none has all the places.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use hence_lattice::Text;
 use hence_wire::{Moment, SecretTable};
 
+use crate::rota::Rota;
 use crate::{Problem, Ticket};
 
 /// Reruns get one part in so many of the executors' time.
@@ -17,14 +17,23 @@ const TIME_SHARE: u32 = 4;
 const BURST: Duration = Duration::from_secs(1);
 /// So many fit in a lane's queue, even while the app has no executor.
 const MAX_RERUNNING: usize = 64;
+/// The longest that one rerun holds up all others. The rest of its cost holds up only its own user's costly ones.
+const MAX_CHARGE: Duration = Duration::from_secs(1);
 /// Where each queue but the first begins.
 const COSTS: [Duration; 3] =
     [Duration::from_millis(1), Duration::from_millis(10), Duration::from_millis(100)];
 
+/// Whose a wait is, as [`hence_wire::auth::Caller::scope`] tells.
+pub type Owner = Option<Text>;
+
+fn has_place(places: &SecretTable<Owner, usize>, owner: &Owner) -> bool {
+    let quarters = owner.as_ref().map_or(4, |user| if user.is_empty() { 3 } else { 1 });
+    places.get(owner).is_none_or(|&taken| taken < MAX_RERUNNING * quarters / 4)
+}
+
 #[derive(Default)]
 struct Queue {
-    /// Oldest first.
-    waits: VecDeque<Ticket>,
+    waits: Rota<Owner, Ticket>,
     /// Its virtual time, as in fair queueing.
     used: Duration,
 }
@@ -82,6 +91,10 @@ pub struct Quota {
     rerunning: usize,
     /// When the reruns so far will have been paid for.
     paid_at: Moment,
+    /// How many of those under way are each owner's.
+    places: SecretTable<Owner, usize>,
+    /// When owners will have paid for what their reruns cost beyond [`MAX_CHARGE`].
+    debts: SecretTable<Owner, Moment>,
 }
 
 impl Quota {
@@ -90,34 +103,61 @@ impl Quota {
     }
 
     /// Adds a wait whose run should take `cpu`.
-    pub fn enqueue(&mut self, wait: Ticket, cpu: Duration) {
+    pub fn enqueue(&mut self, wait: Ticket, owner: &Owner, cpu: Duration) {
         let (used, queue) = (self.used, self.queue_for(cpu));
         queue.used = queue.used.max(used);
-        queue.waits.push_back(wait);
+        queue.waits.push(owner.clone(), wait);
     }
 
     pub fn dequeue(&mut self) -> Option<Ticket> {
-        self.queues.iter_mut().filter(|it| !it.waits.is_empty()).min_by_key(|it| it.used)?.waits.pop_front()
+        let may = |owner: &Owner| has_place(&self.places, owner);
+        self.queues
+            .iter_mut()
+            .filter(|it| it.waits.callers().any(may))
+            .min_by_key(|it| it.used)?
+            .waits
+            .pop(may)
     }
 
     /// When the next may run.
     pub fn next_rerun(&self) -> Moment {
-        if self.queues.iter().all(|it| it.waits.is_empty()) || self.rerunning >= MAX_RERUNNING {
+        let mut owners = self.queues.iter().flat_map(|it| it.waits.callers());
+        if !owners.any(|owner| has_place(&self.places, owner)) || self.rerunning >= MAX_RERUNNING {
             return Moment::NEVER;
         }
         Moment(self.paid_at.0.saturating_sub(BURST.as_micros() as u64))
     }
 
-    /// Counts a rerun that should take `cpu`, on a gateway that has so many `executors` to itself.
-    pub fn begin_rerun(&mut self, cpu: Duration, executors: u32, now: Moment) {
+    /// Counts a rerun that should take `cpu`, on a gateway that has so many `executors` to itself. Fails, with when to
+    /// try again, if it is costly and its owner is in debt.
+    pub fn begin_rerun(
+        &mut self,
+        owner: &Owner,
+        cpu: Duration,
+        executors: u32,
+        now: Moment,
+    ) -> Result<(), Moment> {
+        let executors = executors.max(1);
+        let shared = cpu.min(MAX_CHARGE * executors / TIME_SHARE);
+        if shared < cpu {
+            self.debts.retain(|_, paid_at| *paid_at > now);
+            if let Some(&paid_at) = self.debts.get(owner) {
+                return Err(paid_at);
+            }
+            self.debts.insert(owner.clone(), now + (cpu - shared) * TIME_SHARE / executors);
+        }
         self.rerunning += 1;
+        *self.places.entry(owner.clone()).or_default() += 1;
         self.used = self.queue_for(cpu).used;
-        self.queue_for(cpu).used += cpu;
-        self.paid_at = self.paid_at.max(now) + cpu * TIME_SHARE / executors.max(1);
+        self.queue_for(cpu).used += shared;
+        self.paid_at = self.paid_at.max(now) + shared * TIME_SHARE / executors;
+        Ok(())
     }
 
-    pub fn end_rerun(&mut self) {
+    pub fn end_rerun(&mut self, owner: &Owner) {
         self.rerunning -= 1;
+        let taken = self.places.remove(owner).expect("a rerun ends once");
+        self.places.extend((taken > 1).then(|| (owner.clone(), taken - 1)));
     }
 }
 
@@ -128,10 +168,10 @@ mod tests {
     #[test]
     fn reruns_take_a_quarter_of_the_executors_time() {
         let (mut quota, mut cpu) = (Quota::default(), Duration::ZERO);
-        quota.enqueue(0, cpu);
+        quota.enqueue(0, &None, cpu);
         while quota.next_rerun() < Moment(0) + Duration::from_secs(99) {
-            quota.begin_rerun(Duration::from_millis(1), 2, quota.next_rerun());
-            quota.end_rerun();
+            quota.begin_rerun(&None, Duration::from_millis(1), 2, quota.next_rerun()).unwrap();
+            quota.end_rerun(&None);
             cpu += Duration::from_millis(1);
         }
         assert_eq!(cpu, Duration::from_secs(2 * 100 / 4));
@@ -140,15 +180,41 @@ mod tests {
     #[test]
     fn cheap_reruns_pass_a_backlog_of_costly_ones_and_do_not_starve_it() {
         let (mut quota, costs) = (Quota::default(), [Duration::from_micros(100), Duration::from_millis(10)]);
-        (0..1000).for_each(|_| quota.enqueue(1, costs[1]));
-        (0..1000).for_each(|_| quota.enqueue(0, costs[0]));
+        (0..1000).for_each(|_| quota.enqueue(1, &None, costs[1]));
+        (0..1000).for_each(|_| quota.enqueue(0, &None, costs[0]));
         let mut runs = [0; 2];
         for _ in 0..505 {
             let kind = quota.dequeue().unwrap() as usize;
-            quota.begin_rerun(costs[kind], 1, Moment(0));
+            quota.begin_rerun(&None, costs[kind], 1, Moment(0)).unwrap();
+            quota.end_rerun(&None);
             runs[kind] += 1;
         }
         assert_eq!(runs, [500, 5]);
+    }
+
+    #[test]
+    fn a_costly_rerun_is_paid_for_by_its_own_user() {
+        let (mut quota, [ada, bob]) = (Quota::default(), ["ada", "bob"].map(|id| Some(id.into())));
+        let (now, cpu) = (Moment(0), Duration::from_secs(12));
+        quota.begin_rerun(&ada, cpu, 1, now).unwrap();
+        quota.enqueue(0, &bob, cpu);
+        assert_eq!(quota.next_rerun(), now);
+        assert_eq!(quota.begin_rerun(&ada, cpu, 1, now), Err(now + Duration::from_secs(47)));
+        assert_eq!(quota.begin_rerun(&ada, COSTS[0], 1, now), Ok(()));
+        assert_eq!(quota.begin_rerun(&bob, cpu, 1, now), Ok(()));
+    }
+
+    #[test]
+    fn one_users_backlog_neither_stands_before_anothers_rerun_nor_takes_all_places() {
+        let (mut quota, owners) = (Quota::default(), ["ada", "bob"].map(|id| Some(id.into())));
+        (0..1000).for_each(|_| quota.enqueue(0, &owners[0], COSTS[0]));
+        quota.enqueue(1, &owners[1], COSTS[0]);
+        let mut begun = Vec::new();
+        while let Some(wait) = quota.dequeue() {
+            quota.begin_rerun(&owners[wait as usize], COSTS[0], 1, Moment(0)).unwrap();
+            begun.push(wait);
+        }
+        assert_eq!((begun[1], begun.len(), quota.next_rerun()), (1, 17, Moment::NEVER));
     }
 
     #[test]

@@ -7,7 +7,7 @@ use hence_lattice::Text;
 use hence_wire::Moment;
 
 use super::question::Question;
-use super::quota::Quota;
+use super::quota::{Owner, Quota};
 use super::run::Run;
 use crate::call::Directory;
 use crate::credentials::Credential;
@@ -37,7 +37,7 @@ pub struct Wait {
     pub last: Option<LastRun>,
     pub next_rerun: Moment,
     /// Whose quota it counts against, besides its app's, and by how much.
-    end_user: Option<Text>,
+    pub end_user: Owner,
     bytes: usize,
     result_bytes: usize,
 }
