@@ -6,6 +6,7 @@ use std::fmt::Display;
 
 use hence_causal::Time;
 use hence_wire::failure::Failure;
+use hence_wire::flow::Resource;
 use hence_wire::message::invoke::Outcome;
 
 use super::request::Manner;
@@ -73,6 +74,10 @@ impl<'a> Reply<'a> {
         let fixed_headers: Headers = match status {
             401 => &[("WWW-Authenticate", "Bearer")],
             405 => &[("Allow", "POST, OPTIONS")],
+            // It tells a balancer that other calls of the function may well be served.
+            429 if matches!(problem, Problem::Overloaded(cause) if cause.resource == Resource::Guard) => {
+                &[("Retry-After", "1"), ("Hence-Busy-Guard", "1")]
+            }
             429 | 503 => &[("Retry-After", "1")],
             _ => &[],
         };

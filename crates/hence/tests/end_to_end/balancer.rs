@@ -247,3 +247,51 @@ fn a_live_query_waits_behind_it_and_ends_when_its_client_has_gone() {
     drop(socket);
     cluster.await_waits(0);
 }
+
+/// Stands in for a gateway that refuses each request in which it finds "eve", or the key of a busy guard.
+fn refusing_gateway() -> String {
+    let gateway = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = gateway.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        for mut socket in gateway.incoming().flatten() {
+            let lines = BufReader::new(&socket).lines().map_while(Result::ok);
+            let head = String::from_iter(lines.take_while(|line| !line.is_empty()));
+            let refusals = [(" eve", "429 "), (" busy", "429 \r\nHence-Busy-Guard: 1")];
+            let status = refusals.iter().find(|(word, _)| head.contains(word)).map_or("200 ", |it| it.1);
+            drop(write!(socket, "HTTP/1.1 {status}\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"));
+        }
+    });
+    address
+}
+
+fn response_to(balancer: &Balancer, headers: &str) -> String {
+    let mut socket = TcpStream::connect(&balancer.address).unwrap();
+    let request = format!(
+        "POST /f HTTP/1.1\r\nHost: x\r\nConnection: close\r\nAuthorization: Bearer {headers}\r\n\r\n"
+    );
+    socket.write_all(request.as_bytes()).unwrap();
+    std::io::read_to_string(socket).unwrap()
+}
+
+#[test]
+fn one_callers_excess_is_throttled_and_neither_that_nor_a_busy_guard_refuses_another() {
+    let balancer = Balancer::before(&refusing_gateway());
+    eventually("the excess is throttled", || {
+        (0..200).any(|_| response_to(&balancer, "eve").contains("the gateways are refusing")).then_some(())
+    });
+    for (refused, other) in [
+        ("eve", "ada"),
+        ("key\r\nHence-User: eve", "key\r\nHence-User: ada"),
+        ("key\r\nIdempotency-Key: busy", "key"),
+    ] {
+        for _ in 0..20 {
+            (0..30).for_each(|_| assert!(response_to(&balancer, refused).contains(" 429 ")));
+            assert!(response_to(&balancer, other).contains(" 200 "), "{other}");
+        }
+    }
+}
+
+#[test]
+fn a_head_that_gateways_take_passes() {
+    assert!(response_to(&Balancer::before(&refusing_gateway()), &"x".repeat(32_000)).contains(" 200 "));
+}
