@@ -50,3 +50,22 @@ test("a refusal of the browser's own second copy does not say that nothing was a
   const applied = await page.evaluate(() => window.client.call("pay").catch((error) => error.applied));
   assert.deepEqual([copies, applied], [2, "unknown"]);
 });
+
+test("eight watching clients leave the browser a connection for calls, and all get news", async (t) => {
+  let [value, waiting] = [1, []];
+  const answer = (response) => response.setHeader("Hence-Session", "t").end(JSON.stringify([{ digest: `${value}`, result: value }]));
+  const page = await open(t, ({ url, headers }, response) => {
+    if (Number(headers["hence-wait"]) && value === 1) return waiting.push(response);
+    if (url.endsWith("/add")) value++;
+    [response, ...(value > 1 ? waiting.splice(0) : [])].forEach(answer);
+  });
+  const results = await page.evaluate(async () => {
+    const options = { app: "app", gateways: [location.origin], giveUpAfterMs: 20_000 };
+    const clients = Array.from({ length: 8 }, () => new window.client.constructor(options));
+    const news = clients.map((client) => new Promise((resolve) => client.watch("count", {}, (count) => count > 1 && resolve(true))));
+    await new Promise((resolve) => setTimeout(resolve, 1500));
+    await clients[0].call("add");
+    return Promise.all(news);
+  });
+  assert.deepEqual(results, Array(8).fill(true));
+});

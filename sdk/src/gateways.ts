@@ -18,19 +18,27 @@ export class Gateways {
     this.#all = new Map(urls.map((url) => [url, { name: hash(url), answered: -1, downUntil: 0 }]));
   }
 
-  /** The highest in the ranking that is up and has not been `tried`. When all have been, that is cleared. */
-  choose(affinity: string | undefined, tried: Set<string>): string {
+  /**
+   * The highest in the ranking that is up and has not been `tried`. When all have been, that is cleared. Only a
+   * request that `mayProbe` is used to see whether one is back.
+   */
+  choose(affinity: string | undefined, tried: Set<string>, mayProbe: boolean): string {
     if (tried.size === this.#all.size) tried.clear();
     const seed = hash(affinity || this.#ownAffinity);
     const now = performance.now();
     let best = { url: "", merit: -1 };
     for (const [url, { name, downUntil }] of this.#all) {
-      const merit = stir(seed ^ name) + (now >= downUntil ? 2 ** 32 : 0);
+      const merit = stir(seed ^ name) + ((mayProbe ? now : 0) >= downUntil ? 2 ** 32 : 0);
       if (merit > best.merit && !tried.has(url)) best = { url, merit };
     }
     const chosen = this.#all.get(best.url)!;
     if (chosen.downUntil > 0) chosen.downUntil = now + TRY_AGAIN_AFTER_MS;
     return best.url;
+  }
+
+  /** Whether it has failed, and not answered since. */
+  isSuspect(url: string): boolean {
+    return this.#all.get(url)!.downUntil > 0;
   }
 
   /** `began` is when the attempt did. */

@@ -7,8 +7,9 @@ const WAIT_MS = 55_000;
 /** It asks no more often than this, but for a new watch or the client's own write. */
 const MIN_GAP_MS = 250;
 const LONGEST_PAUSE_MS = 30_000;
-/** The longest that a mutation's caller is kept waiting for the watches. */
-const MAX_HOLD_MS = 1000;
+/** The longest that a mutation's caller is kept waiting for the watches: at first, and once answers have proved slower. */
+const FIRST_HOLD_MS = 1000;
+const MAX_HOLD_MS = 15_000;
 
 export interface Watch {
   name: string;
@@ -38,16 +39,19 @@ export class Watches {
   readonly #all = new Set<Watch>();
   readonly #ask: Ask;
   readonly #joins: () => number;
+  readonly #giveUpAfterMs: number;
   /** Ends the call or the pause under way. There is none while nothing is watched. */
   #turn?: AbortController;
   /** The call under way, if it was told not to wait. */
   #refresh?: Promise<unknown>;
   /** Since when the results have lacked a new watch or one of the client's writes. */
   #staleSince?: number;
+  #holdMs = FIRST_HOLD_MS;
   #user?: { id: unknown };
 
   /** `joins` counts the other sessions that the client's has joined. */
-  constructor(ask: Ask, joins: () => number) {
+  constructor(ask: Ask, joins: () => number, giveUpAfterMs: number) {
+    this.#giveUpAfterMs = giveUpAfterMs;
     this.#joins = joins;
     this.#ask = ask;
   }
@@ -67,7 +71,11 @@ export class Watches {
   async wrote(): Promise<void> {
     // Writes in quick succession would have every answer dropped, so now and then one lets an answer arrive first.
     const isStarved = performance.now() - (this.#staleSince ?? Infinity) > MIN_GAP_MS;
-    if (isStarved && this.#refresh) await unlessAborted(this.#refresh, AbortSignal.timeout(MAX_HOLD_MS)).catch(() => {});
+    if (isStarved && this.#refresh) {
+      const limit = AbortSignal.timeout(this.#holdMs);
+      await unlessAborted(this.#refresh, limit).catch(() => {});
+      if (limit.aborted) this.#holdMs = MAX_HOLD_MS;
+    }
     if (this.#turn) this.#askAgain();
   }
 
@@ -100,24 +108,28 @@ export class Watches {
         failures = 0;
       } catch (error) {
         nextAt = 0;
-        if (signal.aborted) continue;
+        if (signal.aborted) {
+          this.#reportStarvation();
+          continue;
+        }
         nextAt = performance.now() + Math.min(LONGEST_PAUSE_MS, 1000 * 2 ** failures++) * (0.5 + Math.random() / 2);
         this.#fail(error as HenceError);
       } finally {
         this.#refresh = undefined;
       }
     }
-    this.#turn = undefined;
+    this.#turn = this.#staleSince = undefined;
   }
 
   async #exchange(watches: Watch[], waitMs: number, signal: AbortSignal): Promise<void> {
     const item = ({ name, args, digest }: Watch) =>
       `{"function":${JSON.stringify(name)},"args":${args},"unless":${JSON.stringify(digest ?? null)}}`;
-    const joins = this.#joins();
+    const [joins, began] = [this.#joins(), performance.now()];
     const outcomes = await this.#ask(`[${watches.map(item).join(",")}]`, waitMs, signal);
     if (this.#joins() !== joins) this.#askAgain();
     signal.throwIfAborted();
     this.#staleSince = undefined;
+    if (!waitMs && performance.now() - began < FIRST_HOLD_MS) this.#holdMs = FIRST_HOLD_MS;
     watches.forEach((watch, index) => {
       if (!outcomes?.[index]) return;
       const { digest, result, error } = outcomes[index];
@@ -125,6 +137,12 @@ export class Watches {
       if (!error) this.#tell(watch, () => watch.onResult(result));
       else this.#tell(watch, () => watch.onError(new HenceError(error.detail, error.code, error.status, "no", "", error.data)));
     });
+  }
+
+  #reportStarvation(): void {
+    if (performance.now() - (this.#staleSince ?? Infinity) <= this.#giveUpAfterMs) return;
+    this.#staleSince = performance.now();
+    this.#fail(new HenceError("each answer was overtaken by one of this client's writes", "timed_out", 0, "no", ""));
   }
 
   /** Each watch is then given its next outcome even if that is the same as before, so that it knows the trouble is over. */

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { EventEmitter, on, once } from "node:events";
 import { json } from "node:stream/consumers";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { client, gateway, ok, problem } from "./gateway.mjs";
 
 /** A queue: `next()` gives what was `put`, in order. */
@@ -145,4 +146,30 @@ test("no result lacks a write that the session has joined", async (t) => {
   const again = await one.next();
   again.answer("t2", { digest: "2", result: 2 });
   assert.deepEqual([await a.next(), again.wait, again.session], [2, "0", "late,t1"]);
+});
+
+test("results that take longer than the gap between the client's writes still come", async (t) => {
+  const one = await watched(t), hence = client([one], { patienceMs: 60_000 }), a = watch(t, hence, "a");
+  const writing = setInterval(() => hence.call("write").catch(() => {}), 100);
+  t.after(() => clearInterval(writing));
+  await one.next();
+  for (let result, tries = 0, first = a.next(); !result; tries++) {
+    assert.ok(tries < 8, "every answer was dropped");
+    const slow = await one.next();
+    await sleep(1600);
+    slow.answer("t1", { digest: "1", result: 1 });
+    result = await Promise.race([first, sleep(200)]);
+  }
+});
+
+test("no wait goes to a gateway that has failed and not answered since", async (t) => {
+  const [asked, gateways] = [[], ["http://one.test", "http://two.test"]];
+  const fetch = async ({ origin }, { headers }) => {
+    asked.push({ origin, wait: headers.get("Hence-Wait") });
+    if (origin === asked[0].origin) throw new Error("no answer");
+    return new Response(JSON.stringify([{ digest: String(asked.length), result: 1 }]), { headers: { "Hence-Session": "t" } });
+  };
+  const a = watch(t, client([], { gateways, fetch }), "a");
+  for (let results = 0; results < 14; results++) await a.next();
+  assert.deepEqual(asked.filter(({ origin, wait }) => origin === asked[0].origin && wait !== "0"), []);
 });
