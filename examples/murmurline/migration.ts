@@ -10,7 +10,7 @@ import * as state from "./state";
 const A_JOB = 500;
 
 export const listPost = mutation({ access: "internal" }, async (ctx, { id }: { id: string }) => {
-  const post = await state.findPost(ctx, id);
+  const post = await state.storedPost(ctx, id);
   if (post && state.isAccount(post.author)) ctx.schedule(addToAccount, { user: post.author, post: id });
 });
 

@@ -102,3 +102,63 @@ fn posts_and_follows_that_were_never_listed_go_with_their_account_once_it_is_mig
     let subscribers: Value = serde_json::from_str(&cluster.run("state murmurline subscribers star")).unwrap();
     assert_eq!(subscribers, json!(["@stays"]));
 }
+
+/// A cluster that has imported these families' ids and values, and a client with the app's key.
+fn imported(keys: impl IntoIterator<Item = (&'static str, String, Value)>) -> (Cluster, Client) {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    let key = cluster.deploy(FOLDER.as_ref());
+    let line = |(family, id, value)| format!("{}\n", json!({ "family": family, "id": id, "value": value }));
+    std::fs::write(cluster.scratch.path().join("lines"), String::from_iter(keys.into_iter().map(line)))
+        .unwrap();
+    cluster.run("import murmurline lines");
+    (cluster, key)
+}
+
+fn old_post(id: &str) -> (&'static str, String, Value) {
+    ("posts", id.into(), json!({ "author": "@ada", "text": "old", "parent": null }))
+}
+
+fn delete_account(key: &Client, user: &str) {
+    Client { user: Some(user.into()), ..key.clone() }.call("myDeleteAccount", json!({})).ok();
+}
+
+#[test]
+fn a_deletion_hides_imported_posts_lists_no_hidden_one_and_buries_no_notification() {
+    let (cluster, mut key) = imported([old_post("old")]);
+    let mut call = |function, arguments| key.call(function, arguments).ok()["id"].take();
+    call("follow", json!({ "user": "@eve", "targets": ["@ada"] }));
+    call("follow", json!({ "user": "@fay", "targets": ["@bob"] }));
+    call("block", json!({ "user": "@bob", "target": "@fay" }));
+    let [hidden, parent] = ["@ada", "@cy"].map(|user| call("post", json!({ "user": user, "text": "" })));
+    call("hide", json!({ "user": "@ada", "post": hidden, "from": "@eve" }));
+    let question = call("reply", json!({ "user": "@di", "parent": parent, "text": "" }));
+    (0..45).for_each(|_| _ = call("reply", json!({ "user": "@bob", "parent": parent, "text": "" })));
+    ["@ada", "@bob"].into_iter().for_each(|user| delete_account(&key, user));
+    crate::backups::await_output(&cluster, "jobs murmurline", "0 due, 0 later");
+
+    for user in ["@eve", "@fay"] {
+        assert_eq!(key.call("timeline", json!({ "user": user })).ok()["items"], json!([]));
+    }
+    assert_eq!(key.call("notifications", json!({ "user": "@cy" })).ok()["replies"][0]["id"], question);
+    assert_eq!(key.call("thread", json!({ "user": "@cy", "post": "old" })).ok()["post"], Value::Null);
+}
+
+#[test]
+#[should_panic(expected = "it is still stored")]
+fn known_issue_an_imported_post_is_erased_only_once_it_is_migrated() {
+    let (cluster, key) = imported([old_post("old")]);
+    delete_account(&key, "@ada");
+    crate::backups::await_output(&cluster, "jobs murmurline", "0 due, 0 later");
+    assert_eq!(cluster.run("state murmurline posts old"), "null", "it is still stored");
+}
+
+#[test]
+fn pages_give_each_post_once_in_whatever_order_they_reached_the_inbox() {
+    let mut ids = Vec::from_iter((0..70).map(|number| format!("p{:02}", number * 31 % 70)));
+    let (_cluster, key) =
+        imported(ids.iter().map(|id| old_post(id)).chain([("inbox", "@bob".into(), json!(ids))]));
+    let shown = Client { user: Some("@bob".into()), ..key }.call("myTimeline", json!({ "pages": 10 })).ok();
+    ids.sort_by(|one, other| other.cmp(one));
+    assert_eq!(Vec::from_iter(shown["items"].as_array().unwrap().iter().map(|item| item["id"].clone())), ids);
+}
