@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use hence_lattice::Place;
+use hence_wire::map::End;
 use serde_json::{Value, json};
 
 use crate::formats::contents;
@@ -247,4 +248,24 @@ fn a_registry_that_has_gone_back_or_is_lost_hides_no_family() {
     assert_eq!(Exported::of(&cluster, "old").values("counter")["newer"], 7);
     fs::remove_file(&map).unwrap();
     assert_eq!(Exported::of(&cluster, "lost").values("counter")["newer"], 7);
+}
+
+#[test]
+fn an_epoch_that_is_only_in_the_map_is_no_loss_unless_its_members_are_missing() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 3");
+    client.write(json!([["counter.add", "n", 1]]));
+    cluster.run("down");
+    let registry =
+        hence_registry::open(&hence_registry::Location::File(cluster.dir().join("registry"))).unwrap();
+    let mut map = registry.read().unwrap().unwrap();
+    map.ledgers[0].number += 1;
+    map.ledgers[0].ends.insert(0, End::OPEN);
+    for is_whole in [true, false] {
+        map.version += 1;
+        assert!(registry.swap(&map).unwrap());
+        let exported = Exported::of(&cluster, &format!("out-{is_whole}"));
+        assert_eq!(exported.report["whole"], is_whole, "{}", exported.printed);
+        assert_eq!(exported.values("counter")["n"], 1);
+        map.ledgers[0].members.iter_mut().for_each(|member| member.disk ^= 1);
+    }
 }

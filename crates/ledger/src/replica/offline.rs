@@ -63,7 +63,8 @@ impl Remains {
             let logs = Vec::from_iter(disks.iter().map(|disk| &disk.logs[index]));
             let is_shown = map.unfollowed_through(index as LedgerId).is_none_or(|time| reached > time);
             let epoch = map.ledgers.get(index).cloned().unwrap_or_default();
-            Ledger::of(&logs, &epoch, if is_shown { reached } else { Time::ZERO })
+            let ids = Vec::from_iter(disks.iter().map(|disk| disk.files.disk_id(index as LedgerId)));
+            Ledger::of(&logs, &ids, &epoch, if is_shown { reached } else { Time::ZERO })
         };
         let ledgers = (0..count).map(ledger).collect();
         Ok(Remains { disks: disks.into_iter().map(Mutex::new).collect(), ledgers })
@@ -158,7 +159,8 @@ impl Disk {
 }
 
 impl Ledger {
-    fn of(logs: &[&Log], epoch: &Epoch, reached: Time) -> Ledger {
+    /// `ids` are those of the logs' disks.
+    fn of(logs: &[&Log], ids: &[u64], epoch: &Epoch, reached: Time) -> Ledger {
         let latest = logs.iter().map(|log| log.epoch).fold(epoch.number, u64::max);
         let counts_through = |log: &Log| match log.epoch {
             number if number == latest => log.last,
@@ -175,8 +177,19 @@ impl Ledger {
             pieces.extend(Some((Stretch { after, ..held }, disk)).filter(|(rest, _)| !rest.is_empty()));
         }
 
+        let has_its_end = |log: &Log| !log.is_empty() && !log.has_lost_its_end;
+        // Members have the last epoch's end before they are proposed, and each enters the new one before that saves anything.
+        let is_ready =
+            |log: &Log| has_its_end(log) && epoch.ends.first().is_some_and(|end| log.last >= end.last);
+        let is_unentered = logs.iter().all(|log| log.epoch < latest)
+            && epoch
+                .members
+                .iter()
+                .all(|it| ids.iter().zip(logs).any(|(&id, log)| id == it.disk && is_ready(log)));
         let goes_to_the_end = |log: &&&Log| {
-            log.epoch == latest && !log.is_empty() && !log.has_lost_its_end && log.marks.reserved >= reached
+            let is_current =
+                if is_unentered { is_ready(log) } else { log.epoch == latest && has_its_end(log) };
+            is_current && log.marks.reserved >= reached
         };
         let copies = logs.iter().filter(goes_to_the_end).count();
         let end = logs.iter().map(|log| counts_through(log)).max().filter(|_| copies > 0);
