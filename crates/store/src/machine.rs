@@ -138,20 +138,29 @@ impl Store {
             (question @ (Survey::Begin { .. } | Survey::Next { .. }), replica) => {
                 self.surveys.receive(from, question, replica.and_then(Replica::source), &mut self.workers, io)
             }
-            (Survey::Keep { spans, time }, _) => self.keep(from, spans.into_iter().collect(), time),
+            // A store that has nothing whole follows the ledgers only from its start, and one that is away for long is not
+            // waited for, so it may never see the deletion's record.
+            (Survey::Keep { spans, time }, _) => self.run_on_engine(Lane::Write, move |engine| {
+                Done::Kept(from, engine.and_then(|engine| engine.keep(&Spans::from_iter(spans), time)))
+            }),
+            (Survey::FindLater(spans), _) => self.run_on_engine(Lane::Compare, move |engine| {
+                Done::Later(
+                    from,
+                    engine.and_then(|engine| crate::later_rows::find(engine, &Spans::from_iter(spans))),
+                )
+            }),
             (Survey::Offer(spans), Some(replica)) => replica.offers.note(from, spans),
             (answer, Some(replica)) => replica.copied(from, answer, io.now()),
             (_, None) => {}
         }
     }
 
-    /// Keeps the files of spans before they are deleted. A store that has nothing whole follows the ledgers only from
-    /// its start, and one that is away for long is not waited for, so it may never see the deletion's record.
-    fn keep(&mut self, requester: Peer, spans: Spans, time: Time) {
+    fn run_on_engine(&mut self, lane: Lane, job: impl FnOnce(Result<&Engine>) -> Done + Send + 'static) {
         let engine = self.engine.clone();
-        self.workers.run(Lane::Write, move || {
-            let engine = engine.ok_or_else(|| Fault::Unavailable("it has yet to open its folder".into()));
-            Ok(Done::Kept(requester, engine.and_then(|engine| engine.keep(&spans, time))))
+        self.workers.run(lane, move || {
+            Ok(job(engine
+                .as_deref()
+                .ok_or_else(|| Fault::Unavailable("it has yet to open its folder".into()))))
         });
     }
 
@@ -244,6 +253,9 @@ impl Store {
                 }
                 Done::Kept(requester, kept) => {
                     io.send(requester, Survey::Kept(kept.map(|()| true).map_err(|it| it.to_string())).into())
+                }
+                Done::Later(requester, ids) => {
+                    io.send(requester, Survey::Later(ids.map_err(|it| it.to_string())).into())
                 }
                 Done::Measured(measurement) => self.space.measured(measurement, now),
                 Done::Paged(paged) => self.surveys.paged(paged, &mut self.workers),

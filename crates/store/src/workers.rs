@@ -10,6 +10,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use hence_disk::budget;
+use hence_lattice::Text;
 use hence_wire::{Io, Moment, Peer};
 
 use crate::compaction::Compacted;
@@ -99,6 +100,8 @@ pub enum Done {
     Measured(Measurement),
     /// Who has asked for files to be kept, and what came of it.
     Kept(Peer, Result<()>),
+    /// Who has asked for the ids with rows above damage, and some of those.
+    Later(Peer, Result<Vec<Text>>),
     Read {
         get: Get,
         is_large: bool,

@@ -319,6 +319,20 @@ fn a_deletion_erases_no_later_write_unless_it_is_told_to() {
     assert_eq!(client.read(json!([["counter.get", "victim"]])), json!([0]));
 }
 
+/// No ledger names an imported id, as none names one whose write has been trimmed.
+#[test]
+fn a_deletion_erases_no_later_write_that_only_the_stores_have() {
+    let (cluster, _, _) = with_trimmed_victim();
+    cluster.run("settings --purge-after-s 3600");
+    let line = r#"{"family": "counter", "id": "victim", "value": 7}"#;
+    fs::write(cluster.scratch.path().join("lines"), line).unwrap();
+    cluster.run("import contract lines");
+    lose_victim(&cluster, |folder| assert!(flip(folder, "value of victim") > 0));
+    let refusal = cluster.refuses("storage delete victim");
+    assert!(refusal.contains(r#"newer than the lost ones, of ids such as {"victim"}"#), "{refusal}");
+    cluster.run("storage delete victim --with-later-writes");
+}
+
 #[test]
 fn a_late_remove_spares_what_was_imported_after_a_repair_too() {
     let source = "import { mutation, query, set } from 'hence';

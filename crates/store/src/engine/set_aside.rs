@@ -69,6 +69,11 @@ impl SetAside {
         SetAside { spans, base, runs, files: files.into_values().collect() }
     }
 
+    /// Its runs, newest first, each as if it alone had been set aside.
+    pub fn each_run(&self) -> impl DoubleEndedIterator<Item = SetAside> {
+        self.runs.iter().map(|run| SetAside { runs: vec![run.clone()], ..self.clone() })
+    }
+
     /// Lets go of `spans`, and of the tables that only they needed.
     pub(super) fn remove(&mut self, spans: &Spans) {
         self.spans = self.spans.difference(spans);

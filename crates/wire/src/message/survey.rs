@@ -46,6 +46,10 @@ pub enum Survey {
     },
     /// Whether they are kept durably, which they are not while the disk is full, or else what has failed.
     Kept(Result<bool, String>),
+    /// From the same command. It asks which ids in these spans have sound rows that are newer than lost ones.
+    FindLater(Vec<Span>),
+    /// Some of those ids, if there are any, or else what has failed.
+    Later(Result<Vec<Text>, String>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
