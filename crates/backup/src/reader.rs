@@ -64,10 +64,10 @@ impl Backup {
         self.last.is_in_history_of(map)
     }
 
-    /// A date after the backup's end at which its cluster was running with another history.
-    pub fn outlived_at(&self) -> Result<Option<u64>> {
+    /// The last date at which its cluster was running with another history, if it ever was.
+    pub fn other_history_ran_at(&self) -> Result<Option<u64>> {
         let dates = self.objects.list(Fork::FOLDER)?.into_iter().filter_map(|name| Fork::date_of(&name));
-        Ok(dates.max().filter(|&date_ms| date_ms > self.head().date_ms))
+        Ok(dates.max())
     }
 
     /// The first and the last cut that can be restored.

@@ -171,10 +171,10 @@ impl Restore {
 
 /// Nothing tells a clone from its original, so only the operator knows which of two histories is wanted.
 fn check_latest(backup: &Backup, latest_ms: u64) -> Result<()> {
-    let Some(date_ms) = backup.outlived_at()? else { return Ok(()) };
+    let Some(date_ms) = backup.other_history_ran_at()? else { return Ok(()) };
     bail!(
-        "its cluster was still running at {}, with another history, of which the backup has nothing. Either a clone took the \
-         backup, or the cluster's disks went back in time. To restore the history that it has, give --at {latest_ms}",
+        "its cluster was running at {}, with another history, of which the backup has nothing. Either it was cloned, and the \
+         backup may be the clone's, or its disks went back in time. To restore the history that it has, give --at {latest_ms}",
         super::logs::date(Time::from_millis(date_ms))
     )
 }

@@ -112,3 +112,25 @@ fn down_fails_if_the_backup_lacks_writes_from_before_the_ledgers_stopped() {
     cluster.nodes("store")[1].kill();
     assert_says(cluster.refuses("down"), "is stopped, but its backup lacks the latest writes");
 }
+
+#[test]
+fn the_options_outlast_the_loss_of_the_folder() {
+    let (cluster, _) = Cluster::serving_with("--storage 3");
+    cluster.run("backup start backup --keep-s 7776000");
+    fs::rename(cluster.backup_folder(), cluster.scratch.path().join("lost")).unwrap();
+    cluster.run("backup start backup");
+    let last = hence_backup::last_commit(std::sync::Arc::new(Folder::new(cluster.backup_folder())));
+    assert_eq!(last.unwrap().unwrap().options.unwrap().keep.as_secs(), 7_776_000);
+}
+
+#[test]
+fn down_fails_if_nothing_shows_that_the_backup_has_every_write() {
+    for role in ["controller", "ledger"] {
+        let (cluster, mut client) = Cluster::serving_with("--storage 3");
+        cluster.back_up();
+        let nodes = cluster.nodes(role);
+        add(&mut client);
+        nodes.iter().for_each(|node| node.kill());
+        assert_says(cluster.refuses("down"), "is stopped, but its backup");
+    }
+}

@@ -71,6 +71,30 @@ fn a_restore_does_not_choose_for_a_clone_that_has_taken_the_backup() {
     );
 }
 
+#[test]
+fn a_restore_does_not_choose_for_a_clone_that_has_outlived_its_original() {
+    let (cluster, _) = Cluster::serving_with("--storage 3");
+    let [original, clone] = ["original", "clone"].map(|name| cluster.scratch.path().join(name));
+    cluster.back_up();
+    cluster.run("down");
+    succeeds(Command::new("cp").arg("-a").arg(cluster.dir()).arg(&original));
+    cluster.up("");
+    cluster.run("down");
+    fs::rename(cluster.dir(), &clone).unwrap();
+
+    fs::rename(&original, cluster.dir()).unwrap();
+    cluster.up("");
+    await_output(&cluster, "status", "or that of a clone");
+    cluster.run("backup stop");
+    destroy(&cluster);
+
+    fs::rename(clone, cluster.dir()).unwrap();
+    cluster.up("");
+    cluster.wait_until_backed_up();
+    let refusal = fails(&mut Cluster::unstarted().restore_command(&cluster, "--storage 3"));
+    assert_says(refusal, "with another history");
+}
+
 /// The original has no receipt that tells the two logs apart.
 #[test]
 fn lost_keys_are_not_repaired_from_a_clones_backup() {

@@ -8,7 +8,7 @@ use hence_wire::map::Role;
 use hence_wire::message::admin::{Edit, Status};
 use hence_wire::message::control::Detail;
 
-use super::{ON_DAMAGE, obstacle};
+use super::{Location, ON_DAMAGE, obstacle};
 use crate::cluster::Cluster;
 use crate::local::{Kind, Local};
 use crate::terminal::{print, wait};
@@ -63,12 +63,21 @@ fn has_diverged(status: &Status) -> bool {
         && status.backup.failures.iter().any(|(_, why)| why == hence_backup::DIVERGED)
 }
 
-/// Whether a ledger has a record that the backup has not. Ledgers go on saving while another one holds the frontier up.
-fn lacks_records(status: &Status) -> bool {
-    let latest = status.backup.progress.map(|it| it.latest);
-    status.roles.iter().any(|role| match &role.report.detail {
-        Detail::Ledger(logs) => logs.iter().any(|log| latest.is_some_and(|latest| latest < log.last)),
-        _ => false,
+/// Whether a backup that is held up has every record all the same. That takes the word of a live member of each ledger.
+fn has_every_record(status: &Status, target: &Target) -> bool {
+    let backup = Location::new(&target.to, Some(target)).and_then(|it| it.open()).ok();
+    let own = backup.filter(|it| it.id() == target.label && it.is_in_history_of(&status.map));
+    let Some(window) = own.and_then(|it| it.window().ok()) else { return false };
+    (0..).zip(&status.map.ledgers).all(|(ledger, epoch)| {
+        let members = status
+            .roles
+            .iter()
+            .filter(|it| it.up && epoch.members.iter().any(|member| member.node == it.node));
+        let ends = members.filter_map(|member| match &member.report.detail {
+            Detail::Ledger(logs) => logs.iter().find(|log| log.ledger == ledger).map(|log| log.last),
+            _ => None,
+        });
+        ends.max().is_some_and(|end| end <= window.latest.time)
     })
 }
 
@@ -109,7 +118,7 @@ pub fn stop(cluster: &Cluster, force: bool) -> Result<()> {
 }
 
 /// If a cluster that is about to be stopped has a backup, stops its gateways and waits until the backup has all that they have
-/// acknowledged. If a cluster has broken down so that nothing shows what the backup lacks, that is said, and is no failure.
+/// acknowledged. It fails unless that is known to be so.
 pub fn finish_before_down(local: &Local) -> Result<()> {
     let cluster = local.cluster;
     if !local.is_running() {
@@ -128,12 +137,17 @@ pub fn finish_before_down(local: &Local) -> Result<()> {
         .filter(|node| matches!(node.kind, Kind::Serving | Kind::Gateway))
         .try_for_each(|node| local.stop(node))?;
     match catch_up(cluster, &target, DOWN_PATIENCE) {
-        Ok(None) => {}
-        Ok(Some(status)) if status.frontier_age < DOWN_PATIENCE / 2 || lacks_records(&status) => bail!(
-            "the cluster is stopped, but its backup lacks the latest writes, so keep its folder: {}",
-            obstacle(&status)
-        ),
-        _ => eprintln!("The cluster was not working, so its backup may lack the last writes before that."),
+        Ok(Some(status))
+            if status.frontier_age < DOWN_PATIENCE / 2 || !has_every_record(&status, &target) =>
+        {
+            bail!(
+                "the cluster is stopped, but its backup lacks the latest writes, for all that is known, so keep its folder: {}",
+                obstacle(&status)
+            )
+        }
+        Ok(_) => Ok(()),
+        Err(error) => Err(error.context(
+            "the cluster is stopped, but its backup may lack the latest writes, so keep its folder",
+        )),
     }
-    Ok(())
 }

@@ -112,8 +112,9 @@ impl Start {
             .with_context(|| format!("cannot back up to {to}"))?
             .backup
             .0;
+        let current = running.map_or(DEFAULTS, Options::from);
         let running = running.filter(|running| running.label == label);
-        let before = running.map_or_else(|| stored_options(&location), |running| Ok(running.into()))?;
+        let before = if running.is_some() { current } else { stored_options(&location, current)? };
         let seconds = |count: u32| Duration::from_secs(count.into());
         let target = Target {
             id: running.map_or_else(crate::random_seed, |running| running.id),
@@ -135,11 +136,11 @@ impl Start {
     }
 }
 
-/// The options that a stopped backup had. If an earlier release did not note them, it keeps as much as it has.
-fn stored_options(location: &Location) -> Result<Options> {
+/// The options that a stopped backup had, or else the `current` ones. If an earlier release did not note them, it keeps as much as it has.
+fn stored_options(location: &Location, current: Options) -> Result<Options> {
     let last = hence_backup::last_commit(location.storage.clone())?.unwrap_or_default();
     let kept = last.window.map(|it| it.latest.time.since(it.earliest.time)).unwrap_or_default();
-    Ok(last.options.unwrap_or(Options { keep: kept.max(DEFAULTS.keep), ..DEFAULTS }))
+    Ok(last.options.unwrap_or(Options { keep: kept.max(current.keep), ..current }))
 }
 
 /// Gives a new backup its label, or checks the one that it has.
