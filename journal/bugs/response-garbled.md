@@ -6,8 +6,9 @@
 
 **The cause.** The bytes were taken as they came.
 
-**The fix.** `reqwest` decompresses, and `encoding_rs` drops the mark. The limit counts decompressed bytes. The backup's client shares those features, and turns them off.
+**The fix.** A send asks for no compression, `flate2` undoes any gzip, and `encoding_rs` drops the mark. The limit counts decompressed bytes.
+The first fix had `reqwest` offer and undo three encodings. An independent test of it got one row of ten, in silence, as that decoder ends at a gzip's first member.
 
-**The cost.** Three decompressors in the program.
+**The cost.** None.
 
 **Test.** `a_status_counts_once_and_its_body_is_the_receivers_text_or_says_why_not`.

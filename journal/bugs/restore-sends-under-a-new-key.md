@@ -13,3 +13,6 @@ Numbering the requests in order was rejected. It would survive a date in the bod
 **The cost.** Two hashes for each job or mutation that a job makes or calls. A request that differs in its second run, or whose client repeats a mutation that the restore has undone, has a new key unless the app sets one.
 
 **Test.** `a_job_that_runs_again_after_a_restore_sends_each_request_under_the_same_key`.
+
+**An independent test of the fix** got a new key in three ways. The response's arguments no longer count (`a_requests_key_does_not_depend…`). A callee's arguments and a timer's failed tries still do:
+without them, the order of callees or a clock that goes back would decide a key.

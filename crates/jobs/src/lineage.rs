@@ -12,6 +12,7 @@ use hence_wire::map::Timer;
 use hence_wire::message::dispatch::{Action, Step};
 use uuid::{Builder, Uuid};
 
+use crate::outgoing::Exchange;
 use crate::timer;
 
 /// Names the jobs and callees of one run of one call.
@@ -28,6 +29,9 @@ impl Lineage {
 
     /// The id of its next job, or the cause of its next callee.
     pub fn name(&mut self, function: &str, arguments: &str) -> Uuid {
+        // A receiver sees only the request, and not what is to be done with its response.
+        let request = Exchange::of(function, arguments).map(|it| Exchange { then: None, ..it }.to_json());
+        let arguments = request.as_deref().unwrap_or(arguments);
         let thing = hash(&[self.cause.as_bytes(), function.as_bytes(), arguments.as_bytes()]);
         let count = self.counts.entry(thing).or_default();
         *count += 1;
@@ -67,5 +71,28 @@ mod tests {
         let step = Step { action, number: 3, progress: Default::default(), starter: 1, may_be_first: false };
         let at = |date| cause(&step, "app", "f", Some(&timer), date).unwrap();
         assert!(at(5000) == at(5999) && at(5999) != at(6000));
+    }
+
+    #[test]
+    fn a_requests_key_does_not_depend_on_its_responses_arguments() {
+        let key = |path: &str, now: u64| {
+            let request = serde_json::from_str(&format!(r#"{{"url": "https://a.example/{path}"}}"#)).unwrap();
+            let then = Some(("paid".into(), format!(r#"{{"at":{now}}}"#).as_str().into()));
+            let exchange = Exchange { request, then, turned_away: None, response: None };
+            Lineage::new(Uuid::nil()).name(crate::outgoing::FUNCTION, &exchange.to_json())
+        };
+        assert!(key("pay", 1) == key("pay", 2) && key("pay", 1) != key("refund", 1));
+    }
+
+    #[test]
+    #[should_panic(expected = "a failed try counts")]
+    fn known_issue_a_timers_run_has_another_cause_after_a_failed_try() {
+        let timer = Timer::Every(1000);
+        let (action, _) = timer::State::default().next(&timer);
+        let of = |number| {
+            let step = Step { action, number, progress: Default::default(), starter: 1, may_be_first: false };
+            cause(&step, "app", "f", Some(&timer), 5000)
+        };
+        assert_eq!(of(3), of(4), "a failed try counts");
     }
 }

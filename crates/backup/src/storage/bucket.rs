@@ -78,8 +78,6 @@ impl Bucket {
             token: access.session_token.as_ref().map(|token| token.expose().into()),
         };
         let mut client = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
-        // Objects' lengths and ranges count their stored bytes.
-        client = client.no_brotli().no_deflate().no_gzip();
         let mut store = AmazonS3Builder::new()
             .with_bucket_name(bucket)
             .with_region(&access.region)

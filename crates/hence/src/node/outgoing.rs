@@ -1,14 +1,18 @@
 //! Sends apps' requests to the outside, on a thread that starts with the first of them.
 
+use std::io::Read;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use encoding_rs::{Encoding, UTF_8};
+use flate2::read::MultiGzDecoder;
 use hence_gateway::Delivery;
 use hence_jobs::outgoing::{BodyError, Incoming, MAX_BODY_BYTES, TIMEOUT};
 use hence_net::Waker;
 use hyper::Request;
-use hyper::header::{CONTENT_TYPE, DATE, HeaderName, RETRY_AFTER};
+use hyper::header::{
+    ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE, DATE, HeaderName, HeaderValue, RETRY_AFTER,
+};
 use reqwest::{Client, Response};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::OnceCell;
@@ -48,7 +52,8 @@ pub fn deliverer(waker: Waker) -> impl FnMut(Delivery) + Send {
 struct Clients([OnceCell<Client>; 2]);
 
 impl Clients {
-    async fn exchange(&self, request: Request<String>) -> reqwest::Result<Incoming> {
+    async fn exchange(&self, mut request: Request<String>) -> reqwest::Result<Incoming> {
+        request.headers_mut().entry(ACCEPT_ENCODING).or_insert(HeaderValue::from_static("identity"));
         let is_secure = request.uri().scheme_str() == Some("https");
         let build = async || {
             // Each would send the request somewhere that no operator has allowed.
@@ -71,16 +76,32 @@ async fn read(mut response: Response) -> Incoming {
             Err(_) => break Some(BodyError::BrokenOff),
         }
         if bytes.len() > MAX_BODY_BYTES {
-            bytes.truncate(MAX_BODY_BYTES);
             break Some(BodyError::TooLong);
         }
     };
+    let (mut bytes, undecoded) = decompress(header(&response, CONTENT_ENCODING).unwrap_or_default(), bytes);
+    let cut = (bytes.len() > MAX_BODY_BYTES).then_some(BodyError::TooLong).or(cut).or(undecoded);
+    bytes.truncate(MAX_BODY_BYTES);
     let (body, _, is_malformed) = charset(&response).unwrap_or(UTF_8).decode(&bytes);
     Incoming {
         status: response.status().as_u16(),
         body: body.into(),
         body_error: cut.or(is_malformed.then_some(BodyError::NotText)),
         retry_after: retry_after(&response).unwrap_or_default(),
+    }
+}
+
+/// It stops just past the limit on a body.
+fn decompress(encoding: &str, bytes: Vec<u8>) -> (Vec<u8>, Option<BodyError>) {
+    match encoding.to_ascii_lowercase().as_str() {
+        "gzip" | "x-gzip" => {
+            let mut plain = Vec::new();
+            let read =
+                MultiGzDecoder::new(&bytes[..]).take(MAX_BODY_BYTES as u64 + 1).read_to_end(&mut plain);
+            (plain, (read.is_err() && !bytes.is_empty()).then_some(BodyError::BrokenOff))
+        }
+        "br" | "deflate" | "zstd" => (bytes, Some(BodyError::NotText)),
+        _ => (bytes, None),
     }
 }
 

@@ -120,7 +120,12 @@ fn a_request_leaves_once_with_its_secret_and_its_last_response_comes_back_once()
     let [job, again] =
         [(); 2].map(|()| client.send("post", "key", json!({"id": "full", "request": request})).ok());
     assert_eq!(job, again);
-    ["flaky", "large", "moved"].iter().for_each(|id| drop(mock.post(&mut client, id)));
+    ["flaky", "large"].iter().for_each(|id| drop(mock.post(&mut client, id)));
+    // A gateway logs only the first of a burst of troubles, so the 307 must not overtake the 503.
+    eventually("it is tried again", || {
+        (mock.paths().iter().filter(|it| *it == "/flaky").count() > 1).then_some(())
+    });
+    mock.post(&mut client, "moved");
 
     let once = |status: u16, body: &str| json!([{"status": status, "body": body}]);
     let expected = json!([once(200, "é"), once(200, "é"), once(307, "")]);

@@ -71,14 +71,18 @@ fn a_status_counts_once_and_its_body_is_the_receivers_text_or_says_why_not() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     cluster.run(&format!("allow sends {url}"));
-    let mut gzip = GzEncoder::new(Vec::new(), flate2::Compression::default());
-    gzip.write_all("Zoë".as_bytes()).unwrap();
+    let gzip = |text: &str| {
+        let mut member = GzEncoder::new(Vec::new(), flate2::Compression::default());
+        member.write_all(text.as_bytes()).unwrap();
+        member.finish().unwrap()
+    };
     let whole = json!({"status": 200, "body": "Zoë"});
     let flawed = |body: &str, why: &str| json!({"status": 200, "body": body, "bodyError": why});
-    let cases: [(&str, &[u8], Value); 5] = [
+    let cases: [(&str, &[u8], Value); 6] = [
         ("Content-Type: text/plain; charset=\"ISO-8859-1\"", b"Zo\xeb", whole.clone()),
         ("Content-Type: application/json", "\u{feff}Zoë".as_bytes(), whole.clone()),
-        ("Content-Encoding: gzip", &gzip.finish().unwrap(), whole),
+        ("Content-Encoding: gzip", &gzip("Zoë"), whole.clone()),
+        ("Content-Encoding: gzip", &[gzip("Zo"), gzip("ë")].concat(), whole),
         ("Content-Type: image/png", b"Zo\xeb", flawed("Zo\u{fffd}", "not_text")),
         ("Content-Length: 4", b"Zo", flawed("Zo", "broken_off")),
     ];
