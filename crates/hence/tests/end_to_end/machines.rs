@@ -146,6 +146,17 @@ fn machines_may_have_ipv6_addresses() {
     assert_eq!(cluster.status().gateways, [format!("http://[::1]:{port}")]);
 }
 
+#[test]
+fn a_gateway_serves_plain_http_beyond_loopback_only_if_told_to() {
+    let cluster = Cluster::unstarted();
+    let port = cluster.ports.first;
+    cluster.run(&format!("init --registry etcds://127.0.0.1:{}", port + 90));
+    for address in ["0.0.0.0", "127.0.0.1 --listen-everywhere"] {
+        let join = format!("join --zone a --port {port} --roles gateway --data node --address {address}");
+        assert!(cluster.refuses(&join).contains("--plain-http"), "{address}");
+    }
+}
+
 /// etcd can take seconds over a SIGTERM, and until it has gone the next one cannot have its port.
 #[test]
 fn a_machines_script_ends_only_after_its_processes() {

@@ -79,8 +79,9 @@ impl Network {
             Foreground::start(&mut self.on(machine, command), &self.path(format!("{name}-{machine}.log")))
         });
         let roles = if GATEWAYS.contains(&machine) { "gateway,executor" } else { "controller,storage" };
-        let join =
-            format!("join --name m{machine} --zone z{machine} --roles {roles} --address {own} --port 7000");
+        let join = format!(
+            "join --plain-http --name m{machine} --zone z{machine} --roles {roles} --address {own} --port 7000"
+        );
         let mut processes =
             vec![start("join", &self.cluster.command(&format!("{join} --data m{machine}/node")))];
         if !GATEWAYS.contains(&machine) {

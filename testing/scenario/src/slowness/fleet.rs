@@ -86,7 +86,8 @@ impl<'a> Fleet<'a> {
                 _ => "controller",
             };
             let (name, zone) = (format!("node-{machine}"), machine % 3);
-            let join = format!("join --name {name} --zone {zone} --roles {roles} --memory-mb 4096");
+            let join =
+                format!("join --plain-http --name {name} --zone {zone} --roles {roles} --memory-mb 4096");
             let (mut command, hardware) = (fleet.on(machine, &join, &name), Hardware::new(&tools, &name)?);
             hardware.attach(&mut command);
             fleet.nodes.push((fleet.spawn(command, &name)?, hardware));
