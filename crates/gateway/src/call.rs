@@ -29,6 +29,8 @@ pub struct Call<Part> {
     pub bearer: Part,
     /// Its hash, if it is a JWT that came through an HTTP worker.
     pub bearer_hash: Option<[u8; 32]>,
+    /// Where it comes from, if it has no credential.
+    pub source: Option<std::net::IpAddr>,
     /// The user that the app's key acts for.
     pub user: Option<Part>,
     /// JSON. Empty stands for `{}`.
@@ -57,6 +59,7 @@ impl<Part> Call<Part> {
             function: convert(&self.function),
             bearer: convert(&self.bearer),
             bearer_hash: self.bearer_hash,
+            source: self.source,
             user: self.user.as_ref().map(&mut convert),
             arguments: convert(&self.arguments),
             session: self.session.as_ref().map(&mut convert),

@@ -7,17 +7,20 @@
 //! A lane's window is too coarse to protect others from costly calls: it starts wide, and never closes altogether. So a flow
 //! has a window too, which gains one with each call that did not queue, and loses one with each that did.
 //!
-//! Callers with no credential cannot be told apart, and share a flow. The app's own calls do not come here.
+//! Callers with no credential share a flow, so that many addresses outweigh no user. Within it their addresses take turns.
+//! The app's own calls do not come here.
 //!
 //! Invariant: a flow with calls waiting has one in its lane, whose end lets the next in.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use hence_wire::message::invoke::{Answer, Request};
 use hence_wire::{Moment, Table};
 
 use crate::pending::Job;
+use crate::rota::Rota;
 use crate::window::TARGET;
 use crate::{Problem, Ticket};
 
@@ -28,7 +31,7 @@ const MAX_RUNNING: usize = 16;
 const MAX_RUNNING_BYTES: usize = 1 << 20;
 /// For all the calls that wait here.
 const MAX_WAITING_BYTES: usize = 128 << 20;
-/// A flow may hold this part of what is left of that, so there is always room for a smaller one.
+/// A caller may hold this part of what is left of that, and a flow as much as is left, so there is always room for a smaller one.
 const SHARE_OF_FREE: usize = 16;
 /// A call whose turn comes later than this is refused, as its client is sending more than can be served.
 const MAX_WAIT: Duration = Duration::from_secs(5);
@@ -38,13 +41,17 @@ const SWEEP_EVERY: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct FlowId(u64);
 
+/// The address of a caller with no credential.
+type Source = Option<IpAddr>;
+
 #[derive(Default)]
 struct Flow {
     window: usize,
     running: usize,
     running_bytes: usize,
-    waiting: VecDeque<(Ticket, Job)>,
+    waiting: Rota<Source, (Ticket, Job, Source)>,
     waiting_bytes: usize,
+    bytes_by_source: BTreeMap<Source, usize>,
 }
 
 impl Flow {
@@ -94,7 +101,7 @@ impl Fairness {
     /// the lane would send it at once.
     pub fn admit(&mut self, id: FlowId, job: &Job, has_room: impl FnOnce(&Request) -> bool) -> bool {
         let flow = self.flows.entry(id).or_insert_with(|| Flow { window: FIRST_WINDOW, ..Flow::default() });
-        let is_admitted = flow.waiting.is_empty() && flow.may_run(job, has_room);
+        let is_admitted = flow.waiting.front().is_none() && flow.may_run(job, has_room);
         if is_admitted {
             flow.count_in(job);
         }
@@ -102,15 +109,20 @@ impl Fairness {
     }
 
     /// Has a call wait that was not admitted, or returns it if there is no room.
-    pub fn hold_back(&mut self, id: FlowId, ticket: Ticket, job: Job) -> Option<Turn> {
+    pub fn hold_back(&mut self, id: FlowId, source: Source, ticket: Ticket, job: Job) -> Option<Turn> {
         let flow = self.flows.entry(id).or_default();
         assert!(flow.running > 0, "a call would wait with none ahead of it");
-        if flow.waiting_bytes + job.bytes() > (MAX_WAITING_BYTES - self.waiting_bytes) / SHARE_OF_FREE {
+        let (own, free) = (
+            flow.bytes_by_source.get(&source).unwrap_or(&0) + job.bytes(),
+            MAX_WAITING_BYTES - self.waiting_bytes,
+        );
+        if own > free / SHARE_OF_FREE || flow.waiting_bytes > free {
             return Some(Turn { ticket, job, is_admitted: false });
         }
         flow.waiting_bytes += job.bytes();
         self.waiting_bytes += job.bytes();
-        flow.waiting.push_back((ticket, job));
+        flow.bytes_by_source.insert(source, own);
+        flow.waiting.push(source, (ticket, job, source));
         None
     }
 
@@ -127,7 +139,7 @@ impl Fairness {
         }
     }
 
-    /// Takes a flow's oldest call, if it need wait no longer.
+    /// Takes a flow's next call, if it need wait no longer.
     pub fn next_turn(
         &mut self,
         id: FlowId,
@@ -135,7 +147,7 @@ impl Fairness {
         has_room: impl FnOnce(&Request) -> bool,
     ) -> Option<Turn> {
         let flow = self.flows.get_mut(&id)?;
-        let Some((_, oldest)) = flow.waiting.front() else {
+        let Some((_, oldest, _)) = flow.waiting.front() else {
             if flow.running == 0 {
                 self.flows.remove(&id);
             }
@@ -145,7 +157,9 @@ impl Fairness {
         if !is_late && !flow.may_run(oldest, has_room) {
             return None;
         }
-        let (ticket, mut job) = flow.waiting.pop_front()?;
+        let (ticket, mut job, source) = flow.waiting.pop(|_| true)?;
+        let own = flow.bytes_by_source.remove(&source).expect("it has been counted") - job.bytes();
+        flow.bytes_by_source.extend((own > 0).then_some((source, own)));
         flow.waiting_bytes -= job.bytes();
         self.waiting_bytes -= job.bytes();
         // A lane goes by `arrived`: it would put this call ahead of other users', and take its wait for an overload.
@@ -164,7 +178,7 @@ impl Fairness {
         }
         self.next_sweep = now + SWEEP_EVERY;
         let by_ticket = BTreeMap::from_iter(self.flows.iter().filter_map(|(&id, flow)| {
-            flow.waiting.front().filter(|(_, job)| is_late(job, now)).map(|&(ticket, _)| (ticket, id))
+            flow.waiting.front().filter(|(_, job, _)| is_late(job, now)).map(|&(ticket, ..)| (ticket, id))
         }));
         by_ticket.into_values().collect()
     }
@@ -176,6 +190,6 @@ impl Fairness {
 
     /// The requests that wait here, in no order.
     pub fn waiting(&self) -> impl Iterator<Item = &Request> {
-        self.flows.values().flat_map(|flow| &flow.waiting).map(|(_, job)| &job.request)
+        self.flows.values().flat_map(|flow| flow.waiting.iter()).map(|(_, job, _)| &job.request)
     }
 }

@@ -29,6 +29,15 @@ impl<Caller: Clone + Eq + Hash, Item> Rota<Caller, Item> {
         self.callers.iter()
     }
 
+    /// The item whose turn it is.
+    pub fn front(&self) -> Option<&Item> {
+        self.items.get(self.callers.front()?)?.front()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Item> {
+        self.callers.iter().flat_map(|caller| &self.items[caller])
+    }
+
     /// Takes the oldest item of the first caller that may have a turn.
     pub fn pop(&mut self, may: impl Fn(&Caller) -> bool) -> Option<Item> {
         let caller = self.callers.remove(self.callers.iter().position(may)?)?;

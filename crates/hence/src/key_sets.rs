@@ -1,6 +1,5 @@
 //! Fetches an issuer's public keys from its URL.
 
-use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -15,8 +14,7 @@ const TIMEOUT: Duration = Duration::from_secs(4);
 pub fn check_url(url: &str) -> Result<Uri> {
     let uri: Uri = url.parse().context("it is not a URL")?;
     let is_private = |host: &str| match host.trim_matches(['[', ']']).parse() {
-        Ok(IpAddr::V4(ip)) => ip.is_loopback() || ip.is_private(),
-        Ok(IpAddr::V6(ip)) => ip.is_loopback() || ip.is_unique_local(),
+        Ok(ip) => hence_net::is_private(ip),
         Err(_) => host == "localhost",
     };
     ensure!(

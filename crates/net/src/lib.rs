@@ -53,6 +53,6 @@ pub use pinning::{Policy as PinningPolicy, pin_busy_threads, unpin, use_short_sl
 pub use poller::{Event, Poller};
 pub use refusals::bad_greeting;
 pub use socket2::Socket;
-pub use stream::{Scratch, Stream};
+pub use stream::{Scratch, Stream, is_private};
 pub use tls::Tls;
 pub use waker::Waker;

@@ -1,7 +1,7 @@
 //! A non-blocking connection, with or without TLS. While idle it holds no buffer of its own.
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
-use std::net::{Shutdown, SocketAddr};
+use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::time::Duration;
 
 use socket2::{Socket, TcpKeepalive};
@@ -14,6 +14,14 @@ const READ_BYTES: usize = 256 << 10;
 /// About what rustls keeps for a connection, and the most that it buffers in each direction.
 const TLS_STATE_BYTES: usize = 12 << 10;
 const TLS_BUFFER_BYTES: usize = 64 << 10;
+
+/// Whether an address is on this machine or a private network.
+pub fn is_private(ip: IpAddr) -> bool {
+    match ip {
+        IpAddr::V4(ip) => ip.is_loopback() || ip.is_private(),
+        IpAddr::V6(ip) => ip.is_loopback() || ip.is_unique_local(),
+    }
+}
 
 /// Where a thread's connections read into, one after another.
 pub struct Scratch {
@@ -49,6 +57,11 @@ impl Stream {
         poller.add(&socket, token, READ)?;
         let (tls, poller) = (tls.map(Box::new), poller.clone());
         Ok(Stream { socket, tls, poller, token, interest: READ, outgoing: Vec::new(), sent: 0, received: 0 })
+    }
+
+    /// The address of its other end, if that has one.
+    pub fn peer_ip(&self) -> Option<IpAddr> {
+        Some(self.socket.peer_addr().ok()?.as_socket()?.ip().to_canonical())
     }
 
     /// Takes it out of its poller's set, so that it can move to another thread.

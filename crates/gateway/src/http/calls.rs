@@ -1,10 +1,13 @@
 //! From HTTP requests, of either version, to the gateway's calls.
 
+use std::net::IpAddr;
+
 use hence_wire::Moment;
 
 use super::queues::{Inbox, Outbox, Stranger};
 use super::request::{Request, unescape};
 use super::response::Reply;
+use super::source::source;
 use crate::credentials::{self, Credential};
 use crate::{Call, Problem, Ticket};
 
@@ -60,6 +63,7 @@ pub struct Calls<'a> {
     pub outbox: &'a mut Outbox,
     pub inbox: &'a Inbox,
     pub slot: usize,
+    pub peer: Option<IpAddr>,
     /// Whether the connection [is proven](super::connection::Connection::is_proven).
     pub has_key: bool,
     pub now: Moment,
@@ -124,6 +128,10 @@ impl Calls<'_> {
                         affinity: request.affinity.as_deref(),
                         traceparent: request.traceparent,
                         timeout: request.timeout,
+                        source: self
+                            .peer
+                            .filter(|_| request.bearer.is_empty())
+                            .map(|peer| source(peer, request.forwarded_for)),
                         waiting_since: Some(waiting_since.min(self.waiting_since)),
                         wait: request.wait,
                         unless: request.unless,

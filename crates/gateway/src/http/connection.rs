@@ -1,6 +1,7 @@
 //! One client's connection, in whichever version of HTTP its first bytes turn out to be.
 
 use std::io;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use hence_net::{Scratch, Stream};
@@ -61,6 +62,7 @@ enum Version {
 
 pub struct Connection {
     version: Version,
+    pub peer: Option<IpAddr>,
     /// It has shown an app's key, so it is more than part of a flood.
     pub is_proven: bool,
     /// It is in its worker's queue of strangers.
@@ -71,14 +73,20 @@ impl Connection {
     /// Every connection begins so, until it [wants HTTP/2](Connection::wants_http2).
     pub fn http1(stream: Stream, now: Moment) -> Connection {
         Connection {
+            peer: stream.peer_ip(),
             version: Version::Http1(Box::new(Http1::new(stream, now))),
             is_proven: false,
             awaits_turn: false,
         }
     }
 
-    pub fn http2(http2: Http2) -> Connection {
-        Connection { version: Version::Http2(Box::new(http2)), is_proven: false, awaits_turn: false }
+    pub fn http2(stream: Stream, unread: Vec<u8>, now: Moment) -> Connection {
+        Connection {
+            peer: stream.peer_ip(),
+            version: Version::Http2(Box::new(Http2::new(stream, unread, now))),
+            is_proven: false,
+            awaits_turn: false,
+        }
     }
 
     /// What counts against the limit on memory. A user's overhead does not, as the limit on connections bounds that.

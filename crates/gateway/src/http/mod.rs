@@ -14,6 +14,7 @@ mod pipe;
 mod queues;
 pub(crate) mod request;
 mod response;
+mod source;
 mod waits;
 mod worker;
 

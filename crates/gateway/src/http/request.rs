@@ -43,6 +43,7 @@ pub struct Request<'a> {
     pub key: Option<Cow<'a, str>>,
     pub affinity: Option<Cow<'a, str>>,
     pub traceparent: Option<&'a str>,
+    pub forwarded_for: Option<&'a str>,
     pub timeout: Option<Duration>,
     pub wait: Option<&'a str>,
     pub unless: Option<&'a str>,
@@ -80,6 +81,8 @@ impl<'a> Request<'a> {
             self.is_encoded |= !value.eq_ignore_ascii_case(b"identity");
         } else if is("traceparent") {
             self.traceparent = str::from_utf8(value).ok();
+        } else if is("x-forwarded-for") {
+            self.forwarded_for = str::from_utf8(value).ok();
         } else if is("hence-wait") {
             self.wait = Some(str::from_utf8(value).unwrap_or_default());
         } else if is("hence-unless") {

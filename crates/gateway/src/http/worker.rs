@@ -19,7 +19,6 @@ use slab::Slab;
 use super::calls::{Calls, SLOT_BITS, slot_of};
 use super::connection::{Connection, Protocol};
 use super::handshakes::HandshakeQueue;
-use super::http2::Http2;
 use super::queues::{Answer, Answers, Delivery, Inbox, Outbox};
 use super::response::Reply;
 use super::waits::Pauses;
@@ -163,7 +162,7 @@ impl Worker {
 
     fn open_http2(&mut self, mut stream: Stream, unread: Vec<u8>, now: Moment) {
         if self.make_room(now).is_some_and(|token| stream.watch(&self.poller, token).is_ok()) {
-            let slot = self.insert(Connection::http2(Http2::new(stream, unread, now)));
+            let slot = self.insert(Connection::http2(stream, unread, now));
             // An empty step queues it for its first turn.
             self.step(slot, now, |_, _, _| Ok(()));
             self.limit_memory(now);
@@ -195,7 +194,15 @@ impl Worker {
         let Some(connection) = self.connections.get_mut(slot) else { return };
         let waiting_since = self.pauses.run(now);
         let (inbox, has_key) = (&self.inboxes[self.number], connection.is_proven);
-        let calls = &mut Calls { outbox: &mut self.outbox, inbox, slot, has_key, now, waiting_since };
+        let calls = &mut Calls {
+            outbox: &mut self.outbox,
+            inbox,
+            slot,
+            peer: connection.peer,
+            has_key,
+            now,
+            waiting_since,
+        };
         self.held_bytes -= connection.held_bytes();
         if step(connection.protocol_mut(), calls, &mut self.scratch).is_err() {
             self.inboxes[self.number].http2_connections.fetch_sub(connection.is_http2().into(), Relaxed);

@@ -56,6 +56,7 @@ impl Question {
             app,
             bearer,
             bearer_hash,
+            source: call.source,
             user,
             session,
             affinity,

@@ -81,3 +81,13 @@ fn known_issue_a_users_stalled_calls_keep_out_those_that_could_be_served() {
     rig.run(5500);
     assert!(rig.calls[last].status == Some(200), "it was not served");
 }
+
+#[test]
+fn a_flood_with_no_credential_holds_up_no_such_caller_at_another_address() {
+    let mut rig = Rig::new(1, 20 * MILLISECOND);
+    let from = |host: u8| Call { bearer: "", source: Some([192, 0, 2, host].into()), ..call("open", None) };
+    (0..6000).for_each(|_| _ = rig.send(from(1)));
+    let other = rig.send(from(2));
+    rig.run(1000);
+    assert_eq!([rig.calls[other - 1].status, rig.calls[other].status], [Some(429), Some(200)]);
+}

@@ -3,6 +3,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::Time;
+use hence_wire::auth::Access;
 use hence_wire::flow::{Overloaded, Resource, Wait};
 use hence_wire::map::{App, AppKey, CodeId, Function, Manifest, Map, Node, Role, Scale};
 use hence_wire::message::control::{Control, Demand, Pulse, Renewal};
@@ -35,7 +36,11 @@ pub fn map(controllers: &[Address]) -> Map {
         code: CodeId(1),
         code_bytes: 0,
         manifest: Manifest {
-            functions: ["echo", "throw", "key", "hide", "stall"].map(function).into(),
+            functions: ["echo", "throw", "key", "hide", "stall"]
+                .map(function)
+                .into_iter()
+                .chain([("open".into(), Function { access: Access::Anyone, ..Function::default() })])
+                .collect(),
             ..Manifest::default()
         },
         earlier: Vec::new(),

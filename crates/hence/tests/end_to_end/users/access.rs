@@ -89,3 +89,13 @@ fn an_idempotency_key_is_each_users_own() {
     assert_eq!(nobody.send("add", "order 7", arguments.clone()).status, 400);
     assert_eq!(key.call("count", arguments).ok(), 4);
 }
+
+#[test]
+#[should_panic(expected = "it got another's result")]
+fn known_issue_a_copy_of_a_call_with_no_credential_gets_its_result() {
+    let (_cluster, key) = club();
+    let shared = uuid_v7(SystemTime::now());
+    let [first, copy] =
+        [(); 2].map(|()| bearing(&key, String::new()).send("add", &shared, json!({ "id": "n" })).ok());
+    assert_ne!(first, copy, "it got another's result");
+}
