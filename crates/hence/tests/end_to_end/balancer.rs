@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::Path;
 use std::process::{Child, Command};
 use std::sync::mpsc;
 use std::time::{Duration, SystemTime};
@@ -13,21 +14,27 @@ use crate::harness::{Client, Cluster, Ports, eventually, uuid_v7};
 use crate::strangers_over_http::{PREFACE, frame};
 
 /// It is killed when this is dropped.
-struct Balancer {
+pub struct Balancer {
     process: Child,
-    address: String,
+    pub address: String,
     _ports: Ports,
 }
 
 impl Balancer {
     /// Sends all calls to one address.
     fn before(gateway: &str) -> Balancer {
+        Balancer::with(gateway, &[])
+    }
+
+    /// The same, with variables that name files.
+    pub fn with(gateway: &str, files: &[(&str, &Path)]) -> Balancer {
         let ports = Ports::claim();
         let address = format!("127.0.0.1:{}", ports.first);
         let process = Command::new("haproxy")
             .args(["-db", "-f", concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/haproxy.cfg")])
             .envs([("HENCE_BIND", address.as_str()), ("HENCE_MAXCONN", "100")])
             .envs(["HENCE_1", "HENCE_2", "HENCE_3"].map(|name| (name, gateway.trim_start_matches("http://"))))
+            .envs(files.iter().copied())
             .env("PATH", std::env::var("PATH").unwrap() + ":/usr/sbin")
             .spawn()
             .expect("haproxy is missing: run scripts/install-tools");

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Barrier, Mutex};
 
 use super::*;
+use crate::balancer::Balancer;
 use crate::harness::eventually;
 
 /// Serves whatever the mutex holds, on loopback, and returns its URL.
@@ -88,4 +89,24 @@ fn the_keys_of_an_unreadable_issuer_are_dropped_in_the_end_and_come_back_with_it
         eventually(logged, || cluster.run("logs --lines 50").contains(logged).then_some(()));
         assert_eq!(status_everywhere(&key, ONE), status);
     }
+}
+
+/// The shipped HAProxy ends the issuer's TLS, and a second one is then its client.
+#[test]
+fn a_private_authority_counts_just_where_it_is_trusted() {
+    let (cluster, key) = club();
+    let issued =
+        hence_net::tls::Authority::generate().unwrap().issue("issuer", &["127.0.0.1".into()]).unwrap();
+    let [authority, site] = ["authority.pem", "site.pem"].map(|name| cluster.scratch.path().join(name));
+    std::fs::write(&authority, issued.authority).unwrap();
+    std::fs::write(&site, issued.certificate + &issued.key).unwrap();
+    let issuer = Balancer::with(&serve_with(|| key_set(&[TWO])), &[("HENCE_CERTIFICATE", &site)]);
+
+    let follow = format!("{AUTH} https://{}/jwks", issuer.address);
+    assert!(cluster.refuses(&follow).contains("certificate"));
+    succeeds(cluster.command(&follow).env("SSL_CERT_FILE", &authority));
+    assert_eq!(status_everywhere(&key, TWO), 200);
+
+    let client = Balancer::with(&issuer.address, &[("HENCE_AUTHORITY", &authority)]);
+    cluster.run(&format!("{AUTH} http://{}/jwks", client.address));
 }
