@@ -12,23 +12,23 @@ use hence_wire::message::invoke::IdempotencyKey;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use crate::canonical;
 use crate::job::{Job, Root};
+use crate::{canonical, owner};
 
 const YEAR_2100_MILLIS: u64 = 4_102_444_800_000;
 
-pub fn claim(app: &str, key: &IdempotencyKey, job: &Job) -> Claim {
+pub fn claim(namespace: &str, key: &IdempotencyKey, job: &Job) -> Claim {
     let Job { scope, moves, root: Root { function, arguments, .. }, .. } = job;
     let counted =
         |name: u128| hash(&[&name.to_le_bytes(), &moves.to_le_bytes()[..if *moves < 256 { 1 } else { 4 }]]);
     match key {
         IdempotencyKey::Client { key, sent } => {
-            let (app, guard) = (app.as_bytes(), &scope.guard.unwrap_or(0).to_le_bytes());
+            let (app, guard) = (namespace.as_bytes(), &scope.guard.unwrap_or(0).to_le_bytes());
             let name = match scope.caller.scope() {
                 Some(user) => hash(&[app, guard, key.as_bytes(), user.as_bytes()]),
                 None => hash(&[app, guard, key.as_bytes()]),
             };
-            Claim {
+            let claim = Claim {
                 key: match job.earlier_visits() {
                     Some(0) => name,
                     Some(visits) => hash(&[&name.to_le_bytes(), b"visit", &visits.to_le_bytes()]),
@@ -38,7 +38,8 @@ pub fn claim(app: &str, key: &IdempotencyKey, job: &Job) -> Claim {
                 fingerprint: hash(&[b"", function.as_bytes(), &canonical::form(arguments), key.as_bytes()])
                     as u64,
                 issued: uuid_v7_time(key).map_or(Issued::Undated { sent: *sent }, Issued::Dated),
-            }
+            };
+            owner::sign(namespace, claim)
         }
         IdempotencyKey::Gateway { nonce, floor } => Claim {
             key: if *moves == 0 { *nonce } else { counted(*nonce) },

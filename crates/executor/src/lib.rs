@@ -41,6 +41,7 @@ mod memos;
 mod misses;
 mod old_tokens;
 mod overlay;
+pub mod owner;
 mod programs;
 mod references;
 mod remote;

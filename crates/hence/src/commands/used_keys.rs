@@ -1,7 +1,7 @@
 //! The idempotency keys that an [export's date](super::export_date) does not cover: those with no date, or a later one.
 //!
-//! An export lists their hashes, and an import gives each a receipt, so that a retry gets 410. A receipt does not say whose
-//! it is, so every app's are listed, and no outcome is.
+//! An export lists their hashes, and an import gives each a receipt, so that a retry gets 410. Some receipts do not say
+//! [whose they are](owner), so those are listed too, and no outcome is.
 
 use std::io::Write;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use hence_causal::{LedgerId, Time, View};
+use hence_executor::owner;
 use hence_wire::Message;
 use hence_wire::message::admin::Status;
 use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
@@ -35,9 +36,10 @@ pub struct UsedKey {
     date: Option<u64>,
 }
 
-/// Writes the lines for some receipts, in an export of that date.
-pub fn write(receipts: &[Receipt], exported: u64, out: &mut impl Write) -> Result<()> {
-    let used = receipts.iter().filter_map(|Receipt { claim, guard, .. }| {
+/// Writes the lines for some receipts, in an export of that namespace and date.
+pub fn write(receipts: &[Receipt], namespace: &str, exported: u64, out: &mut impl Write) -> Result<()> {
+    let own = receipts.iter().filter(|it| owner::may_own(namespace, &it.claim));
+    let used = own.filter_map(|Receipt { claim, guard, .. }| {
         let date = match claim.issued {
             Issued::Undated { .. } => None,
             Issued::Dated(date) if date.as_millis() > exported => Some(date.as_millis()),
@@ -90,7 +92,10 @@ fn offer(cluster: &Cluster, Status { map, frontier, .. }: &Status, keys: &[Route
                 bail!("a ledger has answered another question");
             };
             match verdict {
-                Verdict::Saved(_) | Verdict::OutcomeUnknown | Verdict::KeyReused => {}
+                Verdict::Saved(_)
+                | Verdict::OutcomeUnknown
+                | Verdict::KeyReused
+                | Verdict::Earlier { .. } => {}
                 Verdict::KeyExpired if keys[id as usize].date.is_some() => {}
                 Verdict::Moved { to, .. } => left.push((Some(to), keys[id as usize])),
                 _ => left.push((Some(ledger), keys[id as usize])),

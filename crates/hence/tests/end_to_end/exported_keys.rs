@@ -61,6 +61,24 @@ fn a_used_key_with_no_date_or_a_later_one_gets_410_too() {
 }
 
 #[test]
+fn an_import_spends_no_key_of_another_app_and_leaves_those_that_its_own_has_used() {
+    let code = include_str!("../apps/handles/index.ts").replace("\"old\"", "\"new\"");
+    let [(old, mut client), (new, mut other)] = [(); 2].map(|()| Cluster::serving_with("--storage 3"));
+    let claim = |cluster: &Cluster| {
+        let mut client = cluster.deploy(&cluster.write_app("handles", &code));
+        assert_eq!(client.send("computed", "claim-1", json!({"handle": "a", "user": "ada"})).ok(), true);
+    };
+    claim(&old);
+    claim(&new);
+    let keys = ["order-1", "order-2"];
+    assert_eq!(keys.map(|key| add(&mut client, key)), [200; 2]);
+    old.run("export handles out");
+    succeeds(new.command("import handles").arg(old.scratch.path().join("out/used-keys.jsonl")));
+    assert_eq!(keys.map(|key| add(&mut other, key)), [200; 2]);
+    claim(&new);
+}
+
+#[test]
 #[should_panic(expected = "it is applied again")]
 fn known_issue_an_undated_key_counts_as_new_in_a_successor_that_imports_its_export() {
     let (cluster, mut client) = Cluster::serving_with("--storage 3 --request-limit-s 3");

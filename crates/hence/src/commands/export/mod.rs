@@ -46,6 +46,7 @@ pub struct Export {
 
 /// An export that is being written. It gets its name only once it is whole.
 struct Draft {
+    namespace: Text,
     folder: TempDir,
     scratch: TempDir,
     /// Each folder to write to, and its families by name.
@@ -117,7 +118,13 @@ impl Draft {
         let mut outputs = vec![(folder.path().into(), declared)];
         outputs.extend(retired.filter(|(_, families)| !families.is_empty()));
         outputs.iter().try_for_each(|(folder, _)| fs::create_dir_all(folder))?;
-        Ok(Draft { folder, scratch: beside()?, outputs, date: UNIX_EPOCH.elapsed()? })
+        Ok(Draft {
+            namespace: namespace.into(),
+            folder,
+            scratch: beside()?,
+            outputs,
+            date: UNIX_EPOCH.elapsed()?,
+        })
     }
 
     /// `read` shows its argument the cluster's receipts. There is no file unless it needs one.
@@ -127,7 +134,9 @@ impl Draft {
     ) -> Result<()> {
         let path = self.folder.path().join("used-keys.jsonl");
         let mut file = BufWriter::new(File::create_new(&path)?);
-        read(&mut |receipts| used_keys::write(receipts, self.date.as_millis() as u64, &mut file))?;
+        read(&mut |receipts| {
+            used_keys::write(receipts, &self.namespace, self.date.as_millis() as u64, &mut file)
+        })?;
         let file = file.into_inner()?;
         Ok(if file.metadata()?.len() == 0 { fs::remove_file(path) } else { file.sync_all() }?)
     }
