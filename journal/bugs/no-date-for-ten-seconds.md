@@ -4,8 +4,10 @@
 
 **Cause.** With one machine gone and no majority of clocks in agreement, controllers withheld the date for 10 s, though they had heard nearly every machine.
 
-**Fix.** After 3 s, most machines will do. As the date may then rest on two clocks, an even split goes to the side nearer to cluster time, where it went to the slower.
+**Fix.** After 8 s, most machines will do. Of the clocks that could still be the median, the one nearest to cluster time gives the date. An even split is settled so too, where it went to the slower side.
+
+**What failed.** The first fix took the median of those heard after 3 s. An independent test then got a `ctx.now()` a year out, from two slow clocks of five while two right ones booted 8 s late.
 
 **Tests.** Those seeds, `most_machines_give_a_date_though_their_clocks_disagree` and `cluster_time_settles_an_even_split`.
 
-**Cost.** If most of the machines that have booted have wrong clocks, their date is given after 3 s instead of 10, until the others are heard.
+**Cost.** After a long downtime, a clock that stood still through it may give the date for those last 2 s.

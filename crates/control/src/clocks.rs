@@ -55,12 +55,22 @@ impl<'a> Clocks<'a> {
         all.iter().all(|reading| reading.date > Time::ZERO) || 2 * agreeing.count() > all.len()
     }
 
-    /// The median of the clocks that have been heard, if they are most, or several that all agree.
-    pub fn median_so_far(&self) -> Option<Time> {
-        let heard = &self.readings[self.readings.partition_point(|reading| reading.date == Time::ZERO)..];
+    fn heard(&self) -> &[Reading<'a>] {
+        &self.readings[self.readings.partition_point(|reading| reading.date == Time::ZERO)..]
+    }
+
+    /// The median of the clocks that have been heard, if there are several and they all agree.
+    pub fn unanimous(&self) -> Option<Time> {
+        let heard = self.heard();
         let agree = distance(heard.first()?.date, heard.last()?.date) < AGREEMENT;
-        let will_do = 2 * heard.len() > self.readings.len() || (agree && heard.len() >= MIN_UNANIMOUS);
-        will_do.then(|| self.median_of(heard))
+        (agree && heard.len() >= MIN_UNANIMOUS).then(|| self.median_of(heard))
+    }
+
+    /// If most clocks have been heard: of those that may yet prove to be the median, the nearest to cluster time.
+    pub fn likeliest(&self) -> Option<Time> {
+        let (heard, half) = (self.heard(), self.readings.len() / 2);
+        let possible = &heard[heard.len().checked_sub(half + 1)?..=half];
+        possible.iter().map(|reading| reading.date).min_by_key(|&date| distance(date, self.closed))
     }
 
     /// Reports how far the clocks are from each other and from `cluster_time`, if that is known.
@@ -132,16 +142,18 @@ mod tests {
 
     #[test]
     fn most_machines_give_a_date_though_their_clocks_disagree() {
-        let day = |days: &[u64]| clocks(days).median_so_far().map(|date| date.0 / DAY);
+        let day = |days: &[u64]| clocks(days).likeliest().map(|date| date.0 / DAY);
         assert_eq!(day(&[0, 0, 1, 50, 50, 50]), Some(50));
         assert_eq!(day(&[0, 1, 50, 99]), Some(50));
-        assert_eq!(day(&[0, 0, 0, 0, 50, 50, 50]), Some(50));
+        assert_eq!(day(&[0, 0, 1, 1, 50]), Some(50));
+        assert_eq!(day(&[0, 0, 50, 99, 99]), Some(50));
+        assert_eq!(day(&[0, 50, 70, 80, 99]), Some(70));
         assert_eq!(day(&[0, 0, 0, 1, 1, 50]), None);
     }
 
     #[test]
     fn cluster_time_settles_an_even_split() {
-        assert_eq!(clocks(&[0, 1, 51]).median_so_far(), Some(Time(51 * DAY)));
+        assert_eq!(clocks(&[0, 1, 51]).likeliest(), Some(Time(51 * DAY)));
         assert_eq!(clocks(&[1, 1, 51, 51]).median(), Time(51 * DAY));
         assert_eq!(clocks(&[51, 99]).median(), Time(51 * DAY));
         assert_eq!(clocks(&[0, 51]).median(), Time::ZERO);

@@ -18,8 +18,10 @@ pub const MISSED: u32 = 4;
 /// How long a new controller waits for most wall clocks to agree, if it has not heard them all. The
 /// machines that it has not heard by then have no vote until it does: they may be switched off.
 const WAIT_FOR_CLOCKS: Duration = Duration::from_secs(10);
-/// How long it waits if it has heard most, or all that it has heard agree. No gateway serves until then.
+/// How long it waits if all that it has heard agree. No gateway serves until then.
 const SHORT_WAIT_FOR_CLOCKS: Duration = Duration::from_secs(3);
+/// How long it waits if it has heard most, and they disagree. That leaves time to serve within 10 s of a restart.
+const WAIT_FOR_LAST_CLOCKS: Duration = Duration::from_secs(8);
 
 /// One role of one node, as last heard from.
 pub struct NodeRole {
@@ -234,8 +236,9 @@ impl Liveness {
     pub fn wall(&self, map: &Map, closed: Time, now: Moment) -> Time {
         let clocks = self.clocks(map, closed, now);
         let median = if clocks.is_settled() { clocks.median() } else { Time::ZERO };
-        let will_do = median == Time::ZERO && now.since(self.listening_since) >= SHORT_WAIT_FOR_CLOCKS;
-        clocks.median_so_far().filter(|_| will_do).unwrap_or(median)
+        let will_do = |wait| median == Time::ZERO && now.since(self.listening_since) >= wait;
+        let likeliest = || clocks.likeliest().filter(|_| will_do(WAIT_FOR_LAST_CLOCKS));
+        clocks.unanimous().filter(|_| will_do(SHORT_WAIT_FOR_CLOCKS)).or_else(likeliest).unwrap_or(median)
     }
 
     fn has_a_vote(&self, node: NodeId, role: Role, now: Moment) -> bool {
