@@ -89,14 +89,13 @@ fn a_stuck_cache_costs_its_users_under_a_second() {
     });
 }
 
-/// This fails on a quarter of its seeds: where the frozen relay stalls a machine, whose calls then miss on the others, or
-/// the operator waits for a controller that has not joined. The next test tells those from a cache that loses keys.
 #[test]
 fn neither_a_change_of_shards_nor_a_frozen_relay_makes_misses() {
     simulate(|round_trip| {
         let (mut rig, traffic) = (Rig::warm(round_trip, USERS), usual(0.7, USERS));
         let start = rig.offer(&traffic, SECOND).start;
         let misses = count_misses(&mut rig);
+        rig.cluster.ask_only_founding_controllers();
         for shards in [2, 1, 2] {
             let from = rig.cluster.map().settings;
             rig.cluster
@@ -151,7 +150,7 @@ fn overhear_caches(rig: &mut Rig) -> Rc<Caches> {
     caches
 }
 
-/// Until a cache has left its frozen relay, its machine's gateway rightly sends some calls to the others, which miss.
+/// It tells a cache that loses keys from a gateway that sends calls to other machines, where they miss.
 #[test]
 fn neither_a_change_of_shards_nor_a_frozen_relay_costs_a_cache_its_keys() {
     simulate(|round_trip| {
