@@ -14,7 +14,8 @@ pub struct Bill {
     collections: Option<u64>,
     /// It has paid for a collection that walked other calls' objects.
     is_cpu_in_doubt: bool,
-    /// Its garbage may have been collected in another call's step, and so not taken off.
+    /// Its garbage may have been collected in another call's step, and so not taken off. Or it has been billed for
+    /// decoded values that the host let go, which other calls may be holding.
     is_memory_in_doubt: bool,
 }
 
@@ -22,12 +23,13 @@ impl Bill {
     /// Runs a step, which adds what it uses.
     #[inline]
     pub fn add_step<T>(&mut self, vm: &Vm, top_level_bytes: usize, step: impl FnOnce(&mut Usage) -> T) -> T {
-        let collections = vm.collections();
+        let (collections, orphans) = (vm.collections(), vm.orphans());
         self.is_memory_in_doubt |= self.collections.is_some_and(|before| before != collections);
         // A bill that is in doubt says nothing of what the call holds.
         let own = if self.is_memory_in_doubt { 0 } else { self.used.memory };
         let others_hold = vm.memory().saturating_sub(top_level_bytes + own);
         let result = step(&mut self.used);
+        self.is_memory_in_doubt |= vm.orphans() != orphans;
         self.is_cpu_in_doubt |= others_hold > NEGLIGIBLE_BYTES && vm.collections() != collections;
         self.collections = Some(vm.collections());
         result

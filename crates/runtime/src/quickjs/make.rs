@@ -389,10 +389,18 @@ impl Vm {
             return;
         }
         let root = sys::JS_MKPTR(sys::JS_TAG_OBJECT, frozen.root.as_ptr());
+        let heap = &self.shared.heap;
+        let before = heap.in_use();
         unsafe {
             layout::show(self.context, Ref::new(root));
             sys::JS_FreeValue(self.context, root);
         }
-        self.shared.heap.count_frozen(-(frozen.bytes as isize));
+        heap.count_frozen(-(frozen.bytes as isize));
+        heap.orphans.update(|count| count + u64::from(heap.in_use() > before));
+    }
+
+    /// How often a release has left bytes in the heap, which then count for whichever call is running.
+    pub fn orphans(&self) -> u64 {
+        self.shared.heap.orphans.get()
     }
 }
