@@ -8,7 +8,7 @@ use hence_wire::flow::{Overloaded, Resource};
 use hence_wire::message::invoke::Refusal;
 
 use crate::rig::{MILLISECOND, Rig, call};
-use crate::stand_ins::{BUSY, CULPRIT, Executor, STUCK};
+use crate::stand_ins::{BUSY, CULPRIT, Controller, Executor, STUCK};
 
 /// One executor that takes all it is sent, as a real one does when requests wait for their misses.
 fn rig(cost: Duration, delay: Duration) -> Rig {
@@ -350,4 +350,22 @@ fn large_calls_wait_in_their_queue_and_leave_the_link_to_small_ones() {
     rig.slowest(first..small + 1);
     assert_eq!(rig.seen(0).len() - seen, 51);
     assert!(rig.seen(0)[seen..seen + 10].iter().any(|request| request.function == "key"));
+}
+
+#[test]
+fn an_idle_functions_lane_is_dropped_while_a_later_ones_call_goes_on() {
+    let mut rig = Rig::new(1, 100 * MILLISECOND);
+    let lanes = |rig: &Rig| rig.world.inspect::<Controller>(rig.controllers[0]).unwrap().gauges["lanes"];
+    rig.send(call("key", None));
+    let mut counts = Vec::new();
+    for _ in 0..80 {
+        rig.send(call("echo", None));
+        rig.run(100);
+        counts.push(lanes(&rig));
+    }
+    rig.run(6000);
+    counts.push(lanes(&rig));
+    counts.dedup();
+    assert!(counts.ends_with(&[2.0, 1.0, 0.0]), "{counts:?}");
+    assert!(rig.calls.iter().all(|call| call.status == Some(200)));
 }

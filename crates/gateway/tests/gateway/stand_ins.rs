@@ -87,6 +87,7 @@ pub struct Controller {
     pub floor: Time,
     pub cleared: Time,
     pub demands: Vec<Demand>,
+    pub gauges: BTreeMap<String, f64>,
     /// The connection of the last renewal.
     pub gateway: Option<Peer>,
     pub reports: Vec<Vec<FloorReport>>,
@@ -106,6 +107,7 @@ impl Controller {
             floor: Time::ZERO,
             cleared: Time::ZERO,
             demands: Vec::new(),
+            gauges: BTreeMap::new(),
             gateway: None,
             reports: Vec::new(),
             awaited: None,
@@ -117,6 +119,7 @@ impl Machine for Controller {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
         match message {
             Message::Control(Control::Heartbeat(heartbeat)) => {
+                self.gauges.extend(heartbeat.report.gauges.iter().map(|(name, it)| (name.to_string(), *it)));
                 if !self.withholds_map {
                     io.send(from, Control::Map(Arc::new(self.map.clone())).into());
                 }
