@@ -11,7 +11,7 @@ use std::time::Duration;
 use hence_causal::{LedgerId, Stamp, Time, View, rules};
 use hence_lattice::{Family, Op, Origin, Record, Write};
 use hence_wire::failure::Failure;
-use hence_wire::flow::{Resource, Wait};
+use hence_wire::flow::{Overloaded, Resource, Wait};
 use hence_wire::message::append::{Append, Attempt, Claim, CommitTime, Issued, Terms, Verdict};
 use hence_wire::message::invoke::{IdempotencyKey, Outcome, Refusal};
 use hence_wire::{Io, Moment, Peer};
@@ -183,7 +183,13 @@ impl Commits {
                 keep_more(&mut attempt.writes, &keeps);
                 Next::Replace(attempt)
             }
-            Verdict::NotNow => {
+            Verdict::StoresBehind
+                if !job.has_resent
+                    && let Some(node) = submission.leader() =>
+            {
+                Next::Refuse(Refusal::Overloaded(Overloaded { node, resource: Resource::Commits }))
+            }
+            Verdict::NotNow | Verdict::StoresBehind => {
                 submission.put_off(io.now());
                 Next::Wait
             }

@@ -113,6 +113,8 @@ pub struct Follower {
     unacknowledged_bytes: usize,
     next_acknowledgement: Moment,
     trimmed: bool,
+    /// What a store has [said](Follower::report_lag).
+    lag: Option<Duration>,
 }
 
 impl Follower {
@@ -130,6 +132,7 @@ impl Follower {
             unacknowledged_bytes: 0,
             next_acknowledgement: Moment(0),
             trimmed: false,
+            lag: None,
         }
     }
 
@@ -168,6 +171,20 @@ impl Follower {
     /// The highest time that any ledger has closed.
     pub fn highest_closed(&self) -> Time {
         self.streams.iter().filter_map(|stream| stream.closed).max().unwrap_or_default()
+    }
+
+    /// How far the complete records reach beyond those that have been handed out.
+    pub fn backlog(&self) -> Duration {
+        self.complete().unwrap_or_default().since(self.taken)
+    }
+
+    fn complete(&self) -> Option<Time> {
+        self.streams.iter().map(|stream| stream.closed).min()?
+    }
+
+    /// Has the leaders told how far behind this follower is, so that writes can wait for it.
+    pub fn report_lag(&mut self, lag: Duration) {
+        self.lag = Some(lag);
     }
 
     pub fn receive(&mut self, message: Publish, io: &mut dyn Io) {
@@ -230,7 +247,7 @@ impl Follower {
     }
 
     fn advance_to(&mut self, limit: Time) -> Option<Advance> {
-        let frontier = self.streams.iter().map(|stream| stream.closed).min()??.min(limit);
+        let frontier = self.complete()?.min(limit);
         if frontier <= self.taken {
             return None;
         }
@@ -277,7 +294,8 @@ impl Follower {
             let is_due = now >= stream.due || stream.direct.is_some_and(|way| way.epoch != epoch.number);
             let in_use = [stream.direct.filter(|_| !is_due), stream.detour];
             for way in in_use.into_iter().flatten().filter(|_| acknowledge) {
-                let taken = Publish::Taken { ledger, stream: way.id, through: self.taken, clock };
+                let taken =
+                    Publish::Taken { ledger, stream: way.id, through: self.taken, clock, lag: self.lag };
                 io.send(Peer::At(way.member), taken.into());
             }
             if is_due {

@@ -265,10 +265,10 @@ impl LedgerNode {
                         .map(|it| it.detour(from, stream, after, spans, epoch, cx.now())))
                 });
             }
-            Publish::Taken { ledger, stream, through, clock } => {
+            Publish::Taken { ledger, stream, through, clock, lag } => {
                 self.clock.hear(io.now(), clock);
                 self.with_participant(ledger, io, |participant, cx| {
-                    Ok(participant.publisher(0).map(|it| it.taken(from, stream, through, cx.now())))
+                    Ok(participant.publisher(0).map(|it| it.taken(from, stream, through, lag, cx.now())))
                 });
             }
             Publish::Records { .. } | Publish::NotLeader { .. } | Publish::Trimmed { .. } => {}

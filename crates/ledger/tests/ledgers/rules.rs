@@ -36,7 +36,8 @@ fn rule_2_a_leader_that_is_cut_off_closes_nothing_that_its_successor_may_stamp()
     script.follow(vec![Span::ALL]);
     script.hold(move |to, step| to == leader || matches!(step, Step::Batch(batch) if batch.epoch == 1));
     let clock = script.wall() + seconds(60);
-    script.tell(leader, Publish::Taken { ledger: 0, stream: 0, through: Default::default(), clock });
+    script
+        .tell(leader, Publish::Taken { ledger: 0, stream: 0, through: Default::default(), clock, lag: None });
     script.await_next_epoch();
     assert!(script.published().closed <= script.epoch().start);
 }

@@ -239,7 +239,7 @@ fn a_follower_that_takes_nothing_is_sent_one_window() {
     let first = script.published();
     assert_eq!(first.keys, Vec::from_iter(0..8));
 
-    let taken = Publish::Taken { ledger: 0, stream: 0, through: first.closed, clock: Time::ZERO };
+    let taken = Publish::Taken { ledger: 0, stream: 0, through: first.closed, clock: Time::ZERO, lag: None };
     let [leader, ..] = script.members();
     script.tell(leader, taken);
     script.wait(millis(100));
@@ -511,4 +511,38 @@ fn rule_265_a_leader_that_has_been_replaced_does_not_say_that_a_key_has_no_recei
     let verdicts = script.verdicts();
     assert!(verdicts.iter().all(|it| matches!(it, Verdict::NotNow)), "{verdicts:?}");
     assert!(matches!(script.ask(question), Verdict::Earlier { .. }));
+}
+
+/// For two seconds one family writes 20,000 keys a second and another a few, while the only store reports `lag` for each
+/// step. Returns how many of the last 20 attempts of each were saved.
+fn flood(script: &mut Script, first_key: u64, lag: fn(u64) -> Duration) -> [usize; 2] {
+    let ([leader, ..], mut saved) = (script.members(), [0; 2]);
+    for step in 0..40 {
+        let (through, lag) = (script.published().closed, Some(lag(step)));
+        script.tell(leader, Publish::Taken { ledger: 0, stream: 0, through, clock: Time::ZERO, lag });
+        let (mut heavy, light) =
+            (script.attempt(first_key + 2 * step), script.attempt(first_key + 2 * step + 1));
+        let (family, ids) = (Family::new("other", "followers", Kind::Set), 0..1000);
+        heavy.writes = vec![Write {
+            family,
+            op: Op::Insert("a".into()),
+            ids: ids.map(|id| id.to_string().into()).collect(),
+        }];
+        for (attempt, saved) in [heavy, light].into_iter().zip(&mut saved) {
+            *saved += usize::from(matches!(script.ask(attempt), Verdict::Saved(_)) && step >= 20);
+        }
+        script.wait(millis(45));
+    }
+    saved
+}
+
+#[test]
+fn while_stores_fall_behind_only_the_family_that_writes_most_is_turned_away() {
+    let mut script = Script::new(3, Tuning::default());
+    script.follow(vec![Span::ALL]);
+    let [heavy, light] = flood(&mut script, 0, |step| millis(300 + 25 * step));
+    assert!(heavy < 5 && light == 20, "{heavy} and {light} were saved");
+    flood(&mut script, 100, |_| Duration::ZERO);
+    flood(&mut script, 200, |_| Duration::ZERO);
+    assert_eq!(flood(&mut script, 300, |_| Duration::ZERO), [20, 20]);
 }

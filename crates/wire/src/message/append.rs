@@ -211,4 +211,6 @@ pub enum Verdict {
         cutover: Time,
         expiry: Option<Expiry>,
     },
+    /// The stores of its keys cannot keep up. This copy was not judged, and should not be sent again at once.
+    StoresBehind,
 }

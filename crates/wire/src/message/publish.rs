@@ -44,8 +44,9 @@ pub enum Publish {
     /// even if empty, and even if `through` has not moved.
     Records { ledger: LedgerId, stream: u64, after: Time, through: Time, records: Shipment },
     /// The follower has used the records up to `through`. `clock` is the highest time that it has
-    /// heard from any ledger: this is how ledgers keep their clocks together.
-    Taken { ledger: LedgerId, stream: u64, through: Time, clock: Time },
+    /// heard from any ledger: this is how ledgers keep their clocks together. A store adds its `lag`: how far it is
+    /// behind the records that it has been sent.
+    Taken { ledger: LedgerId, stream: u64, through: Time, clock: Time, lag: Option<Duration> },
     /// This node does not lead the ledger, or no longer, or the follower's map lacks one of its [ceilings](crate::map::Epoch::ceilings)
     /// or a ledger that it has moved keys to.
     NotLeader { ledger: LedgerId, stream: u64 },
