@@ -17,6 +17,8 @@ pub enum Source {
     Row(RowId),
     /// A job's copy, by the id of the read that last added to it and its place among that read's keys.
     Copy(u64, u32),
+    /// A key with a session's records laid over it, by the first call of the job's run and its place among such keys.
+    Overlaid(u64, usize),
 }
 
 #[derive(Default)]

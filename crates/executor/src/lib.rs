@@ -22,6 +22,7 @@ mod callees;
 mod canonical;
 mod claim;
 mod commit;
+mod crowding;
 mod cut_off;
 mod decoded;
 mod ending;

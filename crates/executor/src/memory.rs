@@ -6,6 +6,7 @@
 //! But a job that passes the bound by itself would do so on every attempt, and has broken a limit, unless it
 //! [had missed](crate::reruns) or [waits for other executors](crate::slow_callees).
 
+use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use hence_runtime::Limits;
@@ -22,6 +23,8 @@ use crate::steps::Runner;
 const WEIGH_EVERY: Duration = Duration::from_millis(25);
 /// The bound, in calls that use all that one may.
 const FULL_CALLS: usize = 8;
+/// [Folded values](crate::folded) may take this fraction of it besides.
+const BOUND_TO_FOLDS: usize = 4;
 
 pub struct Memory {
     bound: usize,
@@ -59,12 +62,13 @@ impl Memory {
     }
 
     /// Weighs the jobs if that is due. Returns the heaviest, as many as it takes to bring the rest within the bound.
-    pub fn weigh(&mut self, work: &Work, programs: &mut Programs, now: Moment) -> Vec<Excess> {
+    pub fn weigh(&mut self, work: &mut Work, programs: &mut Programs, now: Moment) -> Vec<Excess> {
         let mut excess = Vec::new();
         if now < self.next_weighing {
             return excess;
         }
         self.next_weighing = now + WEIGH_EVERY;
+        limit_folds(work, self.bound / BOUND_TO_FOLDS);
         let mut weights = Vec::from_iter(weigh_jobs(work, programs));
         let mut total: usize = weights.iter().map(|(_, weight)| weight.total()).sum();
         if total <= self.bound {
@@ -110,6 +114,21 @@ impl Memory {
         runner.abandon(first, work);
         runner.run_again(first, work);
         None
+    }
+}
+
+/// Each call has its own copy of what it reads under writes, which may be all that is cached of a key. It can be made
+/// again, so the heaviest are dropped. That costs time, and counts as a miss.
+fn limit_folds(work: &mut Work, bound: usize) {
+    let weights = work.calls.iter().map(|(&id, call)| (call.writes.folded_bytes(), id));
+    let mut weights = BinaryHeap::from_iter(weights.filter(|&(bytes, _)| bytes > 0));
+    let mut total: usize = weights.iter().map(|&(bytes, _)| bytes).sum();
+    while total > bound
+        && let Some((bytes, id)) = weights.pop()
+    {
+        total -= bytes;
+        work.calls.get_mut(&id).expect("just weighed").writes.drop_folds();
+        work.note_miss(id);
     }
 }
 

@@ -5,14 +5,30 @@ use hence_causal::rules;
 use hence_lattice::Tag;
 use hence_memo::{Function, Memo, Memos, Visible};
 use hence_runtime::{MemoQuestion, Recalled};
+use hence_wire::map::CodeId;
 use hence_wire::message::wake::ReadSet;
+use rand::RngExt;
 
-use crate::job::Work;
+use crate::job::{Run, Work};
 
 impl Work {
     /// Answers [`hence_runtime::Host::recall`]. Each key that a result spares the call counts as a hit.
     pub(crate) fn recall_memos(&mut self, question: MemoQuestion, arguments: &[&str], found: &mut Recalled) {
-        self.with_memos(question, |memos, function, state, hits, mut reads| {
+        let salt = self.calls.get(&question.call).and_then(|call| self.jobs.get(&call.job)?.run.memo_salt);
+        self.recall_under(None, question, arguments, found);
+        if salt.is_some() {
+            self.recall_under(salt, question, arguments, found);
+        }
+    }
+
+    fn recall_under(
+        &mut self,
+        salt: Option<u128>,
+        question: MemoQuestion,
+        arguments: &[&str],
+        found: &mut Recalled,
+    ) {
+        self.with_memos(question, salt, |memos, function, state, hits, mut reads| {
             memos.recall(function, arguments, state, |at, memo| {
                 *hits = hits.saturating_add(memo.key_count);
                 if let Some(reads) = &mut reads {
@@ -24,9 +40,21 @@ impl Work {
     }
 
     /// Answers [`hence_runtime::Host::remember`].
-    pub(crate) fn remember_memo(&mut self, question: MemoQuestion, memo: Memo) {
+    pub(crate) fn remember_memo(&mut self, question: MemoQuestion, mut memo: Memo) {
+        let Some(job) = self.calls.get(&question.call).and_then(|call| self.jobs.get_mut(&call.job)) else {
+            return;
+        };
+        let Run { referenced, memo_salt, .. } = &mut job.run;
+        let is_private = rules::holds(37)
+            && !referenced.is_empty()
+            && memo.keys().any(|(family, id)| referenced.touches((Tag::of(family, id), family, id)));
+        let salt = is_private.then(|| *memo_salt.get_or_insert_with(|| self.random.random()));
+        if is_private {
+            // The cache's numbers lack the session's records.
+            memo.holes = &[];
+        }
         let mut could_have_hit = false;
-        self.with_memos(question, |memos, function, state, _, _| {
+        self.with_memos(question, salt, |memos, function, state, _, _| {
             could_have_hit = memos.remember(function, memo, state)
         });
         if let Some(call) = self.calls.get_mut(&question.call) {
@@ -34,21 +62,30 @@ impl Work {
         }
     }
 
+    /// With a run's `salt`, results are that run's alone, and so may depend on its session's records.
     fn with_memos(
         &mut self,
         MemoQuestion { call, mark, function }: MemoQuestion,
+        salt: Option<u128>,
         work: impl FnOnce(&mut Memos, Function, Visible, &mut u32, Option<&mut ReadSet>),
     ) {
         let Some(call) = self.calls.get_mut(&call) else { return };
         let Some(job) = self.jobs.get_mut(&call.job) else { return };
         let referenced = &job.run.referenced;
-        let mut is_written = |name: Name| call.writes.touches(name, mark, referenced);
+        let mut is_written =
+            |name: Name| call.writes.has_written(name, mark) || salt.is_none() && referenced.touches(name);
         let state = Visible {
             cache: &self.cache,
             snapshot: job.scope.view.snapshot(),
             overlay: (mark > 0 || !referenced.is_empty()).then_some(&mut is_written),
         };
         let reads = job.scope.live.filter(|_| rules::holds(790)).map(|_| &mut job.run.reads);
-        work(&mut self.memos, (job.scope.code, function), state, &mut job.run.found, reads);
+        work(
+            &mut self.memos,
+            (CodeId(job.scope.code.0 ^ salt.unwrap_or(0)), function),
+            state,
+            &mut job.run.found,
+            reads,
+        );
     }
 }

@@ -23,7 +23,7 @@ const MAX_SAMPLE: Duration = Duration::from_millis(10);
 const MIN_SAMPLE: Duration = Duration::from_micros(1);
 
 /// Names one function's queue.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct QueueId(usize);
 
 struct Function {

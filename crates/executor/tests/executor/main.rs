@@ -9,6 +9,7 @@ mod guards;
 mod late_writes;
 mod misses;
 mod receipts;
+mod overlays;
 mod references;
 mod refusals;
 mod results;

@@ -1,0 +1,146 @@
+//! A bound on how many long requests of one function run side by side.
+//!
+//! A gateway learns of a queue from answers. But requests of many steps queue again at each, so if too many begin, all run
+//! out of time together and none is answered. So when a function's long requests keep meeting queues, only half as many
+//! may run. Younger ones that have begun go on, until their time gets short: they then go back to their gateways.
+//! Those that are slow by nature, or stuck, meet no queue.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hence_wire::flow::{Overloaded, Wait};
+use hence_wire::message::invoke::Refusal;
+use hence_wire::{Moment, Table};
+
+use crate::ending::Ending;
+use crate::job::{Job, JobId, Stage};
+use crate::run_queue::{QueueId, RunQueue};
+
+const PERIOD: Duration = Duration::from_millis(250);
+/// A function gets a limit only while so many of its requests are this old.
+const CROWD: usize = 5;
+const LONG: Duration = Duration::from_millis(500);
+/// It widens once they have met no queue for this long.
+const CALM: Duration = Duration::from_secs(1);
+/// Its time is getting short once it has used one part in this many.
+const TIME_PARTS: u32 = 4;
+/// Three times what gateways aim for.
+const MAX_MEAN_WAIT: Duration = Duration::from_millis(30);
+/// So many may always run.
+const MIN_LIMIT: usize = 2;
+/// A limit is lifted once no request has met it for this long.
+const LASTS: Duration = Duration::from_secs(10);
+
+/// The waits that a run has met in this period.
+#[derive(Default)]
+pub struct Waits {
+    total: Duration,
+    count: u32,
+    longest: Option<Wait>,
+}
+
+impl Waits {
+    pub fn add(&mut self, wait: Wait) {
+        self.join(Waits { total: wait.time, count: 1, longest: Some(wait) });
+    }
+
+    fn join(&mut self, other: Waits) {
+        self.total = self.total.saturating_add(other.total);
+        self.count += other.count;
+        self.longest = Wait::longer(self.longest, other.longest);
+    }
+
+    fn shortage(&self) -> Option<Overloaded> {
+        self.longest.filter(|_| self.total > MAX_MEAN_WAIT * self.count).map(|wait| wait.cause())
+    }
+}
+
+struct Limit {
+    /// `None` after one crowded period, which the end of a stall may be.
+    requests: Option<usize>,
+    cause: Overloaded,
+    /// How many have begun since it last changed.
+    begun: usize,
+    /// When it was last set, or kept a request out.
+    met: Moment,
+    /// When they last met a queue.
+    crowded: Moment,
+}
+
+#[derive(Default)]
+pub struct Crowding {
+    limits: BTreeMap<QueueId, Limit>,
+    period_ends: Moment,
+}
+
+fn is_running_for_client(job: &Job) -> bool {
+    job.is_request() && job.step.is_none() && matches!(job.stage, Stage::Running)
+}
+
+impl Crowding {
+    /// Counts a request that is about to begin, or says why it may not.
+    pub fn admit(
+        &mut self,
+        queue: QueueId,
+        jobs: &Table<JobId, Box<Job>>,
+        now: Moment,
+    ) -> Result<(), Overloaded> {
+        let Some(Limit { requests: Some(limit), cause, begun, met, .. }) = self.limits.get_mut(&queue) else {
+            return Ok(());
+        };
+        if jobs.values().filter(|job| job.queue == queue && is_running_for_client(job)).count() >= *limit {
+            *met = now;
+            return Err(*cause);
+        }
+        *begun += 1;
+        // They have become quick.
+        if *begun > 8 * *limit {
+            self.limits.remove(&queue);
+        }
+        Ok(())
+    }
+
+    /// Ends the period if that is due, and returns the requests that are to make way. `cpu` names this executor's thread.
+    #[must_use]
+    pub fn sweep(
+        &mut self,
+        jobs: &mut Table<JobId, Box<Job>>,
+        ready: &RunQueue,
+        cpu: Overloaded,
+        now: Moment,
+    ) -> Vec<Ending> {
+        let mut endings = Vec::new();
+        if now < self.period_ends {
+            return endings;
+        }
+        self.period_ends = now + PERIOD;
+        let mut functions = BTreeMap::<QueueId, (Vec<(Moment, JobId, Moment)>, Waits)>::new();
+        for (&id, job) in jobs.iter_mut().filter(|(_, job)| is_running_for_client(job)) {
+            let (running, waits) = functions.entry(job.queue).or_default();
+            running.push((job.dated.1, id, job.deadline));
+            waits.join(std::mem::take(&mut job.run.waits));
+        }
+        for (queue, (mut running, waits)) in functions {
+            running.sort_unstable();
+            let is_crowd = running.get(CROWD - 1).is_some_and(|&(came, ..)| now.since(came) >= LONG);
+            let shortage = waits.shortage().or((ready.backlog(queue) > MAX_MEAN_WAIT).then_some(cpu));
+            let limit = self.limits.get(&queue).map(|limit| limit.requests);
+            let Some(cause) = shortage.filter(|_| is_crowd || limit.flatten().is_some()) else { continue };
+            let requests = limit.map(|it| MIN_LIMIT.max(running.len().min(it.unwrap_or(usize::MAX)) / 2));
+            let beyond = running.iter().skip(requests.unwrap_or(usize::MAX).max(CROWD - 1));
+            let late =
+                beyond.filter(|&&(came, _, deadline)| now.since(came) * TIME_PARTS >= deadline.since(came));
+            endings.extend(late.map(|&(_, id, _)| Ending::Refused(id, Refusal::Overloaded(cause))));
+            self.limits.insert(queue, Limit { requests, cause, begun: 0, met: now, crowded: now });
+        }
+        self.limits.retain(|_, limit| {
+            limit.begun = 0;
+            let Some(requests) = &mut limit.requests else { return limit.crowded == now };
+            if now.since(limit.crowded) >= CALM && now.since(limit.met) <= PERIOD {
+                *requests += requests.div_ceil(4);
+            }
+            now.since(limit.met) < LASTS
+        });
+        endings
+    }
+}

@@ -1,0 +1,15 @@
+# An overload of long requests answered nobody
+
+**How it showed.** About 1,000 clients called a request of ten functions. None was answered or refused in 70 s, where 12 clients got 9 to 15 answers a second.
+
+**The cause.** A gateway learns of a queue from answers, and widens its window while there are none. Executors refused only for a first step's wait. So all requests began, and ran out of time together.
+
+**The fix.** An executor watches the waits of requests that have run for over half a second. While those are long it halves how many of that function may run, and refuses the rest, which narrows the gateways' windows. Those over the limit go back too, once they have used a quarter of their time.
+
+**What failed.** Sending them back after one second threw away bursts that would have ended in time, as `executors_that_wait_for_a_core…` showed. A limit of 4 or more that widened whenever few requests were old gave a fifth of the calm rate: the client allows a first attempt only 2 s.
+
+**Tests.** `requests_of_many_steps_are_answered_at_capacity…`.
+
+**What it cost.** The work of the requests that go back.
+
+**Found by** an independent test.
