@@ -3,7 +3,7 @@
 **Problem.** 255 machines answered 1.42 million calls a second for 280 s. Then, from 19:19:02, they answered 0.3 to 0.6 million until the step ended 17 s later. No answer was wrong.
 
 **The caches' threads gave way, and stayed full with hardly any requests.** The likely cause is that each such cache left many of its 21 relays at once. That does the same on one machine.
-It is not proved for the fleet, as a cache logs nothing when it leaves a silent relay, and no profile was taken. **It is not fixed.**
+It is not proved for the fleet, as a cache logs nothing when it leaves a silent relay, and no profile was taken. It was [fixed later](bugs/relays-pause-and-caches-collapse.md), on one machine.
 
 ## What the records show
 

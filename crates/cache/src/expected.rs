@@ -39,6 +39,8 @@ struct Run {
     changes: VecDeque<(Key, Change)>,
     /// Changes up to here have been dropped.
     cut: Time,
+    /// The weight of the rest.
+    bytes: usize,
 }
 
 fn weight(key: &Key, change: &Change) -> usize {
@@ -65,14 +67,21 @@ impl Expected {
         if run.changes.iter().rev().any(is_same) {
             return;
         }
-        self.bytes += weight(key, change);
+        let others = self.bytes - run.bytes;
+        run.bytes += weight(key, change);
         run.changes.push_back((key.clone(), change.clone()));
-        while (self.bytes > max_bytes || run.changes.len() > MAX_CHANGES)
+        while (others + run.bytes > max_bytes || run.changes.len() > MAX_CHANGES)
             && let Some((key, oldest)) = run.changes.pop_front()
         {
-            self.bytes -= weight(&key, &oldest);
+            run.bytes -= weight(&key, &oldest);
             run.cut = run.cut.max(oldest.last);
         }
+        self.bytes = others + run.bytes;
+    }
+
+    /// The weight of the changes that a fill would go through.
+    pub fn bytes_of(&self, tag: Tag) -> usize {
+        self.by_tag.get(&tag).and_then(|fills| fills.run.as_ref()).map_or(0, |run| run.bytes)
     }
 
     /// Ends one fill. If it has a value that holds `through` some time, and no later change has been dropped,
@@ -85,7 +94,7 @@ impl Expected {
         let mut changes = is_unbroken.then(|| Vec::from_iter(run.changes.iter().cloned()));
         *count -= 1;
         if *count == 0 {
-            self.bytes -= run.changes.iter().map(|(key, change)| weight(key, change)).sum::<usize>();
+            self.bytes -= run.bytes;
             entry.remove();
             // One burst of misses must not leave a table in which every lookup waits for memory.
             self.by_tag.shrink_to(MIN_CAPACITY.max(4 * self.by_tag.len()));
@@ -100,7 +109,7 @@ impl Expected {
         self.by_tag
             .values_mut()
             .flat_map(|fills| &mut fills.run)
-            .for_each(|run| run.changes = VecDeque::new());
+            .for_each(|run| (run.changes, run.bytes) = Default::default());
         self.bytes = 0;
     }
 }

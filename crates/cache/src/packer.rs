@@ -1,20 +1,16 @@
 //! Writes a key's next version, from a fill or from a change.
 
-use std::time::Duration;
-
 use hence_causal::{Time, rules};
 use hence_lattice::{Change, Key, Kind, Op, Selector, Text, Value};
 
+use crate::allowance::Allowance;
 use crate::collection::{self, Collection};
 use crate::payload;
 use crate::row::{Head, Previous, Row};
 
 /// What is known of a large set or map starts again, from what is read next, once it is larger than this.
 const MAX_PARTIAL_BYTES: usize = 128 << 10;
-/// A set or map whose patch is full is written again, which takes the one thread about 20 ms a megabyte. So there is
-/// this much of that in a second, and at once. Beyond it the entry is dropped, and whoever reads it pays for a miss.
-const REWRITTEN_BYTES_A_SECOND: usize = 4 << 20;
-/// One that is no larger than a few patches does not count.
+/// A set or map whose patch is full is written again. One that is no larger than a few patches does not count.
 const MIN_REWRITTEN_BYTES: usize = 16 << 10;
 /// A feed is copied for each change, which is about this many times as fast. Short ones count for less still, since
 /// one post may rightly reach thousands of them.
@@ -28,8 +24,8 @@ const WHOLE: &str = "the writer's own rows are whole";
 pub struct Packer {
     pub payload: Vec<u8>,
     pub buffer: Vec<u8>,
-    /// What has been written again, and not yet earned back.
-    rewritten_bytes: usize,
+    /// For writing values again. Beyond it the entry is dropped, and whoever reads it pays for a miss.
+    pub rewrites: Allowance,
 }
 
 /// How a change lies against a version of its key.
@@ -57,26 +53,34 @@ fn is_collection(key: &Key) -> bool {
     matches!(key.family.kind(), Kind::Set | Kind::Map)
 }
 
+/// What every change to a value of this size counts for.
+fn cost_of_change(kind: Kind, bytes: usize) -> usize {
+    match kind {
+        Kind::Feed if bytes < SHORT_FEED_BYTES => bytes / COPYING_SPEEDUP / SHORT_FEED_DISCOUNT,
+        // All of them are taken apart and packed again.
+        Kind::Versions if bytes >= MIN_REWRITTEN_BYTES => bytes,
+        Kind::Feed | Kind::Versions => bytes / COPYING_SPEEDUP,
+        _ => 0,
+    }
+}
+
 impl Packer {
     pub fn pack(&mut self, value: &Value) {
         self.payload.clear();
         payload::pack(value, &mut self.payload);
     }
 
-    /// Notes that time has passed.
-    pub fn rest(&mut self, time: Duration) {
-        let earned = time.as_secs_f64() * REWRITTEN_BYTES_A_SECOND as f64;
-        self.rewritten_bytes = self.rewritten_bytes.saturating_sub(earned as usize);
-    }
-
-    /// Counts bytes that are to be written again, if they may be.
-    fn spend(&mut self, bytes: usize) -> Option<()> {
-        let total = self.rewritten_bytes + bytes;
-        (total <= REWRITTEN_BYTES_A_SECOND).then(|| self.rewritten_bytes = total)
+    /// Counts one change to a value of this size, if it can be afforded.
+    pub fn afford_change(&mut self, kind: Kind, bytes: usize) -> Option<()> {
+        match kind {
+            Kind::Feed | Kind::Versions => self.rewrites.spend(cost_of_change(kind, bytes)),
+            _ => Some(()),
+        }
     }
 
     /// Packs the version that a change makes of `row`, unless that would be too much work.
     pub fn change(&mut self, row: &Row, key: &Key, change: &Change) -> Option<Head> {
+        change.has_ops().then_some(())?;
         let previous = Some(Previous { link: row.link(), until: change.first });
         let head = Head { since: change.last, previous, ..Head::default() };
         if change.clears() && rules::holds(812) {
@@ -86,11 +90,11 @@ impl Packer {
             return Some(head);
         }
         self.payload.clear();
-        if key.family.kind() == Kind::Feed {
-            let bytes = row.payload().len();
-            let discount = if bytes < SHORT_FEED_BYTES { SHORT_FEED_DISCOUNT } else { 1 };
-            self.spend(bytes / COPYING_SPEEDUP / discount)?;
+        let kind = key.family.kind();
+        self.afford_change(kind, row.payload().len())?;
+        if kind == Kind::Feed {
             payload::append(row, change, &mut self.payload, &mut self.buffer).expect(WHOLE);
+            self.rewrites.owe(cost_of_change(kind, self.payload.len().saturating_sub(row.payload().len())));
             return Some(head);
         }
         let changed = |selectors: Option<&[Selector]>, buffer: &mut _| {
@@ -109,7 +113,7 @@ impl Packer {
                 return Some(Head { base: row.head().base.or(Some(row.link())), ..head });
             }
             if held.base_bytes() >= MIN_REWRITTEN_BYTES {
-                self.spend(held.base_bytes())?;
+                self.rewrites.spend(held.base_bytes())?;
             }
         }
         let value = changed(None, &mut self.buffer);

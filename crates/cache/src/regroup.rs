@@ -5,13 +5,16 @@ use std::time::Duration;
 
 use hashbrown::HashTable;
 use hence_causal::{Time, rules};
-use hence_lattice::{Change, Family, Key, Record, Tag, Write};
+use hence_lattice::{Change, Family, Key, Kind, Op, Origin, Record, Tag, Write};
 use hence_wire::message::watch::{ChangedKey, Changes};
 use hence_wire::secret_hash;
 
 /// How many of a fan-out's keys are looked for in memory at once.
 const AHEAD: usize = 32;
 const RECORDS_AHEAD: usize = 3;
+/// Where fan-outs overlap, each key needs its own copy of their ops. Once the copies weigh this much, such a key is
+/// told only that it has changed. So the changes are never much larger than the records.
+const MAX_COPIED_BYTES: usize = 8 << 20;
 
 /// Knows which keys are watched.
 pub trait Interest {
@@ -44,6 +47,7 @@ pub struct Regrouper<A> {
     changes: Vec<Change>,
     /// For each change, how many keys share it. It is zero once the change is one key's own.
     sharers: Vec<u32>,
+    copied_bytes: usize,
     tick: Duration,
     /// Where each key last is, with its secret hash.
     positions: HashTable<(u64, usize)>,
@@ -57,6 +61,7 @@ impl<A> Regrouper<A> {
             audiences: Vec::with_capacity(keys),
             changes: Vec::new(),
             sharers: Vec::new(),
+            copied_bytes: 0,
             tick,
             positions: HashTable::with_capacity(keys),
         }
@@ -79,7 +84,7 @@ impl<A> Regrouper<A> {
                     let (next, hash) = (self.keys.len(), secret_hash(write.family, id));
                     match self.positions.find_mut(hash, is_of(&self.keys, hash, write.family, id)) {
                         Some(&mut (_, at)) if self.changes[self.keys[at].change].first > last_tick => {
-                            self.own_change(at).push(&write.op, &record.origin);
+                            self.join(at, write, &record.origin);
                             continue;
                         }
                         Some((_, at)) => *at = next,
@@ -107,14 +112,25 @@ impl<A> Regrouper<A> {
         self.changes.len() - 1
     }
 
-    /// The change of the key at this place, which no other key has or will have.
-    fn own_change(&mut self, place: usize) -> &mut Change {
+    /// Adds a write to the change of the key at this place, which no other key then has or will have.
+    fn join(&mut self, place: usize, write: &Write, origin: &Origin) {
         let change = self.keys[place].change;
         self.sharers[change] = self.sharers[change].saturating_sub(1);
-        if self.sharers[change] > 0 && rules::holds(611) {
-            self.keys[place].change = self.push(self.changes[change].clone());
+        let (is_shared, is_fan_out) = (self.sharers[change] > 0 && rules::holds(611), write.ids.len() > 1);
+        // The ops on a number join into one.
+        let grows = !matches!(write.family.kind(), Kind::Counter | Kind::Max);
+        let is_too_much = grows && (is_shared || is_fan_out) && self.copied_bytes > MAX_COPIED_BYTES;
+        if grows && !is_too_much {
+            self.copied_bytes += if is_shared { self.changes[change].weight() } else { 0 };
+            self.copied_bytes += if is_fan_out { size_of::<(Op, Origin)>() + write.op.weight() } else { 0 };
         }
-        &mut self.changes[self.keys[place].change]
+        if is_shared {
+            let copy = if is_too_much { Change::without_ops } else { Change::clone };
+            self.keys[place].change = self.push(copy(&self.changes[change]));
+        } else if is_too_much {
+            self.changes[change] = self.changes[change].without_ops();
+        }
+        self.changes[self.keys[place].change].push(&write.op, origin);
     }
 
     /// The latest change to one key.
@@ -138,10 +154,12 @@ fn is_of(keys: &[ChangedKey], hash: u64, family: Family, id: &str) -> impl Fn(&(
 #[cfg(test)]
 mod tests {
     use hence_causal::{Stamp, View};
-    use hence_lattice::{Count, Kind, Op, Origin, Value};
+    use hence_lattice::{Count, Value};
+    use hence_wire::message::read::Fill;
     use hence_wire::message::watch::Changed;
 
     use super::*;
+    use crate::{Cache, Limits};
 
     impl Interest for Tag {
         type Audience = ();
@@ -186,6 +204,32 @@ mod tests {
         fn audience(&mut self, _: &Write, _: Tag) -> Option<()> {
             Some(())
         }
+    }
+
+    #[test]
+    fn fan_outs_to_the_same_keys_make_a_small_message_and_leave_no_stale_row() {
+        let family = Family::new("app", "inbox", Kind::Feed);
+        let op = Op::Append { entry: "1".repeat(5000).as_str().into(), keep: 2 };
+        let write = Write { family, op, ids: (0..1000).map(|id| id.to_string().into()).collect() };
+        let mut changes = Regrouper::new(Duration::from_millis(10), 0);
+        for time in 2..30 {
+            let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+            changes.add(&Record { origin, writes: vec![write.clone()] }, &mut ());
+        }
+        let sent = postcard::to_stdvec(&changes.finish().0).unwrap();
+        assert!(sent.len() < 10 << 20, "{} bytes", sent.len());
+
+        let mut cache = Cache::new(1);
+        cache.limits = Limits { bytes: 16 << 20, unread_changes: 32 };
+        let [held, fetched] = ["1", "2"].map(|id| Key { family, id: id.into() });
+        let fill =
+            Some((Fill { value: Value::empty(Kind::Feed), since: Time(1), through: Time(1) }, Time(1)));
+        [&held, &fetched].into_iter().for_each(|key| cache.expect(key));
+        cache.fill(&held, fill.clone());
+        assert_eq!(cache.keys(), 1);
+        cache.advance(Time(30), postcard::from_bytes::<Changes>(&sent).unwrap().iter());
+        cache.fill(&fetched, fill);
+        assert_eq!(cache.keys(), 0);
     }
 
     proptest::proptest! {

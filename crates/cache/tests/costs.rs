@@ -78,7 +78,6 @@ fn a_large_map_is_dropped_if_it_would_be_written_again_in_each_tick() {
     let _turn = TURN.lock();
     let key = Key { family: Family::new("app", "catalogue", Kind::Map), id: "all".into() };
     let put = |field: &str, bytes| Op::AssignField(field.into(), Some("1".repeat(bytes).as_str().into()));
-    let origin = |time| Origin { stamp: Stamp::new(time, 0), view: View::default() };
     let is_kept = |bytes, pause: Duration| {
         let (mut cache, mut value) = (cache(64 << 20), Value::empty(Kind::Map));
         (0..10_000).for_each(|field| value.apply(&put(&field.to_string(), 50), &origin(START)));
@@ -98,7 +97,6 @@ fn a_large_collection_that_was_missed_is_received_cached_and_sent_on_without_bei
     let _turn = TURN.lock();
     for kind in [Kind::Map, Kind::Set] {
         let key = Key { family: Family::new("app", "catalogue", kind), id: "all".into() };
-        let origin = |time| Origin { stamp: Stamp::new(time, 0), view: View::default() };
         let add = |name: u32| match kind {
             Kind::Map => Op::AssignField(name.to_string().into(), Some("1".repeat(50).as_str().into())),
             _ => Op::Insert(name.to_string().into()),
@@ -134,7 +132,6 @@ fn large_feeds_are_dropped_if_too_many_would_be_copied_in_each_tick() {
     let key =
         |id: usize| Key { family: Family::new("app", "threads", Kind::Feed), id: id.to_string().into() };
     let append = |bytes| Op::Append { entry: "1".repeat(bytes).as_str().into(), keep: 100 };
-    let origin = |time| Origin { stamp: Stamp::new(time, 0), view: View::default() };
     let kept_in = |capacity, feeds, bytes| {
         let (mut cache, mut value) = (cache(capacity), Value::empty(Kind::Feed));
         let Value::Feed(feed) = &mut value else { unreachable!() };
@@ -201,4 +198,46 @@ fn rule_400_a_feed_that_a_store_would_find_too_large_is_not_kept() {
         fill(&mut cache, &key, Value::Feed(Box::new(feed)));
         assert_eq!(cache.keys(), kept, "{entries} entries");
     }
+}
+
+fn origin(time: Time) -> Origin {
+    Origin { stamp: Stamp::new(time, 0), view: View::default() }
+}
+
+#[test]
+fn large_versions_are_dropped_if_they_would_be_written_again_in_each_tick() {
+    let _turn = TURN.lock();
+    let key = Key { family: Family::new("app", "drafts", Kind::Versions), id: "a".into() };
+    let put = |bytes| Op::Revise("1".repeat(bytes).as_str().into());
+    let is_kept = |bytes| {
+        let (mut cache, mut value) = (cache(256 << 20), Value::empty(Kind::Versions));
+        value.apply(&put(bytes), &origin(START));
+        fill(&mut cache, &key, value);
+        for time in (1..=20).map(|step| START + Duration::from_millis(10) * step) {
+            cache.advance(time, only(&key, Change::new(&put(1), &origin(time))).iter());
+        }
+        cache.answers(&Want { key: key.clone(), selector: Selector::Whole }, cache.frontier())
+    };
+    assert_eq!([is_kept(1_000_000), is_kept(1000)], [false, true]);
+}
+
+#[test]
+fn many_fills_of_one_map_do_not_each_go_through_a_bulk_put() {
+    let _turn = TURN.lock();
+    let (mut cache, time) = (cache(256 << 20), Time(2));
+    let key = Key { family: Family::new("app", "prices", Kind::Map), id: "a".into() };
+    let put = |field: u32| Op::AssignField(field.to_string().into(), Some("1".into()));
+    let mut change = Change::new(&put(0), &origin(time));
+    (1..10_000).for_each(|field| change.push(&put(field), &origin(time)));
+    (0..200).for_each(|_| cache.expect(&key));
+    cache.advance(time, only(&key, change).iter());
+    let is_dear = |_: &u32| {
+        let before = ALLOCATIONS.get();
+        cache
+            .fill(&key, Some((Fill { value: Value::empty(Kind::Map), since: START, through: START }, START)));
+        ALLOCATIONS.get() - before > 20
+    };
+    let dear = (0..200).filter(is_dear).count();
+    assert!((1..10).contains(&dear), "{dear} fills applied the change");
+    assert!(cache.answers(&Want { key, selector: Selector::Size }, time));
 }

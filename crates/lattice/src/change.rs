@@ -18,13 +18,29 @@ impl Change {
     pub fn new(op: &Op, origin: &Origin) -> Change {
         let time = origin.stamp.time();
         let mut change = Change { first: time, last: time, ops: SmallVec::new() };
-        change.push(op, origin);
+        change.join(op, origin);
         change
+    }
+
+    /// One over the same time that says only that the key has changed. Whoever holds its value must drop it.
+    pub fn without_ops(&self) -> Change {
+        Change { first: self.first, last: self.last, ops: SmallVec::new() }
+    }
+
+    /// False if they have been [left out](Change::without_ops).
+    pub fn has_ops(&self) -> bool {
+        !self.ops.is_empty()
     }
 
     /// Adds the next op by stamp.
     pub fn push(&mut self, op: &Op, origin: &Origin) {
         self.last = origin.stamp.time();
+        if self.has_ops() {
+            self.join(op, origin);
+        }
+    }
+
+    fn join(&mut self, op: &Op, origin: &Origin) {
         if let Op::Clear = op {
             self.ops.clear();
         }
@@ -61,6 +77,7 @@ impl Change {
     }
 
     pub fn apply_to(&self, value: &mut Value) {
+        assert!(self.has_ops(), "a value was carried over a change whose ops were left out");
         value.apply_all(self.ops.iter().map(|(op, origin)| (op, origin)));
     }
 }

@@ -42,7 +42,7 @@ pub fn written(
     changes: &Regrouper<Audience>,
     frontier: Time,
 ) -> Option<Fill> {
-    let change = changes.get(key)?;
+    let change = changes.get(key).filter(|change| change.has_ops())?;
     let mut fill = Fill { value: Value::Register(Some(first.0.clone())), since: first.1, through: frontier };
     // A later put, of this record or of another in the same tick, replaces that one.
     if rules::holds(44) {

@@ -24,6 +24,8 @@ const MAX_BACKLOG: usize = 32 << 20;
 const MAX_UNSENT: usize = crate::recent::MAX_BYTES + MAX_BACKLOG;
 /// Records wait while their connection has this much unread, so that other answers do not queue behind them.
 const MAX_RECORDS_BACKLOG: usize = 1 << 20;
+/// So many tags take a cache about a millisecond to look up.
+const MAX_WRITTEN: usize = 16 << 10;
 /// How many slots of the table one step of a sweep looks at.
 const SWEEP: usize = 8192;
 /// A sweep may begin in the middle of a piece, so it comes to the end of that one twice.
@@ -93,7 +95,8 @@ struct Watcher {
     forgets: u64,
     /// Whether it holds keys that it has not listed yet.
     is_listing: bool,
-    /// It gets whole records in place of changes until it has listed its keys and caught up.
+    /// It gets whole records in place of changes until it has listed its keys and caught up, unless it has
+    /// [subscribed lightly](Watch::SubscribeLightly).
     unsent: Option<Unsent>,
     /// The places of its changes among those that are being published.
     changes: Vec<u32>,
@@ -216,6 +219,33 @@ impl Watchers {
     pub fn replay<'a>(&mut self, slot: Slot, frontier: Time, gap: impl Iterator<Item = &'a Arc<Record>>) {
         if let Some(unsent) = self.watchers[slot].as_mut().and_then(|watcher| watcher.unsent.as_mut()) {
             unsent.extend(frontier, gap);
+        }
+    }
+
+    /// As [`Watchers::replay`], but from now on the cache is sent only the tags of what it misses.
+    pub fn replay_tags<'a>(
+        &mut self,
+        slot: Slot,
+        frontier: Time,
+        gap: impl Iterator<Item = &'a Arc<Record>>,
+        io: &mut dyn Io,
+    ) {
+        let Some(watcher) = &mut self.watchers[slot] else { return };
+        let writes = gap.flat_map(|record| &record.writes);
+        send_written(watcher.peer, writes.flat_map(|it| it.ids.iter().map(|id| Tag::of(it.family, id))), io);
+        (watcher.frontier, watcher.unsent) = (watcher.frontier.max(frontier), None);
+    }
+
+    /// Tells those caches of the writes to keys that they may have yet to list. It must precede [`Watchers::publish`].
+    pub fn publish_tags(&self, written: &[(Tag, Stamp)], io: &mut dyn Io) {
+        for (slot, watcher) in self.watchers.iter().enumerate() {
+            let Some(watcher) = watcher.as_ref().filter(|it| it.is_listing && it.unsent.is_none()) else {
+                continue;
+            };
+            let is_watched = |tag| self.groups[slot / GROUP].by_tag.get(tag) >> (slot % GROUP) & 1 == 1;
+            let missed =
+                written.iter().filter(|&&(tag, stamp)| stamp.time() > watcher.frontier && !is_watched(tag));
+            send_written(watcher.peer, missed.map(|&(tag, _)| tag), io);
         }
     }
 
@@ -409,6 +439,13 @@ impl Watchers {
             let message = Watch::Pushed { watched_after: watcher.frontier, forgets: watcher.forgets, rows };
             io.send(watcher.peer, message.into());
         }
+    }
+}
+
+fn send_written(peer: Peer, tags: impl Iterator<Item = Tag>, io: &mut dyn Io) {
+    let mut tags = tags.peekable();
+    while tags.peek().is_some() {
+        io.send(peer, Watch::Written(tags.by_ref().take(MAX_WRITTEN).collect()).into());
     }
 }
 

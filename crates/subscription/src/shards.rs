@@ -14,7 +14,7 @@ use hence_wire::message::watch::{Directory, Ranges, Watch};
 use hence_wire::shards::Shard;
 use hence_wire::{Io, Moment, Peer, Settings};
 
-use crate::subscription::{Fed, Held, Relays, Subscription};
+use crate::subscription::{Fed, Held, Relays, Siblings, Subscription};
 
 /// If one shard stalls until the others have this many changes waiting, the cache starts again empty.
 const MAX_HELD_CHANGES: usize = 1 << 20;
@@ -81,6 +81,16 @@ impl Subscriptions {
     /// How many shards there are.
     pub fn shards(&self) -> usize {
         self.feeds.len()
+    }
+
+    /// How many of them have keys that no relay is watching yet.
+    pub fn moving_shards(&self) -> usize {
+        self.feeds.iter().filter(|feed| feed.is_moving()).count()
+    }
+
+    /// How often they have left a relay that was feeding them.
+    pub fn moves(&self) -> u64 {
+        self.feeds.iter().map(|feed| feed.moves).sum()
     }
 
     /// The shard whose relay this is.
@@ -240,15 +250,17 @@ impl Subscriptions {
             // There may be no ticks, and the next relay must not be sent all of these in one message.
             self.forget_dropped(cache, io);
         }
+        let now = io.now();
+        if self.feeds.iter().filter(|feed| feed.is_quiet(now)).count() > (self.feeds.len() / 2).max(1) {
+            self.feeds.iter_mut().for_each(|feed| feed.note_common_silence(now));
+        }
         for index in (0..self.feeds.len()).filter(|_| busy) {
             if self.feeds[index].evict(cache) {
                 self.advance(cache, io);
             }
-            // A connection carries one subscription, so no two shards share a relay.
             let (before, rest) = self.feeds.split_at_mut(index);
             let (feed, after) = rest.split_at_mut(1);
-            let is_taken = |relay| before.iter().chain(&*after).any(|it| it.feeds_from(Peer::At(relay)));
-            feed[0].poll(&is_taken, cache, io);
+            feed[0].poll(Siblings([before, after]), cache, io);
         }
         self.list(cache, io);
     }

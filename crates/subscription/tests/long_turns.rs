@@ -79,8 +79,7 @@ fn a_cache_with_short_turns_keeps_its_relays() {
 }
 
 #[test]
-#[should_panic(expected = "sound relays were left")]
-fn known_issue_a_cache_with_long_turns_leaves_sound_relays() {
+fn a_cache_with_long_turns_keeps_its_relays() {
     let left = relays_left(Duration::from_millis(160));
     assert!(left == 0, "{left} sound relays were left");
 }

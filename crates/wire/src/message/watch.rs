@@ -90,6 +90,16 @@ pub enum Watch {
         forgets: u64,
         rows: Vec<Arc<Row>>,
     },
+
+    /// As `Subscribe`, from a cache that cannot take whole records, since another of its shards is moving too. It gets
+    /// `Changes` from the start, and `Written` until it has listed its keys.
+    SubscribeLightly {
+        span: Span,
+        after: Time,
+    },
+    /// Keys with these tags have changed while they were not watched, so the cache must drop them. It comes before any
+    /// frontier, watch or row that reaches past those changes.
+    Written(Vec<Tag>),
 }
 
 /// A key with its value at a relay's frontier.

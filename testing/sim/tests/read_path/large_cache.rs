@@ -1,19 +1,23 @@
 //! A cache changes its relay under writes, and the list of its keys is too long for one message. The network is
 //! so slow that the list takes longer to send than a relay keeps its records.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hence_cache::{Reader, Regions};
 use hence_causal::{Time, View};
 use hence_lattice::{Count, Family, Key, Kind, Op, Selector, Value, Write};
-use hence_simnet::{Host, World};
+use hence_simnet::{Fate, Host, World};
 use hence_wire::codec::MAX_FRAME;
 use hence_wire::map::{Node, Role};
 use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
 use hence_wire::message::invoke::Outcome;
 use hence_wire::message::miss::Miss;
 use hence_wire::message::read::{Query, Want};
+use hence_wire::message::watch::Watch;
 use hence_wire::{Address, Message, Peer, Settings};
 
 use crate::cluster::start_roles;
@@ -31,6 +35,8 @@ struct Cluster {
     world: World,
     /// The relay that the cache prefers, since it is in the same zone.
     home: Host,
+    /// All the relays of its zone.
+    zone: Vec<Host>,
     leader: Address,
     executor: Address,
     reader: Reader,
@@ -42,21 +48,27 @@ struct Cluster {
 
 impl Cluster {
     fn with_a_full_cache() -> Cluster {
+        Cluster::with_shards(1)
+    }
+
+    fn with_shards(shards: u8) -> Cluster {
+        let mut layout = LAYOUT;
+        layout[1].0 *= usize::from(shards);
         let max_frame =
             |message: &Message| if matches!(message, Message::Watch(_)) { 1 << 20 } else { MAX_FRAME };
         let mut world =
             World::with_config(1, hence_simnet::Config { max_frame, ..hence_simnet::Config::default() });
         let (mut hosts, mut nodes) = (Vec::new(), Vec::new());
         for (roles, number) in
-            LAYOUT.into_iter().flat_map(|(count, roles)| (0..count).map(move |it| (roles, it)))
+            layout.into_iter().flat_map(|(count, roles)| (0..count).map(move |it| (roles, it)))
         {
-            let (name, zone) = (format!("{:?}{number}", roles[0]), format!("zone{number}"));
+            let (name, zone) = (format!("{:?}{number}", roles[0]), format!("zone{}", number % 3));
             let host = world.add_host(&name);
             let roles = roles.iter().map(|&role| (role, host.address(1 + role as u16))).collect();
             nodes.push(Node { name, zone, roles, ..Node::default() });
             hosts.push(host);
         }
-        let settings = Settings { tick: TICK, cache_bytes: Some(16 << 20), ..Settings::default() };
+        let settings = Settings { shards, tick: TICK, cache_bytes: Some(16 << 20), ..Settings::default() };
         let (map, regions) = (hence_control::found([7; 32], settings, 1, nodes), Regions::default());
         let region = regions.open("app", || 1).unwrap();
         start_roles(&mut world, &map, &hosts, &regions);
@@ -77,7 +89,9 @@ impl Cluster {
             world.run_for(TICK * 3 / 2);
         }
         let delay = Duration::from_millis(30);
-        for &relay in &hosts[2..4] {
+        let relays = &hosts[1..=layout[1].0];
+        let zone = Vec::from_iter(relays.iter().copied().step_by(3));
+        for &relay in relays.iter().filter(|relay| !zone.contains(relay)) {
             world.set_delay(hosts[0], relay, delay..delay + TICK / 10);
             world.set_delay(relay, hosts[0], delay..delay + TICK / 10);
         }
@@ -89,6 +103,7 @@ impl Cluster {
         let mut cluster = Cluster {
             world,
             home: hosts[1],
+            zone,
             leader,
             executor,
             reader,
@@ -98,6 +113,18 @@ impl Cluster {
         };
         cluster.check();
         cluster
+    }
+
+    /// Gathers the relays that send whole records from now on.
+    fn senders_of_records(&mut self) -> Rc<RefCell<BTreeSet<Address>>> {
+        let senders = Rc::<RefCell<BTreeSet<_>>>::default();
+        let seen = senders.clone();
+        self.world.set_filter(move |it| {
+            seen.borrow_mut()
+                .extend(matches!(it.message, Message::Watch(Watch::Records { .. })).then_some(it.from));
+            Fate::Deliver
+        });
+        senders
     }
 
     /// Adds to some counters in each tick. The cache's frontier must stop only while a relay is being found.
@@ -140,6 +167,12 @@ impl Cluster {
 
     /// Every key must be in the cache, with all that was added to it.
     fn check(&mut self) {
+        assert_eq!(self.count_dropped(), 0);
+    }
+
+    /// Checks the keys that are in the cache, and counts the others.
+    fn count_dropped(&mut self) -> usize {
+        let mut dropped = 0;
         self.world.run_for(Duration::from_millis(300));
         for (_, message) in self.world.received(self.executor) {
             if let Message::Append(Append::Verdict { verdict, .. }) = message {
@@ -150,8 +183,12 @@ impl Cluster {
         for (number, &count) in self.counts.iter().enumerate() {
             let key = key(number);
             let value = self.reader.value((key.tag(), key.family, &key.id), snapshot, None);
-            assert_eq!(value, Some(Value::Counter(Count(count))), "key {number}");
+            match value {
+                Some(value) => assert_eq!(value, Value::Counter(Count(count)), "key {number}"),
+                None => dropped += 1,
+            }
         }
+        dropped
     }
 }
 
@@ -184,4 +221,30 @@ fn it_keeps_its_keys_when_the_gap_is_too_long_for_one_message() {
     cluster.uncached_bytes = 0;
     cluster.write_for(Duration::from_secs(5));
     cluster.check();
+}
+
+#[test]
+fn it_keeps_its_relays_and_its_keys_if_all_are_silent_for_a_moment() {
+    let mut cluster = Cluster::with_shards(3);
+    let senders = cluster.senders_of_records();
+    cluster.zone.iter().for_each(|&relay| cluster.world.pause(relay));
+    cluster.write_for(Duration::from_millis(400));
+    cluster.zone.iter().for_each(|&relay| cluster.world.resume(relay));
+    cluster.write_for(Duration::from_secs(2));
+    cluster.check();
+    assert_eq!(senders.borrow().len(), 0);
+}
+
+#[test]
+fn if_a_zones_relays_die_it_takes_one_shards_records_and_drops_only_keys_that_change() {
+    let mut cluster = Cluster::with_shards(3);
+    let senders = cluster.senders_of_records();
+    cluster.write_for(Duration::from_secs(1));
+    cluster.zone.iter().for_each(|&relay| cluster.world.kill(relay));
+    cluster.write_for(Duration::from_secs(3));
+    let dropped = cluster.count_dropped();
+    assert_eq!(senders.borrow().len(), 1);
+    assert!(dropped < KEYS / 100, "{dropped} keys were dropped");
+    cluster.write_for(Duration::from_secs(3));
+    assert_eq!(cluster.count_dropped(), dropped);
 }
