@@ -10,6 +10,6 @@
 
 **Tests.** `requests_of_many_steps_are_answered_at_capacity…`.
 
-**What it cost.** The work of the requests that go back.
+**What it cost.** The work of the requests that go back. In one run on a crowded host, 540 clients got 5.9 answers a second and 12 got 6, but the first 20 s had only 1.4.
 
 **Found by** an independent test.

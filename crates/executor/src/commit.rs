@@ -187,6 +187,7 @@ impl Commits {
                 if !job.has_resent
                     && let Some(node) = submission.leader() =>
             {
+                submission.turned_down(io.now());
                 Next::Refuse(Refusal::Overloaded(Overloaded { node, resource: Resource::Commits }))
             }
             Verdict::NotNow | Verdict::StoresBehind => {

@@ -15,6 +15,7 @@ use hence_wire::message::miss::Miss;
 use hence_wire::message::watch::Directory;
 use hence_wire::{Machine, Peer};
 
+use crate::guards::{judge, with_call};
 use crate::rig::{CALLER, Outbox, address, call, connect_cache, query, request, start};
 
 const APP: &str = "import { mutation, query, register } from 'hence';
@@ -356,4 +357,12 @@ fn deployed_code_that_a_new_build_refuses_has_its_calls_told_so() {
     assert!(
         io.sent.iter().any(|(_, it)| matches!(it, Invoke::Reply { reply: Err(Refusal::BrokenCode), .. }))
     );
+}
+
+#[test]
+fn a_write_that_the_stores_cannot_keep_up_with_goes_back_to_its_gateway_as_an_overload() {
+    let io = &mut Outbox::default();
+    judge(&mut with_call("computed", "{}", io), Verdict::StoresBehind, io);
+    let Some((_, Invoke::Reply { reply, .. })) = io.sent.pop() else { panic!("it has no answer") };
+    assert!(matches!(reply, Err(Refusal::Overloaded(it)) if it.resource == Resource::Commits), "{reply:?}");
 }
