@@ -10,7 +10,7 @@ use crate::format::{
     Commit, Contents, Entries, ImageIndex, Link, Object, ReceiptIndex, Receipts, Rows, SavedMap,
 };
 use crate::reader::COMMITS_AHEAD;
-use crate::{Backup, Error, Flaw, Result};
+use crate::{Backup, Result};
 
 struct Audit<'a> {
     backup: &'a Backup,
@@ -22,27 +22,31 @@ struct Audit<'a> {
 impl Backup {
     /// Checks that no object is missing or changed, and returns how many there are.
     pub fn audit(&self) -> Result<u64> {
-        let mut audit = Audit { backup: self, seen: BTreeSet::new(), objects: 0 };
-        let batches = self.commits(self.last.oldest..=self.last.number).chunks(8 * COMMITS_AHEAD);
-        let Err(error) = batches.into_iter().try_for_each(|commits| audit.commits(commits.try_collect()?))
-        else {
-            return Ok(audit.objects);
-        };
-        if !matches!(error, Error::Object { flaw: Flaw::Missing, .. }) {
-            return Err(error);
+        let (mut backup, mut next, mut objects) = (self.clone(), 0, 0);
+        loop {
+            let mut audit = Audit { backup: &backup, seen: BTreeSet::new(), objects };
+            let numbers = next.max(backup.last.oldest)..=self.last.number;
+            let read =
+                backup.commits(numbers).chunks(8 * COMMITS_AHEAD).into_iter().try_for_each(|commits| {
+                    let commits: Vec<Commit> = commits.try_collect()?;
+                    (next, objects) = (commits[0].number, audit.objects);
+                    audit.commits(commits)
+                });
+            match read {
+                Ok(()) => return Ok(audit.objects),
+                Err(error) => backup = backup.after_expiry(error)?,
+            }
         }
-        // Its writer may have removed what has expired meanwhile.
-        let now = Backup::open(self.objects.storage.clone())?;
-        if now.last.window.map(|it| it.earliest) == self.last.window.map(|it| it.earliest) {
-            return Err(error);
-        }
-        now.audit()
     }
 }
 
 impl Audit<'_> {
     fn commits(&mut self, commits: Vec<Commit>) -> Result<()> {
-        self.each::<Entries>(commits.iter().flat_map(|commit| &commit.ledgers).flat_map(|part| &part.log))?;
+        self.each::<Receipts>(
+            commits.iter().flat_map(|commit| &commit.condensed_receipts).map(|(_, link)| link),
+        )?;
+        let logged = commits.iter().filter(|commit| commit.end.time > self.backup.last.condensed);
+        self.each::<Entries>(logged.flat_map(|commit| &commit.ledgers).flat_map(|part| &part.log))?;
         commits.iter().try_for_each(|commit| self.commit(commit))
     }
 

@@ -110,15 +110,70 @@ impl Plan {
 
     /// All of a ledger's receipts from its [horizon](Plan::horizon) to the cut, oldest first.
     pub fn receipts(&self, ledger: LedgerId) -> impl Iterator<Item = Result<Receipt>> {
-        let (after, ledger) = (self.horizon(ledger).forgotten, usize::from(ledger));
+        let (mut after, mut newest) = (self.horizon(ledger).forgotten, self.backup.clone());
+        let mut receipts = self.receipts_after(after, ledger.into(), newest.last.clone());
+        std::iter::from_fn(move || {
+            loop {
+                match receipts.next()? {
+                    Ok(receipt) => {
+                        after = receipt.time;
+                        return Some(Ok(receipt));
+                    }
+                    // The writer may have condensed that part of the log.
+                    Err(error) => match newest.after_expiry(error) {
+                        Ok(now) => newest = now,
+                        Err(error) => return Some(Err(error)),
+                    },
+                }
+                // It drops no receipt that a cut of its window needs.
+                if newest.last.expired > after.max(self.commit.log_start).max(self.backup.last.expired)
+                    && let Err(error) = newest.check_cut(self.cut)
+                {
+                    return Some(Err(error));
+                }
+                receipts = self.receipts_after(after, ledger.into(), newest.last.clone());
+            }
+        })
+    }
+
+    /// Reads them from where the `newest` commit has them.
+    fn receipts_after(
+        &self,
+        after: Time,
+        ledger: usize,
+        newest: Arc<Commit>,
+    ) -> impl Iterator<Item = Result<Receipt>> {
         let early = self.early_receipts.ledgers.get(ledger).into_iter().flatten();
         let early =
             self.backup.objects.get_each(OBJECTS_AHEAD, early.cloned()).map_ok(Receipts::unpack).flatten_ok();
-        let logged = self.commits(after.max(self.commit.log_start));
+        let through = newest.condensed;
+        let condensed = self.condensed_receipts(
+            ledger,
+            Stretch { after: after.max(self.commit.log_start), through },
+            newest.number,
+        );
+        let logged = self.commits(after.max(self.commit.log_start).max(through));
         let logged = logged.filter_map_ok(move |commit| commit.ledgers.into_iter().nth(ledger));
         let logged = logged.map_ok(move |part| self.entries(part.log, after));
         let logged = ahead(OBJECTS_AHEAD, logged).flatten_ok().map(|entry| Ok(entry??.receipt()));
-        early.filter_ok(move |receipt| receipt.time > after).chain(logged)
+        early.filter_ok(move |receipt| receipt.time > after).chain(condensed).chain(logged)
+    }
+
+    /// The commits that name them come later than the stretch, and may come after the cut.
+    fn condensed_receipts(
+        &self,
+        ledger: usize,
+        stretch: Stretch,
+        newest: u64,
+    ) -> impl Iterator<Item = Result<Receipt>> {
+        let first =
+            (!stretch.is_empty()).then(|| self.backup.first_commit(|it| it.condensed > stretch.after));
+        let commits = first.into_iter().map_ok(move |first| self.backup.commits(first.number..=newest));
+        let links = commits.flatten_ok().map(|commit| Ok(commit??.condensed_receipts)).flatten_ok();
+        let own = links.filter_ok(move |(own, _)| usize::from(*own) == ledger);
+        let objects = ahead(OBJECTS_AHEAD, own.map_ok(|(_, link)| self.backup.objects.begin_get(link)));
+        let receipts = objects.map(|finish: Result<_>| finish?().map(Receipts::unpack)).flatten_ok();
+        receipts.filter_ok(move |receipt| stretch.contains(receipt.time))
     }
 
     /// The commits that hold the log from `after` to the cut.

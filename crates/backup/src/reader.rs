@@ -49,6 +49,16 @@ impl Backup {
         Ok(Backup { objects, last: Arc::new(last), last_link })
     }
 
+    /// The backup as it is now, if its writer may have caused the `error` by removing what has expired meanwhile.
+    pub(crate) fn after_expiry(&self, error: Error) -> Result<Backup> {
+        if !matches!(error, Error::Object { flaw: Flaw::Missing, .. }) {
+            return Err(error);
+        }
+        let start = |it: &Backup| (it.last.window.map(|it| it.earliest), it.last.data_expired());
+        let now = Backup::open(self.objects.storage.clone())?;
+        if start(&now) == start(self) { Err(error) } else { Ok(now) }
+    }
+
     /// Tells it from every other backup.
     pub fn id(&self) -> u64 {
         self.objects.label.backup.0
@@ -87,10 +97,13 @@ impl Backup {
 
     /// The same for as much of `spans` as it has images of, which must include all that is `needed`.
     pub fn plan_some(&self, cut: Time, spans: &Spans, needed: &Spans) -> Result<Plan> {
-        if !(self.window()?.earliest.time..=self.head().time).contains(&cut) {
-            return Err(self.outside_window());
-        }
+        self.check_cut(cut)?;
         Plan::new(self.clone(), cut, spans, needed)
+    }
+
+    pub(crate) fn check_cut(&self, cut: Time) -> Result<()> {
+        let is_kept = (self.window()?.earliest.time..=self.head().time).contains(&cut);
+        if is_kept { Ok(()) } else { Err(self.outside_window()) }
     }
 
     pub(crate) fn outside_window(&self) -> Error {

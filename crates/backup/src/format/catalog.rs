@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hence_causal::{StartId, Time};
+use hence_causal::{LedgerId, StartId, Time};
 use hence_lattice::Span;
 use hence_lattice::spans::Spans;
 use hence_wire::Dates;
@@ -133,6 +133,12 @@ pub struct Commit {
     /// So have the objects that are named for a time before this, but for the maps and code of the window's cuts.
     #[serde(default)]
     pub expired: Time,
+    /// Up to this time, if it is later, all has expired but commits, indexes and receipts.
+    #[serde(default)]
+    pub condensed: Time,
+    /// The [`Receipts`](super::Receipts) of the log that this commit has added to what is `condensed`, in order.
+    #[serde(default)]
+    pub condensed_receipts: Vec<(LedgerId, Link)>,
     /// The cluster's latest cold start, unless an earlier release wrote this.
     #[serde(default)]
     pub start: Option<StartId>,
@@ -188,6 +194,11 @@ impl Commit {
     /// Its end, by a clock that counts only the time which is known to have passed.
     pub fn elapsed(&self) -> Time {
         self.end.time - self.clocks.skipped
+    }
+
+    /// The log, the images, the maps and the code from before this time are not needed.
+    pub fn data_expired(&self) -> Time {
+        self.expired.max(self.condensed)
     }
 
     /// Whether its end can be restored.

@@ -5,6 +5,7 @@
 //! fork/DATE             when the cluster last ran with another history, if it ever has
 //! head/N-END  ──► catalog/../N ──► catalog/../N-1 ──► ...
 //!                    ├──► log/..        each ledger's entries in the commit's interval
+//!                    ├──► receipts/..   those that outlive an earlier commit's log
 //!                    ├──► maps/..       apps, keys and settings ──► code/..
 //!                    ├──► indexes/..    the newest image of each span ──► images/.. ──► rows/..
 //!                    └──► indexes/..    the receipts from before the log began ──► receipts/..

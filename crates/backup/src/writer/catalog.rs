@@ -79,6 +79,7 @@ impl Catalog {
             after: *stored_end,
             ledgers: commit.ledgers.iter().map(|it| LedgerPart { log: Vec::new(), ..it.clone() }).collect(),
             imports: Vec::new(),
+            condensed_receipts: Vec::new(),
             maps: commit.maps.last().cloned().into_iter().collect(),
             ..commit.clone()
         }

@@ -4,7 +4,7 @@
 //!
 //! Each object's name has the time at which it was put, which is no earlier than anything in it. So all that is named
 //! for a time before the oldest needed commit can go, with what crashes have left. Only maps and code can be older,
-//! and still be in use.
+//! and still be in use. Commits that are needed only for their receipts are [condensed](super::condense).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -25,8 +25,10 @@ const CALLS_A_SWEEP: usize = 512;
 pub struct Expiry {
     /// When to look again, by the cluster's time.
     due: Time,
-    /// The [`Commit::expired`] that the sweep is for.
-    swept: Time,
+    /// Of the log up to here only the receipts are needed.
+    pub unneeded: Time,
+    /// The [`Commit::expired`] and the [`Commit::data_expired`] that the sweep is for.
+    swept: (Time, Time),
     in_use: BTreeSet<String>,
     /// What the sweep has yet to do. The last comes first.
     steps: Vec<Step>,
@@ -68,21 +70,26 @@ impl Expiry {
         let snapshots = index.images.iter().map(|image| image.snapshot);
         let remembering = base.ledgers.iter().filter(|part| part.last_entry > Some(part.forgotten));
         let receipts = remembering.map(|part| part.forgotten.max(base.log_start));
-        let needed = snapshots.chain(receipts).filter(|_| rules::holds(554)).fold(base.after, Time::min);
+        let replayed = snapshots.filter(|_| rules::holds(554)).fold(base.after, Time::min);
+        let needed = receipts.filter(|_| rules::holds(554)).fold(replayed, Time::min);
         let oldest = backup.first_commit(|commit| commit.end.time > needed)?;
+        if needed < replayed {
+            self.unneeded = backup.first_commit(|commit| commit.end.time > replayed)?.after;
+        }
         next.oldest = oldest.number.min(base.number);
         next.expired = oldest.after.max(next.expired);
         next.window = Some(Window { earliest: base.end, ..window });
         Ok(())
     }
 
-    /// Removes some of what the last commit of a backup says has `expired`.
+    /// Removes some of what the `last` commit of a backup says has expired.
     pub fn sweep(
         &mut self,
-        expired: Time,
+        last: &Commit,
         objects: &Objects,
         backup: impl FnOnce() -> Option<Backup>,
     ) -> Result<()> {
+        let expired = (last.expired, last.data_expired());
         if self.steps.is_empty() && expired > self.swept {
             self.swept = expired;
             backup().map_or(Ok(()), |backup| self.begin_sweep(&backup))?;
@@ -111,11 +118,20 @@ impl Expiry {
             let SavedMap { code, .. } = backup.objects.get(&link)?;
             self.in_use.extend(code.into_values().chain([link]).map(|link| link.name));
         }
-        let kinds = [Entries::names_from, Receipts::names_from, Rows::names_from, Contents::names_from];
-        let kinds =
-            kinds.into_iter().chain([ImageIndex::names_from, SavedMap::names_from, Bundle::names_from]);
-        for below in kinds.map(|names_from| names_from(self.swept)).chain([Commit::name(backup.last.oldest)])
-        {
+        let data = [
+            Entries::names_from,
+            Rows::names_from,
+            Contents::names_from,
+            SavedMap::names_from,
+            Bundle::names_from,
+        ];
+        let (expired, data_expired) = self.swept;
+        let rest = [
+            Receipts::names_from(expired),
+            ImageIndex::names_from(expired),
+            Commit::name(backup.last.oldest),
+        ];
+        for below in data.map(|names_from| names_from(data_expired)).into_iter().chain(rest) {
             let (folder, _) = below.split_once('/').expect("each kind has a folder");
             self.steps.push(Step::List { folder: folder.into(), depth: 2, below });
         }

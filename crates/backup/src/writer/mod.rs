@@ -8,6 +8,7 @@
 
 mod catalog;
 mod changes;
+mod condense;
 mod controllers;
 mod expiry;
 mod images;

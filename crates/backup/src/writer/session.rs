@@ -25,6 +25,8 @@ use crate::storage::Storage;
 /// A session that has got nowhere for this long gives up. Another node's writer may reach what this one cannot.
 const LOG_TIMEOUT: Duration = Duration::from_secs(3);
 const IMAGES_TIMEOUT: Duration = Duration::from_secs(60);
+/// After a step of condensing it rests for this many times as long, so that new writes come first.
+const CONDENSING_REST: u32 = 3;
 
 pub struct Session {
     pub target: Target,
@@ -36,6 +38,7 @@ pub struct Session {
     images: Images,
     maps: Maps,
     expiry: Expiry,
+    condensing_due: Moment,
     /// The end of the next commit, once that has been chosen, and when it is to be.
     cut: Option<Point>,
     cut_due: Moment,
@@ -73,6 +76,7 @@ impl Session {
             images: Images::new(index, target.renew_after, now),
             maps: saved.map(Maps::from).unwrap_or_default(),
             expiry: Expiry::default(),
+            condensing_due: now,
             cut: None,
             cut_due: now,
             cut_moment: now,
@@ -266,7 +270,9 @@ impl Session {
         self.expiry
             .shorten(&mut commit, self.target.keep, || self.catalog.backup())
             .unwrap_or_else(warn_of_expiry);
+        self.condense(&mut commit, io)?;
         let is_idle = is_steady
+            && commit.condensed == draft.condensed
             && commit.ledgers.iter().all(|part| part.log.is_empty())
             && commit.window == window
             && commit.options == draft.options
@@ -291,11 +297,33 @@ impl Session {
         Ok(Some(progress))
     }
 
+    fn condense(&mut self, next: &mut Commit, io: &mut dyn Io) -> Result<(), Failure> {
+        let (began, limit) = (io.now(), self.expiry.unneeded);
+        let is_due = next.data_expired() < limit && began >= self.condensing_due;
+        let Some(backup) = is_due.then(|| self.catalog.backup()).flatten() else { return Ok(()) };
+        match super::condense::step(
+            next,
+            limit,
+            &backup,
+            self.tuning.object_bytes,
+            &mut self.catalog.uploads,
+            io,
+        ) {
+            Err(Failure::Unreadable(error)) => {
+                warn_of_expiry(error);
+                self.expiry.unneeded = Time::ZERO;
+            }
+            outcome => outcome?,
+        }
+        self.condensing_due = io.now() + CONDENSING_REST * io.now().since(began);
+        Ok(())
+    }
+
     /// Follows each commit, and removes some of what has expired.
     pub fn sweep(&mut self, io: &dyn Io) {
-        let expired = self.catalog.last().map_or(Time::ZERO, |last| last.expired);
+        let last = self.catalog.last().expect("a sweep follows a commit");
         self.expiry
-            .sweep(expired, &self.catalog.objects, || self.catalog.backup())
+            .sweep(last, &self.catalog.objects, || self.catalog.backup())
             .unwrap_or_else(warn_of_expiry);
         self.moved = io.now();
     }

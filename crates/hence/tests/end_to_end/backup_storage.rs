@@ -13,8 +13,9 @@ use hence_lattice::Span;
 use serde_json::json;
 
 use crate::backups::{assert_says, assert_verified, await_output, now_ms};
-use crate::harness::{Cluster, has_namespace, succeeds};
+use crate::harness::{Cluster, eventually, has_namespace, succeeds};
 use crate::restores::files_in;
+use crate::store_files::find;
 
 /// A date is refused if a later map stands in for its own, unless that is from within two seconds.
 const APART: Duration = Duration::from_secs(3);
@@ -167,13 +168,12 @@ fn known_issue_the_moment_of_an_import_cannot_be_restored() {
     plan.map(drop).map_err(|error| error.to_string()).unwrap();
 }
 
-/// Receipts are read from the log's entries, so those stay for as long as any is live.
 #[test]
-#[should_panic(expected = "it is still there")]
-fn known_issue_erased_data_stays_in_the_backup_for_a_receipts_life() {
+fn erased_data_leaves_the_backup_before_its_receipts_do() {
     let (cluster, mut client) = Cluster::serving_with("--storage 3");
     let secret = "Zq7Kx2Vw9Jm4";
     cluster.run("backup start backup --keep-s 1 --renew-s 1");
+    assert_eq!(client.send("ticket", "first", json!({"lock": "door"})).ok(), 1);
     client.write(json!([["register.put", "secret", secret]]));
     client.write(json!([["register.delete", "secret"]]));
     for _ in 0..10 {
@@ -181,6 +181,24 @@ fn known_issue_erased_data_stays_in_the_backup_for_a_receipts_life() {
         sleep(Duration::from_secs(1));
     }
     cluster.run("backup stop");
-    let grep = Command::new("grep").args(["-rqs", secret]).arg(cluster.backup_folder().join("log")).status();
+    let grep = Command::new("grep").args(["-rqs", secret]).arg(cluster.backup_folder()).status();
     assert!(!grep.unwrap().success(), "it is still there");
+    cluster.run("backup verify backup --offline");
+    let (_new, mut client) = cluster.restore(&client, "--storage 3");
+    assert_eq!(client.send("ticket", "first", json!({"lock": "door"})).ok(), 1);
+}
+
+#[test]
+fn a_restore_finds_receipts_whose_log_has_gone_since_it_began() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 3 --ledgers 1");
+    cluster.run("backup start backup --keep-s 8 --renew-s 1");
+    client.write(json!([["register.put", "note", "Zq7Kx2Vw9Jm4"]]));
+    sleep(Duration::from_secs(7));
+    cluster.wait_until_backed_up();
+    let backup = Backup::open(Arc::new(Folder::new(cluster.backup_folder()))).unwrap();
+    let plan = backup.plan(backup.head().time, &Span::ALL.into()).unwrap();
+    let times = || Vec::from_iter(plan.receipts(0).map(|receipt| receipt.unwrap().time));
+    let (before, log) = (times(), cluster.backup_folder().join("log"));
+    eventually("the log has gone", || find(&log, "Zq7Kx2Vw9Jm4").is_empty().then_some(()));
+    assert!(!before.is_empty() && times() == before);
 }

@@ -355,3 +355,14 @@ fn a_late_remove_spares_what_was_imported_after_a_repair_too() {
     cluster.up("");
     assert_eq!(late.call("isBlocked", json!({})).ok(), true);
 }
+
+/// A deletion clears its ids as of its own time.
+#[test]
+#[should_panic(expected = "nothing was deleted")]
+fn known_issue_a_deletion_cannot_spare_later_writes() {
+    let (cluster, mut client, _) = with_trimmed_victim();
+    lose_victim(&cluster, |folder| assert!(flip(folder, "value of victim") > 0));
+    client.write(json!([["counter.add", "victim", 7]]));
+    cluster.run("storage delete victim");
+    assert_eq!(client.read(json!([["counter.get", "victim"]])), json!([7]));
+}

@@ -125,3 +125,22 @@ fn damage_that_no_store_has_noticed_is_repaired() {
     assert_ne!(cluster.run("storage recover"), "");
     assert_eq!(client.read(json!([["register.get", "victim"]])), json!([value]));
 }
+
+#[test]
+fn known_damage_hides_no_other_from_a_repair() {
+    let (cluster, mut client) =
+        Cluster::serving_with("--storage 3 --request-limit-s 2 --history-s 3 --scrub-rest-s 3600");
+    let (ids, folders) = (["victim", "other"], store_folders(&cluster));
+    cluster.back_up();
+    client.write(json!(ids.map(|id| json!([
+        "register.put",
+        id,
+        format!("value of {id}{}", ".".repeat(42_000))
+    ]))));
+    wait_until_committed(&mut client, &folders, "value of victim");
+    folders.iter().for_each(|folder| assert!(flip(folder, "value of victim") > 0));
+    cluster.refuses("verify");
+    eventually("it is missed", || (cluster.run("storage lost victim") == "victim").then_some(()));
+    folders.iter().for_each(|folder| assert!(flip(folder, "value of other") > 0));
+    assert_eq!(cluster.run("storage recover").lines().count(), 2);
+}
