@@ -44,3 +44,6 @@ The cost is that an excess which would have ended by itself, with waits of 160 m
 160 ms only once its oldest call had waited 141. A call that was sent just before, after 136 ms, was then 68 in flight, where the thresholds leave room for 50.
 The tries above show that moving them makes the second scenario refuse, so this is [a known issue](../../README.md#known-issues), and the scenario is unchanged.
 `known_issue_the_onset_of_a_mild_overload…` is the scripted form, with calls of 68 ms: its longest wait is 227 ms. In that rig, five overloads of 1.1 to 1.6 times the capacity gave 150 to 192 ms with calls of 40 ms, 159 to 244 with 55, and 171 to 265 with 68.
+
+**A fifth try.** At 121ebee3 the first scenario failed with 8 of seeds 1 to 42, with up to 221 ms, and the second with 3. In those traced, the queue was long before its fourth round of growth, so calls were sent after 130 to 180 ms.
+Shedding after three rounds, if sends had not paused, left 6 to 9 failures in 56 and made the second worse, as did counting the wait further on. Sending the newest first once a growing queue is long left 5, but raised the worst to 243 ms. None was kept.
