@@ -322,6 +322,9 @@ impl ControllerState {
             && hence_causal::rules::holds(72);
         let stores = self.liveness.stores(map, now);
         self.pulse.trim = placement::trim(map, &stores);
+        let mut lacking = placement::lacking(map, &stores);
+        lacking.extend(self.pulse.down.iter().filter(|node| stores.contains_key(node)));
+        self.pulse.lacking = lacking.into_iter().collect();
         self.pulse.backed_up = self.backups.head(map);
         self.pulse.synced = placement::synced(map, &stores);
         self.pulse.synced_twice = placement::synced_twice(map, &stores);

@@ -30,6 +30,7 @@ const MAX_EARLIER_BYTES: u64 = 16 << 20;
 
 /// Makes `new` the app's current deploy. `version` is that of the map which is being edited.
 pub fn deploy(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Result<(), String> {
+    note_aliases(app, &new.manifest);
     if app.code != new.code {
         let replaced = switch(app, new, allow_loss, version)?;
         app.earlier.push(replaced);
@@ -43,6 +44,22 @@ pub fn deploy(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> 
         switch(app, new, allow_loss, version)?;
     }
     Ok(())
+}
+
+/// Leads each name of a mutation to its others, and so too the names that led to it after earlier renamings.
+fn note_aliases(app: &mut App, new: &Manifest) {
+    let aliases = &mut app.retired.aliases;
+    // What this code has under a name is what the name now means.
+    aliases.retain(|name, _| !new.functions.contains_key(name));
+    let mut groups = BTreeMap::<&Text, BTreeSet<Text>>::new();
+    for (name, filed_as) in new.functions.iter().filter_map(|(name, it)| Some((name, it.filed_as.as_ref()?)))
+    {
+        groups.entry(filed_as).or_default().extend([name.clone(), filed_as.clone()]);
+    }
+    for group in groups.values() {
+        aliases.extend(group.iter().map(|name| (name.clone(), group.clone())));
+        aliases.values_mut().filter(|it| !it.is_disjoint(group)).for_each(|it| it.extend(group.clone()));
+    }
 }
 
 /// Goes back one deploy, if the app still runs `from`.

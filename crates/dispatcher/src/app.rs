@@ -1,6 +1,7 @@
 //! Reads one app's due jobs and timers from the store, and starts them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::{Stamp, StartId, Time};
@@ -10,12 +11,14 @@ use hence_jobs::{Hidden, Now, expiry, timer};
 use hence_lattice::{Elements, Family, Json, Key, Op, Selector, Text, Value, Write};
 use hence_wire::flow::Flow;
 use hence_wire::map::{self, Map, NodeId, Role, Timer};
-use hence_wire::message::dispatch::{Action, NotSaved, Order, Progress, Step, Task};
+use hence_wire::message::dispatch::{Action, NotSaved, Order, Progress, Step, Taken, Task};
 use hence_wire::message::read::{Fill, Query, Read, Unable, Want};
 use hence_wire::{Io, Moment, Peer};
 
 use crate::agenda::{Agenda, Source};
 use crate::gateways::Gateways;
+use crate::layout::Layout;
+use crate::lost_states::LostStates;
 use crate::unripe::Unripe;
 use crate::window::{StepId, Window};
 
@@ -25,7 +28,7 @@ const PAGE: usize = 4;
 /// Pages of expiries grow with the backlog, and a read then has fewer sources, as it takes the store's own thread.
 const EXPIRIES_A_READ: usize = 4096;
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
-/// After a read that the store could not answer.
+/// After a read that the store could not answer, or that found jobs which had to be passed over.
 const READ_PAUSE: Duration = Duration::from_millis(50);
 /// While anything is pending. It times stalls and pauses, and notices a date that has jumped.
 pub const SWEEP_EVERY: Duration = Duration::from_millis(100);
@@ -45,6 +48,7 @@ pub struct Context<'a> {
     pub frontier: Time,
     /// In milliseconds since 1970.
     pub date: u64,
+    /// The stores that cannot be relied on to start all their jobs.
     pub down: &'a [NodeId],
     pub gateways: &'a mut Gateways<Started>,
     pub io: &'a mut dyn Io,
@@ -54,6 +58,7 @@ pub struct Context<'a> {
 pub struct Started {
     pub app: Text,
     step: StepId,
+    function: Text,
     sent: Moment,
 }
 
@@ -92,6 +97,7 @@ pub struct App {
     expiries_a_page: usize,
     agenda: Agenda,
     unripe: Unripe,
+    lost_states: LostStates,
     window: Window,
     reading: Option<Reading>,
     next_read: Moment,
@@ -115,6 +121,7 @@ impl App {
             expiries_a_page: PAGE,
             agenda: Agenda::default(),
             unripe: Unripe::default(),
+            lost_states: LostStates::default(),
             window: Window::default(),
             reading: None,
             next_read: Moment(0),
@@ -123,8 +130,13 @@ impl App {
         }
     }
 
-    /// Takes on the sources that are this store's. `ahead` gives the replicas before it for those, and `None` for others.
-    pub fn follow(&mut self, app: &map::App, ahead: impl Fn(&Source) -> Option<Vec<NodeId>>) {
+    /// Takes on the sources that are this store's. `ahead` gives the replicas before it for their ids, and `None` for others.
+    pub fn follow(
+        &mut self,
+        app: &map::App,
+        layout: &Arc<Layout>,
+        ahead: impl Fn(&str) -> Option<Vec<NodeId>>,
+    ) {
         let functions = app.manifest.functions.iter();
         self.timers = functions.filter_map(|(name, it)| Some((name.clone(), it.timer.clone()?))).collect();
         self.crons = app.crons.clone();
@@ -133,19 +145,16 @@ impl App {
             self.agenda.stand_back();
         }
         self.abandon_read();
-        let earlier = std::mem::take(&mut self.agenda);
-        let buckets = Hidden::Jobs.is_used_by(app).then(Bucket::all).into_iter().flatten();
-        for source in buckets.map(Source::Bucket).chain(self.timers.keys().cloned().map(Source::Timer)) {
-            if let Some(ahead) = ahead(&source) {
-                self.agenda.add(source, &ahead, &earlier);
-            }
-        }
+        let layout = if Hidden::Jobs.is_used_by(app) { layout.clone() } else { Arc::default() };
+        let timers = self.timers.keys().filter_map(|function| Some((function.clone(), ahead(function)?)));
+        self.agenda = Agenda::new(layout, timers, &self.agenda);
     }
 
     /// Some changes were not shown, so every source is to be read from its start once it is [followed](App::follow) again.
     pub fn forget_cursors(&mut self) {
         self.reading = None;
         self.agenda = Agenda::default();
+        self.lost_states = LostStates::default();
     }
 
     /// Notes which of its families is being deleted. If that is news, it must be [followed](App::follow) again.
@@ -181,6 +190,7 @@ impl App {
             Op::Assign(Some(state)) => {
                 let (source, steps) = (Source::Timer(id.clone()), timer::State::parse(state)?.steps);
                 self.agenda.rewind(&source, Field::default());
+                self.lost_states.note_state(id);
                 self.note_taken((source, Field { step: steps.checked_sub(1)?, ..Field::default() }));
             }
             _ => {}
@@ -201,10 +211,14 @@ impl App {
     }
 
     /// Takes a gateway's answer, or `None` if there will be none.
-    pub fn ended(&mut self, started: Started, result: Option<Result<NodeId, NotSaved>>, cx: &mut Context) {
+    pub fn ended(&mut self, started: Started, result: Option<Result<Taken, NotSaved>>, cx: &mut Context) {
+        if let (Some(Ok(taken)), (Source::Timer(function), field)) = (&result, &started.step) {
+            self.lost_states.note_saved(function, field.step, taken.by);
+        }
+        let result = result.map(|result| result.map(|taken| taken.starter));
         let (now, target) = (cx.io.now(), cx.map.settings.request_limit / PROMPT);
         let is_saved = matches!(result, Some(Ok(starter)) if starter != expiry::OUTRUN);
-        self.window.end(&started.step, is_saved, started.sent, target, now);
+        self.window.end(&started.step, &started.function, is_saved, started.sent, target, now);
         self.has_run_job |= is_saved && matches!(started.step.0, Source::Bucket(_));
         self.due = now;
         let (name, may_log) = (&self.name, now >= self.next_log);
@@ -231,7 +245,7 @@ impl App {
         if self.reading.as_ref().is_some_and(|reading| now > reading.deadline) {
             self.abandon_read();
         }
-        self.window.sweep(now, |(source, field)| self.agenda.rewind(source, *field));
+        self.window.sweep(now, |(source, field)| self.agenda.put_off(source, *field, cx.date));
         let next_ripe = self.unripe.release(&mut self.agenda, cx.frontier);
         if !self.is_paused && self.reading.is_none() && now >= self.next_read && cx.gateways.is_any_usable() {
             self.read(cx);
@@ -336,6 +350,11 @@ impl App {
                 unripe.push((field, ripe));
                 continue;
             }
+            if self.window.is_filled_by(&task.function) {
+                self.agenda.put_off(source, field, cx.date);
+                self.next_read = cx.io.now() + READ_PAUSE;
+                continue;
+            }
             let action = match Exchange::of(&task.function, &task.arguments) {
                 Some(_) => Action::Send { job, at, is_timed },
                 None => Action::Run { job, at, is_timed },
@@ -398,6 +417,7 @@ impl App {
         let (function, state) = (source.id(), state.and_then(timer::State::parse).unwrap_or_default());
         let now = Now { date: cx.date, time: reading.snapshot };
         let timer = self.timers.get(&function)?;
+        let schedule = timer::schedule(timer);
         let is_set_anew = !self.crons.are_unbroken || state.is_new_to(timer);
         let deployed = self.crons.since.get(&function).copied().filter(|_| is_set_anew);
         let (action, at, ripe) = state.next_as_of(timer, deployed, now);
@@ -413,7 +433,12 @@ impl App {
             self.unripe.pass_over(source, &[(Field::default(), ripe)], reading.snapshot);
             return None;
         }
-        let id = (source.clone(), Field { step: state.steps, ..Field::default() });
+        // Other dispatchers may not know of the loss, so the step that leaps runs nothing.
+        let (step, action) = match self.lost_states.way_on(&function, state.steps, reading.snapshot) {
+            Some(step) => (step, Action::SetTimer { schedule, since: None }),
+            None => (state.steps, action),
+        };
+        let id = (source.clone(), Field { step, ..Field::default() });
         let task = Task { function, arguments: "{}".into(), user: None };
         self.start(Found { id, action, progress: state.progress, task }, reading, cx);
         None
@@ -445,7 +470,12 @@ impl App {
             snapshot: reading.snapshot,
             start: reading.start,
         };
-        self.window.start(id.clone());
-        cx.gateways.send(order, Started { app: self.name.clone(), step: id, sent: cx.io.now() }, cx.io);
+        let function = order.task.function.clone();
+        self.window.start(id.clone(), &function);
+        cx.gateways.send(
+            order,
+            Started { app: self.name.clone(), step: id, function, sent: cx.io.now() },
+            cx.io,
+        );
     }
 }

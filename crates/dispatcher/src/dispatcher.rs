@@ -9,13 +9,13 @@ use hence_follow::{Tail, Tailed, Uplink};
 use hence_lattice::spans::Spans;
 use hence_lattice::{Family, Place, Text};
 use hence_wire::map::{Map, NodeId};
-use hence_wire::message::dispatch::{Dispatch, NotSaved};
+use hence_wire::message::dispatch::{Dispatch, NotSaved, Taken};
 use hence_wire::message::read::Read;
 use hence_wire::{Io, Machine, Message, Moment, Peer, Table};
 
-use crate::agenda::Source;
 use crate::app::{App, Context, SWEEP_EVERY, Started};
 use crate::gateways::Gateways;
+use crate::layout::Layout;
 
 /// A store that is further behind than this would mostly show jobs that are done. It leaves them to the other replicas.
 const MAX_LAG: Duration = Duration::from_secs(1);
@@ -31,6 +31,8 @@ pub struct Dispatcher<S> {
     map: Option<Arc<Map>>,
     whole: Spans,
     frontier: Time,
+    /// `None` until an app needs it.
+    layout: Option<Arc<Layout>>,
 }
 
 /// `None` until the controllers have been heard.
@@ -41,7 +43,7 @@ fn context<'a>(
     io: &'a mut dyn Io,
 ) -> Option<Context<'a>> {
     let (map, date) = (uplink.map()?, uplink.date(io.now())?.as_millis());
-    Some(Context { map, node: uplink.node(), frontier, date, down: &uplink.pulse().down, gateways, io })
+    Some(Context { map, node: uplink.node(), frontier, date, down: &uplink.pulse().lacking, gateways, io })
 }
 
 /// The replicas that start the jobs of a place before this node does. `None` if it is no replica.
@@ -64,6 +66,7 @@ impl<S: Tailed> Dispatcher<S> {
             map: None,
             whole: Spans::default(),
             frontier: Time::ZERO,
+            layout: None,
         }
     }
 
@@ -104,13 +107,10 @@ impl<S: Tailed> Dispatcher<S> {
     /// Gives each app the keys that are this store's, unless nothing that decides those has changed.
     fn follow_map(&mut self, map: Arc<Map>, node: NodeId) {
         let earlier = self.map.take().filter(|earlier| earlier.ranges == map.ranges);
-        let ahead = |source: &Source| {
-            replicas_ahead(
-                &map,
-                node,
-                Some(Place::of(&source.id())).filter(|&place| self.whole.contains(place))?,
-            )
+        let ahead = |id: &str| {
+            replicas_ahead(&map, node, Some(Place::of(id)).filter(|&place| self.whole.contains(place))?)
         };
+        self.layout.take_if(|_| earlier.is_none());
         self.apps.retain(|name, app| {
             map.apps.get(name).is_some_and(hence_jobs::are_used_by) && app.namespace == map.namespace(name)
         });
@@ -121,7 +121,8 @@ impl<S: Tailed> Dispatcher<S> {
             if app.note_deletion(deleted_family)
                 || earlier.as_ref().is_none_or(|earlier| earlier.apps.get(name) != Some(declared))
             {
-                app.follow(declared, ahead);
+                let layout = self.layout.get_or_insert_with(|| Layout::new(|it| ahead(&it.id())).into());
+                app.follow(declared, layout, ahead);
             }
         }
         self.gateways.follow(&map, node);
@@ -129,7 +130,7 @@ impl<S: Tailed> Dispatcher<S> {
     }
 
     /// Hands the end of a step to its app. There is no result if the gateway was lost.
-    fn end(&mut self, started: Started, result: Option<Result<NodeId, NotSaved>>, io: &mut dyn Io) {
+    fn end(&mut self, started: Started, result: Option<Result<Taken, NotSaved>>, io: &mut dyn Io) {
         let cx = context(self.store.uplink(), self.frontier, &mut self.gateways, io);
         if let Some((app, mut cx)) = self.apps.get_mut(&started.app).zip(cx) {
             app.ended(started, result, &mut cx);

@@ -19,6 +19,8 @@ mod agenda;
 mod app;
 mod dispatcher;
 mod gateways;
+mod layout;
+mod lost_states;
 mod standby;
 mod unripe;
 mod window;

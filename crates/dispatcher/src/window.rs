@@ -2,10 +2,12 @@
 //!
 //! A gateway's lanes decide how fast jobs run. This only keeps their queues short, so that a backlog stays in the stores:
 //! the window grows by one for each prompt answer while it is full, and halves on a slow answer or a refusal.
+//! At its narrowest it has as much room again for other functions than one that fills it, as that may be the only slow one.
 
 use std::time::Duration;
 
 use hence_jobs::queue::Field;
+use hence_lattice::Text;
 use hence_wire::{Moment, Table};
 
 use crate::agenda::Source;
@@ -42,6 +44,7 @@ enum Stage {
 pub struct Window {
     limit: usize,
     running: usize,
+    running_by_function: Table<Text, usize>,
     /// Steps that were started before this say nothing of the present limit.
     narrowed: Moment,
     held: Table<StepId, Hold>,
@@ -55,6 +58,7 @@ impl Default for Window {
         Window {
             limit: FIRST_LIMIT,
             running: 0,
+            running_by_function: Table::default(),
             narrowed: Moment(0),
             held,
             released: 0,
@@ -66,9 +70,17 @@ impl Default for Window {
 impl Window {
     /// How many more steps may be started now.
     pub fn room(&self) -> usize {
-        self.limit
-            .saturating_sub(self.running)
-            .min((MAX_HELD + self.released).saturating_sub(self.held.len()))
+        let limit = if self.is_narrowest() { 2 * self.limit } else { self.limit };
+        limit.saturating_sub(self.running).min((MAX_HELD + self.released).saturating_sub(self.held.len()))
+    }
+
+    fn is_narrowest(&self) -> bool {
+        self.limit == *LIMITS.start()
+    }
+
+    /// Whether the room that is left is only for others.
+    pub fn is_filled_by(&self, function: &Text) -> bool {
+        self.is_narrowest() && self.running_by_function.get(function) >= Some(&self.limit)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -80,14 +92,23 @@ impl Window {
         self.held.get(step).is_some_and(|hold| !matches!(hold.stage, Stage::Released(_)))
     }
 
-    pub fn start(&mut self, step: StepId) {
+    pub fn start(&mut self, step: StepId, function: &Text) {
+        *self.running_by_function.entry(function.clone()).or_default() += 1;
         let refusals = self.remove(&step).map_or(0, |hold| hold.refusals);
         self.held.insert(step, Hold { stage: Stage::Running, refusals });
         self.running += 1;
     }
 
     /// Takes the end of a step that was started at `sent`. One that was saved is held until the store has its record.
-    pub fn end(&mut self, step: &StepId, is_saved: bool, sent: Moment, target: Duration, now: Moment) {
+    pub fn end(
+        &mut self,
+        step: &StepId,
+        function: &Text,
+        is_saved: bool,
+        sent: Moment,
+        target: Duration,
+        now: Moment,
+    ) {
         if is_saved && now.since(sent) < target {
             self.limit = (self.limit + usize::from(2 * self.running > self.limit)).min(*LIMITS.end());
         } else if sent >= self.narrowed {
@@ -95,6 +116,9 @@ impl Window {
             self.narrowed = now;
         }
         self.running = self.running.saturating_sub(1);
+        if let Some((function, count @ 2..)) = self.running_by_function.remove_entry(function) {
+            self.running_by_function.insert(function, count - 1);
+        }
         if let Some(hold) = self.held.get_mut(step).filter(|hold| matches!(hold.stage, Stage::Running)) {
             let pause =
                 if is_saved { MAX_PAUSE } else { MAX_PAUSE.min(FIRST_PAUSE * (1 << hold.refusals.min(16))) };
@@ -145,14 +169,19 @@ mod tests {
         let (mut now, mut pauses) = (Moment(0), Vec::new());
         for _ in 0..8 {
             let sent = now;
-            window.start(step.clone());
-            window.end(&step, false, sent, Duration::MAX, now);
+            window.start(step.clone(), &"f".into());
+            window.end(&step, &"f".into(), false, sent, Duration::MAX, now);
             while window.holds(&step) {
                 now = now + SWEEP_EVERY;
                 window.sweep(now, |_| pauses.push(now.since(sent).as_millis()));
             }
         }
         assert_eq!(pauses, [100, 200, 400, 800, 1600, 3200, 5000, 5000]);
+        for number in 0..*LIMITS.start() as u64 {
+            assert!(!window.is_filled_by(&"f".into()));
+            window.start((step.0.clone(), Field { step: number, ..step.1 }), &"f".into());
+        }
+        assert!(window.is_filled_by(&"f".into()) && !window.is_filled_by(&"other".into()));
         assert_eq!(window.room(), *LIMITS.start());
     }
 }

@@ -4,74 +4,20 @@
 //! throws, is gone, or needs another guard is not an outcome here, but a step of another kind.
 
 use std::borrow::Cow;
-use std::time::Duration;
 
 use hence_causal::{Time, View, rules};
 use hence_jobs::outgoing::Exchange;
 use hence_jobs::{MAX_JOBS_A_REQUEST, Now, each, expiry, lineage, steps};
 use hence_lattice::{Json, Write};
 use hence_runtime::Host;
-use hence_wire::Moment;
 use hence_wire::failure::Failure;
 use hence_wire::map::Manifest;
 use hence_wire::message::dispatch::{Action, Task};
 use hence_wire::message::invoke::Outcome;
 use rand::Rng;
 
-use crate::cache_link::CacheLink;
 use crate::claim;
-use crate::ending::Ending;
-use crate::job::{Call, CallId, Job, JobId, Stage, Work};
-
-/// A step's function is stopped with this part of the limit on a request left, so that its failure can still be saved.
-const TIME_TO_SAVE: u32 = 15;
-/// Any more between two sweeps, or for one trip to storage, is a fault of the platform.
-const MAX_HEALTHY_WAIT: Duration = Duration::from_millis(50);
-
-/// For how long sweeps have seen a run under way, but for the platform's faults.
-#[derive(Default)]
-pub struct OwnTime {
-    total: Duration,
-    /// The read that it last waited for, and for how long.
-    read: Option<u64>,
-    waited: Duration,
-}
-
-impl OwnTime {
-    fn add(&mut self, time: Duration, read: Option<u64>) -> Duration {
-        let is_same_read = std::mem::replace(&mut self.read, read) == read && read.is_some();
-        self.waited = if is_same_read { self.waited + time } else { time };
-        if self.waited <= MAX_HEALTHY_WAIT {
-            self.total += time;
-        }
-        self.total
-    }
-}
-
-/// Keeps the [`OwnTime`] of the requests that take steps.
-#[derive(Default)]
-pub struct StepClock {
-    last_sweep: Moment,
-}
-
-impl StepClock {
-    /// Counts a try against each job that is about to time out, if its own function took most of that time.
-    pub fn sweep(&mut self, work: &mut Work, link: &CacheLink, now: Moment) -> Vec<Ending> {
-        let mut overdue = Vec::new();
-        let gap = now.since(std::mem::replace(&mut self.last_sweep, now)).min(MAX_HEALTHY_WAIT);
-        let Some(limit) = link.directory().map(|it| it.settings.request_limit) else { return overdue };
-        for id in work.jobs_where(|job| job.step.is_some() && matches!(job.stage, Stage::Running)) {
-            let Some(job) = work.jobs.get_mut(&id) else { continue };
-            if job.run.own_time.add(gap, job.run.read).max(job.run.stats.cpu) > limit / 2
-                && job.deadline.since(now) < limit / TIME_TO_SAVE
-            {
-                let complaint = format!("the job ran out of a request's {} s", limit.as_secs_f32());
-                overdue.push(Ending::Failed(id, Outcome::Threw(complaint)));
-            }
-        }
-        overdue
-    }
-}
+use crate::job::{Call, CallId, Job, JobId, Work};
 
 impl Work {
     /// The one for a job that is running.

@@ -51,6 +51,7 @@ mod run_queue;
 mod secrets;
 mod slow_callees;
 mod slow_lane;
+mod step_clock;
 mod steps;
 mod submission;
 mod trace;

@@ -379,6 +379,13 @@ impl Executor {
         {
             return self.fail_run(id, Outcome::Threw(format!("{refusal:?}")), io);
         }
+        // A client can give up on a refusal that recurs, but a job would be started again for ever.
+        let takes_step = |job: &Job| job.step.is_some() && matches!(job.stage, Stage::Running);
+        if refusal == Refusal::TooManyMisses && self.work.jobs.get(&id).is_some_and(|job| takes_step(job)) {
+            let complaint =
+                "the job ran out of CPU time or memory in each of its runs, and read new keys in each";
+            return self.fail_run(id, Outcome::Threw(complaint.into()), io);
+        }
         if refusal == Refusal::Unavailable
             && let Some(job) = self.work.jobs.get(&id)
         {

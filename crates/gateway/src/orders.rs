@@ -3,7 +3,7 @@
 use hence_causal::{Time, View, rules};
 use hence_jobs::{steps, timer};
 use hence_wire::auth::Caller;
-use hence_wire::message::dispatch::{Action, Dispatch, NotSaved, Order, Task};
+use hence_wire::message::dispatch::{Action, Dispatch, NotSaved, Order, Taken, Task};
 use hence_wire::message::invoke::{Answer, Outcome, Request};
 use hence_wire::{Io, Peer, Table};
 
@@ -32,17 +32,16 @@ impl Orders {
 
     /// Tells whoever waits for a step. Returns what a client would have got, for the function's metrics.
     pub fn answer(&mut self, ticket: Ticket, answer: Result<Answer, Problem>, io: &mut dyn Io) -> Response {
-        let saved =
-            answer.and_then(|it| Ok((steps::Saved::of(&it.outcome).ok_or(Problem::KeyReused)?, it.stats)));
+        let saved = answer.and_then(|it| Ok((steps::Saved::of(&it.outcome).ok_or(Problem::KeyReused)?, it)));
         let result = match &saved {
-            Ok((saved, _)) => Ok(saved.starter),
+            Ok((saved, answer)) => Ok(Taken { starter: saved.starter, by: answer.token.ceiling() }),
             Err(Problem::NoLease) => Err(NotSaved::NotReady),
             Err(problem) => Err(NotSaved::Refused(problem.describe().2.into())),
         };
         if let Some((to, id)) = self.waiting.remove(&ticket) {
             io.send(to, Dispatch::Ended { id, result }.into());
         }
-        let (saved, stats) = saved?;
+        let (saved, Answer { stats, .. }) = saved?;
         let outcome =
             if saved.threw { Outcome::Threw(String::new()) } else { Outcome::Returned("null".into()) };
         Ok(Served::new(outcome, String::new(), stats))
@@ -84,7 +83,11 @@ impl Directory {
             secrets: self.secrets_of(&name),
             app: name,
             code: app.code,
-            function,
+            function: if step.action.runs_function() {
+                app.present_name(&function).clone()
+            } else {
+                function
+            },
             arguments,
             caller: Caller { user, is_end_user: false },
             token,

@@ -201,6 +201,13 @@ impl Pending {
         self.job.deadline.min(if self.on.is_none() { self.unwanted_at } else { Moment::NEVER })
     }
 
+    /// Whether a job would have so little time left that it might use up a try only for having waited here.
+    pub fn is_too_late_for_a_try(&self, now: Moment) -> bool {
+        let Job { request, arrived, deadline, .. } = &self.job;
+        request.step.as_ref().is_some_and(|it| it.action.runs_function())
+            && 5 * now.since(*arrived) > deadline.since(now)
+    }
+
     pub fn id(&self, ticket: Ticket) -> u64 {
         ticket << ATTEMPT_BITS | u64::from(self.attempts % (1 << ATTEMPT_BITS))
     }

@@ -20,6 +20,8 @@ impl Bucket {
     const COUNT: u16 = 1 << 14;
     /// They are fewer, so that those which are due together mostly share a record.
     const FOR_EXPIRIES: u16 = 1 << 10;
+    /// Every [`Bucket::index`] is below this.
+    pub const INDEXES: usize = (Bucket::COUNT + 2 * Bucket::FOR_EXPIRIES) as usize;
 
     pub fn all() -> impl Iterator<Item = Bucket> {
         let for_expiries =
@@ -34,6 +36,11 @@ impl Bucket {
 
     pub fn of_expiry(job: Uuid) -> Bucket {
         Bucket(Bucket::COUNT + 2 * (job.as_u128() as u16 % Bucket::FOR_EXPIRIES) + 1)
+    }
+
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0.into()
     }
 
     pub fn has_expiries(self) -> bool {

@@ -119,6 +119,13 @@ pub fn synced(map: &Map, stores: &Stores) -> Time {
     lowest(map, stores, |seen, node, range| seen.durable(node, range))
 }
 
+/// The replicas that are down, or lack a part of one of their ranges.
+pub fn lacking(map: &Map, stores: &Stores) -> std::collections::BTreeSet<NodeId> {
+    let seen = StoreReports::new(map, stores);
+    let replicas = map.ranges.iter().flat_map(|range| range.replicas.iter().map(move |&node| (node, range)));
+    replicas.filter(|&(node, range)| seen.durable(node, range).is_none()).map(|(node, _)| node).collect()
+}
+
 /// A time up to which two replicas of every range are whole and synced, or zero.
 pub fn synced_twice(map: &Map, stores: &Stores) -> Time {
     let seen = StoreReports::new(map, stores);

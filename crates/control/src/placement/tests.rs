@@ -625,3 +625,11 @@ fn a_repair_waits_rather_than_put_two_copies_on_a_machine() {
     model.settle();
     assert!(model.holds(3) + model.holds(6) > 0.99);
 }
+
+#[test]
+fn a_replica_that_lacks_rows_is_listed_for_dispatchers() {
+    let mut model = Model::new(12, 3);
+    assert_eq!(model.with_stores(|map, stores| lacking(map, stores)), [].into());
+    model.copies.get_mut(&2).unwrap().pop();
+    assert_eq!(model.with_stores(|map, stores| lacking(map, stores)), [2].into());
+}

@@ -295,7 +295,7 @@ impl Reader<'_> {
         let mut client = self.cluster.connect(gateway)?;
         client.send(Dispatch::Start { id: 0, order: order.clone().into() });
         match client.receive(GATEWAY_TIMEOUT)? {
-            Message::Dispatch(Dispatch::Ended { result: Ok(starter), .. }) => Ok(starter),
+            Message::Dispatch(Dispatch::Ended { result: Ok(taken), .. }) => Ok(taken.starter),
             Message::Dispatch(Dispatch::Ended { result: Err(NotSaved::Refused(why)), .. }) => bail!(why),
             _ => bail!("the gateway at {gateway} is not ready"),
         }

@@ -38,6 +38,7 @@ mod hostile;
 mod identity;
 mod import_losses;
 mod imports;
+mod job_progress;
 mod jobs;
 mod ledger_disks;
 mod live_queries;

@@ -36,6 +36,7 @@ pub(super) fn apply(engine: &Engine, mutation: bool, options: Ref, body: Ref) ->
         computes_guard: computed.is_some(),
         access: access_from(vm, access.get())?,
         timer: jobs::timer(vm, every.get(), cron.get())?,
+        filed_as: None,
     };
     let is_plain = !has_schema && computed.is_none();
     let handler = if is_plain { vm.keep(body) } else { with_checks(engine, body, schema.get(), computed)? };

@@ -56,6 +56,15 @@ pub enum GuardChange {
 }
 
 impl App {
+    /// The name under which the present code has the function that a job names.
+    pub fn present_name<'a>(&'a self, function: &'a Text) -> &'a Text {
+        let mut names =
+            std::iter::once(function).chain(self.retired.aliases.get(function).into_iter().flatten());
+        names
+            .find(|&name| self.manifest.functions.get(name).is_some_and(|it| it.mutation))
+            .unwrap_or(function)
+    }
+
     /// One that has had only this deploy, and has no keys.
     pub fn new(Deploy { code, code_bytes, manifest }: Deploy, scale: Scale) -> App {
         App {
@@ -89,6 +98,9 @@ pub struct Deploy {
 pub struct Retired {
     /// Each is kept until no request to it can be retried.
     pub mutations: BTreeMap<Text, RetiredMutation>,
+    /// The other names that each mutation has had at the same time. Its jobs run under one of those once its own is gone.
+    #[serde(default)]
+    pub aliases: BTreeMap<Text, BTreeSet<Text>>,
     /// These are kept for good, as their data is.
     pub families: BTreeMap<Text, Declaration>,
     /// How often an operator has let each family lose data.
@@ -155,14 +167,17 @@ pub struct Function {
     pub access: Access,
     #[serde(default)]
     pub timer: Option<Timer>,
+    /// The other name of this mutation under which its jobs are stored, if it has one.
+    #[serde(default)]
+    pub filed_as: Option<Text>,
 }
 
 /// The map's size is bounded as JSON, so there the options that few functions use are left out. Postcard needs them all.
 impl Serialize for Function {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Function { mutation, barrier, guard, computes_guard, access, timer } = self;
-        let is_whole = !serializer.is_human_readable() || self.has_later_options();
-        let mut fields = serializer.serialize_struct("Function", if is_whole { 6 } else { 3 })?;
+        let Function { mutation, barrier, guard, computes_guard, access, timer, filed_as } = self;
+        let is_whole = !serializer.is_human_readable() || self.has_later_options() || filed_as.is_some();
+        let mut fields = serializer.serialize_struct("Function", if is_whole { 7 } else { 3 })?;
         fields.serialize_field("mutation", mutation)?;
         fields.serialize_field("barrier", barrier)?;
         fields.serialize_field("guard", guard)?;
@@ -170,6 +185,7 @@ impl Serialize for Function {
             fields.serialize_field("computes_guard", computes_guard)?;
             fields.serialize_field("access", access)?;
             fields.serialize_field("timer", timer)?;
+            fields.serialize_field("filed_as", filed_as)?;
         }
         fields.end()
     }

@@ -304,6 +304,8 @@ impl DateBounds {
 pub struct Pulse {
     /// Nodes that this controller has not heard from lately. A hint, never a proof.
     pub down: Vec<NodeId>,
+    /// The stores that are among those, or lack a part of the ranges that they are replicas of.
+    pub lacking: Vec<NodeId>,
     /// The gateway that this answers has lately lost far more time than the others.
     pub is_slow: bool,
     /// The median of the machines' wall clocks, which may jump either way. Zero if it is not known.

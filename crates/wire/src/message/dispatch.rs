@@ -17,14 +17,22 @@ pub enum Dispatch {
         id: u64,
         order: Box<Order>,
     },
-    /// The step is saved, as started by this node, or else may not be.
+    /// The step is saved, or else may not be.
     Ended {
         id: u64,
-        result: Result<NodeId, NotSaved>,
+        result: Result<Taken, NotSaved>,
     },
     /// A gateway answers only while it could start a step.
     Ping,
     Pong,
+}
+
+/// A step that is saved, by this attempt or an earlier one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Taken {
+    pub starter: NodeId,
+    /// Every snapshot from this time on has its record.
+    pub by: Time,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
