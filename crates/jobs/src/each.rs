@@ -3,8 +3,10 @@
 //! The command asks for a numbered step for each batch of ids. A step is saved at most once, so it can ask again until
 //! one is. A job's id names its walk, so the command can tell when none is left.
 //!
-//! Invariant: **a walk has scheduled just the ids up to the last in its [`Note`]**, which each step rewrites. Ids go in
-//! one order, so any command can go on from there.
+//! Invariant: **a walk's [log](Note::log) has a mark for just the ids that it has scheduled**, until it ends. So any command
+//! can go on with it, whichever ids have come since. The log is exported with the jobs, and deleted with its family.
+
+use std::collections::BTreeSet;
 
 use hence_lattice::{Family, Key, Kind, Op, Place, Text, Write};
 use hence_wire::message::dispatch::Task;
@@ -14,6 +16,9 @@ use uuid::Uuid;
 
 use crate::{Hidden, MAX_JOBS_A_REQUEST};
 
+/// A log is spread over so many keys.
+const LOG_KEYS: u64 = 64;
+
 /// How far the latest walk of one function over one family has come. This is part of the disk format.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Note {
@@ -22,19 +27,15 @@ pub struct Note {
     /// How many of their walks came before it.
     earlier: u64,
     pub steps: u64,
-    pub jobs: usize,
-    last: Option<Text>,
     /// Whether a command has said that all its jobs have run.
     pub has_ended: bool,
 }
 
 impl Note {
     /// That of a first walk, which has not begun.
-    pub fn first(family: &str, function: &str) -> Note {
-        Note {
-            name: blake3::hash(crate::to_json(&(family, function)).as_bytes()).to_hex().as_str().into(),
-            ..Note::default()
-        }
+    pub fn first(family: &str, kind: Kind, function: &str) -> Note {
+        let rest = crate::hash(&[crate::to_json(&kind).as_bytes(), function.as_bytes()]);
+        Note { name: format!("{}{rest:032x}", prefix_of(family)).into(), ..Note::default() }
     }
 
     /// That of the next walk.
@@ -56,29 +57,28 @@ impl Note {
         (self.earlier, self.steps) > (other.earlier, other.steps)
     }
 
-    pub fn has_passed(&self, id: &str) -> bool {
-        self.last.as_ref().is_some_and(|last| order(id) <= order(last))
+    /// The ids in the app's jobs that have the marks of these steps. Each field there is an array of [`mark`]s.
+    pub fn log(&self, steps: impl Iterator<Item = u64>) -> BTreeSet<Text> {
+        steps
+            .take(LOG_KEYS as usize)
+            .map(|step| format!("{}/{}", self.name, step % LOG_KEYS).into())
+            .collect()
     }
 
-    /// What it is after a step for these ids, which are in [`order`]. A step for none ends the walk.
+    /// What it is after a step for these ids. A step for none ends the walk.
     pub fn after(&self, ids: &[Text]) -> Note {
-        assert!(
-            ids.is_sorted_by_key(|id| order(id)) && ids.iter().all(|id| !self.has_passed(id)),
-            "ids are in order"
-        );
-        Note {
-            steps: self.steps + 1,
-            jobs: self.jobs + ids.len(),
-            last: ids.last().or(self.last.as_ref()).cloned(),
-            has_ended: ids.is_empty(),
-            ..self.clone()
-        }
+        Note { steps: self.steps + 1, has_ended: ids.is_empty(), ..self.clone() }
     }
 }
 
-/// The order of a walk, which is that of the stores.
-pub fn order(id: &str) -> (Place, &str) {
-    (Place::of(id), id)
+/// The ids of the logs of all walks over a family begin with this.
+pub fn prefix_of(family: &str) -> String {
+    format!("#{:032x}/", crate::hash(&[family.as_bytes()]))
+}
+
+/// Stands for an id in a log.
+pub fn mark(id: &str) -> Uuid {
+    Uuid::from_u128(crate::hash(&[id.as_bytes()]))
 }
 
 /// The task of the step after `note`, which schedules `function({ id })` for up to [`MAX_JOBS_A_REQUEST`] ids.
@@ -91,10 +91,22 @@ fn parse(batch: &Task) -> (Vec<Text>, Note) {
 }
 
 /// What such a step writes, beside its jobs.
-pub(crate) fn write_note(app: &str, batch: &Task) -> Write {
-    let (_, note) = parse(batch);
+pub(crate) fn write_note(app: &str, batch: &Task) -> Vec<Write> {
+    let (ids, note) = parse(batch);
+    let marks = crate::to_json(&Vec::from_iter(ids.iter().map(|id| mark(id))));
+    // Steps are counted afresh after an import, so their numbers cannot name fields.
+    let (op, log) = match note.has_ended {
+        true => (Op::Clear, note.log(0..)),
+        false => (
+            Op::AssignField(mark(&marks).to_string().into(), Some(marks)),
+            note.log([note.steps].into_iter()),
+        ),
+    };
     let Key { family, id } = note.key(app);
-    Write { family, op: Op::Assign(Some(crate::to_json(&note))), ids: [id].into() }
+    vec![
+        Write { family, op: Op::Assign(Some(crate::to_json(&note))), ids: [id].into() },
+        Write { family: Hidden::Jobs.family(app), op, ids: log.into_iter().collect() },
+    ]
 }
 
 /// The jobs that such a step makes, with their ids. Walks are counted afresh after an import, so `random` keeps those apart.

@@ -200,7 +200,7 @@ impl Writer {
             // Its executor adds the rest, once it has read the keys' dates.
             Action::Expire { .. } => Vec::from_iter(mark),
             // Its executor schedules the jobs, as a function would.
-            Action::Each { .. } => vec![crate::each::write_note(&self.app, &task)],
+            Action::Each { .. } => crate::each::write_note(&self.app, &task),
             Action::Retry { job } => {
                 let progress = Progress { tries: 0, ..step.progress };
                 vec![self.write_failed(job, None), self.enqueue(next_field(job, 0), false, task, progress)]

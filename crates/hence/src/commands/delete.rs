@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hence_causal::Time;
-use hence_jobs::{Hidden, expiry};
+use hence_jobs::{Hidden, each, expiry};
 use hence_lattice::{Family, Key, Kind, Op, Write};
 use hence_wire::deletion::{Deletion, DeletionEdit};
 use hence_wire::message::admin::Edit;
@@ -124,10 +124,15 @@ impl Records<'_> {
     /// Returns how many keys there were.
     fn clear_all(&self, deletion: &Deletion) -> Result<usize> {
         let (cluster, families, progress) = (self.cluster, deletion.families(), spinner("Deleting"));
-        let (mut count, selection) = (0, Selection::keys_of(families.iter().copied()));
+        // What `hence each` has done to a family says nothing of its successor.
+        let (jobs, logs) =
+            (Hidden::Jobs.family(&deletion.namespace), deletion.family.as_deref().map(each::prefix_of));
+        let is_log = |key: &Key| key.family == jobs && logs.as_ref().is_some_and(|it| key.id.starts_with(it));
+        let (mut count, selection) = (0, Selection::keys_of(&families | &BTreeSet::from([jobs])));
         let mut clear = |keys: BTreeSet<Key>| {
-            let keys = Vec::from_iter(keys.into_iter().filter(|key| families.contains(&key.family)));
-            count += keys.len();
+            let keys =
+                Vec::from_iter(keys.into_iter().filter(|key| families.contains(&key.family) || is_log(key)));
+            count += keys.iter().filter(|key| !is_log(key)).count();
             progress.set_message(format!("Deleting: {count} keys"));
             keys.chunks(KEYS_A_RECORD).try_for_each(|keys| self.clear(keys))
         };

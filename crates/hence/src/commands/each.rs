@@ -1,7 +1,6 @@
 //! `hence each`: lists a family's ids, schedules a job for each, and waits for those. See [`hence_jobs::each`].
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Seek};
 use std::time::Duration;
@@ -10,13 +9,13 @@ use anyhow::{Context, Result, bail, ensure};
 use hence_jobs::each::Note;
 use hence_jobs::queue::Field;
 use hence_jobs::{Hidden, MAX_JOBS_A_REQUEST, each, steps};
-use hence_lattice::{Family, Selector, Text, Value};
+use hence_lattice::{Family, Key, Selector, Text, Value};
 use hence_wire::map::{COMPUTED_GUARD, Map};
 use hence_wire::message::admin::Edit;
 use hence_wire::message::dispatch::{Action, Progress, Step};
 use hence_wire::message::read::Want;
 use hence_wire::message::survey::Selection;
-use itertools::Itertools;
+use uuid::Uuid;
 
 use super::jobs::Reader;
 use super::scans::{scan, status_after_all_writes, with_retries};
@@ -26,6 +25,15 @@ use crate::terminal::{print, spinner, wait};
 
 /// For one batch to be saved.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(300);
+/// How many steps' marks are read at once from each key of a log.
+const LOG_PAGE: u32 = 2;
+
+/// Stand for the ids that a walk has scheduled.
+type Marks = BTreeSet<Uuid>;
+
+#[derive(Debug, thiserror::Error)]
+#[error("another command has finished this run")]
+struct Overtaken;
 
 /// Runs a mutation once for each id of a family, as jobs, and waits until all have run
 ///
@@ -43,17 +51,23 @@ impl Each {
         let family = self.check(&cluster.status()?.map)?;
         cluster.edit(Edit::UseJobs { app: self.app.as_str().into() })?;
         let mut reader = Reader { cluster, status: status_after_all_writes(cluster)?, app: &self.app };
-        let mut note = Note::first(&self.family, &self.function);
+        let mut note = Note::first(&self.family, family.kind(), &self.function);
         note = read_note(&reader, &note)?.unwrap_or(note);
         if note.has_ended {
             note = note.successor();
-        } else if note.steps > 0 {
-            eprintln!("Going on with an unfinished run, which has scheduled {} jobs", note.jobs);
+        }
+        let mut marks = read_log(&reader, note.log(0..))?;
+        if !marks.is_empty() {
+            eprintln!("Going on with an unfinished run, which has scheduled {} jobs", marks.len());
         }
         let (ids, walk) = (with_retries(|| list(cluster, family))?, note.walk());
-        self.schedule(&mut reader, &mut note, ids)
-            .context("some jobs may not be scheduled yet: run this again")?;
-        let count = note.jobs;
+        self.schedule(&mut reader, &mut note, &mut marks, ids).map_err(|error| {
+            match error.is::<Overtaken>() {
+                true => error,
+                false => error.context("some jobs may not be scheduled yet: run this again"),
+            }
+        })?;
+        let count = marks.len();
         let (mut scheduled, mut failed) = (None, 0);
         wait(&format!("Running {count} jobs"), Duration::MAX, || {
             let mut look = || {
@@ -72,7 +86,7 @@ impl Each {
         ensure!(failed == 0, "{failed} of {count} jobs have failed: see `hence jobs {} --failed`", self.app);
         print(format!("Ran {} for {count} ids of {}", self.function, self.family));
         while !note.has_ended {
-            self.take_step(&mut reader, &mut note, &[])?;
+            self.take_step(&mut reader, &mut note, &mut marks, &[])?;
         }
         Ok(())
     }
@@ -96,27 +110,27 @@ impl Each {
         Ok(Family::new(map.namespace(name), family, declared.kind))
     }
 
-    fn schedule(&self, reader: &mut Reader, note: &mut Note, ids: Vec<File>) -> Result<()> {
-        let read = |file| serde_json::Deserializer::from_reader(BufReader::new(file)).into_iter::<Text>();
-        let mut ids = ids.into_iter().map(read).kmerge_by(|one, other| {
-            one.as_deref().ok().map(each::order) < other.as_deref().ok().map(each::order)
-        });
+    /// Adds to the `marks` of the ids that have been scheduled.
+    fn schedule(&self, reader: &mut Reader, note: &mut Note, marks: &mut Marks, ids: File) -> Result<()> {
+        let mut ids = serde_json::Deserializer::from_reader(BufReader::new(ids)).into_iter::<Text>();
         loop {
             let mut batch = ids.by_ref().take(MAX_JOBS_A_REQUEST).collect::<Result<Vec<_>, _>>()?;
             if batch.is_empty() {
                 return Ok(());
             }
-            while !note.has_ended
-                && let Some(first) = batch.iter().position(|id| !note.has_passed(id))
-            {
-                batch.drain(..first);
-                self.take_step(reader, note, &batch)?;
+            loop {
+                batch.retain(|id| !marks.contains(&each::mark(id)));
+                if batch.is_empty() {
+                    break;
+                }
+                ensure!(!note.has_ended, Overtaken);
+                self.take_step(reader, note, marks, &batch)?;
             }
         }
     }
 
     /// Moves the note on, by a step for these ids or else by those of another command.
-    fn take_step(&self, reader: &mut Reader, note: &mut Note, ids: &[Text]) -> Result<()> {
+    fn take_step(&self, reader: &mut Reader, note: &mut Note, marks: &mut Marks, ids: &[Text]) -> Result<()> {
         let step = Step {
             action: Action::Each { walk: note.walk() },
             number: note.steps,
@@ -125,18 +139,22 @@ impl Each {
             may_be_first: false,
         };
         let (task, mut next) = (each::batch(&self.function, ids, note), note.after(ids));
-        wait(&format!("Scheduling job {}", note.jobs), SAVE_TIMEOUT, || {
+        let mut new = Marks::from_iter(ids.iter().map(|id| each::mark(id)));
+        wait(&format!("Scheduling job {}", marks.len()), SAVE_TIMEOUT, || {
             let mut take = || {
                 reader.status = reader.cluster.status()?;
                 match read_note(reader, note)?.filter(|saved| saved.is_after(note)) {
-                    Some(saved) => next = saved,
+                    Some(saved) => {
+                        (new, next) = (read_log(reader, note.log(note.steps + 1..=saved.steps))?, saved)
+                    }
                     None => _ = reader.submit(&reader.order(task.clone(), step))?,
                 }
                 anyhow::Ok(())
             };
             Ok(take().err().map(|why| why.to_string()))
         })?;
-        ensure!(next.walk() == note.walk(), "another command has finished this run, and begun the next");
+        ensure!(next.walk() == note.walk(), Overtaken);
+        marks.extend(new);
         *note = next;
         Ok(())
     }
@@ -151,25 +169,42 @@ fn read_note(reader: &Reader, note: &Note) -> Result<Option<Note>> {
     }
 }
 
-/// The ids that a family has at one snapshot, as JSON strings in temporary files. Each has its own in order.
-fn list(cluster: &Cluster, family: Family) -> Result<Vec<File>> {
+/// The marks in these keys of a log.
+fn read_log(reader: &Reader, ids: BTreeSet<Text>) -> Result<Marks> {
+    let (family, mut marks) = (Hidden::Jobs.family(reader.status.map.namespace(reader.app)), Marks::new());
+    let mut unread = Vec::from_iter(ids.into_iter().map(|id| (Key { family, id }, None)));
+    while !unread.is_empty() {
+        // A long log outlasts a snapshot.
+        let latest = reader.cluster.status()?;
+        let status = if latest.frontier > reader.status.frontier { &latest } else { &reader.status };
+        let wants = unread
+            .iter()
+            .cloned()
+            .map(|(key, after)| Want { key, selector: Selector::Page { after, limit: LOG_PAGE } });
+        let values = look_up(reader.cluster, status, wants.collect())?;
+        for ((key, after), value) in std::mem::take(&mut unread).into_iter().zip(values) {
+            let Value::Map(fields) = value else { bail!("a store has answered another question") };
+            let page = Vec::from_iter(fields.page(after.as_deref(), LOG_PAGE));
+            for (_, json) in &page {
+                marks.extend(serde_json::from_str::<Vec<Uuid>>(json)?);
+            }
+            unread.extend(page.get(LOG_PAGE as usize - 1).map(|&(last, _)| (key, Some(Text::from(last)))));
+        }
+    }
+    Ok(marks)
+}
+
+/// The ids that a family has at one snapshot, as JSON strings in a temporary file.
+fn list(cluster: &Cluster, family: Family) -> Result<File> {
     let (status, _progress) = (status_after_all_writes(cluster)?, spinner("Listing the ids"));
-    let mut files = BTreeMap::new();
+    let mut file = BufWriter::new(tempfile::tempfile()?);
     scan(cluster, &status, Selection::keys_of([family]), |page| {
-        let file = match files.entry(page.stream) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(BufWriter::new(tempfile::tempfile()?)),
-        };
-        let keys = page.keys()?.into_iter().filter(|key| key.family == family);
-        let mut keys = keys.sorted_by(|one, other| each::order(&one.id).cmp(&each::order(&other.id)));
-        Ok(keys.try_for_each(|key| serde_json::to_writer(&mut *file, &key.id))?)
+        let mut keys = page.keys()?.into_iter().filter(|key| key.family == family);
+        Ok(keys.try_for_each(|key| serde_json::to_writer(&mut file, &key.id))?)
     })?;
-    let rewound = |file: BufWriter<File>| {
-        let mut file = file.into_inner()?;
-        file.rewind()?;
-        Ok(file)
-    };
-    files.into_values().map(rewound).collect()
+    let mut file = file.into_inner()?;
+    file.rewind()?;
+    Ok(file)
 }
 
 fn is_any_left(reader: &Reader, walk: u64) -> Result<bool> {

@@ -14,7 +14,7 @@ use hence_causal::Time;
 use hence_store::import::{
     BadLine, Batch, ImportError, ImportRequest, Imported, Importer, Input, MAX_LINE_BYTES, Next, Schema,
 };
-use hence_wire::import::ImportEdit;
+use hence_wire::import::{ImportEdit, Position};
 use hence_wire::message::admin::Edit;
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 
@@ -101,7 +101,7 @@ impl Import {
         let mut progress = Progress { bar: spinner("Importing"), read: &read, total_bytes, shown: began };
         let (export, jobs) = (Arc::new(ExportDate::default()), Arc::new(JobsCheck::default()));
         let input = |waker| Files {
-            paths: self.files.into(),
+            paths: self.files.clone().into(),
             may_read: true,
             is_repeatable: total_bytes.is_some(),
             threads,
@@ -112,7 +112,7 @@ impl Import {
             parsed: Vec::new(),
             taken: 0,
         };
-        let ended = cluster.run_with(
+        let mut ended = cluster.run_with(
             |waker| Importer::new(map, request, input(waker)),
             |importer| {
                 progress.show(|| importer.activity());
@@ -127,9 +127,7 @@ impl Import {
                         .and_then(|map| repeats.is_done(&map, end, importer.families()))
                     {
                         Ok(false) => importer.confirm(),
-                        // The lines stay staged.
-                        Err(fault) if !fault.is::<Refusal>() => return Some(Err(fault)),
-                        verdict => return Some(abort(cluster, id).and(verdict).map(|_| None)),
+                        verdict => return Some(abort_repeat(cluster, id, verdict).map(|()| None)),
                     }
                 }
                 importer.outcome().map(|outcome| Ok(Some((outcome, importer.unused_import()))))
@@ -137,6 +135,20 @@ impl Import {
         )??;
         drop(progress);
 
+        // An app refuses the jobs that it has imported already, before their input has been read to its end.
+        if let Some((Err(ImportError::Input(_)), _)) = ended
+            && jobs.has_met_jobs()
+            && total_bytes.is_some()
+            && !self.again
+            && parts == 1
+            && let map = cluster.controllers_map()?
+            && let Some(import) = map.import.as_ref().filter(|it| it.app == app && it.name == repeats.name)
+        {
+            match repeats.is_done(&map, end_of(&self.files)?, None) {
+                Ok(false) => {}
+                verdict => ended = abort_repeat(cluster, import.id, verdict).map(|()| None)?,
+            }
+        }
         let Some((outcome, unused)) = ended else {
             await_barrier(cluster)?;
             print(format!("Nothing is left to do, as {REPEAT}"));
@@ -172,6 +184,28 @@ impl Import {
 /// Aborts the import `id`, unless it has been committed.
 fn abort(cluster: &Cluster, id: Time) -> Result<()> {
     cluster.edit(Edit::Import(ImportEdit::Abort { id })).map(drop)
+}
+
+/// If a fault has kept the `verdict` from coming, the lines stay staged.
+fn abort_repeat(cluster: &Cluster, id: Time, verdict: Result<bool>) -> Result<()> {
+    match verdict {
+        Err(fault) if !fault.is::<Refusal>() => Err(fault),
+        verdict => abort(cluster, id).and(verdict.map(drop)),
+    }
+}
+
+/// Hashes the files as an import of them does.
+fn end_of(paths: &[PathBuf]) -> Result<Position> {
+    let mut end = Position::default();
+    for path in paths {
+        cut(path, &Counts::default(), |mut text| {
+            // Lines with a bad header have never been imported, so their hash does not matter.
+            _ = ExportDate::default().take_headers(&mut text.bytes);
+            end = Batch::skip(&text.bytes).end(end);
+            true
+        })?;
+    }
+    Ok(end)
 }
 
 /// Returns once no request can miss an import that is done.

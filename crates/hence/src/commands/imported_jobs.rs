@@ -20,10 +20,10 @@ use crate::cluster::{Cluster, app_named};
 
 const REFUSAL: &str = "it could replace the app's own jobs. The families $jobs, $failed and $timers go only into an app \
     that is stopped by `hence scale APP --max 0`, and has no job that waits or has failed. Stop it, use a new \
-    app, or leave those lines out";
+    app, or leave those lines out. But if this import has been made already, nothing is left to do";
 
 const REPEAT: &str = "this app has run jobs, or has data, so it may have run these. Use a new app, or leave out the \
-    lines of the families $jobs and $failed";
+    lines of the families $jobs and $failed. But if this import has been made already, nothing is left to do";
 
 /// What an app that has no job may yet be given.
 struct Allowed {
@@ -55,6 +55,10 @@ impl JobsCheck {
             [Hidden::Jobs, Hidden::Failed].iter().for_each(|hidden| schema.refuse(hidden.name(), REPEAT));
         }
         Batch::parse(text, &schema)
+    }
+
+    pub fn has_met_jobs(&self) -> bool {
+        self.is_wanted.load(SeqCst)
     }
 
     fn await_check(&self) -> Option<&Allowed> {

@@ -32,7 +32,7 @@ fn write_total(cluster: &Cluster, file: &str, total: u32) {
 }
 
 /// Exports the app, and joins the files that `out/*.jsonl` names as `lines`.
-fn export(cluster: &Cluster) -> String {
+pub fn export(cluster: &Cluster) -> String {
     cluster.run("export app out");
     let files = cluster.scratch.path().join("out").read_dir().unwrap().map(|it| it.unwrap().path());
     let lines = String::from_iter(files.filter(|it| it.is_file()).map(|it| fs::read_to_string(it).unwrap()));
@@ -220,4 +220,16 @@ fn a_renewed_expiry_is_exported_and_imported() {
     assert_eq!(cluster.run("state copy paid all"), "1");
     cluster.run("scale copy --max 1");
     eventually("it has expired", || (copy.call("total", json!({})).ok() == 0).then_some(()));
+}
+
+#[test]
+fn an_import_with_jobs_that_is_run_again_has_nothing_left_to_do() {
+    let (cluster, ..) = with_exported_job();
+    write_total(&cluster, "first", 100);
+    cluster.run("import copy first lines");
+    for _ in 0..2 {
+        assert!(cluster.run("import copy first lines").contains("Nothing is left to do"));
+        cluster.run("scale copy --max 1");
+    }
+    assert!(cluster.refuses("import copy --abort").contains("no import"));
 }

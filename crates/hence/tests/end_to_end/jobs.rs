@@ -330,7 +330,8 @@ fn a_job_that_has_run_is_not_imported_again() {
     import_while_stopped(&cluster, &line_of_job(2, "add", json!("0"), 0));
     await_counts(&cluster, [0, 0, 0]);
     cluster.run("scale jobs --max 0");
-    assert!(cluster.refuses("import jobs jobs.jsonl").contains("may have run these"));
+    assert!(cluster.run("import jobs jobs.jsonl").contains("Nothing is left to do"));
+    assert!(cluster.refuses("import jobs jobs.jsonl --again").contains("may have run these"));
     cluster.run("scale jobs --max 3000");
     assert_eq!(counts(&cluster), [0, 0, 0]);
     let mut tally = || client.call("tally", json!({"first": 0, "count": 1})).ok();

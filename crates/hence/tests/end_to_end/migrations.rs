@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Client, Cluster, eventually};
 
 /// It has no jobs of its own. The last id cannot be migrated until it has been edited.
 const APP: &str = "import { mutation, query, register } from 'hence';
@@ -83,4 +83,59 @@ fn an_interrupted_migration_is_finished_by_the_next_and_a_finished_one_begins_af
         client.call("flush", json!({})).ok();
         assert_eq!(client.call("tally", json!({})).ok()[0], migrated_once);
     }
+}
+
+const PRICES: &str = "import { counter, mutation, query } from 'hence';
+    const prices = counter('prices'), ids = (count) => Array.from({ length: count }, (_, id) => `${id}`);
+    export const fill = mutation((ctx, [from, to]) => ids(to).slice(from).forEach((id) => prices.add(ctx, id, 1)));
+    export const migrate = mutation((ctx, { id }) => { /* fault */ prices.add(ctx, id, 1); });
+    export const migrated = query(async (ctx) => (await prices.getMany(ctx, ids(200))).filter((it) => it === 2).length);";
+
+/// Has a hundred ids migrated, by a run that no command has seen end.
+fn with_unfinished_run() -> (Cluster, Client) {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3 --request-limit-s 5");
+    let faulty = PRICES.replace("/* fault */", "if (id === '0') throw new Error('not yet');");
+    let mut client = cluster.deploy(&cluster.write_app("app", &faulty));
+    client.call("fill", json!([0, 100])).ok();
+    let mut first = cluster.command("each app prices migrate").spawn().unwrap();
+    await_migrated(&mut client, 99);
+    first.kill().unwrap();
+    first.wait().unwrap();
+    cluster.deploy(&cluster.write_app("app", PRICES));
+    await_migrated(&mut client, 100);
+    (cluster, client)
+}
+
+#[track_caller]
+fn await_migrated(client: &mut Client, count: u32) {
+    eventually("they are migrated", || (client.call("migrated", json!({})).ok() == count).then_some(()));
+}
+
+#[test]
+fn an_unfinished_run_takes_in_new_ids_even_after_an_export() {
+    let (cluster, mut client) = with_unfinished_run();
+    client.call("fill", json!([100, 200])).ok();
+    crate::import_losses::export(&cluster);
+    let copy = cluster.deploy(&cluster.write_app("copy", PRICES));
+    for command in ["scale copy --max 0", "import copy lines", "scale copy --max 1"] {
+        cluster.run(command);
+    }
+    for (app, mut client) in [("app", client), ("copy", copy)] {
+        assert!(cluster.run(&format!("each {app} prices migrate")).contains("for 200 ids"));
+        await_migrated(&mut client, 200);
+        cluster.run(&format!("each {app} prices migrate"));
+        await_migrated(&mut client, 0);
+    }
+}
+
+#[test]
+fn an_unfinished_run_says_nothing_of_a_deleted_familys_successor() {
+    let (cluster, mut client) = with_unfinished_run();
+    cluster.deploy(&cluster.write_app("app", &PRICES.replace("'prices'", "'other'")));
+    cluster.run("delete app --family prices --yes");
+    cluster.run("rollback app");
+    client.call("fill", json!([0, 100])).ok();
+    cluster.run("each app prices migrate");
+    await_migrated(&mut client, 100);
 }

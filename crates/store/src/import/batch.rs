@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 
 use hence_lattice::spans::Spans;
 use hence_lattice::{Family, Place, Span};
-use xxhash_rust::xxh3::xxh3_64;
+use hence_wire::import::Position;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::json::Schema;
 use crate::engine::Result;
@@ -105,6 +106,11 @@ impl Batch {
             sorted.bytes.extend_from_slice(&unsorted[begins..ends]);
         }
         Ok(Batch { hash: xxh3_64(text), sorted: Some(sorted) })
+    }
+
+    /// Where it ends, if it begins at `from`.
+    pub fn end(&self, from: Position) -> Position {
+        Position { batches: from.batches + 1, hash: xxh3_64_with_seed(&self.hash.to_le_bytes(), from.hash) }
     }
 
     /// Those that its lines name. `None` if it was only hashed.

@@ -16,7 +16,6 @@ use hence_wire::import::Position;
 use hence_wire::map::{Map, NodeId, Role};
 use hence_wire::message::import::{Piece, Stage};
 use hence_wire::{Address, Io, Moment, Peer};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::batch::Batch;
 use super::progress::Progress;
@@ -149,8 +148,7 @@ impl Sender {
     /// Takes the next batch of the input.
     pub fn push(&mut self, batch: Batch) -> Result<(), OtherInput> {
         let from = self.position;
-        let hash = xxh3_64_with_seed(&batch.hash.to_le_bytes(), from.hash);
-        let to = Position { batches: from.batches + 1, hash };
+        let to = batch.end(from);
         let differs = |other: Position| other.batches == to.batches && other != to;
         if self.any_synced(differs) || self.unmet.is_some_and(differs) {
             return Err(OtherInput);
