@@ -233,3 +233,13 @@ fn an_import_with_jobs_that_is_run_again_has_nothing_left_to_do() {
     }
     assert!(cluster.refuses("import copy --abort").contains("no import"));
 }
+
+/// An import's versions are told apart by the ledger's bits of one stamp.
+#[test]
+#[should_panic(expected = "up to 4096 versions")]
+fn known_issue_a_key_with_very_many_versions_cannot_be_imported() {
+    let (cluster, _) = serving();
+    let line = json!({"family": "drafts", "id": "a", "value": Vec::from_iter(0..4200)});
+    fs::write(cluster.scratch.path().join("lines"), line.to_string()).unwrap();
+    cluster.run("import app lines");
+}
