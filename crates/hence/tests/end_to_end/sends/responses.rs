@@ -82,7 +82,7 @@ fn a_status_counts_once_and_its_body_is_the_receivers_text_or_says_why_not() {
         ("Content-Type: text/plain; charset=\"ISO-8859-1\"", b"Zo\xeb", whole.clone()),
         ("Content-Type: application/json", "\u{feff}Zoë".as_bytes(), whole.clone()),
         ("Content-Encoding: gzip", &gzip("Zoë"), whole.clone()),
-        ("Content-Encoding: gzip", &[gzip("Zo"), gzip("ë")].concat(), whole),
+        ("content-encoding: gzip", &[gzip("Zo"), gzip("ë")].concat(), whole),
         ("Content-Type: image/png", b"Zo\xeb", flawed("Zo\u{fffd}", "not_text")),
         ("Content-Length: 4", b"Zo", flawed("Zo", "broken_off")),
     ];
