@@ -6,10 +6,10 @@
 
 **The fix.** An executor watches the waits of requests that have run for over half a second. While those are long it halves how many of that function may run, and refuses the rest, which narrows the gateways' windows. Those over the limit go back too, once they have used a quarter of their time.
 
-**What failed.** Sending them back after one second threw away bursts that would have ended in time, as `executors_that_wait_for_a_core…` showed. A limit of 4 or more that widened whenever few requests were old gave a fifth of the calm rate: the client allows a first attempt only 2 s.
+**What failed.** Sending them back after one second threw away bursts that would have ended in time, as `executors_that_wait_for_a_core…` showed. A limit of 4 or more that widened whenever few requests were old gave a fifth of the calm rate: the client allows a first attempt only 2 s. The mean wait of a step missed requests that read 100 cold pages, so each request's waits are added up.
 
-**Tests.** `requests_of_many_steps_are_answered_at_capacity…`.
+**Tests.** `long_requests_that_queue_at_each_step…`.
 
-**What it cost.** The work of the requests that go back. In one run on a crowded host, 540 clients got 5.9 answers a second and 12 got 6, but the first 20 s had only 1.4.
+**What it cost.** The work of the requests that go back. In one run on a crowded host, 540 clients got 5.9 answers a second and 12 got 6, but the first 20 s had only 1.4. With cold pages, 900 clients got 3.1 and 12 got 10.
 
 **Found by** an independent test.

@@ -24,34 +24,35 @@ const LONG: Duration = Duration::from_millis(500);
 const CALM: Duration = Duration::from_secs(1);
 /// Its time is getting short once it has used one part in this many.
 const TIME_PARTS: u32 = 4;
-/// Three times what gateways aim for.
+/// For all of a request's steps in one period together, since a hundred short waits use up its time too.
 const MAX_MEAN_WAIT: Duration = Duration::from_millis(30);
 /// So many may always run.
 const MIN_LIMIT: usize = 2;
 /// A limit is lifted once no request has met it for this long.
 const LASTS: Duration = Duration::from_secs(10);
 
-/// The waits that a run has met in this period.
+/// The waits that some runs have met in this period.
 #[derive(Default)]
 pub struct Waits {
     total: Duration,
-    count: u32,
+    /// How many runs have met any.
+    runs: u32,
     longest: Option<Wait>,
 }
 
 impl Waits {
     pub fn add(&mut self, wait: Wait) {
-        self.join(Waits { total: wait.time, count: 1, longest: Some(wait) });
+        self.join(Waits { total: wait.time, runs: u32::from(self.runs == 0), longest: Some(wait) });
     }
 
     fn join(&mut self, other: Waits) {
         self.total = self.total.saturating_add(other.total);
-        self.count += other.count;
+        self.runs += other.runs;
         self.longest = Wait::longer(self.longest, other.longest);
     }
 
     fn shortage(&self) -> Option<Overloaded> {
-        self.longest.filter(|_| self.total > MAX_MEAN_WAIT * self.count).map(|wait| wait.cause())
+        self.longest.filter(|_| self.total > MAX_MEAN_WAIT * self.runs).map(|wait| wait.cause())
     }
 }
 

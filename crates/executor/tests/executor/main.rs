@@ -4,6 +4,7 @@ mod callees;
 mod calling;
 mod cancelling;
 mod chains;
+mod crowds;
 mod evictions;
 mod guards;
 mod late_writes;

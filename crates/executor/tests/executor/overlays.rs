@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::{Stamp, Time, View};
-use hence_lattice::{Family, Kind, Op, Origin, Record, Value, Write};
+use hence_lattice::{Family, Feed, Kind, Op, Origin, Record, Value, Write};
 use hence_runtime::Limits;
 use hence_wire::message::append::Append;
 use hence_wire::message::invoke::{Invoke, Outcome};
@@ -16,8 +16,8 @@ use hence_wire::{Machine, Peer};
 
 use crate::rig::{FRONTIER, Outbox, address, call_at, start_among};
 
-const APP: &str = "import { map, memo, mutation, query, register } from 'hence';
-    const pages = register('pages'), staff = map('staff');
+const APP: &str = "import { feed, memo, mutation, query, register } from 'hence';
+    const pages = register('pages'), staff = feed('staff');
     const first = memo(async (ctx) => { const [item] = await pages.get(ctx, 'a'); console.log(); return item });
     export const recall = mutation(async (ctx) => {
       const before = [await first.get(ctx), await first.get(ctx), await first.get(ctx)];
@@ -30,14 +30,14 @@ const APP: &str = "import { map, memo, mutation, query, register } from 'hence';
       return [one === other, one[0], (await pages.get(ctx, 'a'))[0]];
     });
     export const leaf = query(() => {});
-    export const card = query(async (ctx) => (await staff.get(ctx, 'a', '1'), ctx.call(leaf)));
+    export const card = query(async (ctx) => (await staff.newest(ctx, 'a', 1), ctx.call(leaf)));
     export const hire = mutation(async (ctx) => {
-      await staff.entries(ctx, 'a');
-      staff.put(ctx, 'a', 'new', 1);
+      await staff.newest(ctx, 'a', 4000);
+      staff.append(ctx, 'a', 1);
       return (await Promise.all(Array.from({ length: 300 }, () => ctx.call(card)))).length;
     });";
 
-/// Calls a function in each of two sessions, which have just filled a page with 2s and with 3s. Stores have a map of 4 MB.
+/// Calls a function in each of two sessions, which have just filled a page with 2s and with 3s. Stores have a feed of 4 MB.
 /// Returns the results, and how many lines were logged.
 fn call_twice(function: &str) -> ([String; 2], usize) {
     let (io, lines) = (&mut Outbox::default(), Rc::new(Cell::new(0)));
@@ -48,13 +48,7 @@ fn call_twice(function: &str) -> ([String; 2], usize) {
     io.region.as_ref().unwrap().resize_memos(1 << 20);
     io.step = Duration::from_micros(500);
     let origin = |time| Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
-    let mut staff = Value::empty(Kind::Map);
-    for name in 0..4000 {
-        staff.apply(
-            &Op::AssignField(name.to_string().into(), Some("1".repeat(1000).as_str().into())),
-            &origin(1),
-        );
-    }
+    let staff = Value::Feed(Box::new(Feed::new(4000, 4000, &vec!["1".repeat(1000); 4000])));
     let directory = Arc::new(Directory { ledgers: vec![vec![address(20)]], ..Directory::default() });
     let results = [2, 3].map(|time| {
         let op = Op::Assign(Some(format!("{:?}", [time; 1000]).as_str().into()));
@@ -72,7 +66,7 @@ fn call_twice(function: &str) -> ([String; 2], usize) {
             executor.poll(io);
             for (server, message) in std::mem::take(&mut io.misses) {
                 let Miss::Read { id, query, .. } = message else { continue };
-                let stored = |kind| Some(if kind == Kind::Map { staff.clone() } else { Value::empty(kind) });
+                let stored = |kind| Some(if kind == Kind::Feed { staff.clone() } else { Value::empty(kind) });
                 let values = Ok(query.wants.iter().map(|want| stored(want.key.family.kind())).collect());
                 executor.receive(server, Miss::Filled { id, values, timing: Default::default() }.into(), io);
             }
@@ -99,7 +93,7 @@ fn a_sessions_last_write_is_decoded_once_for_that_request_and_serves_no_other() 
 }
 
 #[test]
-fn callees_that_wait_do_not_each_hold_a_copy_of_a_map_that_was_written() {
+fn callees_that_wait_do_not_each_hold_a_copy_of_a_feed_that_was_written() {
     assert_eq!(call_twice("hire").0, ["300", "300"]);
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();

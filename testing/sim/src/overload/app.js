@@ -55,10 +55,3 @@ export const thread = query(async (ctx, { user }) => {
   spend(15);
   await cells.get(ctx, `replies${user}`);
 });
-
-export const part = query(async () => spend(10_000));
-
-// It takes a tenth of a second, and queues again for each part.
-export const report = query(async (ctx) => {
-  for (let parts = 0; parts < 10; parts++) await ctx.call(part, {});
-});

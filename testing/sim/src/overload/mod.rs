@@ -79,18 +79,6 @@ fn a_burst_into_half_warm_caches_is_over_when_it_ends() {
     simulate(|round_trip| burst(round_trip, 2.0, 0..2 * USERS.end));
 }
 
-/// One call for each client is 100 s of work.
-#[test]
-fn requests_of_many_steps_are_answered_at_capacity_however_many_clients_come() {
-    on_a_large_stack(|| {
-        let mut rig = Rig::warm(NEAR, 0..0);
-        let start = rig.cluster.world.now();
-        rig.persist("report", 0..3000, 40 * SECOND);
-        let all = rig.all(&(start..rig.cluster.world.now()));
-        assert!(all.answered_a_second() > 20.0, "{all}");
-    });
-}
-
 /// A burst makes the queues shed, and the retries of 6,000 clients keep them so. To serve each once takes about a second.
 #[test]
 fn a_client_that_keeps_retrying_gets_its_turn() {
