@@ -153,12 +153,24 @@ fn known_issue_an_imported_post_is_erased_only_once_it_is_migrated() {
     assert_eq!(cluster.run("state murmurline posts old"), "null", "it is still stored");
 }
 
+/// Pages through Bob's timeline, whose posts are out of order in that feed.
+fn page_through(family: &'static str, owner: &str) {
+    let mut ids = Vec::from_iter((0..70).map(|number| format!("p{:02}", number * 31 % 70)));
+    let feeds = [(family, owner.into(), json!(ids)), ("pulledAuthors", "@bob".into(), json!(["@ada"]))];
+    let (_cluster, key) = imported(ids.iter().map(|id| old_post(id)).chain(feeds));
+    let shown = Client { user: Some("@bob".into()), ..key }.call("myTimeline", json!({ "pages": 10 })).ok();
+    let shown = Vec::from_iter(shown["items"].as_array().unwrap().iter().map(|item| item["id"].clone()));
+    ids.sort_by(|one, other| other.cmp(one));
+    assert_eq!(shown, ids, "a post is skipped or repeated");
+}
+
 #[test]
 fn pages_give_each_post_once_in_whatever_order_they_reached_the_inbox() {
-    let mut ids = Vec::from_iter((0..70).map(|number| format!("p{:02}", number * 31 % 70)));
-    let (_cluster, key) =
-        imported(ids.iter().map(|id| old_post(id)).chain([("inbox", "@bob".into(), json!(ids))]));
-    let shown = Client { user: Some("@bob".into()), ..key }.call("myTimeline", json!({ "pages": 10 })).ok();
-    ids.sort_by(|one, other| other.cmp(one));
-    assert_eq!(Vec::from_iter(shown["items"].as_array().unwrap().iter().map(|item| item["id"].clone())), ids);
+    page_through("inbox", "@bob");
+}
+
+#[test]
+#[should_panic(expected = "a post is skipped or repeated")]
+fn known_issue_pages_skip_posts_of_an_outbox_that_is_out_of_order() {
+    page_through("outbox", "@ada");
 }
