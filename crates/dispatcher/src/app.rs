@@ -7,7 +7,7 @@ use std::time::Duration;
 use hence_causal::{Stamp, StartId, Time};
 use hence_jobs::outgoing::Exchange;
 use hence_jobs::queue::{Bucket, Field, Stored};
-use hence_jobs::{Hidden, Now, expiry, timer};
+use hence_jobs::{Hidden, Now, SNAPSHOT_LAG, expiry, timer};
 use hence_lattice::{Elements, Family, Json, Key, Op, Selector, Text, Value, Write};
 use hence_wire::flow::Flow;
 use hence_wire::map::{self, Map, NodeId, Role, Timer};
@@ -34,8 +34,6 @@ const READ_PAUSE: Duration = Duration::from_millis(50);
 pub const SWEEP_EVERY: Duration = Duration::from_millis(100);
 /// A step is prompt if it takes less than this part of the limit on a request.
 const PROMPT: u32 = 6;
-/// A job need not wait for a snapshot to make up so much of its way to the date.
-const SNAPSHOT_LAG: Duration = Duration::from_secs(1);
 /// Snapshots move on no more often than this.
 const TICK: Duration = Duration::from_millis(10);
 const LOG_EVERY: Duration = Duration::from_secs(10);
@@ -46,12 +44,19 @@ pub struct Context<'a> {
     pub node: NodeId,
     /// The store has shown every change up to this time.
     pub frontier: Time,
+    pub date_jumped: Option<Time>,
     /// In milliseconds since 1970.
     pub date: u64,
     /// The stores that cannot be relied on to start all their jobs.
     pub down: &'a [NodeId],
     pub gateways: &'a mut Gateways<Started>,
     pub io: &'a mut dyn Io,
+}
+
+impl Context<'_> {
+    fn now(&self, reading: &Reading) -> Now {
+        Now { date: self.date, time: reading.snapshot, jumped: self.date_jumped }
+    }
 }
 
 /// A step that a gateway has yet to answer for.
@@ -345,7 +350,7 @@ impl App {
             }
             let Some(Stored { task, progress, lead, .. }) = Stored::parse(json) else { continue };
             let Field { job, at, .. } = field;
-            let ripe = lead.time_of(at) - SNAPSHOT_LAG;
+            let ripe = lead.ripe(at, cx.now(reading)) - SNAPSHOT_LAG;
             if is_timed && ripe > reading.snapshot {
                 unripe.push((field, ripe));
                 continue;
@@ -385,7 +390,7 @@ impl App {
                 break;
             }
             rest = Some(field).filter(|_| page.len() == reading.expiries_a_page && field > cursor);
-            match expiry::lead_of(json).time_of(field.at) {
+            match expiry::ripe(field.at, json, cx.now(reading)) {
                 _ if self.deleted_family.as_ref().is_some_and(|it| expiry::is_of(it, json)) => {}
                 fence if fence > reading.snapshot => unripe.push((field, fence)),
                 _ => {
@@ -415,7 +420,7 @@ impl App {
         cx: &mut Context,
     ) -> Option<Field> {
         let (function, state) = (source.id(), state.and_then(timer::State::parse).unwrap_or_default());
-        let now = Now { date: cx.date, time: reading.snapshot };
+        let now = cx.now(reading);
         let timer = self.timers.get(&function)?;
         let schedule = timer::schedule(timer);
         let is_set_anew = !self.crons.are_unbroken || state.is_new_to(timer);

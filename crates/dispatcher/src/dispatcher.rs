@@ -43,7 +43,16 @@ fn context<'a>(
     io: &'a mut dyn Io,
 ) -> Option<Context<'a>> {
     let (map, date) = (uplink.map()?, uplink.date(io.now())?.as_millis());
-    Some(Context { map, node: uplink.node(), frontier, date, down: &uplink.pulse().lacking, gateways, io })
+    Some(Context {
+        map,
+        node: uplink.node(),
+        frontier,
+        date,
+        date_jumped: uplink.date_jumped(),
+        down: &uplink.pulse().lacking,
+        gateways,
+        io,
+    })
 }
 
 /// The replicas that start the jobs of a place before this node does. `None` if it is no replica.

@@ -10,6 +10,8 @@ use crate::agenda::{Agenda, Source};
 
 /// A source is read again this much later for each further page that was passed over, which bounds the work.
 const PAUSE_A_PAGE: Duration = Duration::from_millis(200);
+/// Clocks that are corrected may make a job due sooner than it seemed.
+const LOOK_AGAIN: Duration = Duration::from_secs(10);
 
 struct Passed {
     first: Field,
@@ -26,6 +28,7 @@ impl Unripe {
     pub fn pass_over(&mut self, source: &Source, fields: &[(Field, Time)], now: Time) {
         let least = |one: (Field, Time), other: (Field, Time)| (one.0.min(other.0), one.1.min(other.1));
         let Some((first, ripe)) = fields.iter().copied().reduce(least) else { return };
+        let ripe = ripe.min(now + LOOK_AGAIN);
         let extend = |it: &mut Passed| {
             it.not_before = it.not_before + PAUSE_A_PAGE * u32::from(first > it.first);
             (it.first, it.ripe) = least((it.first, it.ripe), (first, ripe));

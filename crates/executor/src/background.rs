@@ -119,7 +119,7 @@ impl Job {
     }
 
     pub(crate) fn now(&self) -> Now {
-        Now { date: self.scope.now.as_millis(), time: self.scope.view.snapshot() }
+        Now { date: self.scope.now.as_millis(), time: self.scope.view.snapshot(), jumped: self.date_jumped }
     }
 
     /// The least that its `ctx.now()` may be.

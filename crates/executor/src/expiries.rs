@@ -1,23 +1,51 @@
 //! Between a run and its attempt: reads the dates of the keys that it clears, and adds the writes that change those.
 //! `hence_jobs::expiry` has the design.
 
+use std::rc::Rc;
+use std::time::Duration;
+
 use hence_causal::{Time, View};
 use hence_jobs::Hidden;
-use hence_jobs::expiry::{Changes, Conclusion, Dates, OUTRUN};
+use hence_jobs::expiry::{Batch, Changes, Conclusion, Dates, Fenced, OUTRUN};
 use hence_lattice::{Op, Part, Selector, Write};
 use hence_runtime::{Host, Question};
+use hence_wire::Moment;
+use hence_wire::map::Manifest;
 use hence_wire::message::append::{Attempt, Claim, Issued, Terms};
 use hence_wire::message::dispatch::Action;
 use hence_wire::message::invoke::Outcome;
 use rand::Rng;
 
 use crate::claim;
-use crate::job::{Call, CallId, JobId, Work};
+use crate::job::{Call, CallId, Job, JobId, Stage, Work};
+
+/// A function with many keys may never end before the next of them expires.
+const MAX_RERUNS: u8 = 8;
+
+/// What a job keeps from one view to the next.
+#[derive(Default)]
+pub struct Progress {
+    /// It waits for a later view, in which only the dates are read again.
+    set_aside: Option<Box<Unfinished>>,
+    reruns: u8,
+}
 
 /// An attempt that waits for some keys' dates.
 pub struct Unfinished {
     attempt: Attempt,
-    changes: Changes,
+    clears: Clears,
+}
+
+enum Clears {
+    Batch(Batch),
+    /// With how long its function took.
+    Request(Changes, Duration),
+}
+
+/// What is needed to take an attempt back if it misses its fence.
+pub struct AtFence {
+    clears: Clears,
+    own_writes: usize,
 }
 
 pub enum Next {
@@ -29,67 +57,121 @@ pub enum Next {
     Restart(View),
 }
 
+impl Job {
+    /// Takes the verdict on its attempt, if that was a preliminary. The dates will show whether it was saved.
+    pub(crate) fn after_preliminary(&mut self, token: &View) -> Option<Next> {
+        let next = self.run.preliminaries.as_mut()?.pop();
+        // What it then writes is stamped above all that it has read.
+        self.scope.view.raise(token.ceiling());
+        Some(next.map_or(Next::Restart(View::default()), Next::SubmitFirst))
+    }
+
+    /// Sets its attempt aside, if that needs this token only because it has missed its fence.
+    pub(crate) fn after_fence(&mut self, token: &View) -> Option<Next> {
+        let AtFence { clears, own_writes } = *self.run.at_fence.take()?;
+        let sent = &self.submission()?.attempt;
+        let reached = sent.terms.fence.map(View::at).filter(|reached| reached == token)?;
+        let mut attempt = Attempt { link: None, ..Attempt::clone(sent) };
+        attempt.writes.truncate(own_writes);
+        self.expiries.set_aside = Some(Box::new(Unfinished { attempt, clears }));
+        Some(Next::Restart(reached))
+    }
+}
+
 impl Work {
     /// Takes the attempt of a run that has ended.
-    pub(crate) fn change_dates(&mut self, id: JobId, mut attempt: Attempt) -> Next {
-        match self.changes(id, &mut attempt.writes) {
-            Some(changes) => self.finish_attempt(id, Unfinished { attempt, changes }).unwrap_or(Next::Wait),
+    pub(crate) fn change_dates(&mut self, id: JobId, mut attempt: Attempt, now: Moment) -> Next {
+        match self.clears(id, &mut attempt.writes, now) {
+            Some(clears) => {
+                self.finish_attempt(id, Unfinished { attempt, clears }, now).unwrap_or(Next::Wait)
+            }
             None => Next::Submit(attempt),
         }
     }
 
     /// Goes on with the attempt for which this call has been reading, if it is no function's.
-    pub(crate) fn resume_attempt(&mut self, call: CallId) -> Option<(JobId, Next)> {
+    pub(crate) fn resume_attempt(&mut self, call: CallId, now: Moment) -> Option<(JobId, Next)> {
         let id = self.calls.get(&call)?.job;
         let unfinished = self.jobs.get_mut(&id)?.run.unfinished.take()?;
         self.calls.remove(&call);
-        Some((id, self.finish_attempt(id, *unfinished).unwrap_or(Next::Wait)))
+        Some((id, self.finish_attempt(id, *unfinished, now).unwrap_or(Next::Wait)))
     }
 
-    fn changes(&self, id: JobId, writes: &mut Vec<Write>) -> Option<Changes> {
+    /// Goes on with the attempt that a job has set aside, if any, now that it has its new view.
+    pub(crate) fn take_up_attempt(
+        &mut self,
+        id: JobId,
+        manifest: &Rc<Manifest>,
+        now: Moment,
+    ) -> Option<Next> {
+        let job = self.jobs.get_mut(&id)?;
+        // Else others with its guard have come between.
+        let unfinished = job.expiries.set_aside.take().filter(|_| job.scope.unsaved.is_empty())?;
+        job.scope.now = job.dated.0 + now.since(job.dated.1);
+        (job.stage, job.since, job.run.manifest) = (Stage::Running, now, Some(manifest.clone()));
+        Some(self.finish_attempt(id, *unfinished, now).unwrap_or(Next::Wait))
+    }
+
+    fn clears(&self, id: JobId, writes: &mut Vec<Write>, now: Moment) -> Option<Clears> {
         let job = self.jobs.get(&id)?;
         let manifest = job.run.manifest.as_ref()?;
         let app = manifest.namespace(self.usual_job_writer.app());
         if let Some(step) = job.step.as_ref().filter(|step| matches!(step.action, Action::Expire { .. })) {
-            return (step.starter != OUTRUN).then(|| Changes::of_batch(&job.root.arguments, app));
+            return (step.starter != OUTRUN).then(|| Clears::Batch(Batch::parse(&job.root.arguments, app)));
         }
         if !job.has_had_jobs && !manifest.families.contains_key(Hidden::Jobs.name()) {
             return None;
         }
         let may_clear = writes.iter().any(|write| matches!(write.op, Op::Clear))
             || self.job_writer(id).count_scheduled(writes) > 0;
-        may_clear.then(|| Changes::take(writes, app, &manifest.families))
+        let took = (job.dated.0 + now.since(job.dated.1)).since(job.scope.now);
+        may_clear.then(|| Clears::Request(Changes::take(writes, app, &manifest.families, job.now()), took))
     }
 
-    fn finish_attempt(&mut self, id: JobId, Unfinished { mut attempt, changes }: Unfinished) -> Option<Next> {
-        let Some(dates) = self.read_dates(id, &changes) else {
-            self.jobs.get_mut(&id)?.run.unfinished = Some(Box::new(Unfinished { attempt, changes }));
+    fn finish_attempt(&mut self, id: JobId, unfinished: Unfinished, now: Moment) -> Option<Next> {
+        let Some(dates) = self.read_dates(id, &unfinished.clears) else {
+            self.jobs.get_mut(&id)?.run.unfinished = Some(Box::new(unfinished));
             return None;
         };
-        let job = self.jobs.get_mut(&id)?;
-        Some(match changes.conclude(dates, job.now()) {
-            Conclusion::Save { writes, fence } => {
-                if job.step.as_ref().is_some_and(|step| matches!(step.action, Action::Expire { .. })) {
-                    attempt.terms.upkeep = 0..attempt.writes.len() + writes.len();
-                }
+        let (job, mut attempt) = (self.jobs.get_mut(&id)?, unfinished.attempt);
+        let (mut changes, took) = match unfinished.clears {
+            Clears::Request(changes, took) => (changes, took),
+            Clears::Batch(batch) => {
+                attempt.writes.extend(batch.conclude(&dates, job.now()));
+                attempt.terms.upkeep = 0..attempt.writes.len();
+                return Some(Next::Submit(attempt));
+            }
+        };
+        let may_run_again = job.expiries.reruns < MAX_RERUNS && now + took < job.deadline;
+        let conclusion = changes.conclude(&dates, job.now(), may_run_again);
+        let (clears, is_sure) = (Clears::Request(changes, took), job.scope.unsaved.is_empty());
+        let next = match conclusion {
+            Conclusion::Save(Fenced { writes, fence }) => {
+                let own_writes = attempt.writes.len();
+                job.run.at_fence =
+                    fence.filter(|_| is_sure).map(|_| Box::new(AtFence { clears, own_writes }));
                 attempt.writes.extend(writes);
                 attempt.terms.fence = fence;
-                Next::Submit(attempt)
+                job.scope.view.clone_from(&attempt.view);
+                return Some(Next::Submit(attempt));
             }
-            Conclusion::Wait(fence) => Next::Restart(View::at(fence)),
             // What it has read may never be saved. With a newer token it waits for the verdicts.
-            Conclusion::First(_) if !job.scope.unsaved.is_empty() => {
-                Next::Restart(View::at(Time(attempt.view.ceiling().0 + 1)))
+            _ if !is_sure => return Some(Next::Restart(View::at(Time(attempt.view.ceiling().0 + 1)))),
+            Conclusion::RunAgain => {
+                job.expiries.reruns += 1;
+                return Some(Next::Restart(View::default()));
             }
+            Conclusion::Wait(time) => Next::Restart(View::at(time)),
             Conclusion::First(records) => {
                 let app = job.run.manifest.as_ref()?.namespace(self.usual_job_writer.app());
-                let attempts = records.into_iter().map(|(guard, writes)| {
+                let view = &job.scope.view;
+                let attempts = records.into_iter().map(|(guard, Fenced { writes, fence })| {
                     let key = u128::from(self.random.next_u64()) << 64 | u128::from(self.random.next_u64());
                     Attempt {
-                        claim: Claim { key, issued: Issued::After(attempt.view.snapshot()), ..attempt.claim },
+                        claim: Claim { key, issued: Issued::After(view.snapshot()), ..attempt.claim },
                         guard: Some(claim::app_guard(app, guard.as_u128())),
-                        view: attempt.view.clone(),
-                        terms: Terms { upkeep: 0..writes.len(), ..Terms::default() },
+                        view: view.clone(),
+                        terms: Terms { fence, upkeep: 0..writes.len(), ..Terms::default() },
                         writes,
                         outcome: Outcome::Returned("null".into()),
                         barrier: false,
@@ -100,18 +182,23 @@ impl Work {
                 });
                 Next::SubmitFirst(job.run.preliminaries.insert(attempts.collect()).pop()?)
             }
-        })
+        };
+        job.expiries.set_aside = Some(Box::new(Unfinished { attempt, clears }));
+        Some(next)
     }
 
     /// Reads as a function would, in a call of its own. That stays as the job's first if anything is missed.
-    fn read_dates(&mut self, id: JobId, changes: &Changes) -> Option<Vec<Dates>> {
+    fn read_dates(&mut self, id: JobId, clears: &Clears) -> Option<Vec<Dates>> {
         let (call, job) = (self.new_id(), self.jobs.get_mut(&id)?);
         job.run.first_call = call;
         self.calls.insert(call, Call::new(id, job.root.function.clone(), job.root.arguments.clone()));
-        let (family, ids) = changes.to_read();
+        let (family, ids) = match clears {
+            Clears::Batch(batch) => batch.to_read(),
+            Clears::Request(changes, _) => changes.to_read(),
+        };
         let question =
             Question { call, mark: 0, family, selector: Selector::Page { after: None, limit: u32::MAX } };
-        let read = Vec::from_iter(ids.map(|id| {
+        let read = Vec::from_iter(ids.into_iter().map(|id| {
             let (Part::Entries(mut items), _) = self.read(&question, &id)? else {
                 unreachable!("it is a map")
             };

@@ -51,7 +51,11 @@ impl Executor {
             self.end(Some(ending), io);
             false
         });
-        self.admission.waiting = waiting;
+        for restarted in std::mem::replace(&mut self.admission.waiting, waiting) {
+            if !self.admit(restarted, now, io) {
+                self.admission.waiting.push(restarted);
+            }
+        }
     }
 
     /// False if the job must wait, and be tried again.
@@ -83,6 +87,10 @@ impl Executor {
             }
         }
         self.admission.choose_view(id, &directory, now, link, work, io)?;
+        if let Some(next) = work.take_up_attempt(id, &manifest, now) {
+            self.after_dates(id, next, io);
+            return Ok(());
+        }
         admission::start(id, manifest, now, &runner.remote, work, io)
     }
 
@@ -111,7 +119,7 @@ impl Executor {
             let time = if steps == 0 { Duration::MAX } else { MAX_TURN.saturating_sub(last.since(began)) };
             let Some((queue, wake)) = self.work.ready.pop(time) else { return };
             if let Wake::Resume(call) = wake
-                && let Some((id, next)) = self.work.resume_attempt(call)
+                && let Some((id, next)) = self.work.resume_attempt(call, last)
             {
                 self.after_dates(id, next, io);
                 continue;
@@ -214,7 +222,7 @@ impl Executor {
         let Some(job) = self.work.jobs.get(&id) else { return };
         match commit::attempt(job, outcome, writes, &self.runner.programs, io.now()) {
             Some(attempt) => {
-                let next = self.work.change_dates(id, attempt);
+                let next = self.work.change_dates(id, attempt, io.now());
                 self.after_dates(id, next, io);
             }
             None => self.refuse(id, Refusal::Unavailable, io),
@@ -288,6 +296,9 @@ impl Executor {
             }
             Next::Earlier(settled) => self.settle(id, settled, false, io),
             Next::LostRace(token) => {
+                if let Some(next) = job.after_preliminary(&token).or_else(|| job.after_fence(&token)) {
+                    return self.after_dates(id, next, io);
+                }
                 self.guard_queues.lost_race(job, io.now());
                 self.restart(id, &token, io.now());
             }
@@ -328,12 +339,8 @@ impl Executor {
         io: &mut dyn Io,
     ) {
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
-        if let Some(preliminaries) = &mut job.run.preliminaries {
-            job.scope.view.unite(&token);
-            return match preliminaries.pop() {
-                Some(attempt) => self.begin_attempt(id, attempt, io),
-                None => self.restart(id, &token, io.now()),
-            };
+        if let Some(next) = job.after_preliminary(&token) {
+            return self.after_dates(id, next, io);
         }
         if let Some(Failure::Moved(guard)) = Failure::of(&outcome) {
             job.follow_move(guard, &outcome);

@@ -14,6 +14,9 @@ use hence_causal::Time;
 use hence_wire::message::control::{DateBounds, Pulse};
 use hence_wire::{Moment, Peer};
 
+/// Cluster time follows no larger change of the date at once.
+const JUMP: Duration = Duration::from_secs(30);
+
 /// A date, and when it was heard.
 #[derive(Clone, Copy)]
 struct Reading {
@@ -39,6 +42,10 @@ struct HeardBounds {
 pub(crate) struct Date {
     votes: BTreeMap<Peer, Reading>,
     median: Option<Reading>,
+    /// The last median that had not jumped, or that cluster time had taken up.
+    settled: Option<Reading>,
+    /// The cluster time at which the median left that.
+    pub jumped: Option<Time>,
     /// The bounds whose oldest reading is the newest.
     bounds: Option<HeardBounds>,
 }
@@ -79,7 +86,17 @@ impl Date {
         }
         dates.sort_unstable();
         self.median = Some(Reading { date: dates[dates.len() / 2], heard: now });
+        let median = dates[dates.len() / 2];
+        match self.settled.is_none_or(|settled| agree(median, settled.at(now))) || agree(median, pulse.closed)
+        {
+            true => (self.settled, self.jumped) = (self.median, None),
+            false => self.jumped = self.jumped.or(Some(pulse.closed)),
+        }
     }
+}
+
+fn agree(one: Time, other: Time) -> bool {
+    one.since(other).max(other.since(one)) <= JUMP
 }
 
 #[cfg(test)]
@@ -108,6 +125,15 @@ mod tests {
         assert_eq!(after(&[(1, NEW), (2, OLD)]).at(Moment(0)), Some(NEW));
         assert_eq!(after(&[(1, OLD), (2, NEW)]).at(Moment(0)), Some(OLD));
         assert_eq!(after(&[(1, OLD), (2, OLD), (3, OLD), (1, NEW), (2, NEW)]).at(Moment(0)), Some(NEW));
+    }
+
+    #[test]
+    fn a_date_has_jumped_until_it_is_put_back_or_cluster_time_takes_it_up() {
+        assert!(after(&[(1, NEW)]).jumped.or(after(&[(1, OLD), (1, NEW), (1, OLD)]).jumped).is_none());
+        let mut date = after(&[(1, OLD), (1, NEW), (1, NEW)]);
+        assert!(date.jumped.is_some());
+        date.hear(Peer::Caller(1), &Pulse { closed: NEW, ..pulse(NEW, Moment(0)) }, LIFE, Moment(0));
+        assert!(date.jumped.is_none());
     }
 
     #[test]

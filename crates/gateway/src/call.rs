@@ -196,6 +196,7 @@ impl Directory {
         let Session { view: token, seen, maybe_seen } = self.signer.read(session)?;
         let request = Request {
             busy_guard: None,
+            date_jumped: None,
             has_had_jobs: hence_jobs::are_retired_in(app),
             id: 0,
             app: name.clone(),

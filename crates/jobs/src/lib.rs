@@ -35,7 +35,7 @@ pub mod timer;
 
 use hence_lattice::{Family, Kind, Text};
 use hence_wire::map::{App, Declaration};
-pub use lead::{Lead, Now};
+pub use lead::{Lead, Now, SNAPSHOT_LAG};
 
 /// The most jobs that one request may schedule, and the most that each one's arguments may take, as JSON.
 pub const MAX_JOBS_A_REQUEST: usize = 1000;

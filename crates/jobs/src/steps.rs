@@ -122,7 +122,7 @@ impl Writer {
     /// The write that makes a job. With no date `at` it is due at once.
     pub fn schedule(&self, job: Uuid, task: Task, guard: Option<u128>, at: Option<u64>, now: Now) -> Write {
         let progress = Progress { guard: guard.map(Uuid::from_u128), ..Progress::default() };
-        let field = Field { at: now.date.max(at.unwrap_or(0)), job, step: 0 };
+        let field = Field { at: at.map_or(now.date, |at| now.or_later(at)), job, step: 0 };
         self.enqueue((field, now.lead()), at.is_some(), task, progress)
     }
 

@@ -60,11 +60,11 @@ impl State {
         if let since @ Some(_) = deployed.filter(|&it| self.last < it && it <= now.date + FAR_AHEAD) {
             return (Action::SetTimer { schedule: schedule(timer), since }, 0, Time::ZERO);
         }
-        let Some(lead) = self.lead.filter(|lead| lead.0 > 0 && self.last > now.date + FAR_AHEAD) else {
+        let Some(lead) = self.lead.filter(|lead| lead.ms > 0 && self.last > now.date + FAR_AHEAD) else {
             let (action, at) = self.next(timer);
-            return (action, at, self.lead.filter(|_| at > 0).map_or(Time::ZERO, |lead| lead.time_of(at)));
+            return (action, at, self.lead.filter(|_| at > 0).map_or(Time::ZERO, |lead| lead.ripe(at, now)));
         };
-        let ago = now.time.since(lead.time_of(self.last)).as_millis() as u64;
+        let ago = now.time.since(lead.time()).as_millis() as u64;
         let last = self.agreed.max((now.date + MAX_ERROR).saturating_sub(ago));
         let (mut action, at) = State { last, retry_at: None, ..*self }.next(timer);
         if let Action::RunTimer { before, .. } = &mut action {
@@ -85,7 +85,7 @@ impl State {
             _ => next_period(timer, self.last),
         };
         let at = next_period.into_iter().chain(self.retry_at).fold(crate::MAX_DATE, u64::min);
-        let agreed = if self.lead.is_some_and(|lead| lead.0 > 0) { self.agreed } else { self.last };
+        let agreed = if self.lead.is_some_and(|lead| lead.ms > 0) { self.agreed } else { self.last };
         (Action::RunTimer { at, schedule, agreed, before: None }, at)
     }
 

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::json;
 
+use crate::backups::now_ms;
 use crate::harness::{Client, Cluster, eventually, together};
 
 const CODES: &str = "import { counter, mutation, query, register } from 'hence';
@@ -18,6 +19,17 @@ const EXPIRING: &str = "
       const at = (Math.floor(ctx.now() / 500) + 1) * 500;
       calls.add(ctx, id, 1), calls.clear(ctx, id, { at });
       return [at, await calls.get(ctx, id)];
+    });
+    export const mark = mutation(async (ctx, { lookups }) => {
+      codes.put(ctx, 'mark', true), codes.clear(ctx, 'mark', { at: ctx.now() + 500 });
+      for (let i = 0; i < lookups; i++) await codes.get(ctx, ctx.uuid());
+    });
+    export const open = mutation((ctx, { from, first }) => {
+      for (let i = from; i < from + 1000; i++) codes.put(ctx, `${i}`, 'old'), codes.clear(ctx, `${i}`, { at: first + 20 * i });
+    });
+    export const reuseAll = mutation((ctx) => {
+      for (let i = 0; i < 5000; i++) codes.clear(ctx, `${i}`), codes.put(ctx, `${i}`, 'new');
+      return ctx.now();
     });";
 
 fn serving() -> (Cluster, Client) {
@@ -67,4 +79,40 @@ fn a_rate_limit_counts_every_call_in_its_own_window() {
     for window in hits.chunk_by(|one, other| one.0 == other.0) {
         assert!(window.iter().map(|&(_, count)| count).eq(1..=window.len()), "{window:?}");
     }
+}
+
+#[test]
+fn many_keys_can_be_cleared_and_reused_while_they_expire() {
+    let (_cluster, mut client) = serving();
+    let first = now_ms();
+    for from in (0..5000).step_by(1000) {
+        client.call("open", json!({"from": from, "first": first})).ok();
+    }
+    let sent = now_ms();
+    let ran = client.send("reuseAll", "once", json!({})).ok().as_u64().unwrap();
+    assert!(ran < sent + 20_000, "it has run again and again");
+    std::thread::sleep(Duration::from_secs(1));
+    let ids = Vec::from_iter((0..5000).map(|id: u32| id.to_string()));
+    assert!(client.call("read", json!({"ids": ids})).ok() == json!(vec!["new"; 5000]));
+}
+
+#[test]
+fn a_renewal_that_outlasts_its_keys_life_is_saved_beside_quick_ones() {
+    let (_cluster, mut client) = serving();
+    let mut is_slow = |lookups: &u32| {
+        let began = Instant::now();
+        client.call("mark", json!({"lookups": lookups})).ok();
+        began.elapsed() > Duration::from_secs(2)
+    };
+    let lookups = [500, 1000, 2000, 4000, 8000].into_iter().find(&mut is_slow).unwrap_or(16_000);
+    let mut quick = client.stranger();
+    quick.call("mark", json!({})).ok();
+    let slow = std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_millis(200));
+        client.send("mark", "once", json!({"lookups": lookups})).ok()
+    });
+    while !slow.is_finished() {
+        quick.call("mark", json!({})).ok();
+    }
+    assert!(slow.join().unwrap().is_null());
 }

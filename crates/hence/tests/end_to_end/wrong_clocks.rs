@@ -16,6 +16,9 @@ const APP: &str = "import { counter, mutation, query } from 'hence';
       const at = ctx.now() + 30 * 86_400_000;
       counts.add(ctx, 'kept', 1), counts.clear(ctx, 'kept', { at }), ctx.schedule(add, { id: 'late' }, { at });
     });
+    export const extend = mutation((ctx, { id }) => {
+      counts.clear(ctx, 'kept', { at: +id }), ctx.schedule(add, { id: 'late' }, { at: +id });
+    });
     export const soon = mutation((ctx) => ctx.schedule(add, { id: 'soon' }, { at: ctx.now() + 1500 }));
     export const count = query((ctx, { id }) => counts.get(ctx, id));
     export const now = query((ctx) => ctx.now());";
@@ -77,6 +80,33 @@ fn nothing_comes_due_early_if_the_clocks_are_fast_or_slow_for_a_while() {
         it.await_a_timed_job();
     }
     assert_eq!([it.count("kept"), it.count("late")], [2, 0]);
+}
+
+#[test]
+fn a_right_date_that_is_given_under_wrong_clocks_is_kept_to() {
+    let mut it = Clocked::serving(APP, "");
+    it.call("keep", "");
+    it.set_clock(FORTY_DAYS);
+    it.call("extend", &(now_ms() + 31 * 86_400_000).to_string());
+    it.await_a_timed_job();
+    assert_eq!([it.count("kept"), it.count("late")], [1, 0]);
+    it.set_clock(-FORTY_DAYS);
+    it.call("extend", &(now_ms() + 1000).to_string());
+    it.set_clock(0);
+    eventually("that date has come", || ([it.count("kept"), it.count("late")] == [0, 1]).then_some(()));
+}
+
+#[test]
+fn a_key_whose_date_passed_in_a_downtime_is_cleared_before_it_is_renewed() {
+    let mut it = Clocked::serving(APP, "");
+    it.call("keep", "");
+    it.cluster.run("down");
+    it.hardware.set(Condition { clock_ahead_s: FORTY_DAYS, ..Condition::SOUND }).unwrap();
+    let mut up = it.cluster.command("up --detach");
+    it.hardware.attach(&mut up);
+    succeeds(&mut up);
+    it.call("keep", "");
+    assert_eq!(it.count("kept"), 1);
 }
 
 #[test]

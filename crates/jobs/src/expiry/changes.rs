@@ -1,4 +1,7 @@
-//! What a request's clears, or a batch, do to the keys' dates.
+//! What a request's clears do to the keys' dates.
+//!
+//! The dates are read once the function has run, and again each time that its attempt comes too late for a fence. The
+//! function itself runs again only if a key to which it gives a date has expired under it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,70 +11,88 @@ use hence_lattice::{Family, Op, Text, Write};
 use hence_wire::map::Declaration;
 use uuid::Uuid;
 
-use super::dates::{self, Dates, Editor, Entry};
-use super::{Expiry, Queued};
+use super::Expiry;
+use super::dates::{self, Date, Dates, Editor, Entry};
+use crate::lead::{FOREIGN, SNAPSHOT_LAG};
 use crate::queue::{Bucket, Field};
-use crate::{Hidden, Lead, Now};
+use crate::{Hidden, Now};
 
-/// A repeat that comes after its date has cleared the key waits so many milliseconds longer. Requests that ran beside it
-/// may be giving the key a later date.
-pub(super) const GRACE: i64 = 5000;
-/// Once a date has come, a request waits for a fence that is no further off than this. Else the clocks have jumped.
-const MAX_WAIT: Duration = Duration::from_secs(1);
-/// A fence that is moved leaves a request at least so many milliseconds to be saved.
-const TIME_TO_SAVE: i64 = 100;
+/// Two executors' dates differ by less than so many milliseconds.
+const SKEW: u64 = 2000;
+/// After a downtime a fence may be an hour behind its date. Requests that see such a lead keep to the date instead. So one
+/// that sees at least `SURE_LEAD` may clear the key `SETTLED` after it, in milliseconds, if its snapshot is fresh.
+const SURE_LEAD: i64 = 28_000;
+const SETTLED: u64 = 5000;
+/// A hold doubles each time that the dates are read, and leaves time for each key, and each record that must be saved first.
+const FIRST_HOLD: Duration = Duration::from_millis(50);
+const HOLD_A_KEY: Duration = Duration::from_micros(20);
+const MAX_DOUBLINGS: u32 = 7;
+const HOLD_A_RECORD: Duration = Duration::from_millis(20);
 
-enum Change {
-    Ask(u64),
-    Clear,
-    /// A batch has found this field. If it `is_old`, it is from before keys had dates.
-    Due {
-        at: u64,
-        is_old: bool,
-    },
+/// What a request does to one key.
+struct Change {
+    key: Expiry,
+    /// Whether it has a plain clear.
+    clears: bool,
+    /// The last date that it asks for after any.
+    asks: Option<u64>,
+    /// The key's date in the function's own view.
+    seen: Option<u64>,
 }
 
-/// The keys whose dates an attempt may change. Those must be read before it is made.
+/// The keys whose dates a request may change. Those must be read before its attempt is made.
 pub struct Changes {
     app: Text,
     jobs: Family,
-    keys: BTreeMap<Uuid, (Expiry, Vec<Change>)>,
-    /// Those that remove a batch's fields.
-    removals: Vec<Write>,
+    keys: BTreeMap<Uuid, Change>,
+    /// When the function ran.
+    ran: Now,
+    /// How often the dates have been read.
+    reads: u32,
+    /// Whether a key has expired under the function.
+    is_stale: bool,
+}
+
+/// Writes that must not be stamped above the fence.
+#[derive(Default)]
+pub struct Fenced {
+    pub writes: Vec<Write>,
+    pub fence: Option<Time>,
 }
 
 pub enum Conclusion {
-    /// The attempt has these writes too, and must not be stamped above the fence.
-    Save { writes: Vec<Write>, fence: Option<Time> },
-    /// The request must run again, on this snapshot or a later one.
+    /// The attempt has these too.
+    Save(Fenced),
+    /// The dates must be read again, on this snapshot or a later one.
     Wait(Time),
-    /// It must run again once each of these has been saved, on its view and under that guard.
-    First(BTreeMap<Uuid, Vec<Write>>),
+    /// They must be read again once each of these has been tried, on the same view and under that guard.
+    First(BTreeMap<Uuid, Fenced>),
+    RunAgain,
 }
 
+/// A key with its dates.
+type Row<'a> = ((&'a Uuid, &'a Change), &'a Dates);
+
 impl Changes {
-    fn new(app: &str) -> Changes {
-        Changes {
-            app: app.into(),
-            jobs: Hidden::Jobs.family(app),
-            keys: BTreeMap::new(),
-            removals: Vec::new(),
-        }
-    }
-
-    fn add(&mut self, key: Expiry, change: Change) {
-        self.keys.entry(key.job()).or_insert((key, Vec::new())).1.push(change);
-    }
-
     /// Finds the clears among a function's writes to the `families` of `app`, and takes out those that have a date.
-    pub fn take(writes: &mut Vec<Write>, app: &str, families: &BTreeMap<Text, Declaration>) -> Changes {
-        let (mut changes, mut names) = (Changes::new(app), BTreeMap::new());
+    pub fn take(
+        writes: &mut Vec<Write>,
+        app: &str,
+        families: &BTreeMap<Text, Declaration>,
+        ran: Now,
+    ) -> Changes {
+        let (jobs, mut keys, mut names) = (Hidden::Jobs.family(app), BTreeMap::new(), BTreeMap::new());
+        let mut add = |key: Expiry, asks: Option<u64>| {
+            let change = keys.entry(key.job()).or_insert(Change { key, clears: false, asks, seen: None });
+            change.clears |= asks.is_none();
+            change.asks = asks;
+        };
         writes.retain(|write| {
-            if write.family == changes.jobs
+            if write.family == jobs
                 && let Some((key, name)) = Expiry::set_by(write)
                 && let Some(field) = Field::parse(name)
             {
-                changes.add(key, Change::Ask(field.at));
+                add(key, Some(field.at));
                 return false;
             }
             let kind = write.family.kind();
@@ -80,135 +101,138 @@ impl Changes {
                 && let Some(family) = *names.entry(write.family).or_insert_with(find)
             {
                 for id in &write.ids {
-                    changes.add(Expiry { family: family.clone(), kind, id: id.clone() }, Change::Clear);
+                    add(Expiry { family: family.clone(), kind, id: id.clone() }, None);
                 }
             }
             true
         });
-        changes
-    }
-
-    /// Those of a [batch](super::batch) with these arguments. A field that does not parse clears nothing.
-    pub fn of_batch(arguments: &str, app: &str) -> Changes {
-        let (bucket, fields): (Text, Vec<(Text, String)>) =
-            serde_json::from_str(arguments).unwrap_or_default();
-        let mut changes = Changes::new(app);
-        for (name, json) in fields {
-            if let (Some(Field { at, .. }), Ok(Queued { key, lead })) =
-                (Field::parse(&name), serde_json::from_str(&json))
-            {
-                changes.add(key, Change::Due { at, is_old: lead.is_none() });
-            }
-            let op = Op::AssignField(name, None);
-            changes.removals.push(Write { family: changes.jobs, op, ids: [bucket.clone()].into() });
-        }
-        changes
+        Changes { app: app.into(), jobs, keys, ran, reads: 0, is_stale: false }
     }
 
     /// Where the keys' dates are.
-    pub fn to_read(&self) -> (Family, impl Iterator<Item = Text>) {
-        (self.jobs, self.keys.keys().copied().map(dates::id))
+    pub fn to_read(&self) -> (Family, Vec<Text>) {
+        (self.jobs, self.keys.keys().copied().map(dates::id).collect())
     }
 
-    /// Takes those dates, in the same order, as they are in a view with the snapshot `now.time`.
-    pub fn conclude(self, dates: Vec<Dates>, now: Now) -> Conclusion {
+    /// Takes those dates, in the same order, as they are in a view with the snapshot `now.time`. If the function may not
+    /// run again, its writes follow any expiry that it has missed.
+    pub fn conclude(&mut self, dates: &[Dates], now: Now, may_run_again: bool) -> Conclusion {
         assert_eq!(dates.len(), self.keys.len(), "a key's dates have not been read");
-        let Changes { app, jobs, keys, removals: mut writes } = self;
-        let (mut fences, mut cleared, mut first) = (Vec::new(), Vec::new(), BTreeMap::new());
-        for ((&job, (key, changes)), mut dates) in keys.iter().zip(dates) {
-            if let Some((at, entry, fence)) = dates.latest()
-                && changes.iter().any(|change| change.replaces(at, entry))
-            {
-                if now.time >= fence {
-                    // A batch may be on its way to clear the key.
-                    let writes = first.entry(Bucket::of_expiry(job).guard()).or_default();
-                    let mut editor = Editor { jobs, job, key, writes };
-                    match now.date >= at {
-                        true => editor.expire(&app, &dates),
-                        false => {
-                            editor.put(at, Entry { lead: Lead(now.exact_lead().0 - TIME_TO_SAVE), ..entry })
-                        }
-                    }
-                } else if now.date >= at && fence.since(now.time) <= MAX_WAIT && !entry.is_repeat {
-                    return Conclusion::Wait(fence);
-                }
-                fences.push(fence);
+        for (change, dates) in self.keys.values_mut().zip(dates) {
+            if self.reads == 0 {
+                change.seen = dates.latest().map(|date| date.at);
             }
-            let mut editor = Editor { jobs, job, key, writes: &mut writes };
-            // A clear makes all before it idle, and so does a batch's later field.
-            let last_clear = changes.iter().rposition(|change| !matches!(change, Change::Ask(_)));
-            for change in &changes[last_clear.unwrap_or(0)..] {
-                match *change {
-                    Change::Ask(at) => ask(at, &mut dates, now, &mut editor),
-                    Change::Clear => {
-                        std::mem::take(&mut dates.0)
-                            .into_iter()
-                            .for_each(|(at, entry)| editor.write_field(at, entry, None));
-                        cleared.push(job);
-                    }
-                    Change::Due { at, is_old } => take_due((at, is_old), &app, &mut dates, now, &mut editor),
-                }
-            }
+            self.is_stale |= match dates.latest() {
+                Some(date) => change.follows(date, self.ran),
+                None => !change.clears && change.seen.is_some(),
+            };
         }
-        if !cleared.is_empty() {
-            writes.insert(0, dates::forget(jobs, cleared));
-        }
-        match first.is_empty() {
-            true => Conclusion::Save { writes, fence: fences.into_iter().min() },
-            false => Conclusion::First(first),
-        }
+        self.reads += 1;
+        let rows = Vec::from_iter(self.keys.iter().zip(dates));
+        self.expire_first(&rows, now)
+            .or_else(|| (self.is_stale && may_run_again).then_some(Conclusion::RunAgain))
+            .or_else(|| self.gain_time(&rows, now))
+            .unwrap_or_else(|| Conclusion::Save(self.own_writes(&rows, now)))
     }
+
+    /// Clears the keys whose dates had come when the function ran, if it gives them others.
+    fn expire_first(&self, rows: &[Row], now: Now) -> Option<Conclusion> {
+        let mut first = BTreeMap::new();
+        for &(key @ (&job, change), dates) in rows {
+            let Some(date) = dates.latest().filter(|&date| change.follows(date, self.ran)) else { continue };
+            let fence = date.fence(now);
+            let settled = now.time + Duration::from_millis((date.at + SETTLED).saturating_sub(now.date));
+            let from = match now.lead_ms() >= SURE_LEAD {
+                true => fence.min(settled.max(date.held_until(now))),
+                false => fence,
+            };
+            if now.time < from {
+                return Some(Conclusion::Wait(from));
+            }
+            let record: &mut Fenced = first.entry(Bucket::of_expiry(job).guard()).or_default();
+            if now.time < fence {
+                record.fence = Some(now.time + SNAPSHOT_LAG);
+            }
+            self.editor(key, &mut record.writes).expire(&self.app, dates);
+        }
+        (!first.is_empty()).then_some(Conclusion::First(first))
+    }
+
+    /// If a fence has passed, a batch may be on its way to clear that key. This comes before it, and holds the keys whose
+    /// fences are next.
+    fn gain_time(&self, rows: &[Row], now: Now) -> Option<Conclusion> {
+        let within = |time: Duration| {
+            let dated =
+                rows.iter().filter_map(|&(key, dates)| Some((key, dates, key.1.races(dates, self.ran)?)));
+            dated.filter(move |&(.., date)| deadline(date, now) <= now.time + time)
+        };
+        let hold = (FIRST_HOLD + HOLD_A_KEY * rows.len() as u32) * (1 << self.reads.min(MAX_DOUBLINGS));
+        within(if self.reads > 2 { hold / 8 } else { Duration::ZERO }).next()?;
+        let hold = (hold + HOLD_A_RECORD * within(hold).count() as u32).min(FOREIGN / 2);
+        let mut first = BTreeMap::<_, Fenced>::new();
+        for (key, dates, date) in within(hold) {
+            let record = first.entry(Bucket::of_expiry(*key.0).guard()).or_default();
+            let mut editor = self.editor(key, &mut record.writes);
+            match date.has_come(now) && date.fence(now) <= now.time {
+                true => editor.expire(&self.app, dates),
+                false => editor.hold(date, now.time + hold),
+            }
+        }
+        Some(Conclusion::First(first))
+    }
+
+    fn own_writes(&self, rows: &[Row], now: Now) -> Fenced {
+        let cleared = Vec::from_iter(self.keys.iter().filter(|(_, it)| it.clears).map(|(&job, _)| job));
+        let mut writes = Vec::from_iter((!cleared.is_empty()).then(|| dates::forget(self.jobs, cleared)));
+        let mut deadlines = Vec::new();
+        for &(key @ (_, change), dates) in rows {
+            let mut editor = self.editor(key, &mut writes);
+            let kept = dates.latest().filter(|&date| change.keeps(date, self.ran));
+            for date in dates.all().filter(|date| kept.is_none_or(|kept| kept.at != date.at)) {
+                match change.clears {
+                    true => editor.write_field(date, None),
+                    false => editor.remove(date),
+                }
+            }
+            // One that is kept is written again, as a plain clear may be saved just before this.
+            let entry = Entry { asked: self.ran.date, lead: self.ran.lead() };
+            if let Some(date) = kept.or(change.asks.map(|at| Date { at, entry, hold: None })) {
+                editor.put(date);
+            }
+            deadlines.extend(change.races(dates, self.ran).map(|date| deadline(date, now)));
+        }
+        let fence = deadlines.into_iter().min();
+        assert!(fence.is_none_or(|fence| fence > now.time), "a request relies on a fence that has passed");
+        Fenced { writes, fence }
+    }
+
+    fn editor<'a>(&self, (&job, change): (&Uuid, &'a Change), writes: &'a mut Vec<Write>) -> Editor<'a> {
+        Editor { jobs: self.jobs, job, key: &change.key, writes }
+    }
+}
+
+/// Until this cluster time, nobody clears the key for that date.
+fn deadline(date: Date, now: Now) -> Time {
+    let by_date = (now.lead().ms > 0).then(|| now.lead().soonest(date.at) + SNAPSHOT_LAG);
+    by_date.into_iter().fold(date.fence(now), Time::min).max(date.held_until(now))
 }
 
 impl Change {
-    /// Whether a request's change takes the place of a key's latest date.
-    fn replaces(&self, latest: u64, entry: Entry) -> bool {
-        match *self {
-            // A date that had passed when the key was given a later one is from a request that is late.
-            Change::Ask(at) => at > latest || (at < latest && at > entry.asked),
-            Change::Clear => true,
-            Change::Due { .. } => false,
-        }
+    /// Whether it leaves the key with its `latest` date. An earlier one replaces that only if the function saw it, and
+    /// was not just behind the request that gave it.
+    fn keeps(&self, latest: Date, ran: Now) -> bool {
+        let is_behind =
+            |at| self.seen != Some(latest.at) || (at..=ran.date + SKEW).contains(&latest.entry.asked);
+        !self.clears && self.asks.is_some_and(|at| at == latest.at || (at < latest.at && is_behind(at)))
     }
-}
 
-fn ask(at: u64, dates: &mut Dates, now: Now, editor: &mut Editor) {
-    if dates
-        .latest()
-        .is_some_and(|(latest, entry, _)| at != latest && !Change::Ask(at).replaces(latest, entry))
-    {
-        return;
+    /// Whether it gives the key a new life, after the one that ended at `latest`.
+    fn follows(&self, latest: Date, ran: Now) -> bool {
+        !self.clears && !self.keeps(latest, ran) && latest.has_come(ran)
     }
-    let is_repeat = dates.latest().is_some_and(|(latest, ..)| latest == at);
-    dates
-        .0
-        .extract_if(.., |&other, _| other != at || !is_repeat)
-        .for_each(|(other, entry)| editor.remove(other, entry));
-    match dates.0.get(&at) {
-        Some(&entry) if entry.is_repeat => editor.put(at, entry),
-        Some(&entry) => {
-            editor.write_entry(
-                at,
-                true,
-                Some(Entry { lead: Lead(entry.lead.0.saturating_sub(GRACE)), ..entry }),
-            );
-            editor.put_field(at, entry);
-        }
-        None => {
-            let entry = Entry { asked: now.date, lead: now.lead(), is_repeat: false };
-            editor.put(at, entry);
-            dates.0.insert(at, entry);
-        }
-    }
-}
 
-/// Acts on a field that its batch removes.
-fn take_due((at, is_old): (u64, bool), app: &str, dates: &mut Dates, now: Now, editor: &mut Editor) {
-    match dates.latest() {
-        // The date that counts may have lost its own field to an earlier batch, when a later one counted.
-        Some((latest, entry, fence)) if latest != at || now.time < fence => editor.put_field(latest, entry),
-        Some(_) => editor.expire(app, &std::mem::take(dates)),
-        None if is_old => editor.expire(app, dates),
-        None => {}
+    /// The date before which it must be saved. To ask for one that has passed is right on either side of its expiry.
+    fn races(&self, dates: &Dates, ran: Now) -> Option<Date> {
+        dates.latest().filter(|&latest| latest.at > ran.date || !self.keeps(latest, ran))
     }
 }

@@ -6,16 +6,20 @@
 //! Invariant: **a date clears its key once.** Whatever clears a key for its date holds its bucket's guard, and has read its
 //! dates in the attempt's view. So the ledger refuses it if another has been saved since.
 //!
-//! Invariant: **a date clears nothing that was written by a request which replaced or cancelled it.** A date has a
-//! **fence**, in cluster time. Such a request is stamped at or below the fence, or else runs again, and the key is cleared
-//! only on a snapshot at or above it. A request that comes too late has the key cleared first. See [`Changes`].
+//! Invariant: **a request that repeats, replaces or cancels a date is saved before that clears the key, or knows that it has.**
+//! A date has a **fence**, in cluster time. Such a request is stamped at or below the fence, or else reads the dates again, and
+//! a batch clears the key only on a snapshot at or above it. A request that needs more time first saves a **hold**, which
+//! moves the fence. See [`Changes`].
 
+mod batch;
 mod changes;
 mod dates;
 #[cfg(test)]
 mod tests;
 
-pub use changes::{Changes, Conclusion};
+pub use batch::Batch;
+pub use changes::{Changes, Conclusion, Fenced};
+use dates::{Date, Entry};
 pub use dates::{Dates, is_dates_id};
 use hence_causal::{Time, rules};
 use hence_lattice::{Family, Kind, Op, Text, Write};
@@ -24,7 +28,7 @@ use hence_wire::message::dispatch::{Action, Progress, Task};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::Lead;
+use crate::Now;
 use crate::queue::{Bucket, Field};
 
 /// Stands for a function's name in a batch's task, and so in metrics.
@@ -49,7 +53,9 @@ struct Queued {
     #[serde(flatten)]
     key: Expiry,
     /// `None` if it is from before keys had [`Dates`].
-    lead: Option<Lead>,
+    entry: Option<Entry>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hold: Option<Time>,
 }
 
 impl Expiry {
@@ -82,9 +88,14 @@ pub fn is_of(family: &str, json: &str) -> bool {
     serde_json::from_str(json).is_ok_and(|expiry: Expiry| expiry.family == family)
 }
 
-/// That of a field's value.
-pub fn lead_of(json: &str) -> Lead {
-    serde_json::from_str(json).ok().and_then(|it: Queued| it.lead).unwrap_or_default()
+/// The cluster time that a field with this date and value waits for, if the clocks stay as they are `now`.
+pub fn ripe(at: u64, json: &str, now: Now) -> Time {
+    match serde_json::from_str(json) {
+        Ok(Queued { entry: Some(entry), hold, .. }) => {
+            entry.lead.ripe(at, now).max(Date { at, entry, hold }.fence(now))
+        }
+        _ => Time::from_millis(at),
+    }
 }
 
 /// The writes that remove a bucket's field and its key's dates, if that is an expiry in the `family` of this name.

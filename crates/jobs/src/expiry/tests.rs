@@ -24,6 +24,21 @@ fn on_counter(op: Op) -> Write {
     Write { family: Family::new(APP, "calls", Kind::Counter), op, ids: [key().id].into() }
 }
 
+struct Request {
+    changes: Changes,
+    writes: Vec<Write>,
+}
+
+impl Request {
+    /// It has the counter cleared at a date, or now, and adds to it.
+    fn new(at: Option<u64>, now: Now) -> Request {
+        let clear = at.map_or(on_counter(Op::Clear), |at| key().write(Hidden::Jobs.family(APP), at));
+        let mut writes = vec![clear, on_counter(Op::Add(Count::default()))];
+        let families = [(key().family, Declaration { kind: Kind::Counter, keep: u64::MAX })].into();
+        Request { changes: Changes::take(&mut writes, APP, &families, now), writes }
+    }
+}
+
 impl Data {
     fn apply(&mut self, writes: Vec<Write>) {
         for Write { family, op, ids } in writes {
@@ -42,25 +57,31 @@ impl Data {
         self.jobs.get(id).into_iter().flatten().map(|(name, json)| (&**name, &**json)).collect()
     }
 
-    fn conclude(&self, changes: Changes, now: Now) -> Conclusion {
-        let dates = changes.to_read().1.map(|id| Dates::parse(self.fields(&id))).collect();
-        changes.conclude(dates, now)
+    fn read(&self, (_, ids): (Family, Vec<Text>)) -> Vec<Dates> {
+        ids.iter().map(|id| Dates::parse(self.fields(id))).collect()
     }
 
-    /// Runs a request that has the counter cleared at a date, or now, and adds to it.
-    fn run(&self, at: Option<u64>, now: Now) -> Conclusion {
-        let clear = at.map_or(on_counter(Op::Clear), |at| key().write(Hidden::Jobs.family(APP), at));
-        let mut own = vec![clear, on_counter(Op::Add(Count::default()))];
-        let families = [(key().family, Declaration { kind: Kind::Counter, keep: u64::MAX })].into();
-        let mut conclusion = self.conclude(Changes::take(&mut own, APP, &families), now);
-        if let Conclusion::Save { writes, .. } = &mut conclusion {
-            writes.extend(own);
+    fn conclude(&self, request: &mut Request, now: Now) -> Conclusion {
+        let mut conclusion = request.changes.conclude(&self.read(request.changes.to_read()), now, true);
+        if let Conclusion::Save(record) = &mut conclusion {
+            record.writes.extend(request.writes.clone());
         }
         conclusion
     }
 
+    fn run(&self, at: Option<u64>, now: Now) -> Conclusion {
+        self.conclude(&mut Request::new(at, now), now)
+    }
+
+    /// A request whose attempt has missed the fence at 1000.
+    fn late(&self, at: Option<u64>) -> Request {
+        let mut request = Request::new(at, Now::at(900));
+        assert_eq!(self.clone().save(self.conclude(&mut request, Now::at(900))), Some(1000));
+        request
+    }
+
     fn save(&mut self, conclusion: Conclusion) -> Option<u64> {
-        let Conclusion::Save { writes, fence } = conclusion else { panic!("it must run again") };
+        let Conclusion::Save(Fenced { writes, fence }) = conclusion else { panic!("it is not to be saved") };
         self.apply(writes);
         fence.map(Time::as_millis)
     }
@@ -71,16 +92,19 @@ impl Data {
 
     fn save_first(&mut self, conclusion: Conclusion) {
         let Conclusion::First(first) = conclusion else { panic!("nothing comes first") };
-        first.into_values().for_each(|writes| self.apply(writes));
+        first.into_values().for_each(|record| self.apply(record.writes));
     }
 
-    /// Takes the fields that are due by the date, and returns what is left of the adds.
+    /// Takes the fields that a dispatcher would, and returns what is left of the adds.
     fn sweep(&mut self, now: Now) -> usize {
         let bucket = Bucket::of_expiry(key().job());
+        let is_due = |at, json| at <= now.date && ripe(at, json, now) <= now.time;
         let due =
-            self.fields(&bucket.id()).into_iter().filter(|it| Field::parse(it.0).unwrap().at <= now.date);
+            self.fields(&bucket.id()).into_iter().filter(|it| is_due(Field::parse(it.0).unwrap().at, it.1));
         let (.., task) = batch(bucket, due, now.time);
-        self.save(self.conclude(Changes::of_batch(&task.arguments, APP), now));
+        let batch = Batch::parse(&task.arguments, APP);
+        let dates = self.read(batch.to_read());
+        self.apply(batch.conclude(&dates, now));
         self.adds
     }
 }
@@ -111,16 +135,72 @@ fn a_request_that_comes_after_the_date_has_the_key_cleared_first() {
 }
 
 #[test]
-fn a_repeat_that_is_saved_after_its_date_leaves_time_for_a_later_one() {
+fn a_late_repeat_runs_again_unless_the_key_has_a_later_date() {
     let mut data = expiring_at_1000();
-    let late = data.run(Some(1000), Now::at(999));
+    let [mut alone, mut late] = [Some(1000); 2].map(|at| data.late(at));
     assert_eq!(data.sweep(Now::at(1000)), 0);
-    let next = data.run(Some(9000), Now::at(1001));
-    data.save(late);
-    assert_eq!(data.sweep(Now::at(1010)), 1);
-    assert_eq!(data.clone().sweep(Now::at(1000 + changes::GRACE as u64)), 0);
-    data.save(next);
-    assert_eq!([8999, 9000].map(|date| data.sweep(Now::at(date))), [2, 0]);
+    assert!(matches!(data.conclude(&mut alone, Now::at(1001)), Conclusion::RunAgain));
+    data.call(Some(9000), 1001);
+    assert_eq!(data.save(data.conclude(&mut late, Now::at(1002))), Some(9000));
+    assert_eq!([1010, 8999, 9000].map(|date| data.sweep(Now::at(date))), [2, 2, 0]);
+}
+
+#[test]
+fn a_slow_renewal_is_saved_after_quicker_ones_and_leaves_their_date() {
+    let mut data = expiring_at_1000();
+    let mut slow = data.late(Some(2000));
+    data.call(Some(4000), 950);
+    data.save(data.conclude(&mut slow, Now::at(3000)));
+    assert_eq!([3999, 4000].map(|date| data.sweep(Now::at(date))), [3, 0]);
+}
+
+#[test]
+fn a_batch_that_was_read_before_a_hold_leaves_the_key_until_that_ends() {
+    let mut data = expiring_at_1000();
+    let bucket = Bucket::of_expiry(key().job()).id();
+    let before = data.jobs[&bucket].clone();
+    data.save_first(data.run(Some(2000), Now { date: 990, ..Now::at(1000) }));
+    data.jobs.insert(bucket, before);
+    assert_eq!([1001, 1120, 1121].map(|date| data.sweep(Now::at(date))), [1, 1, 0]);
+}
+
+#[test]
+fn a_late_clear_does_not_run_again() {
+    let mut data = expiring_at_1000();
+    let mut late = data.late(None);
+    data.save_first(data.conclude(&mut late, Now::at(1001)));
+    assert_eq!(data.save(data.conclude(&mut late, Now::at(1002))), None);
+    assert_eq!(data.sweep(Now::at(2000)), 1);
+}
+
+#[test]
+fn a_date_comes_in_a_downtime_but_not_in_a_jump() {
+    for (jumped, left) in [(None, 1), (Some(Time::ZERO), 2)] {
+        let (mut data, now) = (Data::default(), Now { date: 60_000, jumped, ..Now::at(5000) });
+        data.call(Some(30_000), 0);
+        data.save_first(data.run(Some(90_000), now));
+        data.save(data.run(Some(90_000), now));
+        assert_eq!(data.adds, left);
+    }
+}
+
+#[test]
+fn after_a_downtime_no_key_is_cleared_while_a_renewal_may_be_on_its_way() {
+    let after = |time: u64| Now { date: time + 60_000, ..Now::at(time) };
+    let mut data = Data::default();
+    data.call(Some(70_000), 0);
+    assert_eq!(data.clone().save(data.run(Some(90_000), after(9999))), Some(11_000));
+    assert!(
+        matches!(data.run(Some(90_000), after(10_001)), Conclusion::Wait(time) if time.as_millis() == 15_000)
+    );
+}
+
+#[test]
+fn a_date_replaces_one_from_clocks_that_have_since_been_put_back() {
+    let mut data = Data::default();
+    data.save(data.run(Some(905_000), Now { date: 900_000, jumped: Some(Time::ZERO), ..Now::at(0) }));
+    data.call(Some(8000), 3000);
+    assert_eq!([7999, 8000].map(|date| data.sweep(Now::at(date))), [2, 0]);
 }
 
 #[test]
@@ -137,7 +217,7 @@ fn neither_kind_of_time_clears_a_key_alone() {
     assert_eq!(data.sweep(Now { date: 1_000_000, ..Now::at(500) }), 1);
     let ahead = Now { date: 500, ..Now::at(100_000) };
     data.save_first(data.run(Some(2000), ahead));
-    assert_eq!(data.save(data.run(Some(2000), ahead)), Some(100_600));
+    assert_eq!(data.save(data.run(Some(2000), ahead)), Some(100_120));
     assert_eq!([101_499, 101_500].map(|date| data.sweep(Now::at(date))), [2, 0]);
 }
 
@@ -148,4 +228,23 @@ fn an_expiry_from_before_keys_had_dates_clears_its_key_unless_that_has_been_rene
     assert_eq!(data.clone().sweep(Now::at(1000)), 0);
     data.call(Some(2000), 500);
     assert_eq!([1000, 2000].map(|date| data.sweep(Now::at(date))), [2, 0]);
+}
+
+#[test]
+#[should_panic(expected = "the cancelled date has cleared it")]
+fn known_issue_an_expiry_from_before_keys_had_dates_outlives_a_clear() {
+    let mut data = Data::default();
+    data.apply(vec![key().write(Hidden::Jobs.family(APP), 1000)]);
+    data.call(Some(2000), 400);
+    data.call(None, 500);
+    assert_eq!(data.sweep(Now::at(1000)), 1, "the cancelled date has cleared it");
+}
+
+#[test]
+#[should_panic(expected = "cleared before its date")]
+fn known_issue_a_renewal_through_a_gateway_that_started_under_fast_clocks_clears_its_key() {
+    let mut data = Data::default();
+    data.call(Some(30_000), 0);
+    data.save_first(data.run(Some(930_000), Now { date: 900_000, ..Now::at(5000) }));
+    assert_eq!(data.adds, 1, "it is cleared before its date");
 }

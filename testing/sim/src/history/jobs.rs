@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hence_causal::{Stamp, Time};
 use hence_jobs::expiry::{self, Expiry};
 use hence_jobs::queue::{Bucket, Field, Stored};
-use hence_jobs::{Hidden, outgoing, timer};
+use hence_jobs::{Hidden, Now, outgoing, timer};
 use hence_lattice::{Family, Kind, Op, Record, Text};
 use hence_wire::map::Timer;
 use hence_wire::message::dispatch::Order;
@@ -60,8 +60,8 @@ pub struct Jobs {
     pub throwers: BTreeSet<Text>,
     /// Whether each record put or removed a field.
     pub fields: BTreeSet<(Stamp, Bucket, Field, bool)>,
-    /// The cluster time that each field waits for, beside its date.
-    ripe: BTreeMap<Field, Time>,
+    /// Each field's value, which says what cluster time it waits for beside its date.
+    values: BTreeMap<Field, Text>,
     timer_states: BTreeMap<Stamp, timer::State>,
     /// That of the last request to be sent to an executor.
     pub date: Time,
@@ -82,7 +82,7 @@ impl Jobs {
             reports: BTreeMap::new(),
             throwers: BTreeSet::new(),
             fields: BTreeSet::new(),
-            ripe: BTreeMap::new(),
+            values: BTreeMap::new(),
             timer_states: BTreeMap::new(),
             date: Time::ZERO,
             orders: Vec::new(),
@@ -129,8 +129,7 @@ impl Jobs {
                         _ => {}
                     }
                     if let Some(((_, field), json)) = place.zip(job.as_deref()) {
-                        let lead = Stored::parse(json).map_or_else(|| expiry::lead_of(json), |job| job.lead);
-                        self.ripe.insert(field, lead.time_of(field.at));
+                        self.values.insert(field, json.into());
                     }
                     self.fields.extend(place.map(|(bucket, field)| (stamp, bucket, field, job.is_some())));
                 }
@@ -152,11 +151,15 @@ impl Jobs {
         waiting
     }
 
-    /// The date from which each job that is stored is due, in milliseconds, if it has waited long enough by `time`.
-    pub fn waiting(&self, time: Time) -> Vec<u64> {
+    /// The date from which each job that is stored is due, in milliseconds, if it has waited long enough by `now`.
+    pub fn waiting(&self, now: Now) -> Vec<u64> {
+        let ripe = |field: &Field| match Stored::parse(&self.values[field]) {
+            Some(job) => job.lead.ripe(field.at, now),
+            None => expiry::ripe(field.at, &self.values[field], now),
+        };
         self.stored()
             .into_iter()
-            .filter(|(bucket, field)| !bucket.is_timed() || self.ripe[field] <= time)
+            .filter(|(bucket, field)| !bucket.is_timed() || ripe(field) <= now.time)
             .map(|(bucket, field)| if bucket.is_timed() { field.at } else { 0 })
             .collect()
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hence_causal::{Stamp, Time};
+use hence_jobs::Now;
 use hence_wire::map::Role;
 use hence_wire::message::admin::Edit;
 use hence_wire::message::dispatch::{Dispatch, Order};
@@ -72,8 +73,8 @@ impl Simulation {
             let jobs = history.jobs.as_ref().expect("it had them before");
             // Clocks that were wrong may have been put back since.
             let date = date.min(jobs.date).as_millis();
-            match (jobs.waiting(time).into_iter().filter(|&at| at <= date).count(), jobs.timer_due() <= date)
-            {
+            let now = Now { date, time, jumped: None };
+            match (jobs.waiting(now).into_iter().filter(|&at| at <= date).count(), jobs.timer_due() <= date) {
                 (0, false) => Ok(()),
                 (count, timer) => {
                     Err(format!("{count} jobs are overdue, and whether the timer is is {timer}"))

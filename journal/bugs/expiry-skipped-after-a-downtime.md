@@ -1,0 +1,11 @@
+# After a downtime, renewed keys never expired
+
+**Found by** two independent tests, with `hence down` and with a restore. A rate limit counted 1, 59, 117 and 176 at its windows' starts, an expired cart came back, and new jobs were late by a fifteenth of their wait.
+
+**Cause.** A request took a date for not yet come if its fence was over a second off. After a downtime old fences are far off, and new ones drifted, as cluster time then runs a sixteenth slow.
+
+**Fix.** A lead allows for that drift. Each node notes whether it has seen the date jump, and if its gateway has not, a request believes the date. While the lead is large, renewals are fenced by the date too, so the key can safely be cleared 5 s after it.
+
+**Tests.** `a_key_whose_date_passed_in_a_downtime_is_cleared_before_it_is_renewed`, and those of `jobs/src/lead.rs`.
+
+**Cost.** A gateway that starts under fast clocks takes them for a downtime. A key that is renewed through it, and whose old date those clocks have passed, is cleared first.
