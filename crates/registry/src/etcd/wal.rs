@@ -169,3 +169,22 @@ struct Snapshot {
     #[prost(uint64, tag = "2")]
     term: u64,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it would believe its old leader")]
+    fn known_issue_a_log_with_a_torn_end_stays_in_its_term() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let files = vec![file.path().to_owned()];
+        let term_after = |term| {
+            raise_term(files.clone(), term).unwrap();
+            Reader::through(&files).unwrap().state.term
+        };
+        assert_eq!([2, 3].map(term_after), [2, 3]);
+        file.as_file().set_len(file.as_file().metadata().unwrap().len() - 8).unwrap();
+        assert_eq!(term_after(4), 4, "it would believe its old leader");
+    }
+}
