@@ -6,7 +6,7 @@
 
 **The cause.** To a ledger the two values are different guards, and nothing ordered the old code's requests before the new code's.
 
-**The fix.** Rule 671. If the old or the new code computes any guard, the deploy notes `GuardChange::Begun`. A ledger that has heard refuses guarded attempts of other code, and puts off those of the new. Once all have heard, a controller notes a time past all that they had stamped, which each later attempt must have seen. It finds that time as it does for an import (`control/src/fence.rs`). A gateway sends a refused call again with the new code, unless the function's `access` has changed.
+**The fix.** Rule 671. If the old or the new code computes any guard, the deploy notes `GuardChange::Begun`. A ledger that has heard refuses guarded attempts of other code, and puts off those of the new. Once all have heard, a controller notes a time past all that they had stamped, which each later attempt must have seen. It finds that time as it does for an import (`control/src/fence.rs`). A gateway sends a refused call again with the new code, unless the function's new `access` shuts its caller out.
 
 Refusing the deploy was rejected, as no comparison of texts can tell that a helper or a schema now gives another value. So was waiting out the request limit, which is slow and fails if a process was frozen.
 

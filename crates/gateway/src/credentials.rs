@@ -143,3 +143,13 @@ impl Credential<'_> {
         }
     }
 }
+
+/// Whether [`Credential::check_access`] lets in every credential that stands for this caller.
+pub fn is_open_to(access: Access, caller: &Caller) -> bool {
+    match access {
+        Access::Anyone => true,
+        Access::User => caller.user.is_some(),
+        Access::Key => !caller.is_end_user,
+        Access::Internal => false,
+    }
+}

@@ -11,9 +11,11 @@ use hence_wire::{Address, Io, Moment, Peer};
 
 use crate::Ticket;
 use crate::copies::{self, Copies, Fingerprint, Sender};
+use crate::credentials::is_open_to;
 use crate::executors::{Executors, Search};
 use crate::lane::Lane;
 use crate::reach::Reach;
+use crate::secrets::id_of;
 use crate::trace::Parent;
 
 /// An attempt's id is its ticket, then this many bits of its number.
@@ -67,14 +69,19 @@ impl Job {
         }
     }
 
-    /// Gives it the code that `map` has, and returns whether that is other code. `None` if it would have to be let in again.
+    /// Gives it the code and secrets that `map` has, and returns whether that is other code. `None` if it would have to be let in again.
     pub fn take_code_of(&mut self, map: &Map) -> Option<bool> {
-        let Request { app, function, code, has_had_jobs, .. } = &mut self.request;
+        let Request { app, function, code, has_had_jobs, secrets, caller, step, .. } = &mut self.request;
         let (old, new) = (self.map.as_ref()?.apps.get(app)?, map.apps.get(app)?);
         let (was, is) = (old.manifest.functions.get(function)?, new.manifest.functions.get(function)?);
-        if old.manifest.namespace != new.manifest.namespace || was.access != is.access || !is.mutation {
+        let may_run = match step {
+            Some(_) => was.timer == is.timer,
+            None => was.access == is.access || is_open_to(is.access, caller),
+        };
+        if old.manifest.namespace != new.manifest.namespace || !may_run || !is.mutation {
             return None;
         }
+        *secrets = id_of(map, new);
         *has_had_jobs = hence_jobs::are_retired_in(new);
         Some(std::mem::replace(code, new.code) != new.code)
     }

@@ -1,4 +1,4 @@
-//! The apps' secrets and origins, for the executors that ask. A request names those of the map under which it started, so all its
+//! The apps' secrets and origins, for the executors that ask. A request names those of the map that gave it its code, so all its
 //! calls see the same ones, wherever they run.
 
 use std::collections::BTreeMap;

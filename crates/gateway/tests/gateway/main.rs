@@ -11,6 +11,7 @@ mod http2;
 mod jobs;
 mod local;
 mod pauses;
+mod reruns;
 mod rig;
 mod rounds;
 mod routing;

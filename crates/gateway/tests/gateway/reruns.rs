@@ -1,0 +1,90 @@
+//! Guarded requests that a ledger turns away, as a deploy has replaced their code.
+
+use hence_causal::Time;
+use hence_gateway::Gateway;
+use hence_wire::auth::Access;
+use hence_wire::map::{App, CodeId, Function, Timer};
+use hence_wire::message::dispatch::{Action, Dispatch, Order, Step, Task};
+use hence_wire::message::invoke::{Invoke, Refusal, Request};
+use hence_wire::{Machine, Peer};
+
+use crate::rig::{MILLISECOND, Rig, call};
+use crate::stand_ins::Executor;
+
+fn edit(rig: &mut Rig, change: impl Fn(&mut App)) {
+    rig.set(&[0, 1, 2], |controller| {
+        controller.map.version += 1;
+        change(controller.map.apps.get_mut("app").unwrap());
+    });
+    rig.run(500);
+}
+
+fn function(app: &mut App) -> &mut Function {
+    app.manifest.functions.get_mut("key").unwrap()
+}
+
+/// The second attempt at what `start` begins, if there is one after this deploy.
+fn rerun(start: impl Fn(&mut Rig), deploy: impl Fn(&mut App)) -> Option<Request> {
+    let mut rig = Rig::new(1, MILLISECOND);
+    let from = rig.executors[0];
+    rig.world.drive(from, |executor: &mut Executor, _| executor.delay = 60_000 * MILLISECOND);
+    start(&mut rig);
+    edit(&mut rig, |app| {
+        app.code = CodeId(2);
+        deploy(app);
+    });
+    let reply =
+        Invoke::Reply { id: rig.seen(0)[0].id, reply: Err(Refusal::OtherCode), load: Default::default() };
+    rig.world.drive(rig.gateway, |it: &mut Gateway, io| it.receive(Peer::At(from), reply.into(), io));
+    rig.run(500);
+    rig.seen(0).get(1).cloned().inspect(|again| assert_eq!(again.code, CodeId(2)))
+}
+
+fn a_call(rig: &mut Rig) {
+    rig.send(call("key", None));
+}
+
+fn a_timer(rig: &mut Rig) {
+    const TIMER: Timer = Timer::Every(1000);
+    edit(rig, |app| function(app).timer = Some(TIMER));
+    let action =
+        Action::RunTimer { schedule: hence_jobs::timer::schedule(&TIMER), at: 0, agreed: 0, before: None };
+    let step = Step { action, number: 0, progress: Default::default(), starter: 1, may_be_first: false };
+    let task = Task { function: "key".into(), arguments: "{}".into(), user: None };
+    let (app, namespace) = ("app".into(), "app".into());
+    let order =
+        Box::new(Order { app, namespace, task, step, snapshot: Time::ZERO, start: Default::default() });
+    let (from, start) = (Peer::At(rig.controllers[0]), Dispatch::Start { id: 1, order });
+    rig.world.drive(rig.gateway, |it: &mut Gateway, io| it.receive(from, start.into(), io));
+}
+
+#[test]
+fn new_code_runs_with_the_secrets_that_were_set_for_it() {
+    let again = rerun(a_call, |app| app.secrets = serde_json::from_str(r#"{"FEE_KEY": "sk_0123"}"#).unwrap());
+    assert!(again.unwrap().secrets.is_some());
+}
+
+#[test]
+fn a_timer_runs_again_only_if_its_schedule_is_the_same() {
+    assert!(rerun(a_timer, |_| {}).is_some());
+    assert!(rerun(a_timer, |app| function(app).timer = None).is_none());
+    assert!(rerun(a_timer, |app| function(app).timer = Some(Timer::Cron("0 0 31 12 *".into()))).is_none());
+}
+
+#[test]
+fn a_call_runs_again_if_the_new_access_lets_its_caller_in() {
+    for access in [Access::Anyone, Access::User, Access::Internal] {
+        let again = rerun(a_call, |app| function(app).access = access);
+        assert_eq!(again.is_some(), access == Access::Anyone, "{access:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the call has failed")]
+fn known_issue_a_deploy_fails_a_running_guarded_call_whose_function_it_renames() {
+    let again = rerun(a_call, |app| {
+        let function = app.manifest.functions.remove("key").unwrap();
+        app.manifest.functions.insert("renamed".into(), function);
+    });
+    assert!(again.is_some(), "the call has failed");
+}
