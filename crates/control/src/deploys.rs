@@ -137,8 +137,7 @@ fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Resu
             losses.join("; and ")
         ));
     }
-    let mut functions = app.manifest.functions.values().chain(new.manifest.functions.values());
-    if retired.guard_change.is_some() || functions.any(|function| function.computes_guard) {
+    if retired.guard_change.is_some() || app.manifest.computes_guards() || new.manifest.computes_guards() {
         retired.guard_change = Some(GuardChange::Begun(version));
     }
     let replaced = Deploy {

@@ -269,6 +269,8 @@ pub fn attempt(
         terms: Terms {
             upkeep: job.run.upkeep.clone(),
             code: has_run_under_guard.then(|| (programs.app.clone(), job.scope.code)),
+            computes_guards: has_run_under_guard
+                && job.run.manifest.as_ref().is_some_and(|it| it.computes_guards()),
             ..Terms::default()
         },
         ..question(job, key, programs)

@@ -8,9 +8,17 @@ use hence_wire::message::append::{Attempt, Verdict};
 /// Why a guarded attempt cannot count, if a deploy is in its way.
 pub fn objection(attempt: &Attempt, map: &Map) -> Option<Verdict> {
     let (app, code) = attempt.terms.code.as_ref().filter(|_| rules::holds(671))?;
-    let app = map.apps.get(app)?;
-    match app.retired.guard_change? {
-        _ if app.code != *code => Some(Verdict::OtherCode),
+    let Some(app) = map.apps.get(app) else {
+        return attempt.terms.computes_guards.then_some(Verdict::OtherCode);
+    };
+    let change = app.retired.guard_change;
+    // This map may be from before the first change.
+    if app.code != *code
+        && (change.is_some() || attempt.terms.computes_guards || app.manifest.computes_guards())
+    {
+        return Some(Verdict::OtherCode);
+    }
+    match change? {
         GuardChange::Begun(_) => Some(Verdict::GuardKept),
         GuardChange::Done(time) => (attempt.view.snapshot() < time).then(|| Verdict::Behind(View::at(time))),
     }

@@ -7,6 +7,7 @@ mod client;
 mod clocks;
 mod cluster;
 mod deletions;
+mod deploys;
 mod detector;
 mod expired_pieces;
 mod failures;

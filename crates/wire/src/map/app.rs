@@ -139,6 +139,10 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    pub fn computes_guards(&self) -> bool {
+        self.functions.values().any(|function| function.computes_guard)
+    }
+
     /// What stands for its `app` in the names of families, guards and receipts.
     pub fn namespace<'a>(&'a self, app: &'a str) -> &'a str {
         self.namespace.as_deref().unwrap_or(app)

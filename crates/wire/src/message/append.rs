@@ -79,6 +79,8 @@ pub struct Terms {
     pub renews: bool,
     /// The app and the code that have run under its guard.
     pub code: Option<(Text, CodeId)>,
+    /// Whether that code computes any guard.
+    pub computes_guards: bool,
 }
 
 /// An attempt's place in a chain of them.
