@@ -197,10 +197,7 @@ impl Store {
         }
         let earlier = self.replica.take();
         self.replica = Replica::open(self.uplink.node(), map, engine.clone(), self.default_memory)?;
-        self.replica
-            .iter_mut()
-            .zip(earlier)
-            .for_each(|(replica, earlier)| replica.count_rereads_of(&earlier));
+        self.replica.iter_mut().zip(earlier).for_each(|(replica, earlier)| replica.inherit(&earlier));
         Ok(())
     }
 

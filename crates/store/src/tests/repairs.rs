@@ -5,6 +5,7 @@ use std::time::Duration;
 use hence_lattice::{Family, Kind, Op, Place, Value, Write};
 use hence_simnet::Fate;
 use hence_wire::Message;
+use hence_wire::message::publish::Publish;
 use hence_wire::message::survey::{Purpose, Survey};
 
 use super::backup::{Image, repair, repair_from};
@@ -434,6 +435,25 @@ fn stores_that_are_stranded_are_seen_to_read_their_disks_again() {
         first.recheck(&mut Lost::of(&cluster.status())).is_none()
     });
     assert!(is_confirmed, "`hence storage delete` would wait for ever");
+}
+
+#[test]
+fn stranded_stores_miss_no_deletion_while_they_open_their_disks_again() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.run(seconds(3));
+    (0..3).for_each(|store| restart(&mut cluster, store, MemoryDisk::wipe));
+    cluster.world.run_for(seconds(2));
+    assert!(!Lost::of(&cluster.status()).is_empty());
+    cluster.world.set_filter(|envelope| match envelope.message {
+        Message::Publish(Publish::Records { .. }) => Fate::Break,
+        _ => Fate::Deliver,
+    });
+    delete_lost(&mut cluster);
+    cluster.world.run_for(2 * cluster.map().settings.repair_after);
+    cluster.world.set_filter(|_| Fate::Deliver);
+    cluster.world.run_for(seconds(8));
+    let lost = Lost::of(&cluster.status());
+    assert!(lost.is_empty() && lost.unheard.is_empty(), "{lost:?}");
 }
 
 /// The ledger has nothing from before the first store's last fold.
