@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use hence_backup::format::{Commit, Contents, ImageIndex, Label, Object, Sealed};
+use hence_backup::format::{
+    Commit, Contents, Head, ImageIndex, Label, Link, Object, ReceiptIndex, SavedMap, Sealed,
+};
 use hence_backup::storage::{Folder, Storage};
 use serde_json::{Value, json};
 
@@ -375,8 +377,7 @@ fn verify_finds_a_missing_file_and_sound_files_with_the_wrong_rows() {
     write_every_kind(&mut client, 1);
     cluster.back_up();
     assert_verified(&cluster);
-    let (rows, aside) =
-        (files_in(&cluster.backup_folder().join("rows")).remove(0), cluster.scratch.path().join("aside"));
+    let (rows, aside) = (needed_file(cluster.backup_folder(), "rows"), cluster.scratch.path().join("aside"));
     fs::rename(&rows, &aside).unwrap();
     for command in ["backup verify backup", "backup start backup"] {
         assert_says(cluster.refuses(command), &format!("{} is missing", rows.file_name().unwrap().display()));
@@ -390,11 +391,31 @@ fn verify_finds_a_missing_file_and_sound_files_with_the_wrong_rows() {
     assert_says(cluster.refuses("backup verify backup"), "it gives 0 keys");
 }
 
+fn read<T: Object>(folder: &Folder, name: &str) -> (T, Link) {
+    T::unseal(&folder.read(name).unwrap(), None, name).unwrap()
+}
+
+/// The last file of a `kind` that a backup's head leads to. Writers that gave way may have left others.
+pub fn needed_file(backup: PathBuf, kind: &str) -> PathBuf {
+    let folder = &Folder::new(&backup);
+    let head = || folder.list("head").unwrap().iter().rev().find_map(|name| Head::parse_name(name));
+    let numbers = 0..=eventually("it has a head", head).0;
+    let commits = Vec::from_iter(numbers.map(|number| read::<Commit>(folder, &Commit::name(number))));
+    let (last, link) = commits.last().unwrap().clone();
+    let map = last.maps.last().unwrap().1.clone();
+    let mut links = vec![read::<Label>(folder, "label").1, link, map.clone()];
+    links.extend(read::<SavedMap>(folder, &map.name).0.code.into_values());
+    links.extend(read::<ReceiptIndex>(folder, &last.receipts.unwrap().name).0.ledgers.concat());
+    for image in read::<ImageIndex>(folder, &last.images.unwrap().name).0.images {
+        links.extend(read::<Contents>(folder, &image.contents.name).0.rows);
+        links.push(image.contents);
+    }
+    links.extend(commits.into_iter().flat_map(|(commit, _)| commit.ledgers).flat_map(|part| part.log));
+    backup.join(links.into_iter().map(|link| link.name).filter(|name| name.starts_with(kind)).max().unwrap())
+}
+
 /// Adds a commit in which every image has no rows.
 fn forge_empty_images(folder: &Folder) {
-    fn read<T: Object>(folder: &Folder, name: &str) -> (T, hence_backup::format::Link) {
-        T::unseal(&folder.read(name).unwrap(), None, name).unwrap()
-    }
     let put = |Sealed { link, bytes }| folder.create(&link.name, &bytes).map(|()| link).unwrap();
     let id = read::<Label>(folder, "label").0.backup;
     let (last, link) = read::<Commit>(folder, folder.list("catalog/00000000").unwrap().last().unwrap());

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
+use crate::backups::needed_file;
 use crate::harness::{Client, Cluster, Tallies, eventually, fails, succeeds};
 use crate::machines::{EVERYTHING, Fleet, Foreground};
 
@@ -166,8 +167,7 @@ fn a_backup_that_is_damaged_or_incomplete_is_refused_by_name_and_nothing_is_foun
         refusal
     };
     for kind in ["label", "catalog", "maps", "code", "images", "rows", "log", "receipts"] {
-        let path = backup.join(kind);
-        let path = if path.is_dir() { files_in(&path).pop().unwrap() } else { path };
+        let path = needed_file(backup.clone(), kind);
         let (name, sound) = (path.strip_prefix(&backup).unwrap().to_str().unwrap(), fs::read(&path).unwrap());
         fs::remove_file(&path).unwrap();
         assert!(refusal("").contains(&format!("{name} is missing")), "{name}");
