@@ -11,3 +11,5 @@
 **What it cost.** Many users' costly reruns together can take over a quarter of the executors' time, at one new rerun a second.
 
 **Found by** an independent test.
+
+**An independent test of the fix** found that a debtor's waits all woke together, so that the oldest always won. They now wake in the order in which they were put off (`a_debtors_costly_reruns…`).

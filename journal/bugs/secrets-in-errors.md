@@ -11,3 +11,5 @@
 **What it cost.** Each line costs a search for every secret's parts, which was not measured. Innocent text that shares twelve bytes with a secret, such as its host, is struck out too.
 
 **Found by** an independent test.
+
+**An independent test of the fix** got a secret from an `AppError` after half an emoji, which ended the parsing, and in base64 with a colon after it. Both are now struck out.

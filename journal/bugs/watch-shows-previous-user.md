@@ -11,3 +11,5 @@
 **What it cost.** One more call of `token` for each outcome. An idle client learns of a new user only when its wait ends.
 
 **Found by** an independent test.
+
+**An independent test of the fix** saw a mutation's result reach the next user, as it was held for the watches after the user had been checked. The check now comes last.

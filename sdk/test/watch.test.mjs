@@ -173,3 +173,29 @@ test("no wait goes to a gateway that has failed and not answered since", async (
   for (let results = 0; results < 14; results++) await a.next();
   assert.deepEqual(asked.filter(({ origin, wait }) => origin === asked[0].origin && wait !== "0"), []);
 });
+
+test("a mutation that is held for the watches gives no outcome to the next user", async (t) => {
+  let user = "ada";
+  const token = () => `h.${btoa(JSON.stringify({ sub: user }))}.s`;
+  const fetch = (url, { signal }) =>
+    url.pathname.endsWith("/watch")
+      ? new Promise((_, reject) => signal.addEventListener("abort", reject))
+      : Promise.resolve(new Response("1", { headers: { "Hence-Session": "t", "Hence-Mutation": "1" } }));
+  const hence = client([await watched(t)], { key: undefined, token, fetch });
+  watch(t, hence, "a");
+  await hence.call("first");
+  await new Promise((resolve) => setTimeout(resolve, 400));
+  const held = hence.call("second");
+  setTimeout(() => (user = "bob"), 100);
+  await assert.rejects(held, { code: "no_token" });
+});
+
+test("known issue: joins in quick succession starve the watches", async (t) => {
+  const one = await watched(t), hence = client([one]), a = watch(t, hence, "a");
+  for (let round = 1; round <= 10; round++) {
+    const request = await one.next();
+    if (round < 10) hence.session.join(`late${round}`);
+    request.answer(`t${round}`, { digest: `${round}`, result: round });
+  }
+  assert.equal(await a.next(), 10);
+});

@@ -23,10 +23,16 @@ pub fn redact(text: String, secrets: &Secrets) -> String {
 pub fn redact_data(json: String, secrets: &Secrets) -> String {
     let (mut clean, mut rest) = (String::new(), json.as_str());
     while let Some(start) = rest.find('"') {
-        let mut values = serde_json::Deserializer::from_str(&rest[start..]).into_iter::<String>();
-        let Some(Ok(text)) = values.next() else { break };
-        clean += &format!("{}\"{}\"", &rest[..start], escaped(&strike(text, secrets, false)));
-        rest = &rest[start + values.byte_offset()..];
+        // As bytes, a string parses even if it has half a surrogate pair.
+        let mut values =
+            serde_json::Deserializer::from_str(&rest[start..]).into_iter::<serde_bytes::ByteBuf>();
+        let Some(Ok(bytes)) = values.next() else { return "null".into() };
+        let (text, end) = (String::from_utf8_lossy(&bytes), start + values.byte_offset());
+        match strike(text.to_string(), secrets, false) {
+            struck if struck == text => clean += &rest[..end],
+            struck => clean += &format!("{}\"{}\"", &rest[..start], escaped(&struck)),
+        }
+        rest = &rest[end..];
     }
     clean + rest
 }
@@ -88,10 +94,11 @@ fn spellings(plain: &str) -> Vec<String> {
     ];
     // Other bytes may have been encoded before it, as in a `Basic` header.
     for skipped in 0..3.min(plain.len() + 1 - MIN_WHOLE_BYTES) {
-        all.extend(
-            [BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD]
-                .map(|code| code.encode(&plain.as_bytes()[skipped..])),
-        );
+        for code in [BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD] {
+            let encoded = code.encode(&plain.as_bytes()[skipped..]);
+            // Any that come after it change its last digit.
+            all.extend([encoded[..(plain.len() - skipped) * 4 / 3].into(), encoded]);
+        }
     }
     all.dedup();
     all
@@ -178,6 +185,9 @@ mod tests {
     fn a_client_gets_no_secret_and_no_word_of_whether_a_guess_is_a_part_of_one() {
         let data = |first: &str| format!(r#"{{"z":"\"{first}","a":["'EAA7f3c91d0b2e8'",1e21]}}"#);
         assert_eq!(redact_data(data(TOKEN), &only(TOKEN)), data("[secret S]"));
+        let after_half_an_emoji = |text: &str| format!(r#"["\ud83d","{text}"]"#);
+        assert_eq!(redact_data(after_half_an_emoji(TOKEN), &only(TOKEN)), after_half_an_emoji("[secret S]"));
+        assert_eq!(redact_data(r#""aHVudGVyMjo=""#.into(), &only("hunter2")), r#""[secret S]jo=""#);
     }
 
     #[test]

@@ -93,8 +93,8 @@ pub struct Quota {
     paid_at: Moment,
     /// How many of those under way are each owner's.
     places: SecretTable<Owner, usize>,
-    /// When owners will have paid for what their reruns cost beyond [`MAX_CHARGE`].
-    debts: SecretTable<Owner, Moment>,
+    /// When owners will have paid for what their reruns cost beyond [`MAX_CHARGE`], and how many more wait for that.
+    debts: SecretTable<Owner, (Moment, u64)>,
 }
 
 impl Quota {
@@ -140,11 +140,13 @@ impl Quota {
         let executors = executors.max(1);
         let shared = cpu.min(MAX_CHARGE * executors / TIME_SHARE);
         if shared < cpu {
-            self.debts.retain(|_, paid_at| *paid_at > now);
-            if let Some(&paid_at) = self.debts.get(owner) {
-                return Err(paid_at);
+            self.debts.retain(|_, (paid_at, _)| *paid_at > now);
+            if let Some((paid_at, waiting)) = self.debts.get_mut(owner) {
+                // A microsecond apart, so that they wake in the order in which they came.
+                *waiting += 1;
+                return Err(*paid_at + Duration::from_micros(*waiting - 1));
             }
-            self.debts.insert(owner.clone(), now + (cpu - shared) * TIME_SHARE / executors);
+            self.debts.insert(owner.clone(), (now + (cpu - shared) * TIME_SHARE / executors, 0));
         }
         self.rerunning += 1;
         *self.places.entry(owner.clone()).or_default() += 1;
@@ -202,6 +204,14 @@ mod tests {
         assert_eq!(quota.begin_rerun(&ada, cpu, 1, now), Err(now + Duration::from_secs(47)));
         assert_eq!(quota.begin_rerun(&ada, COSTS[0], 1, now), Ok(()));
         assert_eq!(quota.begin_rerun(&bob, cpu, 1, now), Ok(()));
+    }
+
+    #[test]
+    fn a_debtors_costly_reruns_wake_in_the_order_in_which_they_came() {
+        let mut quota = Quota::default();
+        let [first, second, third] =
+            [(); 3].map(|()| quota.begin_rerun(&None, Duration::from_secs(1), 1, Moment(0)));
+        assert!(first.is_ok() && second.unwrap_err() < third.unwrap_err());
     }
 
     #[test]
