@@ -248,3 +248,16 @@ fn known_issue_a_renewal_through_a_gateway_that_started_under_fast_clocks_clears
     data.save_first(data.run(Some(930_000), Now { date: 900_000, ..Now::at(5000) }));
     assert_eq!(data.adds, 1, "it is cleared before its date");
 }
+
+#[test]
+#[should_panic(expected = "the later date is wiped")]
+fn known_issue_a_batch_wipes_a_concurrent_request_that_is_saved_after_its_read() {
+    let slow = Data::default().run(Some(9000), Now::at(0));
+    let (mut data, now, bucket) = (expiring_at_1000(), Now::at(1000), Bucket::of_expiry(key().job()));
+    let (.., task) = batch(bucket, data.fields(&bucket.id()).into_iter(), now.time);
+    let batch = Batch::parse(&task.arguments, APP);
+    let dates = data.read(batch.to_read());
+    assert_eq!(data.save(slow), None);
+    data.apply(batch.conclude(&dates, now));
+    assert!(data.adds > 0, "the later date is wiped");
+}
