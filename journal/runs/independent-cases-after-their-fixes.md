@@ -1,0 +1,19 @@
+# The independent cases, after their fixes
+
+Each case ran once, on a debug build of e2c2368d with `HENCE_PLAIN_HTTP=true`.
+
+| Cases | Passed | The rest |
+|---|---|---|
+| The 84 losses, leaks and wrong answers of 929ce747 | 84 | |
+| Its 58 hangs and other bugs | 56 | A small import still leaves a hole in a backup. The timer's case cannot set itself up, as `hence storage delete` refuses it |
+| 43 that were found in the fixes and beside them | 35 | Eight are known issues |
+
+## Failed runs
+
+- At 2d3e81c0, seeds 1515 and `sends` 12 failed liveness, as controllers withheld the date. 55faa8e9 mended that.
+- At dc62f6df, 11 tests failed on a crowded host whose disk filled. Five name the disk, and three more that use etcd probably met it too. Two were faults of their tests, and one was the rate limit's.
+- At 8918b076, three failed on as crowded a host. One was the rate limit's again, which has passed since e8a13322. In two, a long call outlasted its 30 s, and those tests now run apart from other clusters.
+- `an_operator_sees_what_is_lost…` and `an_unfinished_deletion_holds…` each failed once. No log was kept, and they are untraced.
+- With other seeds than their own, `a_step_from_no_executors…` failed 8 of 42 and `caches_fill_while…` 3 of 42.
+
+`scripts/test` passed in a fresh clone of e2c2368d, in 13 minutes.
