@@ -17,3 +17,19 @@ Each case ran once, on a debug build of e2c2368d with `HENCE_PLAIN_HTTP=true`.
 - With other seeds than their own, `a_step_from_no_executors…` failed 8 of 42 and `caches_fill_while…` 3 of 42.
 
 `scripts/test` passed in a fresh clone of e2c2368d, in 13 minutes.
+
+## What the fixes cost
+
+`steady.json` ran in turns on release builds, with the cluster on 8 cores and the driver on 24. The search lowered the rate after a failure. c1850607 lacks the later fixes to jobs and expiries.
+
+| Commit | Requests/s | Limits missed | p99 of reads and writes, ms | CPU a request, µs |
+|---|--:|--:|--:|--:|
+| 929ce747 | 37,800 | 1 | 9.6, 23.5 | 161 |
+| c1850607 | 37,800 | 38 | 127, 78.7 | 198 |
+| 929ce747 | 34,400 | 0 | 7.5, 20.5 | 158 |
+| c1850607 | 34,400 | 13 | 22.6, 32.3 | 179 |
+| 929ce747, on a busy host | 37,800 | 11 | 69.9, 49.9 | 166 |
+| c1850607 | 31,200 | 11 | 22.2, 32.3 | 193 |
+
+At equal rates a request took 13% and 23% more CPU, and the cluster a fifth more memory. The new code passed at no rate that was tried.
+Which fix is to blame was not measured. One suspect is that Murmurline's timelines now read 200 entries of an inbox, where they read 25.
