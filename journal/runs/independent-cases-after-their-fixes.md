@@ -13,6 +13,7 @@ Each case ran once, on a debug build of e2c2368d with `HENCE_PLAIN_HTTP=true`.
 - At 2d3e81c0, seeds 1515 and `sends` 12 failed liveness, as controllers withheld the date. 55faa8e9 mended that.
 - At dc62f6df, 11 tests failed on a crowded host whose disk filled. Five name the disk, and three more that use etcd probably met it too. Two were faults of their tests, and one was the rate limit's.
 - At 8918b076, three failed on as crowded a host. One was the rate limit's again, which has passed since e8a13322. In two, a long call outlasted its 30 s, and those tests now run apart from other clusters.
+- At 9ca7ca42, `a_function_that_breaks_a_limit…` failed again, though it ran apart. Both times two of three executors exited with status 0 and were replaced, so the timeout was not the cause. It is untraced.
 - `an_operator_sees_what_is_lost…` and `an_unfinished_deletion_holds…` each failed once. No log was kept, and they are untraced.
 - With other seeds than their own, `a_step_from_no_executors…` failed 8 of 42 and `caches_fill_while…` 3 of 42.
 
