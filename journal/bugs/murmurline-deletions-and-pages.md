@@ -6,10 +6,10 @@
 
 **The fix.** Filters drop placeholders too. A post counts as deleted once its account is. Notifications page on until twenty show. The whole inbox is merged by id.
 
-A function cannot list a family's ids, so an imported post stays stored, though unseen, until `migration.ts` has run. An outbox is still read as sorted, which it is unless one user's `post`s overlap; `myPost`'s cannot.
+A function cannot list a family's ids, so an imported post stays stored, though unseen, until `migration.ts` has run. Outboxes had [the same fault](murmurline-outbox-out-of-order.md).
 
 **Tests.** `end_to_end/murmurline.rs`.
 
-**What it cost.** Every timeline reads all 200 entries of its inbox, and not 25. That was not measured.
+**What it cost.** Every timeline reads all 200 entries of its inbox, and not 25. With the same program, 68,000 users and 2,000 requests a second, the cluster took 1,532 MB, against 1,379 MB with the app as it was. The host was too busy to compare CPU. Reading only until ids are a request's time limit older than the page would be cheaper, but is wrong under a wrong clock or after an import.
 
 **Found by** an independent test.

@@ -170,7 +170,6 @@ fn pages_give_each_post_once_in_whatever_order_they_reached_the_inbox() {
 }
 
 #[test]
-#[should_panic(expected = "a post is skipped or repeated")]
-fn known_issue_pages_skip_posts_of_an_outbox_that_is_out_of_order() {
+fn pages_give_each_post_once_in_whatever_order_they_reached_an_outbox() {
     page_through("outbox", "@ada");
 }
