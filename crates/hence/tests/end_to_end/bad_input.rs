@@ -73,7 +73,13 @@ fn a_function_that_breaks_a_limit_harms_no_other() {
             "{how}"
         );
     }
-    assert_eq!(executors(), before);
+    // An idle executor may be moved to the busy machine. Only one that is dismissed, and drains, exits with 0.
+    let (after, logs) = (executors(), cluster.run("logs --lines 10000"));
+    let mut ends = logs.lines().filter(|line| line.contains("has ended"));
+    assert!(ends.all(|line| line.ends_with("exit status: 0")), "{logs}");
+    for pid in before.difference(&after).flatten() {
+        assert!(logs.contains(&format!("pid {pid} has ended")), "{pid} has gone: {logs}");
+    }
 }
 
 #[test]
