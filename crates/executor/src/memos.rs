@@ -3,13 +3,13 @@
 use hence_cache::Name;
 use hence_causal::rules;
 use hence_lattice::Tag;
-use hence_memo::{Function, Memo, Memos, Visible};
+use hence_memo::{Function, Memo, Memos, Offer, Visible};
 use hence_runtime::{MemoQuestion, Recalled};
 use hence_wire::map::CodeId;
 use hence_wire::message::wake::ReadSet;
 use rand::RngExt;
 
-use crate::job::{Run, Work};
+use crate::job::Work;
 
 impl Work {
     /// Answers [`hence_runtime::Host::recall`]. Each key that a result spares the call counts as a hit.
@@ -41,25 +41,32 @@ impl Work {
 
     /// Answers [`hence_runtime::Host::remember`].
     pub(crate) fn remember_memo(&mut self, question: MemoQuestion, mut memo: Memo) {
-        let Some(job) = self.calls.get(&question.call).and_then(|call| self.jobs.get_mut(&call.job)) else {
+        let Some(job) = self.calls.get(&question.call).and_then(|call| self.jobs.get(&call.job)) else {
             return;
         };
-        let Run { referenced, memo_salt, .. } = &mut job.run;
+        let referenced = &job.run.referenced;
         let is_private = rules::holds(37)
             && !referenced.is_empty()
             && memo.keys().any(|(family, id)| referenced.touches((Tag::of(family, id), family, id)));
-        let salt = is_private.then(|| *memo_salt.get_or_insert_with(|| self.random.random()));
-        if is_private {
+        // A slow request's snapshot falls behind the table's, and it would never get to reuse what it computes.
+        if is_private || self.offer(None, question, memo) == Offer::Superseded {
+            let job = self.jobs.get_mut(&self.calls[&question.call].job).expect("it was there above");
+            let salt = *job.run.memo_salt.get_or_insert_with(|| self.random.random());
             // The cache's numbers lack the session's records.
             memo.holes = &[];
+            self.offer(Some(salt), question, memo);
         }
-        let mut could_have_hit = false;
+    }
+
+    fn offer(&mut self, salt: Option<u128>, question: MemoQuestion, memo: Memo) -> Offer {
+        let mut offer = Offer::Unfit;
         self.with_memos(question, salt, |memos, function, state, _, _| {
-            could_have_hit = memos.remember(function, memo, state)
+            offer = memos.remember(function, memo, state)
         });
         if let Some(call) = self.calls.get_mut(&question.call) {
-            call.reruns.has_missed |= could_have_hit;
+            call.reruns.has_missed |= offer == Offer::Kept;
         }
+        offer
     }
 
     /// With a run's `salt`, results are that run's alone, and so may depend on its session's records.

@@ -25,4 +25,4 @@ mod ring;
 mod table;
 
 pub use inputs::{Hole, Inputs, Memo};
-pub use table::{Function, Memos, Visible};
+pub use table::{Function, Memos, Offer, Visible};

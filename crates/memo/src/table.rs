@@ -49,6 +49,17 @@ pub struct Memos {
     copies: Vec<u64>,
 }
 
+/// What has become of a result that was offered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Offer {
+    /// It is in the table.
+    Kept,
+    /// That of a later snapshot has its place.
+    Superseded,
+    /// No such result is ever kept.
+    Unfit,
+}
+
 /// A result that has been copied out.
 struct Copied {
     /// Its argument's place.
@@ -165,22 +176,23 @@ impl Memos {
         self.copies.shrink_to(4 * MAX_COPIED_WORDS);
     }
 
-    /// Keeps a result that was computed on `state` from its inputs alone. False if no such result is ever kept.
-    pub fn remember(&mut self, function: Function, memo: Memo, mut state: Visible) -> bool {
+    /// Keeps a result that was computed on `state` from its inputs alone.
+    pub fn remember(&mut self, function: Function, memo: Memo, mut state: Visible) -> Offer {
         // Rule 37: others may be told only what a snapshot holds, and only of the snapshot that was read.
         // The frontier may have moved on while the run waited for its misses.
         if rules::holds(37) && state.is_overlaid(memo) {
-            return false;
+            return Offer::Unfit;
         }
         let snapshot = if rules::holds(37) { state.snapshot } else { state.cache.frontier() };
 
         let (function, region) = (versioned(function), state.cache.region());
         let size = Entry::size(memo).filter(|&size| size <= region.memo_bytes() / LARGEST_SHARE);
-        let (Some(mut ring), Some(size)) = (Ring::of(region), size) else { return false };
+        let (Some(mut ring), Some(size)) = (Ring::of(region), size) else { return Offer::Unfit };
         let hash = hash(region, function, memo.argument);
         let held = ring.find(hash).and_then(|slot| ring.copy(hash, slot, &mut self.copies));
         // Requests move on to newer snapshots, so a result for an older one is of less use.
-        if held.is_none_or(|words| entry_in(&mut self.copies[words]).through() <= snapshot) {
+        let is_newest = held.is_none_or(|words| entry_in(&mut self.copies[words]).through() <= snapshot);
+        if is_newest {
             self.copies.resize(HEADER_WORDS + size.div_ceil(8), 0);
             Entry::write(
                 bytemuck::cast_slice_mut(&mut self.copies[HEADER_WORDS..]),
@@ -191,6 +203,6 @@ impl Memos {
             ring.append(hash, &mut self.copies);
         }
         self.clear_copies();
-        true
+        if is_newest { Offer::Kept } else { Offer::Superseded }
     }
 }

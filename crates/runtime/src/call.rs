@@ -97,6 +97,9 @@ impl Call {
         match (result, breach.or((self.bill.used.cpu > limits.cpu).then_some(Breach::Cpu))) {
             (_, Some(Breach::Slice)) => Stepped::Over(Step::OverSlice),
             (result, Some(breach)) => {
+                if engine.vm.was_cramped(breach) {
+                    host.miss_memo(id);
+                }
                 let is_excused = host.excuse_breach(id, self.bill.used.cpu.div_duration_f64(limits.cpu));
                 let complaint = format!("the function {}", limits.complaint(breach));
                 let step = threw(result.err().unwrap_or_default().saying(complaint));

@@ -72,6 +72,9 @@ pub trait Host {
     /// Offers the host a result that depends on nothing but its argument and the keys that it read.
     fn remember(&mut self, _question: MemoQuestion, _memo: hence_memo::Memo) {}
 
+    /// Learns that a memo's run has been cut short, though another call might have left its result.
+    fn miss_memo(&mut self, _call: CallId) {}
+
     /// Learns that this step ends a run for its CPU time or memory, and how many times its limit of CPU time the run took,
     /// billed or not. Misses take more of both than hits. True if the host will therefore begin the call again.
     fn excuse_breach(&mut self, _call: CallId, _cpu: f64) -> bool {

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_causal::{Stamp, Time};
+use hence_causal::{Stamp, Time, View};
 use hence_executor::Executor;
 use hence_lattice::{Adds, Elements, Family, Feed, Json, Kind, Op, Origin, Record, Selector, Value, Write};
 use hence_runtime::Limits;
@@ -16,7 +16,7 @@ use hence_wire::message::read::{Unable, Want};
 use hence_wire::message::watch::Directory;
 use hence_wire::{Machine, Peer, codec};
 
-use crate::rig::{CALLER, Outbox, address, call, connect_cache, query, request, start, start_among};
+use crate::rig::{CALLER, Outbox, address, call, call_at, connect_cache, query, request, start, start_among};
 
 const APP: &str = "import { feed, map, memo, mutation, query, register, set } from 'hence';
     const sets = set('sets');
@@ -52,6 +52,21 @@ const APP: &str = "import { feed, map, memo, mutation, query, register, set } fr
     const slow = memo(() => console.log());
     export const someMemos = query(async (ctx) => (await slow.getMany(ctx, ids(30))).length);
     export const manyMemos = query(async (ctx) => (await slow.getMany(ctx, ids(3000))).length);
+    const spend = (steps) => ids(steps).forEach(() => console.log());
+    const dear = memo(() => spend(14)), roomy = memo(() => new Uint8Array(20 << 20).length), stuck = memo(() => { for (;;); });
+    export const lateMemo = query(async (ctx) => { spend(14); await dear.get(ctx); return 1 });
+    export const roomyMemo = query(async (ctx) => { const held = new Uint8Array(24 << 20); await roomy.get(ctx); return held[0] });
+    const nested = memo(async (ctx, depth) => {
+      const held = new Uint8Array(24 << 20);
+      return depth && (await nested.get(ctx, depth - 1)) + held[0];
+    });
+    export const twoMemos = query((ctx) => nested.get(ctx, 1)), deepMemos = query((ctx) => nested.get(ctx, 9));
+    export const stuckMemo = query((ctx) => (spend(5), stuck.get(ctx)));
+    const greedy = memo(() => { for (const all = []; ; ) all.push(new Uint8Array(1 << 20)) });
+    export const greedyMemo = query((ctx) => [new Uint8Array(24 << 20), greedy.get(ctx)][1]);
+    const ofPage = memo((ctx) => (console.log(), pages.get(ctx, 'a')));
+    export const oneMemo = query((ctx) => ofPage.get(ctx));
+    export const oneMemoOften = query(async (ctx) => { for (const _ of ids(100)) await ofPage.get(ctx) });
     const fields = map('fields');
     const pageAfter = (write) => mutation(async (ctx) => {
       for (let n = 100; n < 200; n++) write(ctx, `${n}`);
@@ -377,6 +392,44 @@ fn a_call_whose_memos_take_more_than_its_time_goes_on_from_those_that_are_kept()
 #[test]
 fn a_call_that_still_misses_memos_after_its_reruns_is_refused() {
     assert_refused(&cold_memos("manyMemos"), "of CPU time");
+}
+
+/// Had another request computed the memo, each of these would have kept within its limits.
+#[test]
+fn a_call_that_fits_when_its_memo_is_kept_fits_when_that_has_to_run() {
+    assert_eq!([cold_memos("lateMemo"), cold("roomyMemo", 32), cold("twoMemos", 32)], ["1", "0", "0"]);
+}
+
+#[test]
+fn a_memo_that_breaks_a_limit_by_itself_fails_its_call() {
+    assert!(cold_memos("stuckMemo").starts_with("the function used more than 200ms"));
+    assert!(cold("greedyMemo", 32).starts_with("the function used more than 32 MiB"));
+}
+
+#[test]
+fn a_call_whose_nested_memos_need_over_twice_its_limit_is_refused() {
+    assert_refused(&cold("deepMemos", 32), "used more than 32 MiB");
+}
+
+#[test]
+fn a_memo_runs_once_for_a_call_though_a_later_snapshots_result_is_kept() {
+    let (io, runs) = (&mut Outbox::default(), Rc::new(RefCell::new(0)));
+    let counted = runs.clone();
+    let log = Box::new(move |_: &str, _: &str, _: &str| *counted.borrow_mut() += 1);
+    let mut executor = start_among(2, 3..9, APP, Limits::default(), log, io);
+    io.region.as_ref().unwrap().resize_memos(1 << 20);
+    for (time, function) in [(9, "oneMemo"), (5, "oneMemoOften")] {
+        call_at(View::at(Time(time)), &mut executor, time, function, io);
+        connect_cache(&mut executor, io);
+        io.now = io.now + Duration::from_millis(50);
+        executor.poll(io);
+        let (server, id, _) = next_read(io).unwrap();
+        let values = Ok(vec![Some(Value::Register(None))]);
+        executor.receive(server, Miss::Filled { id, values, timing: Default::default() }.into(), io);
+        executor.poll(io);
+        assert!(matches!(io.sent.pop(), Some((_, Invoke::Return { returned: Ok(_), .. }))));
+    }
+    assert_eq!(*runs.borrow(), 2);
 }
 
 #[test]
