@@ -23,7 +23,8 @@ impl Vm {
             meter::move_allowance(until_slice(shared.cpu.get()), until_slice(cpu));
             (shared.cpu.replace(cpu), shared.heap.replace_limit(memory))
         };
-        let outer = allow((cpu + spent.min(cpu)).saturating_sub(earlier_steps), memory + held.min(memory));
+        let own_cpu = cpu.saturating_add(spent.min(cpu)).saturating_sub(earlier_steps);
+        let outer = allow(own_cpu, memory.saturating_add(held.min(memory)));
         let was_cramped = shared.cramped.replace(Cramped { cpu: spent > cpu, memory: held > memory });
         let result = work();
         allow(outer.0, outer.1);
