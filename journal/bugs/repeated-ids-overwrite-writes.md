@@ -16,9 +16,21 @@ An id that every new call gets is a repeat, and the call is refused unless it ha
 - Two runs alone. nanoid keeps a pool of random bytes, so its second id differs too. Hence the new calls.
 - Real runs whose writes are dropped. Each callee would be checked in each, which is exponential in the depth.
 
-**What it does not see.** An id that passes through the client, or is only a value. One that is returned by a callee, or recalled from a memo, that has only ever run on another executor or thread.
-A trial that throws or breaks a limit counts only as far as it came, and it takes a key that is not at hand for empty.
+**Ids from elsewhere.** At first each executor learnt for itself which callees and memos make changes, so it missed those that had only run on another. Now the outcome says so:
+a callee's answer and a memo's entry each carry the mark. A trial fetches up to 256 keys that such a callee read on another machine.
 
-**Tests.** `a_write_under_an_id_that_every_call_would_get_is_refused`, `so_it_is_however_the_id_reaches_the_write`, and `other_changes_to_the_top_level_are_not_refused_and_apply_once`.
+**Ids for later.** A call is also refused if such an id is in its client's result or in a value that it stores (`id_values.rs`). It must move on again in a third trial,
+and not just grow, so that a flag, a remembered argument and a text that a call builds up are not taken for counters. A query is tried only if its result has an id,
+and only once for each kind of change and result, unless it moves a number on. Otherwise each query with a zod schema would run its memos again.
+
+**What cannot be refused.** Isolation promises that `query(() => ++count)` always gives 1, and that a counter may number a list's items. To its client such a query is `query(() => 1)`,
+and the mutation that follows has the same bytes as one whose id is meant to be 1. So to refuse either call is to break a correct program. Also rejected, on paper:
+
+- Remembering such numbers in tokens or gateways, and refusing writes under them. A page that numbers its rows would then get writes to product 1 refused, and a saved 422 would depend on other calls.
+- Keeping the counter's state between calls. That breaks isolation, and two executors would still repeat.
+
+A trial that breaks a limit counts only as far as it came.
+
+**Tests.** `a_write_under_an_id_that_every_call_would_get_is_refused`, `so_it_is_however_the_id_reaches_the_write`, `such_an_id_is_not_left_for_a_later_call_to_write_under`, `an_id_from_a_counter_on_another_executor_is_refused`, and `other_changes_to_the_top_level_are_not_refused_and_apply_once`.
 
 **Cost.** Such a mutation's JavaScript runs three or four times, which includes any with a zod schema that the top level has not used. Others pay for a few look-ups in empty sets. A counter that numbers one call's own writes now needs the option.

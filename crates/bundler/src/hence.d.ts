@@ -118,6 +118,8 @@ declare module "hence" {
     access?: Who;
     /** The body gets what this makes of the arguments. If it refuses them, that is an `AppError` with its `issues`. */
     args?: StandardSchema<Input, A>;
+    /** It means to use ids from a counter at the top level, though that begins anew in each call. Without this, such a call fails. */
+    repeatsIds?: boolean;
   }
 
   export interface MutationOptions<A, Input = A, Who extends Access = Access> extends QueryOptions<A, Input, Who> {
@@ -126,8 +128,6 @@ declare module "hence" {
     // journal/links-and-wake-ups.md.
     /** No request that begins after this one is answered misses its writes, in any session. */
     barrier?: boolean;
-    /** It means to write under ids from a counter at the top level, though that begins anew in each call. Without this, such a call fails. */
-    repeatsIds?: boolean;
     /** Also runs it by itself, with `{}`, at most once in each period of so many milliseconds since 1970. Missed periods give one run. */
     every?: number;
     /** The same, at the times that five fields name in UTC: minute, hour, day, month and weekday, as in `"30 4 * * MON"`. */

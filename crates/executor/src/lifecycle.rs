@@ -203,6 +203,7 @@ impl Executor {
                     outcome,
                     writes,
                     barrier,
+                    top_level_change: job.run.top_level_change,
                     is_guarded,
                     calls_made,
                     descendants,

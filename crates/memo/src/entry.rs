@@ -37,7 +37,8 @@ struct Head {
     json_end: u32,
     key_count: u32,
     hole_count: u16,
-    height: u16,
+    height: u8,
+    changes_top_level: u8,
 }
 
 pub struct Entry<'a> {
@@ -89,7 +90,8 @@ impl<'a> Entry<'a> {
             json_end: (keys_end + memo.json.len()) as u32,
             key_count: memo.key_count,
             hole_count: memo.holes.len() as u16,
-            height: memo.height.into(),
+            height: memo.height,
+            changes_top_level: memo.changes_top_level.into(),
         };
         let Entry { handles, holes, mut text, .. } = Entry::of(record);
         handles.fill(RowHandle::default().into());
@@ -119,7 +121,15 @@ impl<'a> Entry<'a> {
         let Head { argument_end, keys_end, json_end, key_count, height, .. } = *self.head;
         let (inputs, json) = text(&self.text[..json_end as usize]).split_at(keys_end as usize);
         let (argument, packed_keys) = inputs.split_at(argument_end as usize);
-        Memo { argument, packed_keys, key_count, height: height as u8, json, holes: &[] }
+        Memo {
+            argument,
+            packed_keys,
+            key_count,
+            height,
+            changes_top_level: self.head.changes_top_level != 0,
+            json,
+            holes: &[],
+        }
     }
 
     #[inline]

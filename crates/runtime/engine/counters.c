@@ -1,5 +1,5 @@
 /* Finds the files whose counters and generators the draft in place has moved on. The next call will get the same values from
-   them. It serves only messages: `repeats.rs` decides whether a call is refused.
+   them. It serves messages, and picks queries to check: `repeats.rs` decides whether a call is refused.
 
    Whatever counts or generates changes a number that the top level left into another, where a cache mostly adds to what is there. */
 
@@ -39,6 +39,14 @@ static bool moves_a_number(JSContext *ctx, struct Change *change) {
     default:
         return false;
     }
+}
+
+bool hence_has_counted(JSContext *ctx) {
+    for (uint32_t index = 0; index < ctx->rt->extras.draft.count; index++) {
+        if (moves_a_number(ctx, &ctx->rt->extras.draft.changes[index]))
+            return true;
+    }
+    return false;
 }
 
 /* An array of their names, with repeats, or of all the files that made a change. */

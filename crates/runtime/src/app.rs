@@ -1,9 +1,7 @@
 //! What all of an app's engines share: its code, its manifest and its limits.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::OnceCell;
 
-use hence_lattice::Text;
-use hence_wire::TableSet;
 use hence_wire::map::Manifest;
 use hence_wire::message::invoke::{Bundle, Module};
 
@@ -15,10 +13,6 @@ pub struct App {
     /// All that the app may use. It is empty only during the run of the top level that decides it.
     pub manifest: OnceCell<Manifest>,
     pub limits: Limits,
-    /// The functions that have changed the top level and given a caller a result, which may have been an id.
-    pub changing_callees: RefCell<TableSet<Text>>,
-    /// The same of memos, by their places.
-    pub changing_memos: RefCell<TableSet<u32>>,
 }
 
 impl App {

@@ -156,7 +156,7 @@ impl Completion {
             engine.vm.drain_jobs();
         }
         if engine.vm.count_changes() > 0 && !engine.changes.is_trial() {
-            engine.changes.note(engine);
+            engine.changes.note(engine, !matches!(result, Ok(None)));
             if matches!(result, Ok(Some(_))) {
                 drop(engine.warnings.warn_of_changes(engine).map_err(|thrown| engine.vm.catch(thrown)));
             }

@@ -2,16 +2,22 @@
 
 use std::cell::Cell;
 
+use hence_wire::message::invoke::TopLevelChange;
+
 use crate::engine::Engine;
 
 /// What a call has done to the top level.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Hash)]
 pub struct Changed {
     /// By its own code, or by a run of a memo.
     pub here: bool,
     pub in_memo: bool,
-    /// It has had the result of a callee or a memo that is known to make changes.
+    /// It has had the result of a callee or a memo that may rest on changes.
     pub elsewhere: bool,
+    /// It, or a callee, has changed a number into another.
+    pub has_counted: bool,
+    /// The most objects and variables that it or a memo has changed.
+    pub most: u32,
 }
 
 /// Which calls use the draft that is in place, and have none of their own. Only in a [trial](crate::trial) do any.
@@ -33,16 +39,25 @@ pub struct Changes {
 impl Changes {
     /// The draft in place is not empty.
     #[cold]
-    pub fn note(&self, engine: &Engine) {
-        let in_memo = engine.memo.is_running();
-        self.changed.update(|it| Changed { here: true, in_memo: it.in_memo || in_memo, ..it });
+    pub fn note(&self, engine: &Engine, is_over: bool) {
+        self.changed.update(|it| Changed {
+            here: true,
+            in_memo: it.in_memo || engine.memo.is_running(),
+            has_counted: it.has_counted || is_over && engine.vm.has_counted(),
+            most: it.most.max(engine.vm.count_changes()),
+            ..it
+        });
         if engine.top_level.seeded_file().is_some() {
             engine.memo.depend_on_chance();
         }
     }
 
-    pub fn note_elsewhere(&self) {
-        self.changed.update(|it| Changed { elsewhere: true, ..it });
+    pub fn note_elsewhere(&self, change: TopLevelChange) {
+        self.changed.update(|it| Changed {
+            elsewhere: it.elsewhere || change != TopLevelChange::None,
+            has_counted: it.has_counted || change == TopLevelChange::OfNumber,
+            ..it
+        });
     }
 
     pub fn is_trial(&self) -> bool {

@@ -7,7 +7,7 @@ use hence_causal::View;
 use hence_jobs::expiry::Expiry;
 use hence_lattice::{Family, Json, Kind, Part, Selector, Text, Write};
 use hence_wire::auth::{Environment, Secrets, User};
-use hence_wire::message::invoke::Outcome;
+use hence_wire::message::invoke::{Outcome, TopLevelChange};
 
 use crate::DecodedSlot;
 
@@ -59,6 +59,11 @@ pub trait Host {
     /// The function and the arguments that a call was [started](crate::Runtime::start) with. They are needed to check its ids.
     fn invocation(&self, _call: CallId) -> Option<(Text, Json)> {
         None
+    }
+
+    /// Notes what a callee has done to the top level. Returns the greatest that any of its request's has, here or elsewhere.
+    fn share_change(&mut self, _call: CallId, change: TopLevelChange) -> TopLevelChange {
+        change
     }
 
     /// A quicker way to [`Host::read`] up to [`BATCH`] keys. It hands `found` those that are at hand, each

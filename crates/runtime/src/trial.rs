@@ -1,7 +1,8 @@
 //! A **trial** runs a call that has ended again, with its callees, to learn which ids it would write under. It has no effect.
 //!
-//! Its time and its random numbers are given, so two trials differ only in what they are meant to. It never waits: the call has
-//! fetched what it read, so a key that is not at hand is taken for a new one, which is empty.
+//! Its time and its random numbers are given, so two trials differ only in what they are meant to. The call has fetched what
+//! it read, so a key that is not at hand is taken for a new one, which is empty. But a callee or a memo may have run on another machine,
+//! so with those it is fetched, and the trials begin again.
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
@@ -20,13 +21,16 @@ use rand::{Rng, SeedableRng};
 use crate::call::{self, Call};
 use crate::changes::Sharing;
 use crate::engine::Engine;
+use crate::id_values::{self, IdValue};
 use crate::quickjs::{Breach, Draft, Usage};
 use crate::running::{Current, Role};
 use crate::{CallId, DecodedSlot, Host, MAX_CALL_DEPTH, MemoQuestion, Question, Recalled, Step, api};
 
+/// The callees that a request spread over many machines may have read more than one can hold.
+const MAX_MISSES: u32 = 256;
+
 /// The trials of one call.
-pub struct Trials<'a> {
-    pub host: &'a mut dyn Host,
+pub struct Trials {
     pub call: CallId,
     pub function: Text,
     pub arguments: Json,
@@ -34,6 +38,11 @@ pub struct Trials<'a> {
     pub mark: u32,
     /// For `Date`, in Unix milliseconds.
     pub date: i64,
+    /// Whether to fetch what is not at hand even before a callee has begun.
+    pub fetches: bool,
+    pub misses: u32,
+    /// That of the trials which stand for the call itself. Only those fetch.
+    pub seed: u64,
     /// What they have taken so far.
     pub cpu: Duration,
 }
@@ -43,6 +52,8 @@ pub struct Trials<'a> {
 pub struct Made {
     /// Each family with an id that was written, and its member or field. Also each job's function with its arguments.
     pub ids: BTreeSet<(u64, u64)>,
+    /// Those in what it stored, and in its result if a client gets that.
+    pub id_values: BTreeSet<IdValue>,
     /// The first result of each memo and argument.
     pub memos: Table<u64, u64>,
     pub result: Option<Json>,
@@ -57,11 +68,15 @@ struct Notes {
     repeats_ids: bool,
 }
 
-fn hash(it: impl Hash) -> u64 {
+pub fn hash(it: impl Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(it)
 }
 
-impl Trials<'_> {
+impl Trials {
+    pub fn is_out_of_time(&self, engine: &Engine) -> bool {
+        self.cpu > 4 * engine.app.limits.cpu
+    }
+
     /// Runs one from the top level as `draft` has it, and leaves its changes there. All of them together have one slice.
     pub fn run(
         &mut self,
@@ -69,14 +84,22 @@ impl Trials<'_> {
         draft: &mut Draft,
         sharing: Sharing,
         seed: u64,
+        real: &mut dyn Host,
     ) -> Result<Made, Step> {
         let (vm, limits, notes) = (&engine.vm, &engine.app.limits, RefCell::<Notes>::default());
         if vm.is_wrecked() {
             return Ok(Made::default());
         }
-        let depth = u32::from(self.host.is_callee(self.call));
+        let depth = u32::from(real.is_callee(self.call));
         let mut host = TrialHost {
-            real: self.host,
+            real,
+            max_misses: if seed == self.seed && !self.is_out_of_time(engine) {
+                MAX_MISSES - self.misses
+            } else {
+                0
+            },
+            fetches: self.fetches,
+            misses: 0,
             notes: &notes,
             first_mark: self.mark,
             random: StdRng::seed_from_u64(seed),
@@ -99,15 +122,30 @@ impl Trials<'_> {
         engine.broken_limit.take_complaint(vm);
         vm.take_overflow();
         self.cpu += used.cpu;
-        let result = if let Some(Outcome::Returned(json)) = outcome { Some(json) } else { None };
-        match matches!(breach, Some(Breach::Slice)) || slice.is_some_and(|slice| self.cpu > slice) {
-            true => Err(Step::OverSlice),
-            false => Ok(Made { result, ..notes.take().made }),
+        let result = if let Some(Some(Outcome::Returned(json))) = outcome { Some(json) } else { None };
+        if matches!(breach, Some(Breach::Slice)) || slice.is_some_and(|slice| self.cpu > slice) {
+            return Err(Step::OverSlice);
         }
+        self.misses += host.misses;
+        if host.misses > 0 && !vm.is_wrecked() {
+            return Err(Step::Waiting);
+        }
+        let mut made = notes.take().made;
+        if let Some(json) = result.as_ref().filter(|_| depth == 0) {
+            made.id_values.extend(id_values::find(0, &self.function, json));
+        }
+        Ok(Made { result, ..made })
     }
 }
 
-fn run_call(engine: &Engine, notes: &RefCell<Notes>, function: &str, arguments: &str, depth: u32) -> Outcome {
+/// `None` if it waits for a fetch.
+fn run_call(
+    engine: &Engine,
+    notes: &RefCell<Notes>,
+    function: &str,
+    arguments: &str,
+    depth: u32,
+) -> Option<Outcome> {
     let role = Role { is_mutation: engine.app.is_mutation(function), is_for_client: depth == 0 };
     let repeats_ids = engine.declarations.borrow().repeats_ids(function);
     let (mut call, mut callees) = (Call::new(engine, role), VecDeque::new());
@@ -119,21 +157,26 @@ fn run_call(engine: &Engine, notes: &RefCell<Notes>, function: &str, arguments: 
             Some((callee, outcome)) => api::settle_callee(engine, *callee, outcome).map(|()| None),
         });
         callees.extend(notes.borrow_mut().callees.drain(..));
-        match (result, callees.pop_front()) {
-            (Ok(Some(json)), _) => return Outcome::Returned(json),
-            (Err(report), _) => return Outcome::Threw(report.encode()),
-            (Ok(None), Some((callee, function, arguments))) => {
-                ended = Some((callee, run_call(engine, notes, &function, &arguments, depth + 1)));
-            }
-            (Ok(None), None) => break,
+        match result {
+            Ok(Some(json)) => return Some(Outcome::Returned(json)),
+            Err(report) => return Some(Outcome::Threw(report.encode())),
+            Ok(None) => ended = None,
+        }
+        while ended.is_none() {
+            let (callee, function, arguments) = callees.pop_front()?;
+            ended =
+                run_call(engine, notes, &function, &arguments, depth + 1).map(|outcome| (callee, outcome));
         }
     }
-    Outcome::Threw("a limit has been broken".into())
+    Some(Outcome::Threw("a limit has been broken".into()))
 }
 
 struct TrialHost<'a> {
     real: &'a mut dyn Host,
     notes: &'a RefCell<Notes>,
+    max_misses: u32,
+    fetches: bool,
+    misses: u32,
     first_mark: u32,
     random: StdRng,
     callees: CallId,
@@ -164,8 +207,13 @@ impl Host for TrialHost<'_> {
         }
         let is_written = self.written.contains(&hash((family, id)));
         let mark = if is_written { self.real.mark(call) } else { self.first_mark };
-        let found = self.real.peek(&Question { call, mark, family, selector: selector.clone() }, id);
-        let part = found.unwrap_or_else(|| {
+        let question = Question { call, mark, family, selector: selector.clone() };
+        if self.misses < self.max_misses && (self.fetches || self.callees > 0) {
+            let found = self.real.read(&question, id);
+            self.misses += u32::from(found.is_none());
+            return found.map(|(part, _)| (part, None));
+        }
+        let part = self.real.peek(&question, id).unwrap_or_else(|| {
             let empty = self.empty.insert(Value::empty(family.kind()));
             if let Value::Feed(feed) = empty {
                 feed.widen(u32::MAX);
@@ -197,6 +245,16 @@ impl Host for TrialHost<'_> {
             op,
             Op::Assign(None) | Op::AssignField(_, None) | Op::Remove(_) | Op::RemoveSeen(..) | Op::Clear
         );
+        if let Op::Assign(Some(json))
+        | Op::AssignField(_, Some(json))
+        | Op::Revise(json)
+        | Op::ReviseSeen(json, _)
+        | Op::Append { entry: json, .. } = &op
+            && !self.notes.borrow().repeats_ids
+        {
+            let found = id_values::find(hash(family), element.map_or("", Text::as_str), json);
+            self.notes.borrow_mut().made.id_values.extend(found);
+        }
         for id in ids.iter().map(Text::as_str) {
             self.written.insert(hash((family, id)));
             if let Op::Assign(json) | Op::AssignField(_, json) = &op {

@@ -5,8 +5,8 @@ mod support;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hence_runtime::{Limits, Step};
-use hence_wire::message::invoke::Outcome;
+use hence_runtime::{Host, Limits, Step};
+use hence_wire::message::invoke::{Outcome, TopLevelChange};
 use support::{App, bundle, with_modules};
 
 /// As packages keep them: a counter, a table and a set.
@@ -171,7 +171,7 @@ fn other_changes_to_the_top_level_are_not_refused_and_apply_once() {
           return String(pool.pop());
         }";
     for (package, body) in [
-        (COUNTER, "registers.put(ctx, 'last', next())"),
+        (COUNTER, "registers.put(ctx, 'last', { count: Number(next().slice(1)) })"),
         (COUNTER, "registers.put(ctx, ctx.uuid() + next(), 1)"),
         (COUNTER, "next(); registers.put(ctx, `shard ${Math.random() < 0.9}`, 1)"),
         (COUNTER, "next(); registers.put(ctx, String(Date.now()), 1)"),
@@ -222,15 +222,99 @@ fn a_chain_of_callees_that_use_a_seed_does_not_double_at_each_depth() {
     assert_eq!(app.host.calls - first, 8);
 }
 
-/// Only the executor that ran a callee knows that it changed the top level.
 #[test]
-#[should_panic(expected = "the id came from elsewhere")]
-fn known_issue_an_id_from_a_counter_on_another_executor_is_not_refused() {
-    let code = "export const make = query(next);
-        export const main = mutation(async (ctx) => registers.put(ctx, await ctx.call(make, {}, { affinity: 'a' }), 1))";
+fn so_it_is_if_another_executor_ran_the_memo() {
+    let code = "const inner = memo(next), outer = memo((ctx) => inner.get(ctx));
+        export const warm = query(async (ctx) => void await outer.get(ctx));
+        export const main = mutation(async (ctx) => registers.put(ctx, await outer.get(ctx), 1))";
+    let (mut other, mut app) = (with_ids(COUNTER, code), with_ids(COUNTER, code));
+    assert_eq!(other.call("warm", "{}"), "null");
+    app.host.memoizer = other.host.memoizer.take();
+    assert_refused(&app.call("main", "{}"), "recalled");
+}
+
+#[test]
+fn so_it_is_if_what_a_callee_read_is_on_another_machine() {
+    let code = "export const open = mutation((ctx) => registers.put(ctx, 'shop', { prefix: 'p' }));
+        export const make = query(async (ctx) => (await registers.get(ctx, 'shop')).prefix + next());
+        export const main = mutation(async (ctx) => sets.add(ctx, 'all', await ctx.call(make)))";
     let mut app = with_ids(COUNTER, code);
+    app.call("open", "{}");
+    app.host.cached = Some(Default::default());
     let (call, _) = app.start("main", "{}");
     let (callee, ..) = app.host.callees.pop().unwrap();
-    let step = app.runtime.settle(call, callee, with_ids(COUNTER, code).run("make", "{}"), &mut app.host);
-    assert!(matches!(step, Step::Done(Outcome::Threw(_))), "the id came from elsewhere");
+    app.host.share_change(callee, TopLevelChange::Other);
+    let step = app.runtime.settle(call, callee, Outcome::Returned(r#""po1""#.into()), &mut app.host);
+    assert!(matches!(app.finish(call, step), Outcome::Threw(why) if why.contains("writes under an id")));
+}
+
+#[test]
+fn such_an_id_is_not_left_for_a_later_call_to_write_under() {
+    let uncounted = "const all = new Set(); export const next = () => 'o' + all.add({}).size";
+    for (name, function) in [
+        ("main", "query(next)"),
+        ("main", "mutation(next)"),
+        ("main", "query(() => ({ cart: { token: next() } }))"),
+        ("main", "query(() => ({ orderId: Number(next().slice(1)) }))"),
+        ("main", "query(() => ({ ids: [next(), next()] }))"),
+        ("newId", "query(() => Number(next().slice(1)))"),
+        ("main", "query((ctx) => kept.get(ctx))"),
+        ("main", "query((ctx) => ctx.call(make))"),
+        ("main", "mutation((ctx) => registers.put(ctx, 'last', next()))"),
+        ("main", "mutation((ctx) => feeds.append(ctx, 'all', { id: next(), text: 'hello' }))"),
+    ] {
+        for package in [COUNTER, uncounted] {
+            let code = format!(
+                "const kept = memo(next); export const make = query(() => next()), {name} = {function}"
+            );
+            let mut app = with_ids(package, &code);
+            for _ in 0..2 {
+                assert_refused(&app.call(name, "{}"), function);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_query_that_has_passed_is_refused_once_it_gives_such_an_id() {
+    let mut app =
+        with_ids(COUNTER, "export const main = query((ctx, given, made = next()) => given ?? made)");
+    assert_eq!(app.call("main", r#""o7""#), r#""o7""#);
+    assert_refused(&app.call("main", "null"), "with no id given");
+}
+
+#[test]
+fn counts_texts_and_the_numbers_of_a_lists_items_are_returned() {
+    for (body, result) in [
+        ("++n", "1"),
+        ("({ paid: ++n, note: `call ${n}` })", r#"{"paid":1,"note":"call 1"}"#),
+        ("['a', 'b'].map(() => ({ id: next() }))", r#"[{"id":"o1"},{"id":"o2"}]"#),
+        ("text += 'u1'", r#""u1""#),
+        ("({ id: [n, n = 7][0] })", r#"{"id":0}"#),
+        ("({ id: n = 1 - n })", r#"{"id":1}"#),
+    ] {
+        let code = format!("let n = 0, text = ''; export const main = query(() => {body})");
+        assert_eq!(with_ids(COUNTER, &code).call("main", "{}"), result);
+    }
+    let code = "export const main = query({ repeatsIds: true }, next)";
+    assert_eq!(with_ids(COUNTER, code).call("main", "{}"), r#""o1""#);
+}
+
+#[test]
+fn a_query_whose_memo_fills_a_cache_does_not_run_that_again_each_time() {
+    let code = "let made; const kept = memo(async (ctx) => ({ id: made ??= await counters.get(ctx, 'n') }));
+        export const main = query((ctx) => kept.get(ctx))";
+    let mut app = App::new(code);
+    let reads = [(); 4].map(|()| (app.call("main", "{}"), app.host.reads));
+    assert_eq!(reads[1], reads[3]);
+}
+
+#[test]
+#[should_panic(expected = "it was taken for a count")]
+fn known_issue_a_count_that_a_client_takes_for_an_id_is_not_refused() {
+    let code = "let count = 0; export const next = query(() => ++count);
+        export const save = mutation((ctx, id) => registers.put(ctx, String(id), 1))";
+    let mut app = App::new(code);
+    let id = app.call("next", "{}");
+    assert_ne!(app.call("save", &id), "null", "it was taken for a count");
 }

@@ -69,3 +69,22 @@ fn results_stay_right_while_the_executors_that_write_them_die_and_freeze() {
         }
     });
 }
+
+#[test]
+fn an_id_from_a_counter_on_another_executor_is_refused() {
+    let source = "import { memo, mutation, query, set } from 'hence';
+        let count = 0;
+        const all = set('all'), kept = memo(() => ++count);
+        export const make = query(() => ++count), warm = query((ctx) => kept.get(ctx));
+        export const byCallee = mutation(async (ctx, affinity) => all.add(ctx, 'a', `${await ctx.call(make, {}, { affinity })}`));
+        export const byMemo = mutation(async (ctx) => all.add(ctx, 'a', `${await kept.get(ctx)}`));";
+    let (cluster, _) = one_machine();
+    let mut client = cluster.deploy(&cluster.write_app("cards", source));
+    assert_eq!(client.call("warm", json!({})).ok(), 1);
+    for function in ["byCallee", "byMemo"] {
+        for affinity in 0..12 {
+            let answer = client.call(function, json!(affinity.to_string()));
+            assert!(answer.body.to_string().contains("writes under an id"), "{function}: {}", answer.body);
+        }
+    }
+}

@@ -24,8 +24,8 @@ pub(super) fn apply(engine: &Engine, mutation: bool, options: Ref, body: Ref) ->
     let [access, schema, barrier, guard, every, cron, repeats_ids] = if mutation {
         check::options(vm, options, ["access", "args", "barrier", "guard", "every", "cron", "repeatsIds"])?
     } else {
-        let [access, schema] = check::options(vm, options, ["access", "args"])?;
-        [access, schema, Js::UNDEFINED, Js::UNDEFINED, Js::UNDEFINED, Js::UNDEFINED, Js::UNDEFINED]
+        let [access, schema, repeats_ids] = check::options(vm, options, ["access", "args", "repeatsIds"])?;
+        [access, schema, Js::UNDEFINED, Js::UNDEFINED, Js::UNDEFINED, Js::UNDEFINED, repeats_ids]
     };
     let has_schema = is_schema(vm, schema.get())?;
     let (guard, computed) = guard_from(vm, guard.get(), has_schema)?;

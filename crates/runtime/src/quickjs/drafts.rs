@@ -15,6 +15,7 @@ unsafe extern "C" {
     fn hence_changed_variables(context: *mut sys::JSContext) -> sys::JSValue;
     fn hence_changing_files(context: *mut sys::JSContext, only_counting: bool) -> sys::JSValue;
     fn hence_count_changes(context: *mut sys::JSContext) -> u32;
+    fn hence_has_counted(context: *mut sys::JSContext) -> bool;
     fn hence_switch_drafts(context: *mut sys::JSContext, other: *mut Draft);
     fn hence_free_draft(context: *mut sys::JSContext, draft: *mut Draft);
 }
@@ -102,6 +103,12 @@ impl Vm {
     pub fn count_changes(&self) -> u32 {
         // SAFETY: the context is alive.
         unsafe { hence_count_changes(self.context) }
+    }
+
+    /// Whether the draft in place has changed a number into another.
+    pub fn has_counted(&self) -> bool {
+        // SAFETY: the context is alive.
+        unsafe { hence_has_counted(self.context) }
     }
 
     pub fn draft(&self) -> Draft {

@@ -299,6 +299,8 @@ pub struct Returned {
     /// The callee's own writes; none if it threw.
     pub writes: Vec<Write>,
     pub barrier: bool,
+    /// What its outcome may rest on.
+    pub top_level_change: TopLevelChange,
     /// Whether a guarded function ran beneath it, so that it must have had a turn (rule 65).
     pub is_guarded: bool,
     /// The calls that count towards its limit on them.
@@ -310,6 +312,15 @@ pub struct Returned {
     pub executors: Vec<Address>,
     pub spans: Vec<Span>,
     pub reads: ReadSet,
+}
+
+/// What callees have done to their app's top level. Their callers may then hold ids that every call gets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum TopLevelChange {
+    #[default]
+    None,
+    Other,
+    OfNumber,
 }
 
 /// An app's code, ready to run: ES modules that import `hence`, and each other by name.

@@ -1,0 +1,57 @@
+//! Which parts of a result, or of a stored value, count as ids. A later call may write under them, and cannot tell where they came from.
+//!
+//! A plain count is no id, and nor is what a list's items have, since a counter may number one call's own.
+
+use std::collections::BTreeMap;
+
+use serde_json::value::RawValue;
+
+use crate::trial::hash;
+
+const ID_WORDS: [&str; 4] = ["id", "uid", "uuid", "guid"];
+const MAX_DEPTH: u8 = 8;
+
+/// An id as JSON, after a hash of the names that lead to it.
+pub type IdValue = (u64, String);
+
+/// Those in `json`, which goes by `name`. Their places follow from `place`.
+pub fn find(place: u64, name: &str, json: &str) -> Vec<IdValue> {
+    let mut found = Vec::new();
+    add(place, name, json, 0, &mut found);
+    found
+}
+
+fn add(place: u64, name: &str, json: &str, depth: u8, found: &mut Vec<IdValue>) {
+    if json.starts_with('{') && depth < MAX_DEPTH {
+        for (name, value) in serde_json::from_str::<BTreeMap<String, &RawValue>>(json).unwrap_or_default() {
+            add(hash((place, &name)), &name, value.get(), depth + 1, found);
+        }
+    } else if json.starts_with('[') && is_name_of_ids(name) {
+        let items = serde_json::from_str::<Vec<&RawValue>>(json).unwrap_or_default();
+        found.extend(items.iter().map(|it| it.get()).filter(|it| is_scalar(it)).map(|it| (place, it.into())));
+    } else if is_serial(json) || is_scalar(json) && is_name_of_ids(name) {
+        found.push((place, json.into()));
+    }
+}
+
+fn is_scalar(json: &str) -> bool {
+    json.starts_with(|first: char| matches!(first, '"' | '-' | '0'..='9'))
+}
+
+/// A string of one word that has a digit, such as `"7"` or `"order-7"`.
+fn is_serial(json: &str) -> bool {
+    json.starts_with('"')
+        && json.chars().all(|it| it.is_alphanumeric() || "\"-_:/#".contains(it))
+        && json.contains(|it: char| it.is_ascii_digit())
+}
+
+/// Such as `id`, `newOrderId`, `user_ids` or `UUID`, but not `paid`.
+fn is_name_of_ids(name: &str) -> bool {
+    let name = name.strip_suffix('s').unwrap_or(name);
+    ID_WORDS.iter().any(|word| {
+        name.split_at_checked(name.len().wrapping_sub(word.len())).is_some_and(|(before, last)| {
+            let is_capitalized = before.ends_with(char::is_lowercase) && last.starts_with(char::is_uppercase);
+            last.eq_ignore_ascii_case(word) && (is_capitalized || !before.ends_with(char::is_alphabetic))
+        })
+    })
+}
