@@ -13,3 +13,7 @@ They still share idempotency keys. A copy of a key and its arguments is byte for
 **What it cost.** One system call for each connection.
 
 **Found by** a reading of SECURITY.md.
+
+**Why a copy gets the result.** Every attempt with a key must get the first outcome, body included, with or without a token. A client whose first answer was lost holds nothing but what it sent,
+so no cookie or token can set it apart from one who has copied that. A second secret in the request would be copied with the first. Withholding the body from other addresses would fail the phone that has changed networks,
+and not stop a neighbour behind the same one. So for these callers the key is the credential, which is why it must be a UUID. The client's have 74 random bits.

@@ -4,7 +4,7 @@
 
 **The cause.** Only whole secrets in five spellings were looked for, and the engine cuts a message at 255 bytes.
 
-**The fix.** Any twelve bytes of any spelling are struck out, base64 and hex included, in the text and in its percent-decoding. An `AppError`'s data loses whole secrets only: striking parts would let a client whose words are quoted guess a secret letter by letter. Secrets of under four bytes still show, since striking them out of ordinary words would give them away.
+**The fix.** Any twelve bytes of any spelling are struck out, base64 and hex included, in the text and in its percent-decoding. An `AppError`'s data loses whole secrets only: striking parts would let a client whose words are quoted guess a secret letter by letter.
 
 **Tests.** `crates/runtime/src/redaction.rs`.
 
@@ -13,3 +13,9 @@
 **Found by** an independent test.
 
 **An independent test of the fix** got a secret from an `AppError` after half an emoji, which ended the parsing, and in base64 with a colon after it. Both are now struck out.
+
+**Short secrets and parts.** Those that stand by themselves now go too: a secret of three bytes, and a part of four that mixes digits or capitals into a word, as in `key.slice(0, 8)`.
+Others stay. To strike `live` or `2026` out of a sentence that the reader knows is to tell them that the secret has it.
+
+**What no search can find.** A function can log any function of a secret, down to one bit a line. Only dropping every line and error of a request that has read a secret would stop that,
+and apps are promised those lines. It would not stop a function that returns or stores the secret.

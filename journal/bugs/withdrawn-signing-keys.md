@@ -11,3 +11,6 @@
 **What it cost.** An issuer that is unreadable for a day stops its app's users. Until then a key that it withdraws meanwhile still works, unless an operator runs `hence auth`.
 
 **Found by** an independent test.
+
+**Why the day stays.** An issuer that is down and has withdrawn a key sends the same bytes as one that is down and has not. So a cluster either trusts that key or signs out every user at each outage,
+and apps are promised that their keys outlast one. Any set that can be read, even an empty one, takes effect within a turn. `known_issue_a_key_that_is_withdrawn_in_an_outage_is_trusted` shows it.

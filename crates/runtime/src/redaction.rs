@@ -12,6 +12,8 @@ use crate::json::escaped;
 const MIN_WHOLE_BYTES: usize = 4;
 /// So would a shorter part of one, such as the scheme of a URL.
 const MIN_PART_BYTES: usize = 12;
+/// A shorter one that stands by itself, such as `1` or `on`, is in most texts.
+const MIN_WORD_BYTES: usize = 3;
 
 /// For a log. Parts of a secret go too, as libraries and the engine cut their messages short.
 pub fn redact(text: String, secrets: &Secrets) -> String {
@@ -46,6 +48,10 @@ fn strike(text: String, secrets: &Secrets, with_parts: bool) -> String {
     let mut finds = Vec::new();
     for (name, secret) in secrets {
         let plain = secret.expose().trim();
+        if with_parts {
+            let words = words_of(plain, &text).map(|range| (range.clone(), name, range.len() < plain.len()));
+            finds.extend(words);
+        }
         if plain.len() < MIN_WHOLE_BYTES {
             continue;
         }
@@ -102,6 +108,33 @@ fn spellings(plain: &str) -> Vec<String> {
     }
     all.dedup();
     all
+}
+
+/// The secret, and its parts, where they are too short to be struck out within words but stand by themselves.
+fn words_of<'a>(plain: &'a str, text: &'a str) -> impl Iterator<Item = Range<usize>> + 'a {
+    let is_edge = |at: &usize| {
+        text.split_at_checked(*at).is_some_and(|(before, after)| {
+            !(before.ends_with(char::is_alphanumeric) && after.starts_with(char::is_alphanumeric))
+        })
+    };
+    let is_telling = move |word: &str| match word == plain {
+        true => word.len() >= MIN_WORD_BYTES || is_jumbled(word),
+        false => word.len() >= MIN_WHOLE_BYTES && is_jumbled(word),
+    };
+    (0..text.len()).filter(is_edge).filter_map(move |start| {
+        let ranges = (start + 1..start + MIN_PART_BYTES).filter(is_edge).map(|end| start..end);
+        let parts = ranges.take_while(|range| plain.contains(&text[range.clone()]));
+        parts.filter(|range| is_telling(&text[range.clone()])).last()
+    })
+}
+
+/// Unlike ordinary words and numbers, it has a digit beside a letter, or a capital within a word.
+fn is_jumbled(text: &str) -> bool {
+    let has_small = text.contains(char::is_lowercase);
+    text.chars().zip(text.chars().skip(1)).any(|(first, second)| {
+        first.is_alphabetic() && (second.is_numeric() || has_small && second.is_uppercase())
+            || first.is_numeric() && second.is_alphabetic()
+    })
 }
 
 /// What follows each single quote, which is how the engine's errors give what they could not take.
@@ -175,6 +208,10 @@ mod tests {
             ("50%41x", "50%41x 50%2541x", "[secret S] [secret S]"),
             ("hunter2", "68756e74657232 aHVudGVyMg==", "[secret S] [secret S]=="),
             ("hunter2", "Basic YWRhOmh1bnRlcjI=", "Basic YWRhOmh1[secret S]="),
+            ("x7q", "pin x7q, not ax7q", "pin [secret S], not ax7q"),
+            ("481", "pin=481 in 4812 ms", "pin=[secret S] in 4812 ms"),
+            (TOKEN, "key EAA7f3…f09b", "key [part of secret S]…[part of secret S]"),
+            ("sk_live_4eC39HqLyjWD", "live key=sk_live_4eC...", "live key=[part of secret S]..."),
             ("https://example.com/hook/1", "it's https://other.test/", "it's https://other.test/"),
         ] {
             assert_eq!(redact(text.into(), &only(secret)), clean);
@@ -192,7 +229,8 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "it shows")]
-    fn known_issue_a_secret_of_three_bytes_is_logged() {
-        assert!(!redact("pin x7q".into(), &only("x7q")).contains("x7q"), "it shows");
+    fn known_issue_a_secret_that_is_spelt_backwards_is_logged() {
+        let backwards = String::from_iter(TOKEN.chars().rev());
+        assert_ne!(redact(backwards.clone(), &only(TOKEN)), backwards, "it shows");
     }
 }

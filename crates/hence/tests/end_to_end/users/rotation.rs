@@ -91,6 +91,19 @@ fn the_keys_of_an_unreadable_issuer_are_dropped_in_the_end_and_come_back_with_it
     }
 }
 
+#[test]
+#[should_panic(expected = "it is still trusted")]
+fn known_issue_a_key_that_is_withdrawn_in_an_outage_is_trusted() {
+    let (cluster, key) = club();
+    let body = Arc::new(Mutex::new(key_set(&[ONE])));
+    cluster.run(&format!("{AUTH} {}", serve(body.clone())));
+    body.lock().unwrap().clear();
+    eventually("the failure is logged", || {
+        cluster.run("logs --lines 50").contains("cannot renew").then_some(())
+    });
+    assert_eq!(status_everywhere(&key, ONE), 401, "it is still trusted");
+}
+
 /// The shipped HAProxy ends the issuer's TLS, and a second one is then its client.
 #[test]
 fn a_private_authority_counts_just_where_it_is_trusted() {
