@@ -105,6 +105,15 @@ impl Folded {
         Folded { value, mark, growth: None, names: None, additions: 0, next_fresh_start: 0, added_bytes: 0 }
     }
 
+    /// Whether it is only some stretches of a set or a map.
+    pub fn is_partial(&self) -> bool {
+        match &self.value {
+            Value::Set(set) => set.known().is_some(),
+            Value::Map(map) => map.known().is_some(),
+            _ => false,
+        }
+    }
+
     /// Folds in the writes up to `mark`. False if it has later ones that may alter what `selector` finds.
     pub fn move_to(&mut self, mark: u32, selector: &Selector, ops: &Ops) -> bool {
         if mark < self.mark {

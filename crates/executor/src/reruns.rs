@@ -88,6 +88,17 @@ impl Reruns {
     }
 }
 
+impl Call {
+    /// Refuses the request of a call that may be out of CPU time only for its folds. Another run would have the same to do.
+    pub(crate) fn refuse_if_burdened(&mut self, cpu: f64) -> bool {
+        let is_burdened = cpu > 1.0 && self.writes.is_burdened();
+        if is_burdened {
+            self.reruns.next = Rerun::Exhausted;
+        }
+        is_burdened
+    }
+}
+
 /// Whether one of these calls could say again what it lacks only by using up a rerun (rule 353).
 pub fn any_will_rerun(ids: &[CallId], calls: &Table<CallId, Call>) -> bool {
     ids.iter().any(|id| calls.get(id).is_some_and(|call| call.reruns.next != Rerun::None))

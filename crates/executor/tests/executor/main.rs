@@ -1,5 +1,6 @@
 //! Tests of executors without the other roles.
 
+mod burdens;
 mod callees;
 mod calling;
 mod cancelling;
