@@ -17,11 +17,20 @@ An id that every new call gets is a repeat, and the call is refused unless it ha
 - Real runs whose writes are dropped. Each callee would be checked in each, which is exponential in the depth.
 
 **Ids from elsewhere.** At first each executor learnt for itself which callees and memos make changes, so it missed those that had only run on another. Now the outcome says so:
-a callee's answer and a memo's entry each carry the mark. A trial fetches up to 256 keys that such a callee read on another machine.
+a callee's answer says that it may have such a value, and a memo's entry that its run made changes. A trial fetches up to 256 keys that such a callee read on another machine.
 
 **Ids for later.** A call is also refused if such an id is in its client's result or in a value that it stores (`id_values.rs`). It must move on again in a third trial,
 and not just grow, so that a flag, a remembered argument and a text that a call builds up are not taken for counters. A query is tried only if its result has an id,
 and only once for each kind of change and result, unless it moves a number on. Otherwise each query with a zod schema would run its memos again.
+
+**Four faults of the trials,** found by an independent test of them:
+
+| How it showed | The fix |
+|---|---|
+| With an unrelated random draw at the top level, 559 of 709 orders under time-seeded ids were kept | The top level is loaded again at the same date, and not a millisecond later |
+| A seeded choice among four shards was refused one time in five | Each new call has a new load, and the id must give way in each |
+| A chain of 25 callees with a schema took over 30 s in place of 5 | Trials replay callees' outcomes (`replay.rs`), and run them only if something repeats. A slow mutation that has passed is tried again only if it moves a number on |
+| With any draw at the top level, each callee with a schema loaded the app again | A call that moved no number, and that does just the same after its own changes, keeps the shared engine |
 
 **What cannot be refused.** Isolation promises that `query(() => ++count)` always gives 1, and that a counter may number a list's items. To its client such a query is `query(() => 1)`,
 and the mutation that follows has the same bytes as one whose id is meant to be 1. So to refuse either call is to break a correct program. Also rejected, on paper:

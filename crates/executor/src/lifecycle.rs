@@ -203,7 +203,7 @@ impl Executor {
                     outcome,
                     writes,
                     barrier,
-                    top_level_change: job.run.top_level_change,
+                    has_repeats: job.run.has_repeats,
                     is_guarded,
                     calls_made,
                     descendants,

@@ -2,8 +2,6 @@
 
 use std::cell::Cell;
 
-use hence_wire::message::invoke::TopLevelChange;
-
 use crate::engine::Engine;
 
 /// What a call has done to the top level.
@@ -12,12 +10,20 @@ pub struct Changed {
     /// By its own code, or by a run of a memo.
     pub here: bool,
     pub in_memo: bool,
-    /// It has had the result of a callee or a memo that may rest on changes.
+    /// It has had the kept result of a memo that made changes.
     pub elsewhere: bool,
-    /// It, or a callee, has changed a number into another.
+    /// A callee may have given it a value from a counter.
+    pub by_callee: bool,
+    /// It has changed a number into another.
     pub has_counted: bool,
     /// The most objects and variables that it or a memo has changed.
     pub most: u32,
+}
+
+impl Changed {
+    pub fn is_any(&self) -> bool {
+        self.here || self.elsewhere || self.by_callee
+    }
 }
 
 /// Which calls use the draft that is in place, and have none of their own. Only in a [trial](crate::trial) do any.
@@ -52,12 +58,8 @@ impl Changes {
         }
     }
 
-    pub fn note_elsewhere(&self, change: TopLevelChange) {
-        self.changed.update(|it| Changed {
-            elsewhere: it.elsewhere || change != TopLevelChange::None,
-            has_counted: it.has_counted || change == TopLevelChange::OfNumber,
-            ..it
-        });
+    pub fn note_elsewhere(&self) {
+        self.changed.update(|it| Changed { elsewhere: true, ..it });
     }
 
     pub fn is_trial(&self) -> bool {

@@ -7,7 +7,7 @@ use hence_causal::View;
 use hence_jobs::expiry::Expiry;
 use hence_lattice::{Family, Json, Kind, Part, Selector, Text, Write};
 use hence_wire::auth::{Environment, Secrets, User};
-use hence_wire::message::invoke::{Outcome, TopLevelChange};
+use hence_wire::message::invoke::Outcome;
 
 use crate::DecodedSlot;
 
@@ -61,9 +61,9 @@ pub trait Host {
         None
     }
 
-    /// Notes what a callee has done to the top level. Returns the greatest that any of its request's has, here or elsewhere.
-    fn share_change(&mut self, _call: CallId, change: TopLevelChange) -> TopLevelChange {
-        change
+    /// Whether any callee of its request, here or elsewhere, may have given a value that every call gets from a top-level counter.
+    fn repeats(&mut self, _call: CallId) -> Option<&mut bool> {
+        None
     }
 
     /// A quicker way to [`Host::read`] up to [`BATCH`] keys. It hands `found` those that are at hand, each

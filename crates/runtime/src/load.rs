@@ -3,6 +3,7 @@
 use std::cell::{Cell, OnceCell};
 use std::hash::{BuildHasher, RandomState};
 use std::rc::Rc;
+use std::time::Duration;
 
 use crate::api;
 use crate::app::App;
@@ -16,12 +17,18 @@ pub struct TopLevel {
     salt: Cell<u64>,
     bytes: Cell<usize>,
     seeded_file: OnceCell<String>,
+    date: Cell<i64>,
+    cpu: Cell<Duration>,
 }
 
 impl TopLevel {
     /// A part of the name of each memo's result. It is 0 unless the top level looked at the clock or drew a random number.
     pub fn salt(&self) -> u64 {
         self.salt.get()
+    }
+
+    pub fn cpu(&self) -> Duration {
+        self.cpu.get()
     }
 
     /// What the engine held once it was loaded.
@@ -50,8 +57,19 @@ fn random() -> u64 {
 /// The error is for the app's developer.
 pub fn load(app: Rc<App>) -> Result<Rc<Engine>, String> {
     let engine = Engine::new(app)?;
+    let date = engine.vm.date();
+    load_at(engine, date)
+}
+
+/// One such as another executor may have loaded in the same millisecond. It differs only by its random numbers.
+pub fn twin(engine: &Engine) -> Result<Rc<Engine>, String> {
+    load_at(Engine::new(engine.app.clone())?, engine.top_level.date.get())
+}
+
+fn load_at(engine: Rc<Engine>, date: i64) -> Result<Rc<Engine>, String> {
     let before = engine.vm.clock_reads();
-    at_top_level(&engine, run_top_level)?;
+    engine.top_level.date.set(date);
+    engine.vm.at_date(date, || at_top_level(&engine, run_top_level))?;
     let is_repeatable = engine.vm.clock_reads() == before && engine.top_level.seeded_file().is_none();
     let salt = if is_repeatable { 0 } else { random() };
     engine.vm.take_overflow();
@@ -64,7 +82,10 @@ pub fn load(app: Rc<App>) -> Result<Rc<Engine>, String> {
 pub fn at_top_level<T>(engine: &Engine, work: impl FnOnce(&Engine) -> Attempt<T>) -> Result<T, String> {
     let limits = &engine.app.limits;
     let work = || work(engine).map_err(|thrown| report_of(engine, engine.vm.catch(thrown).get()).to_string());
-    match engine.vm.run(engine, &mut Usage::default(), limits.allowance(), None, work) {
+    let mut used = Usage::default();
+    let ran = engine.vm.run(engine, &mut used, limits.allowance(), None, work);
+    engine.top_level.cpu.update(|cpu| cpu + used.cpu);
+    match ran {
         (Some(result), None) => result,
         (_, breach) => {
             Err(format!("the app's top level {}", limits.complaint(breach.unwrap_or(Breach::Cpu))))

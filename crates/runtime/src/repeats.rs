@@ -16,16 +16,16 @@ use crate::engine::Engine;
 use crate::id_values::{self, IdValue};
 use crate::quickjs::Draft;
 use crate::report::Report;
-use crate::trial::{Made, Trials, hash};
-use crate::{Host, Step, load};
+use crate::trial::{Made, Trials, hash, parts};
+use crate::{CallId, Host, Step, load};
 
 /// How many new calls must get an id, if there is time. One of few values, such as a shard's number, may recur by chance.
-const NEW_CALLS: u64 = 64;
+const NEW_CALLS: u64 = 20;
 const MAX_NAMED_FILES: usize = 3;
 const MAX_PASSED: usize = 4096;
 
-/// The kinds of query whose changes have had no part in their results. Most are a schema's or a cache's, and to try
-/// each call would be to run its memos again each time.
+/// The kinds of call whose changes have had no part in what they did. Most are a schema's or a cache's, and to try
+/// each would be to run a query's memos again each time, and to make a long request three times as long.
 #[derive(Default)]
 pub struct Passed(TableSet<u64>);
 
@@ -33,100 +33,140 @@ pub struct Passed(TableSet<u64>);
 pub struct Check {
     pub engine: Rc<Engine>,
     pub changed: Changed,
+    /// Whether it has changed a top level that drew a random number, and that other calls begin from too.
+    pub shares_seed: bool,
     pub result: Json,
     pub trials: Trials,
 }
 
+/// What a call's changes to the top level did to it.
+enum Finding {
+    Nothing,
+    /// They may have had a part in what it did, but that is not the same for every call.
+    Harmless,
+    InResult,
+    InArguments,
+    Refusal(String),
+}
+
 impl Check {
-    /// How the call ends. If it must wait for reads, this is called again.
+    /// How the call ends, or `None` if it needs a seed of its own. If it must wait for reads, this is called again.
     #[cold]
-    pub fn advance(&mut self, passed: &mut Passed, host: &mut dyn Host) -> Step {
-        let returned = Step::Done(Outcome::Returned(self.result.clone()));
-        let (function, mut kind) = (&self.trials.function, None);
-        if !self.may_share_seed() && !self.engine.app.is_mutation(function) {
-            if host.is_callee(self.trials.call) {
-                return returned;
-            }
-            let places =
-                BTreeSet::from_iter(id_values::find(0, function, &self.result).iter().map(|it| it.0));
-            kind = (!self.changed.has_counted).then(|| hash((function, self.changed, &places)));
-            if places.is_empty() || kind.is_some_and(|kind| passed.0.contains(&kind)) {
-                return returned;
-            }
+    pub fn advance(&mut self, passed: &mut Passed, host: &mut dyn Host) -> Option<Step> {
+        let returned = Some(Step::Done(Outcome::Returned(self.result.clone())));
+        let (function, call, changed) = (&self.trials.function, self.trials.call, self.changed);
+        let is_mutation = self.engine.app.is_mutation(function);
+        let places = BTreeSet::from_iter(id_values::find(0, function, &self.result).iter().map(|it| it.0));
+        let kind = hash((function, changed, &places));
+        let has_no_id = places.is_empty() && !is_mutation && !host.is_callee(call);
+        let has_passed = !changed.has_counted && !changed.by_callee && passed.0.contains(&kind);
+        if (has_no_id || has_passed) && !self.shares_seed && !self.memos_share_seed() {
+            return returned;
         }
-        match self.run_trials(host) {
-            Ok(is_unaffected) => {
+        match self.find(host) {
+            Err(step) => return Some(step),
+            Ok(Finding::Nothing) if is_mutation && self.trials.cpu < self.engine.app.limits.cpu / 20 => {}
+            Ok(Finding::Nothing) => {
                 if passed.0.len() == MAX_PASSED {
                     passed.0.clear();
                 }
-                passed.0.extend(kind.filter(|_| is_unaffected));
-                returned
+                passed.0.insert(kind);
             }
-            Err(step) => step,
+            Ok(_) if self.shares_seed => return None,
+            Ok(Finding::Harmless | Finding::InArguments) => {}
+            Ok(Finding::InResult) => warn_caller(call, host),
+            Ok(Finding::Refusal(complaint)) => return Some(refusal(complaint)),
         }
+        returned
     }
 
-    /// The call has a seed of its own, but each of its memos begins from that same one.
-    fn may_share_seed(&self) -> bool {
+    /// Even if the call has a seed of its own, each of its memos begins from that same one.
+    fn memos_share_seed(&self) -> bool {
         self.changed.in_memo && self.engine.top_level.seeded_file().is_some()
     }
 
-    /// Returns whether the changes left its result as it was. An error takes the place of its outcome.
-    fn run_trials(&mut self, host: &mut dyn Host) -> Result<bool, Step> {
-        let (may_share_seed, seed) = (self.may_share_seed(), self.trials.seed);
-        let Check { engine, trials, .. } = self;
+    /// Its callees have been checked, so they run again only if something is amiss without them.
+    fn find(&mut self, host: &mut dyn Host) -> Result<Finding, Step> {
+        if !self.changed.by_callee {
+            let found = self.run_trials(host)?;
+            if !self.trials.has_replayed || !matches!(found, Finding::InArguments | Finding::Refusal(_)) {
+                return Ok(found);
+            }
+        }
+        (self.trials.replay, self.trials.has_replayed) = Default::default();
+        self.run_trials(host)
+    }
+
+    fn run_trials(&mut self, host: &mut dyn Host) -> Result<Finding, Step> {
+        let (memos_share_seed, seed) = (self.memos_share_seed(), self.trials.seed);
+        let Check { engine, trials, shares_seed, .. } = self;
         let mut draft = engine.vm.draft();
         let first = trials.run(engine, &mut draft, Sharing::All, seed, host)?;
+        if first.result.is_none() && trials.has_replayed {
+            return Ok(Finding::InArguments);
+        }
 
-        if may_share_seed {
+        if memos_share_seed {
             let apart = trials.run(engine, &mut engine.vm.draft(), Sharing::AllButMemos, seed, host)?;
             let has_fewer =
                 variety(&apart).into_iter().zip(variety(&first)).any(|(apart, first)| apart < first);
             if has_fewer && apart.memos.len() == first.memos.len() {
-                return Err(refusal(format!(
+                return Ok(Finding::Refusal(format!(
                     "a memo takes values from a generator in {}, which gives every run of it the same: \
                      make them in the function, and hand them to the memo",
                     files(engine, &mut draft)
                 )));
             }
         }
-        if first.ids.is_empty() && first.id_values.is_empty() {
-            return Ok(false);
-        }
 
         let next = trials.run(engine, &mut draft, Sharing::All, seed, host)?;
-        let (mut ids, mut values) =
-            (replaced(&first.ids, &next.ids), replaced(&first.id_values, &next.id_values));
-        if ids.is_empty() && !values.is_empty() {
+        // A generator does not fail on its second use.
+        if first.result.is_some() && (first == next || *shares_seed && next.result.is_none()) {
+            return Ok(Finding::Nothing);
+        }
+        if *shares_seed {
+            return Ok(Finding::Harmless);
+        }
+        let is_callee = host.is_callee(trials.call);
+        let mut repeats = replaced(&first, &next, is_callee);
+        if repeats.iter().any(|it| matches!(it, Repeat::Value(_))) {
             let third = trials.run(engine, &mut draft, Sharing::All, seed, host)?;
             let is_new = |it: &&IdValue| !first.id_values.contains(it) && !extends(it, &next.id_values);
             let still_moving = BTreeSet::from_iter(third.id_values.iter().filter(is_new).map(|it| it.0));
-            values.retain(|(place, _)| still_moving.contains(place));
+            repeats.retain(|it| !matches!(it, Repeat::Value((place, _)) if !still_moving.contains(place)));
         }
-        if ids.is_empty() && values.is_empty() {
-            return Ok(first.result.is_some() && first.result == next.result);
-        }
-        let other = match engine.top_level.seeded_file() {
-            Some(_) => load::load(engine.app.clone()).map_err(|_| Step::NoEngine)?,
-            None => engine.clone(),
-        };
         for call in 1..=NEW_CALLS {
-            let again = trials.run(&other, &mut other.vm.draft(), Sharing::All, seed ^ call, host)?;
-            ids.retain(|id| again.ids.contains(id));
-            values.retain(|value| again.id_values.contains(value));
-            if ids.is_empty() && values.is_empty() {
-                return Ok(false);
-            }
-            if trials.is_out_of_time(engine) {
+            if repeats.is_empty() || call > 1 && trials.is_out_of_time(engine) {
                 break;
             }
+            let mut other = engine.clone();
+            if engine.top_level.seeded_file().is_some() {
+                other = load::twin(engine).map_err(|_| Step::NoEngine)?;
+                trials.cpu += other.top_level.cpu();
+            }
+            let mut draft = other.vm.draft();
+            let mut run = || trials.run(&other, &mut draft, Sharing::All, seed ^ call, host);
+            repeats = &repeats & &replaced(&run()?, &run()?, is_callee);
         }
-        Err(refusal(format!(
-            "it {} an id from a counter or a generator in {}. Each call begins with that as the deploy left it, so all \
+        let deed = match repeats.first() {
+            None => return Ok(Finding::Harmless),
+            Some(Repeat::Id(_)) => "writes under",
+            Some(Repeat::Value(_)) => "returns or stores",
+            Some(Repeat::Argument(_)) => return Ok(Finding::InArguments),
+            Some(Repeat::Result(_)) => return Ok(Finding::InResult),
+        };
+        Ok(Finding::Refusal(format!(
+            "it {deed} an id from a counter or a generator in {}. Each call begins with that as the deploy left it, so all \
              would get the same id. Use ctx.uuid(), or give the function `repeatsIds: true` if that is meant",
-            if ids.is_empty() { "returns or stores" } else { "writes under" },
             files(engine, &mut draft)
         )))
+    }
+}
+
+/// Has a callee's callers checked, as its outcome may have a value that every call gets.
+pub fn warn_caller(callee: CallId, host: &mut dyn Host) {
+    if let Some(has_repeats) = host.repeats(callee) {
+        *has_repeats = true;
     }
 }
 
@@ -134,10 +174,32 @@ fn refusal(complaint: String) -> Step {
     Step::Done(Outcome::Threw(Report::default().saying(complaint).encode()))
 }
 
-/// Those of `first` that `next` lacks, where it has others in their place.
-fn replaced<'a, T: Ord>(first: &'a BTreeSet<(u64, T)>, next: &'a BTreeSet<(u64, T)>) -> Vec<&'a (u64, T)> {
-    let moved_on = BTreeSet::from_iter(next.difference(first).map(|(place, _)| place));
-    first.difference(next).filter(|(place, _)| moved_on.contains(place)).collect()
+/// Something that a call made, and that every call may. The worst come first.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Repeat {
+    Id((u64, u64)),
+    Value(IdValue),
+    Argument((u64, u64)),
+    Result((u64, u64)),
+}
+
+/// What `first` made and `next` did not, where that made something else in its place.
+fn replaced(first: &Made, next: &Made, is_callee: bool) -> BTreeSet<Repeat> {
+    fn among<'a, T: Ord + Clone>(
+        first: &'a BTreeSet<(u64, T)>,
+        next: &'a BTreeSet<(u64, T)>,
+    ) -> impl Iterator<Item = (u64, T)> {
+        let moved_on = BTreeSet::from_iter(next.difference(first).map(|it| it.0));
+        first.difference(next).filter(move |it| moved_on.contains(&it.0)).cloned()
+    }
+    let for_caller =
+        |made: &Made| made.result.iter().filter(|_| is_callee).flat_map(|json| parts("", json)).collect();
+    among(&first.ids, &next.ids)
+        .map(Repeat::Id)
+        .chain(among(&first.id_values, &next.id_values).map(Repeat::Value))
+        .chain(among(&first.arguments, &next.arguments).map(Repeat::Argument))
+        .chain(among(&for_caller(first), &for_caller(next)).map(Repeat::Result))
+        .collect()
 }
 
 /// Whether it is one of `earlier`, or such a string with more added: a text that a call builds up is no counter.

@@ -1,4 +1,4 @@
-//! A **trial** runs a call that has ended again, with its callees, to learn which ids it would write under. It has no effect.
+//! A **trial** runs a call that has ended again, to learn which ids it would write under. It has no effect.
 //!
 //! Its time and its random numbers are given, so two trials differ only in what they are meant to. The call has fetched what
 //! it read, so a key that is not at hand is taken for a new one, which is empty. But a callee or a memo may have run on another machine,
@@ -23,11 +23,13 @@ use crate::changes::Sharing;
 use crate::engine::Engine;
 use crate::id_values::{self, IdValue};
 use crate::quickjs::{Breach, Draft, Usage};
+use crate::replay::Replay;
 use crate::running::{Current, Role};
 use crate::{CallId, DecodedSlot, Host, MAX_CALL_DEPTH, MemoQuestion, Question, Recalled, Step, api};
 
 /// The callees that a request spread over many machines may have read more than one can hold.
 const MAX_MISSES: u32 = 256;
+const MAX_PARTS: usize = 1024;
 
 /// The trials of one call.
 pub struct Trials {
@@ -41,6 +43,8 @@ pub struct Trials {
     /// Whether to fetch what is not at hand even before a callee has begun.
     pub fetches: bool,
     pub misses: u32,
+    pub replay: Replay,
+    pub has_replayed: bool,
     /// That of the trials which stand for the call itself. Only those fetch.
     pub seed: u64,
     /// What they have taken so far.
@@ -48,12 +52,16 @@ pub struct Trials {
 }
 
 /// What a trial made, as far as it came. Ids and memos are hashed.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub struct Made {
-    /// Each family with an id that was written, and its member or field. Also each job's function with its arguments.
+    /// Each family with an id that was written, and its member or field. Also each job's function with the parts of its arguments.
     pub ids: BTreeSet<(u64, u64)>,
     /// Those in what it stored, and in its result if a client gets that.
     pub id_values: BTreeSet<IdValue>,
+    /// The parts of the arguments of the callees that it did not run.
+    pub arguments: BTreeSet<(u64, u64)>,
+    /// A hash of all that it wrote.
+    pub writes: u64,
     /// The first result of each memo and argument.
     pub memos: Table<u64, u64>,
     pub result: Option<Json>,
@@ -66,10 +74,18 @@ struct Notes {
     callees: Vec<(CallId, Text, Json)>,
     /// Whether the running function has `repeatsIds`.
     repeats_ids: bool,
+    replay: Replay,
+    has_replayed: bool,
+    has_run_callee: bool,
 }
 
 pub fn hash(it: impl Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(it)
+}
+
+/// Each part of some JSON, after its place. So a counter's value shows even beside a random one.
+pub fn parts(of: &str, json: &str) -> impl Iterator<Item = (u64, u64)> {
+    json.splitn(MAX_PARTS, [',', ':']).enumerate().map(move |(at, part)| (hash((of, at)), hash(part)))
 }
 
 impl Trials {
@@ -86,7 +102,11 @@ impl Trials {
         seed: u64,
         real: &mut dyn Host,
     ) -> Result<Made, Step> {
-        let (vm, limits, notes) = (&engine.vm, &engine.app.limits, RefCell::<Notes>::default());
+        let (vm, limits, notes) = (
+            &engine.vm,
+            &engine.app.limits,
+            RefCell::new(Notes { replay: self.replay.clone(), ..Notes::default() }),
+        );
         if vm.is_wrecked() {
             return Ok(Made::default());
         }
@@ -130,7 +150,8 @@ impl Trials {
         if host.misses > 0 && !vm.is_wrecked() {
             return Err(Step::Waiting);
         }
-        let mut made = notes.take().made;
+        let Notes { mut made, has_replayed, .. } = notes.take();
+        self.has_replayed |= has_replayed;
         if let Some(json) = result.as_ref().filter(|_| depth == 0) {
             made.id_values.extend(id_values::find(0, &self.function, json));
         }
@@ -164,8 +185,15 @@ fn run_call(
         }
         while ended.is_none() {
             let (callee, function, arguments) = callees.pop_front()?;
-            ended =
-                run_call(engine, notes, &function, &arguments, depth + 1).map(|outcome| (callee, outcome));
+            let replayed = notes.borrow_mut().replay.take(&function, &arguments);
+            notes.borrow_mut().has_run_callee |= replayed.is_none();
+            if replayed.is_some() {
+                let mut notes = notes.borrow_mut();
+                notes.has_replayed = true;
+                notes.made.arguments.extend(parts(&function, &arguments));
+            }
+            let outcome = replayed.or_else(|| run_call(engine, notes, &function, &arguments, depth + 1));
+            ended = outcome.map(|outcome| (callee, outcome));
         }
     }
     Some(Outcome::Threw("a limit has been broken".into()))
@@ -190,6 +218,11 @@ struct TrialHost<'a> {
 }
 
 impl TrialHost<'_> {
+    fn note_write(&self, write: impl Hash) {
+        let made = &mut self.notes.borrow_mut().made;
+        made.writes = hash((made.writes, write));
+    }
+
     fn note_id(&self, kind: u64, id: u64) {
         let mut notes = self.notes.borrow_mut();
         if !notes.repeats_ids {
@@ -208,7 +241,7 @@ impl Host for TrialHost<'_> {
         let is_written = self.written.contains(&hash((family, id)));
         let mark = if is_written { self.real.mark(call) } else { self.first_mark };
         let question = Question { call, mark, family, selector: selector.clone() };
-        if self.misses < self.max_misses && (self.fetches || self.callees > 0) {
+        if self.misses < self.max_misses && (self.fetches || self.notes.borrow().has_run_callee) {
             let found = self.real.read(&question, id);
             self.misses += u32::from(found.is_none());
             return found.map(|(part, _)| (part, None));
@@ -237,6 +270,7 @@ impl Host for TrialHost<'_> {
     }
 
     fn write(&mut self, _: CallId, Write { family, op, ids }: Write) -> Result<(), String> {
+        self.note_write((family, &ids[..], format!("{op:?}")));
         let element = match &op {
             Op::Insert(name) | Op::AssignField(name, _) => Some(name),
             _ => None,
@@ -294,7 +328,8 @@ impl Host for TrialHost<'_> {
         arguments: Json,
         _: Option<u64>,
     ) -> Result<String, String> {
-        self.note_id(hash(function), hash(&*arguments));
+        parts(function, &arguments).for_each(|(place, part)| self.note_id(place, part));
+        self.note_write((function, &*arguments));
         Ok(self.random().to_string())
     }
 

@@ -5,8 +5,8 @@ mod support;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hence_runtime::{Host, Limits, Step};
-use hence_wire::message::invoke::{Outcome, TopLevelChange};
+use hence_runtime::{Limits, Step};
+use hence_wire::message::invoke::Outcome;
 use support::{App, bundle, with_modules};
 
 /// As packages keep them: a counter, a table and a set.
@@ -116,6 +116,7 @@ fn a_write_under_an_id_that_every_call_would_get_is_refused() {
         "const all = new Set(); export const next = () => String(all.add({}).size)",
         "export const next = () => String(globalThis.n = (globalThis.n ?? 0) + 1)",
         "const unrelated = Math.random(); let n = 0; export const next = () => String(++n)",
+        "const unrelated = Math.random(); for (let n = 0; n < 2e5; n++); let n = Date.now(); export const next = () => String(n++)",
         "let last = 0, n = 0; export function next() {
            const now = Date.now();
            if (now < last) throw Error('the clock went back');
@@ -140,11 +141,14 @@ fn so_it_is_however_the_id_reaches_the_write() {
         "registers.put(ctx, await ctx.call(make), 1)",
         "await ctx.call(put, next())",
         "await ctx.call(makeAndPut)",
+        "await ctx.call(putFirst, [next(), ctx.uuid()])",
+        "registers.put(ctx, await ctx.call(echo, next()), 1)",
         "for (const end = Date.now() + 5; Date.now() < end;); registers.put(ctx, next(), 1)",
     ] {
         let code = format!(
             "const kept = memo(next);
              export const make = query(next), put = mutation((ctx, id) => registers.put(ctx, id, 1));
+             export const echo = query((ctx, it) => it), putFirst = mutation((ctx, [id]) => ctx.call(put, id));
              export const makeAndPut = mutation((ctx) => registers.put(ctx, next(), 1));
              export const main = mutation(async (ctx) => {{ {body} }})"
         );
@@ -243,7 +247,7 @@ fn so_it_is_if_what_a_callee_read_is_on_another_machine() {
     app.host.cached = Some(Default::default());
     let (call, _) = app.start("main", "{}");
     let (callee, ..) = app.host.callees.pop().unwrap();
-    app.host.share_change(callee, TopLevelChange::Other);
+    app.host.has_repeats = true;
     let step = app.runtime.settle(call, callee, Outcome::Returned(r#""po1""#.into()), &mut app.host);
     assert!(matches!(app.finish(call, step), Outcome::Threw(why) if why.contains("writes under an id")));
 }
@@ -307,6 +311,39 @@ fn a_query_whose_memo_fills_a_cache_does_not_run_that_again_each_time() {
     let mut app = App::new(code);
     let reads = [(); 4].map(|()| (app.call("main", "{}"), app.host.reads));
     assert_eq!(reads[1], reads[3]);
+}
+
+#[test]
+fn a_choice_among_few_ids_is_not_refused_by_chance() {
+    let pool = "let pool = []; export const next = () => (pool[0] ? pool : pool = [Math.random(), Math.random()]).pop()";
+    for (package, id, calls) in [
+        ("let n = Math.random() * 1e9 | 0; export const next = () => n++", "next() % 2", 40),
+        (pool, "(next(), Math.random() < 0.02)", 2000),
+    ] {
+        let mut app = with_ids(
+            package,
+            &format!("export const main = mutation((ctx) => counters.add(ctx, String({id}), 1))"),
+        );
+        (0..calls).for_each(|_| assert_eq!(app.call("main", "{}"), "null"));
+    }
+}
+
+#[test]
+fn callees_that_fill_a_cache_are_not_tried_again_at_each_depth() {
+    let code = "let made; export const main = mutation(async (ctx, depth) => {
+          registers.put(ctx, made ??= 'one', await counters.get(ctx, 'n'));
+          return depth > 1 ? 1 + await ctx.call(main, depth - 1) : 1;
+        })";
+    let mut app = App::new(code);
+    assert_eq!((app.call("main", "20"), app.host.reads), ("20".into(), 3 * 20));
+}
+
+#[test]
+fn a_call_that_only_fills_a_cache_shares_a_seeded_top_level() {
+    let mut app = App::new(
+        "const seed = Math.random(); let made; export const main = query(() => (made ??= {}, seed))",
+    );
+    assert_eq!(app.call("main", "{}"), app.call("main", "{}"));
 }
 
 #[test]

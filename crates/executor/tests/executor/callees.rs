@@ -150,7 +150,7 @@ fn wrote(id: usize) -> Returned {
         outcome: Outcome::Returned("0".into()),
         writes: vec![Write { family: Family(1), op: Op::Assign(None), ids: [id.to_string().into()].into() }],
         barrier: false,
-        top_level_change: Default::default(),
+        has_repeats: false,
         is_guarded: false,
         calls_made: 0,
         descendants: 0,

@@ -299,8 +299,8 @@ pub struct Returned {
     /// The callee's own writes; none if it threw.
     pub writes: Vec<Write>,
     pub barrier: bool,
-    /// What its outcome may rest on.
-    pub top_level_change: TopLevelChange,
+    /// Whether an outcome beneath it, or its own, may have a value from a top-level counter, which every call gets.
+    pub has_repeats: bool,
     /// Whether a guarded function ran beneath it, so that it must have had a turn (rule 65).
     pub is_guarded: bool,
     /// The calls that count towards its limit on them.
@@ -312,15 +312,6 @@ pub struct Returned {
     pub executors: Vec<Address>,
     pub spans: Vec<Span>,
     pub reads: ReadSet,
-}
-
-/// What callees have done to their app's top level. Their callers may then hold ids that every call gets.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum TopLevelChange {
-    #[default]
-    None,
-    Other,
-    OfNumber,
 }
 
 /// An app's code, ready to run: ES modules that import `hence`, and each other by name.
