@@ -52,6 +52,8 @@ impl Audit<'_> {
 
     fn commit(&mut self, commit: &Commit) -> Result<()> {
         self.objects += 1;
+        let prepared = commit.prepared.iter().filter(|it| it.since >= Some(self.backup.last.data_expired()));
+        prepared.flat_map(|it| &it.images).try_for_each(|index| self.images(index))?;
         // Once cuts have expired, the commits before the window are kept only for their log.
         if self.backup.last.expired > Time::ZERO && commit.end.time < self.backup.window()?.earliest.time {
             return Ok(());
@@ -66,11 +68,13 @@ impl Audit<'_> {
                 audit.each::<Receipts>(index.ledgers.iter().flatten())
             })?;
         }
+        commit.images.iter().try_for_each(|index| self.images(index))
+    }
+
+    fn images(&mut self, index: &Link) -> Result<()> {
         let image = |audit: &mut Self, contents: Contents| audit.each::<Rows>(&contents.rows);
-        commit.images.iter().try_for_each(|index| {
-            self.once(index, |audit, index: ImageIndex| {
-                index.images.iter().try_for_each(|it| audit.once(&it.contents, image))
-            })
+        self.once(index, |audit, index: ImageIndex| {
+            index.images.iter().try_for_each(|it| audit.once(&it.contents, image))
         })
     }
 

@@ -26,7 +26,7 @@ pub struct Plan {
     /// The cluster's map, with the apps, keys and settings that it had at the cut. Its secret is zeroed.
     pub map: Map,
     /// They are in order, cover just the spans that were asked for, and have no snapshot above the cut.
-    /// No import lies between any of them and the cut.
+    /// Every record between any of them and the cut can be replayed.
     pub images: Vec<Image>,
     backup: Backup,
     /// The one whose interval holds the cut.
@@ -81,16 +81,25 @@ impl Plan {
         parts.map_ok(|Rows(frames)| frames.into_iter().map(|frame| frame.into_vec())).flatten_ok()
     }
 
+    /// The images of the rows that an import's record at this time brings in. There are none if they were not copied.
+    pub fn imported(&self, id: Time, time: Time) -> Result<Vec<Image>> {
+        let commit = self.backup.first_commit(|commit| commit.end.time >= time)?;
+        let index = commit.prepared.filter(|it| it.import == id).and_then(|it| it.images);
+        Ok(self.backup.objects.get_or_default::<ImageIndex>(index.as_ref())?.images)
+    }
+
     /// Every ledger's records in `after < time <= cut` that write anything, in the order of their stamps.
-    /// `after` is no earlier than the oldest of its images.
+    /// But a bulk record comes after the others of its time. The log must go back to `after`, as it does to each image.
     pub fn records(&self, after: Time) -> impl Iterator<Item = Result<Arc<Record>>> {
         assert!(after >= self.commit.log_start, "the log does not go back to {after:?}");
-        let stamp = |entry: &Result<Entry>| entry.as_ref().ok().map(|entry| entry.record.stamp());
+        let order = |entry: &Result<Entry>| {
+            entry.as_ref().ok().map(|it| (it.time(), it.record.is_bulk(), it.record.stamp()))
+        };
         let logs = self.commits(after).map_ok(move |commit| {
             Vec::from_iter(commit.ledgers.into_iter().map(|part| self.entries(part.log, after)))
         });
         let merged = ahead(COMMITS_AHEAD.div_ceil(self.commit.ledgers.len().max(1)), logs)
-            .map_ok(move |logs| logs.into_iter().kmerge_by(move |a, b| stamp(a) < stamp(b)));
+            .map_ok(move |logs| logs.into_iter().kmerge_by(move |a, b| order(a) < order(b)));
         let records = merged.flatten_ok().map(|entry| Ok(entry??.record));
         records.filter_ok(|record| !record.writes.is_empty())
     }

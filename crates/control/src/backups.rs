@@ -10,10 +10,13 @@ use std::time::Duration;
 use hence_causal::Time;
 use hence_wire::Moment;
 use hence_wire::backup::{BackupStatus, Progress};
+use hence_wire::import::{Import, Phase};
 use hence_wire::map::{Map, NodeId};
 use hence_wire::message::archive::{News, WriterReport};
 
 const HURRY_FOR: Duration = Duration::from_secs(2);
+/// An import does not wait for a backup that has committed nothing for this long.
+const STUCK_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct Backups {
@@ -24,6 +27,8 @@ pub struct Backups {
     failures: BTreeMap<NodeId, String>,
     damage: BTreeMap<NodeId, Option<String>>,
     since: Option<Moment>,
+    /// When the progress last grew, or else when an import first waited for some.
+    moved: Option<Moment>,
     awaited_until: Moment,
 }
 
@@ -50,6 +55,7 @@ impl Backups {
         {
             if report.progress.map(|it| it.head) > self.progress.map(|it| it.head) {
                 self.progress = report.progress;
+                self.moved = Some(now);
             }
             self.busy_until.insert(node, now + report.busy_for);
             self.damage.insert(node, report.damage);
@@ -73,6 +79,16 @@ impl Backups {
     /// Notes that a command has begun to wait for the backup.
     pub fn hurry(&mut self, now: Moment) {
         self.awaited_until = now + HURRY_FOR;
+    }
+
+    /// Whether the map's import is to stay prepared, as the backup is still copying its rows.
+    pub fn holds_import(&mut self, map: &Map, now: Moment) -> bool {
+        let is_ending = |it: &&Import| it.phase == Phase::Staging && !it.ends.contains(&None);
+        let Some(import) = map.import.as_ref().filter(is_ending) else { return false };
+        let copied = self.progress.filter(|_| self.target == target(map)).and_then(|it| it.import);
+        map.backup.is_some()
+            && copied != Some(import.id)
+            && now.since(*self.moved.get_or_insert(now)) < STUCK_AFTER
     }
 
     /// See [`Pulse::backed_up`](hence_wire::message::control::Pulse::backed_up).

@@ -146,6 +146,12 @@ impl Write {
         Write { family: Family(0), op: Op::DeleteSpans(spans), ids: SmallVec::new() }
     }
 
+    /// The same, but the keys keep what was written after `through`. A bulk write has no family, so that field holds
+    /// the first time that is spared, and logs keep their format.
+    pub fn delete_spans_through(spans: Box<[Span]>, through: Time) -> Write {
+        Write { family: Family(through.0 + 1), ..Write::delete_spans(spans) }
+    }
+
     /// How much larger than its weight it is once each key has its own copy of the op, as in a store's rows.
     pub fn spread(&self) -> usize {
         self.op.weight() * self.ids.len().saturating_sub(1)
@@ -208,6 +214,12 @@ impl Record {
     pub fn deleted_spans(&self) -> Option<Spans> {
         let [Write { op: Op::DeleteSpans(spans), .. }] = &self.writes[..] else { return None };
         Some(well_formed(spans))
+    }
+
+    /// A record that deletes spans erases their writes up to this time.
+    pub fn deleted_through(&self) -> Time {
+        let through = self.writes.first().and_then(|write| write.family.0.checked_sub(1));
+        through.map_or(Time::MAX, Time).min(self.stamp().time())
     }
 
     /// Where an earlier release went on with a part of some lost rows, if it is such a record. Rows from before it

@@ -1,9 +1,11 @@
 //! From a backup's images and log to the rows at a cut.
 
+use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
 
 use hence_backup::Plan;
 use hence_backup::format::{Contents, Image};
+use hence_lattice::Record;
 use hence_store::rebuild::{Fault, ImageRows, Rebuild};
 use itertools::Itertools;
 
@@ -31,7 +33,7 @@ pub fn rebuild_rows(plan: &Plan, rebuild: &mut Rebuild) -> Result<()> {
 fn replay(plan: &Plan, rebuild: &mut Rebuild) -> Result<()> {
     let oldest = plan.images.iter().map(|image| image.snapshot).min().unwrap_or(plan.cut);
     if !rebuild.parallelism.has_threads {
-        return plan.records(oldest).try_for_each(|record| Ok(rebuild.add_record(record?)?));
+        return plan.records(oldest).try_for_each(|record| add(plan, record?, rebuild));
     }
     std::thread::scope(|scope| {
         let (sender, chunks) = sync_channel(CHUNKS_AHEAD);
@@ -43,8 +45,36 @@ fn replay(plan: &Plan, rebuild: &mut Rebuild) -> Result<()> {
             });
             _ = chunks.into_iter().try_for_each(|(_, chunk)| sender.send(Vec::from_iter(chunk)));
         });
-        chunks.into_iter().flatten().try_for_each(|record| Ok(rebuild.add_record(record?)?))
+        chunks.into_iter().flatten().try_for_each(|record| add(plan, record?, rebuild))
     })
+}
+
+/// Adds a record, with all else that it takes if it is a bulk one.
+fn add(plan: &Plan, record: Arc<Record>, rebuild: &mut Rebuild) -> Result<()> {
+    let time = record.stamp().time();
+    if let Some(id) = record.import() {
+        let lacking = rebuild.lacking_import(id, time);
+        let all = if lacking.is_empty() { Vec::new() } else { plan.imported(id, time)? };
+        let mut parts = Vec::new();
+        for images in
+            Vec::from_iter(all.iter().flat_map(|it| it.within(&lacking))).chunks(rebuild.parallelism.ways)
+        {
+            parts.extend(
+                rebuild.parallelism.map(images, |it| read_image(plan, it, rebuild).map(|(rows, _)| rows))?,
+            );
+        }
+        return Ok(rebuild.add_import(id, time, parts)?);
+    }
+    let Some(spans) = record.deleted_spans() else { return Ok(rebuild.add_record(record)?) };
+    if rebuild.add_deletion(&spans, record.deleted_through(), time)? {
+        for spared in plan
+            .records(record.deleted_through())
+            .take_while(|it| !it.as_ref().is_ok_and(|it| it.stamp().time() > time))
+        {
+            add(plan, spared?, rebuild)?;
+        }
+    }
+    Ok(())
 }
 
 fn read_image(plan: &Plan, image: &Image, rebuild: &Rebuild) -> Result<(ImageRows, Contents)> {

@@ -14,13 +14,23 @@ const ENOUGH_IDS: usize = 10;
 /// Some of the ids in `spans` that have a sound row in a newer run than one that cannot be read at their place.
 pub fn find(engine: &Engine, spans: &Spans) -> Result<Vec<Text>> {
     let mut ids = BTreeSet::new();
-    for kept in engine.version().set_aside.iter().filter(|kept| kept.base.is_some()) {
+    let version = engine.version();
+    let mut note = |row: RowKey| {
+        if ids.len() < ENOUGH_IDS {
+            ids.insert(Text::from(&*String::from_utf8_lossy(row.id)));
+        }
+    };
+    // An import that has taken effect since is still to be laid over them.
+    for staging in version.staging.iter().filter(|it| version.imports.time_of(it.import).is_some()) {
+        read_sound(&staging.prepared, spans, &mut note)?;
+    }
+    for kept in version.set_aside.iter().filter(|kept| kept.base.is_some()) {
         let (spans, mut lost) = (kept.spans.intersection(spans), Spans::default());
         for single in kept.each_run().rev().filter(|_| !spans.is_empty()) {
             let (runs, unopened) = engine.reopen(&single, &BTreeSet::new())?;
             let damaged = read_sound(&runs[0], &spans, |row| {
-                if ids.len() < ENOUGH_IDS && lost.contains(row.place) {
-                    ids.insert(Text::from(&*String::from_utf8_lossy(row.id)));
+                if lost.contains(row.place) {
+                    note(row);
                 }
             })?;
             lost = lost.union(&damaged).union(&unopened.places);

@@ -5,13 +5,14 @@
 //! its rows, which a first pass finds out. Damage that appears only later fails the export.
 
 use std::io::{self, Write};
+use std::iter::Peekable;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::Time;
 use hence_lattice::spans::Spans;
-use hence_lattice::{Op, Place, Record, Span};
+use hence_lattice::{Place, Record, Span};
 use hence_wire::map::Map;
 use tempfile::TempDir;
 
@@ -104,7 +105,7 @@ impl Remains {
                 continue;
             }
             let mut updated = Updated::new(&engine, &spans);
-            let unapplied = updated.apply(records(*base))?;
+            let unapplied = updated.apply(&records, *base)?;
             let mut export = Export::of_runs(updated.rows().within(&spans))?;
             while export
                 .step_inline(&mut |row, cell| outputs.iter_mut().try_for_each(|it| it.push(row, cell)))?
@@ -174,49 +175,71 @@ impl<'a> Updated<'a> {
     }
 
     /// Returns [`Source::unapplied`].
-    fn apply(&mut self, records: impl Iterator<Item = io::Result<Arc<Record>>>) -> Result<Vec<Time>> {
-        let (mut backlog, mut weight, mut unapplied) = (Vec::new(), 0, Vec::new());
-        for record in records {
-            let record = record?;
-            if record.is_bulk() || weight > FOLD_BYTES {
-                self.fold(std::mem::take(&mut backlog))?;
+    fn apply<R: Iterator<Item = io::Result<Arc<Record>>>>(
+        &mut self,
+        log: impl Fn(Time) -> R,
+        base: Time,
+    ) -> Result<Vec<Time>> {
+        let (mut records, mut unapplied) = (log(base).peekable(), Vec::new());
+        while let Some(bulk) = self.fold_to_bulk(&mut records, self.spans)? {
+            let (through, time) = (bulk.deleted_through(), bulk.stamp().time());
+            if let Some(deleted) = bulk.deleted_spans() {
+                let kept = deleted.complement();
+                self.runs.iter_mut().for_each(|run| *run = Run::new(0, std::mem::take(run)).within(&kept));
+                let spared =
+                    log(through).take_while(|it| !it.as_ref().is_ok_and(|it| it.stamp().time() > time));
+                let (mut spared, spans) = (spared.peekable(), deleted.intersection(self.spans));
+                while let Some(passed) = self.fold_to_bulk(&mut spared, &spans)? {
+                    unapplied.extend(passed.import().map(|_| passed.stamp().time()));
+                }
+            } else if !bulk.import().is_some_and(|id| self.import(id, time)) {
+                unapplied.push(time);
+            }
+        }
+        Ok(unapplied)
+    }
+
+    /// Folds the writes to `spans` up to the next bulk record, and returns that. It comes after the others of its time.
+    fn fold_to_bulk(
+        &mut self,
+        records: &mut Peekable<impl Iterator<Item = io::Result<Arc<Record>>>>,
+        spans: &Spans,
+    ) -> Result<Option<Arc<Record>>> {
+        let (mut backlog, mut weight, mut bulk, mut end) = (Vec::new(), 0, None, Time::MAX);
+        while let Some(record) =
+            records.next_if(|it| !it.as_ref().is_ok_and(|it| it.stamp().time() > end)).transpose()?
+        {
+            if record.is_bulk() {
+                end = record.stamp().time();
+                bulk = Some(record);
+                continue;
+            }
+            weight += record.weight();
+            backlog.push(record);
+            if weight > FOLD_BYTES {
+                self.fold(std::mem::take(&mut backlog), spans)?;
                 weight = 0;
             }
-            if !record.is_bulk() {
-                weight += record.weight();
-                backlog.push(record);
-            } else if !self.apply_bulk(&record) {
-                unapplied.push(record.stamp().time());
-            }
         }
-        self.fold(backlog).map(|()| unapplied)
+        self.fold(backlog, spans).map(|()| bulk)
     }
 
-    fn fold(&mut self, records: Vec<Arc<Record>>) -> Result<()> {
+    fn fold(&mut self, records: Vec<Arc<Record>>, spans: &Spans) -> Result<()> {
         // Lines have no stamps, so a set's member may as well keep all its inserts.
         let replay = Replay { batch_bytes: FOLD_BYTES, collapse_age: Duration::from_secs(u32::MAX.into()) };
-        replay.fold(self.engine, Backlog::new(self.spans.clone(), &records), &mut self.runs, &self.imports)
+        replay.fold(self.engine, Backlog::new(spans.clone(), &records), &mut self.runs, &self.imports)
     }
 
-    /// Returns whether it had all that the record needs.
-    fn apply_bulk(&mut self, record: &Record) -> bool {
-        match record.writes[0].op {
-            // Of an import's records, the first counts.
-            Op::Import(id) if self.imports.time_of(id).is_some() => true,
-            Op::Import(id) => {
-                self.imports.extend([(id, record.stamp().time())]);
-                let version = self.engine.version();
-                version.staging.as_ref().filter(|staging| staging.import == id).is_some_and(|staging| {
-                    self.runs.push(staging.prepared.within(self.spans));
-                    self.spans.difference(&staging.prepared_spans).is_empty()
-                })
-            }
-            Op::DeleteSpans(ref deleted) => {
-                let kept = Spans::from_iter(deleted.iter().copied()).complement();
-                self.runs.iter_mut().for_each(|run| *run = Run::new(0, std::mem::take(run)).within(&kept));
-                true
-            }
-            _ => false,
+    /// Returns whether it had all that an import's record needs. Of its records, the first counts.
+    fn import(&mut self, id: Time, time: Time) -> bool {
+        if self.imports.time_of(id).is_some() {
+            return true;
         }
+        self.imports.extend([(id, time)]);
+        let version = self.engine.version();
+        version.staging.as_ref().filter(|staging| staging.import == id).is_some_and(|staging| {
+            self.runs.push(staging.prepared.within(self.spans));
+            self.spans.difference(&staging.prepared_spans).is_empty()
+        })
     }
 }

@@ -62,6 +62,8 @@ pub struct Progress {
     pub latest: Time,
     /// The share of all places that have an image from which `head` can be reached.
     pub imaged: f64,
+    /// The id of the last import that it has all the rows of, ahead of its record.
+    pub import: Option<Time>,
 }
 
 /// What a controller has heard of the backup.

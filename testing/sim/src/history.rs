@@ -54,7 +54,7 @@ pub struct History {
     /// In order.
     pub imports: Vec<Imported>,
     /// The spans that an operator has deleted, by the time of that.
-    pub deletions: BTreeMap<Time, hence_lattice::spans::Spans>,
+    pub deletions: BTreeMap<Time, (hence_lattice::spans::Spans, Time)>,
     pub described: Described,
     /// `None` unless the app has any.
     pub jobs: Option<jobs::Jobs>,
@@ -369,7 +369,7 @@ impl History {
             return self.note_import(id, record.stamp().time());
         }
         if let Some(spans) = record.deleted_spans() {
-            self.deletions.insert(record.stamp().time(), spans);
+            self.deletions.insert(record.stamp().time(), (spans, record.deleted_through()));
             return;
         }
         let Some(run) = self.mark(record).or(self.stamped.get(&record.stamp()).copied()) else { return };

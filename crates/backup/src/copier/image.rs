@@ -29,9 +29,9 @@ pub struct ImageCopy {
 }
 
 impl ImageCopy {
-    pub fn new(task: &Task, span: Span, snapshot: Time, io: &mut dyn Io) -> ImageCopy {
+    pub fn new(task: &Task, span: Span, snapshot: Time, purpose: Purpose, io: &mut dyn Io) -> ImageCopy {
         let (&Task { id, object_bytes, timeout, .. }, store) = (task, Peer::At(task.source));
-        io.send(store, Survey::Begin { id, spans: vec![span], snapshot, purpose: Purpose::Copy }.into());
+        io.send(store, Survey::Begin { id, spans: vec![span], snapshot, purpose }.into());
         let contents = Contents { span, store_format: 0, imports: Vec::new(), rows: Vec::new(), bytes: 0 };
         let due = io.now() + timeout;
         ImageCopy {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::Time;
-use hence_wire::message::archive::{Archive, Copied, Excerpt, Held, LogWork, Outcome, Task, Unread};
+use hence_lattice::Record;
+use hence_wire::message::archive::{Archive, Bulk, Copied, Excerpt, Held, LogWork, Outcome, Task, Unread};
 use hence_wire::message::replicate::{Entry, Part, Piece, Receipt, Stretch};
 use hence_wire::{Address, Io, Message, Moment, Peer};
 
@@ -77,10 +78,13 @@ impl LogCopy {
         Ok(())
     }
 
-    fn imports(&self) -> Vec<Time> {
-        // A deletion of spans can be replayed, so the images from before it still serve.
-        let is_import = |it: &&Entry| it.record.is_bulk() && it.record.deleted_spans().is_none();
-        self.entries.iter().filter(is_import).map(Entry::time).collect()
+    fn bulk(&self) -> Vec<(Time, Bulk)> {
+        let kind = |record: &Record| match (record.import(), record.deleted_spans()) {
+            (Some(id), _) => Bulk::Import(id),
+            (_, Some(_)) => Bulk::Deletion(record.deleted_through()),
+            _ => Bulk::Retired,
+        };
+        self.entries.iter().filter(|it| it.record.is_bulk()).map(|it| (it.time(), kind(&it.record))).collect()
     }
 }
 
@@ -117,19 +121,13 @@ impl Copy for LogCopy {
             self.due = if has_moved { now } else { now + RETRY };
             return Ok(has_moved.then_some(Outcome::Working));
         }
-        let imports = self.imports();
+        let bulk = self.bulk();
         let object = match (self.entries.is_empty(), self.receipts.is_empty()) {
             (false, _) => Some(uploads.put(&Entries::from_iter(self.entries.drain(..)), io)?),
             (_, false) => Some(uploads.put(&Receipts::from_iter(self.receipts.drain(..)), io)?),
             _ => None,
         };
-        Ok(Some(Outcome::Log(Ok(Box::new(Copied {
-            through,
-            held: self.work.held,
-            object,
-            imports,
-            leader,
-        })))))
+        Ok(Some(Outcome::Log(Ok(Box::new(Copied { through, held: self.work.held, object, bulk, leader })))))
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Outcome> {

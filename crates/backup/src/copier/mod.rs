@@ -79,7 +79,9 @@ impl Copier {
         let label = Label { backup: BackupId(task.target.label), cluster: task.cluster };
         let copy: Box<dyn Copy> = match task.work {
             Work::Log(work) => Box::new(LogCopy::new(task, work, io.now())),
-            Work::Image { span, snapshot } => Box::new(ImageCopy::new(task, span, snapshot, io)),
+            Work::Image { span, snapshot, purpose } => {
+                Box::new(ImageCopy::new(task, span, snapshot, purpose, io))
+            }
         };
         let uploads = Uploads::new(Objects { storage, label }, task.time);
         self.copies

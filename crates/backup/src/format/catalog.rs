@@ -52,7 +52,7 @@ pub struct Point {
     pub date_ms: u64,
 }
 
-/// The first and the last cut that can be restored. An import or an interruption leaves a gap between them.
+/// The first and the last cut that can be restored. An interruption leaves a gap between them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Window {
     pub earliest: Point,
@@ -152,9 +152,16 @@ pub struct Commit {
     pub end: Point,
     /// By the ledger's id.
     pub ledgers: Vec<LedgerPart>,
-    /// The times of the imports in its interval, and of any other record that changes keys which it does not name.
+    /// The times of the records in its interval that cannot be replayed, such as an import's whose rows it lacks.
     pub imports: Vec<Time>,
-    /// The log cannot bring an image from before this time up to `end`. It is that of the last import, or `log_start`.
+    /// The rows of an import whose record is in its interval, or is yet to come.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub prepared: Option<Prepared>,
+    /// Each deletion that has not expired, in order: the time after which it spares writes, and its own. A restore that
+    /// replays it goes through the log between those again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub deletions: Vec<(Time, Time)>,
+    /// The log cannot bring an image from before this time up to `end`. It is the last of any `imports`, or `log_start`.
     pub images_from: Time,
     /// An [`ImageIndex`], with no snapshot above `end`.
     pub images: Option<Link>,
@@ -217,6 +224,17 @@ impl Commit {
 
 impl Object for Commit {
     const FOLDER: &str = "catalog";
+}
+
+/// What has been copied of the rows that the stores have prepared for an import.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Prepared {
+    /// The import's id.
+    pub import: Time,
+    /// Nothing that has been or is being copied is named for an earlier time.
+    pub since: Option<Time>,
+    /// An [`ImageIndex`], whose snapshots say only when each part was copied.
+    pub images: Option<Link>,
 }
 
 /// One ledger's part of a commit.

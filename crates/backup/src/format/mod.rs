@@ -8,6 +8,7 @@
 //!                    ├──► receipts/..   those that outlive an earlier commit's log
 //!                    ├──► maps/..       apps, keys and settings ──► code/..
 //!                    ├──► indexes/..    the newest image of each span ──► images/.. ──► rows/..
+//!                    ├──► indexes/..    the rows of an import ──► images/.. ──► rows/..
 //!                    └──► indexes/..    the receipts from before the log began ──► receipts/..
 //! ```
 //!

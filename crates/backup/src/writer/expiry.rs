@@ -71,6 +71,12 @@ impl Expiry {
         let remembering = base.ledgers.iter().filter(|part| part.last_entry > Some(part.forgotten));
         let receipts = remembering.map(|part| part.forgotten.max(base.log_start));
         let replayed = snapshots.filter(|_| rules::holds(554)).fold(base.after, Time::min);
+        // A replay from there may go back for a deletion, and needs any rows that were then copied for an import.
+        let go_back =
+            |from: Time, &(through, time): &(Time, Time)| if from < time { from.min(through) } else { from };
+        let replayed = next.deletions.iter().rev().fold(replayed, go_back);
+        let prepared = backup.first_commit(|commit| commit.end.time > replayed)?.prepared;
+        let replayed = prepared.and_then(|it| it.since).map_or(replayed, |since| since.min(replayed));
         let needed = receipts.filter(|_| rules::holds(554)).fold(replayed, Time::min);
         let oldest = backup.first_commit(|commit| commit.end.time > needed)?;
         if needed < replayed {

@@ -3,8 +3,8 @@
 //! Places that have no usable image get one as fast as the stores give them. After that the range with the oldest image
 //! is renewed, again and again, at the pace that gets round all places in the time that the operator chose.
 //!
-//! An image is usable only if the log has all that was written since its snapshot. So none from before an import, or
-//! from before a gap in the log, stays in the index (rule 553).
+//! An image is usable only if the log has all that was written since its snapshot. So none from before a record that
+//! cannot be replayed, or from before a gap in the log, stays in the index (rule 553).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,6 +15,7 @@ use hence_lattice::{Place, Span};
 use hence_wire::map::{Map, Range, Role};
 use hence_wire::message::archive::{Outcome, Work};
 use hence_wire::message::read::Unable;
+use hence_wire::message::survey::Purpose;
 use hence_wire::{Address, Io, Moment};
 
 use super::tasks::Tasks;
@@ -31,6 +32,8 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(20);
 const IMAGES_A_REWRITE: usize = 256;
 
 pub struct Images {
+    purpose: Purpose,
+
     renew_after: Duration,
     /// As of the last commit.
     index: ImageIndex,
@@ -70,10 +73,11 @@ struct Retry {
 }
 
 impl Images {
-    pub fn new(index: ImageIndex, renew_after: Duration, now: Moment) -> Images {
+    pub fn new(purpose: Purpose, index: ImageIndex, renew_after: Duration, now: Moment) -> Images {
         let turn_ends =
             index.images.iter().map(|image| image.snapshot + renew_after.mul_f64(image.span.fraction()));
         Images {
+            purpose,
             renew_after,
             lacking: uncovered(&index.images),
             stale: Spans::default(),
@@ -97,6 +101,16 @@ impl Images {
     /// The share of the places that have.
     pub fn share(&self) -> f64 {
         self.index.images.iter().fold(0.0, |sum, image| sum + image.span.fraction())
+    }
+
+    /// The oldest snapshot of the images that it has, or is taking.
+    pub fn oldest(&self) -> Option<Time> {
+        let taken = self.index.images.iter().chain(&self.pending).map(|image| image.snapshot);
+        taken.chain(self.transfers.values().map(|transfer| transfer.snapshot)).min()
+    }
+
+    pub fn has_task(&self, id: u64) -> bool {
+        self.transfers.contains_key(&id)
     }
 
     /// Begins the images that are due. `frontier` is no earlier than any import that has been committed.
@@ -128,7 +142,13 @@ impl Images {
                     self.due = self.due.min(retry.due);
                 } else if let Some(store) = self.choose_store(range, map, tasks, io) {
                     let snapshot = retry.and_then(|retry| retry.snapshot).unwrap_or(frontier);
-                    let id = tasks.begin(Work::Image { span, snapshot }, store, self.timeout, uploads, io);
+                    let id = tasks.begin(
+                        Work::Image { span, snapshot, purpose: self.purpose },
+                        store,
+                        self.timeout,
+                        uploads,
+                        io,
+                    );
                     self.transfers.insert(id, Transfer { store, span, snapshot });
                 }
             }

@@ -12,6 +12,7 @@ mod condense;
 mod controllers;
 mod expiry;
 mod images;
+mod import;
 mod maps;
 mod session;
 mod tail;

@@ -8,18 +8,22 @@ use std::time::Duration;
 
 use hence_causal::{Time, rules};
 use hence_wire::backup::{Progress, Target};
+use hence_wire::map::Map;
+use hence_wire::message::archive::Bulk;
 use hence_wire::message::invoke::Invoke;
+use hence_wire::message::survey::Purpose;
 use hence_wire::{Io, Message, Moment, Peer};
 
 use super::catalog::Catalog;
 use super::controllers::Controllers;
 use super::expiry::Expiry;
 use super::images::Images;
+use super::import::ImportCopy;
 use super::maps::{Change, Maps};
 use super::tail::Tail;
 use super::tasks::Tasks;
 use super::{Failure, Tuning, next_tick};
-use crate::format::{BackupId, Commit, ImageIndex, Label, Point, ReceiptIndex, SavedMap, Window};
+use crate::format::{BackupId, Commit, ImageIndex, Label, Point, Prepared, ReceiptIndex, SavedMap, Window};
 use crate::storage::Storage;
 
 /// A session that has got nowhere for this long gives up. Another node's writer may reach what this one cannot.
@@ -36,6 +40,7 @@ pub struct Session {
     tasks: Tasks,
     tails: Vec<Tail>,
     images: Images,
+    import: Option<ImportCopy>,
     maps: Maps,
     expiry: Expiry,
     condensing_due: Moment,
@@ -66,6 +71,9 @@ impl Session {
         let saved = last.maps.last().map(|(_, link)| catalog.objects.get::<SavedMap>(link)).transpose()?;
         let now = io.now();
         let tail = |(ledger, part)| Tail::new(ledger, last.log_start, now).resuming(part, last.end.time);
+        let open =
+            |it: Prepared| ImportCopy::open(it.import, it.images, &catalog.objects, target.renew_after, now);
+        let import = last.prepared.map(open).transpose()?;
         let mut session = Session {
             target: target.clone(),
             tuning,
@@ -73,7 +81,8 @@ impl Session {
             log_start: last.log_start,
             tasks: Tasks::new(target.clone(), tuning.object_bytes),
             tails: (0..).zip(&last.ledgers).map(tail).collect(),
-            images: Images::new(index, target.renew_after, now),
+            images: Images::new(Purpose::Copy, index, target.renew_after, now),
+            import,
             maps: saved.map(Maps::from).unwrap_or_default(),
             expiry: Expiry::default(),
             condensing_due: now,
@@ -95,7 +104,8 @@ impl Session {
         self.log_start = controllers.frontier.max(self.after_head());
         let ledgers = 0..controllers.map().followed_ledgers();
         self.tails = ledgers.map(|ledger| Tail::new(ledger, self.log_start, now)).collect();
-        self.images = Images::new(ImageIndex::default(), self.target.renew_after, now);
+        self.images = Images::new(Purpose::Copy, ImageIndex::default(), self.target.renew_after, now);
+        self.import = None;
         self.cut = None;
     }
 
@@ -167,7 +177,10 @@ impl Session {
             if let Some(tail) = self.tails.iter_mut().find(|tail| tail.has_task(id)) {
                 tail.hear(outcome, io.now())?;
                 self.add_tails(io.now());
-            } else if self.images.hear(id, outcome, io.now()) {
+                continue;
+            }
+            let of_import = self.import.as_mut().map(|it| &mut it.images).filter(|it| it.has_task(id));
+            if of_import.unwrap_or(&mut self.images).hear(id, outcome, io.now()) {
                 self.cut_due = self.cut_due.min(io.now());
             }
         }
@@ -203,6 +216,7 @@ impl Session {
         let time = controllers.frontier.max(self.after_head()).max(self.log_start);
         self.catalog.uploads.time = time;
         self.check_progress(slack, now)?;
+        self.follow_import(controllers.map(), now)?;
 
         let (map, tasks, uploads) = (controllers.map(), &mut self.tasks, &mut self.catalog.uploads);
         let mut due = Moment::NEVER;
@@ -210,10 +224,28 @@ impl Session {
             due = due.min(tail.poll(self.cut.map(|cut| cut.time), map, tasks, uploads, io));
         }
         if is_checked {
+            if let Some(import) = self.import.as_mut().filter(|it| Some(it.id) == ImportCopy::wanted(map)) {
+                due = due.min(import.images.poll(map, time, tasks, uploads, io));
+            }
             due = due.min(self.images.poll(map, time, tasks, uploads, io));
             due = due.min(self.maps.poll(|| controllers.addresses(), io));
         }
         Ok(due.min(tasks.poll(uploads, io)?))
+    }
+
+    fn follow_import(&mut self, map: &Map, now: Moment) -> Result<(), Failure> {
+        let head = self.catalog.last().map_or(Time::ZERO, |last| last.end.time);
+        self.import.take_if(|import| import.is_obsolete(map, head, now));
+        if let (None, Some(id)) = (&self.import, ImportCopy::wanted(map)) {
+            self.import =
+                Some(ImportCopy::open(id, None, &self.catalog.objects, self.target.renew_after, now)?);
+        }
+        Ok(())
+    }
+
+    /// The id of the import that it has all the rows of.
+    fn copied_import(&self) -> Option<Time> {
+        self.import.as_ref().filter(|import| import.images.is_complete()).map(|import| import.id)
     }
 
     fn choose_cut(&mut self, controllers: &Controllers, io: &dyn Io) -> Option<Point> {
@@ -236,12 +268,15 @@ impl Session {
             Some(cut) => tail.position < cut.time,
             None => tail.reading.is_none_or(|reading| reading.asked < self.cut_due),
         };
+        // Each store gives one image at a time, and an import's come first.
+        let copying = self.import.iter().filter(|it| !it.images.is_complete());
+        let imaged = copying.map(|it| it.images.moved).fold(self.images.moved, Moment::max);
         match self.tails.iter().filter(is_awaited).min_by_key(|tail| (tail.is_broken, tail.moved)) {
             Some(tail) if is_late(tail.moved) => Err(Failure::NoLog(tail.ledger)),
             None if is_late(self.maps.moved) && self.tails.iter().all(|tail| is_late(tail.moved)) => {
                 Err(Failure::NoMap)
             }
-            _ if now.since(self.images.moved) > IMAGES_TIMEOUT + slack => Err(Failure::NoRows),
+            _ if now.since(imaged) > IMAGES_TIMEOUT + slack => Err(Failure::NoRows),
             _ => Ok(()),
         }
     }
@@ -276,6 +311,7 @@ impl Session {
             && commit.ledgers.iter().all(|part| part.log.is_empty())
             && commit.window == window
             && commit.options == draft.options
+            && commit.prepared == draft.prepared
             && (commit.start, commit.log_start, &commit.images, &commit.maps)
                 == (draft.start, draft.log_start, &draft.images, &draft.maps);
         match (draft.is_restorable(), commit.is_restorable()) {
@@ -292,6 +328,7 @@ impl Session {
             window_ms: commit.window.map(|it| (it.earliest.date_ms, it.latest.date_ms)),
             latest: commit.window.map_or(Time::ZERO, |it| it.latest.time),
             imaged: self.images.share(),
+            import: self.copied_import(),
         };
         if is_idle { self.catalog.extend_to(end) } else { self.catalog.append(commit) }?;
         Ok(Some(progress))
@@ -330,6 +367,7 @@ impl Session {
 
     /// Stores all that has come up to the end of a draft, and adds it to that.
     fn complete(&mut self, mut commit: Commit, io: &mut dyn Io) -> Result<Commit, Failure> {
+        let copied_import = self.copied_import();
         let (uploads, end) = (&mut self.catalog.uploads, commit.end);
         commit.ledgers = self.tails.iter_mut().map(Tail::take_part).collect();
         if commit.log_start != self.log_start {
@@ -341,7 +379,18 @@ impl Session {
             commit.images_from = self.log_start;
             commit.images = None;
         }
-        commit.imports = self.tails.iter_mut().flat_map(|tail| tail.imports.drain(..)).collect();
+        commit.prepared = self.import.as_mut().map(|it| it.take(end.time, uploads, io)).transpose()?;
+        let logged_from = commit.images_from.max(commit.data_expired()).max(self.expiry.unneeded);
+        commit.deletions.retain(|&(_, time)| time > commit.expired);
+        for (time, bulk) in self.tails.iter_mut().flat_map(|tail| tail.bulk.drain(..)) {
+            match bulk {
+                Bulk::Import(id) if copied_import == Some(id) => {}
+                Bulk::Deletion(through) if through >= logged_from && commit.imports.is_empty() => {
+                    commit.deletions.push((through, time))
+                }
+                _ => commit.imports.push(time),
+            }
+        }
         commit.imports.retain(|_| rules::holds(553));
         commit.images_from = commit.imports.iter().copied().fold(commit.images_from, Time::max);
         if let Some(index) = self.images.take(commit.images_from, end.time) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hence_causal::{LedgerId, Time};
 use hence_wire::map::Map;
-use hence_wire::message::archive::{Copied, Held, LogWork, Outcome, Unread, Work};
+use hence_wire::message::archive::{Bulk, Copied, Held, LogWork, Outcome, Unread, Work};
 use hence_wire::message::replicate::{Horizon, Part, Stretch};
 use hence_wire::{Address, Io, Moment};
 
@@ -49,7 +49,7 @@ pub struct Tail {
     /// What is not in a commit yet.
     log: Vec<Link>,
     pub early_receipts: Vec<Link>,
-    pub imports: Vec<Time>,
+    pub bulk: Vec<(Time, Bulk)>,
 }
 
 impl Tail {
@@ -115,9 +115,9 @@ impl Tail {
         Ok(())
     }
 
-    fn add(&mut self, Copied { through, held, object, imports, leader }: Copied, asked: Moment, now: Moment) {
+    fn add(&mut self, Copied { through, held, object, bulk, leader }: Copied, asked: Moment, now: Moment) {
         if self.position < self.log_start { &mut self.early_receipts } else { &mut self.log }.extend(object);
-        self.imports.extend(imports);
+        self.bulk.extend(bulk);
         self.held = held;
         self.ledgers = self.ledgers.max(leader.ledgers);
         self.horizon.join(leader.horizon);

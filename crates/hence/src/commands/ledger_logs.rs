@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use hence_causal::{LedgerId, Time};
 use hence_wire::Message;
-use hence_wire::message::archive::{Archive, Excerpt, Held};
+use hence_wire::message::archive::{Archive, Excerpt, Held, LeaderState};
 use hence_wire::message::replicate::{Part, Piece, Stretch};
 
 use crate::cluster::Cluster;
@@ -13,6 +13,7 @@ use crate::terminal::wait;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+const NOTHING: Stretch = Stretch { after: Time::ZERO, through: Time::ZERO };
 
 /// Shows `take` what is left of every ledger's records, or receipts, in a stretch that the frontier has passed.
 pub fn read(
@@ -33,6 +34,19 @@ pub fn read(
     Ok(())
 }
 
+/// Every ledger holds all its records after this time.
+pub fn trimmed(cluster: &Cluster) -> Result<Time> {
+    let mut latest = Time::ZERO;
+    for ledger in 0..cluster.status()?.map.followed_ledgers() {
+        let mut reader = Reader { cluster, ledger, part: Part::Records, left: NOTHING, leader: None };
+        wait("Reading the ledgers", TIMEOUT, || {
+            let heard = reader.greet().map(|(_, state)| latest = latest.max(state.horizon.trimmed));
+            Ok(heard.err().map(|why| format!("ledger {ledger}: {why}")))
+        })?;
+    }
+    Ok(latest)
+}
+
 struct Reader<'a> {
     cluster: &'a Cluster,
     ledger: LedgerId,
@@ -42,15 +56,19 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    fn next_piece(&mut self) -> Result<Piece> {
+    fn greet(&mut self) -> Result<(hence_net::Client, LeaderState)> {
         let mut leader = match self.leader.take() {
             Some(leader) => leader,
             None => self
                 .cluster
                 .connect(self.cluster.status()?.map.leader(self.ledger).context("it has no leader")?)?,
         };
-        let nothing = Stretch { after: Time::ZERO, through: Time::ZERO };
-        let state = self.ask(&mut leader, Part::Receipts, nothing, Held::default())?.leader;
+        let state = self.ask(&mut leader, Part::Receipts, NOTHING, Held::default())?.leader;
+        Ok((leader, state))
+    }
+
+    fn next_piece(&mut self) -> Result<Piece> {
+        let (mut leader, state) = self.greet()?;
         if self.part == Part::Records {
             self.left.after = self.left.after.max(state.horizon.trimmed);
         }

@@ -47,7 +47,7 @@ pub fn from_backup(cluster: &Cluster, lost: &Spans, options: &Options) -> Result
     }
     bail!(
         "{} was repaired. The backup has no image of {} spans ({}) from which its log goes on: they were lost before \
-         it could copy them, after it began or after an import",
+         it could copy them, after it began or after a gap",
         if repaired.is_empty() { "nothing" } else { "only a part" },
         left.len(),
         Vec::from_iter(left.iter().copied().take(MAX_NAMED).map(super::lost::span_name)).join(", "),

@@ -37,8 +37,8 @@ pub enum Storage {
     },
     /// Deletes ids that no store can read, so that a cluster with no backup can go on without them
     ///
-    /// Every key with such an id is deleted, in every app and family. It refuses if any has been written to since it was
-    /// lost. It cannot be undone, though the stores keep the files. To delete all that is lost:
+    /// Every key with such an id is deleted, in every app and family. Writes that have come since the loss are
+    /// kept. It cannot be undone, though the stores keep the files. To delete all that is lost:
     /// `hence storage lost | hence storage delete --spans -`
     Delete {
         /// The ids; `-` reads them from standard input, one a line

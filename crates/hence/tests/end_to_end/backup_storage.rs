@@ -152,20 +152,47 @@ fn stray_files_and_a_head_that_goes_once_it_is_listed_stop_no_reader() {
     assert_eq!(cluster.run("backup status backup"), window);
 }
 
-/// An import voids every image, as the log does not have its rows.
-#[test]
-#[should_panic(expected = "taking new images")]
-fn known_issue_the_moment_of_an_import_cannot_be_restored() {
-    let (cluster, _) = Cluster::serving_with("--storage 3");
-    fs::write(cluster.scratch.path().join("lines"), r#"{"family": "counter", "id": "n", "value": 7}"#)
-        .unwrap();
-    cluster.back_up();
+fn import(cluster: &Cluster, lines: &[serde_json::Value]) {
+    let text = String::from_iter(lines.iter().map(|line| format!("{line}\n")));
+    fs::write(cluster.scratch.path().join("lines"), text).unwrap();
     cluster.run("import contract lines");
+}
+
+#[test]
+fn imports_are_replayed_from_the_images_before_them() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 3");
+    client.write(json!([["counter.add", "n", 100], ["set.add", "s", "old"], ["set.add", "emptied", "old"]]));
+    cluster.back_up();
+    let set = |id, value| json!({"family": "set", "id": id, "value": value});
+    import(&cluster, &[json!({"family": "counter", "id": "n", "value": 7}), set("emptied", json!([]))]);
+    client.write(json!([["counter.add", "n", 1]]));
+    import(&cluster, &[set("s", json!(["a", "b"]))]);
+    client.write(json!([["set.remove", "s", "a"]]));
+    cluster.run("backup verify backup");
     cluster.run("backup stop");
-    let folder = Arc::new(Folder::new(cluster.backup_folder()));
-    let imported = hence_backup::last_commit(folder.clone()).unwrap().unwrap().images_from;
-    let plan = Backup::open(folder).unwrap().plan(imported, &Span::ALL.into());
-    plan.map(drop).map_err(|error| error.to_string()).unwrap();
+    let last = hence_backup::last_commit(Arc::new(Folder::new(cluster.backup_folder()))).unwrap().unwrap();
+    assert_eq!(last.images_from, last.log_start, "the moments after an import cannot be restored");
+    let (_new, mut client) = cluster.restore(&client, "--storage 3");
+    let read =
+        json!([["counter.get", "n"], ["set.size", "s"], ["set.has", "s", "b"], ["set.size", "emptied"]]);
+    assert_eq!(client.read(read), json!([8, 1, true, 0]));
+}
+
+#[test]
+fn an_imports_rows_last_as_long_as_a_short_window_needs_them() {
+    let (cluster, _) = Cluster::serving_with("--storage 3");
+    cluster.run("backup start backup --keep-s 1 --renew-s 1");
+    for value in 0..10 {
+        import(
+            &cluster,
+            &[json!({"family": "register", "id": "r", "value": format!("Zq7Kx2Vw9Jm4-{value}")})],
+        );
+        sleep(Duration::from_millis(700));
+        cluster.run("backup verify backup");
+    }
+    cluster.run("backup stop");
+    let grep = Command::new("grep").args(["-rqs", "Zq7Kx2Vw9Jm4-0"]).arg(cluster.backup_folder()).status();
+    assert!(!grep.unwrap().success(), "it is still there");
 }
 
 #[test]

@@ -309,12 +309,10 @@ fn a_lost_id_and_then_a_lost_ledger_are_refused_and_then_restored_with_every_wri
 }
 
 #[test]
-fn a_deletion_erases_no_later_write_unless_it_is_told_to() {
+fn a_deletion_erases_later_writes_if_it_is_told_to() {
     let (cluster, mut client, _) = with_trimmed_victim();
     lose_victim(&cluster, |folder| assert!(flip(folder, "value of victim") > 0));
     client.write(json!([["counter.add", "victim", 7]]));
-    assert!(cluster.refuses("storage delete victim").contains("erase 1 acknowledged writes"));
-    assert_eq!(cluster.run("storage lost victim"), "victim");
     cluster.run("storage delete victim --with-later-writes");
     assert_eq!(client.read(json!([["counter.get", "victim"]])), json!([0]));
 }
@@ -356,13 +354,55 @@ fn a_late_remove_spares_what_was_imported_after_a_repair_too() {
     assert_eq!(late.call("isBlocked", json!({})).ok(), true);
 }
 
-/// A deletion clears its ids as of its own time.
 #[test]
-#[should_panic(expected = "nothing was deleted")]
-fn known_issue_a_deletion_cannot_spare_later_writes() {
+fn a_deletion_spares_later_writes() {
     let (cluster, mut client, _) = with_trimmed_victim();
     lose_victim(&cluster, |folder| assert!(flip(folder, "value of victim") > 0));
     client.write(json!([["counter.add", "victim", 7]]));
     cluster.run("storage delete victim");
     assert_eq!(client.read(json!([["counter.get", "victim"]])), json!([7]));
+}
+
+#[test]
+fn writes_in_the_moment_of_a_deletion_outlast_it_in_the_stores_and_in_the_backup() {
+    let (cluster, mut client) = Cluster::serving_with(&format!("{BRISK} --scrub-rest-s 1 {PURGING}"));
+    cluster.back_up();
+    client.write(json!([["register.put", "victim", format!("value of victim{}", ".".repeat(1500))]]));
+    wait_until_committed(&mut client, &store_folders(&cluster), "value of victim");
+    wait_until_trimmed(&store_folders(&cluster), "value of victim");
+    lose_victim(&cluster, |folder| assert!(flip(folder, "value of victim") > 0));
+    let (mut deletion, mut added) = (cluster.command("storage delete victim").spawn().unwrap(), 0);
+    while deletion.try_wait().unwrap().is_none() {
+        client.write(json!([["counter.add", "victim", 1]]));
+        added += 1;
+    }
+    assert!(deletion.wait().unwrap().success());
+    for span in cluster.run("storage lost").lines() {
+        cluster.run(&format!("storage delete --spans {span}"));
+    }
+    let read = json!([["counter.get", "victim"], ["register.get", "victim"]]);
+    assert_eq!(client.read(read.clone()), json!([added, "undefined"]));
+    cluster.wait_until_whole();
+    cluster.wait_until_backed_up();
+    let folder = std::sync::Arc::new(hence_backup::storage::Folder::new(cluster.backup_folder()));
+    let last = hence_backup::last_commit(folder).unwrap().unwrap();
+    assert_eq!(last.images_from, last.log_start, "the backup has a gap");
+    let (_restored, mut client) = cluster.restore(&client, "--storage 3");
+    assert_eq!(client.read(read), json!([added, "undefined"]));
+}
+
+#[test]
+fn a_repair_does_not_end_while_no_store_has_opened_its_folder() {
+    let (cluster, mut client, folders) = with_trimmed_victim();
+    cluster.back_up();
+    let stores = cluster.nodes("store");
+    stores.iter().for_each(|node| node.kill());
+    eventually("they are down", || cluster.nodes("store").is_empty().then_some(()));
+    folders.iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
+    let mut repair = cluster.command("storage recover").spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert_eq!(repair.try_wait().unwrap(), None, "it finds nothing lost");
+    stores.iter().for_each(|node| _ = cluster.run(&format!("node start {}", node.id)));
+    assert!(repair.wait().unwrap().success());
+    assert_ne!(client.read(json!([["register.get", "victim"]]))[0], "undefined");
 }

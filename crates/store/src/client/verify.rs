@@ -27,6 +27,8 @@ pub struct Findings {
     pub keys: u64,
     /// The wrapping sum of those keys' digests.
     pub sum: u128,
+    /// How many ranges no replica has read.
+    pub unread: usize,
     pub problems: Vec<String>,
 }
 
@@ -146,6 +148,7 @@ impl Verify {
             let digests = Vec::from_iter(answers.iter().filter_map(|&(node, digest)| Some((node, digest?))));
             let lacking = answers.iter().filter(|(_, digest)| digest.is_none());
             let lacking = Vec::from_iter(lacking.map(|&(node, _)| name(map, node))).join(", ");
+            findings.unread += usize::from(digests.is_empty());
             if digests.iter().any(|(_, digest)| *digest != digests[0].1) {
                 let told = |&(node, Digest { sum, keys }): &(NodeId, Digest)| {
                     format!("{} has {keys} keys with digest {:08x}", name(map, node), sum as u32)

@@ -75,12 +75,22 @@ struct SecondAppendix {
     roster_checksums: BTreeMap<u64, u64>,
 }
 
+/// It is there only while a deletion's rows are set aside.
+#[derive(Default, Serialize, Deserialize)]
+struct FourthAppendix {
+    /// For each entry of `set_aside`.
+    deletions: Vec<Option<Time>>,
+}
+
 #[derive(Serialize, Deserialize)]
 struct ListedSetAside {
     spans: Spans,
     base: Option<Time>,
     runs: Vec<ClosedRun>,
     files: Vec<u64>,
+    /// The manifest has this in its fourth appendix.
+    #[serde(skip)]
+    deletion: Option<Time>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -118,6 +128,7 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
     let set_aside = |kept: &SetAside| ListedSetAside {
         spans: kept.spans.clone(),
         base: kept.base,
+        deletion: kept.deletion,
         runs: kept.runs.clone(),
         files: kept.files.iter().map(|file| file.number).collect(),
     };
@@ -147,7 +158,18 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
             .collect(),
     };
     let mut bytes = Vec::new();
-    put_twice(&mut bytes, &(FORMAT, manifest, appendix, second), 0, shared.sector);
+    let deletions = Vec::from_iter(manifest.set_aside.iter().map(|kept| kept.deletion));
+    let body = (FORMAT, manifest, appendix, second);
+    if deletions.iter().any(Option::is_some) {
+        put_twice(
+            &mut bytes,
+            &(body, ThirdAppendix::default(), FourthAppendix { deletions }),
+            0,
+            shared.sector,
+        );
+    } else {
+        put_twice(&mut bytes, &body, 0, shared.sector);
+    }
     shared.folder.replace(NAME, &bytes)
 }
 
@@ -221,9 +243,9 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         imports: manifest.imports,
         ..Version::default()
     };
-    for ListedSetAside { spans, base, runs, files } in manifest.set_aside {
+    for ListedSetAside { spans, base, runs, files, deletion } in manifest.set_aside {
         let files = files.into_iter().map(|number| opener.claim(number)).collect();
-        version.set_aside.push(SetAside { spans, base, runs, files });
+        version.set_aside.push(SetAside { spans, base, deletion, runs, files });
     }
     let addresses = BTreeMap::from_iter(manifest.tables.iter().map(|address| (address.number, *address)));
     let close = |run: &ListedRun| -> ClosedRun {
@@ -249,7 +271,7 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         // `next_number` notes how high the numbers of those that are missing may be.
         let files =
             numbers.iter().chain([&manifest.next_number]).map(|&number| opener.claim(number)).collect();
-        let mut kept = SetAside { spans: spans.clone(), base: None, runs, files };
+        let mut kept = SetAside { spans: spans.clone(), base: None, deletion: None, runs, files };
         if let Some(Checkpoint { base, whole, .. }) = &version.checkpoint {
             kept.base = Some(*base);
             kept.remove(&whole.complement());
@@ -297,10 +319,12 @@ fn decode(body: &[u8]) -> Option<(Manifest, Appendix, SecondAppendix, ThirdAppen
         if rest.is_empty() { Some((T::default(), rest)) } else { postcard::take_from_bytes(rest).ok() }
     }
     // The format comes first, so that a build of any format can read it.
-    let (manifest, rest) = postcard::take_from_bytes(body.strip_prefix(&[FORMAT])?).ok()?;
+    let (mut manifest, rest) = postcard::take_from_bytes::<Manifest>(body.strip_prefix(&[FORMAT])?).ok()?;
     let (first, rest) = appendix(rest)?;
     let (second, rest) = appendix(rest)?;
     let (third, rest) = appendix(rest)?;
+    let (FourthAppendix { deletions }, rest) = appendix(rest)?;
+    manifest.set_aside.iter_mut().zip(deletions).for_each(|(kept, deletion)| kept.deletion = deletion);
     rest.is_empty().then_some((manifest, first, second, third))
 }
 

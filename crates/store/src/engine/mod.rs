@@ -301,12 +301,13 @@ impl Engine {
     }
 
     /// Drops all that it has in `spans`, for a record at `time`, but [keeps](Engine::keep) the files. In the part that is
-    /// `held`, it sets aside no rows as those of that moment, which are then brought up to date like any others.
-    pub fn delete(&self, spans: &Spans, held: &Spans, time: Time) -> Result<()> {
+    /// `held`, it sets aside no rows as those of `through`, which are then brought up to date like any others.
+    pub fn delete(&self, spans: &Spans, held: &Spans, through: Time, time: Time) -> Result<()> {
         self.keep(spans, time)?;
         self.commit(|version| {
             version.remove(spans);
-            version.set_aside.push(SetAside::new(spans.intersection(held), Some(time), &[]));
+            let empty = SetAside::new(spans.intersection(held), Some(through), &[]);
+            version.set_aside.push(SetAside { deletion: Some(time), ..empty });
         })
     }
 

@@ -50,6 +50,8 @@ pub struct SetAside {
     pub spans: Spans,
     /// The rows are the fold of every record up to this. It is `None` if the spans were not whole.
     pub base: Option<Time>,
+    /// The time of the deletion that has left these rows empty. They hold for no earlier snapshot.
+    pub deletion: Option<Time>,
     /// Newest first. Only what lies in `spans` counts.
     pub(super) runs: Vec<ClosedRun>,
     pub(super) files: Vec<Arc<Claim>>,
@@ -66,7 +68,7 @@ impl SetAside {
             run.slices.iter().filter(is_needed).map(|it| (TableAddress::of(&it.table), it.span)).collect()
         };
         let runs = runs.iter().map(close).filter(|run: &ClosedRun| !run.is_empty()).collect();
-        SetAside { spans, base, runs, files: files.into_values().collect() }
+        SetAside { spans, base, deletion: None, runs, files: files.into_values().collect() }
     }
 
     /// Its runs, newest first, each as if it alone had been set aside.

@@ -9,8 +9,8 @@
 //! holds one batch of records and a cache of the index, whatever their size.
 //!
 //! A place's rows have each record once: those up to its image's snapshot by the image, and only the later ones by a
-//! fold. A place that a record changes by means that the log lacks, as an import does, stops being
-//! [whole](Rebuild::whole), and is never sent.
+//! fold. A deletion leaves an empty image. A place that a record changes by means that the caller does not supply, such as
+//! an import's rows, stops being [whole](Rebuild::whole), and is never sent.
 
 mod donor;
 
@@ -56,8 +56,8 @@ pub struct Rebuild {
     /// The records that have yet to be folded, and their weight.
     batch: Vec<Arc<Record>>,
     batch_bytes: usize,
-    /// The time of the last record that deleted spans, and those spans. It comes after the others of its time.
-    deleted: (Time, Spans),
+    /// The time of the last record that deleted spans.
+    last_deletion: Time,
 }
 
 /// The places whose records one thread folds.
@@ -137,7 +137,7 @@ impl Rebuild {
             shares: Vec::new(),
             batch: Vec::new(),
             batch_bytes: 0,
-            deleted: Default::default(),
+            last_deletion: Time::ZERO,
         })
     }
 
@@ -165,24 +165,52 @@ impl Rebuild {
     }
 
     /// Takes the next record in the order of stamps.
-    pub fn add_record(&mut self, mut record: Arc<Record>) -> Result<()> {
-        let time = record.stamp().time();
+    pub fn add_record(&mut self, record: Arc<Record>) -> Result<()> {
         if let Some(spans) = record.deleted_spans() {
-            return self.delete(spans, time);
+            let (through, time) = (record.deleted_through(), record.stamp().time());
+            let emptied = self.empty(&spans, through, time)?;
+            if through < time {
+                self.whole = self.whole.difference(&emptied);
+            }
+            return Ok(());
         }
         if record.is_bulk() {
             self.add_bulk_record(&record);
             return Ok(());
         }
-        if time == self.deleted.0 {
-            let Some(rest) = record.filtered(|_, id| !self.deleted.1.contains(Place::of(id))) else {
-                return Ok(());
-            };
-            record = Arc::new(rest);
-        }
         self.batch_bytes += weigh(&record);
         self.batch.push(record);
         if self.batch_bytes > self.replay.batch_bytes { self.fold() } else { Ok(()) }
+    }
+
+    /// Takes a deletion in place of its record, which must be the last of its `time`. Returns whether the records
+    /// from `through` to that must now be added again, for the writes that it spares.
+    pub fn add_deletion(&mut self, spans: &Spans, through: Time, time: Time) -> Result<bool> {
+        let emptied = self.empty(spans, through, time)?;
+        let spares_some = through < time && !emptied.is_empty();
+        let others = self.snapshots.values_mut().filter(|(span, _)| spares_some && !emptied.overlaps(*span));
+        others.for_each(|(_, snapshot)| *snapshot = time.max(*snapshot));
+        Ok(spares_some)
+    }
+
+    /// Takes an import in place of its record, which must be the last of its `time`. The `parts` of its rows are in order.
+    pub fn add_import(&mut self, id: Time, time: Time, parts: Vec<ImageRows>) -> Result<()> {
+        self.fold()?;
+        let (lacking, given) =
+            (self.lacking_import(id, time), parts.iter().flat_map(|it| it.spans.iter()).collect());
+        self.whole = self.whole.difference(&lacking.difference(&given));
+        let imported = Run::new(0, parts.into_iter().flat_map(|part| part.slices).collect());
+        for Share { spans, runs } in &mut self.shares {
+            runs.extend(Some(imported.within(&spans.intersection(&lacking))).filter(|run| !run.is_empty()));
+        }
+        self.imports.extend([(id, time)]);
+        Ok(())
+    }
+
+    /// The places that an import's record at this time changes. Only its first record counts.
+    pub fn lacking_import(&self, id: Time, time: Time) -> Spans {
+        let is_repeat = self.import_time(id).is_some_and(|first| first < time);
+        if is_repeat { Spans::default() } else { self.imaged_before(time) }
     }
 
     /// The places whose rows have all the records so far.
@@ -197,22 +225,31 @@ impl Rebuild {
 
     fn add_bulk_record(&mut self, record: &Record) {
         let time = record.stamp().time();
-        // Only the first record of an import counts.
-        let is_repeat = record.import().and_then(|id| self.import_time(id)).is_some_and(|first| first < time);
-        if !is_repeat && rules::holds(563) {
-            self.whole = self.whole.difference(&self.imaged_before(time));
+        let lacking =
+            record.import().map_or_else(|| self.imaged_before(time), |id| self.lacking_import(id, time));
+        if rules::holds(563) {
+            self.whole = self.whole.difference(&lacking);
         }
     }
 
-    fn delete(&mut self, spans: Spans, time: Time) -> Result<()> {
+    /// Gives an empty image at `through` to those of `spans` that lack the deletion at `time`, and returns them.
+    fn empty(&mut self, spans: &Spans, through: Time, time: Time) -> Result<Spans> {
+        if time <= self.last_deletion {
+            return Ok(Spans::default());
+        }
         self.fold()?;
-        let rest = spans.intersection(&self.imaged_before(time)).complement();
+        self.last_deletion = time;
+        let emptied = spans.intersection(&self.imaged_before(time));
+        let rest = emptied.complement();
         let folded = self.shares.iter_mut().flat_map(|share| &mut share.runs);
         folded
             .chain([&mut self.images])
             .for_each(|run| *run = Run::new(0, std::mem::take(run)).within(&rest));
-        self.deleted = (time, spans);
-        Ok(())
+        let kept =
+            self.snapshots.values().flat_map(|&(span, at)| rest.within(span).map(move |span| (span, at)));
+        let all = kept.chain(emptied.iter().map(|span| (span, through)));
+        self.snapshots = all.map(|(span, snapshot)| (span.first, (span, snapshot))).collect();
+        Ok(emptied)
     }
 
     fn imaged_before(&self, time: Time) -> Spans {

@@ -97,7 +97,9 @@ impl Machine for Ledger {
                     let origin = Origin { stamp: Stamp::new(self.closed, 0), view: View::default() };
                     let record = Record { origin, writes: vec![write] };
                     let deleted = record.deleted_spans().unwrap_or_default();
-                    self.model.deletions.extend(deleted.iter().map(|span| (self.closed, span)));
+                    self.model
+                        .deletions
+                        .extend(deleted.iter().map(|span| (self.closed, record.deleted_through(), span)));
                     Arc::new(record)
                 }));
             }

@@ -8,6 +8,7 @@ mod collections;
 mod crashes;
 mod damage;
 mod deadlines;
+mod deletions;
 mod disk;
 mod faults;
 mod forks;

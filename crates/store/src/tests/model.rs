@@ -16,8 +16,8 @@ pub struct Model {
     ids: usize,
     ops: BTreeMap<Key, Vec<(Op, Origin)>>,
     stamps: Vec<Stamp>,
-    /// The spans that an operator has deleted, each after the time of that.
-    pub deletions: Vec<(Time, Span)>,
+    /// The spans that an operator has deleted, each after the time of that and the last time that it erases.
+    pub deletions: Vec<(Time, Time, Span)>,
 }
 
 /// Some are empty, hold a NUL or begin with another; enough are long to overflow a head.
@@ -120,8 +120,9 @@ impl Model {
         if let Value::Feed(feed) = &mut value {
             feed.widen(u32::MAX);
         }
-        let applies = |(time, span): &&(Time, Span)| *time <= snapshot && span.contains(Place::of(&key.id));
-        let emptied = self.deletions.iter().rfind(applies).map_or(Time::ZERO, |(time, _)| *time);
+        let applies =
+            |(time, _, span): &&(Time, Time, Span)| *time <= snapshot && span.contains(Place::of(&key.id));
+        let emptied = self.deletions.iter().rfind(applies).map_or(Time::ZERO, |(_, through, _)| *through);
         let ops = self.ops.get(key).into_iter().flatten().skip_while(|(_, it)| it.stamp.time() <= emptied);
         ops.take_while(|(_, origin)| origin.stamp.time() <= snapshot)
             .for_each(|(op, origin)| value.apply(op, origin));

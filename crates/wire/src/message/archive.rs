@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::read::Unable;
 use super::replicate::{Horizon, Part, Piece, Stretch};
+use super::survey::Purpose;
 use crate::backup::{Link, Progress, Target};
 use crate::map::{Map, NodeId};
 use crate::{Address, Moment};
@@ -70,7 +71,7 @@ pub struct Task {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Work {
     Log(LogWork),
-    Image { span: Span, snapshot: Time },
+    Image { span: Span, snapshot: Time, purpose: Purpose },
 }
 
 /// The oldest part of a stretch that fills one object. With an empty one, it only asks how the leader is.
@@ -103,9 +104,20 @@ pub struct Copied {
     pub held: Held,
     /// `None` if the stretch has nothing.
     pub object: Option<Link>,
-    /// The times of the imports in it.
-    pub imports: Vec<Time>,
+    /// Its bulk records, each after its time.
+    pub bulk: Vec<(Time, Bulk)>,
     pub leader: LeaderState,
+}
+
+/// What it takes to replay a record that changes keys which it does not name.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Bulk {
+    /// The rows of the import with this id.
+    Import(Time),
+    /// The log after this time, for the writes that a deletion spares.
+    Deletion(Time),
+    /// Nothing will do.
+    Retired,
 }
 
 /// A writer's heartbeat.

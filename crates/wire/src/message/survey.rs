@@ -59,6 +59,8 @@ pub enum Purpose {
     List(Family),
     /// Answered with rows, as a copy is. But it never stops short, and leaves out no span.
     Scan(Selection),
+    /// A copy of the rows that the import with this id has prepared, which do not depend on the snapshot.
+    Prepared(Time),
 }
 
 /// What a scan is for. Its families are a Bloom filter with one hash, so it has one size, and lets a few others through.

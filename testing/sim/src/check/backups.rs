@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hence_backup::{Backup, Error, Plan};
 use hence_causal::{Stamp, Time};
 use hence_lattice::Span;
+use hence_lattice::spans::Spans;
 use hence_wire::map::CodeId;
 
 use crate::history::{History, IMPORTS, RunId};
@@ -42,14 +43,22 @@ fn log(plan: &Plan, history: &History) -> Verdict {
         }
     }
     let oldest = plan.images.iter().map(|image| image.snapshot).min().ok_or("there is no image")?;
-    let stored =
+    let mut stored =
         plan.records(oldest).map(|record| record.map(|it| it.stamp())).collect::<Result<Vec<_>, _>>()?;
     let steps = history.jobs.iter().flat_map(|jobs| jobs.stamps());
     let steps = steps.filter(|stamp| oldest < stamp.time() && stamp.time() <= plan.cut);
     let requests = published(history, oldest, plan.cut).map(|(stamp, _)| stamp);
-    let expected = Vec::from_iter(BTreeSet::from_iter(requests.chain(steps)));
-    if let Some(import) = expected.iter().find(|stamp| stamp.ledger() == IMPORTS) {
-        return Err(format!("an image is from before the import at {:?}", import.time()).into());
+    let mut expected = Vec::from_iter(BTreeSet::from_iter(requests.chain(steps)));
+    // An import's record may be repeated. The history has the first, under a stamp of its own.
+    for record in plan.records(oldest).flatten() {
+        let (Some(id), time) = (record.import(), record.stamp().time()) else { continue };
+        if !Spans::from_iter(plan.imported(id, time)?.iter().map(|it| it.span)).covers(Span::ALL) {
+            return Err(
+                format!("an image is from before the import at {time:?}, whose rows are lacking").into()
+            );
+        }
+        stored.retain(|stamp| *stamp != record.stamp());
+        expected.retain(|stamp| *stamp != Stamp::new(time, IMPORTS));
     }
     if stored != expected {
         return Err(format!("the log has {stored:?}, and the ledgers published {expected:?}").into());

@@ -82,8 +82,8 @@ impl<'a> Model<'a> {
 
     /// Whether no operator has deleted a record's writes to an id.
     fn is_kept(&self, record: usize, id: &str) -> bool {
-        let mut later = self.history.deletions.range(self.saved[record].stamp.time()..);
-        !later.any(|(_, spans)| spans.contains(Place::of(id)))
+        let last = self.history.deletions.values().rfind(|(spans, _)| spans.contains(Place::of(id)));
+        last.is_none_or(|&(_, through)| through < self.saved[record].stamp.time())
     }
 
     pub fn in_view(&self, view: &View) -> Records {

@@ -11,9 +11,12 @@ use hence_store::Lost;
 use hence_wire::Message;
 use hence_wire::map::Role;
 use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
+use hence_wire::message::archive::{Archive, Held};
 use hence_wire::message::invoke::Outcome;
+use hence_wire::message::replicate::{Part, Stretch};
 
 use super::{AFTERMATH, LOOK_EVERY, Simulation, TO_CONVERGE, TO_REPAIR};
+use crate::history::IMPORTS;
 use crate::{Failure, check};
 
 impl Simulation {
@@ -40,7 +43,9 @@ impl Simulation {
         }
         self.delete_all_damage()?;
         let deletions = self.cluster.history.borrow().deletions.clone();
-        if let Some(range) = sound.iter().find(|range| deletions.values().any(|it| it.overlaps(range.span))) {
+        if let Some(range) =
+            sound.iter().find(|range| deletions.values().any(|(it, _)| it.overlaps(range.span)))
+        {
             return Err(Failure::new(
                 "durability",
                 format!("{range:?} had a good copy, and was listed as lost"),
@@ -112,7 +117,11 @@ impl Simulation {
         if spans.is_empty() {
             return Ok(());
         }
-        let time = self.append(Write::delete_spans(spans.iter().collect()), status.frontier)?;
+        let write = match status.frontier.0.count_ones() % 2 {
+            0 => Write::delete_spans(spans.iter().collect()),
+            _ => Write::delete_spans_through(spans.iter().collect(), self.replayable_from()?),
+        };
+        let time = self.append(write, status.frontier)?;
         while Lost::left_by_deletion(&self.status()?, &spans, time).is_none() {
             if self.now() > deadline + TO_REPAIR {
                 return Err("the stores do not empty what was deleted".into());
@@ -120,6 +129,26 @@ impl Simulation {
             self.wait(LOOK_EVERY);
         }
         Ok(())
+    }
+
+    /// The time after which a deletion can spare all writes.
+    fn replayable_from(&mut self) -> Result<Time, String> {
+        let history = self.cluster.history.borrow();
+        let imports = history.records.keys().filter(|it| it.ledger() == IMPORTS).map(|it| it.time());
+        let mut from = history.deletions.values().map(|it| it.1).chain(imports).max().unwrap_or_default();
+        drop(history);
+        for ledger in 0..self.cluster.map().followed_ledgers() {
+            let (id, stretch) = (self.random.bits(), Stretch { after: Time::ZERO, through: Time::ZERO });
+            let read = Archive::Read { id, ledger, part: Part::Receipts, stretch, held: Held::default() };
+            let trimmed = |answer| match answer {
+                Message::Archive(Archive::Piece { id: its, answer: Ok(it), .. }) if its == id => {
+                    Some(it.leader.horizon.trimmed)
+                }
+                _ => None,
+            };
+            from = from.max(self.ask(|map| map.leader(ledger), read, trimmed)?);
+        }
+        Ok(from)
     }
 
     /// The command was held up, and a range that it found lost can be read again by the time of its record.

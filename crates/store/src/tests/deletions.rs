@@ -1,0 +1,40 @@
+//! A deletion of lost ids spares the writes that the ledger still has. Every read is checked against the model.
+
+use hence_lattice::Write;
+
+use super::cluster::Cluster;
+use super::damage::{assert_whole, has_value, put_extra, restart, seconds};
+use crate::{Lost, SectorFault};
+
+#[test]
+fn later_writes_are_spared_though_stores_restart_around_the_deletion() {
+    for seed in super::faults::seeds(12) {
+        println!("seed {seed}");
+        let mut cluster = Cluster::new(seed, 3, 3);
+        let mut random = cluster.world.random().fork();
+        put_extra(&mut cluster, &["earlier"]);
+        (0..3).for_each(|store| cluster.world.kill(cluster.stores[store].0));
+        for store in 0..3 {
+            restart(&mut cluster, store, |disk| {
+                let sectors = disk.sectors().into_iter().filter(|it| it.file.ends_with(".data"));
+                sectors.for_each(|it| disk.damage(&it, SectorFault::Zeroed));
+            });
+        }
+        cluster.problems();
+        put_extra(&mut cluster, &["later"]);
+        assert_eq!(has_value(&mut cluster, "earlier"), None);
+        // Stores that all miss the record need another.
+        for restarts in [6, 0, 0] {
+            let (spans, through) = (Lost::of(&cluster.status()).told(), cluster.ledger().trimmed);
+            let deletion = Write::delete_spans_through(spans.iter().collect(), through);
+            cluster.with_ledger(|ledger| ledger.extra_writes = vec![deletion]);
+            for _ in 0..restarts {
+                cluster.run(random.millis(0..60));
+                restart(&mut cluster, random.below(3), |_| {});
+            }
+            cluster.run(seconds(5));
+        }
+        assert_whole(&mut cluster);
+        assert_eq!(["earlier", "later"].map(|id| has_value(&mut cluster, id)), [Some(false), Some(true)]);
+    }
+}
