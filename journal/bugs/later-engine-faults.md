@@ -24,8 +24,19 @@ and 9,000 generated programs of loops, closures, `try`, `for await` and async ge
 An independent check compared 36 more programs with Node: closures in generators, `finally`, `switch` and classes, ropes and big integers
 under every operator, dates and regular expressions. They differed only as below, or where the standard leaves it to the engine.
 
-**Left as they are.** These fail loudly: `continue` to the outer of two labels on one loop, a field named `get` before a generator, and
-joining an array that holds itself. The rest of the 81 staging tests that fail are
-about sloppy mode, error types, or the order in which getters, traps and callbacks that change their own input are run.
+**A third search** began from an independent test's leads, and from the scripts of test262 that Node 20 passes and the engine did not.
+
+| How it showed | The cause |
+|---|---|
+| `sort((a, b) => a.x < b.x ? -1 : 1)` scrambled ties | V8 always passes a pair in one order, and QuickJS in either |
+| `"2020-01-31 10:00Z"`, a small `t` or `z`, and ten decimals gave invalid dates | A stricter parser |
+| A recursive schema failed on a body that was nested within its limit | 1 MiB of stack held 1,865 frames. It is now 6 |
+| A rejection at the top level went unseen, and `console.assert` or `time` threw | Nothing looked, and they were missing |
+| `continue` to the outer of two labels, a field `get` before a generator, and a divided template in a default did not parse | The parser |
+| A `stack` getter that ran after a broken limit ended its executor | The forced jump was off while a run unwound. It now waits 1 s |
+| `hence deploy` aborted on 20,000 brackets, or 50,000 strings joined by `+` | The bundler's parser has no limit on depth. It now has 1 GiB of stack to grow into |
+
+**Left as they are.** These fail loudly: a spread of over 65,535 arguments, and joining an array that holds itself. The other scripts that fail are
+about sloppy mode, `Atomics`, error types, or the order in which getters, traps and callbacks that change their own input are run.
 
 **Cost.** Not measured. No format or message changed.

@@ -305,4 +305,6 @@ interface Console {
   error(...values: unknown[]): void;
   debug(...values: unknown[]): void;
   trace(...values: unknown[]): void;
+  table(...values: unknown[]): void;
+  assert(holds?: unknown, ...values: unknown[]): void;
 }

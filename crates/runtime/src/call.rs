@@ -229,11 +229,14 @@ fn encode_result(engine: &Engine, value: Ref) -> Attempt<Json> {
 
 /// Fails if some work threw and nothing caught the error, as that work stopped part of the way.
 fn check_rejections(engine: &Engine) -> Result<(), Report> {
-    let unhandled = engine.waits.borrow().unhandled.values().min_by_key(|(order, _)| *order).cloned();
-    match unhandled.and_then(|(_, promise)| engine.vm.promise_state(promise.get())) {
-        Some(Promise::Rejected(error)) => {
-            Err(report_of(engine, error.get()).prefixed("work that was not awaited failed"))
-        }
-        _ => Ok(()),
+    match first_unhandled(engine) {
+        Some(error) => Err(report_of(engine, error.get()).prefixed("work that was not awaited failed")),
+        None => Ok(()),
     }
+}
+
+/// The error of the earliest rejected promise that has no handler.
+pub fn first_unhandled(engine: &Engine) -> Option<Js> {
+    let (_, promise) = engine.waits.borrow().unhandled.values().min_by_key(|(order, _)| *order).cloned()?;
+    if let Promise::Rejected(error) = engine.vm.promise_state(promise.get())? { Some(error) } else { None }
 }

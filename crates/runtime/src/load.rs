@@ -107,11 +107,20 @@ fn run_top_level(engine: &Engine) -> Attempt<()> {
         (_, Some(Promise::Pending)) => Err(vm.throw_error("the app's top level waits for ever")),
         _ => {
             check_globals(engine)?;
+            check_rejections(engine)?;
             api::name_functions(engine, vm.exports(&entry)?.get())?;
             compile_the_rest(engine)?;
             vm.link_all();
             vm.seal()
         }
+    }
+}
+
+/// Node would have exited. What is already deployed still loads.
+fn check_rejections(engine: &Engine) -> Attempt<()> {
+    match crate::call::first_unhandled(engine).filter(|_| engine.app.bundle.manifest.is_none()) {
+        Some(error) => Err(engine.vm.throw(error)),
+        None => Ok(()),
     }
 }
 

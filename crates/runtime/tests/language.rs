@@ -89,7 +89,7 @@ fn a_long_chain_of_bound_functions_runs_out_of_stack() {
     for usage in ["Object.setPrototypeOf(it, null); ({}) instanceof it", "Reflect.construct(Array, [], it)"] {
         let code = format!(
             "let it = function () {{}};
-             for (let i = 0; i < 1e5; i++) {{ Object.setPrototypeOf(it, null); delete it.name; it = Function.prototype.bind.call(it) }}
+             for (let i = 0; i < 5e5; i++) {{ Object.setPrototypeOf(it, null); delete it.name; it = Function.prototype.bind.call(it) }}
              {usage}"
         );
         assert!(evaluate(&code).contains("stack"), "{usage}");
@@ -229,5 +229,64 @@ fn a_greedy_pattern_takes_no_memory_for_each_character() {
         );
         let limits = Limits { cpu: Duration::from_secs(60), ..Limits::default() };
         assert_eq!(App::load(&bundle(&with_main(&code)), limits).call("main", "{}"), r#"[true,5999998,"b"]"#);
+    }
+}
+
+#[test]
+fn a_comparator_that_never_gives_zero_does_not_scramble_ties() {
+    let [kept, reversed] = ["a % 3 - b % 3", "a % 3 - b % 3 || b - a"];
+    for (comparator, orders) in [
+        ("a % 3 < b % 3 ? -1 : 1", [kept, reversed]),
+        ("a % 3 > b % 3 ? 1 : -1", [reversed, kept]),
+        ("a % 3 > b % 3", ["0", kept]),
+    ] {
+        for (class, same) in ["Array", "Int32Array"].into_iter().zip(orders) {
+            let sorted =
+                |by| format!("{class}.from({{ length: 200 }}, (_, at) => at).sort((a, b) => {by}).join()");
+            assert_eq!(
+                evaluate(&format!("return {} == {}", sorted(comparator), sorted(same))),
+                "true",
+                "{comparator}"
+            );
+        }
+    }
+}
+
+#[test]
+fn dates_are_read_as_other_systems_write_them() {
+    for (time, since_ten) in [
+        ("T10:00:00.1234567891Z", 123),
+        ("t10:00:00z", 0),
+        (" 10:00Z", 0),
+        (" 08:00-02:00", 0),
+        (" 10:00:00:123", 123),
+    ] {
+        let code = format!("return Date.parse('2020-01-31{time}') - Date.UTC(2020, 0, 31, 10)");
+        assert_eq!(evaluate(&code), since_ten.to_string(), "{time}");
+    }
+}
+
+#[test]
+fn rare_but_sound_programs_run() {
+    for code in [
+        "let n = 0; a: b: c: for (const it of [0, 1]) { for (;;) { n += it; continue a } } return n",
+        "return new (class { get\n *one() { yield 1 } })().one().next().value",
+        "return ((a = `${4}` / 4) => a)()",
+        "const all = Object.preventExtensions([0]); Reflect.set(all, 4, 0); return all.length",
+        "Object.defineProperty(Array.prototype, 1, { set() {} }); return +'01'.match(/./g)[1]",
+        "console.time('a'); console.assert(false); console.table([]); console.timeEnd('a'); return 1",
+        "const down = (n) => n ? down(n - 1) + 0 : 1; return down(9000)",
+    ] {
+        assert_eq!(evaluate(code), "1", "{code}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "unlike Node")]
+fn known_issue_some_programs_that_node_runs_fail() {
+    for code in
+        ["return Math.max(...Array(70000).fill(1))", "const all = [1]; all.push(all); return parseInt(all)"]
+    {
+        assert_eq!(evaluate(code), "1", "unlike Node");
     }
 }

@@ -29,6 +29,8 @@ pub fn install_globals(engine: &Engine) -> Attempt<()> {
     for level in ["log", "info", "warn", "error", "debug", "trace"] {
         engine.natives.install(vm, console.get(), level, Native::Log(level))?;
     }
+    let complete = vm.run_script("hence?console", include_str!("console.js"))?;
+    vm.call(complete.get(), Ref::UNDEFINED, &[console.get()])?;
     vm.install(global.get(), "console", console)?;
     engine.natives.install(vm, built_in("Math")?.get(), "random", Native::Random)?;
     let strings = vm.property(built_in("String")?.get(), "prototype")?;

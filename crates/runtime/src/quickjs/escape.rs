@@ -34,14 +34,9 @@ pub fn escapably<T, Work: FnOnce() -> T>(work: Work) -> Option<T> {
     let mut slots = (Some(work), None);
     // SAFETY: `run` is given the slots that it expects.
     let finished = unsafe { hence_run_escapably(run::<T, Work>, (&raw mut slots).cast()) };
-    disarm();
+    LANDING.with(|it| it.store(ptr::null_mut(), Relaxed));
     IN_ENGINE.with(|it| it.store(false, Relaxed));
     slots.1.filter(|_| finished)
-}
-
-/// The run is ending by itself.
-pub fn disarm() {
-    LANDING.with(|it| it.store(ptr::null_mut(), Relaxed));
 }
 
 /// Returns only if this is not a safe moment. For the signal handler.
