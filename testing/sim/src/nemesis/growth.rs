@@ -11,11 +11,15 @@ use crate::cluster::Cluster;
 const MAX_LEDGERS: usize = 7;
 
 impl Nemesis {
-    /// Another fault soon follows, and meanwhile some follower may be left with an old map.
+    /// A power cut or another fault soon follows, and meanwhile some follower may be left with an old map.
     pub(super) fn add_ledgers(&mut self, cluster: &mut Cluster) {
         let count = MAX_LEDGERS.min(cluster.map().ledgers.len() + self.random.pick(&[1, 1, 2, 3]));
         cluster.world.note(format_args!("the operator wants {count} ledgers"));
         cluster.edit(Edit::GrowLedgers { count: count as u16 });
+        if self.random.one_in(3) {
+            let wait = self.random.millis(0..400);
+            self.plan(cluster, wait, Action::CutPowerEverywhere);
+        }
         if self.random.one_in(2) {
             self.agenda.retain(|_, action| !matches!(action, Action::Strike));
             let wait = self.random.millis(0..150);

@@ -100,6 +100,7 @@ enum Action {
     StartBackup,
     CorrectClocks,
     AddLedgers,
+    CutPowerEverywhere,
 }
 
 pub struct Nemesis {
@@ -266,6 +267,7 @@ impl Nemesis {
                 Action::MendBackup => cluster.mend_backup(),
                 Action::StartBackup => _ = cluster.start_backup(),
                 Action::AddLedgers => self.add_ledgers(cluster),
+                Action::CutPowerEverywhere => _ = self.cut_power_everywhere(cluster),
                 Action::CorrectClocks => cluster.set_all_clocks(0, true),
             }
         }
