@@ -19,7 +19,9 @@ use crate::{Problem, Ticket};
 const MAX_AT_ONCE: usize = 256;
 /// After a response could not be saved.
 const PAUSE: Duration = Duration::from_millis(250);
+/// In this long a trouble is logged once, and an app has at most this many logged.
 const LOG_EVERY: Duration = Duration::from_secs(1);
+const MAX_LOGGED: usize = 20;
 
 /// A request that may leave now.
 pub struct Delivery {
@@ -64,14 +66,17 @@ pub struct Sends {
     answered: VecDeque<(Moment, Try)>,
     /// How many of all those there are, by app and origin.
     counts: Table<(Text, Text), usize>,
+    /// By app, the troubles that are not logged again before `next_log`.
+    logged: Table<Text, Vec<String>>,
     next_log: Moment,
 }
 
 impl Default for Sends {
     fn default() -> Sends {
-        let ((replies, responses), (stepping, sent, answered, counts)) = (channel(), Default::default());
+        let ((replies, responses), (stepping, sent, answered, counts, logged)) =
+            (channel(), Default::default());
         let deliver = Box::new(|it: Delivery| it.reply.send(Err("this gateway has no way out".into())));
-        Sends { deliver, replies, responses, stepping, sent, answered, counts, next_log: Moment(0) }
+        Sends { deliver, replies, responses, stepping, sent, answered, counts, logged, next_log: Moment(0) }
     }
 }
 
@@ -140,6 +145,18 @@ impl Sends {
         self.sent.insert(ticket, attempt);
     }
 
+    fn log(&mut self, app: Text, trouble: String, now: Moment) {
+        if now >= self.next_log {
+            self.next_log = now + LOG_EVERY;
+            self.logged.clear();
+        }
+        let logged = self.logged.entry(app.clone()).or_default();
+        if logged.len() < MAX_LOGGED && !logged.contains(&trouble) {
+            tracing::warn!("{app}: {trouble}");
+            logged.push(trouble);
+        }
+    }
+
     /// A try whose response is to be saved now. It must be [awaited](Sends::await_step).
     pub fn next_answered(&mut self, now: Moment) -> Option<Try> {
         let Some((ticket, response)) =
@@ -153,13 +170,9 @@ impl Sends {
             Ok(Incoming { status, .. }) => Some(format!("it answered {status}")),
             Err(why) => Some(why.clone()),
         };
-        if let Some(trouble) = trouble.filter(|_| now >= self.next_log) {
-            self.next_log = now + LOG_EVERY;
-            tracing::warn!(
-                "{}: a request to {}: {trouble}",
-                attempt.order.app,
-                attempt.exchange.request.origin()
-            );
+        if let Some(trouble) = trouble {
+            let (app, origin) = attempt.destination();
+            self.log(app, format!("a request to {origin}: {trouble}"), now);
         }
         let mut response = response.unwrap_or_default();
         if attempt.exchange.then.is_none() {

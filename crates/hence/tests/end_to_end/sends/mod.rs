@@ -120,12 +120,7 @@ fn a_request_leaves_once_with_its_secret_and_its_last_response_comes_back_once()
     let [job, again] =
         [(); 2].map(|()| client.send("post", "key", json!({"id": "full", "request": request})).ok());
     assert_eq!(job, again);
-    ["flaky", "large"].iter().for_each(|id| drop(mock.post(&mut client, id)));
-    // A gateway logs only the first of a burst of troubles, so the 307 must not overtake the 503.
-    eventually("it is tried again", || {
-        (mock.paths().iter().filter(|it| *it == "/flaky").count() > 1).then_some(())
-    });
-    mock.post(&mut client, "moved");
+    ["flaky", "moved", "large"].iter().for_each(|id| drop(mock.post(&mut client, id)));
 
     let once = |status: u16, body: &str| json!([{"status": status, "body": body}]);
     let expected = json!([once(200, "é"), once(200, "é"), once(307, "")]);
@@ -141,6 +136,18 @@ fn a_request_leaves_once_with_its_secret_and_its_last_response_comes_back_once()
         contents(&cluster.dir().join("logs")).values().map(|log| String::from_utf8_lossy(log)),
     );
     assert!(logs.contains("answered 503") && !logs.contains("hunter2"), "{logs}");
+}
+
+#[test]
+fn each_trouble_of_a_burst_is_logged() {
+    let (cluster, mut client) = serving("--storage 3");
+    let mock = Mock::serve(|request, _| response(request.uri().path()[1..].parse().unwrap(), ""));
+    cluster.run(&format!("allow sends {}", mock.origin));
+    let statuses = ["400", "401", "402", "403", "404", "405", "406", "410"];
+    statuses.iter().for_each(|id| drop(mock.post(&mut client, id)));
+    responses(&cluster, &mut client, json!(statuses));
+    let logs = cluster.run("logs --lines 1000");
+    assert!(statuses.iter().all(|status| logs.contains(&format!("answered {status}"))), "{logs}");
 }
 
 #[test]
