@@ -8,7 +8,7 @@ use super::client::Answer;
 use super::{Client, Cluster, eventually};
 
 impl Client {
-    /// Calls with `Hence-Wait` and `Hence-Unless`, again and again while the answer says to.
+    /// Calls with `Hence-Wait` and `Hence-Unless`, again and again while the answer is a 5xx or `overloaded`.
     #[track_caller]
     pub fn live(&mut self, function: &str, wait: &str, unless: &str, arguments: Value) -> Answer {
         self.persist(
@@ -31,7 +31,8 @@ impl Client {
     #[track_caller]
     fn persist(&mut self, path: &str, headers: &[(&str, &str)], body: Value) -> Answer {
         let body = body.to_string();
-        eventually(path, || self.request(path, headers, body.as_bytes()).ok().filter(|it| !it.retryable()))
+        let is_final = |it: &Answer| it.status < 500 && (it.status != 429 || it.body["code"] != "overloaded");
+        eventually(path, || self.request(path, headers, body.as_bytes()).ok().filter(is_final))
     }
 }
 
