@@ -38,7 +38,7 @@ pub use admission::outlasts_an_old_disk;
 pub use agent::{Agent, AgentConfig, Equip, Launch, Launched, Launcher, Processes, Processors};
 pub use controller::Controller;
 pub use deletions::{check_deploy as check_against_deletions, dropped_families};
-pub use edits::{SETTINGS_CHANGED, change_folder, code_id, found, join};
+pub use edits::{NO_GROWTH_YET, SETTINGS_CHANGED, change_folder, code_id, found, join};
 pub use history_check::HistoryCheck;
 pub use map_copy::{MapCopy, keeper_of};
 pub use map_keeper::MapKeeper;

@@ -207,6 +207,7 @@ fn an_interrupted_restore_serves_nothing_and_goes_on_when_it_is_run_again() {
 
     assert!(new.refuses("up --detach").contains("run `hence restore` again"));
     assert!(new.run("status").contains("`hence restore` to finish"));
+    assert!(new.refuses("ledger grow 3").contains("until the restore has finished"));
     for function in ["read", "write"] {
         let body = json!({"steps": [["counter.get", "id-1"]]}).to_string();
         assert!(new.welcome(&client).post(function, None, body.as_bytes()).unwrap().status >= 500);

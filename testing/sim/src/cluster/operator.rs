@@ -33,9 +33,10 @@ impl Machine for Operator {
             Message::Admin(Admin::Answer { id, reply }) if id == self.done => match reply {
                 Err(Declined::NotNow(_)) => self.due = io.now() + RETRY,
                 // These are rightly refused if the node is needed or gone, an earlier try revoked the key, the import has been
-                // committed, or other settings were ahead in the queue.
+                // committed, a restore is under way, or other settings were ahead in the queue.
                 Err(Declined::Invalid(reason))
-                    if reason != hence_control::SETTINGS_CHANGED
+                    if ![hence_control::SETTINGS_CHANGED, hence_control::NO_GROWTH_YET]
+                        .contains(&&*reason)
                         && !matches!(
                             self.edits[0],
                             Edit::Drain { .. }
