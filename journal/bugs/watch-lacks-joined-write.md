@@ -11,3 +11,6 @@
 **What it cost.** One more request after a join. Watches give nothing for as long as new tokens are joined faster than answers come.
 
 **Found by** an independent test.
+
+**Why joins can still starve them.** A mutation's caller can be kept waiting until an answer has come, but `join` returns at once. If every answer was asked for before the latest join, each may lack a joined write,
+and tokens are opaque, so the client cannot tell. It must drop them or break the promise. It tells `onError` after `giveUpAfterMs`.

@@ -1,3 +1,5 @@
+import type { HenceError } from "./error.js";
+
 /**
  * Each request in flight can leave one token behind, and all go into the next request's header.
  * This keeps that header near 4 KB at worst.
@@ -18,6 +20,7 @@ type Send<T> = (tokens: string, all: boolean) => Promise<T>;
 export class Session {
   #tokens = new Set<string>();
   #joins = 0;
+  #ending?: HenceError;
   #inFlight = 0;
   #waiting: (() => void)[] = [];
 
@@ -39,8 +42,13 @@ export class Session {
   }
 
   /** Gives up these tokens, and with them the promise to see what they had seen. */
-  forget(tokens: string): void {
-    for (const token of tokens.split(",")) this.#tokens.delete(token);
+  forget(tokens: string, why?: HenceError): void {
+    for (const token of tokens.split(",")) if (this.#tokens.delete(token) && why) this.#ending = why;
+  }
+
+  /** The last refusal that cost it tokens. A call that began before that may depend on what they had seen. */
+  get ending(): HenceError | undefined {
+    return this.#ending;
   }
 
   toString(): string {

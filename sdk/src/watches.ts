@@ -6,6 +6,8 @@ const MAX_WATCHES = 256;
 const WAIT_MS = 55_000;
 /** It asks no more often than this, but for a new watch or the client's own write. */
 const MIN_GAP_MS = 250;
+/** So many of a smaller size fit in one answer. */
+const MIN_KEPT_LENGTH = 4096;
 const LONGEST_PAUSE_MS = 30_000;
 /** The longest that a mutation's caller is kept waiting for the watches: at first, and once answers have proved slower. */
 const FIRST_HOLD_MS = 1000;
@@ -19,6 +21,9 @@ export interface Watch {
   onError(error: HenceError): void;
   /** Of the outcome that it was last given. */
   digest?: string;
+  /** That outcome as JSON, if it is large. After an error it is given again from here: all of them might not fit in one answer. */
+  kept?: string;
+  hasFailed?: boolean;
 }
 
 /** One for each query that was asked. It is `null` if the outcome is still the same. */
@@ -100,7 +105,7 @@ export class Watches {
         // Even with no pause, the watches that are begun together go in one call.
         await sleep(Math.max(0, nextAt - performance.now()), signal);
         const watches = [...this.#all];
-        const waits = this.#staleSince === undefined && watches.every(({ digest }) => digest);
+        const waits = this.#staleSince === undefined && watches.every(({ digest, hasFailed }) => digest && !hasFailed);
         nextAt = waits ? performance.now() + MIN_GAP_MS : 0;
         const exchange = this.#exchange(watches, waits ? WAIT_MS : 0, signal);
         this.#refresh = waits ? undefined : exchange;
@@ -131,9 +136,10 @@ export class Watches {
     this.#staleSince = undefined;
     if (!waitMs && performance.now() - began < FIRST_HOLD_MS) this.#holdMs = FIRST_HOLD_MS;
     watches.forEach((watch, index) => {
-      if (!outcomes?.[index]) return;
-      const { digest, result, error } = outcomes[index];
-      watch.digest = digest;
+      const outcome = outcomes?.[index] ?? (watch.hasFailed && watch.digest && watch.kept ? (JSON.parse(watch.kept) as Outcome) : null);
+      if (!outcome) return;
+      const [{ digest, result, error }, json] = [outcome, JSON.stringify(outcome)];
+      [watch.digest, watch.kept, watch.hasFailed] = [digest, json.length < MIN_KEPT_LENGTH ? undefined : json, false];
       if (!error) this.#tell(watch, () => watch.onResult(result));
       else this.#tell(watch, () => watch.onError(new HenceError(error.detail, error.code, error.status, "no", "", error.data)));
     });
@@ -142,13 +148,14 @@ export class Watches {
   #reportStarvation(): void {
     if (performance.now() - (this.#staleSince ?? Infinity) <= this.#giveUpAfterMs) return;
     this.#staleSince = performance.now();
-    this.#fail(new HenceError("each answer was overtaken by one of this client's writes", "timed_out", 0, "no", ""));
+    this.#fail(new HenceError("each answer was overtaken by one of this client's writes or joins", "timed_out", 0, "no", ""));
   }
 
   /** Each watch is then given its next outcome even if that is the same as before, so that it knows the trouble is over. */
   #fail(error: HenceError): void {
     for (const watch of Array.from(this.#all)) {
-      watch.digest = undefined;
+      watch.hasFailed = true;
+      if (!watch.kept) watch.digest = undefined;
       this.#tell(watch, () => watch.onError(error));
     }
   }

@@ -296,3 +296,13 @@ test("gateways that are not a list of URLs are refused at once", () => {
     assert.throws(() => client([], { gateways }), { name: "TypeError", message: /as in gateways: \["http:/ });
   }
 });
+
+test("a call that is between attempts when another ends its session is refused too", async (t) => {
+  const one = await gateway(t, (response, count) => {
+    if (count === 1) problem(response.setHeader("Retry-After", "1"), 503, "unavailable");
+    else if (one.seen[count - 1]["hence-session"]) problem(response, 400, "lost_history");
+    else ok(response, "new");
+  });
+  const hence = client([one], { session: new Session("old") });
+  await Promise.all([1, 2].map(() => assert.rejects(hence.call("f"), { code: "lost_history" })));
+});

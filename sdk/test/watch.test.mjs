@@ -199,3 +199,13 @@ test("known issue: joins in quick succession starve the watches", async (t) => {
   }
   assert.equal(await a.next(), 10);
 });
+
+test("a large result is not fetched again after a refusal, and is still given afresh", async (t) => {
+  const one = await watched(t), a = watch(t, client([one]), "a"), result = "x".repeat(100_000);
+  (await one.next()).answer("t1", { digest: "1", result });
+  problem((await one.next()).response, 403, "forbidden");
+  const again = await one.next();
+  assert.deepEqual([again.queries[0].unless, again.wait], ["1", "0"]);
+  again.answer("t2");
+  assert.deepEqual([await a.next(), await a.next(), await a.next()], [result, "forbidden", result]);
+});

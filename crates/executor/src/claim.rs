@@ -152,4 +152,10 @@ mod tests {
         assert!(uuid_v7_time("c4ca4238-a0b9-7382-Bdcc-509a6f75849b").is_some());
         assert!(uuid_v7_time("01901234-abcd-7000-0000-000000000000").is_some());
     }
+
+    #[test]
+    #[should_panic(expected = "it is from the future")]
+    fn known_issue_a_hash_with_every_bit_of_a_uuid_v7_is_dated() {
+        assert_eq!(uuid_v7_time("c4ca4238-a0b9-7382-8dcc-509a6f75849b"), None, "it is from the future");
+    }
 }

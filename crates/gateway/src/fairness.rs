@@ -5,7 +5,8 @@
 //! makes it a round robin, and a flood neither lengthens it nor makes it shed.
 //!
 //! A lane's window is too coarse to protect others from costly calls: it starts wide, and never closes altogether. So a flow
-//! has a window too, which gains one with each call that did not queue, and loses one with each that did.
+//! has a window too, which gains one with each call that did not queue, and loses one with each that did. It is set aside while
+//! none of the flow's calls ends, since they may be waiting for a ledger that the others do not need.
 //!
 //! Callers with no credential share a flow, so that many addresses outweigh no user. Within it their addresses take turns.
 //! The app's own calls do not come here.
@@ -35,6 +36,8 @@ const MAX_WAITING_BYTES: usize = 128 << 20;
 const SHARE_OF_FREE: usize = 16;
 /// A call whose turn comes later than this is refused, as its client is sending more than can be served.
 const MAX_WAIT: Duration = Duration::from_secs(5);
+/// Longer than a call may compute, and shorter than a client's patience.
+const STALL: Duration = Duration::from_millis(1500);
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
 
 /// A keyed hash of an app, a function and a user. Nothing may depend on its value.
@@ -48,6 +51,8 @@ type Source = Option<IpAddr>;
 struct Flow {
     window: usize,
     running: usize,
+    /// When its latest call was answered.
+    moved: Moment,
     running_bytes: usize,
     waiting: Rota<Source, (Ticket, Job, Source)>,
     waiting_bytes: usize,
@@ -55,12 +60,17 @@ struct Flow {
 }
 
 impl Flow {
-    fn may_run(&self, job: &Job, has_room: impl FnOnce(&Request) -> bool) -> bool {
+    fn may_run(&self, job: &Job, now: Moment, has_room: impl FnOnce(&Request) -> bool) -> bool {
         let is_within_limits = match job.request.caller.user {
             Some(_) => self.running < MAX_RUNNING && self.running_bytes < MAX_RUNNING_BYTES,
             None => self.running_bytes < MAX_RUNNING * MAX_RUNNING_BYTES,
         };
-        self.running == 0 || self.running < self.window && is_within_limits && has_room(&job.request)
+        let is_within_window = self.running < self.window || self.is_stalled(job, now);
+        self.running == 0 || is_within_window && is_within_limits && has_room(&job.request)
+    }
+
+    fn is_stalled(&self, waiting: &Job, now: Moment) -> bool {
+        now >= self.moved.max(waiting.arrived) + STALL
     }
 
     fn count_in(&mut self, job: &Job) {
@@ -101,7 +111,7 @@ impl Fairness {
     /// the lane would send it at once.
     pub fn admit(&mut self, id: FlowId, job: &Job, has_room: impl FnOnce(&Request) -> bool) -> bool {
         let flow = self.flows.entry(id).or_insert_with(|| Flow { window: FIRST_WINDOW, ..Flow::default() });
-        let is_admitted = flow.waiting.front().is_none() && flow.may_run(job, has_room);
+        let is_admitted = flow.waiting.front().is_none() && flow.may_run(job, job.arrived, has_room);
         if is_admitted {
             flow.count_in(job);
         }
@@ -127,8 +137,11 @@ impl Fairness {
     }
 
     /// Notes that a call has left its lane. The caller then takes the flow's [turns](Fairness::next_turn).
-    pub fn finished(&mut self, id: FlowId, job: &Job, result: &Result<Answer, Problem>) {
+    pub fn finished(&mut self, id: FlowId, job: &Job, result: &Result<Answer, Problem>, now: Moment) {
         if let Some(flow) = self.flows.get_mut(&id) {
+            if result.is_ok() {
+                flow.moved = now;
+            }
             flow.window = match result {
                 Ok(answer) if answer.stats.wait.is_none_or(|wait| wait.time <= TARGET) => flow.window + 1,
                 _ => flow.window - 1,
@@ -154,7 +167,7 @@ impl Fairness {
             return None;
         };
         let is_late = is_late(oldest, now);
-        if !is_late && !flow.may_run(oldest, has_room) {
+        if !is_late && !flow.may_run(oldest, now, has_room) {
             return None;
         }
         let (ticket, mut job, source) = flow.waiting.pop(|_| true)?;
@@ -171,14 +184,17 @@ impl Fairness {
         Some(Turn { ticket, job, is_admitted: !is_late })
     }
 
-    /// The flows whose oldest calls have waited too long, and so have a [turn](Fairness::next_turn) though none has finished.
+    /// The flows whose oldest calls have waited too long, and so may have a [turn](Fairness::next_turn) though none has finished.
     pub fn overdue(&mut self, now: Moment) -> Vec<FlowId> {
         if self.waiting_bytes == 0 || now < self.next_sweep {
             return Vec::new();
         }
         self.next_sweep = now + SWEEP_EVERY;
         let by_ticket = BTreeMap::from_iter(self.flows.iter().filter_map(|(&id, flow)| {
-            flow.waiting.front().filter(|(_, job, _)| is_late(job, now)).map(|&(ticket, ..)| (ticket, id))
+            flow.waiting
+                .front()
+                .filter(|(_, job, _)| is_late(job, now) || flow.is_stalled(job, now))
+                .map(|&(ticket, ..)| (ticket, id))
         }));
         by_ticket.into_values().collect()
     }

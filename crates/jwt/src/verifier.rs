@@ -1,5 +1,6 @@
 //! Checks a token against one app's issuer, audience and keys.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use hence_wire::auth::{Auth, User};
 use jsonwebtoken::{Algorithm, DecodingKey};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+use serde_json::value::RawValue;
 
 use crate::key_set::{algorithm, decoding_key};
 
@@ -53,6 +55,24 @@ struct Header {
 fn decode<T: DeserializeOwned>(part: &str) -> Result<T, BadJwt> {
     let json = BASE64_URL_SAFE_NO_PAD.decode(part).map_err(|_| BadJwt::Malformed)?;
     serde_json::from_slice(&json).map_err(|_| BadJwt::Malformed)
+}
+
+/// Replaces what is no valid Unicode, as in a name that was cut in the middle of an emoji.
+fn lossy(json: &RawValue, depth: u8) -> Option<Value> {
+    const MAX_DEPTH: u8 = 8;
+    let (text, inner) = (json.get(), |part| lossy(part, depth + 1));
+    serde_json::from_str(text).ok().or_else(|| {
+        match text.as_bytes().first().filter(|_| depth < MAX_DEPTH)? {
+            b'[' => serde_json::from_str::<Vec<&RawValue>>(text).ok()?.into_iter().map(inner).collect(),
+            b'{' => {
+                let fields = serde_json::from_str::<BTreeMap<String, &RawValue>>(text).ok()?;
+                fields.into_iter().map(|(name, value)| Some((name, inner(value)?))).collect()
+            }
+            _ => Some(
+                String::from_utf8_lossy(&serde_json::from_str::<serde_bytes::ByteBuf>(text).ok()?).into(),
+            ),
+        }
+    })
 }
 
 /// Whether a claim is that text, or a list that has it.
@@ -143,7 +163,7 @@ impl Verifier {
         let mut refusal = BadJwt::UnknownKey;
         for key in self.keys.iter().filter(fits) {
             match jsonwebtoken::crypto::verify(signature, message.as_bytes(), &key.public, key.algorithm) {
-                Ok(true) => return self.check_claims(&decode(claims)?, key),
+                Ok(true) => return self.check_claims(&decode::<Box<RawValue>>(claims)?, key),
                 Ok(false) => refusal = BadJwt::Signature,
                 Err(_) => return Err(BadJwt::Malformed),
             }
@@ -151,7 +171,8 @@ impl Verifier {
         Err(refusal)
     }
 
-    fn check_claims(&self, claims: &Value, key: &Key) -> Result<Verified, BadJwt> {
+    fn check_claims(&self, json: &RawValue, key: &Key) -> Result<Verified, BadJwt> {
+        let claims = lossy(json, 0).ok_or(BadJwt::Malformed)?;
         if !names(&claims["iss"], &self.issuer) {
             return Err(BadJwt::Issuer);
         }
@@ -160,7 +181,11 @@ impl Verifier {
         }
         let date =
             |claim: &Value| claim.as_f64().map(|seconds| Time((seconds * 1e6) as u64)).ok_or(BadJwt::Undated);
-        let user = claims["sub"].as_str().and_then(|id| User::new(id, &claims.to_string()));
+        // Two ids that are no valid Unicode must not become one.
+        let id = serde_json::from_str::<BTreeMap<String, &RawValue>>(json.get())
+            .ok()
+            .and_then(|all| serde_json::from_str::<String>(all.get("sub")?.get()).ok());
+        let user = id.and_then(|id| User::new(&id, &claims.to_string()));
         Ok(Verified {
             user: user.ok_or(BadJwt::Subject)?,
             key: key.fingerprint,

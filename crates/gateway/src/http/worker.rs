@@ -437,4 +437,22 @@ mod tests {
         assert_eq!(worker.connections.len(), 100);
         assert!(worker.held_bytes > 100 * 60_000);
     }
+
+    #[test]
+    #[should_panic(expected = "some were closed")]
+    fn known_issue_visitors_connections_are_closed_for_what_they_no_longer_hold() {
+        let (mut worker, mut clients) = with_connections(100);
+        let ignored_frame = [&b"\0\x3e\x80\xf0\0\0\0\0\0"[..], &[0; 16_000]].concat();
+        for (slot, client) in clients.iter_mut().enumerate() {
+            client.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").unwrap();
+            client.write_all(&ignored_frame.repeat(4)).unwrap();
+            worker.step(slot, Moment(0), |connection, calls, scratch| connection.read(scratch, calls));
+        }
+        while !worker.resumable_strangers.is_empty() {
+            worker.poll(&mut Slow::default());
+        }
+        worker.limit_memory(Moment(0));
+        assert!(worker.connections.len() > 50);
+        assert_eq!(worker.connections.len(), 100, "some were closed");
+    }
 }

@@ -17,6 +17,7 @@
 mod link;
 mod question;
 mod quota;
+mod rest;
 mod run;
 mod wait;
 
@@ -36,13 +37,11 @@ use crate::{Call, Problem, Response, Served, Ticket};
 use link::Link;
 use question::Question;
 use quota::Quota;
+use rest::MIN_RERUN_GAP;
 pub use run::Basis;
 use run::{Run, Verdict};
 use wait::{LastRun, State, Wait};
 
-/// A wait runs again at most this often, and a costly one rests for so many times what it takes.
-const MIN_RERUN_GAP: Duration = Duration::from_millis(250);
-const REST_FOR_CPU: u32 = 8;
 /// One whose read set is not known runs this often.
 const POLL_GAP: Duration = Duration::from_secs(5);
 /// Waits that are only in doubt run this far apart, or closer if they would otherwise take longer than the next.
@@ -181,7 +180,7 @@ impl Live {
             true => context.directory.join_tokens(&wait.question.caller(), context.date),
             false => Ok(String::new()),
         };
-        let poll_at = run.lacks_reads.then(|| wait.next_rerun.max(io.now() + POLL_GAP));
+        let poll_at = run.lacks_reads.then(|| wait.rest.end.max(io.now() + POLL_GAP));
         let verdict =
             if run.is_torn { Err(Problem::Unavailable) } else { run.conclude(&wait.question, session) };
         match verdict {
@@ -201,7 +200,7 @@ impl Live {
             }
             // Under overload a wait loses freshness. Refused, it would come back as a call.
             Err(problem) if is_rerun && problem.status() == 429 && io.now() + MIN_RERUN_GAP < wait.until => {
-                let due = wait.next_rerun.max(io.now() + MIN_RERUN_GAP);
+                let due = wait.rest.end.max(io.now() + MIN_RERUN_GAP);
                 wait.state = State::Asleep(due);
                 self.set_timer(ticket, due);
             }
@@ -275,10 +274,10 @@ impl Live {
         let wait = self.waits.get_mut(&ticket).expect("only a wait is woken");
         let State::Asleep(due) = &mut wait.state else { return };
         if is_certain {
-            *due = wait.next_rerun;
+            *due = wait.rest.take_news();
         } else if *due == Moment::NEVER {
             self.next_doubt = self.next_doubt.max(now) + gap;
-            *due = wait.next_rerun.max(self.next_doubt);
+            *due = wait.rest.end.max(self.next_doubt);
         }
         let timer = wait.timer.min(*due);
         self.set_timer(ticket, timer);
@@ -356,11 +355,12 @@ impl Live {
                 let cpu = wait.cpu();
                 let executors = context.router.roster(app).slots.len() / self.gateways.max(1);
                 if let Err(later) = quota.begin_rerun(&wait.end_user, cpu, executors as u32, now) {
-                    (wait.state, wait.next_rerun) = (State::Asleep(later), later);
+                    wait.state = State::Asleep(later);
+                    wait.rest.put_off(later);
                     put_off.push((ticket, wait.timer.min(later)));
                     continue;
                 }
-                wait.next_rerun = now + MIN_RERUN_GAP.max(cpu * REST_FOR_CPU);
+                wait.rest.begin_after(cpu, now);
                 due.push(ticket);
             }
         }

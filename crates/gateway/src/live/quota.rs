@@ -3,6 +3,7 @@
 //! Reruns queue by what they cost, and each queue gets the same share of that time. So a backlog of costly ones does not
 //! stand before a cheap one. Within a queue users take turns, and none has all the places.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use hence_lattice::Text;
@@ -26,6 +27,9 @@ const COSTS: [Duration; 3] =
 /// Whose a wait is, as [`hence_wire::auth::Caller::scope`] tells.
 pub type Owner = Option<Text>;
 
+/// An end user, with an address if they have no credential.
+pub type Holder<'a> = (Option<&'a Text>, Option<IpAddr>);
+
 fn has_place(places: &SecretTable<Owner, usize>, owner: &Owner) -> bool {
     let quarters = owner.as_ref().map_or(4, |user| if user.is_empty() { 3 } else { 1 });
     places.get(owner).is_none_or(|&taken| taken < MAX_RERUNNING * quarters / 4)
@@ -39,42 +43,52 @@ struct Queue {
 }
 
 /// Memory, limited to so many MiB for the whole app, for callers with no credential together, and for one end user.
+/// One address may have half of what the others with no credential have left.
 #[derive(Default)]
 pub struct Budget<const APP: usize, const ANONYMOUS: usize, const USER: usize> {
     bytes: usize,
     /// By the id of an end user, which is empty for those with no credential.
     users: SecretTable<Text, usize>,
+    /// Of those with no credential.
+    addresses: SecretTable<IpAddr, usize>,
 }
 
 impl<const APP: usize, const ANONYMOUS: usize, const USER: usize> Budget<APP, ANONYMOUS, USER> {
     /// Counts some memory, if there is room for it.
-    pub fn hold(&mut self, user: Option<&Text>, bytes: usize) -> bool {
+    pub fn hold(&mut self, (user, address): Holder, bytes: usize) -> bool {
         let has_room = self.bytes + bytes <= APP << 20
             && user.is_none_or(|user| {
                 let limit = if user.is_empty() { ANONYMOUS } else { USER };
-                self.users.get(user).unwrap_or(&0) + bytes <= limit << 20
+                let to_leave = address.map_or(0, |it| self.addresses.get(&it).unwrap_or(&0) + bytes);
+                self.users.get(user).unwrap_or(&0) + bytes + to_leave <= limit << 20
             });
         if has_room {
             self.bytes += bytes;
             user.into_iter().for_each(|user| *self.users.entry(user.clone()).or_default() += bytes);
+            address.into_iter().for_each(|it| *self.addresses.entry(it).or_default() += bytes);
         }
         has_room
     }
 
     /// Undoes a [`Budget::hold`].
-    pub fn release(&mut self, user: Option<&Text>, bytes: usize) {
+    pub fn release(&mut self, (user, address): Holder, bytes: usize) {
         self.bytes -= bytes;
-        if let Some((user, held)) = user.and_then(|user| self.users.remove_entry(user))
-            && held > bytes
-        {
-            self.users.insert(user, held - bytes);
-        }
+        deduct(&mut self.users, user, bytes);
+        deduct(&mut self.addresses, address.as_ref(), bytes);
     }
 
     /// Counts `bytes` in place of what is `held`, or nothing if there is no room for them.
-    pub fn resize(&mut self, user: Option<&Text>, held: &mut usize, bytes: usize) -> Result<(), Problem> {
-        self.release(user, std::mem::take(held));
-        self.hold(user, bytes).then(|| *held = bytes).ok_or(Problem::TooManyWaits)
+    pub fn resize(&mut self, holder: Holder, held: &mut usize, bytes: usize) -> Result<(), Problem> {
+        self.release(holder, std::mem::take(held));
+        self.hold(holder, bytes).then(|| *held = bytes).ok_or(Problem::TooManyWaits)
+    }
+}
+
+fn deduct<Key: Eq + std::hash::Hash>(all: &mut SecretTable<Key, usize>, key: Option<&Key>, bytes: usize) {
+    if let Some((key, held)) = key.and_then(|key| all.remove_entry(key))
+        && held > bytes
+    {
+        all.insert(key, held - bytes);
     }
 }
 
@@ -231,9 +245,19 @@ mod tests {
     fn no_end_user_can_take_the_room_of_the_rest() {
         let (mut quota, [ada, bob, nobody]) = (Quota::default().waits, ["ada", "bob", ""].map(Text::from));
         let mut fill =
-            |user| std::iter::repeat_n((), 1000).take_while(|()| quota.hold(user, 1 << 20)).count();
+            |user| std::iter::repeat_n((), 1000).take_while(|()| quota.hold((user, None), 1 << 20)).count();
         assert_eq!([Some(&ada), Some(&nobody), Some(&bob), None].map(&mut fill), [8, 256, 8, 240]);
-        (0..8).for_each(|_| quota.release(Some(&ada), 1 << 20));
-        assert!(!quota.users.contains_key(&ada) && quota.hold(Some(&ada), 8 << 20));
+        (0..8).for_each(|_| quota.release((Some(&ada), None), 1 << 20));
+        assert!(!quota.users.contains_key(&ada) && quota.hold((Some(&ada), None), 8 << 20));
+    }
+
+    #[test]
+    fn no_address_can_take_the_room_of_other_callers_with_no_credential() {
+        let (mut quota, nobody) = (Quota::default().waits, Text::from(""));
+        let at = |host: u8| (Some(&nobody), Some([192, 0, 2, host].into()));
+        let fill = |host| (0..1000).take_while(|_| quota.hold(at(host), 1 << 20)).count();
+        assert_eq!([1, 2, 3].map(fill), [128, 64, 32]);
+        quota.release(at(1), 128 << 20);
+        assert_eq!(quota.addresses.len(), 2);
     }
 }

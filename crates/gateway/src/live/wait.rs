@@ -7,7 +7,8 @@ use hence_lattice::Text;
 use hence_wire::Moment;
 
 use super::question::Question;
-use super::quota::{Owner, Quota};
+use super::quota::{Holder, Owner, Quota};
+use super::rest::Rest;
 use super::run::Run;
 use crate::call::Directory;
 use crate::credentials::Credential;
@@ -35,7 +36,7 @@ pub struct Wait {
     pub woken_for: Time,
     pub torn_runs: u32,
     pub last: Option<LastRun>,
-    pub next_rerun: Moment,
+    pub rest: Rest,
     /// Whose quota it counts against, besides its app's, and by how much.
     pub end_user: Owner,
     bytes: usize,
@@ -63,7 +64,7 @@ impl Wait {
             woken_for: Time::ZERO,
             torn_runs: 0,
             last: None,
-            next_rerun: now,
+            rest: Rest::until(now),
         })
     }
 
@@ -83,20 +84,26 @@ impl Wait {
     /// Counts the memory that it takes with a read set of so many keys, in place of what it took before.
     pub fn hold(&mut self, keys: usize, quota: &mut Quota) -> Result<(), Problem> {
         let bytes = WAIT_BYTES + self.question.bytes + KEY_BYTES * keys;
-        quota.waits.resize(self.end_user.as_ref(), &mut self.bytes, bytes)
+        quota.waits.resize(holder(&self.end_user, &self.question), &mut self.bytes, bytes)
     }
 
     /// Counts the results that its run keeps until it is over. That fails if there is no room for them.
     pub fn hold_results(&mut self, quota: &mut Quota) {
         let State::Running(run) = &mut self.state else { return };
         let bytes = run.kept_bytes(&self.question);
-        if let Err(problem) = quota.results.resize(self.end_user.as_ref(), &mut self.result_bytes, bytes) {
+        if let Err(problem) =
+            quota.results.resize(holder(&self.end_user, &self.question), &mut self.result_bytes, bytes)
+        {
             run.fail(problem);
         }
     }
 
     pub fn release(&self, quota: &mut Quota) {
-        quota.waits.release(self.end_user.as_ref(), self.bytes);
-        quota.results.release(self.end_user.as_ref(), self.result_bytes);
+        quota.waits.release(holder(&self.end_user, &self.question), self.bytes);
+        quota.results.release(holder(&self.end_user, &self.question), self.result_bytes);
     }
+}
+
+fn holder<'a>(user: &'a Owner, question: &Question) -> Holder<'a> {
+    (user.as_ref(), question.caller().source.filter(|_| user.as_deref() == Some("")))
 }

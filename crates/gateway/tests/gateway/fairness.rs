@@ -74,8 +74,7 @@ fn a_call_waits_behind_its_users_others_for_five_seconds_at_most() {
 }
 
 #[test]
-#[should_panic(expected = "it was not served")]
-fn known_issue_a_users_stalled_calls_keep_out_those_that_could_be_served() {
+fn a_users_stalled_calls_do_not_keep_out_those_that_can_be_served() {
     let mut rig = Rig::new(1, MILLISECOND);
     let last = send_behind_stalled_calls(&mut rig);
     rig.run(5500);

@@ -28,7 +28,11 @@ impl SigningKey {
         let fields = claims.as_object_mut().unwrap();
         fields.append(changes.as_object_mut().unwrap());
         fields.retain(|_, value| !value.is_null());
-        let signed = [header, claims].map(|part| BASE64.encode(part.to_string())).join(".");
+        self.sign(&header.to_string(), &claims.to_string())
+    }
+
+    pub fn sign(self, header: &str, claims: &str) -> String {
+        let signed = [header, claims].map(|part| BASE64.encode(part)).join(".");
         format!("{signed}.{}", BASE64.encode(self.pair().sign(signed.as_bytes())))
     }
 }

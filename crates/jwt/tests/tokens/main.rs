@@ -151,3 +151,13 @@ fn padded_keys_are_read() {
     }
     assert_eq!(auth(&padded.to_string()), auth(file));
 }
+
+#[test]
+fn half_an_emoji_is_refused_only_in_a_users_id() {
+    for (id, user) in [("ada", Ok("ada".into())), (r"ada\ud83d", Err(BadJwt::Subject))] {
+        let claims =
+            format!(r#"{{"iss":"issuer","aud":"audience","exp":2000,"sub":"{id}","name":"Ada \ud83d"}}"#);
+        let token = ONE.sign(r#"{"alg":"EdDSA"}"#, &claims);
+        assert_eq!(user_at(1000, &Verdicts::default(), &auth(&key_set(&[ONE])), &token), user);
+    }
+}
