@@ -23,13 +23,14 @@ a callee's answer says that it may have such a value, and a memo's entry that it
 and not just grow, so that a flag, a remembered argument and a text that a call builds up are not taken for counters. A query is tried only if its result has an id,
 and only once for each kind of change and result, unless it moves a number on. Otherwise each query with a zod schema would run its memos again.
 
-**Four faults of the trials,** found by an independent test of them:
+**Five faults of the trials,** found by an independent test of them:
 
 | How it showed | The fix |
 |---|---|
 | With an unrelated random draw at the top level, 559 of 709 orders under time-seeded ids were kept | The top level is loaded again at the same date, and not a millisecond later |
 | A seeded choice among four shards was refused one time in five | Each new call has a new load, and the id must give way in each |
 | A chain of 25 callees with a schema took over 30 s in place of 5 | Trials replay callees' outcomes (`replay.rs`), and run them only if something repeats. A slow mutation that has passed is tried again only if it moves a number on |
+| A job that was handed a module's array was refused | A job's arguments are compared value by value, and one must keep moving on |
 | With any draw at the top level, each callee with a schema loaded the app again | A call that moved no number, and that does just the same after its own changes, keeps the shared engine |
 
 **What cannot be refused.** Isolation promises that `query(() => ++count)` always gives 1, and that a counter may number a list's items. To its client such a query is `query(() => 1)`,

@@ -2,7 +2,7 @@
 //!
 //! A plain count is no id, and nor is what a list's items have, since a counter may number one call's own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde_json::value::RawValue;
 
@@ -10,6 +10,7 @@ use crate::trial::hash;
 
 const ID_WORDS: [&str; 4] = ["id", "uid", "uuid", "guid"];
 const MAX_DEPTH: u8 = 8;
+const MAX_PARTS: usize = 4096;
 
 /// An id as JSON, after a hash of the names that lead to it.
 pub type IdValue = (u64, String);
@@ -32,6 +33,32 @@ fn add(place: u64, name: &str, json: &str, depth: u8, found: &mut Vec<IdValue>) 
     } else if is_serial(json) || is_scalar(json) && is_name_of_ids(name) {
         found.push((place, json.into()));
     }
+}
+
+/// Every value in what one function hands another, id or not. So a counter's shows even beside a random one.
+pub fn parts(place: u64, json: &str) -> Vec<IdValue> {
+    let (mut found, mut unread) = (Vec::new(), VecDeque::from([(place, json, 0)]));
+    while let Some((place, json, depth)) = unread.pop_front() {
+        let may_open = depth < MAX_DEPTH && found.len() + unread.len() < MAX_PARTS;
+        if may_open && json.starts_with('{') {
+            let fields = serde_json::from_str::<BTreeMap<String, &RawValue>>(json).unwrap_or_default();
+            found.extend(fields.keys().take(MAX_PARTS).map(|name| (place, name.clone())));
+            unread.extend(
+                fields
+                    .into_iter()
+                    .take(MAX_PARTS)
+                    .map(|(name, it)| (hash((place, name)), it.get(), depth + 1)),
+            );
+        } else if may_open && json.starts_with('[') {
+            let items = serde_json::from_str::<Vec<&RawValue>>(json).unwrap_or_default();
+            unread.extend(
+                items.into_iter().zip(0..MAX_PARTS).map(|(it, at)| (hash((place, at)), it.get(), depth + 1)),
+            );
+        } else {
+            found.push((place, json.into()));
+        }
+    }
+    found
 }
 
 fn is_scalar(json: &str) -> bool {

@@ -16,7 +16,7 @@ use crate::engine::Engine;
 use crate::id_values::{self, IdValue};
 use crate::quickjs::Draft;
 use crate::report::Report;
-use crate::trial::{Made, Trials, hash, parts};
+use crate::trial::{Made, Trials, hash};
 use crate::{CallId, Host, Step, load};
 
 /// How many new calls must get an id, if there is time. One of few values, such as a shard's number, may recur by chance.
@@ -179,8 +179,8 @@ fn refusal(complaint: String) -> Step {
 enum Repeat {
     Id((u64, u64)),
     Value(IdValue),
-    Argument((u64, u64)),
-    Result((u64, u64)),
+    Argument(IdValue),
+    Result(IdValue),
 }
 
 /// What `first` made and `next` did not, where that made something else in its place.
@@ -192,8 +192,9 @@ fn replaced(first: &Made, next: &Made, is_callee: bool) -> BTreeSet<Repeat> {
         let moved_on = BTreeSet::from_iter(next.difference(first).map(|it| it.0));
         first.difference(next).filter(move |it| moved_on.contains(&it.0)).cloned()
     }
-    let for_caller =
-        |made: &Made| made.result.iter().filter(|_| is_callee).flat_map(|json| parts("", json)).collect();
+    let for_caller = |made: &Made| {
+        made.result.iter().filter(|_| is_callee).flat_map(|json| id_values::parts(0, json)).collect()
+    };
     among(&first.ids, &next.ids)
         .map(Repeat::Id)
         .chain(among(&first.id_values, &next.id_values).map(Repeat::Value))

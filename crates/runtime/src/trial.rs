@@ -29,7 +29,6 @@ use crate::{CallId, DecodedSlot, Host, MAX_CALL_DEPTH, MemoQuestion, Question, R
 
 /// The callees that a request spread over many machines may have read more than one can hold.
 const MAX_MISSES: u32 = 256;
-const MAX_PARTS: usize = 1024;
 
 /// The trials of one call.
 pub struct Trials {
@@ -54,12 +53,12 @@ pub struct Trials {
 /// What a trial made, as far as it came. Ids and memos are hashed.
 #[derive(Default, PartialEq)]
 pub struct Made {
-    /// Each family with an id that was written, and its member or field. Also each job's function with the parts of its arguments.
+    /// Each family with an id that was written, and its member or field.
     pub ids: BTreeSet<(u64, u64)>,
-    /// Those in what it stored, and in its result if a client gets that.
+    /// Those in what it stored, and in its result if a client gets that. Also the parts of its jobs' arguments.
     pub id_values: BTreeSet<IdValue>,
     /// The parts of the arguments of the callees that it did not run.
-    pub arguments: BTreeSet<(u64, u64)>,
+    pub arguments: BTreeSet<IdValue>,
     /// A hash of all that it wrote.
     pub writes: u64,
     /// The first result of each memo and argument.
@@ -81,11 +80,6 @@ struct Notes {
 
 pub fn hash(it: impl Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(it)
-}
-
-/// Each part of some JSON, after its place. So a counter's value shows even beside a random one.
-pub fn parts(of: &str, json: &str) -> impl Iterator<Item = (u64, u64)> {
-    json.splitn(MAX_PARTS, [',', ':']).enumerate().map(move |(at, part)| (hash((of, at)), hash(part)))
 }
 
 impl Trials {
@@ -190,7 +184,7 @@ fn run_call(
             if replayed.is_some() {
                 let mut notes = notes.borrow_mut();
                 notes.has_replayed = true;
-                notes.made.arguments.extend(parts(&function, &arguments));
+                notes.made.arguments.extend(id_values::parts(hash(&function), &arguments));
             }
             let outcome = replayed.or_else(|| run_call(engine, notes, &function, &arguments, depth + 1));
             ended = outcome.map(|outcome| (callee, outcome));
@@ -221,6 +215,13 @@ impl TrialHost<'_> {
     fn note_write(&self, write: impl Hash) {
         let made = &mut self.notes.borrow_mut().made;
         made.writes = hash((made.writes, write));
+    }
+
+    fn note_values(&self, values: Vec<IdValue>) {
+        let mut notes = self.notes.borrow_mut();
+        if !notes.repeats_ids {
+            notes.made.id_values.extend(values);
+        }
     }
 
     fn note_id(&self, kind: u64, id: u64) {
@@ -284,10 +285,9 @@ impl Host for TrialHost<'_> {
         | Op::Revise(json)
         | Op::ReviseSeen(json, _)
         | Op::Append { entry: json, .. } = &op
-            && !self.notes.borrow().repeats_ids
         {
             let found = id_values::find(hash(family), element.map_or("", Text::as_str), json);
-            self.notes.borrow_mut().made.id_values.extend(found);
+            self.note_values(found);
         }
         for id in ids.iter().map(Text::as_str) {
             self.written.insert(hash((family, id)));
@@ -328,7 +328,7 @@ impl Host for TrialHost<'_> {
         arguments: Json,
         _: Option<u64>,
     ) -> Result<String, String> {
-        parts(function, &arguments).for_each(|(place, part)| self.note_id(place, part));
+        self.note_values(id_values::parts(hash(function), &arguments));
         self.note_write((function, &*arguments));
         Ok(self.random().to_string())
     }

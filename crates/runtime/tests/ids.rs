@@ -347,6 +347,19 @@ fn a_call_that_only_fills_a_cache_shares_a_seeded_top_level() {
 }
 
 #[test]
+fn a_job_may_have_what_a_call_gathered_at_the_top_level_but_no_counters_id() {
+    let scheduling = |arguments| {
+        let code = format!(
+            "const notes = []; export const job = mutation(() => {{}});
+             export const main = mutation((ctx) => {{ notes.push('o1'); ctx.schedule(job, {arguments}) }})"
+        );
+        with_ids(COUNTER, &code).call("main", "{}")
+    };
+    assert_eq!(scheduling("{ notes, order: 'o1' }"), "null");
+    assert_refused(&scheduling("[ctx.uuid(), next()]"), "a job");
+}
+
+#[test]
 #[should_panic(expected = "it was taken for a count")]
 fn known_issue_a_count_that_a_client_takes_for_an_id_is_not_refused() {
     let code = "let count = 0; export const next = query(() => ++count);

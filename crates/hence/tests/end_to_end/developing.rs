@@ -328,3 +328,12 @@ fn dev_deploys_a_save_from_while_the_cluster_was_down() {
     assert_eq!(cluster.run("call app second"), "1");
     dev.interrupt();
 }
+
+#[test]
+#[should_panic(expected = "it crashed")]
+fn known_issue_a_deploy_crashes_on_source_that_is_millions_deep() {
+    let (cluster, _) = Cluster::serving();
+    let folder = cluster.write_app("deep", &"[".repeat(8 << 20));
+    let status = cluster.command(&format!("deploy {}", folder.display())).output().unwrap().status;
+    assert_eq!(status.code(), Some(1), "it crashed");
+}
