@@ -62,6 +62,8 @@ pub enum Next {
     Earlier(Settled),
     /// It runs again, on a view that holds this one.
     LostRace(View),
+    /// See [`Verdict::PastFence`].
+    PastFence(Time, View),
     Refuse(Refusal),
     /// Unless there is a [`question_after_move`] to ask first.
     RefuseIfNew(Refusal),
@@ -177,6 +179,7 @@ impl Commits {
                 Next::Earlier(Settled { outcome, token, barrier: barrier.filter(|_| rules::holds(14)) })
             }
             Verdict::Behind(token) => Next::LostRace(token),
+            Verdict::PastFence { time, view } => Next::PastFence(time, view),
             Verdict::Moved { cutover, .. } => Next::LostRace(View::at(cutover)),
             Verdict::KeepMore(keeps) => {
                 let mut attempt = Attempt::clone(attempt);
@@ -287,9 +290,20 @@ pub fn ask_for_receipt(
     work: &Work,
     io: &mut dyn Io,
 ) -> Option<()> {
-    let (job, directory) = (work.jobs.get(&id)?, link.directory()?);
+    let job = work.jobs.get(&id)?;
     let RootKind::Request { key: Some(key), .. } = &job.root.kind else { return None };
-    let attempt = question(job, key, programs);
+    send_once(id, question(job, key, programs), ledger, link, io)
+}
+
+/// Sends an attempt whose loss costs only time to that ledger, or else to the first that may have its receipt.
+pub fn send_once(
+    id: u64,
+    attempt: Attempt,
+    ledger: Option<LedgerId>,
+    link: &CacheLink,
+    io: &mut dyn Io,
+) -> Option<()> {
+    let directory = link.directory()?;
     let ledger = ledger.unwrap_or_else(|| attempt.first_ledger(directory.ledgers.len(), &directory.growths));
     let leader = *directory.ledgers.get(usize::from(ledger))?.first()?;
     io.send(Peer::At(leader), Append::Submit { id, ledger, attempt: attempt.into() }.into());

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use hence_causal::{Time, View};
 use hence_jobs::Hidden;
-use hence_jobs::expiry::{Batch, Changes, Conclusion, Dates, Fenced, OUTRUN};
+use hence_jobs::expiry::{
+    Batch, Changes, Conclusion, Dates, FRESH, Fenced, OUTRUN, RECORDS_IN_TURN, Reading,
+};
 use hence_lattice::{Op, Part, Selector, Write};
 use hence_runtime::{Host, Question};
 use hence_wire::Moment;
@@ -30,10 +32,18 @@ pub struct Progress {
     reruns: u8,
 }
 
+impl Progress {
+    pub fn is_set_aside(&self) -> bool {
+        self.set_aside.is_some()
+    }
+}
+
 /// An attempt that waits for some keys' dates.
 pub struct Unfinished {
     attempt: Attempt,
     clears: Clears,
+    /// What it has read of them in its present view.
+    reading: Option<Reading>,
 }
 
 enum Clears {
@@ -44,37 +54,52 @@ enum Clears {
 
 /// What is needed to take an attempt back if it misses its fence.
 pub struct AtFence {
-    clears: Clears,
+    changes: Changes,
+    took: Duration,
     own_writes: usize,
+    /// Its function was slow, and the dates have not been read since.
+    pub is_likely_missed: bool,
+}
+
+/// The records that are tried before a request's own.
+pub struct Preliminaries {
+    unsent: Vec<Attempt>,
+    /// Otherwise no token names them, and only a snapshot can show them.
+    are_all_awaited: bool,
 }
 
 pub enum Next {
     /// Its call is resumed once the dates have come.
     Wait,
     Submit(Attempt),
-    /// This is none of the request's own, and more may be among its [preliminaries](crate::job::Run::preliminaries).
-    SubmitFirst(Attempt),
+    /// These are [preliminaries](Preliminaries), of which it waits for the first.
+    SubmitFirst(Attempt, Vec<Attempt>),
     Restart(View),
 }
 
 impl Job {
     /// Takes the verdict on its attempt, if that was a preliminary. The dates will show whether it was saved.
     pub(crate) fn after_preliminary(&mut self, token: &View) -> Option<Next> {
-        let next = self.run.preliminaries.as_mut()?.pop();
-        // What it then writes is stamped above all that it has read.
-        self.scope.view.raise(token.ceiling());
-        Some(next.map_or(Next::Restart(View::default()), Next::SubmitFirst))
+        let Preliminaries { unsent, are_all_awaited } = self.run.preliminaries.as_mut()?;
+        match are_all_awaited {
+            true => self.scope.view.unite(token),
+            false => self.scope.view.raise(token.ceiling()),
+        }
+        Some(unsent.pop().map_or(Next::Restart(View::default()), |next| Next::SubmitFirst(next, Vec::new())))
     }
 
-    /// Sets its attempt aside, if that needs this token only because it has missed its fence.
-    pub(crate) fn after_fence(&mut self, token: &View) -> Option<Next> {
-        let AtFence { clears, own_writes } = *self.run.at_fence.take()?;
-        let sent = &self.submission()?.attempt;
-        let reached = sent.terms.fence.map(View::at).filter(|reached| reached == token)?;
-        let mut attempt = Attempt { link: None, ..Attempt::clone(sent) };
+    /// Sets its attempt aside, as that has missed its fence at this `time`. The `view` has the links that it followed.
+    pub(crate) fn after_fence(&mut self, time: Time, view: View) -> Next {
+        let (Some(at_fence), Some(sent)) = (self.run.at_fence.take(), self.submission()) else {
+            return self.after_preliminary(&View::at(time)).unwrap_or(Next::Restart(View::at(time)));
+        };
+        let AtFence { mut changes, took, own_writes, .. } = *at_fence;
+        changes.miss_fence(time);
+        let mut attempt = Attempt { link: None, view: view.clone(), ..Attempt::clone(&sent.attempt) };
         attempt.writes.truncate(own_writes);
-        self.expiries.set_aside = Some(Box::new(Unfinished { attempt, clears }));
-        Some(Next::Restart(reached))
+        let clears = Clears::Request(changes, took);
+        self.expiries.set_aside = Some(Box::new(Unfinished { attempt, clears, reading: None }));
+        Next::Restart(view)
     }
 }
 
@@ -82,9 +107,9 @@ impl Work {
     /// Takes the attempt of a run that has ended.
     pub(crate) fn change_dates(&mut self, id: JobId, mut attempt: Attempt, now: Moment) -> Next {
         match self.clears(id, &mut attempt.writes, now) {
-            Some(clears) => {
-                self.finish_attempt(id, Unfinished { attempt, clears }, now).unwrap_or(Next::Wait)
-            }
+            Some(clears) => self
+                .finish_attempt(id, Unfinished { attempt, clears, reading: None }, now)
+                .unwrap_or(Next::Wait),
             None => Next::Submit(attempt),
         }
     }
@@ -106,7 +131,10 @@ impl Work {
     ) -> Option<Next> {
         let job = self.jobs.get_mut(&id)?;
         // Else others with its guard have come between.
-        let unfinished = job.expiries.set_aside.take().filter(|_| job.scope.unsaved.is_empty())?;
+        let mut unfinished = job.expiries.set_aside.take().filter(|_| job.scope.unsaved.is_empty())?;
+        if let Clears::Request(changes, _) = &mut unfinished.clears {
+            changes.hear(job.scope.view.ceiling());
+        }
         job.scope.now = job.dated.0 + now.since(job.dated.1);
         (job.stage, job.since, job.run.manifest) = (Stage::Running, now, Some(manifest.clone()));
         Some(self.finish_attempt(id, *unfinished, now).unwrap_or(Next::Wait))
@@ -128,8 +156,8 @@ impl Work {
         may_clear.then(|| Clears::Request(Changes::take(writes, app, &manifest.families, job.now()), took))
     }
 
-    fn finish_attempt(&mut self, id: JobId, unfinished: Unfinished, now: Moment) -> Option<Next> {
-        let Some(dates) = self.read_dates(id, &unfinished.clears) else {
+    fn finish_attempt(&mut self, id: JobId, mut unfinished: Unfinished, now: Moment) -> Option<Next> {
+        let Some(dates) = self.read_dates(id, &mut unfinished) else {
             self.jobs.get_mut(&id)?.run.unfinished = Some(Box::new(unfinished));
             return None;
         };
@@ -137,26 +165,32 @@ impl Work {
         let (mut changes, took) = match unfinished.clears {
             Clears::Request(changes, took) => (changes, took),
             Clears::Batch(batch) => {
-                attempt.writes.extend(batch.conclude(&dates, job.now()));
+                // A batch that is begun again saves nothing, and its dispatcher reads the bucket anew.
+                let Some(writes) = batch.conclude(&dates, job.now()) else {
+                    return Some(Next::Restart(View::default()));
+                };
+                attempt.writes.extend(writes);
                 attempt.terms.upkeep = 0..attempt.writes.len();
                 return Some(Next::Submit(attempt));
             }
         };
         let may_run_again = job.expiries.reruns < MAX_RERUNS && now + took < job.deadline;
         let conclusion = changes.conclude(&dates, job.now(), may_run_again);
-        let (clears, is_sure) = (Clears::Request(changes, took), job.scope.unsaved.is_empty());
         let next = match conclusion {
             Conclusion::Save(Fenced { writes, fence }) => {
                 let own_writes = attempt.writes.len();
+                let is_likely_missed = took > FRESH / 2 && job.scope.view == attempt.view;
                 job.run.at_fence =
-                    fence.filter(|_| is_sure).map(|_| Box::new(AtFence { clears, own_writes }));
+                    fence.map(|_| Box::new(AtFence { changes, took, own_writes, is_likely_missed }));
                 attempt.writes.extend(writes);
-                attempt.terms.fence = fence;
+                (attempt.terms.after, attempt.terms.fence) = (job.scope.view.ceiling(), fence);
                 job.scope.view.clone_from(&attempt.view);
                 return Some(Next::Submit(attempt));
             }
             // What it has read may never be saved. With a newer token it waits for the verdicts.
-            _ if !is_sure => return Some(Next::Restart(View::at(Time(attempt.view.ceiling().0 + 1)))),
+            _ if !job.scope.unsaved.is_empty() => {
+                return Some(Next::Restart(View::at(Time(attempt.view.ceiling().0 + 1))));
+            }
             Conclusion::RunAgain => {
                 job.expiries.reruns += 1;
                 return Some(Next::Restart(View::default()));
@@ -180,31 +214,37 @@ impl Work {
                         link: None,
                     }
                 });
-                Next::SubmitFirst(job.run.preliminaries.insert(attempts.collect()).pop()?)
+                let mut unsent = Vec::from_iter(attempts);
+                let (are_all_awaited, first) = (unsent.len() <= RECORDS_IN_TURN, unsent.pop()?);
+                let others = if are_all_awaited { Vec::new() } else { std::mem::take(&mut unsent) };
+                job.run.preliminaries = Some(Preliminaries { unsent, are_all_awaited });
+                Next::SubmitFirst(first, others)
             }
         };
-        job.expiries.set_aside = Some(Box::new(Unfinished { attempt, clears }));
+        let clears = Clears::Request(changes, took);
+        job.expiries.set_aside = Some(Box::new(Unfinished { attempt, clears, reading: None }));
         Some(next)
     }
 
     /// Reads as a function would, in a call of its own. That stays as the job's first if anything is missed.
-    fn read_dates(&mut self, id: JobId, clears: &Clears) -> Option<Vec<Dates>> {
+    fn read_dates(&mut self, id: JobId, unfinished: &mut Unfinished) -> Option<Vec<Dates>> {
         let (call, job) = (self.new_id(), self.jobs.get_mut(&id)?);
         job.run.first_call = call;
         self.calls.insert(call, Call::new(id, job.root.function.clone(), job.root.arguments.clone()));
-        let (family, ids) = match clears {
-            Clears::Batch(batch) => batch.to_read(),
-            Clears::Request(changes, _) => changes.to_read(),
-        };
+        let reading = unfinished.reading.get_or_insert_with(|| match &unfinished.clears {
+            Clears::Batch(batch) => batch.reading(),
+            Clears::Request(changes, _) => changes.reading(),
+        });
+        let app = job.run.manifest.as_ref()?.namespace(self.usual_job_writer.app());
+        let (family, ceiling) = (Hidden::Jobs.family(app), job.scope.view.ceiling());
         let question =
             Question { call, mark: 0, family, selector: Selector::Page { after: None, limit: u32::MAX } };
-        let read = Vec::from_iter(ids.into_iter().map(|id| {
-            let (Part::Entries(mut items), _) = self.read(&question, &id)? else {
-                unreachable!("it is a map")
-            };
-            Some(Dates::parse(std::iter::from_fn(|| items.next().zip(items.next()))))
-        }));
-        let dates = read.into_iter().collect::<Option<_>>()?;
+        let dates = reading.go_on(ceiling, |id, visit| {
+            let Some((part, _)) = self.read(&question, id) else { return false };
+            let Part::Entries(mut items) = part else { unreachable!("it is a map") };
+            std::iter::from_fn(|| items.next().zip(items.next())).for_each(|(name, json)| visit(name, json));
+            true
+        })?;
         self.calls.remove(&call);
         Some(dates)
     }

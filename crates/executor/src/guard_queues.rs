@@ -76,7 +76,7 @@ struct Queue {
     running: Option<JobId>,
     /// Oldest first.
     links: VecDeque<Unsaved>,
-    /// One of them has failed.
+    /// One of them has failed, or is likely to.
     is_broken: bool,
     /// All that its requests have run on, and those of their records that are saved.
     view: View,
@@ -223,6 +223,17 @@ impl GuardQueues {
         }
     }
 
+    pub fn has_turn(&self, id: JobId, job: &Job) -> bool {
+        self.queue_of(job).is_some_and(|(queue, _)| queue.running == Some(id))
+    }
+
+    /// Lets a request keep its turn under a new id.
+    pub fn rename(&mut self, id: JobId, renamed: JobId, job: &Job) {
+        if let Some(queue) = job.place.guard.and_then(|guard| self.by_guard.get_mut(&guard)) {
+            assert_eq!(queue.running.replace(renamed), Some(id), "a request has run out of its turn");
+        }
+    }
+
     /// Makes a link of the attempt of a request that has run in its turn, and is now called `id`.
     pub fn add_link(&mut self, id: JobId, job: &mut Job, attempt: &mut Attempt, run: u64) {
         let unsaved = std::mem::take(&mut job.scope.unsaved);
@@ -240,6 +251,7 @@ impl GuardQueues {
             return;
         }
         attempt.link = Some(Link { run, follows });
+        queue.is_broken |= job.run.at_fence.as_ref().is_some_and(|it| it.is_likely_missed);
         // A guard that was kept for it would hold up those that it must follow.
         attempt.rerun_within.take_if(|_| follows.is_some());
         // Some of those that it has read may have been saved while it ran.

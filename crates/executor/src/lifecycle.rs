@@ -234,7 +234,12 @@ impl Executor {
         match next {
             expiries::Next::Wait => {}
             expiries::Next::Submit(attempt) => self.begin_attempt(id, attempt, io),
-            expiries::Next::SubmitFirst(attempt) => self.replace_attempt(id, attempt, io),
+            expiries::Next::SubmitFirst(attempt, others) => {
+                for other in others {
+                    commit::send_once(self.work.new_id(), other, None, &self.link, io);
+                }
+                self.begin_attempt(id, attempt, io);
+            }
             expiries::Next::Restart(token) => self.restart(id, &token, io.now()),
         }
     }
@@ -255,7 +260,9 @@ impl Executor {
         if let Some(trace) = &mut job.trace {
             trace.open(renamed, None, Activity::Append { writes: attempt.writes.len() }, now);
         }
-        if attempt.guard.is_some() {
+        if job.run.preliminaries.is_some() {
+            self.guard_queues.rename(id, renamed, &job);
+        } else if attempt.guard.is_some() {
             self.guard_queues.add_link(renamed, &mut job, &mut attempt, self.work.random.next_u64());
         }
         job.stage = Stage::Committing(Submission::new(attempt, now));
@@ -297,11 +304,15 @@ impl Executor {
             }
             Next::Earlier(settled) => self.settle(id, settled, false, io),
             Next::LostRace(token) => {
-                if let Some(next) = job.after_preliminary(&token).or_else(|| job.after_fence(&token)) {
+                if let Some(next) = job.after_preliminary(&token) {
                     return self.after_dates(id, next, io);
                 }
                 self.guard_queues.lost_race(job, io.now());
                 self.restart(id, &token, io.now());
+            }
+            Next::PastFence(time, view) => {
+                let next = job.after_fence(time, view);
+                self.after_dates(id, next, io);
             }
             // That says nothing of the request's own key.
             Next::Refuse(_) if job.run.preliminaries.is_some() => self.refuse(id, Refusal::Unavailable, io),
@@ -372,7 +383,10 @@ impl Executor {
     fn restart(&mut self, id: JobId, token: &View, now: Moment) {
         self.runner.stop_run(id, &mut self.work);
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
-        self.guard_queues.leave(id, job);
+        // An attempt that is set aside keeps its turn, or the next would make it run again.
+        if !(job.expiries.is_set_aside() && self.guard_queues.has_turn(id, job)) {
+            self.guard_queues.leave(id, job);
+        }
         job.scope.view.unite(token);
         job.stage = Stage::Waiting;
         job.since = now;

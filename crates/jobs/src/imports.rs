@@ -72,7 +72,7 @@ pub fn check_waiting(id: &str, name: &str, json: &str) -> Result<(), String> {
     let field = field.ok_or_else(|| {
         format!("{name:.80} is no job's name: that is a date of 16 digits, a lower-case UUID and a step, with / between")
     })?;
-    if id == Bucket::of_expiry(field.job).id() {
+    if id == Bucket::of_expiry(field.job).id() || id == Bucket::of_old_expiry(field.job).id() {
         let expiry = serde_json::from_str::<Expiry>(json);
         return expiry.map(drop).map_err(|error| format!("{name} is no expiry: {error}"));
     }

@@ -12,7 +12,7 @@ use crate::Lead;
 /// One id of a hidden map. Ids are placed by their hashes, so an app's jobs are spread over all stores.
 ///
 /// Jobs that wait for a date are in the odd buckets. All in the even ones are due, whatever the clocks say. Expiries have
-/// some further odd ones to themselves.
+/// some further odd ones to themselves: first those from before keys had dates, and then the rest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Bucket(u16);
 
@@ -21,12 +21,11 @@ impl Bucket {
     /// They are fewer, so that those which are due together mostly share a record.
     const FOR_EXPIRIES: u16 = 1 << 10;
     /// Every [`Bucket::index`] is below this.
-    pub const INDEXES: usize = (Bucket::COUNT + 2 * Bucket::FOR_EXPIRIES) as usize;
+    pub const INDEXES: usize = (Bucket::COUNT + 4 * Bucket::FOR_EXPIRIES) as usize;
 
     pub fn all() -> impl Iterator<Item = Bucket> {
-        let for_expiries =
-            (0..Bucket::FOR_EXPIRIES).map(|number| Bucket::of_expiry(Uuid::from_u128(number.into())));
-        (0..Bucket::COUNT).map(Bucket).chain(for_expiries)
+        let for_expiries = (Bucket::COUNT + 1..Bucket::INDEXES as u16).step_by(2);
+        (0..Bucket::COUNT).chain(for_expiries).map(Bucket)
     }
 
     /// A failed job is not timed.
@@ -35,6 +34,10 @@ impl Bucket {
     }
 
     pub fn of_expiry(job: Uuid) -> Bucket {
+        Bucket(Bucket::of_old_expiry(job).0 + 2 * Bucket::FOR_EXPIRIES)
+    }
+
+    pub fn of_old_expiry(job: Uuid) -> Bucket {
         Bucket(Bucket::COUNT + 2 * (job.as_u128() as u16 % Bucket::FOR_EXPIRIES) + 1)
     }
 
@@ -47,8 +50,9 @@ impl Bucket {
         self.0 >= Bucket::COUNT
     }
 
+    /// A key's two buckets of expiries have the same.
     pub(crate) fn guard(self) -> Uuid {
-        Uuid::from_u128(self.0.into())
+        Uuid::from_u128((Bucket::COUNT + self.0 % (2 * Bucket::FOR_EXPIRIES)).into())
     }
 
     pub fn is_timed(self) -> bool {

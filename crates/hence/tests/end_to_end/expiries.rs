@@ -27,6 +27,15 @@ const EXPIRING: &str = "
     export const open = mutation((ctx, { from, first }) => {
       for (let i = from; i < from + 1000; i++) codes.put(ctx, `${i}`, 'old'), codes.clear(ctx, `${i}`, { at: first + 20 * i });
     });
+    export const issueAll = mutation(async (ctx, { ids, code, life, step, lookups }) => {
+      ids.forEach((id, i) => (codes.put(ctx, id, code), codes.clear(ctx, id, { at: ctx.now() + life + step * i })));
+      for (let i = 0; i < lookups; i++) await codes.get(ctx, ctx.uuid());
+    });
+    export const slowHit = mutation({ guard: 'id' }, async (ctx, { id, lookups }) => {
+      calls.add(ctx, id, 1), calls.clear(ctx, id, { at: ctx.now() + 600_000 });
+      for (let i = 0; i < lookups; i++) await codes.get(ctx, ctx.uuid());
+      return calls.get(ctx, id);
+    });
     export const reuseAll = mutation((ctx) => {
       for (let i = 0; i < 5000; i++) codes.clear(ctx, `${i}`), codes.put(ctx, `${i}`, 'new');
       return ctx.now();
@@ -115,4 +124,48 @@ fn a_renewal_that_outlasts_its_keys_life_is_saved_beside_quick_ones() {
         quick.call("mark", json!({})).ok();
     }
     assert!(slow.join().unwrap().is_null());
+}
+
+#[test]
+fn a_slow_requests_later_date_outlives_the_short_lives_that_it_has_not_seen() {
+    let (_cluster, mut client) = serving();
+    let issue = |client: &mut Client, ids: &[String], code: &str, life: u64, step: u128, lookups: u32| {
+        client
+            .call(
+                "issueAll",
+                json!({"ids": ids, "code": code, "life": life, "step": step, "lookups": lookups}),
+            )
+            .ok()
+    };
+    let mut took = Duration::ZERO;
+    for round in 0..8 {
+        let (ids, mut quick) =
+            (Vec::from_iter((0..300).map(|id| format!("{round}/{id}"))), client.stranger());
+        let began = Instant::now();
+        let was_first = std::thread::scope(|scope| {
+            let slow = scope.spawn(|| issue(&mut client, &ids, "slow", 600_000, 0, 1000));
+            std::thread::sleep(Duration::from_millis(30));
+            // One or another is due whenever the slow request is saved.
+            issue(&mut quick, &ids, "quick", 0, took.as_millis() / 150, 0);
+            std::thread::sleep(Duration::from_millis(100));
+            !slow.is_finished()
+        });
+        took = began.elapsed();
+        std::thread::sleep(Duration::from_millis(500));
+        let codes = client.call("read", json!({"ids": ids})).ok();
+        assert!(!was_first || codes == json!(vec!["slow"; 300]), "{codes}");
+    }
+}
+
+#[test]
+fn slow_guarded_renewals_are_saved_once_each_beside_quick_ones() {
+    let (_cluster, client) = serving();
+    let counts = together(6, |index| {
+        let (mut client, (calls, lookups)) = (client.stranger(), if index < 2 { (4, 300) } else { (50, 0) });
+        let hit = |_| client.call("slowHit", json!({"id": "ada", "lookups": lookups})).ok().as_u64().unwrap();
+        Vec::from_iter((0..calls).map(hit))
+    });
+    let mut counts = counts.concat();
+    counts.sort();
+    assert_eq!(counts, Vec::from_iter(1..=208));
 }

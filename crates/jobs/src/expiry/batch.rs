@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use hence_lattice::{Family, Op, Text, Write};
 use uuid::Uuid;
 
-use super::Queued;
-use super::dates::{self, Dates, Editor};
+use super::dates::{Dates, Editor};
+use super::{Expiry, Reading};
 use crate::queue::Field;
 use crate::{Hidden, Now};
 
@@ -14,7 +14,7 @@ pub struct Batch {
     app: Text,
     jobs: Family,
     /// Each key's last field.
-    keys: BTreeMap<Uuid, (u64, Queued)>,
+    keys: BTreeMap<Uuid, (u64, Expiry)>,
     removals: Vec<Write>,
 }
 
@@ -25,8 +25,8 @@ impl Batch {
             serde_json::from_str(arguments).unwrap_or_default();
         let (jobs, mut keys, mut removals) = (Hidden::Jobs.family(app), BTreeMap::new(), Vec::new());
         for (name, json) in fields {
-            if let (Some(field), Ok(queued)) = (Field::parse(&name), serde_json::from_str::<Queued>(&json)) {
-                keys.insert(queued.key.job(), (field.at, queued));
+            if let (Some(field), Ok(key)) = (Field::parse(&name), serde_json::from_str::<Expiry>(&json)) {
+                keys.insert(key.job(), (field.at, key));
             }
             let op = Op::AssignField(name, None);
             removals.push(Write { family: jobs, op, ids: [bucket.clone()].into() });
@@ -34,24 +34,25 @@ impl Batch {
         Batch { app: app.into(), jobs, keys, removals }
     }
 
-    /// Where the keys' dates are.
-    pub fn to_read(&self) -> (Family, Vec<Text>) {
-        (self.jobs, self.keys.keys().copied().map(dates::id).collect())
+    pub fn reading(&self) -> Reading {
+        Reading::new(self.keys.keys().copied())
     }
 
-    /// Takes those dates, in the same order, as they are in a view with the snapshot `now.time`.
-    pub fn conclude(self, dates: &[Dates], now: Now) -> Vec<Write> {
+    /// Takes what that has given in a view with the snapshot `now.time`. `None` if the batch must be tried again later.
+    pub fn conclude(self, dates: &[Dates], now: Now) -> Option<Vec<Write>> {
         assert_eq!(dates.len(), self.keys.len(), "a key's dates have not been read");
         let Batch { app, jobs, keys, removals: mut writes } = self;
-        for ((job, (at, queued)), dates) in keys.into_iter().zip(dates) {
-            let mut editor = Editor { jobs, job, key: &queued.key, writes: &mut writes };
+        for ((job, (at, key)), dates) in keys.into_iter().zip(dates) {
+            let mut editor = Editor { jobs, job, key: &key, writes: &mut writes };
             match dates.latest() {
+                Some(date) if date.at == at && date.may_clear(now) => editor.expire(&app, dates),
                 // The date that counts may have lost its own field to an earlier batch, when a later one counted.
-                Some(date) if date.at != at || now.time < date.fence(now) => editor.put_field(date),
-                None if queued.entry.is_some() => {}
-                _ => editor.expire(&app, dates),
+                Some(date) if !date.is_old => editor.put_field(date),
+                // To put it back could undo a concurrent clear.
+                Some(date) if date.at == at => return None,
+                _ => {}
             }
         }
-        writes
+        Some(writes)
     }
 }

@@ -11,8 +11,8 @@ use hence_lattice::{Family, Op, Text, Write};
 use hence_wire::map::Declaration;
 use uuid::Uuid;
 
-use super::Expiry;
 use super::dates::{self, Date, Dates, Editor, Entry};
+use super::{Expiry, FRESH, Reading};
 use crate::lead::{FOREIGN, SNAPSHOT_LAG};
 use crate::queue::{Bucket, Field};
 use crate::{Hidden, Now};
@@ -20,14 +20,18 @@ use crate::{Hidden, Now};
 /// Two executors' dates differ by less than so many milliseconds.
 const SKEW: u64 = 2000;
 /// After a downtime a fence may be an hour behind its date. Requests that see such a lead keep to the date instead. So one
-/// that sees at least `SURE_LEAD` may clear the key `SETTLED` after it, in milliseconds, if its snapshot is fresh.
+/// that sees at least `SURE_LEAD` may clear the key `SURE_AFTER` after it, in milliseconds, if its snapshot is fresh.
 const SURE_LEAD: i64 = 28_000;
-const SETTLED: u64 = 5000;
+const SURE_AFTER: u64 = 5000;
 /// A hold doubles each time that the dates are read, and leaves time for each key, and each record that must be saved first.
 const FIRST_HOLD: Duration = Duration::from_millis(50);
 const HOLD_A_KEY: Duration = Duration::from_micros(20);
 const MAX_DOUBLINGS: u32 = 7;
 const HOLD_A_RECORD: Duration = Duration::from_millis(20);
+/// So many such records are saved one by one, and read by reference. More are sent at once, and read in a snapshot.
+pub const RECORDS_IN_TURN: usize = 8;
+/// Where snapshots lag, a hold is longer by up to this, so that later requests see it in time to use it too.
+const HOLD_FOR_LAG: Duration = Duration::from_millis(500);
 
 /// What a request does to one key.
 struct Change {
@@ -49,6 +53,9 @@ pub struct Changes {
     ran: Now,
     /// How often the dates have been read.
     reads: u32,
+    /// The cluster time at which an attempt last missed its fence, and the latest that is known to have come.
+    missed_at: Time,
+    reached: Time,
     /// Whether a key has expired under the function.
     is_stale: bool,
 }
@@ -106,15 +113,34 @@ impl Changes {
             }
             true
         });
-        Changes { app: app.into(), jobs, keys, ran, reads: 0, is_stale: false }
+        Changes {
+            app: app.into(),
+            jobs,
+            keys,
+            ran,
+            reads: 0,
+            missed_at: Time::ZERO,
+            reached: Time::ZERO,
+            is_stale: false,
+        }
     }
 
-    /// Where the keys' dates are.
-    pub fn to_read(&self) -> (Family, Vec<Text>) {
-        (self.jobs, self.keys.keys().copied().map(dates::id).collect())
+    pub fn reading(&self) -> Reading {
+        Reading::new(self.keys.keys().copied())
     }
 
-    /// Takes those dates, in the same order, as they are in a view with the snapshot `now.time`. If the function may not
+    /// Notes that an attempt has come to its ledger only at this time, which is past its fence.
+    pub fn miss_fence(&mut self, time: Time) {
+        self.missed_at = time;
+        self.hear(time);
+    }
+
+    /// Notes that the next attempt will be stamped above this time.
+    pub fn hear(&mut self, time: Time) {
+        self.reached = self.reached.max(time);
+    }
+
+    /// Takes what its reading has given in a view with the snapshot `now.time`. If the function may not
     /// run again, its writes follow any expiry that it has missed.
     pub fn conclude(&mut self, dates: &[Dates], now: Now, may_run_again: bool) -> Conclusion {
         assert_eq!(dates.len(), self.keys.len(), "a key's dates have not been read");
@@ -131,6 +157,7 @@ impl Changes {
         let rows = Vec::from_iter(self.keys.iter().zip(dates));
         self.expire_first(&rows, now)
             .or_else(|| (self.is_stale && may_run_again).then_some(Conclusion::RunAgain))
+            .or_else(|| self.await_missed_dates(&rows, now))
             .or_else(|| self.gain_time(&rows, now))
             .unwrap_or_else(|| Conclusion::Save(self.own_writes(&rows, now)))
     }
@@ -141,11 +168,12 @@ impl Changes {
         for &(key @ (&job, change), dates) in rows {
             let Some(date) = dates.latest().filter(|&date| change.follows(date, self.ran)) else { continue };
             let fence = date.fence(now);
-            let settled = now.time + Duration::from_millis((date.at + SETTLED).saturating_sub(now.date));
+            let sure = now.time + Duration::from_millis((date.at + SURE_AFTER).saturating_sub(now.date));
             let from = match now.lead_ms() >= SURE_LEAD {
-                true => fence.min(settled.max(date.held_until(now))),
+                true => fence.min(sure.max(date.hold)),
                 false => fence,
             };
+            let from = from.max(date.settles);
             if now.time < from {
                 return Some(Conclusion::Wait(from));
             }
@@ -158,51 +186,70 @@ impl Changes {
         (!first.is_empty()).then_some(Conclusion::First(first))
     }
 
+    /// A request that has come too late for a date does not put that off.
+    fn await_missed_dates(&self, rows: &[Row], now: Now) -> Option<Conclusion> {
+        let deadlines =
+            rows.iter().filter_map(|&(key, dates)| Some(deadline(key.1.races(dates, self.ran)?, now)));
+        deadlines.filter(|&time| now.time < time && time <= self.missed_at).max().map(Conclusion::Wait)
+    }
+
     /// If a fence has passed, a batch may be on its way to clear that key. This comes before it, and holds the keys whose
     /// fences are next.
     fn gain_time(&self, rows: &[Row], now: Now) -> Option<Conclusion> {
+        let present = now.time.max(self.reached);
         let within = |time: Duration| {
-            let dated =
-                rows.iter().filter_map(|&(key, dates)| Some((key, dates, key.1.races(dates, self.ran)?)));
-            dated.filter(move |&(.., date)| deadline(date, now) <= now.time + time)
+            rows.iter().filter(move |row| self.fence(row, now).is_some_and(|fence| fence <= present + time))
         };
         let hold = (FIRST_HOLD + HOLD_A_KEY * rows.len() as u32) * (1 << self.reads.min(MAX_DOUBLINGS));
         within(if self.reads > 2 { hold / 8 } else { Duration::ZERO }).next()?;
-        let hold = (hold + HOLD_A_RECORD * within(hold).count() as u32).min(FOREIGN / 2);
+        let for_records = HOLD_A_RECORD * within(hold).count().min(RECORDS_IN_TURN) as u32;
+        let hold = (hold + for_records + HOLD_FOR_LAG.min(2 * present.since(now.time))).min(FOREIGN / 2);
         let mut first = BTreeMap::<_, Fenced>::new();
-        for (key, dates, date) in within(hold) {
+        for &(key, dates) in within(hold) {
             let record = first.entry(Bucket::of_expiry(*key.0).guard()).or_default();
             let mut editor = self.editor(key, &mut record.writes);
-            match date.has_come(now) && date.fence(now) <= now.time {
+            match key.1.races(dates, self.ran).is_some_and(|date| date.has_come(now) && date.may_clear(now)) {
                 true => editor.expire(&self.app, dates),
-                false => editor.hold(date, now.time + hold),
+                false => editor.hold(dates.hold.max(present + hold)),
             }
         }
         Some(Conclusion::First(first))
     }
 
+    /// Until this cluster time nobody clears the key without having seen the request, if that matters to it.
+    fn fence(&self, &((_, change), dates): &Row, now: Now) -> Option<Time> {
+        let for_seen = change.races(dates, self.ran).map(|date| deadline(date, now));
+        let for_unseen = change.asks.map(|_| now.time + FRESH);
+        Some(for_seen.into_iter().chain(for_unseen).min()?.max(dates.hold))
+    }
+
     fn own_writes(&self, rows: &[Row], now: Now) -> Fenced {
+        let fence = rows.iter().filter_map(|row| self.fence(row, now)).min();
+        assert!(fence.is_none_or(|fence| fence > now.time), "a request relies on a fence that has passed");
+        let settles = fence.unwrap_or_default() + FRESH;
         let cleared = Vec::from_iter(self.keys.iter().filter(|(_, it)| it.clears).map(|(&job, _)| job));
         let mut writes = Vec::from_iter((!cleared.is_empty()).then(|| dates::forget(self.jobs, cleared)));
-        let mut deadlines = Vec::new();
         for &(key @ (_, change), dates) in rows {
             let mut editor = self.editor(key, &mut writes);
             let kept = dates.latest().filter(|&date| change.keeps(date, self.ran));
-            for date in dates.all().filter(|date| kept.is_none_or(|kept| kept.at != date.at)) {
-                match change.clears {
+            for date in dates.all().filter(|date| date.is_old || kept.is_none_or(|kept| kept.at != date.at)) {
+                match change.clears || date.is_old {
                     true => editor.write_field(date, None),
                     false => editor.remove(date),
                 }
             }
-            // One that is kept is written again, as a plain clear may be saved just before this.
-            let entry = Entry { asked: self.ran.date, lead: self.ran.lead() };
-            if let Some(date) = kept.or(change.asks.map(|at| Date { at, entry, hold: None })) {
-                editor.put(date);
+            let Some(at) = kept.map(|date| date.at).or(change.asks) else { continue };
+            match kept.filter(|date| !date.is_old) {
+                // It is written again, as a plain clear may be saved just before this.
+                Some(date) => editor.put(Date { entry: Entry { settles, ..date.entry }, ..date }),
+                None => {
+                    editor.put(Date::new(at, Entry { asked: self.ran.date, lead: self.ran.lead(), settles }))
+                }
             }
-            deadlines.extend(change.races(dates, self.ran).map(|date| deadline(date, now)));
+            if kept.is_none() || dates.settles.is_none() {
+                editor.settle_at(settles);
+            }
         }
-        let fence = deadlines.into_iter().min();
-        assert!(fence.is_none_or(|fence| fence > now.time), "a request relies on a fence that has passed");
         Fenced { writes, fence }
     }
 
@@ -211,10 +258,10 @@ impl Changes {
     }
 }
 
-/// Until this cluster time, nobody clears the key for that date.
+/// Until this cluster time, nobody clears the key for that date, even with no hold.
 fn deadline(date: Date, now: Now) -> Time {
     let by_date = (now.lead().ms > 0).then(|| now.lead().soonest(date.at) + SNAPSHOT_LAG);
-    by_date.into_iter().fold(date.fence(now), Time::min).max(date.held_until(now))
+    by_date.into_iter().fold(Date { hold: Time::ZERO, ..date }.fence(now), Time::min)
 }
 
 impl Change {

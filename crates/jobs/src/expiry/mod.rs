@@ -10,21 +10,30 @@
 //! A date has a **fence**, in cluster time. Such a request is stamped at or below the fence, or else reads the dates again, and
 //! a batch clears the key only on a snapshot at or above it. A request that needs more time first saves a **hold**, which
 //! moves the fence. See [`Changes`].
+//!
+//! Invariant: **so is a request that gives a date, even if it has not seen the one that clears the key.** It is stamped within
+//! [`FRESH`] of the snapshot at which it read the dates, or within a hold. Any date that it missed was stamped above that
+//! snapshot, and **settles** no sooner than `FRESH` after its stamp. A key is cleared only on a snapshot at which it has.
 
 mod batch;
 mod changes;
 mod dates;
+mod holds;
+mod reading;
 #[cfg(test)]
 mod tests;
 
+use std::time::Duration;
+
 pub use batch::Batch;
-pub use changes::{Changes, Conclusion, Fenced};
+pub use changes::{Changes, Conclusion, Fenced, RECORDS_IN_TURN};
+pub use dates::Dates;
 use dates::{Date, Entry};
-pub use dates::{Dates, is_dates_id};
 use hence_causal::{Time, rules};
 use hence_lattice::{Family, Kind, Op, Text, Write};
 use hence_wire::map::NodeId;
 use hence_wire::message::dispatch::{Action, Progress, Task};
+pub use reading::Reading;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -36,6 +45,8 @@ const FUNCTION: &str = "family.clear";
 /// The most expiries in a batch, and about the most bytes.
 pub const MAX_BATCH: usize = 1000;
 const MAX_BATCH_BYTES: usize = 256 << 10;
+/// Well above a snapshot's usual age at a commit. A date that is given less than twice this before it comes is late by the rest.
+pub const FRESH: Duration = Duration::from_millis(150);
 /// The starter that is reported of a batch which saved nothing, as another had come first.
 pub const OUTRUN: NodeId = NodeId::MAX;
 
@@ -54,8 +65,9 @@ struct Queued {
     key: Expiry,
     /// `None` if it is from before keys had [`Dates`].
     entry: Option<Entry>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    hold: Option<Time>,
+    /// A hint for dispatchers: the key is held, or has not settled, until then.
+    #[serde(default)]
+    hold: Time,
 }
 
 impl Expiry {
@@ -67,7 +79,7 @@ impl Expiry {
     /// Stands for a `clear` with a date among a function's writes, until [`Changes::take`] takes it out.
     pub(crate) fn write(&self, jobs: Family, at: u64) -> Write {
         let job = self.job();
-        Bucket::of_expiry(job).write(jobs, Field { at, job, step: 0 }, Some(crate::to_json(self)))
+        Bucket::of_old_expiry(job).write(jobs, Field { at, job, step: 0 }, Some(crate::to_json(self)))
     }
 
     /// The key and the field's name, if a write to an app's jobs sets an expiry.
@@ -92,7 +104,8 @@ pub fn is_of(family: &str, json: &str) -> bool {
 pub fn ripe(at: u64, json: &str, now: Now) -> Time {
     match serde_json::from_str(json) {
         Ok(Queued { entry: Some(entry), hold, .. }) => {
-            entry.lead.ripe(at, now).max(Date { at, entry, hold }.fence(now))
+            let date = Date { hold: dates::if_own(hold, now.time), ..Date::new(at, entry) };
+            entry.lead.ripe(at, now).max(date.fence(now))
         }
         _ => Time::from_millis(at),
     }

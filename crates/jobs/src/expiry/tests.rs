@@ -57,12 +57,16 @@ impl Data {
         self.jobs.get(id).into_iter().flatten().map(|(name, json)| (&**name, &**json)).collect()
     }
 
-    fn read(&self, (_, ids): (Family, Vec<Text>)) -> Vec<Dates> {
-        ids.iter().map(|id| Dates::parse(self.fields(id))).collect()
+    fn read(&self, mut reading: Reading, now: Now) -> Vec<Dates> {
+        let dates = reading.go_on(now.time, |id, visit| {
+            self.fields(id).into_iter().for_each(|(name, json)| visit(name, json));
+            true
+        });
+        dates.unwrap()
     }
 
     fn conclude(&self, request: &mut Request, now: Now) -> Conclusion {
-        let mut conclusion = request.changes.conclude(&self.read(request.changes.to_read()), now, true);
+        let mut conclusion = request.changes.conclude(&self.read(request.changes.reading(), now), now, true);
         if let Conclusion::Save(record) = &mut conclusion {
             record.writes.extend(request.writes.clone());
         }
@@ -95,23 +99,29 @@ impl Data {
         first.into_values().for_each(|record| self.apply(record.writes));
     }
 
-    /// Takes the fields that a dispatcher would, and returns what is left of the adds.
-    fn sweep(&mut self, now: Now) -> usize {
-        let bucket = Bucket::of_expiry(key().job());
+    /// The writes of a batch of the fields that a dispatcher would take.
+    fn batch(&self, bucket: Bucket, now: Now) -> Vec<Write> {
         let is_due = |at, json| at <= now.date && ripe(at, json, now) <= now.time;
         let due =
             self.fields(&bucket.id()).into_iter().filter(|it| is_due(Field::parse(it.0).unwrap().at, it.1));
         let (.., task) = batch(bucket, due, now.time);
         let batch = Batch::parse(&task.arguments, APP);
-        let dates = self.read(batch.to_read());
-        self.apply(batch.conclude(&dates, now));
+        let dates = self.read(batch.reading(), now);
+        batch.conclude(&dates, now).unwrap_or_default()
+    }
+
+    /// Saves such batches, and returns what is left of the adds.
+    fn sweep(&mut self, now: Now) -> usize {
+        for bucket in [Bucket::of_old_expiry(key().job()), Bucket::of_expiry(key().job())] {
+            self.apply(self.batch(bucket, now));
+        }
         self.adds
     }
 }
 
 fn expiring_at_1000() -> Data {
     let mut data = Data::default();
-    assert_eq!(data.call(Some(1000), 0), None);
+    assert_eq!(data.call(Some(1000), 0), Some(150));
     data
 }
 
@@ -119,7 +129,7 @@ fn expiring_at_1000() -> Data {
 fn another_date_or_a_clear_replaces_a_date_if_it_is_saved_by_then() {
     for (at, left) in [(Some(2000), [2, 2, 0]), (Some(500), [0, 0, 0]), (None, [1, 1, 1])] {
         let mut data = expiring_at_1000();
-        assert_eq!(data.call(at, 100), Some(1000));
+        assert_eq!(data.call(at, 100), Some(if at.is_some() { 250 } else { 1000 }));
         assert_eq!([500, 1000, 2000].map(|date| data.sweep(Now::at(date))), left);
     }
 }
@@ -141,7 +151,7 @@ fn a_late_repeat_runs_again_unless_the_key_has_a_later_date() {
     assert_eq!(data.sweep(Now::at(1000)), 0);
     assert!(matches!(data.conclude(&mut alone, Now::at(1001)), Conclusion::RunAgain));
     data.call(Some(9000), 1001);
-    assert_eq!(data.save(data.conclude(&mut late, Now::at(1002))), Some(9000));
+    assert_eq!(data.save(data.conclude(&mut late, Now::at(1002))), Some(1152));
     assert_eq!([1010, 8999, 9000].map(|date| data.sweep(Now::at(date))), [2, 2, 0]);
 }
 
@@ -189,7 +199,8 @@ fn after_a_downtime_no_key_is_cleared_while_a_renewal_may_be_on_its_way() {
     let after = |time: u64| Now { date: time + 60_000, ..Now::at(time) };
     let mut data = Data::default();
     data.call(Some(70_000), 0);
-    assert_eq!(data.clone().save(data.run(Some(90_000), after(9999))), Some(11_000));
+    let fences = [Some(90_000), None].map(|at| data.clone().save(data.run(at, after(9999))));
+    assert_eq!(fences, [Some(10_149), Some(11_000)]);
     assert!(
         matches!(data.run(Some(90_000), after(10_001)), Conclusion::Wait(time) if time.as_millis() == 15_000)
     );
@@ -231,8 +242,7 @@ fn an_expiry_from_before_keys_had_dates_clears_its_key_unless_that_has_been_rene
 }
 
 #[test]
-#[should_panic(expected = "the cancelled date has cleared it")]
-fn known_issue_an_expiry_from_before_keys_had_dates_outlives_a_clear() {
+fn an_expiry_from_before_keys_had_dates_does_not_outlive_a_clear() {
     let mut data = Data::default();
     data.apply(vec![key().write(Hidden::Jobs.family(APP), 1000)]);
     data.call(Some(2000), 400);
@@ -250,14 +260,68 @@ fn known_issue_a_renewal_through_a_gateway_that_started_under_fast_clocks_clears
 }
 
 #[test]
-#[should_panic(expected = "the later date is wiped")]
-fn known_issue_a_batch_wipes_a_concurrent_request_that_is_saved_after_its_read() {
-    let slow = Data::default().run(Some(9000), Now::at(0));
-    let (mut data, now, bucket) = (expiring_at_1000(), Now::at(1000), Bucket::of_expiry(key().job()));
-    let (.., task) = batch(bucket, data.fields(&bucket.id()).into_iter(), now.time);
-    let batch = Batch::parse(&task.arguments, APP);
-    let dates = data.read(batch.to_read());
-    assert_eq!(data.save(slow), None);
-    data.apply(batch.conclude(&dates, now));
-    assert!(data.adds > 0, "the later date is wiped");
+fn a_batch_sees_every_concurrent_request_that_keeps_to_its_fence() {
+    // The slow request has seen no date, or one that is far off. The quick one is stamped just above its snapshot.
+    for before in [None, Some(5000)] {
+        for at in [0, 1000, 1001, 1100, 1149, 1150, 2000] {
+            let mut data = Data::default();
+            data.call(before, 0);
+            let (quick, slow) = (data.run(Some(at), Now::at(851)), data.run(Some(9000), Now::at(1000)));
+            data.save(quick);
+            let fence =
+                data.clone().save(slow).expect("it may be saved between a batch's read and its record");
+            assert!(data.sweep(Now::at(fence - 1)) > 0, "the later date is wiped at {at}");
+        }
+    }
+}
+
+#[test]
+fn a_request_waits_for_a_date_to_settle_before_it_has_the_key_cleared() {
+    let mut data = Data::default();
+    data.call(Some(1000), 990);
+    assert!(
+        matches!(data.run(Some(2000), Now::at(1010)), Conclusion::Wait(time) if time.as_millis() == 1290)
+    );
+}
+
+#[test]
+fn a_repeat_puts_off_its_date_only_if_it_brings_that_back() {
+    for (is_cleared, left) in [(false, [0, 0]), (true, [2, 0])] {
+        let mut data = expiring_at_1000();
+        let repeat = data.run(Some(1000), Now::at(990));
+        if is_cleared {
+            data.call(None, 990);
+        }
+        data.save(repeat);
+        assert_eq!([1149, 1150].map(|date| data.sweep(Now::at(date))), left);
+    }
+}
+
+#[test]
+fn a_request_whose_snapshots_stand_still_holds_its_key_against_any_date() {
+    let (mut data, now) = (Data::default(), Now::at(0));
+    let mut request = Request::new(Some(9000), now);
+    data.conclude(&mut request, now);
+    request.changes.miss_fence(Time::from_millis(3000));
+    data.save_first(data.conclude(&mut request, now));
+    let fence = data.clone().save(data.conclude(&mut request, now)).unwrap();
+    assert!(fence > 3000);
+    data.call(None, 2000);
+    data.call(Some(2001), 2000);
+    assert_eq!([fence - 1, fence + 150].map(|date| data.sweep(Now::at(date))), [2, 0]);
+}
+
+#[test]
+fn an_expiry_from_before_keys_had_dates_is_fenced_held_and_cancelled_like_any_other() {
+    let mut data = Data::default();
+    data.apply(vec![on_counter(Op::Add(Count::default())), key().write(Hidden::Jobs.family(APP), 1000)]);
+    let mut held = data.clone();
+    held.save_first(held.run(Some(2000), Now { date: 990, ..Now::at(1000) }));
+    assert_eq!([1001, 1200].map(|date| held.sweep(Now::at(date))), [1, 0]);
+    let mut repeated = data.clone();
+    repeated.call(Some(1000), 500);
+    assert_eq!([999, 1000].map(|date| repeated.sweep(Now::at(date))), [2, 0]);
+    assert_eq!(data.call(None, 500), Some(1000));
+    assert_eq!(data.sweep(Now::at(1000)), 1);
+    assert!([data, repeated].iter().flat_map(|it| it.jobs.values()).all(BTreeMap::is_empty));
 }
