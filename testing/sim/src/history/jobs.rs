@@ -60,6 +60,8 @@ pub struct Jobs {
     pub throwers: BTreeSet<Text>,
     /// Whether each record put or removed a field.
     pub fields: BTreeSet<(Stamp, Bucket, Field, bool)>,
+    /// The records that hold keys back from expiring.
+    holds: BTreeSet<Stamp>,
     /// Each field's value, which says what cluster time it waits for beside its date.
     values: BTreeMap<Field, Text>,
     timer_states: BTreeMap<Stamp, timer::State>,
@@ -82,6 +84,7 @@ impl Jobs {
             reports: BTreeMap::new(),
             throwers: BTreeSet::new(),
             fields: BTreeSet::new(),
+            holds: BTreeSet::new(),
             values: BTreeMap::new(),
             timer_states: BTreeMap::new(),
             date: Time::ZERO,
@@ -119,6 +122,9 @@ impl Jobs {
                 Op::Assign(Some(json)) if write.family == timers => {
                     self.timer_states.extend(timer::State::parse(json).map(|state| (stamp, state)));
                 }
+                Op::AssignField(..) if write.family == jobs && write.ids[0].starts_with("@$") => {
+                    _ = self.holds.insert(stamp)
+                }
                 Op::AssignField(name, job) if write.family == jobs => {
                     let place = Bucket::with_id(&write.ids[0]).zip(Field::parse(name));
                     match job.as_deref().and_then(Stored::parse) {
@@ -138,9 +144,12 @@ impl Jobs {
         }
     }
 
-    /// Of every record that makes a job or takes a step.
+    /// Of every record that makes a job, takes a step or holds a key.
     pub fn stamps(&self) -> impl Iterator<Item = Stamp> {
-        self.fields.iter().map(|&(stamp, ..)| stamp).chain(self.timer_states.keys().copied())
+        self.fields
+            .iter()
+            .map(|&(stamp, ..)| stamp)
+            .chain(self.timer_states.keys().chain(&self.holds).copied())
     }
 
     pub fn stored(&self) -> BTreeSet<(Bucket, Field)> {
@@ -173,6 +182,7 @@ impl Jobs {
         self.stamped.clear();
         self.orders.clear();
         self.clears.retain(|(stamp, _)| stamp.time() <= cut);
+        self.holds.retain(|stamp| stamp.time() <= cut);
         self.reports.retain(|stamp, _| stamp.time() <= cut);
         self.fields.retain(|(stamp, ..)| stamp.time() <= cut);
         self.timer_states.retain(|stamp, _| stamp.time() <= cut);
