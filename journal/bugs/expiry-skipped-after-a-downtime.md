@@ -8,4 +8,8 @@
 
 **Tests.** `a_key_whose_date_passed_in_a_downtime_is_cleared_before_it_is_renewed`, and those of `jobs/src/lead.rs`.
 
-**Cost.** A gateway that starts under fast clocks takes them for a downtime. A key that is renewed through it, and whose old date those clocks have passed, is cleared first.
+**It brought a loss.** A gateway that started under fast clocks took them for a downtime. A key that was renewed through it, and whose old date those clocks had passed, was cleared first.
+Now heartbeats and pulses carry a jump, so it is known for as long as any role that knows of it runs (`nodes_that_start_under_fast_clocks_do_not_take_them_for_a_downtime`).
+If every process stops and starts under fast clocks, their disks and clocks are just what a downtime would leave, so nothing can tell the two apart.
+
+**Cost.** One role that has wrongly seen a jump, within a receipt's life of a downtime, makes all renewals wait for cluster time as dispatchers do.

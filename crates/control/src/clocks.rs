@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use hence_causal::Time;
-use hence_wire::message::control::{DateBounds, Report};
+use hence_wire::Moment;
+use hence_wire::message::control::{DateBounds, Jump, Report};
 
 /// Wall clocks this close to each other agree.
 const AGREEMENT: Duration = Duration::from_secs(60);
@@ -106,6 +107,27 @@ impl<'a> Clocks<'a> {
                  down. ctx.now() follows them, so check that they are right",
                 offset(median, cluster_time)
             ));
+        }
+    }
+}
+
+/// Sees a jump in the dates that this controller gives, as roles take some heartbeats to tell of it.
+#[derive(Default)]
+pub struct JumpWatch {
+    last: Option<(Time, Moment)>,
+    pub seen: Option<(Jump, Moment)>,
+}
+
+impl JumpWatch {
+    /// A change while a jump `is_known` may be its correction.
+    pub fn note(&mut self, date: Time, closed: Time, is_known: bool, now: Moment) {
+        if date > Time::ZERO
+            && let Some((last, given)) = self.last.replace((date, now))
+        {
+            let from = last + now.since(given);
+            if !is_known && distance(from, date) > Jump::LEAST {
+                self.seen = Some((Jump { at: closed, from }, now));
+            }
         }
     }
 }

@@ -315,6 +315,7 @@ impl ControllerState {
         let is_cut_off = self.controllers_up(now).count() < self.majority();
         self.pulse.wall =
             if is_cut_off { Time::ZERO } else { self.liveness.wall(map, self.pulse.closed, now) };
+        self.pulse.jump = self.liveness.jump(self.pulse.wall, self.pulse.closed, now);
         self.pulse.date_bounds = self.liveness.date_bounds(map, now);
         self.pulse_taken = now;
         self.history.forget_silent_witnesses(now);

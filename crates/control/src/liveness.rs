@@ -7,10 +7,10 @@ use hence_causal::Time;
 use hence_wire::cadence::HEARTBEAT;
 use hence_wire::map::{Map, NodeId, Role};
 use hence_wire::message::admin::RoleStatus;
-use hence_wire::message::control::{DateBounds, Detail, Heartbeat};
+use hence_wire::message::control::{DateBounds, Detail, Heartbeat, Jump};
 use hence_wire::{Moment, Peer};
 
-use crate::clocks::{self, Clocks, Reading};
+use crate::clocks::{self, Clocks, JumpWatch, Reading};
 use crate::placement::{StoreReport, Stores};
 
 /// A role that has missed this many heartbeats is down.
@@ -50,6 +50,7 @@ pub struct Liveness {
     /// When this controller started or woke from a pause. It cannot tell who was silent before.
     listening_since: Moment,
     periods: Periods,
+    jump_watch: JumpWatch,
     /// Since when each of these nodes' agents has been heard without its cache server.
     cacheless: BTreeMap<NodeId, Moment>,
 }
@@ -78,6 +79,7 @@ impl Liveness {
             node_roles: BTreeMap::new(),
             listening_since: now,
             periods: Periods::of(map),
+            jump_watch: JumpWatch::default(),
             cacheless: BTreeMap::new(),
         }
     }
@@ -239,6 +241,19 @@ impl Liveness {
         let will_do = |wait| median == Time::ZERO && now.since(self.listening_since) >= wait;
         let likeliest = || clocks.likeliest().filter(|_| will_do(WAIT_FOR_LAST_CLOCKS));
         clocks.unanimous().filter(|_| will_do(SHORT_WAIT_FOR_CLOCKS)).or_else(likeliest).unwrap_or(median)
+    }
+
+    /// Takes the `date` that this controller now gives, and returns the first jump that it or any role has lately known of.
+    pub fn jump(&mut self, date: Time, closed: Time, now: Moment) -> Option<Jump> {
+        let first = |own: Option<(Jump, Moment)>| {
+            let told = self.node_roles.values().filter_map(|it| Some((it.heartbeat.jump?, it.heard)));
+            let recent = told.chain(own).filter(|&(_, heard)| now.since(heard) <= WAIT_FOR_CLOCKS);
+            recent
+                .map(|(jump, heard)| Jump { from: jump.from + now.since(heard), ..jump })
+                .min_by_key(|jump| jump.at)
+        };
+        self.jump_watch.note(date, closed, first(self.jump_watch.seen).is_some(), now);
+        first(self.jump_watch.seen)
     }
 
     fn has_a_vote(&self, node: NodeId, role: Role, now: Moment) -> bool {

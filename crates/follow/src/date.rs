@@ -11,11 +11,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hence_causal::Time;
-use hence_wire::message::control::{DateBounds, Pulse};
+use hence_wire::message::control::{DateBounds, Jump, Pulse};
 use hence_wire::{Moment, Peer};
-
-/// Cluster time follows no larger change of the date at once.
-const JUMP: Duration = Duration::from_secs(30);
 
 /// A date, and when it was heard.
 #[derive(Clone, Copy)]
@@ -56,6 +53,10 @@ impl Date {
         self.median.map(|median| median.at(now))
     }
 
+    pub fn jump(&self, now: Moment) -> Option<Jump> {
+        Some(Jump { at: self.jumped?, from: self.settled?.at(now) })
+    }
+
     /// Bounds on the date, from wall clocks that were all read after `moment`, if there are any yet.
     pub fn bounds_since(&self, moment: Moment, now: Moment) -> Option<DateBounds> {
         let newest = self.bounds.filter(|newest| newest.read_after > moment)?;
@@ -87,6 +88,12 @@ impl Date {
         dates.sort_unstable();
         self.median = Some(Reading { date: dates[dates.len() / 2], heard: now });
         let median = dates[dates.len() / 2];
+        // A pulse that has waited through a freeze tells of a date that has gone on since.
+        if let Some(Jump { at, from }) =
+            pulse.jump.filter(|_| self.jumped.is_none() && now.since(pulse.asked) < Jump::LEAST / 3)
+        {
+            (self.settled, self.jumped) = (Some(Reading { date: from, heard: now }), Some(at));
+        }
         match self.settled.is_none_or(|settled| agree(median, settled.at(now))) || agree(median, pulse.closed)
         {
             true => (self.settled, self.jumped) = (self.median, None),
@@ -96,7 +103,7 @@ impl Date {
 }
 
 fn agree(one: Time, other: Time) -> bool {
-    one.since(other).max(other.since(one)) <= JUMP
+    one.since(other).max(other.since(one)) <= Jump::LEAST
 }
 
 #[cfg(test)]
@@ -134,6 +141,17 @@ mod tests {
         assert!(date.jumped.is_some());
         date.hear(Peer::Caller(1), &Pulse { closed: NEW, ..pulse(NEW, Moment(0)) }, LIFE, Moment(0));
         assert!(date.jumped.is_none());
+    }
+
+    #[test]
+    fn a_role_that_starts_after_a_jump_is_told_of_it_until_it_is_put_back() {
+        let (jump, mut date) = (after(&[(1, OLD), (1, NEW)]).jump(Moment(0)), Date::default());
+        for (wall, jump, has_jumped) in
+            [(NEW, None, false), (NEW, jump, true), (NEW, None, true), (OLD, jump, false), (OLD, jump, false)]
+        {
+            date.hear(Peer::Caller(1), &Pulse { jump, ..pulse(wall, Moment(0)) }, LIFE, Moment(0));
+            assert_eq!(date.jumped.is_some(), has_jumped);
+        }
     }
 
     #[test]

@@ -110,6 +110,27 @@ fn a_key_whose_date_passed_in_a_downtime_is_cleared_before_it_is_renewed() {
 }
 
 #[test]
+fn nodes_that_start_under_fast_clocks_do_not_take_them_for_a_downtime() {
+    let mut it = Clocked::serving(APP, "");
+    it.call("keep", "");
+    it.set_clock(FORTY_DAYS);
+    for (role, kept) in [("gateway", 2), ("controller", 3), ("gateway", 4)] {
+        for node in it.cluster.nodes(role) {
+            node.kill();
+            eventually("it is down", || {
+                it.cluster.nodes(role).iter().all(|up| up.id != node.id).then_some(())
+            });
+            let mut start = it.cluster.command(&format!("node start {}", node.id));
+            it.hardware.attach(&mut start);
+            succeeds(&mut start);
+            it.cluster.wait_until_whole();
+        }
+        it.call("keep", "");
+        assert_eq!(it.count("kept"), kept, "it is cleared before its date");
+    }
+}
+
+#[test]
 fn a_timer_goes_on_once_fast_clocks_are_corrected() {
     let mut it = Clocked::serving(&[APP, TIMER].concat(), "");
     for ahead in [0, FORTY_DAYS, 0] {

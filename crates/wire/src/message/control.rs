@@ -116,6 +116,7 @@ pub struct Heartbeat {
     /// That map's [era](crate::ballot::Ballot::era). Versions can be compared only within one.
     pub era: u64,
     pub wall: Time,
+    pub jump: Option<Jump>,
     /// When it was sent, by the sender's clock. The pulse that answers it says this back.
     pub sent: crate::Moment,
     /// A moment that the receiving controller's own clock had passed when `wall` was read. It tells the
@@ -124,6 +125,21 @@ pub struct Heartbeat {
     /// The controller whose pulse it goes by. A gateway gets its rosters from that one alone.
     pub guide: Option<crate::Address>,
     pub report: Report,
+}
+
+/// A jump of the date that has been neither put back nor taken up by cluster time. A role that starts later must be told of
+/// it, or would take it for a downtime.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Jump {
+    /// In cluster time.
+    pub at: Time,
+    /// About what the date would be now without it.
+    pub from: Time,
+}
+
+impl Jump {
+    /// Cluster time follows no larger change of the date at once.
+    pub const LEAST: Duration = Duration::from_secs(30);
 }
 
 /// What a role tells controllers about itself.
@@ -310,6 +326,8 @@ pub struct Pulse {
     pub is_slow: bool,
     /// The median of the machines' wall clocks, which may jump either way. Zero if it is not known.
     pub wall: Time,
+    /// The first that any role has told of.
+    pub jump: Option<Jump>,
     /// When the heartbeat that this answers was sent. `wall` was read between then and the pulse's arrival.
     pub asked: crate::Moment,
     /// When this was sent, by the controller's clock.
