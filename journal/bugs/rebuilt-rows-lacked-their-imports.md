@@ -6,8 +6,10 @@
 
 **Cause.** Imported rows have provisional stamps, which a list of imports resolves. A copy took that list from its source's manifest, and rebuilt rows have no manifest.
 
-**Fix.** A copy also takes the list from the rows that it reads. A restore believes a map that says an import was done before the cut, for backups of clusters that an earlier build restored. Such clusters' stores still lack the list.
+**Fix.** A copy also takes the list from the rows that it reads. A restore believes a map that says an import was done before the cut, for backups of clusters that an earlier build restored. As it opens, a store also takes from the map the imports that it does not list.
 
-**Test.** `a_named_import_is_still_done_after_two_restores`, `a_late_remove_spares_what_was_imported_after_a_repair_too`.
+**What is left.** A restore needs no more: its new secret shuts out every token from before its cut. After an earlier release's repair, a token can be older than an import that the map has since forgotten, as it keeps 33. That release kept the time nowhere else, so no store can know whether the token saw the import. Any guess either undoes the import or skips a remove that should count.
+
+**Test.** `a_named_import_is_still_done_after_two_restores`, `a_late_remove_spares_what_was_imported_after_a_repair_too`, `stores_that_an_earlier_release_repaired_learn…`.
 
 **Cost.** None.

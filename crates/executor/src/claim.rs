@@ -22,7 +22,7 @@ pub fn claim(namespace: &str, key: &IdempotencyKey, job: &Job) -> Claim {
     let counted =
         |name: u128| hash(&[&name.to_le_bytes(), &moves.to_le_bytes()[..if *moves < 256 { 1 } else { 4 }]]);
     match key {
-        IdempotencyKey::Client { key, sent } => {
+        IdempotencyKey::Client { key, sent, .. } => {
             let (app, guard) = (namespace.as_bytes(), &scope.guard.unwrap_or(0).to_le_bytes());
             let name = match scope.caller.scope() {
                 Some(user) => hash(&[app, guard, key.as_bytes(), user.as_bytes()]),
@@ -48,6 +48,12 @@ pub fn claim(namespace: &str, key: &IdempotencyKey, job: &Job) -> Claim {
             issued: Issued::After(*floor),
         },
     }
+}
+
+/// See [`Terms::marks`](hence_wire::message::append::Terms::marks).
+pub fn marks(namespace: &str, key: &IdempotencyKey, job: &Job) -> Vec<u128> {
+    let IdempotencyKey::Client { former, .. } = key else { return Vec::new() };
+    former.iter().map(|former| Claim::mark(namespace, claim(former, key, job).key)).collect()
 }
 
 fn unkeyed_fingerprint(function: &str, arguments: &str) -> u64 {

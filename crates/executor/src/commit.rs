@@ -262,6 +262,7 @@ pub fn attempt(
     let is_undecided = writes.iter().any(old_tokens::is_undecided);
     let has_run_under_guard =
         job.scope.guard.is_some() && job.step.as_ref().is_none_or(|it| it.action.runs_function());
+    let mut question = question(job, key, programs);
     Some(Attempt {
         barrier: job.run.barrier && matches!(outcome, Outcome::Returned(_)),
         only_asks: retired.is_some() || is_undecided,
@@ -274,9 +275,9 @@ pub fn attempt(
             code: has_run_under_guard.then(|| (programs.app.clone(), job.scope.code)),
             computes_guards: has_run_under_guard
                 && job.run.manifest.as_ref().is_some_and(|it| it.computes_guards()),
-            ..Terms::default()
+            ..std::mem::take(&mut question.terms)
         },
-        ..question(job, key, programs)
+        ..question
     })
 }
 
@@ -318,7 +319,10 @@ fn question(job: &Job, key: &IdempotencyKey, programs: &Programs) -> Attempt {
         view: job.scope.view.clone(),
         barrier: false,
         only_asks: true,
-        terms: Default::default(),
+        terms: Terms {
+            marks: claim::marks(programs.namespace(job.scope.code), key, job),
+            ..Terms::default()
+        },
         rerun_within: None,
         link: None,
         writes: Vec::new(),
@@ -347,12 +351,8 @@ pub fn question_after_move(job: &mut Job, refusal: Refusal, programs: &Programs)
     job.follow_move(guard, &refused.outcome);
     job.run.refusal_of_move = Some(refusal);
     let RootKind::Request { key: Some(key), .. } = &job.root.kind else { return None };
-    Some(Attempt {
-        claim: claim::claim(programs.namespace(job.scope.code), key, job),
-        guard: Some(claim::app_guard(programs.namespace(job.scope.code), guard)),
-        only_asks: true,
-        ..without_writes(&refused)
-    })
+    let guard = Some(claim::app_guard(programs.namespace(job.scope.code), guard));
+    Some(Attempt { guard, view: refused.view.clone(), ..question(job, key, programs) })
 }
 
 /// What an attempt that was saved at `stamp` has settled, and its record if any request can read that.

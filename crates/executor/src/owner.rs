@@ -3,7 +3,7 @@
 //! This is part of the disk format.
 
 use hence_jobs::hash;
-use hence_wire::message::append::Claim;
+use hence_wire::message::append::{Claim, Issued};
 
 /// The first bits of a fingerprint that names its owner. One of an earlier release has them only by chance.
 const MARK: u64 = 0xa5c3;
@@ -20,24 +20,31 @@ pub(crate) fn sign(namespace: &str, claim: Claim) -> Claim {
     }
 }
 
-/// False if the claim of a client's key says that it is another app's.
-pub fn may_own(namespace: &str, claim: &Claim) -> bool {
-    claim.fingerprint >> 48 != MARK || claim.fingerprint >> 32 == upper_half(namespace, claim.key)
+/// The claims of clients' keys that do not say that they are another app's, of some that one ledger has saved in this order.
+pub fn possibly_own(namespace: &str, claims: impl Iterator<Item = Claim>) -> impl Iterator<Item = Claim> {
+    let is_a_clients =
+        |it: &Claim| it.is_a_request() && matches!(it.issued, Issued::Dated(_) | Issued::Undated { .. });
+    let claims = Vec::from_iter(claims.filter(is_a_clients));
+    // Up to one past the last that lacks the mark, any that has it may have it by chance.
+    let unsure = claims.iter().rposition(|it| it.fingerprint >> 48 != MARK).map_or(0, |last| last + 2);
+    let may_own = move |(index, it): &(usize, Claim)| {
+        *index < unsure || it.fingerprint >> 32 == upper_half(namespace, it.key)
+    };
+    claims.into_iter().enumerate().filter(may_own).map(|(_, claim)| claim)
 }
 
 #[cfg(test)]
 mod tests {
-    use hence_wire::message::append::Issued;
-
     use super::*;
 
+    fn claim(key: u128, fingerprint: u64) -> Claim {
+        Claim { key, fingerprint, issued: Issued::Undated { sent: Default::default() } }
+    }
+
     #[test]
-    #[should_panic(expected = "is taken for another app's")]
-    fn known_issue_an_export_lists_a_few_of_other_apps_keys() {
-        let claim = |key| sign("shop", Claim { key, fingerprint: 1, issued: Issued::Unknown });
-        assert!(
-            !(0..1_000_000).any(|key| may_own("catalog", &claim(key))),
-            "a key is taken for another app's"
-        );
+    fn an_earlier_releases_key_that_has_the_mark_by_chance_is_not_left_out() {
+        let earlier = [claim(0, MARK << 48), claim(1, 1), claim(2, MARK << 48)];
+        let later = [sign("shop", claim(3, 1)), sign("catalog", claim(4, 1))];
+        assert!(possibly_own("catalog", earlier.into_iter().chain(later)).map(|it| it.key).eq([0, 1, 2, 4]));
     }
 }

@@ -209,7 +209,11 @@ impl Directory {
             maybe_seen: if is_mutation { maybe_seen } else { Time::ZERO },
             token,
             key: is_mutation.then(|| match call.key {
-                Some(key) => IdempotencyKey::Client { key: key.into(), sent: Time::ZERO },
+                Some(key) => IdempotencyKey::Client {
+                    key: key.into(),
+                    sent: Time::ZERO,
+                    former: app.retired.namespaces.clone(),
+                },
                 None => IdempotencyKey::Gateway { nonce: nonce(), floor: Time::ZERO },
             }),
             retired: retired.filter(|_| is_mutation).cloned(),

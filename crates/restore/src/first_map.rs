@@ -18,6 +18,8 @@ pub fn first_map(empty: Map, plan: &Plan, rows: &Rebuild, restoring: Restoring) 
     apps.values_mut().for_each(|app| app.jobs_paused |= hence_jobs::are_used_by(app) && rules::holds(686));
     // No request of earlier code can reach the new ledgers.
     apps.values_mut().for_each(|app| app.retired.guard_change = None);
+    // The map's versions begin again, and a later retirement must not pass for one of these.
+    apps.values_mut().flat_map(|app| app.retired.mutations.values_mut()).for_each(|it| it.version = 0);
     // A deletion is unfinished unless the cut has its last record, and the map may be a little ahead of the cut.
     let mut deletions = plan.map.deletions.clone();
     if rules::holds(881) {

@@ -37,7 +37,7 @@ pub fn with_call(function: &str, arguments: &str, io: &mut Outbox) -> Executor {
 pub fn with_key(key: &str, function: &str, arguments: &str, io: &mut Outbox) -> Executor {
     let mut executor = start(APP, Limits::default(), io);
     let request = Request {
-        key: Some(IdempotencyKey::Client { key: key.into(), sent: Time::ZERO }),
+        key: Some(IdempotencyKey::Client { key: key.into(), sent: Time::ZERO, former: Vec::new() }),
         arguments: arguments.into(),
         caller: Caller { user: None, is_end_user: true },
         ..query(1, function)
@@ -161,7 +161,8 @@ fn a_retry_that_has_a_receipt_does_not_wait_for_a_turn() {
     let (io, ledger) = (&mut Outbox::default(), Peer::At(address(20)));
     let mut executor = start(APP, Limits::default(), io);
     let request = |id: u64, function| {
-        let key = Some(IdempotencyKey::Client { key: id.to_string().into(), sent: Time::ZERO });
+        let key =
+            Some(IdempotencyKey::Client { key: id.to_string().into(), sent: Time::ZERO, former: Vec::new() });
         Invoke::Request(Request { key, ..query(id, function) }).into()
     };
     let mut deliver = |from, message, io: &mut Outbox| {

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hence_causal::Time;
+use hence_lattice::Text;
 use hence_store::import::BadLine;
 use hence_wire::map::Role;
 use hence_wire::message::admin::Edit;
@@ -23,6 +24,7 @@ use crate::terminal::wait;
 const START: &[u8] = br#"{"exported""#;
 /// A later date is refused, as nothing can undo it, and no dated key would be taken until it had come.
 const MAX_AHEAD: Duration = Duration::from_secs(60);
+const MAX_NAMESPACE_BYTES: usize = 256;
 pub const LEDGERS_HEAR_WITHIN: Duration = Duration::from_secs(60);
 
 #[derive(Deserialize)]
@@ -31,15 +33,17 @@ struct Header {
     exported: u64,
     #[serde(default)]
     used: Vec<UsedKey>,
+    #[serde(default)]
+    apps: Vec<Text>,
 }
 
-/// The latest date in an import's input, in Unix milliseconds. Parsers raise it, and the command acts on it.
+/// The latest date in an import's input, in Unix milliseconds. Its reader raises it, and the command acts on it.
 #[derive(Default)]
 pub struct ExportDate {
     read: AtomicU64,
     applied: AtomicU64,
-    /// Those that have been read, and have no receipts yet.
-    used: Mutex<Vec<UsedKey>>,
+    /// Those whose keys have no receipts yet.
+    used: Mutex<Vec<Header>>,
 }
 
 impl ExportDate {
@@ -52,7 +56,10 @@ impl ExportDate {
                 let bad = |why| BadLine { index: memchr::memchr_iter(b'\n', before).count() as u64, why };
                 let header = parse_header(&rest[..end]).map_err(bad)?;
                 self.read.fetch_max(header.exported, SeqCst);
-                self.used.lock().expect("a panic aborts").extend(header.used);
+                self.used
+                    .lock()
+                    .expect("a panic aborts")
+                    .extend(Some(header).filter(|it| !it.used.is_empty()));
                 rest[..end].fill(b' ');
             }
         }
@@ -66,9 +73,11 @@ impl ExportDate {
     }
 
     /// Returns once every member of every ledger refuses the keys from before the dates that have been read.
-    pub fn expire_keys(&self, cluster: &Cluster) -> Result<()> {
-        // The lock holds the parsers back meanwhile.
-        used_keys::save(cluster, self.used.lock().expect("a panic aborts").drain(..).as_slice())?;
+    pub fn expire_keys(&self, cluster: &Cluster, app: &str) -> Result<()> {
+        // The lock holds the reading back meanwhile.
+        for Header { used, apps, .. } in self.used.lock().expect("a panic aborts").drain(..) {
+            used_keys::save(cluster, app, &used, &apps)?;
+        }
         let date = self.read.load(SeqCst);
         if date <= self.applied.load(SeqCst) {
             return Ok(());
@@ -96,6 +105,9 @@ fn parse_header(line: &[u8]) -> Result<Header, String> {
         .map_err(|_| r#"an export's first line is {"exported":N}, with N in Unix milliseconds"#)?;
     if header.exported > (hence_net::wall() + MAX_AHEAD).as_millis() {
         return Err("this export is dated in the future: check the clocks of both machines".into());
+    }
+    if header.apps.iter().any(|name| name.len() > MAX_NAMESPACE_BYTES) {
+        return Err("this names no app that can have been exported".into());
     }
     Ok(header)
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
+use std::sync::mpsc::{Receiver, Sender, SyncSender, TryRecvError, channel, sync_channel};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -100,6 +100,7 @@ impl Import {
         let (read, began) = (Arc::new(Counts::default()), Instant::now());
         let mut progress = Progress { bar: spinner("Importing"), read: &read, total_bytes, shown: began };
         let (export, jobs) = (Arc::new(ExportDate::default()), Arc::new(JobsCheck::default()));
+        let (tell_end, ends) = channel();
         let input = |waker| Files {
             paths: self.files.clone().into(),
             may_read: true,
@@ -109,6 +110,7 @@ impl Import {
             read: read.clone(),
             export: export.clone(),
             jobs: jobs.clone(),
+            tell_end,
             parsed: Vec::new(),
             taken: 0,
         };
@@ -117,7 +119,7 @@ impl Import {
             |importer| {
                 progress.show(|| importer.activity());
                 if let Err(error) =
-                    export.expire_keys(cluster).and_then(|()| jobs.make_if_wanted(cluster, &app))
+                    export.expire_keys(cluster, &app).and_then(|()| jobs.make_if_wanted(cluster, &app))
                 {
                     return Some(Err(error));
                 }
@@ -137,14 +139,14 @@ impl Import {
 
         // An app refuses the jobs that it has imported already, before their input has been read to its end.
         if let Some((Err(ImportError::Input(_)), _)) = ended
-            && jobs.has_met_jobs()
-            && total_bytes.is_some()
+            && jobs.has_refused()
             && !self.again
             && parts == 1
             && let map = cluster.controllers_map()?
             && let Some(import) = map.import.as_ref().filter(|it| it.app == app && it.name == repeats.name)
+            && let Ok(end) = ends.recv()
         {
-            match repeats.is_done(&map, end_of(&self.files)?, None) {
+            match repeats.is_done(&map, end, None) {
                 Ok(false) => {}
                 verdict => ended = abort_repeat(cluster, import.id, verdict).map(|()| None)?,
             }
@@ -192,20 +194,6 @@ fn abort_repeat(cluster: &Cluster, id: Time, verdict: Result<bool>) -> Result<()
         Err(fault) if !fault.is::<Refusal>() => Err(fault),
         verdict => abort(cluster, id).and(verdict.map(drop)),
     }
-}
-
-/// Hashes the files as an import of them does.
-fn end_of(paths: &[PathBuf]) -> Result<Position> {
-    let mut end = Position::default();
-    for path in paths {
-        cut(path, &Counts::default(), |mut text| {
-            // Lines with a bad header have never been imported, so their hash does not matter.
-            _ = ExportDate::default().take_headers(&mut text.bytes);
-            end = Batch::skip(&text.bytes).end(end);
-            true
-        })?;
-    }
-    Ok(end)
 }
 
 /// Returns once no request can miss an import that is done.
@@ -267,6 +255,8 @@ struct Files {
     read: Arc<Counts>,
     export: Arc<ExportDate>,
     jobs: Arc<JobsCheck>,
+    /// Gets the position at which the input ends, each time that it has been read through.
+    tell_end: Sender<Position>,
     /// What each parser has made. Dropping these ends the threads.
     parsed: Vec<Receiver<Result<Batch, String>>>,
     taken: usize,
@@ -290,11 +280,9 @@ impl Input for Files {
         self.taken = 0;
         let start_parser = |_| {
             let ((give, texts), (deliver, batches)) = (sync_channel(1), sync_channel(1));
-            let (schema, export, waker) = (schema.clone(), self.export.clone(), self.waker.clone());
-            let jobs = self.jobs.clone();
+            let (schema, jobs, waker) = (schema.clone(), self.jobs.clone(), self.waker.clone());
             std::thread::spawn(move || {
-                let parsed =
-                    texts.into_iter().map(|text: Result<Text, String>| text?.parse(&schema, &export, &jobs));
+                let parsed = texts.into_iter().map(|text: Result<Text, String>| text?.parse(&schema, &jobs));
                 parsed.map_while(|batch| deliver.send(batch).ok()).for_each(|()| waker.wake());
                 drop(deliver);
                 waker.wake();
@@ -304,19 +292,32 @@ impl Input for Files {
         let parsers: Vec<SyncSender<_>>;
         (parsers, self.parsed) = (0..self.threads).map(start_parser).unzip();
         let (paths, read) = (self.paths.clone(), self.read.clone());
+        let (export, jobs, tell_end) = (self.export.clone(), self.jobs.clone(), self.tell_end.clone());
         std::thread::spawn(move || {
-            let mut dealt = 0;
-            let mut deal = |text: Result<Text, String>| {
-                let text = text.map(|text| Text { is_skipped: dealt < skipped as usize, ..text });
-                dealt += 1;
-                parsers[(dealt - 1) % parsers.len()].send(text).is_ok()
-            };
+            let mut end = Position::default();
+            let deal = |at: Position, text| parsers[at.batches as usize % parsers.len()].send(text).is_ok();
             for path in paths.iter() {
-                if let Err(error) = cut(path, &read, |text| deal(Ok(text))) {
-                    deal(Err(format!("cannot read {}: {error}", path.display())));
-                    break;
+                let outcome = cut(path, &read, |mut text| {
+                    if let Err(bad) = export.take_headers(&mut text.bytes) {
+                        deal(end, Err(text.explain(bad)));
+                        return false;
+                    }
+                    let start = end;
+                    end = Batch::skip(&text.bytes).end(start);
+                    // If its jobs are refused, only its end tells whether it is a repeat.
+                    deal(start, Ok(Text { is_skipped: start.batches < skipped, ..text }))
+                        || jobs.has_refused()
+                });
+                match outcome {
+                    Ok(true) => {}
+                    Ok(false) => return,
+                    Err(error) => {
+                        deal(end, Err(format!("cannot read {}: {error}", path.display())));
+                        return;
+                    }
                 }
             }
+            _ = tell_end.send(end);
         });
         true
     }
@@ -338,8 +339,8 @@ impl Input for Files {
     }
 }
 
-/// Gives `take` a file's batches until it returns false.
-fn cut(path: &Path, read: &Counts, mut take: impl FnMut(Text) -> bool) -> io::Result<()> {
+/// Gives `take` a file's batches until it returns false. Returns whether it has had them all.
+fn cut(path: &Path, read: &Counts, mut take: impl FnMut(Text) -> bool) -> io::Result<bool> {
     let (file, source): (String, Box<dyn Read>) = match path.to_str() {
         Some("-") => ("standard input".into(), Box::new(io::stdin())),
         _ => (path.display().to_string(), Box::new(File::open(path)?)),
@@ -362,25 +363,26 @@ fn cut(path: &Path, read: &Counts, mut take: impl FnMut(Text) -> bool) -> io::Re
                 _ => {}
             }
         }
-        let Some((_, rest)) = bytes.split_last() else { return Ok(()) };
+        let Some((_, rest)) = bytes.split_last() else { return Ok(true) };
         let lines = 1 + memchr::memchr_iter(b'\n', rest).count() as u64;
         read.lines.fetch_add(lines, Relaxed);
         read.bytes.fetch_add(bytes.len() as u64, Relaxed);
         if !take(Text { bytes, file: file.clone(), first_line, is_skipped: false }) {
-            return Ok(());
+            return Ok(false);
         }
         first_line += lines;
     }
 }
 
 impl Text {
-    fn parse(mut self, schema: &Schema, export: &ExportDate, jobs: &JobsCheck) -> Result<Batch, String> {
-        let explain =
-            |BadLine { index, why }| format!("{}, line {}: {why}", self.file, self.first_line + index);
-        export.take_headers(&mut self.bytes).map_err(explain)?;
+    fn explain(&self, BadLine { index, why }: BadLine) -> String {
+        format!("{}, line {}: {why}", self.file, self.first_line + index)
+    }
+
+    fn parse(self, schema: &Schema, jobs: &JobsCheck) -> Result<Batch, String> {
         if self.is_skipped {
             return Ok(Batch::skip(&self.bytes));
         }
-        jobs.parse(&self.bytes, schema).map_err(explain)
+        jobs.parse(&self.bytes, schema).map_err(|bad| self.explain(bad))
     }
 }

@@ -36,12 +36,19 @@ struct Allowed {
 #[derive(Default)]
 pub struct JobsCheck {
     is_wanted: AtomicBool,
+    has_refused: AtomicBool,
     allowed: OnceLock<Option<Allowed>>,
 }
 
 impl JobsCheck {
     /// Blocks at a line of jobs or timers until the check has been made.
     pub fn parse(&self, text: &[u8], schema: &Schema) -> Result<Batch, BadLine> {
+        let note =
+            |bad: &BadLine| _ = self.has_refused.fetch_or([REFUSAL, REPEAT].contains(&&*bad.why), SeqCst);
+        self.parse_allowed(text, schema).inspect_err(note)
+    }
+
+    fn parse_allowed(&self, text: &[u8], schema: &Schema) -> Result<Batch, BadLine> {
         let mut without_jobs = schema.clone();
         Hidden::ALL.iter().for_each(|hidden| without_jobs.refuse(hidden.name(), REFUSAL));
         let parsed = Batch::parse(text, &without_jobs);
@@ -57,8 +64,8 @@ impl JobsCheck {
         Batch::parse(text, &schema)
     }
 
-    pub fn has_met_jobs(&self) -> bool {
-        self.is_wanted.load(SeqCst)
+    pub fn has_refused(&self) -> bool {
+        self.has_refused.load(SeqCst)
     }
 
     fn await_check(&self) -> Option<&Allowed> {

@@ -79,8 +79,7 @@ fn an_import_spends_no_key_of_another_app_and_leaves_those_that_its_own_has_used
 }
 
 #[test]
-#[should_panic(expected = "it is applied again")]
-fn known_issue_an_undated_key_counts_as_new_in_a_successor_that_imports_its_export() {
+fn an_undated_key_stays_used_in_a_successor_that_imports_its_export() {
     let (cluster, mut client) = Cluster::serving_with("--storage 3 --request-limit-s 3");
     assert_eq!(add(&mut client, "order-1042"), 200);
     cluster.run("export contract out");
@@ -88,4 +87,26 @@ fn known_issue_an_undated_key_counts_as_new_in_a_successor_that_imports_its_expo
     let mut client = cluster.deploy_contract();
     cluster.run("import contract out/used-keys.jsonl");
     assert_eq!(add(&mut client, "order-1042"), 410, "it is applied again");
+}
+
+#[test]
+fn used_keys_follow_an_app_through_other_names_and_reach_no_app_of_its_old_name() {
+    let [(old, mut client), (new, mut namesake)] =
+        [(); 2].map(|()| Cluster::serving_with("--storage 3 --ledgers 3"));
+    let code = "import { counter, mutation } from 'hence';
+        const total = counter('total');
+        export const write = mutation((ctx) => total.add(ctx, 'a', 1));";
+    let keys = Vec::from_iter((0..12).map(|it| format!("order-{it}")));
+    keys.iter().for_each(|key| assert_eq!(add(&mut client, key), 200));
+    old.run("export contract out");
+    let mut file = old.scratch.path().join("out/used-keys.jsonl");
+    for name in ["second", "third"] {
+        let mut client = new.deploy(&new.write_app(name, code));
+        succeeds(new.command(&format!("import {name}")).arg(file));
+        keys.iter().for_each(|key| assert_eq!(add(&mut client, key), 410));
+        assert_eq!(add(&mut client, name), 200);
+        new.run(&format!("export {name} {name}-out"));
+        file = new.scratch.path().join(format!("{name}-out/used-keys.jsonl"));
+    }
+    keys.iter().for_each(|key| assert_eq!(add(&mut namesake, key), 200));
 }

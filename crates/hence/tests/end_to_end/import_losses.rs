@@ -234,12 +234,36 @@ fn an_import_with_jobs_that_is_run_again_has_nothing_left_to_do() {
     assert!(cluster.refuses("import copy --abort").contains("no import"));
 }
 
-/// An import's versions are told apart by the ledger's bits of one stamp.
 #[test]
-#[should_panic(expected = "up to 4096 versions")]
-fn known_issue_a_key_with_very_many_versions_cannot_be_imported() {
+fn an_import_with_jobs_that_is_piped_again_has_nothing_left_to_do() {
+    let (cluster, ..) = with_exported_job();
+    let path = cluster.scratch.path().join("lines");
+    let padding = format!("{}\n", " ".repeat(1 << 20)).repeat(40);
+    fs::write(&path, fs::read_to_string(&path).unwrap() + &padding).unwrap();
+    let pipe = || {
+        crate::harness::succeeds(
+            cluster.command("import copy - --threads 1").stdin(fs::File::open(&path).unwrap()),
+        )
+    };
+    pipe();
+    assert!(pipe().contains("Nothing is left to do"));
+}
+
+#[test]
+fn a_key_with_very_many_versions_is_imported_and_replaced_only_by_who_saw_it() {
     let (cluster, _) = serving();
-    let line = json!({"family": "drafts", "id": "a", "value": Vec::from_iter(0..4200)});
+    let source = "import { mutation, query, versions } from 'hence';
+        const drafts = versions('drafts');
+        export const put = mutation((ctx, value) => drafts.put(ctx, 'a', value, { onlySeen: true }));
+        export const get = query((ctx) => drafts.get(ctx, 'a'));";
+    let mut client = cluster.deploy(&cluster.write_app("many", source));
+    assert_eq!(client.call("get", json!({})).ok(), json!([]));
+    let line = json!({"family": "drafts", "id": "a", "value": Vec::from_iter(0..9000)});
     fs::write(cluster.scratch.path().join("lines"), line.to_string()).unwrap();
-    cluster.run("import app lines");
+    cluster.run("import many lines");
+    for (value, expected) in [(9000, 0..9001), (9001, 9001..9002)] {
+        client.call("put", json!(value)).ok();
+        assert!(client.call("get", json!({})).ok() == json!(Vec::from_iter(expected)));
+        cluster.run("verify");
+    }
 }

@@ -83,6 +83,11 @@ impl PendingBatch {
             assert_rule!(3, receipt.time <= replica.marks().saved, "a receipt's attempt is not saved");
             return Ok(Decision::Now(repeat(claim, receipt)));
         }
+        for &key in &attempt.terms.marks {
+            if replica.receipts.of_claim(&Claim { key, ..*claim }, cx.files)?.is_some() {
+                return Ok(Decision::Now(Verdict::OutcomeUnknown));
+            }
+        }
         let horizon = replica.marks().horizon;
         let expiry =
             expiry::may_be_forgotten(claim.issued, &horizon, retention, cx).then(|| match claim.issued {

@@ -75,11 +75,13 @@ struct SecondAppendix {
     roster_checksums: BTreeMap<u64, u64>,
 }
 
-/// It is there only while a deletion's rows are set aside.
+/// It is there only while it has anything to say.
 #[derive(Default, Serialize, Deserialize)]
 struct FourthAppendix {
     /// For each entry of `set_aside`.
     deletions: Vec<Option<Time>>,
+    /// Those of `staging`.
+    missing: Vec<ListedSetAside>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,6 +102,9 @@ struct ListedStaging {
     runs: Vec<ListedRun>,
     prepared: ListedRun,
     prepared_spans: Spans,
+    /// The manifest has these in its fourth appendix.
+    #[serde(skip)]
+    missing: Vec<ListedSetAside>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -124,6 +129,7 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
         runs: staging.runs.iter().map(run).collect(),
         prepared: run(&staging.prepared),
         prepared_spans: staging.prepared_spans.clone(),
+        missing: Vec::new(),
     };
     let set_aside = |kept: &SetAside| ListedSetAside {
         spans: kept.spans.clone(),
@@ -160,10 +166,11 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
     let mut bytes = Vec::new();
     let deletions = Vec::from_iter(manifest.set_aside.iter().map(|kept| kept.deletion));
     let body = (FORMAT, manifest, appendix, second);
-    if deletions.iter().any(Option::is_some) {
+    let missing = Vec::from_iter(version.staging.iter().flat_map(|it| &it.missing).map(set_aside));
+    if deletions.iter().any(Option::is_some) || !missing.is_empty() {
         put_twice(
             &mut bytes,
-            &(body, ThirdAppendix::default(), FourthAppendix { deletions }),
+            &(body, ThirdAppendix::default(), FourthAppendix { deletions, missing }),
             0,
             shared.sector,
         );
@@ -192,7 +199,8 @@ fn rosters(version: &Version) -> BTreeMap<u64, Roster> {
 /// The claims on all the files that a version needs, by number.
 pub fn claims(version: &Version) -> BTreeMap<u64, &Arc<Claim>> {
     let files = version.all_tables().flat_map(|table| table.blob_files.iter().chain([&table.file]));
-    let claims = files.map(|file| &file.claim).chain(version.set_aside.iter().flat_map(|kept| &kept.files));
+    let closed = version.set_aside.iter().chain(version.staging.iter().flat_map(|it| &it.missing));
+    let claims = files.map(|file| &file.claim).chain(closed.flat_map(|kept| &kept.files));
     claims.map(|claim| (claim.number, claim)).collect()
 }
 
@@ -243,10 +251,7 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
         imports: manifest.imports,
         ..Version::default()
     };
-    for ListedSetAside { spans, base, runs, files, deletion } in manifest.set_aside {
-        let files = files.into_iter().map(|number| opener.claim(number)).collect();
-        version.set_aside.push(SetAside { spans, base, deletion, runs, files });
-    }
+    version.set_aside = manifest.set_aside.into_iter().map(|kept| opener.set_aside(kept)).collect();
     let addresses = BTreeMap::from_iter(manifest.tables.iter().map(|address| (address.number, *address)));
     let close = |run: &ListedRun| -> ClosedRun {
         run.slices.iter().filter_map(|(number, span, ..)| Some((*addresses.get(number)?, *span))).collect()
@@ -254,7 +259,24 @@ pub fn load(shared: &Shared) -> Result<(Version, Option<Damage>)> {
     let runs = Vec::from_iter(manifest.runs.iter().map(close));
     let mut lost = Vec::new();
     version.runs = manifest.runs.into_iter().map(|run| run.open(&tables, &mut lost)).collect();
-    version.staging = manifest.staging.map(|staging| staging.open(&tables));
+    version.staging = manifest.staging.map(|mut staging| {
+        let mut closed = close(&staging.prepared);
+        closed.retain(|(table, _)| !tables.contains_key(&table.number));
+        if !closed.is_empty() {
+            let (spans, files) = (closed.iter().map(|(_, span)| *span).collect(), Vec::new());
+            staging.missing.push(ListedSetAside {
+                spans,
+                base: None,
+                runs: vec![closed],
+                files,
+                deletion: None,
+            });
+        }
+        // Any file may hold their blobs.
+        let keeping_all = |kept| ListedSetAside { files: numbers.iter().copied().collect(), ..kept };
+        let missing = staging.missing.drain(..).map(|kept| opener.set_aside(keeping_all(kept))).collect();
+        staging.open(&tables, missing)
+    });
 
     let all = Spans::from(Span::ALL);
     let listed =
@@ -323,7 +345,10 @@ fn decode(body: &[u8]) -> Option<(Manifest, Appendix, SecondAppendix, ThirdAppen
     let (first, rest) = appendix(rest)?;
     let (second, rest) = appendix(rest)?;
     let (third, rest) = appendix(rest)?;
-    let (FourthAppendix { deletions }, rest) = appendix(rest)?;
+    let (FourthAppendix { deletions, missing }, rest) = appendix(rest)?;
+    if let Some(staging) = &mut manifest.staging {
+        staging.missing = missing;
+    }
     manifest.set_aside.iter_mut().zip(deletions).for_each(|(kept, deletion)| kept.deletion = deletion);
     rest.is_empty().then_some((manifest, first, second, third))
 }
@@ -393,16 +418,18 @@ impl ListedRun {
 }
 
 impl ListedStaging {
-    /// Whatever has lost a table counts as never staged.
-    fn open(self, tables: &BTreeMap<u64, Arc<Table>>) -> Staging {
+    /// Whatever has lost a table counts as never staged, unless it is among the `missing` and comes back.
+    fn open(self, tables: &BTreeMap<u64, Arc<Table>>, missing: Vec<SetAside>) -> Staging {
         let mut lost = Vec::new();
         let prepared = self.prepared.open(tables, &mut lost);
         let prepared_spans = self.prepared_spans.difference(&lost.iter().map(|(_, span)| *span).collect());
         let runs = self.runs.into_iter().map(|run| run.open(tables, &mut lost)).collect();
         let mut staging =
-            Staging { import: self.import, progress: self.progress, runs, prepared, prepared_spans };
+            Staging { import: self.import, progress: self.progress, runs, prepared, prepared_spans, missing };
         if !lost.is_empty() {
-            tracing::warn!("a table of an import cannot be opened, so its lines must be sent again");
+            tracing::warn!(
+                "a table of an import cannot be opened, so it must be put back, or its lines sent again"
+            );
             staging.forget_unprepared();
         }
         staging
@@ -425,6 +452,19 @@ impl Opener<'_> {
             claim
         };
         self.claims.entry(number).or_insert_with(listed).clone()
+    }
+
+    fn set_aside(
+        &mut self,
+        ListedSetAside { spans, base, runs, files, deletion }: ListedSetAside,
+    ) -> SetAside {
+        SetAside {
+            spans,
+            base,
+            deletion,
+            runs,
+            files: files.into_iter().map(|number| self.claim(number)).collect(),
+        }
     }
 
     /// `None` if the file is missing.

@@ -8,8 +8,14 @@ use hence_lattice::spans::Spans;
 use hence_wire::message::control::Imported;
 use serde::{Deserialize, Serialize};
 
-use super::version::Run;
+use super::set_aside::SetAside;
+use super::version::{Run, Slice};
 use crate::import::Progress;
+
+/// A key's imported versions differ in their stamps' ledgers. Each further page of them is this much later, which is
+/// more than any id in milliseconds. The last page is in 2005.
+const PAGE_MICROS: u64 = 1 << 43;
+const MAX_PAGES: u64 = 128;
 
 /// The runs of an import that has no record yet. No read looks at them.
 #[derive(Clone)]
@@ -23,13 +29,22 @@ pub struct Staging {
     /// It has all the import's rows in `prepared_spans`.
     pub prepared: Arc<Run>,
     pub prepared_spans: Spans,
+    /// Prepared rows whose files did not open at a start. The store may have voted for them, and they may be put back.
+    pub missing: Vec<SetAside>,
 }
 
 impl Staging {
     /// An import of which nothing has come yet.
     pub fn new(import: Time, run_id: u64) -> Staging {
-        let (progress, runs, prepared_spans) = Default::default();
-        Staging { import, progress, runs, prepared: Arc::new(Run::new(run_id, Vec::new())), prepared_spans }
+        let (progress, runs, prepared_spans, missing) = Default::default();
+        Staging {
+            import,
+            progress,
+            runs,
+            prepared: Arc::new(Run::new(run_id, Vec::new())),
+            prepared_spans,
+            missing,
+        }
     }
 
     /// Takes `spans` out of the chosen runs of lines, and drops those that become empty.
@@ -42,13 +57,32 @@ impl Staging {
 
     /// The spans of which it has anything.
     pub fn occupied(&self) -> Spans {
-        self.progress.values().fold(self.prepared_spans.clone(), |all, part| all.union(&part.begun()))
+        self.progress
+            .values()
+            .fold(self.prepared_spans.union(&self.missing_spans()), |all, part| all.union(&part.begun()))
+    }
+
+    /// The spans of the rows that are missing.
+    pub fn missing_spans(&self) -> Spans {
+        self.missing.iter().flat_map(|it| it.spans.iter()).collect()
+    }
+
+    /// Takes `slices` as all of the import's rows in `spans`.
+    pub fn add_prepared(&mut self, spans: &Spans, slices: Vec<Slice>) {
+        self.replace(spans, slices);
+        self.prepared_spans = self.prepared_spans.union(spans);
+    }
+
+    fn replace(&mut self, spans: &Spans, prepared: Vec<Slice>) {
+        self.remove(spans, |_| true);
+        Arc::make_mut(&mut self.prepared).replace(spans, prepared);
+        self.missing.iter_mut().for_each(|missing| missing.remove(spans));
+        self.missing.retain(|missing| !missing.spans.is_empty());
     }
 
     /// Drops all that it has in `spans`, as if none of it had been sent.
     pub fn forget(&mut self, spans: &Spans) {
-        self.remove(spans, |_| true);
-        Arc::make_mut(&mut self.prepared).replace(spans, Vec::new());
+        self.replace(spans, Vec::new());
         self.prepared_spans = self.prepared_spans.difference(spans);
         self.progress.values_mut().for_each(|progress| progress.restrict(&spans.complement()));
     }
@@ -75,15 +109,30 @@ pub struct Imports(Arc<Vec<(Time, Time)>>);
 
 impl Imports {
     /// It is the id in milliseconds read as microseconds, which is in 1970 and so below every real stamp.
-    /// The stamps just above it resolve to the same one.
+
     pub fn provisional_stamp(id: Time) -> Stamp {
         Stamp::new(Time(id.as_millis()), 0)
+    }
+
+    /// The provisional stamp of one of a key's versions, given the first's. They are in order.
+    pub fn version_stamp(first: Stamp, index: usize) -> Stamp {
+        let (page, within) = (index / Stamp::MAX_LEDGERS, index % Stamp::MAX_LEDGERS);
+        Stamp::new(Time(first.time().0 + page as u64 * PAGE_MICROS), within as u16)
+    }
+
+    /// How many versions the import `id` can give a key. Their stamps must be below its own.
+    pub fn max_versions(id: Time) -> usize {
+        (id.0 / PAGE_MICROS).clamp(1, MAX_PAGES) as usize * Stamp::MAX_LEDGERS
     }
 
     /// The stamp of the import's record if `stamp` is a provisional one, and otherwise `stamp`.
     #[inline]
     pub fn resolve(&self, stamp: Stamp) -> Stamp {
-        let found = self.0.binary_search_by_key(&stamp.time().0, |(id, _)| id.as_millis());
+        let Time(time) = stamp.time();
+        if time >= MAX_PAGES * PAGE_MICROS {
+            return stamp;
+        }
+        let found = self.0.binary_search_by_key(&(time % PAGE_MICROS), |(id, _)| id.as_millis());
         found.map_or(stamp, |at| Stamp::new(self.0[at].1, 0))
     }
 

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use hence_causal::Stamp;
+use hence_causal::Time;
 use hence_lattice::{Count, Family, Key, Kind, MAX_NAME_BYTES, MAX_WRITE_BYTES, Text, max_value_bytes};
 use hence_wire::import::Import;
 use serde::de::{MapAccess, Visitor};
@@ -11,6 +11,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use super::canonical;
+use crate::engine::Imports;
 use crate::engine::pack::{MAX_NUMBER, put_chunk, put_number};
 
 /// There is room for the largest value and its names. A larger set, map or feed goes on several lines.
@@ -28,6 +29,7 @@ pub struct Schema {
     families: BTreeMap<Text, Result<Declared, &'static str>>,
     /// The keys whose lines are checked, and then left out.
     pub kept: Vec<Key>,
+    import: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -87,7 +89,7 @@ impl Schema {
             let family = Family::new(namespace, name, declaration.kind);
             (name.clone(), Ok(Declared { family, keep: declaration.keep, check: |_, _, _| Ok(()) }))
         });
-        Schema { families: families.collect(), kept: Vec::new() }
+        Schema { families: families.collect(), kept: Vec::new(), import: import.id }
     }
 
     /// Has a family's lines refused, for this reason.
@@ -158,8 +160,11 @@ impl Schema {
                 let values: Vec<&RawValue> = serde_json::from_str(value).map_err(expected("an array"))?;
                 if kind == Kind::Feed {
                     put_number(items, keep.min(MAX_NUMBER));
-                } else if after as usize + values.len() > Stamp::MAX_LEDGERS {
-                    return Err(format!("a key may be given up to {} versions", Stamp::MAX_LEDGERS));
+                } else if after as usize + values.len() > Imports::max_versions(self.import) {
+                    return Err(format!(
+                        "a key may be given up to {} versions",
+                        Imports::max_versions(self.import)
+                    ));
                 } else if after > 0 {
                     put_chunk(items, GOES_ON);
                 }

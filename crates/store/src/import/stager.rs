@@ -27,6 +27,7 @@ use super::reclaim::Rewrite;
 use super::staged::{self, Checked, Union};
 use crate::engine::pack::take_frame;
 use crate::engine::{Engine, Fault, Imports, Result, Run, Sink, Slice, Staging};
+use crate::replica::REREAD_PAUSE;
 use crate::space::RETRY_WHEN_FULL;
 use crate::workers::{Done, Lane, Workers};
 
@@ -83,6 +84,8 @@ pub struct Stager {
     merge: Option<Merge>,
     /// The spans that the step under way is dropping.
     forgetting: Spans,
+    /// When next to look for files that are missing.
+    search_due: Moment,
     /// Why the last job failed, and when to go on.
     last_failure: Option<(String, Moment)>,
 }
@@ -176,8 +179,15 @@ impl Stager {
         workers: &mut Workers,
         now: Moment,
     ) -> Moment {
-        let Some(import) = store.import else { return Moment::NEVER };
         let version = engine.version();
+        if !self.is_stepping
+            && now >= self.search_due
+            && version.staging.iter().any(|it| !it.missing.is_empty())
+        {
+            self.search_due = now + REREAD_PAUSE;
+            self.run(false, engine, workers, find_missing);
+        }
+        let Some(import) = store.import else { return Moment::NEVER };
         let is_wanted = import.phase == Phase::Staging && version.imports.time_of(import.id).is_none();
         let staging = version.staging.as_ref();
         if self.open.is_some_and(|id| !is_wanted || id != import.id || staging.is_none()) {
@@ -446,9 +456,19 @@ fn prepare_step(
         }
         Ok(())
     })?;
-    commit(engine, id, |staging| {
-        staging.remove(&done, |_| true);
-        Arc::make_mut(&mut staging.prepared).replace(&done, slices);
-        staging.prepared_spans = staging.prepared_spans.union(&done);
-    })
+    commit(engine, id, |staging| staging.add_prepared(&done, slices))
+}
+
+/// Takes back the prepared rows whose files are there again.
+fn find_missing(engine: &Engine) -> Result<()> {
+    let Some(staging) = engine.version().staging.clone() else { return Ok(()) };
+    for missing in &staging.missing {
+        let (runs, _) = engine.reopen(missing, &Default::default())?;
+        let slices = Vec::from_iter(runs.iter().flat_map(|run| run.within(&missing.spans)));
+        let found = Spans::from_iter(slices.iter().map(|slice| slice.span));
+        if !found.is_empty() {
+            commit(engine, staging.import, |staging| staging.add_prepared(&found, slices))?;
+        }
+    }
+    Ok(())
 }

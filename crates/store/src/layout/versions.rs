@@ -1,12 +1,12 @@
 //! Versions. The head lists their stamps, and each value is a part that its stamp names. Any number
 //! of writers may put at once, so the values together may be of any size.
 
-use hence_causal::Stamp;
+use hence_causal::{Stamp, Time};
 use hence_lattice::{Json, Op, Versions};
 
 use super::Delta;
 use crate::engine::pack::text;
-use crate::engine::{Cell, Fault, Reader, Result, RowKey, Sink};
+use crate::engine::{Cell, Fault, Imports, Reader, Result, RowKey, Sink};
 
 /// The stamps of a key's versions, oldest first, as they are stored. See [`Reader::resolve`].
 pub fn stamps(reader: &Reader, head: RowKey) -> Result<Vec<Stamp>> {
@@ -64,7 +64,9 @@ pub fn fold<'a>(
 
 /// Writes the rows for versions that one import brings. Their stamps count up from its provisional one.
 pub fn write_imported(head: RowKey, first: Stamp, values: &[&[u8]], sink: &mut Sink) -> Result<()> {
-    let named = || (first.0..).map(u64::to_be_bytes).zip(values.iter().take(Stamp::MAX_LEDGERS));
+    let indexes = 0..Imports::max_versions(Time::from_millis(first.time().0));
+    let named =
+        || indexes.clone().map(|index| Imports::version_stamp(first, index).0.to_be_bytes()).zip(values);
     write_head(head, named().map(|(stamp, _)| stamp), sink)?;
     named().try_for_each(|(stamp, json)| sink(head.with_part(&stamp), Cell::Inline(json)))
 }

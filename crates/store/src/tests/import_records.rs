@@ -12,7 +12,7 @@ use super::cluster::Cluster;
 use super::damage::{has_value, prepare_deletion, put_extra, restart, seconds};
 use super::rows::open;
 use crate::MemoryDisk;
-use crate::engine::Disk;
+use crate::engine::{Disk, Imports};
 
 /// Writes to these registers in one record, and makes no reads meanwhile.
 fn put_unread(cluster: &mut Cluster, ids: &[&str]) {
@@ -122,33 +122,78 @@ fn an_import_that_is_older_than_any_receipt_commits_once_a_store_shows_that_it_h
 
 #[test]
 fn a_prepared_import_outlasts_a_restart_of_every_store() {
-    commit_after_a_start(false);
+    commit_after_a_start(None);
 }
 
 #[test]
-#[should_panic(expected = "the import's rows are gone")]
-fn known_issue_a_prepared_import_whose_files_are_missing_at_a_start_is_forgotten() {
-    commit_after_a_start(true);
+fn a_prepared_import_outlasts_a_start_without_its_files() {
+    commit_after_a_start(Some(false));
 }
 
-/// Every store has voted for an import, and restarts. Any files that are missing then are back before its record.
-fn commit_after_a_start(are_missing: bool) {
+#[test]
+fn an_imports_files_may_come_back_after_its_record() {
+    commit_after_a_start(Some(true));
+}
+
+/// Every store has voted for an import, and restarts. If its files are missing then, this says whether they come back late.
+fn commit_after_a_start(are_late: Option<bool>) {
     let mut cluster = Cluster::new(1, 3, 3);
-    put_extra(&mut cluster, &["deleted"]);
-    let id = cluster.ledger().closed;
+    put_extra(&mut cluster, &["deleted", "other"]);
+    let (id, mut gone) = (cluster.ledger().closed, Vec::new());
     for store in 0..3 {
         restart(&mut cluster, store, |disk| {
             let before = disk.names();
             prepare_deletion(disk, id);
-            let folder = disk.open().unwrap().0;
-            let names =
-                Vec::from_iter(disk.names().into_iter().filter(|name| are_missing && !before.contains(name)));
-            names.iter().for_each(|name| folder.rename(name, &format!("{name}.gone")).unwrap());
+            for name in disk.names().into_iter().filter(|name| are_late.is_some() && !before.contains(name)) {
+                disk.open().unwrap().0.rename(&name, &format!("{name}.gone")).unwrap();
+                gone.push((disk.clone(), name));
+            }
             open(disk).commit(|_| {}).unwrap();
-            names.iter().for_each(|name| folder.rename(&format!("{name}.gone"), name).unwrap());
         });
     }
-    append_import(&mut cluster, id);
+    if are_late == Some(true) {
+        append_import(&mut cluster, id);
+        cluster.world.run_for(seconds(6));
+        assert_eq!(has_value(&mut cluster, "deleted"), None);
+    }
+    for (disk, name) in gone {
+        disk.open().unwrap().0.rename(&format!("{name}.gone"), &name).unwrap();
+    }
+    if are_late != Some(true) {
+        append_import(&mut cluster, id);
+    }
     cluster.world.run_for(seconds(6));
     assert!(!has_value(&mut cluster, "deleted").expect("the import's rows are gone"));
+    assert_eq!(has_value(&mut cluster, "other"), Some(true));
+}
+
+#[test]
+fn stores_that_an_earlier_release_repaired_learn_their_imports_from_the_map() {
+    start_with_no_imports_listed(true);
+}
+
+#[test]
+#[should_panic(expected = "every token has seen it")]
+fn known_issue_an_import_that_the_map_has_forgotten_stays_unknown_to_such_stores() {
+    start_with_no_imports_listed(false);
+}
+
+fn start_with_no_imports_listed(is_in_the_map: bool) {
+    let (mut cluster, id) = with_a_prepared_import();
+    let time = append_import(&mut cluster, id);
+    if is_in_the_map {
+        restore_import(&mut cluster, id, Phase::Done(time));
+    }
+    cluster.world.run_for(seconds(5));
+    for store in 0..3 {
+        restart(&mut cluster, store, |disk| open(disk).commit(|it| it.imports = Imports::default()).unwrap());
+    }
+    cluster.world.run_for(seconds(1));
+    for (_, disk) in &cluster.stores {
+        assert_eq!(
+            open(&disk.fork()).version().imports.resolve(Imports::provisional_stamp(id)).time(),
+            time,
+            "every token has seen it"
+        );
+    }
 }

@@ -96,6 +96,9 @@ pub struct Deploy {
 /// What earlier code declared and the current code does not. Later code must agree with it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Retired {
+    /// The namespaces of the apps whose exports have brought it used idempotency keys, the latest last.
+    #[serde(default)]
+    pub namespaces: Vec<Text>,
     /// Each is kept until no request to it can be retried.
     pub mutations: BTreeMap<Text, RetiredMutation>,
     /// The other names that each mutation has had at the same time. Its jobs run under one of those once its own is gone.

@@ -140,6 +140,11 @@ pub enum Edit {
     Deletion(crate::deletion::DeletionEdit),
     /// Raises [`Settings::keys_expired_through`].
     ExpireKeys(Time),
+    /// Adds to [`Retired::namespaces`](crate::map::Retired::namespaces).
+    InheritKeys {
+        app: Text,
+        namespace: Text,
+    },
     /// Says that every store and ledger has what the backup held.
     EndRestore,
     /// Starts, changes or stops the continuous backup.
@@ -164,6 +169,7 @@ impl Edit {
         matches!(
             self,
             Edit::RevokeKey { .. }
+                | Edit::InheritKeys { .. }
                 | Edit::Auth { .. }
                 | Edit::Deletion(_)
                 | Edit::RotateKeys { .. }

@@ -68,7 +68,7 @@ pub struct Attempt {
     pub terms: Terms,
 }
 
-/// What jobs, expiries and guards ask of an attempt's ledger.
+/// What jobs, expiries, guards and imports ask of an attempt's ledger.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Terms {
     /// It must not be stamped above this time.
@@ -83,6 +83,8 @@ pub struct Terms {
     pub code: Option<(Text, CodeId)>,
     /// Whether that code computes any guard.
     pub computes_guards: bool,
+    /// The keys under which an import may have [marked](Claim::mark) its claim.
+    pub marks: Vec<u128>,
 }
 
 /// An attempt's place in a chain of them.
@@ -131,8 +133,14 @@ pub struct Claim {
 }
 
 impl Claim {
-    /// The fingerprint of a key that an import has brought, whose outcome stayed in the exported cluster.
+    /// In place of a [mark](Claim::mark), an earlier release's import saved the key itself with this fingerprint.
     pub const USED_ELSEWHERE: u64 = u64::MAX;
+
+    /// The key of the receipt by which an import tells only this namespace that a claim's `key` has been used elsewhere.
+    /// Given that one, it returns the claim's again. This is part of the disk format.
+    pub fn mark(namespace: &str, key: u128) -> u128 {
+        key ^ xxhash_rust::xxh3::xxh3_128(namespace.as_bytes())
+    }
 
     /// Whether it is for a function's outcome, and so belongs to its key's ledger. The platform's own records may go to any.
     pub fn is_a_request(&self) -> bool {
@@ -185,7 +193,7 @@ pub enum Verdict {
     /// The guard's last record is not in the attempt's view, or the link that it follows has not counted. Join this token and run again.
     Behind(View),
     KeyReused,
-    /// The key was [used elsewhere](Claim::USED_ELSEWHERE).
+    /// The key was [used elsewhere](Claim::mark).
     OutcomeUnknown,
     /// The key has no receipt, but may have had one. If the key has no date, that is said of this attempt alone.
     KeyExpired,

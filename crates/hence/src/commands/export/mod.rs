@@ -46,7 +46,8 @@ pub struct Export {
 
 /// An export that is being written. It gets its name only once it is whole.
 struct Draft {
-    namespace: Text,
+    /// Those that its app has inherited keys from, and then its own.
+    namespaces: Vec<Text>,
     folder: TempDir,
     scratch: TempDir,
     /// Each folder to write to, and its families by name.
@@ -119,7 +120,7 @@ impl Draft {
         outputs.extend(retired.filter(|(_, families)| !families.is_empty()));
         outputs.iter().try_for_each(|(folder, _)| fs::create_dir_all(folder))?;
         Ok(Draft {
-            namespace: namespace.into(),
+            namespaces: app.retired.namespaces.iter().cloned().chain([namespace.into()]).collect(),
             folder,
             scratch: beside()?,
             outputs,
@@ -135,7 +136,7 @@ impl Draft {
         let path = self.folder.path().join("used-keys.jsonl");
         let mut file = BufWriter::new(File::create_new(&path)?);
         read(&mut |receipts| {
-            used_keys::write(receipts, &self.namespace, self.date.as_millis() as u64, &mut file)
+            used_keys::write(receipts, &self.namespaces, self.date.as_millis() as u64, &mut file)
         })?;
         let file = file.into_inner()?;
         Ok(if file.metadata()?.len() == 0 { fs::remove_file(path) } else { file.sync_all() }?)
