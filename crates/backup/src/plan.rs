@@ -95,7 +95,7 @@ impl Plan {
         let order = |entry: &Result<Entry>| {
             entry.as_ref().ok().map(|it| (it.time(), it.record.is_bulk(), it.record.stamp()))
         };
-        let logs = self.commits(after).map_ok(move |commit| {
+        let logs = self.commits(after, self.backup.clone()).map_ok(move |commit| {
             Vec::from_iter(commit.ledgers.into_iter().map(|part| self.entries(part.log, after)))
         });
         let merged = ahead(COMMITS_AHEAD.div_ceil(self.commit.ledgers.len().max(1)), logs)
@@ -120,7 +120,7 @@ impl Plan {
     /// All of a ledger's receipts from its [horizon](Plan::horizon) to the cut, oldest first.
     pub fn receipts(&self, ledger: LedgerId) -> impl Iterator<Item = Result<Receipt>> {
         let (mut after, mut newest) = (self.horizon(ledger).forgotten, self.backup.clone());
-        let mut receipts = self.receipts_after(after, ledger.into(), newest.last.clone());
+        let mut receipts = self.receipts_after(after, ledger.into(), newest.clone());
         std::iter::from_fn(move || {
             loop {
                 match receipts.next()? {
@@ -140,28 +140,29 @@ impl Plan {
                 {
                     return Some(Err(error));
                 }
-                receipts = self.receipts_after(after, ledger.into(), newest.last.clone());
+                receipts = self.receipts_after(after, ledger.into(), newest.clone());
             }
         })
     }
 
-    /// Reads them from where the `newest` commit has them.
+    /// Reads them from where the `newest` state of the backup has them.
     fn receipts_after(
         &self,
         after: Time,
         ledger: usize,
-        newest: Arc<Commit>,
+        newest: Backup,
     ) -> impl Iterator<Item = Result<Receipt>> {
-        let early = self.early_receipts.ledgers.get(ledger).into_iter().flatten();
+        let are_kept = newest.early_receipts(&self.commit).is_some();
+        let early = self.early_receipts.ledgers.get(ledger).filter(|_| are_kept).into_iter().flatten();
         let early =
             self.backup.objects.get_each(OBJECTS_AHEAD, early.cloned()).map_ok(Receipts::unpack).flatten_ok();
-        let through = newest.condensed;
+        let through = newest.last.condensed;
         let condensed = self.condensed_receipts(
             ledger,
             Stretch { after: after.max(self.commit.log_start), through },
-            newest.number,
+            newest.clone(),
         );
-        let logged = self.commits(after.max(self.commit.log_start).max(through));
+        let logged = self.commits(after.max(self.commit.log_start).max(through), newest);
         let logged = logged.filter_map_ok(move |commit| commit.ledgers.into_iter().nth(ledger));
         let logged = logged.map_ok(move |part| self.entries(part.log, after));
         let logged = ahead(OBJECTS_AHEAD, logged).flatten_ok().map(|entry| Ok(entry??.receipt()));
@@ -173,11 +174,11 @@ impl Plan {
         &self,
         ledger: usize,
         stretch: Stretch,
-        newest: u64,
+        newest: Backup,
     ) -> impl Iterator<Item = Result<Receipt>> {
-        let first =
-            (!stretch.is_empty()).then(|| self.backup.first_commit(|it| it.condensed > stretch.after));
-        let commits = first.into_iter().map_ok(move |first| self.backup.commits(first.number..=newest));
+        let first = (!stretch.is_empty()).then(|| newest.first_commit(|it| it.condensed > stretch.after));
+        let commits =
+            first.into_iter().map_ok(move |first| self.backup.commits(first.number..=newest.last.number));
         let links = commits.flatten_ok().map(|commit| Ok(commit??.condensed_receipts)).flatten_ok();
         let own = links.filter_ok(move |(own, _)| usize::from(*own) == ledger);
         let objects = ahead(OBJECTS_AHEAD, own.map_ok(|(_, link)| self.backup.objects.begin_get(link)));
@@ -186,8 +187,8 @@ impl Plan {
     }
 
     /// The commits that hold the log from `after` to the cut.
-    fn commits(&self, after: Time) -> impl Iterator<Item = Result<Commit>> {
-        let first = self.backup.first_commit(|commit| commit.end.time > after);
+    fn commits(&self, after: Time, newest: Backup) -> impl Iterator<Item = Result<Commit>> {
+        let first = newest.first_commit(|commit| commit.end.time > after);
         let commits = first.map(|first| self.backup.commits(first.number..=self.commit.number));
         [commits].into_iter().flatten_ok().map(Result::flatten)
     }

@@ -36,9 +36,10 @@ impl Scrub {
     }
 
     /// Scrubs while its writer is the one at work, and once it has found damage, until that is mended.
-    pub fn run(&self, open: &OpenStorage) -> ! {
+    /// It returns once its writer is gone.
+    pub fn run(&self, open: &OpenStorage) {
         let mut rested = Duration::ZERO;
-        loop {
+        while Arc::strong_count(&self.0) > 1 {
             std::thread::sleep(LOOK_EVERY);
             rested += LOOK_EVERY;
             let Some((target, _)) = self.lock().wanted.clone().filter(|(_, rest)| rested >= *rest) else {

@@ -14,12 +14,25 @@ pub struct Watcher {
     controllers: Controllers,
     /// When it may next ask for code.
     due: Moment,
+    /// Where the backup last went.
+    to: Option<String>,
+    moved: Box<dyn FnMut() + Send>,
 }
 
 impl Watcher {
     /// It takes the same as its [writer](super::Writer::new).
     pub fn new(node: NodeId, controller: Address, changes: Changes) -> Watcher {
-        Watcher { controllers: Controllers::new(node, controller, changes), due: Moment(0) }
+        Watcher {
+            controllers: Controllers::new(node, controller, changes),
+            due: Moment(0),
+            to: None,
+            moved: Box::new(|| {}),
+        }
+    }
+
+    /// Has `moved` called whenever the backup goes to another place than before.
+    pub fn on_move(self, moved: impl FnMut() + Send + 'static) -> Watcher {
+        Watcher { moved: Box::new(moved), ..self }
     }
 }
 
@@ -32,6 +45,11 @@ impl Machine for Watcher {
                 self.due = io.now();
             }
             _ => return,
+        }
+        if let Some(target) = self.controllers.target()
+            && self.to.replace(target.to.clone()).is_some_and(|last| last != target.to)
+        {
+            (self.moved)();
         }
         if let Some(id) = self.controllers.changes.lock().lacking_code().filter(|_| io.now() >= self.due) {
             io.send(from, Invoke::AskCode(id).into());

@@ -54,6 +54,16 @@ fn a_key_has_one_receipt_under_a_guard_after_any_number_of_moves_but_an_earlier_
 }
 
 #[test]
+#[should_panic(expected = "it confirms the guess")]
+fn known_issue_a_receipt_confirms_a_guess_at_both_its_key_and_its_arguments() {
+    let [saved, guessed] = [(); 2].map(|()| {
+        let io = &mut Outbox::default();
+        judge(&mut with_key("sign-up", "byName", r#"{"password":"a"}"#, io), saved(), io).claim.fingerprint
+    });
+    assert_ne!(saved, guessed, "it confirms the guess");
+}
+
+#[test]
 fn a_receipt_confirms_no_guess_at_its_arguments_without_its_key() {
     let [one, other] = ["one", "other"].map(|key| {
         let io = &mut Outbox::default();

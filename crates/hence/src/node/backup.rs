@@ -6,29 +6,31 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hence_backup::{Changes, Helper, OpenStorage, Scrub, Tuning, Watcher, Writer, storage};
-use hence_net::Driver;
-use hence_wire::Machine;
+use hence_net::{Driver, Membership, Waker};
 use hence_wire::map::{Node, NodeId, Role};
+use hence_wire::{Address, Machine};
 
 use crate::cluster::Cluster;
 
 /// Starts those that the node's roles call for. `ended` is told why one stopped.
 pub fn spawn(cluster: &Cluster, id: NodeId, node: &Node, ended: &mpsc::Sender<Result<()>>) -> Result<()> {
+    let threads = Threads { membership: cluster.membership(), ended: ended.clone() };
     if let Some(&controller) = node.roles.get(&Role::Controller) {
         let changes = Changes::default();
         let watcher = Watcher::new(id, controller, changes.clone());
-        run("backup-watcher", cluster, ended, |_| watcher)?;
-        let scrub = Scrub::default();
-        let scrubbing = scrub.clone();
-        std::thread::Builder::new().name("backup-scrub".into()).spawn(move || scrubbing.run(&opener()))?;
-        run("backup", cluster, ended, move |open| {
-            Writer::new(id, controller, changes, open, Tuning::default()).with_scrub(scrub)
-        })?;
+        let own = threads.clone();
+        let mut writer = own.start_writer(id, controller, changes.clone())?;
+        // The last place may hang for good, and keep its writer.
+        let watcher = watcher.on_move(move || match own.start_writer(id, controller, changes.clone()) {
+            Ok(next) => std::mem::replace(&mut writer, next).stop(),
+            Err(error) => _ = own.ended.send(Err(error)),
+        });
+        threads.run("backup-watcher", |_| watcher)?;
     }
     let sources =
         Vec::from_iter([Role::Ledger, Role::Store].iter().filter_map(|it| node.roles.get(it).copied()));
     if !sources.is_empty() {
-        run("backup-helper", cluster, ended, |open| Helper::new(sources, open))?;
+        threads.run("backup-helper", |open| Helper::new(sources, open))?;
     }
     Ok(())
 }
@@ -38,16 +40,35 @@ fn opener() -> OpenStorage {
     Box::new(|it| storage::open(&it.to, it.access.as_ref(), Duration::ZERO))
 }
 
-fn run<M: Machine>(
-    name: &'static str,
-    cluster: &Cluster,
-    ended: &mpsc::Sender<Result<()>>,
-    make: impl FnOnce(OpenStorage) -> M + Send + 'static,
-) -> Result<()> {
-    let (mut driver, ended) = (Driver::new(None, cluster.membership())?, ended.clone());
-    std::thread::Builder::new().name(name.into()).spawn(move || {
-        let mut machine = make(opener());
-        ended.send(driver.run(&mut machine).with_context(|| format!("the thread {name} stopped")))
-    })?;
-    Ok(())
+#[derive(Clone)]
+struct Threads {
+    membership: Membership,
+    ended: mpsc::Sender<Result<()>>,
+}
+
+impl Threads {
+    fn start_writer(&self, id: NodeId, controller: Address, changes: Changes) -> Result<Waker> {
+        let scrub = Scrub::default();
+        let scrubbing = scrub.clone();
+        std::thread::Builder::new().name("backup-scrub".into()).spawn(move || scrubbing.run(&opener()))?;
+        self.run("backup", move |open| {
+            Writer::new(id, controller, changes, open, Tuning::default()).with_scrub(scrub)
+        })
+    }
+
+    /// The node goes on if the thread is stopped by what this returns.
+    fn run<M: Machine>(
+        &self,
+        name: &'static str,
+        make: impl FnOnce(OpenStorage) -> M + Send + 'static,
+    ) -> Result<Waker> {
+        let (mut driver, ended) = (Driver::new(None, self.membership.clone())?, self.ended.clone());
+        let waker = driver.waker();
+        std::thread::Builder::new().name(name.into()).spawn(move || {
+            if let failed @ Err(_) = driver.run(&mut make(opener())) {
+                _ = ended.send(failed.with_context(|| format!("the thread {name} stopped")));
+            }
+        })?;
+        Ok(waker)
+    }
 }

@@ -229,3 +229,40 @@ fn a_restore_finds_receipts_whose_log_has_gone_since_it_began() {
     eventually("the log has gone", || find(&log, "Zq7Kx2Vw9Jm4").is_empty().then_some(()));
     assert!(!before.is_empty() && times() == before);
 }
+
+#[test]
+fn a_restore_does_without_receipts_that_have_expired_since_it_began() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 3 --ledgers 1 --receipt-life-s 2");
+    let mut write = || {
+        client.write(json!([["counter.add", "n", 1]]));
+        sleep(Duration::from_millis(200));
+    };
+    write();
+    cluster.run("backup start backup --keep-s 12 --renew-s 1");
+    let early = files_in(&cluster.backup_folder().join("receipts")).remove(0);
+    (0..50).for_each(|_| write());
+    let backup = Backup::open(Arc::new(Folder::new(cluster.backup_folder()))).unwrap();
+    let plan = backup.plan(backup.head().time, &Span::ALL.into()).unwrap();
+    let times = || Vec::from_iter(plan.receipts(0).map(|receipt| receipt.unwrap().time));
+    let before = times();
+    eventually("they have gone", || {
+        write();
+        (!early.exists()).then_some(())
+    });
+    assert!(!before.is_empty() && times() == before);
+}
+
+#[test]
+fn a_backup_goes_to_a_new_folder_though_its_old_one_hangs_for_good() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 3");
+    cluster.back_up();
+    let _hang = Hang::begin(&cluster);
+    for _ in 0..20 {
+        client.write(json!([["counter.add", "n", 1]]));
+        sleep(Duration::from_secs(1));
+    }
+    cluster.run("backup stop --force");
+    let mut start = cluster.command("backup start other").spawn().unwrap();
+    assert!(eventually("it is complete", || start.try_wait().unwrap()).success());
+    cluster.run("backup verify other");
+}

@@ -406,3 +406,16 @@ fn a_repair_does_not_end_while_no_store_has_opened_its_folder() {
     assert!(repair.wait().unwrap().success());
     assert_ne!(client.read(json!([["register.get", "victim"]]))[0], "undefined");
 }
+
+#[test]
+#[should_panic(expected = "a kept file has it")]
+fn known_issue_erased_data_stays_in_the_files_that_a_deletion_has_kept() {
+    let (cluster, mut client, folders) = with_trimmed_victim();
+    lose_victim(&cluster, |folder| assert!(flip(folder, "value of victim") > 0));
+    delete_lost(&cluster);
+    client.write(json!([["register.delete", "sound"]]));
+    eventually("it is purged", || {
+        find(&folders[0].join("rows-1"), "value of sound").is_empty().then_some(())
+    });
+    assert!(find(&folders[0], "value of sound").is_empty(), "a kept file has it");
+}

@@ -109,7 +109,6 @@ pub struct Imports(Arc<Vec<(Time, Time)>>);
 
 impl Imports {
     /// It is the id in milliseconds read as microseconds, which is in 1970 and so below every real stamp.
-
     pub fn provisional_stamp(id: Time) -> Stamp {
         Stamp::new(Time(id.as_millis()), 0)
     }

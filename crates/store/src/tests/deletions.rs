@@ -3,7 +3,7 @@
 use hence_lattice::Write;
 
 use super::cluster::Cluster;
-use super::damage::{assert_whole, has_value, put_extra, restart, seconds};
+use super::damage::{assert_whole, corrupt, has_value, put_extra, restart, seconds};
 use crate::{Lost, SectorFault};
 
 #[test]
@@ -37,4 +37,24 @@ fn later_writes_are_spared_though_stores_restart_around_the_deletion() {
         assert_whole(&mut cluster);
         assert_eq!(["earlier", "later"].map(|id| has_value(&mut cluster, id)), [Some(false), Some(true)]);
     }
+}
+
+/// A cluster in which no store can read the id `lost`.
+fn with_a_lost_id() -> Cluster {
+    let mut cluster = Cluster::new(1, 3, 3);
+    put_extra(&mut cluster, &["lost", "sound"]);
+    (0..3).for_each(|store| cluster.world.kill(cluster.stores[store].0));
+    (0..3).for_each(|store| corrupt(&mut cluster, store, "lost"));
+    cluster.run(seconds(5));
+    assert!(Lost::of(&cluster.status()).contains("lost"));
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "the log grows")]
+fn known_issue_one_lost_id_keeps_every_ledger_from_trimming() {
+    let mut cluster = with_a_lost_id();
+    let closed = cluster.ledger().closed;
+    cluster.run(seconds(20));
+    assert!(cluster.ledger().trimmed > closed, "the log grows");
 }
