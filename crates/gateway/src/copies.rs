@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use hence_lattice::Place;
 use hence_wire::SecretTable;
-use hence_wire::message::invoke::{IdempotencyKey, Request};
+use hence_wire::message::invoke::{Answer, IdempotencyKey, Request, Stats};
 
 use crate::pending::Job;
 use crate::{Call, Ticket};
@@ -25,7 +25,7 @@ pub type Fingerprint = u128;
 
 /// Tells one client's calls from another's: by their credentials and user, and queries by their token too.
 #[derive(Clone, Copy)]
-pub struct Sender(u128);
+pub struct Sender(pub u128);
 
 impl Sender {
     pub fn of(call: &Call<&str>, request: &Request) -> Option<Sender> {
@@ -52,6 +52,13 @@ pub fn fingerprint(Job { request, sender, start, .. }: &Job) -> Fingerprint {
     let key = if let Some(IdempotencyKey::Client { key, .. }) = &request.key { key.as_str() } else { "" };
     hasher.update(&key.len().to_le_bytes()).update(key.as_bytes()).update(request.arguments.as_bytes());
     shorten(hasher.finalize())
+}
+
+/// What a copy of a mutation is told, once another has had this answer.
+pub fn answer_for(copy: &Job, answer: &Answer) -> Answer {
+    let mut answer = Answer { stats: Stats::default(), spans: Vec::new(), ..answer.clone() };
+    answer.token.unite(&copy.request.token);
+    answer
 }
 
 fn shorten(hash: blake3::Hash) -> u128 {

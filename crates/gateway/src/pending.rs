@@ -15,6 +15,7 @@ use crate::credentials::is_open_to;
 use crate::executors::{Executors, Search};
 use crate::lane::Lane;
 use crate::reach::Reach;
+use crate::refusals::Seniority;
 use crate::secrets::id_of;
 use crate::trace::Parent;
 
@@ -38,8 +39,8 @@ pub struct Job {
     pub held_back: Duration,
     /// Since when it may have been waiting, in a socket too.
     pub waiting_since: Moment,
-    /// When the client's first attempt came, if this gateway has refused the call before.
-    pub first_attempt: Option<Moment>,
+    /// Present if this gateway has refused the call before.
+    pub seniority: Option<Seniority>,
     pub deadline: Moment,
     /// For a mutation, the map by which it was let in.
     pub map: Option<Arc<Map>>,
@@ -57,7 +58,7 @@ impl Job {
             arrived,
             held_back: Duration::ZERO,
             waiting_since: arrived,
-            first_attempt: None,
+            seniority: None,
             map: None,
         }
     }

@@ -13,6 +13,7 @@
 //!
 //! Shedding alone is a lottery, which some client would lose every time. So calls that have been refused before wait
 //! apart, in the order of their first attempts, and every second call that is sent is the most senior of those.
+//! [Lapsed](crate::refusals) ones wait apart again, and may have half of the other turns.
 //!
 //! [adaptive LIFO]: https://queue.acm.org/detail.cfm?id=2839461
 
@@ -23,6 +24,7 @@ use hence_wire::Moment;
 
 use crate::Ticket;
 use crate::lane::ROUND;
+use crate::retries::Retries;
 
 /// A queue does not begin to shed until its oldest call has waited this long.
 const LONG_WAIT: Duration = Duration::from_millis(150);
@@ -35,8 +37,10 @@ const GROWING_ROUNDS: u32 = 4;
 const CALM: Duration = Duration::from_millis(500);
 /// Growth is steep if the queue has gained this many calls for each that it has sent. At twice the capacity it gains one.
 const STEEP: f64 = 0.7;
-/// While it sheds, no call waits longer than this, unless it has [seniority](Retry::max_wait).
-const SHORT_WAIT: Duration = Duration::from_millis(30);
+/// While it sheds, no call waits longer than this, unless it has [seniority](crate::retries).
+pub const SHORT_WAIT: Duration = Duration::from_millis(30);
+/// Retries that have been trying for this long get seven turns in eight. Every turn that a later call takes adds to their wait.
+const OVERDUE: Duration = Duration::from_secs(2);
 /// A queue goes on shedding for this long after a refusal, so that a lull does not begin it all again.
 const SHEDDING_LASTS: Duration = Duration::from_secs(3);
 
@@ -48,26 +52,13 @@ struct Call {
     sent_before: u64,
 }
 
-struct Retry {
-    ticket: Ticket,
-    arrived: Moment,
-    first_attempt: Moment,
-}
-
-impl Retry {
-    /// Rule 380. A client that has waited long gains nothing by a quick refusal, and would lose its turn to later calls.
-    fn max_wait(&self) -> Duration {
-        SHORT_WAIT.max(self.arrived.since(self.first_attempt) / 10)
-    }
-}
-
 #[derive(Default)]
 pub struct Queue {
     /// The calls, in order of arrival.
     calls: VecDeque<Call>,
-    /// The calls that have been refused before, the most senior first, and whether one of them goes next.
-    retries: VecDeque<Retry>,
-    is_turn_of_retries: bool,
+    /// The calls that have been refused before.
+    retries: Retries,
+    lapsed: Retries,
     /// The highest backlog since the queue was last empty, and when it was reached.
     highest_backlog: u64,
     /// The same, of this function's calls alone, and how many have left the queue unserved.
@@ -86,7 +77,7 @@ pub struct Queue {
 
 impl Queue {
     pub fn len(&self) -> usize {
-        self.calls.len() + self.retries.len()
+        self.calls.len() + self.retries.len() + self.lapsed.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -142,19 +133,27 @@ impl Queue {
 
     /// Adds a call that has been refused before. If there is no room, the most junior is soon [excess](Queue::pop_excess).
     pub fn push_retry(&mut self, ticket: Ticket, arrived: Moment, first_attempt: Moment) {
-        let place = self.retries.partition_point(|other| other.first_attempt <= first_attempt);
-        self.retries.insert(place, Retry { ticket, arrived, first_attempt });
+        self.retries.push(ticket, arrived, first_attempt);
+    }
+
+    /// The same for one that has lapsed.
+    pub fn push_lapsed(&mut self, ticket: Ticket, arrived: Moment, first_attempt: Moment) {
+        self.lapsed.push(ticket, arrived, first_attempt);
     }
 
     /// Takes the call that is to be sent next.
     pub fn pop(&mut self, now: Moment) -> Option<Ticket> {
         self.sent += 1;
-        self.is_turn_of_retries = !self.is_turn_of_retries;
-        if (self.is_turn_of_retries || self.calls.is_empty())
-            && let Some(retry) = self.retries.pop_front()
-        {
-            return Some(retry.ticket);
-        }
+        let round = if self.retries.longest_wait(now) < OVERDUE { 4 } else { 16 };
+        let in_turn = match self.sent % round {
+            0 => None,
+            2 => self.lapsed.take(0),
+            _ => self.retries.take(0).or_else(|| self.lapsed.take(0)),
+        };
+        in_turn.or_else(|| self.pop_new(now)).or_else(|| self.retries.take(0)).or_else(|| self.lapsed.take(0))
+    }
+
+    fn pop_new(&mut self, now: Moment) -> Option<Ticket> {
         let is_newest_first = self.is_surging
             && self.growing_rounds > 1
             && (LONG_WAIT / 2..LONG_WAIT + ROUND).contains(&self.longest_wait(now));
@@ -167,17 +166,18 @@ impl Queue {
         if self.sheds(self.longest_wait(now) > SHORT_WAIT, now) {
             return self.calls.pop_front().map(|call| call.ticket);
         }
-        let is_excess = |(place, retry): &(usize, &Retry)| {
-            *place >= window as usize || now.since(retry.arrived) > retry.max_wait()
-        };
-        let (place, _) = self.retries.iter().enumerate().skip(1).rfind(is_excess)?;
-        self.sheds(true, now).then(|| self.retries.remove(place))?.map(|retry| retry.ticket)
+        if let Some(place) = self.lapsed.excess(window, now) {
+            return self.sheds(true, now).then(|| self.lapsed.take(place))?;
+        }
+        let place = self.retries.excess(window, now)?;
+        self.sheds(true, now).then(|| self.retries.take(place))?
     }
 
     /// Drops the calls that have ended some other way.
     pub fn retain(&mut self, is_pending: impl Fn(Ticket) -> bool) {
         self.calls.retain(|call| is_pending(call.ticket));
-        self.retries.retain(|retry| is_pending(retry.ticket));
+        self.retries.retain(&is_pending);
+        self.lapsed.retain(is_pending);
     }
 
     /// Counts a call that has left unserved, or a queue in which clients give up would never seem to grow.
@@ -310,6 +310,19 @@ mod tests {
         (0..2).for_each(|ticket| queue.push(ticket, at(1000)));
         [700, 500, 800, 600].into_iter().for_each(|first| queue.push_retry(first, at(1000), at(first)));
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.pop(at(1000)))), [500, 0, 600, 1, 700, 800]);
+    }
+
+    #[test]
+    fn overdue_retries_take_all_but_a_few_turns() {
+        let mut queue = Queue::default();
+        for ticket in 0..100 {
+            queue.push(ticket, at(5000));
+            queue.push_lapsed(100 + ticket, at(5000), at(0));
+            queue.push_retry(200 + ticket, at(5000), at(1000));
+        }
+        let mut turns = [0; 3];
+        (0..32).for_each(|_| turns[queue.pop(at(5000)).unwrap() as usize / 100] += 1);
+        assert_eq!(turns, [2, 2, 28]);
     }
 
     #[test]

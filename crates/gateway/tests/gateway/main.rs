@@ -15,5 +15,6 @@ mod reruns;
 mod rig;
 mod rounds;
 mod routing;
+mod seniority;
 mod stand_ins;
 mod starts;

@@ -1,0 +1,33 @@
+# In a flood of retries, calls waited 15 to 30 s
+
+**Found by** [the eleventh independent check](../runs/promises-eleventh-check.md#the-failures), as its failures d, e and f.
+
+**How it showed.** `hence-check run --seed 1 --rooms 32 --pause-ms 2 --only 'jump all wall clocks'`, on four cores. The fault keeps 1,920 replays of 8,192 old writes under way.
+
+**Causes.** The records of four runs showed three.
+
+1. Equal calls share one seniority, and whichever came next spent it. The client that had earned it started again, so it was a lottery: one waited 23 s where the median was under 1.
+2. A client that is served at another gateway leaves its seniority behind. A later copy inherited up to 30 s of it, and went before every true retry.
+3. With those mended, the wait was the number of clients over the rate at which retries were served. They had half of their function's turns, and its window stayed at its least, 8, while reads waited 3 s at most.
+
+**Fix.**
+
+1. A lane that sheds keeps its mutations' outcomes, and answers copies from them. A session's query has a seniority of its own. Other arguments under one key, a 503 and a 504 spend none.
+2. A call that comes after a long pause is *lapsed*, and ranked only among such calls. That also lets a call with no key be remembered for 15 s, where it had started again after 3.
+3. Retries of over 2 s get seven turns in eight, and may queue further on for a thirtieth of their wait.
+
+**Tests.** `gateway/tests/gateway/seniority.rs`, `overdue_retries_take_all_but_a_few_turns`, and those in `refusals.rs`.
+
+**Runs.** All were of debug builds, on four cores that compilers shared, so they differ in speed by a factor of two or more.
+
+| Build | Longest wait | Calls over 15 s |
+|---|--:|--:|
+| Before | 23 s | 29 |
+| With 1 | 19 s | 54 |
+| With 1 and 2 | 19 s | 333 |
+| With all, so starved that gateways lost their leases | 24 s | 619 |
+| With all, repeated to measure its CPU, which was 3.1 cores | 7 s | 0 |
+
+**What stays.** No order helps if the cluster cannot serve each waiting client once in 15 s. Equal queries with no token still share one seniority.
+
+**Cost.** A function that sheds takes up to 16 MiB for refusals, up from 12, and 8 MiB for outcomes. First attempts get one turn in sixteen while retries are overdue.
