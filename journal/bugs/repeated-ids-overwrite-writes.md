@@ -23,7 +23,7 @@ a callee's answer says that it may have such a value, and a memo's entry that it
 and not just grow, so that a flag, a remembered argument and a text that a call builds up are not taken for counters. A query is tried only if its result has an id,
 and only once for each kind of change and result, unless it moves a number on. Otherwise each query with a zod schema would run its memos again.
 
-**Five faults of the trials,** found by an independent test of them:
+**Faults of the trials,** found by an independent test of them:
 
 | How it showed | The fix |
 |---|---|
@@ -31,7 +31,8 @@ and only once for each kind of change and result, unless it moves a number on. O
 | A seeded choice among four shards was refused one time in five | Each new call has a new load, and the id must give way in each |
 | A chain of 25 callees with a schema took over 30 s in place of 5 | Trials replay callees' outcomes (`replay.rs`), and run them only if something repeats. A slow mutation that has passed is tried again only if it moves a number on |
 | A job that was handed a module's array was refused | A job's arguments are compared value by value, and one must keep moving on |
-| With any draw at the top level, each callee with a schema loaded the app again | A call that moved no number, and that does just the same after its own changes, keeps the shared engine |
+| An id was missed behind a read of the request's own writes | A trial reads those as they were at that point, and not at the end |
+| With any draw at the top level, each callee with a schema loaded the app again | A call that moved no number, and that does just the same after its own changes, keeps the shared engine, and its memos are kept |
 
 **What cannot be refused.** Isolation promises that `query(() => ++count)` always gives 1, and that a counter may number a list's items. To its client such a query is `query(() => 1)`,
 and the mutation that follows has the same bytes as one whose id is meant to be 1. So to refuse either call is to break a correct program. Also rejected, on paper:

@@ -4,7 +4,7 @@
 //! else. It is noted and [fails the deploy](Resolver::check_configs), even where an import that is not found would not.
 
 use std::cell::{OnceCell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -29,7 +29,7 @@ pub struct Resolver {
     /// For an import as Node has it, which knows no `module` field.
     for_node: Finder,
     /// The `main` files that an import has passed over for a `module`, and those that it must not.
-    passed_over: RefCell<BTreeSet<String>>,
+    passed_over: RefCell<BTreeMap<String, String>>,
     required_mains: BTreeSet<String>,
     /// Follows a `tsconfig.json`'s `references`.
     projects: oxc_resolver::Resolver,
@@ -197,17 +197,17 @@ impl Resolver {
         let found = self.resolve(&self.for_import, importer, specifier)?;
         match self.resolve(&self.for_node, importer, specifier) {
             Ok(main) if self.required_mains.contains(&main) => return Ok(main),
-            Ok(main) if main != found => _ = self.passed_over.borrow_mut().insert(main),
+            Ok(main) if main != found => _ = self.passed_over.borrow_mut().insert(main, found.clone()),
             _ => {}
         }
         Ok(found)
     }
 
-    /// Has imports take a package's `main` if that is required anyway, so that it is loaded once. Returns whether any now differs.
-    pub fn prefer_mains(&mut self, is_required: impl Fn(&String) -> bool) -> bool {
-        let before = self.required_mains.len();
-        self.required_mains.extend(self.passed_over.take().into_iter().filter(is_required));
-        self.required_mains.len() > before
+    /// Has imports take a package's `main` if that is required anyway, so that it is loaded once. Returns each new one, with its `module`.
+    pub fn prefer_mains(&mut self, is_required: impl Fn(&String) -> bool) -> BTreeMap<String, String> {
+        let mut mains = self.passed_over.take();
+        mains.retain(|main, _| is_required(main) && self.required_mains.insert(main.clone()));
+        mains
     }
 
     pub fn require(&self, importer: &str, specifier: &str) -> Result<String, String> {

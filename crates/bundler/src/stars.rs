@@ -63,6 +63,11 @@ pub fn settle(name: &String, files: &BTreeMap<String, Compiled>) -> String {
     code
 }
 
+/// The names that an ES module exports, by `export *` too.
+pub fn all_exports(name: &String, files: &BTreeMap<String, Compiled>) -> BTreeSet<String> {
+    starred(name, files, |_| false).into_iter().flat_map(|it| files[it].links.own_exports.clone()).collect()
+}
+
 /// `name` and all whose exports it passes on, but none beyond a file that `ends` the search.
 fn starred<'a>(
     name: &'a String,

@@ -7,12 +7,13 @@ mod support;
 fn a_package_that_is_both_imported_and_required_is_loaded_once() {
     let folder = tempfile::tempdir().unwrap();
     let index = "import { query } from 'hence'; import { Fault } from 'dual'; import { make } from 'old';
-        export const main = query(() => make() instanceof Fault)";
+        import * as all from 'dual';
+        export const main = query(() => make() instanceof Fault && 'hidden' in all)";
     for (name, text) in [
         ("index.ts", index),
         ("node_modules/dual/package.json", r#"{ "main": "main.js", "module": "module.js" }"#),
-        ("node_modules/dual/main.js", "exports.Fault = class {}"),
-        ("node_modules/dual/module.js", "export class Fault {}"),
+        ("node_modules/dual/main.js", "exports.Fault = class {}; ((it) => it.hidden = true)(exports)"),
+        ("node_modules/dual/module.js", "export class Fault {}; export const hidden = true"),
         ("node_modules/old/index.js", "exports.make = () => new (require('dual').Fault)()"),
     ] {
         let path = folder.path().join(name);

@@ -205,11 +205,20 @@ impl WriteLog {
     }
 
     pub fn op(&self, at: u32) -> &Op {
+        &self.write(at).op
+    }
+
+    /// The mark that follows the first write to a family from `mark` on.
+    pub fn mark_after(&self, mark: u32, family: hence_lattice::Family) -> Option<u32> {
+        (mark..self.mark()).find(|&at| self.write(at).family == family).map(|at| at + 1)
+    }
+
+    fn write(&self, at: u32) -> &Write {
         if let Some(at) = at.checked_sub(self.start_of_latest()) {
-            return &self.latest[at as usize].op;
+            return &self.latest[at as usize];
         }
         let (start, segment) = &self.segments[self.segments.partition_point(|&(start, _)| start <= at) - 1];
-        &segment.writes[(at - start) as usize].op
+        &segment.writes[(at - start) as usize]
     }
 
     /// Lets [`WriteLog::ops`] find the latest writes.

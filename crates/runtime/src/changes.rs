@@ -46,14 +46,15 @@ impl Changes {
     /// The draft in place is not empty.
     #[cold]
     pub fn note(&self, engine: &Engine, is_over: bool) {
+        let has_counted = is_over && engine.vm.has_counted();
         self.changed.update(|it| Changed {
             here: true,
             in_memo: it.in_memo || engine.memo.is_running(),
-            has_counted: it.has_counted || is_over && engine.vm.has_counted(),
+            has_counted: it.has_counted || has_counted,
             most: it.most.max(engine.vm.count_changes()),
             ..it
         });
-        if engine.top_level.seeded_file().is_some() {
+        if has_counted && engine.top_level.seeded_file().is_some() {
             engine.memo.depend_on_chance();
         }
     }

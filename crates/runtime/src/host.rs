@@ -99,6 +99,11 @@ pub trait Host {
     /// How far the writes that this call sees have come.
     fn mark(&self, call: CallId) -> u32;
 
+    /// The mark just after the call's first write to a family from `mark` on.
+    fn mark_after(&self, _call: CallId, _mark: u32, _family: Family) -> Option<u32> {
+        None
+    }
+
     /// What the request's client had seen, for a write to a family of this kind that covers only that.
     fn seen(&self, _call: CallId, _kind: Kind) -> View {
         View::default()

@@ -60,7 +60,8 @@ impl Check {
         let kind = hash((function, changed, &places));
         let has_no_id = places.is_empty() && !is_mutation && !host.is_callee(call);
         let has_passed = !changed.has_counted && !changed.by_callee && passed.0.contains(&kind);
-        if (has_no_id || has_passed) && !self.shares_seed && !self.memos_share_seed() {
+        let is_exempt = if self.shares_seed { has_passed && !changed.here } else { has_passed || has_no_id };
+        if is_exempt && !self.memos_share_seed() {
             return returned;
         }
         match self.find(host) {

@@ -8,23 +8,34 @@ const MAX_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Default)]
 pub struct Replay {
-    ended: Vec<(Text, Json, Outcome)>,
+    ended: Vec<Ended>,
     bytes: usize,
 }
 
+#[derive(Clone)]
+struct Ended {
+    function: Text,
+    arguments: Json,
+    outcome: Outcome,
+    /// The caller's, once it had the callee's writes.
+    mark: u32,
+}
+
 impl Replay {
-    pub fn add(&mut self, (function, arguments): &(Text, Json), outcome: &Outcome) {
-        let bytes = self.bytes + size_of::<(Text, Json, Outcome)>() + arguments.len() + outcome.weight();
+    pub fn add(&mut self, (function, arguments): &(Text, Json), outcome: &Outcome, mark: u32) {
+        let bytes = self.bytes + size_of::<Ended>() + arguments.len() + outcome.weight();
         if bytes <= MAX_BYTES {
             self.bytes = bytes;
-            self.ended.push((function.clone(), arguments.clone(), outcome.clone()));
+            let (function, arguments) = (function.clone(), arguments.clone());
+            self.ended.push(Ended { function, arguments, outcome: outcome.clone(), mark });
         }
     }
 
-    /// A trial has other random numbers than its call, so its arguments may match none.
-    pub fn take(&mut self, function: &Text, arguments: &Json) -> Option<Outcome> {
-        let same = self.ended.iter().position(|it| it.0 == *function && it.1 == *arguments);
-        let at = same.or_else(|| self.ended.iter().position(|it| it.0 == *function))?;
-        Some(self.ended.remove(at).2)
+    /// An outcome and its mark. A trial has other random numbers than its call, so its arguments may match none.
+    pub fn take(&mut self, function: &Text, arguments: &Json) -> Option<(Outcome, u32)> {
+        let same = self.ended.iter().position(|it| it.function == *function && it.arguments == *arguments);
+        let at = same.or_else(|| self.ended.iter().position(|it| it.function == *function))?;
+        let Ended { outcome, mark, .. } = self.ended.remove(at);
+        Some((outcome, mark))
     }
 }

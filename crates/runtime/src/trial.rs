@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use hence_jobs::expiry::Expiry;
 use hence_lattice::{Json, Op, Part, Selector, Text, Value, Write};
+use hence_wire::Table;
 use hence_wire::auth::{Environment, User};
 use hence_wire::message::invoke::Outcome;
-use hence_wire::{Table, TableSet};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -69,6 +69,8 @@ pub struct Made {
 #[derive(Default)]
 struct Notes {
     made: Made,
+    /// How far the real call's writes had come at this point. Reads see those in place of the trial's own, unless they are of what it assigned.
+    mark: u32,
     /// Those that the last step began.
     callees: Vec<(CallId, Text, Json)>,
     /// Whether the running function has `repeatsIds`.
@@ -99,7 +101,7 @@ impl Trials {
         let (vm, limits, notes) = (
             &engine.vm,
             &engine.app.limits,
-            RefCell::new(Notes { replay: self.replay.clone(), ..Notes::default() }),
+            RefCell::new(Notes { mark: self.mark, replay: self.replay.clone(), ..Notes::default() }),
         );
         if vm.is_wrecked() {
             return Ok(Made::default());
@@ -115,10 +117,8 @@ impl Trials {
             fetches: self.fetches,
             misses: 0,
             notes: &notes,
-            first_mark: self.mark,
             random: StdRng::seed_from_u64(seed),
             callees: 0,
-            written: TableSet::default(),
             assigned: Table::default(),
             empty: None,
             items: String::new(),
@@ -181,12 +181,13 @@ fn run_call(
             let (callee, function, arguments) = callees.pop_front()?;
             let replayed = notes.borrow_mut().replay.take(&function, &arguments);
             notes.borrow_mut().has_run_callee |= replayed.is_none();
-            if replayed.is_some() {
+            if let Some((_, mark)) = replayed {
                 let mut notes = notes.borrow_mut();
-                notes.has_replayed = true;
+                (notes.has_replayed, notes.mark) = (true, notes.mark.max(mark));
                 notes.made.arguments.extend(id_values::parts(hash(&function), &arguments));
             }
-            let outcome = replayed.or_else(|| run_call(engine, notes, &function, &arguments, depth + 1));
+            let outcome =
+                replayed.map(|it| it.0).or_else(|| run_call(engine, notes, &function, &arguments, depth + 1));
             ended = outcome.map(|outcome| (callee, outcome));
         }
     }
@@ -199,11 +200,8 @@ struct TrialHost<'a> {
     max_misses: u32,
     fetches: bool,
     misses: u32,
-    first_mark: u32,
     random: StdRng,
     callees: CallId,
-    /// Hashes of keys. Such a key is read as the real call left it, unless the read is of what is in `assigned`.
-    written: TableSet<u64>,
     /// Registers and fields, by the hash of their family, id and field.
     assigned: Table<u64, Option<Json>>,
     /// These two hold the answer for a key that is not at hand.
@@ -234,20 +232,17 @@ impl TrialHost<'_> {
 
 impl Host for TrialHost<'_> {
     fn read(&mut self, question: &Question, id: &str) -> Option<(Part<'_>, Option<&DecodedSlot>)> {
-        let &Question { call, family, ref selector, .. } = question;
+        let &Question { family, ref selector, .. } = question;
         let field = if let Selector::Element(field) = selector { Some(field) } else { None };
         if let Some(json) = self.assigned.get(&hash((family, id, field))) {
             return Some((json.as_deref().map_or(Part::Absent, Part::Json), None));
         }
-        let is_written = self.written.contains(&hash((family, id)));
-        let mark = if is_written { self.real.mark(call) } else { self.first_mark };
-        let question = Question { call, mark, family, selector: selector.clone() };
         if self.misses < self.max_misses && (self.fetches || self.notes.borrow().has_run_callee) {
-            let found = self.real.read(&question, id);
+            let found = self.real.read(question, id);
             self.misses += u32::from(found.is_none());
             return found.map(|(part, _)| (part, None));
         }
-        let part = self.real.peek(&question, id).unwrap_or_else(|| {
+        let part = self.real.peek(question, id).unwrap_or_else(|| {
             let empty = self.empty.insert(Value::empty(family.kind()));
             if let Value::Feed(feed) = empty {
                 feed.widen(u32::MAX);
@@ -266,11 +261,13 @@ impl Host for TrialHost<'_> {
         self.notes.borrow_mut().made.memos.entry(name).or_insert(hash(memo.json));
     }
 
-    fn mark(&self, call: CallId) -> u32 {
-        if self.written.is_empty() { self.first_mark } else { self.real.mark(call) }
+    fn mark(&self, _: CallId) -> u32 {
+        self.notes.borrow().mark
     }
 
-    fn write(&mut self, _: CallId, Write { family, op, ids }: Write) -> Result<(), String> {
+    fn write(&mut self, call: CallId, Write { family, op, ids }: Write) -> Result<(), String> {
+        let mark = self.mark(call);
+        self.notes.borrow_mut().mark = self.real.mark_after(call, mark, family).unwrap_or(mark);
         self.note_write((family, &ids[..], format!("{op:?}")));
         let element = match &op {
             Op::Insert(name) | Op::AssignField(name, _) => Some(name),
@@ -290,7 +287,6 @@ impl Host for TrialHost<'_> {
             self.note_values(found);
         }
         for id in ids.iter().map(Text::as_str) {
-            self.written.insert(hash((family, id)));
             if let Op::Assign(json) | Op::AssignField(_, json) = &op {
                 self.assigned.insert(hash((family, id, element)), json.clone());
             }

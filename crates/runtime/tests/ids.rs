@@ -308,9 +308,11 @@ fn counts_texts_and_the_numbers_of_a_lists_items_are_returned() {
 fn a_query_whose_memo_fills_a_cache_does_not_run_that_again_each_time() {
     let code = "let made; const kept = memo(async (ctx) => ({ id: made ??= await counters.get(ctx, 'n') }));
         export const main = query((ctx) => kept.get(ctx))";
-    let mut app = App::new(code);
-    let reads = [(); 4].map(|()| (app.call("main", "{}"), app.host.reads));
-    assert_eq!(reads[1], reads[3]);
+    for draw in ["", "Math.random();"] {
+        let mut app = App::new(&format!("{draw}{code}"));
+        let reads = [(); 4].map(|()| (app.call("main", "{}"), app.host.reads));
+        assert_eq!(reads[1], reads[3]);
+    }
 }
 
 #[test]

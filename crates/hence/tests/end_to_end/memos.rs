@@ -88,3 +88,25 @@ fn an_id_from_a_counter_on_another_executor_is_refused() {
         }
     }
 }
+
+#[test]
+fn an_id_from_a_counter_is_refused_behind_reads_of_the_requests_own_writes() {
+    let source = "import { mutation, set } from 'hence';
+        let count = 0;
+        const all = set('all');
+        export const open = mutation((ctx) => all.add(ctx, 'a', 'open'));
+        export const afterCallee = mutation(async (ctx) => {
+          await ctx.call(open);
+          if (await all.has(ctx, 'a', 'open')) all.add(ctx, 'b', `${++count}`);
+        });
+        export const beforeWrite = mutation(async (ctx) => {
+          ctx.schedule(open, {});
+          all.add(ctx, 'a', 'open');
+          if (await all.size(ctx, 'a') == 1) all.add(ctx, 'a', `${++count}`);
+        });";
+    let (cluster, _) = Cluster::serving();
+    let mut client = cluster.deploy(&cluster.write_app("orders", source));
+    let answers =
+        ["afterCallee", "beforeWrite"].map(|function| client.call(function, json!({})).body.to_string());
+    assert!(answers.iter().all(|it| it.contains("writes under an id")), "{answers:?}");
+}
