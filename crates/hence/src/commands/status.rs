@@ -104,7 +104,7 @@ impl From<&admin::Status> for Report {
             stuck_roles(status).chain(status.roles.iter().filter(is_unfed)).map(|role| role.node).collect();
         for (&id, node) in &map.nodes {
             let roles: Vec<_> = status.roles.iter().filter(|role| role.node == id).collect();
-            let up = roles.iter().all(|role| role.up);
+            let up = !node.roles.is_empty() && roles.iter().all(|role| role.up);
             let is_member =
                 |ledger: &usize| map.ledgers[*ledger].members.iter().any(|member| member.node == id);
             let gauges = roles.iter().flat_map(|its| {

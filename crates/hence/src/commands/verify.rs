@@ -123,7 +123,10 @@ impl Verify {
 fn check_presence(status: &Status, all_up: bool) -> Result<Option<String>> {
     let down = |role: Option<Role>| {
         let down = status.roles.iter().filter(|it| !it.up && role.is_none_or(|role| role == it.role));
-        Vec::from_iter(BTreeSet::from_iter(down.map(|it| status.map.nodes[&it.node].name.as_str())))
+        // Such a controller has been taken out, and its successor has yet to join.
+        let vacant = status.map.nodes.values().filter(|node| role.is_none() && node.roles.is_empty());
+        let nodes = down.map(|it| &status.map.nodes[&it.node]).chain(vacant);
+        Vec::from_iter(BTreeSet::from_iter(nodes.map(|node| node.name.as_str())))
     };
     let (nodes, controllers) = (down(None), down(Some(Role::Controller)));
     ensure!(!all_up || nodes.is_empty(), "these nodes are down: {}", nodes.join(", "));

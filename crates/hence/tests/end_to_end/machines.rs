@@ -427,6 +427,21 @@ fn a_copy_of_a_replaced_folder_is_refused_though_it_first_found_nobody_to_ask() 
 }
 
 #[test]
+fn a_controller_moves_with_a_copy_of_its_files() {
+    let fleet = Fleet::init("etcd", 1);
+    let (_etcd, path) = (fleet.start("etcd", 0), |name| fleet.cluster.scratch.path().join(name));
+    let original = fleet.start_n("old", 3, "first");
+    let _others = [0, 1, 2].map(|machine| fleet.join(machine, "controller,storage,gateway,executor"));
+    fleet.wait_until_serving(4);
+    fleet.client();
+    drop(original);
+    crate::identity::copy(&path("old"), &path("copy"));
+    let (_copy, has_joined) = fleet.start_n("copy", 4, "moved");
+    assert!(has_joined, "{}", fleet.log("moved"));
+    eventually("it is a controller again", || (fleet.cluster.nodes("controller").len() == 4).then_some(()));
+}
+
+#[test]
 fn a_controller_that_has_lost_its_disk_starts_while_etcd_is_down() {
     let fleet = Fleet::init("etcd", 1);
     let etcd = fleet.start("etcd", 0);
