@@ -10,7 +10,7 @@
 
 The command still refuses for what a replay cannot bring back: rows that were folded above unnoticed damage, and writes from before an import. Both lie in the past, so that check has no race.
 
-An offline export also applied a deletion or an import before other ledgers' records of the same microsecond, where stores apply it after them. That was found by reading, and is mended too.
+An offline export also applied a deletion or an import before other ledgers' records of the same microsecond, where stores apply it after them. That was found by reading, and is mended too (`a_deletion_erases_the_same_writes_as_in_a_store`).
 
 **Tests.** `a_deletion_spares_later_writes`, `writes_in_the_moment_of_a_deletion_outlast_it…`, `later_writes_are_spared_though_stores_restart…`, and half of the deletions of `hence-sim --focus deletions`.
 

@@ -18,3 +18,5 @@ could never refill a store that has lost its disk. Two ways out were considered 
 Or a store that disagrees could drop its share, but the parts of an import share their runs, so it would drop the other parts too.
 
 An independent tester attacked the fix on real processes.
+
+Spooling the pipe to a file until it reaches the furthest position was weighed too. It would need room for all that the stores have, and so fail resumes with the right lines that work today.

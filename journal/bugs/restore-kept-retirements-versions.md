@@ -6,6 +6,6 @@
 
 **Fix.** Restored retirements all have version 0.
 
-**Test.** None: it needs the two numbers to meet.
+**Test.** `a_restored_retirement_shares_its_version_with_no_later_one`.
 
 **Cost.** None.

@@ -243,3 +243,39 @@ impl<'a> Updated<'a> {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hence_causal::{Stamp, View};
+    use hence_lattice::{Count, Family, Kind, Op, Origin, Value, Write};
+
+    use super::*;
+    use crate::engine::{MemoryDisk, Mode, Reader};
+
+    /// What is left of a counter that another ledger adds to at the times 1 to 4, if this `deletion` is saved at 3.
+    fn counted(deletion: Write) -> Value {
+        let family = Family::new("test", "count", Kind::Counter);
+        let record = |time, ledger, write| {
+            let origin = Origin { stamp: Stamp::new(Time(time), ledger), view: View::default() };
+            Arc::new(Record { origin, writes: vec![write] })
+        };
+        let add = Write { family, op: Op::Add(Count(1)), ids: ["id".into()].into() };
+        let mut log = Vec::from_iter((1..=4).map(|time| record(time, 1, add.clone())));
+        log.insert(2, record(3, 0, deletion));
+        let (engine, all) = (Engine::open(&MemoryDisk::default(), 0).unwrap(), Span::ALL.into());
+        let mut updated = Updated::new(&engine, &all);
+        let after = |time| log.iter().filter(move |it| it.stamp().time() > time).cloned().map(Ok);
+        assert_eq!(updated.apply(after, Time::ZERO).unwrap(), []);
+        let reader = Reader::new(updated.rows(), Mode::Waiting);
+        crate::layout::scalar::load(&reader, RowKey::head(Place::of("id"), family, "id")).unwrap()
+    }
+
+    #[test]
+    fn a_deletion_erases_the_same_writes_as_in_a_store() {
+        assert_eq!(counted(Write::delete_spans([Span::ALL].into())), Value::Counter(Count(1)));
+        assert_eq!(
+            counted(Write::delete_spans_through([Span::ALL].into(), Time(1))),
+            Value::Counter(Count(3))
+        );
+    }
+}

@@ -266,3 +266,18 @@ fn a_backup_goes_to_a_new_folder_though_its_old_one_hangs_for_good() {
     assert!(eventually("it is complete", || start.try_wait().unwrap()).success());
     cluster.run("backup verify other");
 }
+
+#[test]
+fn a_restored_retirement_shares_its_version_with_no_later_one() {
+    let (cluster, _) = Cluster::serving_with("--storage 3");
+    let [_, client] = ["old", "current"].map(|name| {
+        let source = format!("import {{ mutation }} from 'hence'; export const {name} = mutation(() => 1);");
+        cluster.deploy(&cluster.write_app("renamed", &source))
+    });
+    cluster.back_up();
+    let (new, _) = cluster.restore(&client, "--storage 3");
+    new.back_up();
+    let backup = Backup::open(Arc::new(Folder::new(new.backup_folder()))).unwrap();
+    let map = backup.plan(backup.head().time, &Span::ALL.into()).unwrap().map;
+    assert_eq!(map.apps["renamed"].retired.mutations["old"].version, 0);
+}

@@ -16,6 +16,8 @@ use crate::import::Progress;
 /// more than any id in milliseconds. The last page is in 2005.
 const PAGE_MICROS: u64 = 1 << 43;
 const MAX_PAGES: u64 = 128;
+/// No import began before this, unless the clocks were years behind.
+const FIRST_ID_MILLIS: u64 = 1_700_000_000_000;
 
 /// The runs of an import that has no record yet. No read looks at them.
 #[derive(Clone)]
@@ -132,7 +134,14 @@ impl Imports {
             return stamp;
         }
         let found = self.0.binary_search_by_key(&(time % PAGE_MICROS), |(id, _)| id.as_millis());
-        found.map_or(stamp, |at| Stamp::new(self.0[at].1, 0))
+        match found {
+            Ok(at) => Stamp::new(self.0[at].1, 0),
+            // An earlier release's repair has lost this import's time. It took effect after it began.
+            Err(at) if at < self.0.len() && (FIRST_ID_MILLIS..PAGE_MICROS).contains(&time) => {
+                Stamp::new(Time::from_millis(time), 0)
+            }
+            Err(_) => stamp,
+        }
     }
 
     /// When an import took effect, if it is known to have.
@@ -156,5 +165,22 @@ impl Imports {
     /// Each import's id and time.
     pub fn to_vec(&self) -> Vec<(Time, Time)> {
         Vec::clone(&self.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_import_that_is_not_listed_counts_from_when_it_began() {
+        let [forgotten, listed, recorded] =
+            [0, 1000, 2000].map(|it| Time::from_millis(1_800_000_000_000 + it));
+        let mut imports = Imports::default();
+        imports.extend([(listed, recorded)]);
+        assert_eq!(imports.resolve(Imports::provisional_stamp(forgotten)).time(), forgotten);
+        for real in [Time(5), forgotten].map(|time| Stamp::new(time, 1)) {
+            assert_eq!(imports.resolve(real), real);
+        }
     }
 }

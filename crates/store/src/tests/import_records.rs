@@ -173,7 +173,7 @@ fn stores_that_an_earlier_release_repaired_learn_their_imports_from_the_map() {
 }
 
 #[test]
-#[should_panic(expected = "every token has seen it")]
+#[should_panic(expected = "earlier tokens have seen it")]
 fn known_issue_an_import_that_the_map_has_forgotten_stays_unknown_to_such_stores() {
     start_with_no_imports_listed(false);
 }
@@ -193,7 +193,7 @@ fn start_with_no_imports_listed(is_in_the_map: bool) {
         assert_eq!(
             open(&disk.fork()).version().imports.resolve(Imports::provisional_stamp(id)).time(),
             time,
-            "every token has seen it"
+            "earlier tokens have seen it"
         );
     }
 }
