@@ -23,6 +23,8 @@ use crate::job::{Call, CallId, Job, JobId, Stage, Work};
 
 /// A function with many keys may never end before the next of them expires.
 const MAX_RERUNS: u8 = 8;
+/// So many are begun even if its time will run out, as its client's retry will then give the right answer.
+const SURE_RERUNS: u8 = 2;
 
 /// What a job keeps from one view to the next.
 #[derive(Default)]
@@ -174,7 +176,8 @@ impl Work {
                 return Some(Next::Submit(attempt));
             }
         };
-        let may_run_again = job.expiries.reruns < MAX_RERUNS && now + took < job.deadline;
+        let may_run_again =
+            job.expiries.reruns < if now + took < job.deadline { MAX_RERUNS } else { SURE_RERUNS };
         let conclusion = changes.conclude(&dates, job.now(), may_run_again);
         let next = match conclusion {
             Conclusion::Save(Fenced { writes, fence }) => {

@@ -31,8 +31,8 @@ const EXPIRING: &str = "
       ids.forEach((id, i) => (codes.put(ctx, id, code), codes.clear(ctx, id, { at: ctx.now() + life + step * i })));
       for (let i = 0; i < lookups; i++) await codes.get(ctx, ctx.uuid());
     });
-    export const slowHit = mutation({ guard: 'id' }, async (ctx, { id, lookups }) => {
-      calls.add(ctx, id, 1), calls.clear(ctx, id, { at: ctx.now() + 600_000 });
+    export const slowHit = mutation({ guard: 'id' }, async (ctx, { id, lookups, life = 600_000 }) => {
+      calls.add(ctx, id, 1), calls.clear(ctx, id, { at: ctx.now() + life });
       for (let i = 0; i < lookups; i++) await codes.get(ctx, ctx.uuid());
       return calls.get(ctx, id);
     });
@@ -168,4 +168,20 @@ fn slow_guarded_renewals_are_saved_once_each_beside_quick_ones() {
     let mut counts = counts.concat();
     counts.sort();
     assert_eq!(counts, Vec::from_iter(1..=208));
+}
+
+#[test]
+fn a_renewal_with_no_time_to_run_again_does_not_answer_from_what_has_expired() {
+    let (_cluster, mut client) = serving();
+    let time = |lookups: u32| {
+        let began = Instant::now();
+        client.call("slowHit", json!({"id": "other", "lookups": lookups})).ok();
+        (lookups, began.elapsed().as_millis())
+    };
+    let (lookups, took) = (9..).map(|power| 1 << power).map(time).find(|&(_, took)| took > 1000).unwrap();
+    client.call("slowHit", json!({"id": "ada", "life": took / 4})).ok();
+    let (arguments, timeout) = (json!({"id": "ada", "lookups": lookups}), (took * 3 / 2).to_string());
+    let headers = [("Idempotency-Key", "once"), ("Hence-Timeout", &timeout)];
+    client.request("call/slowHit", &headers, arguments.to_string().as_bytes()).unwrap();
+    assert_eq!(client.send("slowHit", "once", arguments).ok(), 1);
 }

@@ -1,0 +1,13 @@
+# A renewal answered from data that had expired under it
+
+**Found by** an independent check of recorded histories.
+
+**How it showed.** A guarded call of 1.3 s renewed a cart whose date passed meanwhile. It answered with the old items, which were gone.
+
+**Cause.** It was run again only if that fitted its `Hence-Timeout`, which the client begins at 2 s.
+
+**Fix.** The first two reruns are begun whatever time is left.
+
+**Test.** `a_renewal_with_no_time_to_run_again_does_not_answer_from_what_has_expired`.
+
+**Cost.** Such a call gets 504, and its retry the answer.
