@@ -4,4 +4,6 @@
 
 **Cause.** `roll_back` does not call `note_aliases`.
 
-It is open, and no fix has been tried.
+**Fix.** It does now, at no cost.
+
+**Test.** `a_rollback_to_code_with_two_names_counts_as_a_rename`.

@@ -317,6 +317,10 @@ impl ControllerState {
             if is_cut_off { Time::ZERO } else { self.liveness.wall(map, self.pulse.closed, now) };
         self.pulse.jump = self.liveness.jump(self.pulse.wall, self.pulse.closed, now);
         self.pulse.date_bounds = self.liveness.date_bounds(map, now);
+        self.pulse.guards_passed = self
+            .guard_changes
+            .passed(map, &self.liveness, self.leases.frontier(), now)
+            .filter(|_| !self.has_forked);
         self.pulse_taken = now;
         self.history.forget_silent_witnesses(now);
         self.has_forked = (self.liveness.hears_of_a_fork(now) || self.history.has_witnesses())

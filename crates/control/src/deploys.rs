@@ -11,7 +11,7 @@
 //! - Rule 311: a higher `keep` is announced in one map, and its code goes live in a later one, once the
 //!   ledger nodes have noted it. They then keep a request of the old code, which may be held up, from cutting the feed.
 //! - Rule 671: new code may compute other values for its guards. So ledgers take no guarded attempt of earlier code once
-//!   they hear of it, and none of the new until a later map says when all of them had heard.
+//!   they hear of it, and none of the new until a controller or a later map says when all of them had heard.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::replace;
@@ -20,6 +20,7 @@ use hence_causal::Time;
 use hence_lattice::{Kind, Text};
 use hence_wire::Moment;
 use hence_wire::map::{App, CodeId, Declaration, Deploy, GuardChange, Manifest, Map, RetiredMutation};
+use hence_wire::message::control::GuardsPassed;
 
 use crate::fence::Fence;
 use crate::liveness::Liveness;
@@ -66,6 +67,7 @@ fn note_aliases(app: &mut App, new: &Manifest) {
 pub fn roll_back(app: &mut App, from: CodeId, allow_loss: &[Text], version: u64) -> Result<(), String> {
     if app.code == from {
         let earlier = app.earlier.pop().ok_or("there is no earlier deploy to go back to")?;
+        note_aliases(app, &earlier.manifest);
         switch(app, earlier, allow_loss, version)?;
     }
     Ok(())
@@ -180,20 +182,35 @@ fn loss(name: &str, before: &Declaration, after: &Declaration) -> Option<String>
 pub struct GuardChanges(Fence<Vec<u64>>);
 
 impl GuardChanges {
+    /// How far this controller knows them to have come. Any may tell ledgers, as the one that leads may not hear them all, or be
+    /// unable to save a map.
+    pub fn passed(
+        &mut self,
+        map: &Map,
+        liveness: &Liveness,
+        frontier: Time,
+        now: Moment,
+    ) -> Option<GuardsPassed> {
+        let begun = Some(Vec::from_iter(map.apps.values().filter_map(begun))).filter(|it| !it.is_empty())?;
+        let time = self.0.passed(begun.clone(), map, liveness, frontier, now)?;
+        Some(GuardsPassed { era: map.ballot.era, begun, time })
+    }
+
     /// The map in which they are done, once they are.
     pub fn draft(&mut self, map: &Map, liveness: &Liveness, frontier: Time, now: Moment) -> Option<Map> {
-        let begun = |app: &App| match app.retired.guard_change? {
-            GuardChange::Begun(version) => Some(version),
-            GuardChange::Done(_) => None,
-        };
-        let changes =
-            Some(Vec::from_iter(map.apps.values().filter_map(begun))).filter(|it| !it.is_empty())?;
-        let time = self.0.passed(changes, map, liveness, frontier, now)?;
+        let GuardsPassed { time, .. } = self.passed(map, liveness, frontier, now)?;
         let mut draft = map.clone();
         for app in draft.apps.values_mut().filter(|app| begun(app).is_some()) {
             app.retired.guard_change = Some(GuardChange::Done(time));
         }
         Some(draft)
+    }
+}
+
+fn begun(app: &App) -> Option<u64> {
+    match app.retired.guard_change? {
+        GuardChange::Begun(version) => Some(version),
+        GuardChange::Done(_) => None,
     }
 }
 
@@ -226,5 +243,32 @@ impl Retirements {
             app.retired.mutations.retain(|_, it| !self.first_seen.get(&it.version).is_some_and(is_over));
         }
         Some(draft)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hence_wire::map::{Function, Scale};
+
+    use super::*;
+
+    #[test]
+    fn a_rollback_to_code_with_two_names_counts_as_a_rename() {
+        let code = |id, names: &[&str]| {
+            let filed_as = names.get(1).map(|&name| name.into());
+            let function = Function { mutation: true, filed_as, ..Function::default() };
+            let functions = names.iter().map(|&name| (name.into(), function.clone())).collect();
+            Deploy {
+                code: CodeId(id),
+                code_bytes: 0,
+                manifest: Manifest { functions, ..Manifest::default() },
+            }
+        };
+        let mut app = App::new(code(1, &["old"]), Scale { min: 0, max: 1, idle: Default::default() });
+        deploy(&mut app, code(2, &["old", "new"]), &[], 1).unwrap();
+        deploy(&mut app, code(3, &["old"]), &[], 2).unwrap();
+        roll_back(&mut app, CodeId(3), &[], 3).unwrap();
+        deploy(&mut app, code(4, &["new"]), &[], 4).unwrap();
+        assert!(app.retired.aliases.get("old").is_some_and(|names| names.contains("new")));
     }
 }

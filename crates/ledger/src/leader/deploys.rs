@@ -2,13 +2,15 @@
 //! a guard. The two may give one thing different values, which no ledger could tell were the same guard.
 
 use hence_causal::{View, rules};
-use hence_wire::map::{GuardChange, Map};
+use hence_wire::map::GuardChange;
 use hence_wire::message::append::{Attempt, Verdict};
 
+use crate::context::Context;
+
 /// Why a guarded attempt cannot count, if a deploy is in its way.
-pub fn objection(attempt: &Attempt, map: &Map) -> Option<Verdict> {
+pub fn objection(attempt: &Attempt, cx: &Context) -> Option<Verdict> {
     let (app, code) = attempt.terms.code.as_ref().filter(|_| rules::holds(671))?;
-    let Some(app) = map.apps.get(app) else {
+    let Some(app) = cx.map.apps.get(app) else {
         return attempt.terms.computes_guards.then_some(Verdict::OtherCode);
     };
     let change = app.retired.guard_change;
@@ -18,8 +20,10 @@ pub fn objection(attempt: &Attempt, map: &Map) -> Option<Verdict> {
     {
         return Some(Verdict::OtherCode);
     }
-    match change? {
-        GuardChange::Begun(_) => Some(Verdict::GuardKept),
-        GuardChange::Done(time) => (attempt.view.snapshot() < time).then(|| Verdict::Behind(View::at(time))),
-    }
+    let done = match change? {
+        GuardChange::Begun(version) => cx.uplink.guards_passed(cx.map.ballot.era, version),
+        GuardChange::Done(time) => Some(time),
+    };
+    let Some(time) = done else { return Some(Verdict::GuardKept) };
+    (attempt.view.snapshot() < time).then(|| Verdict::Behind(View::at(time)))
 }

@@ -139,8 +139,7 @@ impl PendingBatch {
         }
 
         let Some(guard) = guard.filter(|_| !attempt.terms.renews) else { return Ok(Decision::Accept) };
-        if let Some(verdict) =
-            deploys::objection(attempt, cx.map).or_else(|| imports::objection(attempt, cx.map))
+        if let Some(verdict) = deploys::objection(attempt, cx).or_else(|| imports::objection(attempt, cx.map))
         {
             return Ok(Decision::Now(verdict));
         }

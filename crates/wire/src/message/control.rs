@@ -127,6 +127,14 @@ pub struct Heartbeat {
     pub report: Report,
 }
 
+/// Says of some [changes of guards](crate::map::GuardChange) what a later map will: that they were done by this `time`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GuardsPassed {
+    pub era: u64,
+    pub begun: Vec<u64>,
+    pub time: Time,
+}
+
 /// A jump of the date that has been neither put back nor taken up by cluster time. A role that starts later must be told of
 /// it, or would take it for a downtime.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -326,6 +334,7 @@ pub struct Pulse {
     pub is_slow: bool,
     /// The median of the machines' wall clocks, which may jump either way. Zero if it is not known.
     pub wall: Time,
+    pub guards_passed: Option<GuardsPassed>,
     /// The first that any role has told of.
     pub jump: Option<Jump>,
     /// When the heartbeat that this answers was sent. `wall` was read between then and the pulse's arrival.

@@ -5,6 +5,7 @@
 //! they are the same in every run. `--nocapture` prints each second, with p99s.
 
 mod commits;
+mod guard_changes;
 mod lagging_caches;
 mod large_responses;
 mod rig;
