@@ -4,4 +4,8 @@
 
 **Cause.** A run's note is not exported, so its count of earlier runs is zero again. `Note::walk` then differs from that of the imported jobs, and the command does not see them.
 
-It is open, and no fix has been tried.
+**Fix.** A job's id names only its family and function, as an earlier run has no jobs left. The command also passed over jobs that were dated far ahead of its own clock. It now searches each bucket to its end.
+
+**Test.** `a_second_run_that_is_imported_unfinished_is_waited_for`.
+
+**Cost.** The command reads all of the app's waiting jobs once.

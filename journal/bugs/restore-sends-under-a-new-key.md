@@ -14,5 +14,10 @@ Numbering the requests in order was rejected. It would survive a date in the bod
 
 **Test.** `a_job_that_runs_again_after_a_restore_sends_each_request_under_the_same_key`.
 
-**An independent test of the fix** got a new key in three ways. The response's arguments no longer count (`a_requests_key_does_not_depend…`). A callee's arguments and a timer's failed tries still do:
-without them, the order of callees or a clock that goes back would decide a key.
+**An independent test of the fix** got a new key in three ways. The response's arguments no longer count (`a_requests_key_does_not_depend…`). A callee's arguments and a timer's failed tries still did.
+
+**The second fix.** A timer's run is named by its schedule, its period, and how often it has been put back with the clocks. A callee names a job as its step's first call would.
+If several calls thus give one id, the step runs again, and only those jobs are named by their callees' arguments. To rename them at the commit was turned down, as their callees would have been told one id.
+It costs such a step a second run. Tests: the one above, now with a date among a callee's arguments, and `a_timers_run_has_the_same_cause_after_failed_tries…`.
+
+**Still open** for the very same request from several callees, since those may run at once on different executors and cannot count each other's.

@@ -12,7 +12,7 @@ use hence_lattice::{Json, Write};
 use hence_runtime::Host;
 use hence_wire::failure::Failure;
 use hence_wire::map::Manifest;
-use hence_wire::message::dispatch::{Action, Task};
+use hence_wire::message::dispatch::{Action, Cause, Task};
 use hence_wire::message::invoke::Outcome;
 use rand::Rng;
 
@@ -72,6 +72,19 @@ impl Work {
         ))
     }
 
+    /// Whether several calls of a step have given their jobs one id. It must then run again, and will tell them apart.
+    pub(crate) fn has_repeated_jobs(&mut self, id: JobId, writes: &[Write]) -> bool {
+        if self.jobs.get(&id).is_none_or(|job| job.step.is_none()) {
+            return false;
+        }
+        let repeated = self.job_writer(id).repeated(writes);
+        let Some(job) = self.jobs.get_mut(&id).filter(|_| !repeated.is_empty()) else { return false };
+        let step = job.step.as_mut().expect("it takes a step");
+        let is_first = !std::mem::replace(&mut step.progress.has_repeats, true);
+        job.repeated_jobs = is_first.then_some(repeated);
+        true
+    }
+
     /// If a request takes a step, adds the step's writes to its function's and returns the outcome to save.
     pub(crate) fn conclude_step(
         &mut self,
@@ -87,9 +100,9 @@ impl Work {
         let (function, arguments) = (request.root.function.clone(), request.root.arguments.clone());
         let task = Task { function, arguments, user: request.scope.caller.user.clone() };
         let now = request.now();
-        if let Action::Each { walk } = step.action {
+        if let Action::Each { .. } = step.action {
             writes.extend(
-                each::jobs(walk, step.number, self.random.next_u64(), &task)
+                each::jobs(step.number, self.random.next_u64(), &task)
                     .map(|(id, task)| request.schedule(&writer, id, task, None)),
             );
         }
@@ -112,10 +125,12 @@ impl Job {
     }
 
     /// What the ids of its jobs follow from, if it takes a step.
-    pub(crate) fn cause(&self, manifest: &Manifest, app: &str) -> Option<uuid::Uuid> {
+    pub(crate) fn cause(&self, manifest: &Manifest, app: &str) -> Option<Cause> {
         let (step, function) = (self.step.as_deref()?, &self.root.function);
         let timer = manifest.functions.get(function)?.timer.as_ref();
-        lineage::cause(step, manifest.namespace(app), function, timer, self.now().date)
+        let name = lineage::cause(step, manifest.namespace(app), function, timer, self.now().date)?;
+        let repeated = self.repeated_jobs.clone().or((!step.progress.has_repeats).then(Vec::new));
+        Some(Cause { step: name, call: name, repeated })
     }
 
     pub(crate) fn now(&self) -> Now {

@@ -1,7 +1,7 @@
 //! `hence each`: one **walk** over a family's ids, which schedules a job for each.
 //!
 //! The command asks for a numbered step for each batch of ids. A step is saved at most once, so it can ask again until
-//! one is. A job's id names its walk, so the command can tell when none is left.
+//! one is. A job's id names its family and function, so the command can tell when none is left.
 //!
 //! Invariant: **a walk's [log](Note::log) has a mark for just the ids that it has scheduled**, until it ends. So any command
 //! can go on with it, whichever ids have come since. The log is exported with the jobs, and deleted with its family.
@@ -51,6 +51,17 @@ impl Note {
     /// All commands agree on it, so no two can take one step.
     pub fn walk(&self) -> u64 {
         Place::of(&format!("{}/{}", self.name, self.earlier)).0
+    }
+
+    /// The first half of its jobs' ids. Walks are counted afresh after an import, so that count has no part in it.
+    fn series(&self) -> u64 {
+        Note { earlier: 0, ..self.clone() }.walk()
+    }
+
+    /// Tells the jobs of this walk from others. Those of its earlier ones have all ended.
+    pub fn test_of_jobs(&self) -> impl Fn(Uuid) -> bool + use<> {
+        let series = self.series();
+        move |job| job.as_u64_pair().0 == series
     }
 
     pub fn is_after(&self, other: &Note) -> bool {
@@ -109,9 +120,10 @@ pub(crate) fn write_note(app: &str, batch: &Task) -> Vec<Write> {
     ]
 }
 
-/// The jobs that such a step makes, with their ids. Walks are counted afresh after an import, so `random` keeps those apart.
-pub fn jobs(walk: u64, step: u64, random: u64, batch: &Task) -> impl Iterator<Item = (Uuid, Task)> {
-    let (ids, _) = parse(batch);
+/// The jobs that such a step makes, with their ids. `random` keeps those apart from other walks'.
+pub fn jobs(step: u64, random: u64, batch: &Task) -> impl Iterator<Item = (Uuid, Task)> {
+    let (ids, note) = parse(batch);
+    let series = note.series();
     (step * MAX_JOBS_A_REQUEST as u64..).zip(ids).map(move |(number, id)| {
         let task = Task {
             function: batch.function.clone(),
@@ -119,10 +131,6 @@ pub fn jobs(walk: u64, step: u64, random: u64, batch: &Task) -> impl Iterator<It
             user: None,
         };
         // The lowest bit does not choose a bucket.
-        (Uuid::from_u64_pair(walk, random << 40 | number << 1), task)
+        (Uuid::from_u64_pair(series, random << 32 ^ number << 1), task)
     })
-}
-
-pub fn is_of_walk(job: Uuid, walk: u64) -> bool {
-    job.as_u64_pair().0 == walk
 }

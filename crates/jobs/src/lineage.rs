@@ -5,11 +5,12 @@
 //!
 //! Invariant: **two runs give a job one id just if they have the same cause, and ask for the same thing.** The order of unlike
 //! things does not count, since it may depend on what is cached, and a key that named another request would have that dropped.
+//! Nor does it count which callee asks, unless several ask for the same. They cannot know that, so the step then runs again.
 
 use std::collections::BTreeMap;
 
 use hence_wire::map::Timer;
-use hence_wire::message::dispatch::{Action, Step};
+use hence_wire::message::dispatch::{Action, Cause, Step};
 use uuid::{Builder, Uuid};
 
 use crate::outgoing::Exchange;
@@ -17,25 +18,36 @@ use crate::timer;
 
 /// Names the jobs and callees of one run of one call.
 pub struct Lineage {
-    pub cause: Uuid,
+    pub cause: Cause,
     /// How often it has asked for each thing.
     counts: BTreeMap<Uuid, u32>,
 }
 
 impl Lineage {
-    pub fn new(cause: Uuid) -> Lineage {
+    pub fn new(cause: Cause) -> Lineage {
         Lineage { cause, counts: BTreeMap::new() }
     }
 
-    /// The id of its next job, or the cause of its next callee.
+    /// The id of its next job.
     pub fn name(&mut self, function: &str, arguments: &str) -> Uuid {
         // A receiver sees only the request, and not what is to be done with its response.
         let request = Exchange::of(function, arguments).map(|it| Exchange { then: None, ..it }.to_json());
-        let arguments = request.as_deref().unwrap_or(arguments);
-        let thing = hash(&[self.cause.as_bytes(), function.as_bytes(), arguments.as_bytes()]);
-        let count = self.counts.entry(thing).or_default();
+        let [in_step, in_call] = self.next(function, request.as_deref().unwrap_or(arguments));
+        if self.cause.repeated.as_ref().is_none_or(|it| it.contains(&in_step)) { in_call } else { in_step }
+    }
+
+    pub fn of_callee(&mut self, function: &str, arguments: &str) -> Lineage {
+        let [_, call] = self.next(function, arguments);
+        Lineage::new(Cause { call, ..self.cause.clone() })
+    }
+
+    /// Names its next such thing within its step, and within itself.
+    fn next(&mut self, function: &str, arguments: &str) -> [Uuid; 2] {
+        let things = [self.cause.step, self.cause.call]
+            .map(|it| hash(&[it.as_bytes(), function.as_bytes(), arguments.as_bytes()]));
+        let count = self.counts.entry(things[0]).or_default();
         *count += 1;
-        hash(&[thing.as_bytes(), &count.to_le_bytes()])
+        things.map(|thing| hash(&[thing.as_bytes(), &count.to_le_bytes()]))
     }
 
     pub fn forget_run(&mut self) {
@@ -43,13 +55,19 @@ impl Lineage {
     }
 }
 
-/// The cause of the first call of a step that runs at `date`. In one history, only one run of each has its writes saved.
+/// The name of a step that runs at `date`. In one history, only one run of each has its writes saved.
 pub fn cause(step: &Step, namespace: &str, function: &str, timer: Option<&Timer>, date: u64) -> Option<Uuid> {
     match step.action {
         Action::Run { job, .. } => Some(job),
-        Action::RunTimer { .. } => {
+        Action::RunTimer { schedule, .. } => {
             let period = timer::next_period(timer?, date)?.to_le_bytes();
-            Some(hash(&[namespace.as_bytes(), function.as_bytes(), &step.number.to_le_bytes(), &period]))
+            Some(hash(&[
+                namespace.as_bytes(),
+                function.as_bytes(),
+                &schedule.to_le_bytes(),
+                &step.progress.rewinds.to_le_bytes(),
+                &period,
+            ]))
         }
         _ => None,
     }
@@ -79,20 +97,49 @@ mod tests {
             let request = serde_json::from_str(&format!(r#"{{"url": "https://a.example/{path}"}}"#)).unwrap();
             let then = Some(("paid".into(), format!(r#"{{"at":{now}}}"#).as_str().into()));
             let exchange = Exchange { request, then, turned_away: None, response: None };
-            Lineage::new(Uuid::nil()).name(crate::outgoing::FUNCTION, &exchange.to_json())
+            first_call(Some(Vec::new())).name(crate::outgoing::FUNCTION, &exchange.to_json())
         };
         assert!(key("pay", 1) == key("pay", 2) && key("pay", 1) != key("refund", 1));
     }
 
     #[test]
-    #[should_panic(expected = "a failed try counts")]
-    fn known_issue_a_timers_run_has_another_cause_after_a_failed_try() {
+    fn a_timers_run_has_the_same_cause_after_failed_tries_but_not_once_the_clocks_are_put_back() {
         let timer = Timer::Every(1000);
         let (action, _) = timer::State::default().next(&timer);
-        let of = |number| {
-            let step = Step { action, number, progress: Default::default(), starter: 1, may_be_first: false };
-            cause(&step, "app", "f", Some(&timer), 5000)
+        let of = |number, tries, rewinds| {
+            let progress = hence_wire::message::dispatch::Progress { tries, rewinds, ..Default::default() };
+            cause(
+                &Step { action, number, progress, starter: 1, may_be_first: false },
+                "app",
+                "f",
+                Some(&timer),
+                5000,
+            )
         };
-        assert_eq!(of(3), of(4), "a failed try counts");
+        assert_eq!(of(3, 0, 0), of(4, 1, 0), "a failed try counts");
+        assert_ne!(of(3, 0, 0), of(4, 0, 1));
+    }
+
+    fn first_call(repeated: Option<Vec<Uuid>>) -> Lineage {
+        Lineage::new(Cause { step: Uuid::nil(), call: Uuid::nil(), repeated })
+    }
+
+    fn by_callee(repeated: &[Uuid], arguments: &str, job: &str) -> Uuid {
+        first_call(Some(repeated.into())).of_callee("callee", arguments).name(job, "{}")
+    }
+
+    #[test]
+    #[should_panic(expected = "their arguments count")]
+    fn known_issue_a_request_that_several_callees_send_has_other_keys_if_their_arguments_change() {
+        let repeated = [by_callee(&[], "1", "ping")];
+        let keys = |arguments: [&str; 2]| arguments.map(|it| by_callee(&repeated, it, "ping"));
+        assert_eq!(keys(["1", "2"]), keys(["3", "4"]), "their arguments count");
+    }
+
+    #[test]
+    fn a_callees_arguments_count_only_for_what_another_asks_for_too() {
+        let repeated = [by_callee(&[], "1", "ping")];
+        assert_eq!(by_callee(&repeated, "1", "pay"), by_callee(&[], "2", "pay"));
+        assert_ne!(by_callee(&repeated, "1", "ping"), by_callee(&repeated, "2", "ping"));
     }
 }

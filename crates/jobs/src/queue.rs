@@ -59,6 +59,11 @@ impl Bucket {
         self.0 & 1 == 1
     }
 
+    /// The two in which one job may lie.
+    pub fn pair(self) -> [Bucket; 2] {
+        [Bucket(self.0 & !1), Bucket(self.0 | 1)]
+    }
+
     pub fn id(self) -> Text {
         format!("${:04x}", self.0).into()
     }

@@ -18,8 +18,6 @@ use crate::{Hidden, Lead, Now, imports, timer};
 pub const MAX_TRIES: u32 = 10;
 /// The pause after a first throw, in milliseconds. It doubles with each.
 const FIRST_PAUSE: u64 = 1000;
-/// No pause after a throw is as long as this.
-pub const MAX_PAUSE: u64 = FIRST_PAUSE << MAX_TRIES;
 
 /// The idempotency key of every attempt at a step. This is part of the disk format.
 pub fn key(order: &Order) -> IdempotencyKey {
@@ -136,6 +134,21 @@ impl Writer {
         writes.iter().filter(|write| write.family == self.jobs).count()
     }
 
+    /// The ids that several of those have.
+    pub fn repeated(&self, writes: &[Write]) -> Vec<Uuid> {
+        let made = |write: &Write| match &write.op {
+            Op::AssignField(name, _)
+                if write.family == self.jobs && !Bucket::with_id(&write.ids[0])?.has_expiries() =>
+            {
+                Some(Field::parse(name)?.job)
+            }
+            _ => None,
+        };
+        let mut ids = Vec::from_iter(writes.iter().filter_map(made));
+        ids.sort_unstable();
+        ids.chunk_by(Uuid::eq).filter_map(|same| same.get(1).copied()).collect()
+    }
+
     fn enqueue(&self, (field, lead): (Field, Lead), is_timed: bool, task: Task, progress: Progress) -> Write {
         Bucket::of(field.job, is_timed).write(
             self.jobs,
@@ -211,6 +224,9 @@ impl Writer {
                     Some(Next { progress, pause: Some(pause) }) => (progress, Some(now.date + pause)),
                     _ => (Progress { guard: step.progress.guard, ..Progress::default() }, None),
                 };
+                let is_put_back = matches!(step.action, Action::RunTimer { before: Some(_), .. });
+                let progress =
+                    Progress { rewinds: step.progress.rewinds.wrapping_add(is_put_back.into()), ..progress };
                 let state = timer::State {
                     steps: step.number + 1,
                     last: if let Action::SetTimer { since: Some(since), .. } = step.action {

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use hence_jobs::each::Note;
-use hence_jobs::queue::Field;
-use hence_jobs::{Hidden, MAX_JOBS_A_REQUEST, each, steps};
+use hence_jobs::queue::{Bucket, Field};
+use hence_jobs::{Hidden, MAX_JOBS_A_REQUEST, each};
 use hence_lattice::{Family, Key, Selector, Text, Value};
 use hence_wire::map::{COMPUTED_GUARD, Map};
 use hence_wire::message::admin::Edit;
@@ -27,6 +27,9 @@ use crate::terminal::{print, spinner, wait};
 const SAVE_TIMEOUT: Duration = Duration::from_secs(300);
 /// How many steps' marks are read at once from each key of a log.
 const LOG_PAGE: u32 = 2;
+
+/// How many pairs of buckets are searched at one snapshot, which must outlast that.
+const PAIRS_AT_ONCE: usize = 256;
 
 /// Stand for the ids that a walk has scheduled.
 type Marks = BTreeSet<Uuid>;
@@ -60,7 +63,7 @@ impl Each {
         if !marks.is_empty() {
             eprintln!("Going on with an unfinished run, which has scheduled {} jobs", marks.len());
         }
-        let (ids, walk) = (with_retries(|| list(cluster, family))?, note.walk());
+        let (ids, is_own) = (with_retries(|| list(cluster, family))?, note.test_of_jobs());
         self.schedule(&mut reader, &mut note, &mut marks, ids).map_err(|error| {
             match error.is::<Overtaken>() {
                 true => error,
@@ -68,17 +71,17 @@ impl Each {
             }
         })?;
         let count = marks.len();
-        let (mut scheduled, mut failed) = (None, 0);
+        let (mut scheduled, mut unsearched, mut failed) = (None, None, 0);
         wait(&format!("Running {count} jobs"), Duration::MAX, || {
             let mut look = || {
                 reader.status =
                     if scheduled.is_some() { cluster.status() } else { status_after_all_writes(cluster) }?;
-                ensure!(
-                    reader.status.frontier >= *scheduled.get_or_insert(reader.status.frontier),
-                    "the frontier is behind"
-                );
-                ensure!(!is_any_left(&reader, walk)?, "some are left");
-                count_failed(&reader, walk).map(|count| failed = count)
+                let least = *scheduled.get_or_insert(reader.status.frontier);
+                ensure!(reader.status.frontier >= least, "the frontier is behind");
+                let is_any_left = is_any_left(&mut reader, &mut unsearched, &is_own);
+                scheduled = Some(reader.status.frontier);
+                ensure!(!is_any_left?, "some are left");
+                count_failed(&reader, &is_own).map(|count| failed = count)
             };
             let obstacle = look().err().map(|why| why.to_string());
             app_named(&reader.status.map, &self.app).map(|_| obstacle)
@@ -207,23 +210,43 @@ fn list(cluster: &Cluster, family: Family) -> Result<File> {
     Ok(file)
 }
 
-fn is_any_left(reader: &Reader, walk: u64) -> Result<bool> {
-    let (horizon, mut is_found) =
-        (hence_net::wall().max(reader.status.frontier).as_millis() + steps::MAX_PAUSE, false);
-    let mut buckets = reader.sizes(Hidden::Jobs)?;
-    buckets.retain(|(bucket, _)| !bucket.has_expiries());
-    reader.scan(Hidden::Jobs, &buckets, |bucket, name, _| {
-        let field = Field::parse(name).unwrap_or_default();
-        is_found |= each::is_of_walk(field.job, walk);
-        !is_found && (!bucket.is_timed() || field.at < horizon)
-    })?;
-    Ok(is_found)
+/// A job stays in its pair of buckets, so those that have had none need not be searched again. It may have any date there.
+fn is_any_left(
+    reader: &mut Reader,
+    unsearched: &mut Option<Vec<[Bucket; 2]>>,
+    is_own: impl Fn(Uuid) -> bool,
+) -> Result<bool> {
+    let pairs = match unsearched {
+        Some(pairs) => pairs,
+        None => {
+            let buckets =
+                reader.sizes(Hidden::Jobs)?.into_iter().filter(|(bucket, _)| !bucket.has_expiries());
+            unsearched.insert(Vec::from_iter(BTreeSet::from_iter(buckets.map(|(bucket, _)| bucket.pair()))))
+        }
+    };
+    while !pairs.is_empty() {
+        let (rest, mut is_found) = (pairs.len().saturating_sub(PAIRS_AT_ONCE), false);
+        let buckets = Vec::from_iter(pairs[rest..].as_flattened().iter().map(|&bucket| (bucket, 0)));
+        reader.scan(Hidden::Jobs, &buckets, |_, name, _| {
+            is_found |= Field::parse(name).is_some_and(|field| is_own(field.job));
+            !is_found
+        })?;
+        if is_found {
+            return Ok(true);
+        }
+        pairs.truncate(rest);
+        let latest = reader.cluster.status()?;
+        if latest.frontier > reader.status.frontier {
+            reader.status = latest;
+        }
+    }
+    Ok(false)
 }
 
-fn count_failed(reader: &Reader, walk: u64) -> Result<usize> {
+fn count_failed(reader: &Reader, is_own: impl Fn(Uuid) -> bool) -> Result<usize> {
     let mut count = 0;
     reader.scan(Hidden::Failed, &reader.sizes(Hidden::Failed)?, |_, id, _| {
-        count += usize::from(id.parse().is_ok_and(|job| each::is_of_walk(job, walk)));
+        count += usize::from(id.parse().is_ok_and(&is_own));
         true
     })?;
     Ok(count)

@@ -139,3 +139,30 @@ fn an_unfinished_run_says_nothing_of_a_deleted_familys_successor() {
     cluster.run("each app prices migrate");
     await_migrated(&mut client, 100);
 }
+
+#[test]
+fn a_second_run_that_is_imported_unfinished_is_waited_for() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3 --request-limit-s 5");
+    let mut client = cluster.deploy(&cluster.write_app("app", PRICES));
+    cluster.run("each app prices migrate");
+    client.call("fill", json!([0, 100])).ok();
+    let faulty = PRICES.replace("/* fault */", "if (id === '0') throw new Error('not yet');");
+    cluster.deploy(&cluster.write_app("app", &faulty));
+    let mut second = cluster.command("each app prices migrate").spawn().unwrap();
+    await_migrated(&mut client, 99);
+    second.kill().unwrap();
+    second.wait().unwrap();
+    crate::import_losses::export(&cluster);
+    let mut copy = cluster.deploy(&cluster.write_app("copy", &faulty));
+    for command in ["scale copy --max 0", "import copy lines", "scale copy --max 1"] {
+        cluster.run(command);
+    }
+    let mut resumed = cluster.command("each copy prices migrate").spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let early = resumed.try_wait().unwrap();
+    cluster.deploy(&cluster.write_app("copy", PRICES));
+    assert!(resumed.wait().unwrap().success());
+    assert_eq!(early, None, "it has ended while a job was still throwing");
+    await_migrated(&mut copy, 100);
+}

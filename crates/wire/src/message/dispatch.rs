@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use hence_causal::{StartId, Time};
 use hence_lattice::{Json, Text};
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Serialize, Serializer};
 use uuid::Uuid;
 
 use crate::auth::User;
@@ -66,7 +67,7 @@ pub struct Task {
 }
 
 /// What a job's earlier steps have left for the next. It is stored as JSON, under these names.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
 pub struct Progress {
     /// The guard that the step is taken under, whatever its function now declares. This type has 128 bits that JSON keeps.
     pub guard: Option<Uuid>,
@@ -74,6 +75,39 @@ pub struct Progress {
     pub moves: u8,
     /// How many times running the function has thrown.
     pub tries: u32,
+    /// Whether several calls of an earlier try have asked for the same job.
+    #[serde(default)]
+    pub has_repeats: bool,
+    /// How often a timer has been put back with the clocks, after which a period may come again.
+    #[serde(default)]
+    pub rewinds: u32,
+}
+
+/// Only JSON can leave out the rare fields.
+impl Serialize for Progress {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let is_whole = !serializer.is_human_readable() || self.has_repeats || self.rewinds > 0;
+        let mut fields = serializer.serialize_struct("Progress", if is_whole { 5 } else { 3 })?;
+        fields.serialize_field("guard", &self.guard)?;
+        fields.serialize_field("moves", &self.moves)?;
+        fields.serialize_field("tries", &self.tries)?;
+        if is_whole {
+            fields.serialize_field("has_repeats", &self.has_repeats)?;
+            fields.serialize_field("rewinds", &self.rewinds)?;
+        }
+        fields.end()
+    }
+}
+
+/// What the ids of a call's jobs follow from, if it is a part of a step.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cause {
+    /// Names the job, or the timer's period.
+    pub step: Uuid,
+    /// Names this call among the step's.
+    pub call: Uuid,
+    /// The ids that several of its calls would give, if only the step counted. `None` stands for all.
+    pub repeated: Option<Vec<Uuid>>,
 }
 
 /// One change of a job's or a timer's stored state, which is one record.

@@ -257,7 +257,7 @@ pub struct Call {
     /// False beneath a query.
     pub may_write: bool,
     /// What the ids of its jobs follow from. Without it they are random.
-    pub cause: Option<uuid::Uuid>,
+    pub cause: Option<super::dispatch::Cause>,
     pub time_left: Duration,
 }
 

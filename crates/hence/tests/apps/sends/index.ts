@@ -25,10 +25,13 @@ export const postPreview = mutation((ctx, { url, text }: { url: string; text: st
 
 export const notify = mutation((ctx, url: string) => ctx.send({ url }));
 
+export const notifyAt = mutation((ctx, { url }: { url: string; at: number }) => ctx.send({ url }));
+
 export const notifyAll = mutation({ access: "internal" }, async (ctx, origin: string) => {
   const paths = ["a", "a", "b", "c", "d"].toSorted(() => Math.random() - 0.5);
   for (const path of paths) ctx.send({ url: `${origin}/${path}` });
   await Promise.all(paths.map((affinity) => ctx.call(notify, `${origin}/callee`, { affinity })));
+  await ctx.call(notifyAt, { url: `${origin}/dated`, at: ctx.now() });
   ctx.schedule(notify, `${origin}/later`, { at: ctx.now() + 1 });
 });
 export const notifyAllSoon = mutation((ctx, origin: string) => ctx.schedule(notifyAll, origin));

@@ -26,7 +26,7 @@ fn a_job_that_runs_again_after_a_restore_sends_each_request_under_the_same_key()
             let requests = mock.requests.lock().unwrap();
             let sent =
                 requests.iter().map(|it| (it.headers()["idempotency-key"].clone(), it.uri().to_string()));
-            Some(BTreeMap::from_iter(sent)).filter(|it| it.len() == 22)
+            Some(BTreeMap::from_iter(sent)).filter(|it| it.len() == 24)
         });
         cluster.run("down");
         mock.requests.lock().unwrap().clear();
