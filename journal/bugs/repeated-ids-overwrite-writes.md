@@ -33,6 +33,10 @@ and only once for each kind of change and result, unless it moves a number on. O
 | A job that was handed a module's array was refused | A job's arguments are compared value by value, and one must keep moving on |
 | An id was missed behind a read of the request's own writes | A trial reads those as they were at that point, and not at the end |
 | With any draw at the top level, each callee with a schema loaded the app again | A call that moved no number, and that does just the same after its own changes, keeps the shared engine, and its memos are kept |
+| That rule gave a prize no winners, as two losing draws look alike | Nor may a file that drew have made the change (`seeds.c`) |
+| A counter was missed under a random shard, and where a second run did nothing | Fields are followed by themselves, and a second run may see only the numbers that moved |
+| A counter was missed after a read of a random cold key | A trial that fails has that key fetched |
+| A stored sequence behind a cache, and a count of hits and misses, were refused | A trial after the call's own writes must get the id too, and the id must keep moving on |
 
 **What cannot be refused.** Isolation promises that `query(() => ++count)` always gives 1, and that a counter may number a list's items. To its client such a query is `query(() => 1)`,
 and the mutation that follows has the same bytes as one whose id is meant to be 1. So to refuse either call is to break a correct program. Also rejected, on paper:

@@ -3,9 +3,20 @@
 
    Whatever counts or generates changes a number that the top level left into another, where a cache mostly adds to what is there. */
 
+/* Such a string counts as a number. */
+static bool has_digit(JSValueConst value) {
+    JSString *text = JS_VALUE_GET_TAG(value) == JS_TAG_STRING ? JS_VALUE_GET_STRING(value) : NULL;
+    for (uint32_t index = 0; text && index < text->len; index++) {
+        if (is_digit(string_get(text, index)))
+            return true;
+    }
+    return false;
+}
+
 static bool has_moved(JSContext *ctx, JSValueConst before, JSValueConst now) {
     bool are_numbers = (JS_IsNumber(before) && JS_IsNumber(now)) || (JS_IsBigInt(before) && JS_IsBigInt(now));
-    return are_numbers && !JS_IsSameValue(ctx, before, now);
+    bool are_strings = JS_IsString(before) && JS_IsString(now) && has_digit(before);
+    return (are_numbers || are_strings) && !JS_IsSameValue(ctx, before, now);
 }
 
 static bool has_moved_in_object(JSContext *ctx, struct Change *before, JSObject *object) {
@@ -47,6 +58,37 @@ bool hence_has_counted(JSContext *ctx) {
             return true;
     }
     return false;
+}
+
+/* Where a pattern's next search begins is nobody's id. */
+static bool is_of_pattern(struct Change *change) {
+    return change->kind == OF_PROPERTIES && ((JSObject *)change->target)->class_id == JS_CLASS_REGEXP;
+}
+
+bool hence_has_only_searched(JSContext *ctx) {
+    for (uint32_t index = 0; index < ctx->rt->extras.draft.count; index++) {
+        if (!is_of_pattern(&ctx->rt->extras.draft.changes[index]))
+            return false;
+    }
+    return true;
+}
+
+/* Undoes all of a draft but the variables and plain objects in which it moved a number on. It must not be in place. */
+void hence_keep_counters(JSContext *ctx, struct Draft *draft) {
+    struct Change *changes = draft->changes, *end = changes + draft->count;
+    hence_switch_drafts(ctx, draft);
+    for (struct Change *change = changes; change < end; change++) {
+        bool is_plain = change->kind == OF_PROPERTIES && ((JSObject *)change->target)->class_id == JS_CLASS_OBJECT;
+        change->is_counter = (is_plain || change->kind == OF_VARIABLE) && moves_a_number(ctx, change);
+    }
+    hence_switch_drafts(ctx, draft);
+    draft->count = 0;
+    for (struct Change *change = changes; change < end; change++) {
+        if (change->is_counter)
+            changes[draft->count++] = *change;
+        else
+            free_copy(ctx->rt, change);
+    }
 }
 
 /* An array of their names, with repeats, or of all the files that made a change. */

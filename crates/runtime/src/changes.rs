@@ -16,6 +16,8 @@ pub struct Changed {
     pub by_callee: bool,
     /// It has changed a number into another.
     pub has_counted: bool,
+    /// It has done that, or changed what a file made that drew a random number.
+    pub may_use_seed: bool,
     /// The most objects and variables that it or a memo has changed.
     pub most: u32,
 }
@@ -46,15 +48,20 @@ impl Changes {
     /// The draft in place is not empty.
     #[cold]
     pub fn note(&self, engine: &Engine, is_over: bool) {
+        if engine.vm.has_only_searched() {
+            return;
+        }
         let has_counted = is_over && engine.vm.has_counted();
+        let may_use_seed = has_counted || is_over && engine.vm.may_use_seed();
         self.changed.update(|it| Changed {
             here: true,
             in_memo: it.in_memo || engine.memo.is_running(),
             has_counted: it.has_counted || has_counted,
+            may_use_seed: it.may_use_seed || may_use_seed,
             most: it.most.max(engine.vm.count_changes()),
             ..it
         });
-        if has_counted && engine.top_level.seeded_file().is_some() {
+        if may_use_seed && engine.top_level.seeded_file().is_some() {
             engine.memo.depend_on_chance();
         }
     }

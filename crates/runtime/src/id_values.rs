@@ -15,22 +15,29 @@ const MAX_PARTS: usize = 4096;
 /// An id as JSON, after a hash of the names that lead to it.
 pub type IdValue = (u64, String);
 
-/// Those in `json`, which goes by `name`. Their places follow from `place`.
-pub fn find(place: u64, name: &str, json: &str) -> Vec<IdValue> {
+/// Those that a function gives its client.
+pub fn in_result(function: &str, json: &str) -> Vec<IdValue> {
     let mut found = Vec::new();
-    add(place, name, json, 0, &mut found);
+    add((0, function), json, 0, is_serial, &mut found);
     found
 }
 
-fn add(place: u64, name: &str, json: &str, depth: u8, found: &mut Vec<IdValue>) {
+/// Those that are named as ids in a stored value. Their places follow from `place`.
+pub fn in_stored(place: u64, field: &str, json: &str) -> Vec<IdValue> {
+    let mut found = Vec::new();
+    add((place, field), json, 0, |_| false, &mut found);
+    found
+}
+
+fn add((place, name): (u64, &str), json: &str, depth: u8, is_id: fn(&str) -> bool, found: &mut Vec<IdValue>) {
     if json.starts_with('{') && depth < MAX_DEPTH {
         for (name, value) in serde_json::from_str::<BTreeMap<String, &RawValue>>(json).unwrap_or_default() {
-            add(hash((place, &name)), &name, value.get(), depth + 1, found);
+            add((hash((place, &name)), &name), value.get(), depth + 1, is_id, found);
         }
     } else if json.starts_with('[') && is_name_of_ids(name) {
         let items = serde_json::from_str::<Vec<&RawValue>>(json).unwrap_or_default();
         found.extend(items.iter().map(|it| it.get()).filter(|it| is_scalar(it)).map(|it| (place, it.into())));
-    } else if is_serial(json) || is_scalar(json) && is_name_of_ids(name) {
+    } else if is_id(json) || is_scalar(json) && is_name_of_ids(name) {
         found.push((place, json.into()));
     }
 }

@@ -46,7 +46,7 @@ impl TopLevel {
         if self.seeded_file().is_none() {
             _ = self.seeded_file.set(vm.running_file()?);
         }
-        Ok(random())
+        vm.note_draw().map(|()| random())
     }
 }
 

@@ -49,6 +49,30 @@ enum Finding {
     Refusal(String),
 }
 
+/// Which of a trial's changes the next one sees.
+#[derive(Clone, Copy, PartialEq)]
+enum Carry {
+    All,
+    /// For a call that does less the second time, as its module has kept a `ctx`, or remembers its arguments.
+    Counters,
+}
+
+impl Carry {
+    fn run(
+        self,
+        trials: &mut Trials,
+        engine: &Engine,
+        draft: &mut Draft,
+        seed: u64,
+        host: &mut dyn Host,
+    ) -> Result<Made, Step> {
+        if self == Carry::Counters {
+            engine.vm.keep_counters(draft);
+        }
+        trials.run(engine, draft, Sharing::All, seed, host)
+    }
+}
+
 impl Check {
     /// How the call ends, or `None` if it needs a seed of its own. If it must wait for reads, this is called again.
     #[cold]
@@ -56,7 +80,7 @@ impl Check {
         let returned = Some(Step::Done(Outcome::Returned(self.result.clone())));
         let (function, call, changed) = (&self.trials.function, self.trials.call, self.changed);
         let is_mutation = self.engine.app.is_mutation(function);
-        let places = BTreeSet::from_iter(id_values::find(0, function, &self.result).iter().map(|it| it.0));
+        let places = BTreeSet::from_iter(id_values::in_result(function, &self.result).iter().map(|it| it.0));
         let kind = hash((function, changed, &places));
         let has_no_id = places.is_empty() && !is_mutation && !host.is_callee(call);
         let has_passed = !changed.has_counted && !changed.by_callee && passed.0.contains(&kind);
@@ -89,16 +113,16 @@ impl Check {
     /// Its callees have been checked, so they run again only if something is amiss without them.
     fn find(&mut self, host: &mut dyn Host) -> Result<Finding, Step> {
         if !self.changed.by_callee {
-            let found = self.run_trials(host)?;
+            let found = self.run_trials(Carry::All, host)?;
             if !self.trials.has_replayed || !matches!(found, Finding::InArguments | Finding::Refusal(_)) {
                 return Ok(found);
             }
         }
         (self.trials.replay, self.trials.has_replayed) = Default::default();
-        self.run_trials(host)
+        self.run_trials(Carry::All, host)
     }
 
-    fn run_trials(&mut self, host: &mut dyn Host) -> Result<Finding, Step> {
+    fn run_trials(&mut self, carry: Carry, host: &mut dyn Host) -> Result<Finding, Step> {
         let (memos_share_seed, seed) = (self.memos_share_seed(), self.trials.seed);
         let Check { engine, trials, shares_seed, .. } = self;
         let mut draft = engine.vm.draft();
@@ -120,22 +144,39 @@ impl Check {
             }
         }
 
-        let next = trials.run(engine, &mut draft, Sharing::All, seed, host)?;
-        // A generator does not fail on its second use.
-        if first.result.is_some() && (first == next || *shares_seed && next.result.is_none()) {
-            return Ok(Finding::Nothing);
+        let next = carry.run(trials, engine, &mut draft, seed, host)?;
+        if first.result.is_some() && first == next {
+            return Ok(if carry == Carry::All { Finding::Nothing } else { Finding::Harmless });
         }
         if *shares_seed {
             return Ok(Finding::Harmless);
         }
+        if carry == Carry::All
+            && (next.result.is_none() || next.ids.len() < first.ids.len())
+            && replaced(&first, &next, false).is_empty()
+        {
+            return self.run_trials(Carry::Counters, host);
+        }
         let is_callee = host.is_callee(trials.call);
         let mut repeats = replaced(&first, &next, is_callee);
-        if repeats.iter().any(|it| matches!(it, Repeat::Value(_))) {
-            let third = trials.run(engine, &mut draft, Sharing::All, seed, host)?;
-            let is_new = |it: &&IdValue| !first.id_values.contains(it) && !extends(it, &next.id_values);
-            let still_moving = BTreeSet::from_iter(third.id_values.iter().filter(is_new).map(|it| it.0));
-            repeats.retain(|it| !matches!(it, Repeat::Value((place, _)) if !still_moving.contains(place)));
+        if !repeats.is_empty() {
+            let third = carry.run(trials, engine, &mut draft, seed, host)?;
+            keep_moving(&mut repeats, [&first, &next, &third]);
         }
+        if !repeats.is_empty() && host.mark(trials.call) != trials.mark {
+            // What comes from the store, through a module's cache, moves on with the call's own writes.
+            let mark = std::mem::replace(&mut trials.mark, host.mark(trials.call));
+            let later = trials.run(engine, &mut engine.vm.draft(), Sharing::All, seed, host);
+            trials.mark = mark;
+            let stored = replaced(&first, &later?, is_callee);
+            let has_stored_id = |family| {
+                stored.range(Repeat::Id((family, 0))..=Repeat::Id((family, u64::MAX))).next().is_some()
+            };
+            repeats.retain(|it| {
+                !stored.contains(it) && !matches!(*it, Repeat::Field((family, _)) if has_stored_id(family))
+            });
+        }
+        let (mut fields, mut recurring) = (first.fields, BTreeSet::new());
         for call in 1..=NEW_CALLS {
             if repeats.is_empty() || call > 1 && trials.is_out_of_time(engine) {
                 break;
@@ -146,12 +187,15 @@ impl Check {
                 trials.cpu += other.top_level.cpu();
             }
             let mut draft = other.vm.draft();
-            let mut run = || trials.run(&other, &mut draft, Sharing::All, seed ^ call, host);
-            repeats = &repeats & &replaced(&run()?, &run()?, is_callee);
+            let mut run = || carry.run(trials, &other, &mut draft, seed ^ call, host);
+            let again = run()?;
+            repeats = &repeats & &replaced(&again, &run()?, is_callee);
+            recurring.extend(again.fields.into_iter().filter(|&it| !fields.insert(it)).map(|it| it.0));
         }
+        repeats.retain(|it| !matches!(it, Repeat::Field(field) if !recurring.contains(field)));
         let deed = match repeats.first() {
             None => return Ok(Finding::Harmless),
-            Some(Repeat::Id(_)) => "writes under",
+            Some(Repeat::Id(_) | Repeat::Field(_)) => "writes under",
             Some(Repeat::Value(_)) => "returns or stores",
             Some(Repeat::Argument(_)) => return Ok(Finding::InArguments),
             Some(Repeat::Result(_)) => return Ok(Finding::InResult),
@@ -179,6 +223,8 @@ fn refusal(complaint: String) -> Step {
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Repeat {
     Id((u64, u64)),
+    /// Under an id that is drawn from few, such as a shard's.
+    Field((u64, u64)),
     Value(IdValue),
     Argument(IdValue),
     Result(IdValue),
@@ -193,15 +239,31 @@ fn replaced(first: &Made, next: &Made, is_callee: bool) -> BTreeSet<Repeat> {
         let moved_on = BTreeSet::from_iter(next.difference(first).map(|it| it.0));
         first.difference(next).filter(move |it| moved_on.contains(&it.0)).cloned()
     }
+    let fields = |made: &Made| made.fields.iter().map(|it| it.0).collect();
     let for_caller = |made: &Made| {
         made.result.iter().filter(|_| is_callee).flat_map(|json| id_values::parts(0, json)).collect()
     };
     among(&first.ids, &next.ids)
         .map(Repeat::Id)
+        .chain(among(&fields(first), &fields(next)).map(Repeat::Field))
         .chain(among(&first.id_values, &next.id_values).map(Repeat::Value))
         .chain(among(&first.arguments, &next.arguments).map(Repeat::Argument))
         .chain(among(&for_caller(first), &for_caller(next)).map(Repeat::Result))
         .collect()
+}
+
+/// Keeps what gives way to something new each time, as a counter's value does and a flag's does not.
+fn keep_moving(repeats: &mut BTreeSet<Repeat>, [first, next, third]: [&Made; 3]) {
+    let ids = third.ids.iter().filter(|it| !first.ids.contains(it) && !next.ids.contains(it));
+    let values =
+        third.id_values.iter().filter(|it| !first.id_values.contains(it) && !extends(it, &next.id_values));
+    let moving = BTreeSet::from_iter(ids.map(|it| it.0).chain(values.map(|it| it.0)));
+    repeats.retain(|it| match it {
+        Repeat::Id((place, _)) | Repeat::Field((place, _)) | Repeat::Value((place, _)) => {
+            moving.contains(place)
+        }
+        Repeat::Argument(_) | Repeat::Result(_) => true,
+    });
 }
 
 /// Whether it is one of `earlier`, or such a string with more added: a text that a call builds up is no counter.

@@ -2,7 +2,7 @@
 //!
 //! Its time and its random numbers are given, so two trials differ only in what they are meant to. The call has fetched what
 //! it read, so a key that is not at hand is taken for a new one, which is empty. But a callee or a memo may have run on another machine,
-//! so with those it is fetched, and the trials begin again.
+//! so with those it is fetched, and the trials begin again. So it is if the trial has failed without it.
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
@@ -29,6 +29,8 @@ use crate::{CallId, DecodedSlot, Host, MAX_CALL_DEPTH, MemoQuestion, Question, R
 
 /// The callees that a request spread over many machines may have read more than one can hold.
 const MAX_MISSES: u32 = 256;
+/// That of a nanoid.
+const MIN_RANDOM_ID_BYTES: usize = 21;
 
 /// The trials of one call.
 pub struct Trials {
@@ -55,6 +57,8 @@ pub struct Trials {
 pub struct Made {
     /// Each family with an id that was written, and its member or field.
     pub ids: BTreeSet<(u64, u64)>,
+    /// Each family with a member or a field, and then its id, if that is short enough to be one of few.
+    pub fields: BTreeSet<((u64, u64), u64)>,
     /// Those in what it stored, and in its result if a client gets that. Also the parts of its jobs' arguments.
     pub id_values: BTreeSet<IdValue>,
     /// The parts of the arguments of the callees that it did not run.
@@ -119,6 +123,7 @@ impl Trials {
             notes: &notes,
             random: StdRng::seed_from_u64(seed),
             callees: 0,
+            guess: None,
             assigned: Table::default(),
             empty: None,
             items: String::new(),
@@ -140,6 +145,10 @@ impl Trials {
         if matches!(breach, Some(Breach::Slice)) || slice.is_some_and(|slice| self.cpu > slice) {
             return Err(Step::OverSlice);
         }
+        let may_fetch = self.misses + host.misses < MAX_MISSES && !self.is_out_of_time(engine);
+        if let Some((question, id)) = host.guess.take().filter(|_| result.is_none() && may_fetch) {
+            host.misses += u32::from(host.real.read(&question, &id).is_none());
+        }
         self.misses += host.misses;
         if host.misses > 0 && !vm.is_wrecked() {
             return Err(Step::Waiting);
@@ -147,7 +156,7 @@ impl Trials {
         let Notes { mut made, has_replayed, .. } = notes.take();
         self.has_replayed |= has_replayed;
         if let Some(json) = result.as_ref().filter(|_| depth == 0) {
-            made.id_values.extend(id_values::find(0, &self.function, json));
+            made.id_values.extend(id_values::in_result(&self.function, json));
         }
         Ok(Made { result, ..made })
     }
@@ -198,6 +207,8 @@ struct TrialHost<'a> {
     real: &'a mut dyn Host,
     notes: &'a RefCell<Notes>,
     max_misses: u32,
+    /// The last key that was taken for empty.
+    guess: Option<(Question, Text)>,
     fetches: bool,
     misses: u32,
     random: StdRng,
@@ -222,10 +233,12 @@ impl TrialHost<'_> {
         }
     }
 
-    fn note_id(&self, kind: u64, id: u64) {
+    fn note_id(&self, family: u64, id: &str, field: Option<&Text>) {
         let mut notes = self.notes.borrow_mut();
         if !notes.repeats_ids {
-            notes.made.ids.insert((kind, id));
+            notes.made.ids.insert((family, hash((id, field))));
+            let field = field.filter(|_| id.len() < MIN_RANDOM_ID_BYTES);
+            notes.made.fields.extend(field.map(|field| ((family, hash(field)), hash(id))));
         }
     }
 }
@@ -243,6 +256,7 @@ impl Host for TrialHost<'_> {
             return found.map(|(part, _)| (part, None));
         }
         let part = self.real.peek(question, id).unwrap_or_else(|| {
+            self.guess = Some((Question { selector: selector.clone(), ..*question }, id.into()));
             let empty = self.empty.insert(Value::empty(family.kind()));
             if let Value::Feed(feed) = empty {
                 feed.widen(u32::MAX);
@@ -283,7 +297,7 @@ impl Host for TrialHost<'_> {
         | Op::ReviseSeen(json, _)
         | Op::Append { entry: json, .. } = &op
         {
-            let found = id_values::find(hash(family), element.map_or("", Text::as_str), json);
+            let found = id_values::in_stored(hash(family), element.map_or("", Text::as_str), json);
             self.note_values(found);
         }
         for id in ids.iter().map(Text::as_str) {
@@ -291,7 +305,7 @@ impl Host for TrialHost<'_> {
                 self.assigned.insert(hash((family, id, element)), json.clone());
             }
             if !removes {
-                self.note_id(hash(family), hash((id, element)));
+                self.note_id(hash(family), id, element);
             }
         }
         Ok(())

@@ -133,6 +133,9 @@ fn so_it_is_however_the_id_reaches_the_write() {
     for body in [
         "registers.put(ctx, next(), 1)",
         "sets.add(ctx, 'all', next())",
+        "sets.add(ctx, `shard ${Math.random() * 4 | 0}`, next())",
+        "(globalThis.save ??= (id) => registers.put(ctx, id, 1))(next())",
+        "if (globalThis.seen) return; globalThis.seen = true; registers.put(ctx, next(), 1)",
         "feeds.appendMany(ctx, ['all', next()], 1)",
         "registers.put(ctx, ctx.uuid(), 1); registers.put(ctx, next(), 1)",
         "const id = next(); await counters.get(ctx, id); registers.put(ctx, id, 1)",
@@ -175,12 +178,13 @@ fn other_changes_to_the_top_level_are_not_refused_and_apply_once() {
           return String(pool.pop());
         }";
     for (package, body) in [
-        (COUNTER, "registers.put(ctx, 'last', { count: Number(next().slice(1)) })"),
+        (COUNTER, "registers.put(ctx, 'last', next())"),
         (COUNTER, "registers.put(ctx, ctx.uuid() + next(), 1)"),
         (COUNTER, "next(); registers.put(ctx, `shard ${Math.random() < 0.9}`, 1)"),
         (COUNTER, "next(); registers.put(ctx, String(Date.now()), 1)"),
         (COUNTER, "if (next() == 'o1') registers.put(ctx, 'first', 1)"),
         (COUNTER, "if (next() != 'o1') throw 0; registers.put(ctx, 'first', 1)"),
+        (COUNTER, "counters.add(ctx, globalThis.seen ? 'hit' : 'miss', 1); globalThis.seen = true"),
         (pool, "registers.put(ctx, next(), 1)"),
         (pool, "registers.put(ctx, String(next() % 2), 1)"),
         ("let made; export const next = () => made ??= 'one'", "registers.put(ctx, next(), 1)"),
@@ -253,6 +257,19 @@ fn so_it_is_if_what_a_callee_read_is_on_another_machine() {
 }
 
 #[test]
+fn so_it_is_if_the_call_needs_a_key_that_it_picks_at_random() {
+    let code = "export const hire = mutation((ctx) => { for (let n = 0; n < 999; n++) registers.put(ctx, `${n}`, {}) });
+        export const main = mutation(async (ctx) => {
+          (await registers.get(ctx, `${Math.random() * 999 | 0}`)).name;
+          sets.add(ctx, 'all', next());
+        })";
+    let mut app = with_ids(COUNTER, code);
+    app.call("hire", "{}");
+    app.host.cached = Some(Default::default());
+    assert_refused(&app.call("main", "{}"), "a cold key");
+}
+
+#[test]
 fn such_an_id_is_not_left_for_a_later_call_to_write_under() {
     let uncounted = "const all = new Set(); export const next = () => 'o' + all.add({}).size";
     for (name, function) in [
@@ -264,7 +281,7 @@ fn such_an_id_is_not_left_for_a_later_call_to_write_under() {
         ("newId", "query(() => Number(next().slice(1)))"),
         ("main", "query((ctx) => kept.get(ctx))"),
         ("main", "query((ctx) => ctx.call(make))"),
-        ("main", "mutation((ctx) => registers.put(ctx, 'last', next()))"),
+        ("main", "mutation((ctx) => registers.put(ctx, 'ada', { cartId: next() }))"),
         ("main", "mutation((ctx) => feeds.append(ctx, 'all', { id: next(), text: 'hello' }))"),
     ] {
         for package in [COUNTER, uncounted] {
@@ -309,7 +326,7 @@ fn a_query_whose_memo_fills_a_cache_does_not_run_that_again_each_time() {
     let code = "let made; const kept = memo(async (ctx) => ({ id: made ??= await counters.get(ctx, 'n') }));
         export const main = query((ctx) => kept.get(ctx))";
     for draw in ["", "Math.random();"] {
-        let mut app = App::new(&format!("{draw}{code}"));
+        let mut app = with_ids(&format!("{draw} export const next = 0"), code);
         let reads = [(); 4].map(|()| (app.call("main", "{}"), app.host.reads));
         assert_eq!(reads[1], reads[3]);
     }
@@ -342,10 +359,17 @@ fn callees_that_fill_a_cache_are_not_tried_again_at_each_depth() {
 
 #[test]
 fn a_call_that_only_fills_a_cache_shares_a_seeded_top_level() {
-    let mut app = App::new(
-        "const seed = Math.random(); let made; export const main = query(() => (made ??= {}, seed))",
-    );
+    let package = "const seed = Math.random(); export const next = () => seed";
+    let mut app = with_ids(package, "let made; export const main = query(() => (made ??= {}, next()))");
     assert_eq!(app.call("main", "{}"), app.call("main", "{}"));
+}
+
+#[test]
+fn a_generator_whose_state_is_replaced_gives_each_call_its_own_chance() {
+    let package =
+        "let state = [Math.random()]; export const next = () => (state = [(state[0] + 1e-9) % 1])[0] < 0.5";
+    let mut app = with_ids(package, "export const main = query(next)");
+    assert_eq!(BTreeSet::from_iter((0..40).map(|_| app.call("main", "{}"))).len(), 2);
 }
 
 #[test]

@@ -110,3 +110,18 @@ fn an_id_from_a_counter_is_refused_behind_reads_of_the_requests_own_writes() {
         ["afterCallee", "beforeWrite"].map(|function| client.call(function, json!({})).body.to_string());
     assert!(answers.iter().all(|it| it.contains("writes under an id")), "{answers:?}");
 }
+
+#[test]
+fn a_stored_sequence_behind_a_modules_cache_is_no_counter() {
+    let source = "import { mutation, register, set } from 'hence';
+        const last = register('last'), all = set('all');
+        let cached;
+        export const issue = mutation(async (ctx) => {
+          last.put(ctx, 'a', cached = (cached ?? await last.get(ctx, 'a') ?? 0) + 1);
+          all.add(ctx, 'a', `${cached}`);
+          return { id: cached };
+        });";
+    let (cluster, _) = Cluster::serving();
+    let mut client = cluster.deploy(&cluster.write_app("invoices", source));
+    (1..=3).for_each(|id| assert_eq!(client.call("issue", json!({})).ok()["id"], id));
+}

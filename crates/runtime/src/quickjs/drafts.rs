@@ -16,6 +16,10 @@ unsafe extern "C" {
     fn hence_changing_files(context: *mut sys::JSContext, only_counting: bool) -> sys::JSValue;
     fn hence_count_changes(context: *mut sys::JSContext) -> u32;
     fn hence_has_counted(context: *mut sys::JSContext) -> bool;
+    fn hence_has_only_searched(context: *mut sys::JSContext) -> bool;
+    fn hence_may_use_seed(context: *mut sys::JSContext) -> bool;
+    fn hence_note_draw(context: *mut sys::JSContext) -> c_int;
+    fn hence_keep_counters(context: *mut sys::JSContext, draft: *mut Draft);
     fn hence_switch_drafts(context: *mut sys::JSContext, other: *mut Draft);
     fn hence_free_draft(context: *mut sys::JSContext, draft: *mut Draft);
 }
@@ -49,7 +53,7 @@ impl Drop for Draft {
     fn drop(&mut self) {
         // SAFETY: the context's memory is still there, and a draft that is in place is not in a `Draft`.
         unsafe {
-            let holds_memory = self.count > 0 || !self.last_match.input.is_null();
+            let holds_memory = !self.changes.is_null() || !self.last_match.input.is_null();
             if holds_memory && !sys::JS_GetContextOpaque(self.context).is_null() {
                 hence_free_draft(self.context, self);
             }
@@ -109,6 +113,32 @@ impl Vm {
     pub fn has_counted(&self) -> bool {
         // SAFETY: the context is alive.
         unsafe { hence_has_counted(self.context) }
+    }
+
+    /// Whether it has changed nothing but regular expressions.
+    pub fn has_only_searched(&self) -> bool {
+        // SAFETY: the context is alive.
+        unsafe { hence_has_only_searched(self.context) }
+    }
+
+    /// Whether it has a change by a file that [drew](Vm::note_draw).
+    pub fn may_use_seed(&self) -> bool {
+        // SAFETY: the context is alive.
+        unsafe { hence_may_use_seed(self.context) }
+    }
+
+    /// Notes that the running files of the top level draw a random number.
+    pub fn note_draw(&self) -> Attempt<()> {
+        // SAFETY: the context is alive.
+        ask::check(unsafe { hence_note_draw(self.context) }).map(drop)
+    }
+
+    /// Undoes a draft's changes, except where they moved a number on.
+    pub fn keep_counters(&self, draft: &mut Draft) {
+        if !self.is_wrecked() {
+            // SAFETY: the context is alive, and made the draft.
+            unsafe { hence_keep_counters(self.context, draft) }
+        }
     }
 
     pub fn draft(&self) -> Draft {
