@@ -109,6 +109,23 @@ fn a_large_set_is_read_by_element_and_by_page() {
 }
 
 #[test]
+fn a_page_in_reverse_passes_a_field_of_the_greatest_length() {
+    let (_cluster, mut client) = Cluster::serving();
+    let name = |index: usize| format!("{index:03}{}", "z".repeat(if index == 100 { 1021 } else { 0 }));
+    // How much of the map is fetched at once depends on how many gets have missed.
+    for gets in 0..20 {
+        let id = gets.to_string();
+        client.write((0..200).map(|index| json!(["map.put", id, name(index), index])).collect());
+        let mut steps = vec![json!(["map.put", id, "own", 1])];
+        steps.extend((0..gets).map(|index| json!(["map.get", id, name(2 * index)])));
+        steps.push(json!(["map.entries", id, {"after": name(100), "limit": 3}]));
+        steps.push(json!(["map.entries", id, {"after": name(103), "limit": 8, "reverse": true}]));
+        let expected = Value::from_iter((95..103).rev().map(|index| json!([name(index), index])));
+        assert_eq!(client.write(steps.into()).as_array().unwrap().last(), Some(&expected));
+    }
+}
+
+#[test]
 fn concurrent_writes_merge() {
     let (cluster, mut client) = Cluster::serving();
     let writers = together(12, |index| {
