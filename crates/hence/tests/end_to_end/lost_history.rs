@@ -202,3 +202,21 @@ fn a_fork_is_found_by_nodes_that_joined_after_the_images_however_many_restarts_l
 fn ledgers_that_are_founded_again_refuse_the_first_ones_tokens_and_stop_for_their_nodes() {
     assert_later_nodes_stop_the_cluster("controller,gateway,executor", 0);
 }
+
+#[test]
+fn a_serving_node_that_starts_afresh_leaves_no_zombies() {
+    let (cluster, mut client) = Cluster::serving();
+    client.write(add());
+    let executors = cluster.nodes("executor");
+    let stopped = Vec::from_iter(["store", "controller"].into_iter().flat_map(|role| cluster.nodes(role)));
+    stopped.iter().for_each(|node| node.kill());
+    std::thread::scope(|scope| {
+        for node in &stopped {
+            scope.spawn(|| cluster.run(&format!("node start {}", node.id)));
+        }
+    });
+    eventually("the old executors have been reaped", || {
+        let exists = |pid| PathBuf::from(format!("/proc/{pid}")).exists();
+        (!executors.iter().filter_map(|node| node.pid).any(exists)).then_some(())
+    });
+}
