@@ -174,6 +174,12 @@ mod tests {
     }
 
     #[test]
+    fn a_minority_is_unanimous_if_no_other_clock_is_heard() {
+        assert_eq!(clocks(&[0, 0, 0, 0, 50, 50, 50]).unanimous(), Some(Time(50 * DAY)));
+        assert_eq!(clocks(&[0, 0, 0, 1, 50, 50, 50]).unanimous(), None);
+    }
+
+    #[test]
     fn cluster_time_settles_an_even_split() {
         assert_eq!(clocks(&[0, 1, 51]).likeliest(), Some(Time(51 * DAY)));
         assert_eq!(clocks(&[1, 1, 51, 51]).median(), Time(51 * DAY));

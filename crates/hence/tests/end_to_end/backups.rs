@@ -39,10 +39,8 @@ pub fn assert_verified(cluster: &Cluster) {
 
 /// The files of its backup, but for the note that another history leaves there.
 pub fn history_in(cluster: &Cluster) -> Vec<PathBuf> {
-    let paths = fs::read_dir(cluster.backup_folder()).unwrap().map(|entry| entry.unwrap().path());
-    let folders = paths.filter(|path| path.is_dir() && !path.ends_with("fork"));
-    let mut files = Vec::from_iter(folders.flat_map(|folder| files_in(&folder)));
-    files.sort();
+    let mut files = files_in(&cluster.backup_folder());
+    files.retain(|path| !path.starts_with(cluster.backup_folder().join("fork")));
     files
 }
 
@@ -340,8 +338,13 @@ fn a_cluster_that_has_gone_back_in_time_adds_nothing_to_its_backup() {
     cluster.run("backup start second");
     destroy(&cluster);
 
-    let (_new, mut client) = cluster.restore(&client, &format!("--storage 3 --at {date}"));
-    assert_eq!(client.read(json!([["set.members", "histories"]])), json!([["first"]]));
+    let refusal = fails(&mut Cluster::unstarted().restore_command(&cluster, "--storage 3"));
+    assert_says(refusal.clone(), "with another history");
+    let latest = refusal.rsplit("give --at ").next().unwrap().split_whitespace().next().unwrap();
+    for date in [&date.to_string(), latest] {
+        let (_new, mut client) = cluster.restore(&client, &format!("--storage 3 --at {date}"));
+        assert_eq!(client.read(json!([["set.members", "histories"]])), json!([["first"]]));
+    }
 }
 
 #[test]

@@ -44,12 +44,17 @@ fn restore_registry_after(
     kill_everything(nemesis)?;
     etcd.iter().try_for_each(|&member| disks::restore(&nemesis.cluster.nodes[member].folder))?;
     nemesis.cluster.start_the_dead()?;
-    recover_as_advised(nemesis);
+    // Every node is back, so none may have to be given up.
+    follow_advice(nemesis, false);
     Ok(())
 }
 
 /// Just after a restart of everything, the operator does as `hence status` says.
 pub fn recover_as_advised(nemesis: &mut Nemesis) {
+    follow_advice(nemesis, true);
+}
+
+fn follow_advice(nemesis: &mut Nemesis, may_release: bool) {
     let restarted = nemesis.recording.now();
     for _ in 0..20 {
         nemesis.pause(0.5..1.0);
@@ -59,7 +64,7 @@ pub fn recover_as_advised(nemesis: &mut Nemesis) {
             nemesis.name_victim(format!("recover {ledger}"));
             // The ledger may have recovered meanwhile. All that counts is that service resumes.
             let _ = nemesis.cluster.hence_within(Duration::from_secs(5), &["ledger", "recover", ledger]);
-        } else if waiting_for.contains("`hence ledger recover` goes on without them") {
+        } else if may_release && waiting_for.contains("`hence ledger recover` goes on without them") {
             nemesis.name_victim("release".into());
             let _ = nemesis.cluster.hence_within(Duration::from_secs(5), &["ledger", "recover"]);
         }

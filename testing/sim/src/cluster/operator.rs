@@ -32,11 +32,15 @@ impl Machine for Operator {
         match message {
             Message::Admin(Admin::Answer { id, reply }) if id == self.done => match reply {
                 Err(Declined::NotNow(_)) => self.due = io.now() + RETRY,
+                // It must succeed in the end, and the edit that ends the restore may be behind it.
+                Err(Declined::Invalid(reason)) if reason == hence_control::NO_GROWTH_YET => {
+                    self.edits.rotate_left(1);
+                    (self.done, self.due) = (id + 1, io.now() + RETRY);
+                }
                 // These are rightly refused if the node is needed or gone, an earlier try revoked the key, the import has been
-                // committed, a restore is under way, or other settings were ahead in the queue.
+                // committed, or other settings were ahead in the queue.
                 Err(Declined::Invalid(reason))
-                    if ![hence_control::SETTINGS_CHANGED, hence_control::NO_GROWTH_YET]
-                        .contains(&&*reason)
+                    if reason != hence_control::SETTINGS_CHANGED
                         && !matches!(
                             self.edits[0],
                             Edit::Drain { .. }

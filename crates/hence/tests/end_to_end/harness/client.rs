@@ -146,6 +146,11 @@ impl Answer {
         stats.find_map(|stat| stat.strip_prefix(name)?.strip_prefix('=')?.parse().ok()).unwrap()
     }
 
+    /// Unlike [`Answer::retryable`], it leaves out a refusal that blames the caller.
+    pub fn is_fault_or_overload(&self) -> bool {
+        self.status >= 500 || (self.status == 429 && self.body["code"] == "overloaded")
+    }
+
     pub fn retryable(&self) -> bool {
         self.status == 429 || self.status >= 500
     }

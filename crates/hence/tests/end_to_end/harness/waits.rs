@@ -31,8 +31,9 @@ impl Client {
     #[track_caller]
     fn persist(&mut self, path: &str, headers: &[(&str, &str)], body: Value) -> Answer {
         let body = body.to_string();
-        let is_final = |it: &Answer| it.status < 500 && (it.status != 429 || it.body["code"] != "overloaded");
-        eventually(path, || self.request(path, headers, body.as_bytes()).ok().filter(is_final))
+        eventually(path, || {
+            self.request(path, headers, body.as_bytes()).ok().filter(|it| !it.is_fault_or_overload())
+        })
     }
 }
 

@@ -30,7 +30,7 @@ fn a_wait_ends_with_its_credential_and_each_query_of_a_batch_has_its_own_access(
     let headers = [("Hence-Wait", "300000"), ("Hence-Unless", &*digest)];
     let expired = eventually("an answer", || {
         Some(expiring.request("call/user", &headers, b"").expect("it ends in time"))
-            .filter(|it| it.status < 500 && it.body["code"] != "overloaded")
+            .filter(|it| !it.is_fault_or_overload())
     });
     assert_eq!(expired.status, 401);
 
