@@ -419,3 +419,19 @@ fn known_issue_erased_data_stays_in_the_files_that_a_deletion_has_kept() {
     });
     assert!(find(&folders[0], "value of sound").is_empty(), "a kept file has it");
 }
+
+/// The ledgers hold their log for a backup that is away, and the import goes ahead without that.
+#[test]
+fn a_deletion_erases_no_logged_write_from_before_an_import() {
+    let (cluster, mut client) = Cluster::serving_with(&format!("{BRISK} --scrub-rest-s 1"));
+    cluster.back_up();
+    fs::rename(cluster.backup_folder(), cluster.scratch.path().join("away")).unwrap();
+    client.write(json!([["register.put", "victim", format!("value of victim{}", ".".repeat(1500))]]));
+    let line = r#"{"family": "counter", "id": "other", "value": 7}"#;
+    fs::write(cluster.scratch.path().join("lines"), line).unwrap();
+    cluster.run("import contract lines");
+    lose_victim(&cluster, |folder| assert!(flip(folder, "value of victim") > 0));
+    let refusal = cluster.refuses("storage delete victim");
+    assert!(refusal.contains("sound writes from before an import"), "{refusal}");
+    assert_eq!(cluster.run("storage lost victim"), "victim");
+}
