@@ -36,6 +36,7 @@ and only once for each kind of change and result, unless it moves a number on. O
 | That rule gave a prize no winners, as two losing draws look alike | Nor may a file that drew have made the change (`seeds.c`) |
 | A counter was missed under a random shard, and where a second run did nothing | Fields are followed by themselves, and a second run may see only the numbers that moved |
 | A counter was missed after a read of a random cold key | A trial that fails has that key fetched |
+| A loop that filled a set under a new uuid ran each trial to its limit | A key that is not at hand has the trial's own writes |
 | A stored sequence behind a cache, and a count of hits and misses, were refused | A trial after the call's own writes must get the id too, and the id must keep moving on |
 
 **What cannot be refused.** Isolation promises that `query(() => ++count)` always gives 1, and that a counter may number a list's items. To its client such a query is `query(() => 1)`,

@@ -8,7 +8,7 @@
 
 **Tests.** `crates/runtime/src/redaction.rs`.
 
-**What it cost.** Each line costs a search for every secret's parts, which was not measured. Innocent text that shares twelve bytes with a secret, such as its host, is struck out too.
+**What it cost.** At first each line cost a search for every secret's parts, so with two RSA keys 300 lines broke a call's limit. An engine now indexes them once. Innocent text that shares twelve bytes with a secret, such as its host, is struck out too.
 
 **Found by** an independent test.
 

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use base64::prelude::{BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD, Engine};
+use hence_lattice::Text;
 use hence_wire::SecretTable;
 use hence_wire::auth::Secrets;
 
@@ -15,14 +16,44 @@ const MIN_PART_BYTES: usize = 12;
 /// A shorter one that stands by itself, such as `1` or `on`, is in most texts.
 const MIN_WORD_BYTES: usize = 3;
 
+/// An app's secrets, indexed so that the work for a text hardly depends on their size.
+#[derive(Default)]
+pub struct Index {
+    secrets: Secrets,
+    wholes: Vec<(Text, String)>,
+    parts: SecretTable<[u8; MIN_PART_BYTES], Text>,
+}
+
+impl Index {
+    pub fn of(secrets: &Secrets) -> Index {
+        let mut index = Index { secrets: secrets.clone(), ..Index::default() };
+        let plain = secrets.iter().map(|(name, secret)| (name, secret.expose().trim()));
+        for (name, plain) in plain.filter(|(_, plain)| plain.len() >= MIN_WHOLE_BYTES) {
+            for spelling in spellings(plain) {
+                let parts = spelling.as_bytes().windows(MIN_PART_BYTES).flat_map(<[u8]>::first_chunk);
+                index.parts.extend(parts.map(|part| (*part, name.clone())));
+                index.wholes.push((name.clone(), spelling));
+            }
+        }
+        index
+    }
+
+    pub fn update(&mut self, secrets: &Secrets) -> &Index {
+        if self.secrets != *secrets {
+            *self = Index::of(secrets);
+        }
+        self
+    }
+}
+
 /// For a log. Parts of a secret go too, as libraries and the engine cut their messages short.
-pub fn redact(text: String, secrets: &Secrets) -> String {
-    strike(text, secrets, true)
+pub fn redact(text: String, index: &Index) -> String {
+    strike(text, index, true)
 }
 
 /// For the strings in JSON that a client gets. Parts stay, or a client that can have its words quoted could
 /// guess a secret letter by letter.
-pub fn redact_data(json: String, secrets: &Secrets) -> String {
+pub fn redact_data(json: String, index: &Index) -> String {
     let (mut clean, mut rest) = (String::new(), json.as_str());
     while let Some(start) = rest.find('"') {
         // As bytes, a string parses even if it has half a surrogate pair.
@@ -30,7 +61,7 @@ pub fn redact_data(json: String, secrets: &Secrets) -> String {
             serde_json::Deserializer::from_str(&rest[start..]).into_iter::<serde_bytes::ByteBuf>();
         let Some(Ok(bytes)) = values.next() else { return "null".into() };
         let (text, end) = (String::from_utf8_lossy(&bytes), start + values.byte_offset());
-        match strike(text.to_string(), secrets, false) {
+        match strike(text.to_string(), index, false) {
             struck if struck == text => clean += &rest[..end],
             struck => clean += &format!("{}\"{}\"", &rest[..start], escaped(&struck)),
         }
@@ -39,14 +70,22 @@ pub fn redact_data(json: String, secrets: &Secrets) -> String {
     clean + rest
 }
 
-fn strike(text: String, secrets: &Secrets, with_parts: bool) -> String {
-    if secrets.is_empty() {
+fn strike(text: String, index: &Index, with_parts: bool) -> String {
+    if index.secrets.is_empty() {
         return text;
     }
     let (decoded, offsets) = percent_decoded(&text);
     let readings = [Reading::of(text.as_bytes(), None), Reading::of(&decoded, Some(&offsets))];
     let mut finds = Vec::new();
-    for (name, secret) in secrets {
+    for reading in &readings {
+        for (name, spelling) in &index.wholes {
+            finds.extend(reading.find(spelling.as_bytes()).map(|range| (range, name, false)));
+        }
+        for (at, part) in reading.bytes.windows(MIN_PART_BYTES).enumerate().take_while(|_| with_parts) {
+            finds.extend(index.parts.get(part).map(|name| (reading.range(at, MIN_PART_BYTES), name, true)));
+        }
+    }
+    for (name, secret) in &index.secrets {
         let plain = secret.expose().trim();
         if with_parts {
             let words = words_of(plain, &text).map(|range| (range.clone(), name, range.len() < plain.len()));
@@ -54,13 +93,6 @@ fn strike(text: String, secrets: &Secrets, with_parts: bool) -> String {
         }
         if plain.len() < MIN_WHOLE_BYTES {
             continue;
-        }
-        for spelling in spellings(plain) {
-            for reading in &readings {
-                finds.extend(reading.find(spelling.as_bytes()).map(|range| (range, name, false)));
-                let parts = spelling.as_bytes().windows(MIN_PART_BYTES).take_while(|_| with_parts);
-                finds.extend(parts.flat_map(|part| reading.find(part)).map(|range| (range, name, true)));
-            }
         }
         let is_part =
             |range: &Range<usize>| range.len() >= MIN_WHOLE_BYTES && plain.contains(&text[range.clone()]);
@@ -179,11 +211,14 @@ impl<'a> Reading<'a> {
 
     /// Where those bytes are in the text.
     fn find(&self, wanted: &[u8]) -> impl Iterator<Item = Range<usize>> {
-        let offset = |at: usize| self.offsets.map_or(at, |offsets| offsets[at]);
         let starts = self.starts.get(&wanted[..MIN_WHOLE_BYTES]).into_iter().flatten();
         starts
             .filter(|&&at| self.bytes[at..].starts_with(wanted))
-            .map(move |&at| offset(at)..offset(at + wanted.len()))
+            .map(move |&at| self.range(at, wanted.len()))
+    }
+
+    fn range(&self, at: usize, length: usize) -> Range<usize> {
+        self.offsets.map_or(at..at + length, |offsets| offsets[at]..offsets[at + length])
     }
 }
 
@@ -195,8 +230,8 @@ mod tests {
 
     const TOKEN: &str = "EAA7f3c91d0b2e84a65c7d1f09b";
 
-    fn only(value: &str) -> Secrets {
-        [("S".into(), Secret::new(value.into()))].into()
+    fn only(value: &str) -> Index {
+        Index::of(&[("S".into(), Secret::new(value.into()))].into())
     }
 
     #[test]
@@ -225,6 +260,14 @@ mod tests {
         let after_half_an_emoji = |text: &str| format!(r#"["\ud83d","{text}"]"#);
         assert_eq!(redact_data(after_half_an_emoji(TOKEN), &only(TOKEN)), after_half_an_emoji("[secret S]"));
         assert_eq!(redact_data(r#""aHVudGVyMjo=""#.into(), &only("hunter2")), r#""[secret S]jo=""#);
+    }
+
+    #[test]
+    fn an_index_is_built_again_only_for_other_secrets() {
+        let mut index = only(TOKEN);
+        let built = index.wholes.as_ptr();
+        assert_eq!(index.update(&only(TOKEN).secrets).wholes.as_ptr(), built);
+        assert_eq!(redact("hunter2".into(), index.update(&only("hunter2").secrets)), "[secret S]");
     }
 
     #[test]

@@ -3,11 +3,11 @@
 //! - The host is lent for one step, and has one user at a time. The `unsafe` here rests on that.
 //! - A `ctx` carries its call's **serial**, which is never used again, and works only while that call is running.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ptr::NonNull;
 
 use crate::quickjs::{Attempt, ErrorKind, Vm};
-use crate::{CallId, Host};
+use crate::{CallId, Host, SecretIndex};
 
 /// Tokens below this number stand for functions, and the others for calls.
 const FIRST_SERIAL: usize = 1 << 32;
@@ -18,6 +18,7 @@ pub struct Running {
     /// Taken out while it is in use.
     host: Cell<Option<NonNull<dyn Host>>>,
     serials_issued: Cell<usize>,
+    secrets: RefCell<SecretIndex>,
 }
 
 #[derive(Clone, Copy)]
@@ -109,11 +110,11 @@ impl Running {
         self.struck(json, crate::redaction::redact_data)
     }
 
-    fn struck(&self, text: String, strike: fn(String, &hence_wire::auth::Secrets) -> String) -> String {
+    fn struck(&self, text: String, strike: fn(String, &SecretIndex) -> String) -> String {
         let Some((host, call)) = self.host.get().zip(self.id()) else { return text };
         // SAFETY: as in `with_host`, which would have taken the pointer out if the host were in use.
         match unsafe { host.as_ref() }.secrets(call) {
-            Some(secrets) => strike(text, secrets),
+            Some(secrets) => strike(text, self.secrets.borrow_mut().update(secrets)),
             None => text,
         }
     }

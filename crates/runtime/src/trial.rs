@@ -10,8 +10,9 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::Arc;
 use std::time::Duration;
 
+use hence_causal::{Stamp, View};
 use hence_jobs::expiry::Expiry;
-use hence_lattice::{Json, Op, Part, Selector, Text, Value, Write};
+use hence_lattice::{Family, Json, Op, Origin, Part, Selector, Text, Value, Write};
 use hence_wire::Table;
 use hence_wire::auth::{Environment, User};
 use hence_wire::message::invoke::Outcome;
@@ -29,6 +30,7 @@ use crate::{CallId, DecodedSlot, Host, MAX_CALL_DEPTH, MemoQuestion, Question, R
 
 /// The callees that a request spread over many machines may have read more than one can hold.
 const MAX_MISSES: u32 = 256;
+const MAX_FRESH_KEYS: usize = 1024;
 /// That of a nanoid.
 const MIN_RANDOM_ID_BYTES: usize = 21;
 
@@ -125,6 +127,7 @@ impl Trials {
             callees: 0,
             guess: None,
             assigned: Table::default(),
+            fresh: Table::default(),
             empty: None,
             items: String::new(),
         };
@@ -215,9 +218,19 @@ struct TrialHost<'a> {
     callees: CallId,
     /// Registers and fields, by the hash of their family, id and field.
     assigned: Table<u64, Option<Json>>,
+    /// What its writes make of an empty key, as one under a new random id is.
+    fresh: Table<u64, Value>,
     /// These two hold the answer for a key that is not at hand.
     empty: Option<Value>,
     items: String,
+}
+
+fn empty(family: Family) -> Value {
+    let mut value = Value::empty(family.kind());
+    if let Value::Feed(feed) = &mut value {
+        feed.widen(u32::MAX);
+    }
+    value
 }
 
 impl TrialHost<'_> {
@@ -250,6 +263,12 @@ impl Host for TrialHost<'_> {
         if let Some(json) = self.assigned.get(&hash((family, id, field))) {
             return Some((json.as_deref().map_or(Part::Absent, Part::Json), None));
         }
+        if let Some(value) = self.fresh.get(&hash((family, id)))
+            && self.real.peek(question, id).is_none()
+        {
+            self.guess = Some((Question { selector: selector.clone(), ..*question }, id.into()));
+            return Some((value.part(selector, &mut self.items), None));
+        }
         if self.misses < self.max_misses && (self.fetches || self.notes.borrow().has_run_callee) {
             let found = self.real.read(question, id);
             self.misses += u32::from(found.is_none());
@@ -257,11 +276,7 @@ impl Host for TrialHost<'_> {
         }
         let part = self.real.peek(question, id).unwrap_or_else(|| {
             self.guess = Some((Question { selector: selector.clone(), ..*question }, id.into()));
-            let empty = self.empty.insert(Value::empty(family.kind()));
-            if let Value::Feed(feed) = empty {
-                feed.widen(u32::MAX);
-            }
-            empty.part(selector, &mut self.items)
+            self.empty.insert(empty(family)).part(selector, &mut self.items)
         });
         Some((part, None))
     }
@@ -303,6 +318,11 @@ impl Host for TrialHost<'_> {
         for id in ids.iter().map(Text::as_str) {
             if let Op::Assign(json) | Op::AssignField(_, json) = &op {
                 self.assigned.insert(hash((family, id, element)), json.clone());
+            }
+            let key = hash((family, id));
+            if self.fresh.len() < MAX_FRESH_KEYS || self.fresh.contains_key(&key) {
+                let origin = Origin { stamp: Stamp::UNSAVED, view: View::default() };
+                self.fresh.entry(key).or_insert_with(|| empty(family)).apply(&op, &origin);
             }
             if !removes {
                 self.note_id(hash(family), id, element);

@@ -270,6 +270,17 @@ fn so_it_is_if_the_call_needs_a_key_that_it_picks_at_random() {
 }
 
 #[test]
+fn so_it_is_after_a_loop_that_fills_a_new_key() {
+    let code = "export const main = mutation(async (ctx) => {
+          for (const hand = ctx.uuid(); await sets.size(ctx, hand) < 5;) sets.add(ctx, hand, `${Math.random()}`);
+          sets.add(ctx, 'all', next());
+        })";
+    let mut app = with_ids(COUNTER, code);
+    app.host.cached = Some(Default::default());
+    assert_refused(&app.call("main", "{}"), "a new key");
+}
+
+#[test]
 fn such_an_id_is_not_left_for_a_later_call_to_write_under() {
     let uncounted = "const all = new Set(); export const next = () => 'o' + all.add({}).size";
     for (name, function) in [

@@ -7,8 +7,8 @@ use hence_causal::Time;
 use hence_jobs::Hidden;
 use hence_jobs::queue::{Bucket, Field, Stored};
 use hence_lattice::{Elements, Json, Selector, Text, Value};
+use hence_runtime::SecretIndex;
 use hence_wire::Message;
-use hence_wire::auth::Secrets;
 use hence_wire::map::{NodeId, Role};
 use hence_wire::message::admin::{Edit, Status};
 use hence_wire::message::dispatch::{Action, Dispatch, NotSaved, Order, Step, Task};
@@ -80,7 +80,7 @@ struct Failed {
 
 impl Failed {
     /// A response may have echoed a secret into its arguments.
-    fn parse(id: &str, json: &str, secrets: &Secrets) -> Option<Failed> {
+    fn parse(id: &str, json: &str, secrets: &SecretIndex) -> Option<Failed> {
         let raw = |json: Json| {
             let text = hence_runtime::redact(json.to_string(), secrets);
             RawValue::from_string(text.clone()).or_else(|_| serde_json::value::to_raw_value(&text)).ok()
@@ -232,7 +232,8 @@ impl Reader<'_> {
     }
 
     fn list_failed(&self) -> Result<Vec<Failed>> {
-        let (mut failed, secrets) = (Vec::new(), &app_named(&self.status.map, self.app)?.secrets);
+        let (mut failed, secrets) =
+            (Vec::new(), &SecretIndex::of(&app_named(&self.status.map, self.app)?.secrets));
         self.scan(Hidden::Failed, &self.sizes(Hidden::Failed)?, |_, id, json| {
             failed.extend(Failed::parse(id, json, secrets));
             true
