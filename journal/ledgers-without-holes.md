@@ -27,6 +27,6 @@ Such a member used to set its log aside with a line in its own log.
   that restarted had made the members forget the frontier. And three restarted members left no reservation on record. All were mended. In two seeds every node that knew of a later time lost power too.
   Nothing can then tell, so that series no longer combines old images with such faults.
 
-**What no cluster can tell.** A disk that is old by less than its reservation, about 0.4 s, or one that no surviving node has passed, is taken for the whole if the other two are lost. That is three faults.
+**What no cluster can tell.** A disk that is old by less than its reservation, about 0.4 s, or one that no surviving node has passed, is taken for the whole if the other two are lost. That is three faults. It has [since been narrowed](bugs/old-last-copy.md).
 
 **Folders of 282b1eab.** A finished recovery opens as it is, and its loss still refuses keys from before it. A store that has not folded past the loss is refused before anything is changed.

@@ -20,7 +20,7 @@ ledger goes on only once all gateways have that or their leases have run out. An
 **Cost.** A token is 11 characters longer, 220 at most. A token of the latest start costs one comparison, and 8 more bytes under its MAC. A restart of everything waits 1.25 leases longer if a gateway is away.
 An answer that comes while its gateway has no lease waits for one, and is a 503 after 1.5 s.
 
-**What it cannot see.** Closed times are not logged, so a token that has only read is bounded by the reservation in the image, up to 400 ms ahead of it. The list is bounded by the room in the map, at 1,024 starts.
+**What it cannot see.** Closed times are not logged, so a token that has only read is bounded by the reservation in the image, up to 400 ms ahead of it. Tokens [now name a record](bugs/token-from-within-a-reservation.md) for that. The list is bounded by the room in the map, at 1,024 starts.
 
 A store that followed an epoch further than its members' images has the same map as they do. It is told by the epoch's ceilings, which every cold recovery now records.
 

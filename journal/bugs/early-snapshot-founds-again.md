@@ -21,6 +21,14 @@ emptied: two of them and a new one served an empty cluster. Now a cold start wai
 minute, when it had to found the ledgers. No rule can tell the two runs apart. The first old node to join then stops the ledger, and keeps its files (rule 72), but its writes
 are not brought back. `known_issue_a_ledger_is_founded_again_if_the_controllers_have_gone_back_too` shows it.
 
+The nodes that found the ledgers are new in both runs, and nothing that runs has the address of an old one. So only something from outside could differ. Three such things were considered:
+
+- **An operator's word for each founding.** A cluster that is set up as the guide has always said would then never serve. And the word is given before storage joins, so it would be in the images.
+- **The map's age.** Machines may join in any order and at any pace, and images can be restored within a minute.
+- **The backup.** It is named in the map, and so not in these images.
+
+Nothing is erased meanwhile. The first history's tokens get `lost_history`, and its nodes keep their files (`ledgers_that_are_founded_again_refuse_the_first_ones_tokens_and_stop_for_their_nodes`).
+
 **Tests.** `rule_71_nodes_that_were_never_members_do_not_found_a_ledger_again`, `rule_70_empty_nodes_do_not_found_a_ledger_while_three_others_are_silent`
 and `rule_72_a_ledger_that_was_founded_twice_stops_when_a_first_member_joins_again`. End to end: `rule_100_empty_nodes_do_not_found_the_ledgers_again_after_a_restore`,
 `rule_132_…` and `an_operator_founds_a_new_cluster_whose_controller_has_lost_its_disk`.

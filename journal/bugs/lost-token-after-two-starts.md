@@ -7,7 +7,7 @@
 **Fix.** An end also goes to each earlier start that has some ends and no ceiling. A later end is never lower, so no sound token is refused.
 
 **What is left.** A token that only read, at a time between a ledger's last record on the images and its reservation, looks like one that saw the ledger idle. To tell them apart a token would need the time of the last record below its snapshot,
-by way of relays and caches. That was not tried. `known_issue_a_view_from_within_a_reservation_of_the_images_passes` shows it.
+by way of relays and caches. That was [done later](token-from-within-a-reservation.md).
 
 **Tests.** `a_return_that_takes_two_starts_bounds_views_as_one_does`.
 

@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU8, AtomicU64, fence};
 use std::sync::{Arc, Mutex, Weak};
 
-use hence_causal::Time;
+use hence_causal::{Stamp, Time};
 use hence_lattice::Text;
 use rustix::net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
@@ -32,6 +32,7 @@ const LAST_SEGMENT: usize = 2;
 const MEMO_BYTES: usize = 3;
 const EPOCH: usize = 8;
 const FRONTIER: usize = 16;
+const NEWEST: usize = 17;
 const LEVELS: usize = 24;
 const SEGMENT_TABLE: usize = 512;
 const INDEX: usize = (2 << 20) / 8;
@@ -137,6 +138,15 @@ impl Region {
     #[inline]
     pub fn frontier(&self) -> Time {
         Time(acquire(&self.rows.words()[FRONTIER]))
+    }
+
+    /// A saved record, at least as new as any up to a frontier that was read before this.
+    pub fn newest(&self) -> Stamp {
+        Stamp(acquire(&self.rows.words()[NEWEST]))
+    }
+
+    pub(crate) fn set_newest(&self, newest: Stamp) {
+        self.rows.words()[NEWEST].store(newest.0, Release);
     }
 
     pub(crate) fn set_frontier(&self, frontier: Time) {

@@ -9,7 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LedgerId, Time, View};
+use crate::{LedgerId, Stamp, Time, View};
 
 /// Whatever names a start from before these is taken for a lost history's.
 const MAX_STARTS: usize = 1024;
@@ -42,6 +42,12 @@ pub struct LedgerEnd {
     pub last: Time,
     /// Nothing had been stamped or closed above this.
     pub reserved: Time,
+}
+
+impl LedgerEnd {
+    fn lacks(&self, stamp: Stamp) -> bool {
+        stamp.ledger() == self.ledger && stamp.time() > self.last
+    }
 }
 
 impl Start {
@@ -103,10 +109,13 @@ impl Starts {
 
     /// Whether this history has all of a view that was made while `id` was the latest start.
     pub fn has_view(&self, id: StartId, view: &View) -> bool {
-        let is_past = |end: &LedgerEnd| {
-            view.references().iter().any(|it| it.ledger() == end.ledger && it.time() > end.last)
-        };
-        self.has(id, view.ceiling(), is_past)
+        self.has(id, view.ceiling(), |end| view.references().iter().any(|&it| end.lacks(it)))
+    }
+
+    /// The same for one record that was saved by then.
+    pub fn has_record(&self, id: StartId, stamp: Stamp) -> bool {
+        // A ceiling leaves out a ledger that was being added.
+        self.has(id, Time::ZERO, |end| end.lacks(stamp))
     }
 
     /// Whether this history has what came about while `id` was the latest start, reached `time`, and `is_past` those ends.
@@ -125,7 +134,6 @@ impl Starts {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Stamp;
 
     /// Start 2 has found that the ledgers' last records were at 10 and 20, and their reservations 15 and 25.
     fn restarted(ledgers: usize) -> Starts {
@@ -178,11 +186,12 @@ mod tests {
         }
     }
 
-    /// The reader has seen a lost record from 22. One that had seen an idle ledger close 23 has the same view.
+    /// The reader has seen a lost record of the first ledger's, from 12. The newest is the second's, whose images are later.
     #[test]
     #[should_panic(expected = "it passes")]
-    fn known_issue_a_view_from_within_a_reservation_of_the_images_passes() {
-        assert!(!restarted(2).has_view(1, &View::at(Time(23))), "it passes");
+    fn known_issue_a_view_from_between_two_ledgers_images_passes() {
+        let (starts, newest) = (restarted(2), Stamp::new(Time(20), 1));
+        assert!(!(starts.has_view(1, &View::at(Time(23))) && starts.has_record(1, newest)), "it passes");
     }
 
     #[test]

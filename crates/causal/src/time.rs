@@ -48,7 +48,7 @@ pub type LedgerId = u16;
 const LEDGER_BITS: u32 = 12;
 
 /// Names a record and places it in the one order that every replica folds by: time, then ledger.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Stamp(pub u64);
 
 impl Stamp {

@@ -2,11 +2,14 @@
 //!
 //! A view with too many references has its oldest traded for a higher snapshot. That holds records which the client has
 //! not seen, so such a token has another version, and begins with the snapshot that it was traded from (rule 68).
+//!
+//! A snapshot just past the end of a log may hold a record that has been lost, or none at all. So a token also names the
+//! **newest** record that was known to be saved when it was made, and is good only in a history that has that.
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 
-use crate::{MAX_REFERENCES, StartId, Starts, Time, View};
+use crate::{MAX_REFERENCES, Stamp, StartId, Starts, Time, View};
 
 /// Plain, from a build whose stores did not mark the stamps that stand in for several inserts. A reference to one would
 /// pass for having seen them all, so all its references are traded as it is read (rule 161).
@@ -15,8 +18,10 @@ const TRADED: u8 = 2;
 const PLAIN: u8 = 3;
 /// Is added to the version of a token that names a start.
 const WITH_START: u8 = 4;
+/// Likewise for one that names the newest record.
+const WITH_NEWEST: u8 = 8;
 const MAC_BYTES: usize = 12;
-const MAX_BYTES: usize = 1 + 8 * (3 + MAX_REFERENCES) + MAC_BYTES;
+const MAX_BYTES: usize = 1 + 8 * (4 + MAX_REFERENCES) + MAC_BYTES;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadToken {
@@ -58,28 +63,37 @@ impl Signer {
         Signer { starts: Some(starts), ..self }
     }
 
-    /// Appends the token for `view`: 39 characters, and 11 for each reference.
+    /// Appends a token for `view` that names no newest record.
     pub fn sign(&self, view: &View, token: &mut String) {
+        self.sign_after(Stamp::default(), view, token);
+    }
+
+    /// Appends the token for `view`: 50 characters, and 11 for each reference.
+    pub fn sign_after(&self, newest: Stamp, view: &View, token: &mut String) {
         let mut view = view.clone();
         let seen_through = view.snapshot();
         view.fit(MAX_REFERENCES);
-        self.write(&view, seen_through, token);
+        self.write(&view, seen_through, newest, token);
     }
 
     /// One token in place of the comma-separated ones in a header.
     pub fn join(&self, header: &[u8]) -> Result<String, BadToken> {
-        let (Session { view, seen, .. }, mut token) = (self.read(header)?, String::new());
-        self.write(&view, seen.snapshot(), &mut token);
+        let ((Session { view, seen, .. }, newest), mut token) = (self.read_all(header)?, String::new());
+        self.write(&view, seen.snapshot(), newest, &mut token);
         Ok(token)
     }
 
-    fn write(&self, view: &View, seen_through: Time, token: &mut String) {
+    fn write(&self, view: &View, seen_through: Time, newest: Stamp, token: &mut String) {
         let mut bytes = smallvec::SmallVec::<[u8; 256]>::new();
         let is_traded = seen_through != view.snapshot();
         bytes.push(if is_traded { TRADED } else { PLAIN });
         if let Some(start @ 1..) = self.starts.as_ref().map(Starts::latest) {
             bytes[0] |= WITH_START;
             bytes.extend_from_slice(&start.to_be_bytes());
+        }
+        if newest != Stamp::default() {
+            bytes[0] |= WITH_NEWEST;
+            bytes.extend_from_slice(&newest.0.to_be_bytes());
         }
         if is_traded {
             bytes.extend_from_slice(&seen_through.0.to_be_bytes());
@@ -95,36 +109,42 @@ impl Signer {
 
     /// Reads the comma-separated tokens in a header.
     pub fn read(&self, header: &[u8]) -> Result<Session, BadToken> {
-        let mut session = Session::default();
+        Ok(self.read_all(header)?.0)
+    }
+
+    fn read_all(&self, header: &[u8]) -> Result<(Session, Stamp), BadToken> {
+        let (mut session, mut newest) = (Session::default(), Stamp::default());
         // Of parallel requests, the last to be answered need not have seen the most.
         let wanted = if crate::rules::holds(13) { usize::MAX } else { 1 };
         for token in header.rsplit(|&byte| byte == b',').take(wanted).map(<[u8]>::trim_ascii) {
             if !token.is_empty() {
-                let Session { view, seen, maybe_seen } = self.read_one(token)?;
+                let (Session { view, seen, maybe_seen }, named) = self.read_one(token)?;
+                newest = newest.max(named);
                 session.view.unite(&view);
                 session.view.fit(MAX_REFERENCES);
                 session.seen.unite(&seen);
                 session.maybe_seen = session.maybe_seen.max(maybe_seen);
             }
         }
-        Ok(session)
+        Ok((session, newest))
     }
 
-    fn read_one(&self, token: &[u8]) -> Result<Session, BadToken> {
+    fn read_one(&self, token: &[u8]) -> Result<(Session, Stamp), BadToken> {
         let mut buffer = [0; MAX_BYTES + 2];
         let length = BASE64.decode_slice(token, &mut buffer).map_err(|_| BadToken::Foreign)?;
         let (signed, mac) = buffer[..length].split_last_chunk::<MAC_BYTES>().ok_or(BadToken::Foreign)?;
         let expected = blake3::keyed_hash(&self.key, signed);
         let difference = mac.iter().zip(expected.as_bytes()).fold(0, |bits, (a, b)| bits | (a ^ b));
-        let (0, [version @ 1..=7, numbers @ ..]) = (difference, signed) else {
+        let (0, [version @ 1..=15, numbers @ ..]) = (difference, signed) else {
             return Err(BadToken::Foreign);
         };
 
         let mut numbers = numbers.as_chunks().0.iter().map(|&bytes| u64::from_be_bytes(bytes));
         let mut next = || numbers.next().ok_or(BadToken::Foreign);
         let start = if version & WITH_START == 0 { 0 } else { next()? };
+        let newest = Stamp(if version & WITH_NEWEST == 0 { 0 } else { next()? });
         let first = Time(next()?);
-        let snapshot = if version & !WITH_START == TRADED { Time(next()?) } else { first };
+        let snapshot = if version & !(WITH_START | WITH_NEWEST) == TRADED { Time(next()?) } else { first };
         let mut seen = View::from_numbers(first, numbers);
         let mut view = seen.clone();
         view.raise(snapshot);
@@ -133,10 +153,10 @@ impl Signer {
             seen = View::at(first);
         }
         match &self.starts {
-            Some(starts) if !starts.has_view(start, &view) => {
+            Some(starts) if !(starts.has_view(start, &view) && starts.has_record(start, newest)) => {
                 Err(if starts.knows(start) { BadToken::Lost } else { BadToken::UnknownStart(start) })
             }
-            _ => Ok(Session { maybe_seen: view.snapshot(), view, seen }),
+            _ => Ok((Session { maybe_seen: view.snapshot(), view, seen }, newest)),
         }
     }
 }
@@ -154,6 +174,25 @@ mod tests {
         starts.push(view.snapshot().0 % 2);
         Signer::new(&[secret; 32]).within(starts).sign(view, &mut token);
         token
+    }
+
+    /// The ledger's images end with a record from 20, and have reserved 25.
+    #[test]
+    fn a_snapshot_within_a_reservation_of_the_images_is_lost_just_if_it_has_a_later_record() {
+        let mut starts = Starts::default();
+        starts.push(1);
+        let before = Signer::new(&[1; 32]).within(starts.clone());
+        let [sound, lost] = [20, 22].map(|newest| {
+            let mut token = String::new();
+            before.sign_after(Stamp::new(Time(newest), 0), &View::at(Time(23)), &mut token);
+            token
+        });
+        let joined = before.join(format!("{sound},{lost},{sound}").as_bytes()).unwrap();
+        starts.push(2);
+        starts.note_end(crate::LedgerEnd { ledger: 0, epoch: 1, last: Time(20), reserved: Time(25) }, 1);
+        let after = Signer::new(&[1; 32]).within(starts);
+        let refusals = [sound, lost, joined].map(|token| after.read(token.as_bytes()).err());
+        assert_eq!(refusals, [None, Some(BadToken::Lost), Some(BadToken::Lost)]);
     }
 
     proptest! {

@@ -16,6 +16,7 @@ use hence_wire::message::admin::{Reply, Status};
 use hence_wire::message::archive::{Archive, WriterReport};
 use hence_wire::message::control::{Control, Detail, Heartbeat, Pulse, Report};
 use hence_wire::message::invoke::Invoke;
+use hence_wire::message::publish::LastSaved;
 use hence_wire::{Io, Moment, Peer, Room};
 
 use crate::backups::Backups;
@@ -55,6 +56,8 @@ pub struct ControllerState {
     gateways: Outliers<NodeId>,
     pub pulse: Pulse,
     pulse_taken: Moment,
+    /// Rule 542. A ledger whose disks end before this has lost writes.
+    saved: LastSaved,
     /// Until then the pulse may rest on heartbeats that lay in its sockets during a pause.
     doubts_until: Moment,
     pub follower: Follower,
@@ -97,6 +100,7 @@ impl ControllerState {
             gateways: Outliers::default(),
             pulse: Pulse::default(),
             pulse_taken: io.now(),
+            saved: LastSaved::default(),
             doubts_until: io.now(),
             follower: Follower::new(None, Vec::new()),
             advanced: io.now(),
@@ -195,6 +199,7 @@ impl ControllerState {
             return io.send(from, Control::Map(self.map.clone()).into());
         }
         self.has_forked |= heartbeat.report.has_forked() && hence_causal::rules::holds(72);
+        self.saved.join(&heartbeat.report.saved);
         let needs_latest =
             matches!(heartbeat.report.detail, Detail::AwaitsMap(version) if version <= self.map.version);
         if role == Role::Gateway {
@@ -213,6 +218,10 @@ impl ControllerState {
             self.map_sender.send(node_role, io);
         }
         let mut pulse = Pulse { asked: sent, sent: now, ..self.pulse.clone() };
+        if role == Role::Ledger {
+            self.saved.join(&self.follower.saved());
+            pulse.saved = self.saved.clone();
+        }
         pulse.is_slow = role == Role::Gateway && self.gateways.is_slow(node, now);
         pulse.date_bounds = pulse.date_bounds.map(|bounds| bounds.aged(now.since(self.pulse_taken)));
         if pulse.wall > Time::ZERO {
@@ -238,6 +247,12 @@ impl ControllerState {
             let versions = self.fleet.rosters().map(|roster| (roster.app.clone(), roster.version));
             io.send(from, Invoke::RosterVersions(versions.collect()).into());
         }
+    }
+
+    /// Takes a heartbeat that it may not answer, as its map is not known to be chosen.
+    pub fn overhear(&mut self, from: Peer, heartbeat: Heartbeat, now: Moment) {
+        self.saved.join(&heartbeat.report.saved);
+        self.liveness.record(from, Heartbeat { map_version: 0, ..heartbeat }, now);
     }
 
     /// How many controllers that are up come before this one.
@@ -277,6 +292,7 @@ impl ControllerState {
             self.leases.advance(advance.frontier, now);
         }
         if self.follower.trimmed() {
+            self.saved.join(&self.follower.saved());
             // Only the frontier is wanted, so there is nothing to miss by starting again from now.
             self.follower = Follower::new(None, Vec::new());
         }

@@ -190,6 +190,7 @@ impl Executor {
                 reply: Ok(Answer {
                     outcome,
                     token: job.scope.view,
+                    newest: self.work.cache.region().newest(),
                     barrier: None,
                     time_left,
                     stats,
@@ -370,6 +371,7 @@ impl Executor {
         let answer = Answer {
             outcome,
             token,
+            newest: self.work.cache.region().newest(),
             barrier,
             time_left: job.deadline.since(io.now()),
             stats: job.run.stats(),

@@ -12,10 +12,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_causal::{LedgerId, Time};
+use hence_causal::{LedgerId, Stamp, Time};
 use hence_lattice::{Deltas, Record, Span};
 use hence_wire::map::{Map, Role};
-use hence_wire::message::publish::{Publish, WINDOW_BYTES};
+use hence_wire::message::publish::{LastSaved, Publish, WINDOW_BYTES};
 use hence_wire::{Address, Io, Moment, Peer};
 
 const RETRY: Duration = Duration::from_millis(25);
@@ -51,6 +51,7 @@ struct Stream {
     detours_tried: usize,
     /// `None` until the first answer, for a follower that starts from now.
     closed: Option<Time>,
+    saved: Time,
     /// When to ask, or ask again.
     due: Moment,
     /// The latest epoch of any map so far.
@@ -173,6 +174,17 @@ impl Follower {
         self.streams.iter().filter_map(|stream| stream.closed).max().unwrap_or_default()
     }
 
+    /// It covers every record up to the frontier, whatever its keys.
+    pub fn saved(&self) -> LastSaved {
+        LastSaved(self.streams.iter().map(|stream| stream.saved).collect())
+    }
+
+    /// The latest of those.
+    pub fn newest(&self) -> Stamp {
+        let stamps = (0..).zip(&self.streams).map(|(ledger, it)| Stamp::new(it.saved.min(Time::MAX), ledger));
+        stamps.max().unwrap_or_default()
+    }
+
     /// How far the complete records reach beyond those that have been handed out.
     pub fn backlog(&self) -> Duration {
         self.complete().unwrap_or_default().since(self.taken)
@@ -194,7 +206,7 @@ impl Follower {
         let way = if is_direct { &mut stream.direct } else { &mut stream.detour };
         let Some(way) = way.as_mut().filter(|way| way.id == id) else { return };
         match message {
-            Publish::Records { after, through, records, .. }
+            Publish::Records { after, through, saved, records, .. }
                 if stream.closed.is_none_or(|at| after <= at) =>
             {
                 assert!(
@@ -207,6 +219,7 @@ impl Follower {
                     self.waiting.take_through(self.taken);
                 }
                 stream.closed = stream.closed.max(Some(through));
+                stream.saved = stream.saved.max(saved);
                 way.at = Some(through);
                 records.iter().for_each(|record| self.waiting.merge(record.clone()));
             }
@@ -285,7 +298,9 @@ impl Follower {
         for ((ledger, stream), epoch) in (0..).zip(&mut self.streams).zip(&map.ledgers) {
             // It may hold records that no other follower will get.
             let position = stream.epoch.zip(stream.closed).filter(|_| !self.spans.is_empty());
-            if position.is_some_and(|(number, closed)| epoch.has_left_out(number, closed)) {
+            if position.is_some_and(|(number, closed)| {
+                epoch.has_left_out(number, closed) || epoch.has_cut(number, stream.saved)
+            }) {
                 self.trimmed = true;
                 continue;
             }

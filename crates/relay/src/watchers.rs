@@ -148,6 +148,8 @@ pub struct Watchers {
     /// What all the watchers' spans cover.
     spans: Vec<Span>,
     seed: u64,
+    /// It is sent with every frontier.
+    pub newest: Stamp,
 }
 
 impl Watchers {
@@ -159,6 +161,7 @@ impl Watchers {
             groups: Vec::new(),
             spans: Vec::new(),
             seed,
+            newest: Stamp::default(),
         };
         watchers.take_slot();
         watchers
@@ -262,7 +265,7 @@ impl Watchers {
                 let stretch = Vec::from_iter(records.iter().map(Arc::as_ptr));
                 let records = shipments.entry(stretch).or_insert_with(|| Shipment::shared(records)).clone();
                 watcher.frontier = frontier;
-                io.send(watcher.peer, Watch::Records { frontier, records }.into());
+                io.send(watcher.peer, Watch::Records { frontier, newest: self.newest, records }.into());
             }
             are_left |= unsent.bytes() > 0;
         }
@@ -398,8 +401,8 @@ impl Watchers {
                 continue;
             }
             let message = match unsent {
-                None => Watch::Changes { frontier, changes },
-                Some(0) => Watch::Records { frontier, records: Shipment::default() },
+                None => Watch::Changes { frontier, newest: self.newest, changes },
+                Some(0) => Watch::Records { frontier, newest: self.newest, records: Shipment::default() },
                 Some(_) => continue,
             };
             watcher.frontier = watcher.frontier.max(frontier);

@@ -63,7 +63,11 @@ fn relays_left(turn: Duration) -> usize {
             links.feeding.push(relay);
         }
         for relay in links.feeding.clone() {
-            let tick = Watch::Changes { frontier: links.wall(), changes: Changes::default() };
+            let tick = Watch::Changes {
+                frontier: links.wall(),
+                newest: Default::default(),
+                changes: Changes::default(),
+            };
             subscriptions.receive(relay, tick, cache, links);
         }
         assert!(links.closed > 0 || cache.frontier() == links.wall(), "the cache is not fed");

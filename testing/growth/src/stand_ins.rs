@@ -145,7 +145,8 @@ impl StandIns {
                 Shipment::divide(log, streams.iter().map(|(_, (_, wanted))| wanted.clone()).collect());
             for ((&(_, relay), (stream, wanted)), records) in streams.into_iter().zip(shipments) {
                 let after = std::mem::replace(&mut wanted.after, through);
-                let message = Publish::Records { ledger, stream: *stream, after, through, records };
+                let message =
+                    Publish::Records { ledger, stream: *stream, after, through, saved: Time::ZERO, records };
                 self.outbox.push((address(ledger.into(), Role::Ledger), relay, message.into()));
             }
         }

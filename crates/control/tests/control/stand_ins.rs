@@ -45,8 +45,15 @@ impl Machine for Ledger {
                 let after = after.min(Time(through.0 - 1));
                 io.send(
                     peer,
-                    Publish::Records { ledger: 0, stream, after, through, records: Default::default() }
-                        .into(),
+                    Publish::Records {
+                        ledger: 0,
+                        stream,
+                        after,
+                        through,
+                        saved: Time::ZERO,
+                        records: Default::default(),
+                    }
+                    .into(),
                 );
             }
         }

@@ -278,6 +278,7 @@ impl Machine for Executor {
             let answer = Answer {
                 outcome,
                 token: request.token,
+                newest: Default::default(),
                 barrier,
                 time_left,
                 stats,

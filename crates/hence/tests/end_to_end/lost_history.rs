@@ -30,6 +30,7 @@ impl Images {
     fn of_running(cluster: &Cluster, roles: &[&str]) -> Images {
         let nodes = Vec::from_iter(roles.iter().flat_map(|role| cluster.nodes(role)));
         let folders = nodes.iter().map(|node| node.dir.as_ref().unwrap().to_str().unwrap());
+        nodes.iter().for_each(|node| node.signal(libc::SIGSTOP));
         nodes.iter().for_each(|node| node.freeze());
         let registry = roles.contains(&"controller").then_some("cluster/registry");
         let images = Images::of(cluster, &Vec::from_iter(folders.chain(registry)));
@@ -51,6 +52,10 @@ impl Images {
 /// A write, and a session that has only read it. They are past the moment that images may have reserved.
 fn write_and_read(writer: &mut Client) -> Client {
     std::thread::sleep(std::time::Duration::from_secs(2));
+    write_and_read_at_once(writer)
+}
+
+fn write_and_read_at_once(writer: &mut Client) -> Client {
     let (count, mut reader) = (writer.write(add()), writer.stranger());
     eventually("the write is seen", || (reader.read(get()) == count).then_some(()));
     reader
@@ -112,6 +117,39 @@ fn tokens_from_after_images_of_a_stopped_cluster_are_refused() {
         cluster.up("");
         images
     });
+}
+
+#[test]
+fn a_token_from_just_after_the_images_is_refused_just_if_it_has_read_a_lost_write() {
+    let (cluster, mut writer) = Cluster::serving_with("--storage 3 --serving 1");
+    write_and_read(&mut writer);
+    let (images, mut sound) = (Images::of_running(&cluster, &["ledger", "controller"]), writer.stranger());
+    sound.read(get());
+    let reader = write_and_read_at_once(&mut writer);
+    cluster.run("down");
+    images.go_back();
+    cluster.up("");
+    assert_is_lost(&reader);
+    assert_eq!(sound.read(get()), json!([1]));
+}
+
+/// The members stop before any follower can have passed what the image has reserved.
+#[test]
+fn a_last_copy_that_lacks_only_the_last_write_does_not_count_as_whole() {
+    let (cluster, mut writer) = Cluster::serving_with("--storage 3 --serving 1 --ledgers 1");
+    write_and_read(&mut writer);
+    let storage = cluster.nodes("ledger");
+    let images = Images::of_running(&cluster, &["ledger"]);
+    writer.write(add());
+    storage.iter().for_each(|node| node.kill());
+    eventually("they have ended", || cluster.nodes("ledger").is_empty().then_some(()));
+    images.go_back();
+    storage[1..].iter().for_each(|node| std::fs::remove_dir_all(node.dir.as_ref().unwrap()).unwrap());
+    storage.iter().for_each(|node| drop(cluster.run(&format!("node start {}", node.id))));
+    eventually("the ledger refuses", || {
+        cluster.run("status").contains("ledger 0 cannot go on").then_some(())
+    });
+    assert!(cluster.refuses("ledger recover").contains("it had gone further than the disks"));
 }
 
 #[test]

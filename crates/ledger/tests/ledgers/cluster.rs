@@ -10,6 +10,7 @@ use hence_ledger::{Auditor, LedgerNode, MemoryDisk, Tuning};
 use hence_simnet::{Fate, Host, Random, World};
 use hence_wire::map::{Epoch, Map, Node, NodeId, Role};
 use hence_wire::message::control::{Amendment, Control, DateBounds, Pulse, Report};
+use hence_wire::message::publish::LastSaved;
 use hence_wire::message::replicate::{Replicate, Step};
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer, Room, Settings};
 
@@ -30,6 +31,7 @@ pub struct Registry {
     pub trim: Time,
     /// How far the stores say that they have followed.
     pub closed: Time,
+    pub saved: LastSaved,
     pub backed_up: Option<Time>,
     pub down: bool,
     /// Which mutations the stores have room for.
@@ -60,7 +62,7 @@ struct Controller {
 
 impl Machine for Controller {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
-        let Registry { map, trim, closed, backed_up, down, room, headroom, reports, shelf } =
+        let Registry { map, trim, closed, saved, backed_up, down, room, headroom, reports, shelf } =
             &mut *self.registry.borrow_mut();
         match message {
             Message::Control(Control::Heartbeat(heartbeat)) => {
@@ -75,6 +77,7 @@ impl Machine for Controller {
                     date_bounds: Some(DateBounds { low: io.wall(), high: io.wall(), age: Duration::ZERO }),
                     trim: *trim,
                     closed: *closed,
+                    saved: saved.clone(),
                     backed_up: *backed_up,
                     room: *room,
                     headroom: *headroom,
@@ -143,6 +146,7 @@ impl Cluster {
             trim: Time::ZERO,
             backed_up: None,
             closed: Time::ZERO,
+            saved: LastSaved::default(),
             down: false,
             room: Room::Ample,
             headroom: None,

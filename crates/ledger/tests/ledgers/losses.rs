@@ -120,7 +120,16 @@ fn nor_do_three_members_go_on_by_themselves_from_such_disks() {
     expect_refusal(&mut script, "it had gone further than the disks");
 }
 
-/// No store or controller has passed the image, so all is as if the other two disks had been lost just as it was made.
+#[test]
+fn a_last_copy_is_old_if_anyone_has_heard_of_a_later_entry_whatever_it_has_reserved() {
+    let (mut script, lacked) = one_old_disk_is_left();
+    script.registry.borrow_mut().saved.0 = vec![lacked];
+    script.wait(seconds(1));
+    script.members()[1..].iter().for_each(|&node| bring_back(&mut script, node, Image::default()));
+    expect_refusal(&mut script, "it had gone further than the disks");
+}
+
+/// No store or controller remembers anything past the image, so all is as if the other two disks had been lost just as it was made.
 #[test]
 #[should_panic(expected = "a write is lost")]
 fn known_issue_an_old_last_copy_that_nobody_has_passed_counts_as_whole() {

@@ -139,7 +139,15 @@ impl Rig {
         self.unfolded.push((self.closed, records.iter().map(|record| record.weight()).sum()));
         let (stream, through, durable) = (self.wire.stream, self.closed, self.wire.durable);
         self.turn(Some(
-            Publish::Records { ledger: 0, stream, after, through, records: Vec::into(records) }.into(),
+            Publish::Records {
+                ledger: 0,
+                stream,
+                after,
+                through,
+                saved: Time::ZERO,
+                records: Vec::into(records),
+            }
+            .into(),
         ));
 
         // A real store's folds and merges do not lag because time flies, nor does a real ledger run far ahead.
@@ -165,7 +173,7 @@ impl Rig {
         };
         let records = Vec::from_iter(requests.into_iter().map(record)).into();
         let (stream, through) = (self.wire.stream, self.closed);
-        let backlog = Publish::Records { ledger: 0, stream, after, through, records };
+        let backlog = Publish::Records { ledger: 0, stream, after, through, saved: Time::ZERO, records };
         self.store.receive(Peer::Caller(0), backlog.into(), &mut self.wire);
         let mut turns = Vec::new();
         loop {

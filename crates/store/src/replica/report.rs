@@ -40,6 +40,7 @@ impl Replica {
                 .map(|(name, reading)| (name.into(), reading))
                 .collect(),
             missing: (self.advanced.is_some() || self.held.is_empty()).then(|| self.missing(&version)),
+            saved: self.follower.as_ref().map(Follower::saved).unwrap_or_default(),
             detail: Detail::Store(self.with_strays(ranges)),
             ..Report::default()
         }

@@ -124,7 +124,15 @@ impl Machine for Ledger {
                 let after = std::mem::replace(after, through);
                 io.send(
                     peer,
-                    Publish::Records { ledger, stream, after, through, records: Vec::into(records) }.into(),
+                    Publish::Records {
+                        ledger,
+                        stream,
+                        after,
+                        through,
+                        saved: Time::ZERO,
+                        records: Vec::into(records),
+                    }
+                    .into(),
                 );
             }
         }

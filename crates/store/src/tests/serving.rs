@@ -109,8 +109,14 @@ impl Rig {
         };
         let records = Vec::from_iter(writes.into_iter().map(record)).into();
         self.closed = self.closed + Duration::from_secs(1);
-        let message =
-            Publish::Records { ledger: 0, stream: self.io.stream, after, through: self.closed, records };
+        let message = Publish::Records {
+            ledger: 0,
+            stream: self.io.stream,
+            after,
+            through: self.closed,
+            saved: Time::ZERO,
+            records,
+        };
         self.store.receive(PEER, message.into(), &mut self.io);
     }
 

@@ -66,6 +66,12 @@ impl Epoch {
         self.ceilings.iter().any(|&(ended, ceiling)| number <= ended && ceiling < time)
     }
 
+    /// Whether it went on from disks that lacked an entry which had been `saved` by the epoch `number`.
+    pub fn has_cut(&self, number: u64, saved: Time) -> bool {
+        let mut ends = (number..self.number).rev().zip(&self.ends);
+        ends.any(|(ended, end)| end.last < saved && self.ceilings.iter().any(|&(it, _)| it == ended))
+    }
+
     /// Whether neither of the two is the other, or has come from it.
     pub fn has_diverged_from(&self, other: &Epoch) -> bool {
         let number = self.number.min(other.number);

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::council::{CopyState, Gossip};
 use super::patch::Patch;
+use super::publish::LastSaved;
 use crate::ballot::{Edition, Rank};
 use crate::map::{Epoch, Map, NodeId, Role};
 use crate::{Moment, Room, Space};
@@ -179,6 +180,8 @@ pub struct Report {
     pub missing: Option<Box<Missing>>,
     /// A time that a store or a controller knows every ledger to have closed.
     pub closed: Time,
+    /// What a store has heard from the leaders.
+    pub saved: LastSaved,
     pub detail: Detail,
 }
 
@@ -359,6 +362,8 @@ pub struct Pulse {
     pub synced_twice: Time,
     /// The highest time that the controller, or any store or controller that it has heard, has known all ledgers to close.
     pub closed: Time,
+    /// What the controller, or any store, has heard from the leaders. Only a ledger node is told.
+    pub saved: LastSaved,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

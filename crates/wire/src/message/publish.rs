@@ -14,6 +14,21 @@ pub const WINDOW_BYTES: usize = 8 << 20;
 /// A detour ends once its follower has sent no `Taken` for this long.
 pub const DETOUR_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// For each ledger in turn, the time of the last entry that is known to have been on three disks.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LastSaved(pub Vec<Time>);
+
+impl LastSaved {
+    pub fn of(&self, ledger: LedgerId) -> Time {
+        self.0.get(usize::from(ledger)).copied().unwrap_or_default()
+    }
+
+    pub fn join(&mut self, other: &LastSaved) {
+        self.0.resize(self.0.len().max(other.0.len()), Time::ZERO);
+        self.0.iter_mut().zip(&other.0).for_each(|(own, other)| *own = *other.max(own));
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Publish {
     /// Replaces this connection's stream of the ledger. `after: None` starts at the closed time.
@@ -41,8 +56,8 @@ pub enum Publish {
         spans: Vec<Span>,
     },
     /// Every wanted record in `after < time <= through`; there will be no other. Sent each tick,
-    /// even if empty, and even if `through` has not moved.
-    Records { ledger: LedgerId, stream: u64, after: Time, through: Time, records: Shipment },
+    /// even if empty, and even if `through` has not moved. `saved` is the time of the last entry that is on three disks.
+    Records { ledger: LedgerId, stream: u64, after: Time, through: Time, saved: Time, records: Shipment },
     /// The follower has used the records up to `through`. `clock` is the highest time that it has
     /// heard from any ledger: this is how ledgers keep their clocks together. A store adds its `lag`: how far it is
     /// behind the records that it has been sent.

@@ -1,0 +1,24 @@
+# A last copy that was a moment old counted as whole
+
+**Found by** a reading of [the rules for recoveries](../ledgers-without-holes.md).
+
+**How it showed.** A member's disk was copied, one more write got a 200, and all three members were killed. Two came back empty, and one on the copy. The ledger went on without the write, though the controllers had run throughout.
+
+**Cause.** Witnesses were asked only for their frontier. A sound disk's reservation is up to 0.4 s ahead of that.
+
+**Fix** (rule 542). Leaders tell all followers the time of their last saved entry: controllers in the turn that sends the verdicts, the others with each tick. Stores report it, and controllers tell the ledger nodes.
+Members that have all restarted refuse to go on from logs that end before it, even for an operator. A store or relay that is heard only afterwards drops what it has in memory, so that replicas do not differ.
+
+**What is left, and why it cannot be mended.** Suppose that every store and controller has lost its memory too. Compare two runs. In one, the power fails everywhere as the copy is made, and two disks are lost. In the other, a write is saved first,
+and the third disk is then put back to the copy. A write is synced on the three members alone before its 200, so every disk is the same in both. The first run is two wiped nodes, which must be whole again unaided. So the second goes on too.
+
+- To wait for an operator whenever one restarted disk is left breaks that promise, and the operator knows no more.
+- A mark of a clean stop does not help: the first run has none.
+- To sync a fourth disk before each 200 only moves the bound to four faults, and three machines have no fourth.
+
+A store whose disk has folded into those last 0.4 s could tell, if its manifest listed each ledger's last entry. Stores fold a few times a minute, so that would catch few, and was not built.
+The clients can tell: their tokens get `lost_history`. `known_issue_an_old_last_copy_that_nobody_has_passed_counts_as_whole` shows what is left.
+
+**Tests.** `a_last_copy_that_lacks_only_the_last_write_does_not_count_as_whole`, and `a_last_copy_is_old_if_anyone_has_heard_of_a_later_entry…`.
+
+**Cost.** A leader sends each controller one more small message for a batch that does not end with a tick. Stores' heartbeats and ledger nodes' pulses have a time for each ledger. The CPU time was not measured.
