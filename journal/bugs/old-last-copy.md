@@ -6,10 +6,12 @@
 
 **Cause.** Witnesses were asked only for their frontier. A sound disk's reservation is up to 0.4 s ahead of that.
 
-**Fix** (rule 542). Leaders tell all followers the time of their last saved entry: controllers in the turn that sends the verdicts, the others with each tick. Stores report it, and controllers tell the ledger nodes.
+**Fix** (rule 542). Leaders give the time of their last saved entry to the controllers before they send its verdicts, and to all followers with each tick. Stores report it, and controllers tell the ledger nodes.
 Members that have all restarted refuse to go on from logs that end before it, even for an operator. A store or relay that is heard only afterwards drops what it has in memory, so that replicas do not differ.
 
-**What is left, and why it cannot be mended.** Suppose that every store and controller has lost its memory too. Compare two runs. In one, the power fails everywhere as the copy is made, and two disks are lost. In the other, a write is saved first,
+At first the controllers heard through the sender thread, in the same turn as the verdicts. The test failed once in four runs, presumably as the leader was killed before that thread had run.
+
+**What is left, and why it cannot be mended.** Suppose that every store and controller has lost its memory too, or was cut off. Compare two runs. In one, the power fails everywhere as the copy is made, and two disks are lost. In the other, a write is saved first,
 and the third disk is then put back to the copy. A write is synced on the three members alone before its 200, so every disk is the same in both. The first run is two wiped nodes, which must be whole again unaided. So the second goes on too.
 
 - To wait for an operator whenever one restarted disk is left breaks that promise, and the operator knows no more.
@@ -21,4 +23,4 @@ The clients can tell: their tokens get `lost_history`. `known_issue_an_old_last_
 
 **Tests.** `a_last_copy_that_lacks_only_the_last_write_does_not_count_as_whole`, and `a_last_copy_is_old_if_anyone_has_heard_of_a_later_entry…`.
 
-**Cost.** A leader sends each controller one more small message for a batch that does not end with a tick. Stores' heartbeats and ledger nodes' pulses have a time for each ledger. The CPU time was not measured.
+**Cost.** A leader sends each controller one more small message for each batch, from the thread that commits. Stores' heartbeats and ledger nodes' pulses have a time for each ledger. The CPU time was not measured.

@@ -57,7 +57,7 @@ pub struct ControllerState {
     pub pulse: Pulse,
     pulse_taken: Moment,
     /// Rule 542. A ledger whose disks end before this has lost writes.
-    saved: LastSaved,
+    pub saved: LastSaved,
     /// Until then the pulse may rest on heartbeats that lay in its sockets during a pause.
     doubts_until: Moment,
     pub follower: Follower,
@@ -219,7 +219,6 @@ impl ControllerState {
         }
         let mut pulse = Pulse { asked: sent, sent: now, ..self.pulse.clone() };
         if role == Role::Ledger {
-            self.saved.join(&self.follower.saved());
             pulse.saved = self.saved.clone();
         }
         pulse.is_slow = role == Role::Gateway && self.gateways.is_slow(node, now);
@@ -292,7 +291,6 @@ impl ControllerState {
             self.leases.advance(advance.frontier, now);
         }
         if self.follower.trimmed() {
-            self.saved.join(&self.follower.saved());
             // Only the frontier is wanted, so there is nothing to miss by starting again from now.
             self.follower = Follower::new(None, Vec::new());
         }

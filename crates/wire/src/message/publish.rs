@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hence_causal::{LedgerId, Time};
+use hence_causal::{LedgerId, Stamp, Time};
 use hence_lattice::Span;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,12 @@ pub struct LastSaved(pub Vec<Time>);
 impl LastSaved {
     pub fn of(&self, ledger: LedgerId) -> Time {
         self.0.get(usize::from(ledger)).copied().unwrap_or_default()
+    }
+
+    pub fn include(&mut self, stamp: Stamp) {
+        let ledger = usize::from(stamp.ledger());
+        self.0.resize(self.0.len().max(ledger + 1), Time::ZERO);
+        self.0[ledger] = self.0[ledger].max(stamp.time());
     }
 
     pub fn join(&mut self, other: &LastSaved) {
