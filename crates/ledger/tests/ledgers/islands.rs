@@ -6,11 +6,12 @@ use std::rc::Rc;
 use hence_causal::{Time, View};
 use hence_lattice::Span;
 use hence_ledger::Tuning;
-use hence_simnet::Host;
+use hence_simnet::{Fate, Host};
 use hence_wire::map::NodeId;
 use hence_wire::message::append::{Append, Verdict};
+use hence_wire::message::control::Control;
 use hence_wire::message::publish::Publish;
-use hence_wire::message::replicate::Step;
+use hence_wire::message::replicate::{Replicate, Step};
 use hence_wire::{Message, Peer};
 
 use crate::client::{Client, History, attempt};
@@ -108,6 +109,28 @@ fn no_leader_is_replaced_because_the_controllers_or_the_followers_are_cut_off() 
         assert_eq!(island.epochs(), 3);
     }
     island.heal_and_check();
+}
+
+#[test]
+fn a_leader_saves_nothing_until_its_own_map_has_its_epoch() {
+    let mut script = Script::new(4, Tuning::default());
+    script.write(0);
+    let [first, second, third] = script.members();
+    let deaf = [first, second].map(|node| script.address(node));
+    script.world.set_filter(move |sent| {
+        let is_map = matches!(sent.message, Message::Control(Control::Map(_)));
+        if is_map && deaf.contains(&sent.to) { Fate::Hold } else { Fate::Deliver }
+    });
+    script.kill(third);
+    script.await_next_epoch();
+    let (leader, attempt) = (script.members()[0], script.attempt(1));
+    script.tell(leader, Replicate { ledger: 0, from: third, step: Step::Epoch(script.epoch()) });
+    script.submit(leader, attempt);
+    script.wait(millis(500));
+    assert!(script.verdicts().is_empty());
+    script.release();
+    script.wait(millis(500));
+    assert!(matches!(script.verdicts()[..], [Verdict::Saved(_)]));
 }
 
 #[test]

@@ -273,6 +273,32 @@ fn an_added_ledger_goes_on_from_its_disks_only_once_the_cutover_shows_that_they_
     }
 }
 
+#[test]
+fn a_cutover_from_after_a_restart_does_not_vouch_for_an_added_ledgers_last_disk() {
+    let mut script = Script::new(3, Tuning::default());
+    script.edit(|map| map.grow_ledgers(2));
+    script.await_next_epoch();
+    script.wait(seconds(1));
+    let mut old = script.disk(0).clone();
+    let names = old.list().unwrap().into_iter().filter(|name| name.starts_with('1'));
+    let files = Vec::from_iter(names.map(|name| (old.read(&name, 0, usize::MAX).unwrap(), name)));
+    script.wait(seconds(2));
+    (0..3).for_each(|node| script.kill(node));
+    script.registry.borrow_mut().closed = script.wall() - millis(500);
+    for (mut bytes, name) in files {
+        bytes.resize(old.read(&name, 0, usize::MAX).unwrap().len(), 0);
+        old.commit(&name, 0, &bytes).unwrap();
+    }
+    script.start(0);
+    (1..3).for_each(|node| bring_back(&mut script, node, Image::default()));
+    let reports = script.registry.borrow().reports.clone().into_values();
+    let cutover = reports.flat_map(|it| it.leading).find(|it| it.ledger == 0).unwrap().cutover;
+    script.edit(|map| map.growths[0].cutover = cutover);
+    script.wait(seconds(5));
+    assert_eq!(script.map().ledgers[1].number, 1);
+    assert!(script.waiting_for().iter().any(|it| it.contains("its one remaining disk")));
+}
+
 fn follow(script: &mut Script, epoch: u64, after: Time) -> Published {
     let follow = Publish::Follow {
         ledger: 0,
