@@ -209,8 +209,8 @@ impl Balancer {
             self.learner = None;
             return None;
         }
-        // A learner that copies from a slow member may never keep up with new writes.
-        let goal = if urgent { Some(history) } else { goal };
+        // A learner that lags, or copies from a slow member, may never keep up with new writes.
+        let goal = if urgent || learner.lags() { Some(history) } else { goal };
         let caught_up = |it: Standing| it.health.whole && goal.is_some_and(|goal| it.last >= goal);
         if wants_holder && standing.is_some_and(caught_up) {
             self.learner = None;

@@ -125,6 +125,7 @@ fn a_leader_saves_nothing_until_its_own_map_has_its_epoch() {
     script.await_next_epoch();
     let (leader, attempt) = (script.members()[0], script.attempt(1));
     script.tell(leader, Replicate { ledger: 0, from: third, step: Step::Epoch(script.epoch()) });
+    script.wait(millis(20));
     script.submit(leader, attempt);
     script.wait(millis(500));
     assert!(script.verdicts().is_empty());
