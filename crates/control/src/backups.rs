@@ -10,12 +10,12 @@ use std::time::Duration;
 use hence_causal::Time;
 use hence_wire::Moment;
 use hence_wire::backup::{BackupStatus, Progress};
-use hence_wire::import::{Import, Phase};
+use hence_wire::import::Phase;
 use hence_wire::map::{Map, NodeId};
 use hence_wire::message::archive::{News, WriterReport};
 
 const HURRY_FOR: Duration = Duration::from_secs(2);
-/// An import does not wait for a backup that has committed nothing for this long.
+/// An import does not wait for a backup that has got no more of its rows for this long.
 const STUCK_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
@@ -27,8 +27,8 @@ pub struct Backups {
     failures: BTreeMap<NodeId, String>,
     damage: BTreeMap<NodeId, Option<String>>,
     since: Option<Moment>,
-    /// When the progress last grew, or else when an import first waited for some.
-    moved: Option<Moment>,
+    /// The import that is held back, the most that the backup has had of it, and since when.
+    held: Option<(Time, f64, Moment)>,
     awaited_until: Moment,
 }
 
@@ -55,7 +55,6 @@ impl Backups {
         {
             if report.progress.map(|it| it.head) > self.progress.map(|it| it.head) {
                 self.progress = report.progress;
-                self.moved = Some(now);
             }
             self.busy_until.insert(node, now + report.busy_for);
             self.damage.insert(node, report.damage);
@@ -81,14 +80,14 @@ impl Backups {
         self.awaited_until = now + HURRY_FOR;
     }
 
-    /// Whether the map's import is to stay prepared, as the backup is still copying its rows.
+    /// Whether the map's import, which the stores are ready for, is to wait while the backup copies its rows.
     pub fn holds_import(&mut self, map: &Map, now: Moment) -> bool {
-        let is_ending = |it: &&Import| it.phase == Phase::Staging && !it.ends.contains(&None);
-        let Some(import) = map.import.as_ref().filter(is_ending) else { return false };
+        let Some(import) = map.import.as_ref().filter(|it| it.phase == Phase::Staging) else { return false };
         let copied = self.progress.filter(|_| self.target == target(map)).and_then(|it| it.import);
-        map.backup.is_some()
-            && copied != Some(import.id)
-            && now.since(*self.moved.get_or_insert(now)) < STUCK_AFTER
+        let share = copied.filter(|(id, _)| *id == import.id).map_or(0.0, |(_, share)| share);
+        self.held.take_if(|(id, most, _)| *id != import.id || *most < share);
+        let (.., since) = *self.held.get_or_insert((import.id, share, now));
+        map.backup.is_some() && share < 1.0 && now.since(since) < STUCK_AFTER
     }
 
     /// See [`Pulse::backed_up`](hence_wire::message::control::Pulse::backed_up).
@@ -112,4 +111,39 @@ impl Backups {
 
 fn target(map: &Map) -> Option<u64> {
     map.backup.as_ref().map(|target| target.id)
+}
+
+#[cfg(test)]
+mod tests {
+    use hence_wire::backup::Target;
+    use hence_wire::import::Import;
+
+    use super::*;
+
+    #[test]
+    fn an_import_waits_only_while_the_backup_gets_more_of_its_rows() {
+        let (id, keep) = (Time(1), Duration::MAX);
+        let (app, name, families, ends, earlier) = Default::default();
+        let map = Map {
+            import: Some(Import { id, app, name, families, ends, phase: Phase::Staging, earlier }),
+            backup: Some(Target {
+                id: 1,
+                to: "/b".into(),
+                access: None,
+                label: 1,
+                keep,
+                renew_after: keep,
+                hold_bytes: 0,
+            }),
+            ..Map::new([0; 32], Default::default())
+        };
+        let mut backups = Backups { target: Some(1), ..Backups::default() };
+        // Its log goes on all the while.
+        let released = (0..200).find(|&second| {
+            let import = Some((id, second.min(50) as f64 / 100.0));
+            backups.progress = Some(Progress { head: Time(second), import, ..Progress::default() });
+            !backups.holds_import(&map, Moment(second * 1_000_000))
+        });
+        assert_eq!(released, Some(70));
+    }
 }

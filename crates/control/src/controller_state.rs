@@ -415,11 +415,9 @@ impl ControllerState {
 
     /// The map with its import a phase further, if this controller leads and that phase has been reached.
     pub fn advance_import(&mut self, now: Moment) -> Option<Map> {
-        let is_due = self.placement_due
-            && self.leads(now)
-            && self.is_saved
-            && !self.backups.holds_import(&self.map, now);
-        is_due.then(|| self.committer.draft(&self.map, &self.liveness, now))?
+        let is_due = self.placement_due && self.leads(now) && self.is_saved;
+        let draft = is_due.then(|| self.committer.draft(&self.map, &self.liveness, now))?;
+        draft.filter(|_| !self.backups.holds_import(&self.map, now))
     }
 
     /// The map in which new code may take its guards, if this controller leads and that is safe.

@@ -62,8 +62,8 @@ pub struct Progress {
     pub latest: Time,
     /// The share of all places that have an image from which `head` can be reached.
     pub imaged: f64,
-    /// The id of the last import that it has all the rows of, ahead of its record.
-    pub import: Option<Time>,
+    /// The id of the import whose rows it copies ahead of the record, and the share of all places that it has.
+    pub import: Option<(Time, f64)>,
 }
 
 /// What a controller has heard of the backup.

@@ -64,6 +64,11 @@ impl ImportCopy {
         }
     }
 
+    /// The share of all places that have been committed. It is one only if they all have.
+    pub fn share(&self) -> f64 {
+        if self.images.is_complete() { 1.0 } else { self.images.share().min(1f64.next_down()) }
+    }
+
     /// Its part of a commit that ends at `end`.
     pub fn take(&mut self, end: Time, uploads: &mut Uploads, io: &mut dyn Io) -> Result<Prepared, Failure> {
         if let Some(index) = self.images.take(Time::ZERO, end) {

@@ -328,7 +328,7 @@ impl Session {
             window_ms: commit.window.map(|it| (it.earliest.date_ms, it.latest.date_ms)),
             latest: commit.window.map_or(Time::ZERO, |it| it.latest.time),
             imaged: self.images.share(),
-            import: self.copied_import(),
+            import: self.import.as_ref().map(|it| (it.id, it.share())),
         };
         if is_idle { self.catalog.extend_to(end) } else { self.catalog.append(commit) }?;
         Ok(Some(progress))

@@ -105,6 +105,9 @@ pub fn lost_keys(status: &Status, lost: &Lost) -> Option<String> {
 fn unfinished_import(map: &hence_wire::map::Map) -> Option<String> {
     let Import { app, ends, phase, .. } = map.import.as_ref().filter(|import| !import.is_over())?;
     let state = match (phase, ends.iter().filter(|end| end.is_none()).count()) {
+        (Phase::Staging, 0) if map.backup.is_some() => {
+            "has been sent, and waits for every replica to prepare it, and the backup to copy it".into()
+        }
         (Phase::Staging, 0) => "has been sent, and waits for every replica to prepare it".into(),
         (Phase::Staging, unended) => format!("has {unended} of {} parts still to be sent", ends.len()),
         _ => return Some(format!("an import into {app} is being committed")),
