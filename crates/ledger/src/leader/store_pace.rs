@@ -21,7 +21,9 @@ const NOTABLE_LAG: Duration = Duration::from_millis(100);
 const MAX_LAG: Duration = Duration::from_millis(250);
 /// Rates are in keys a second. An op counts once more for each so many bytes.
 const BYTES_A_KEY: usize = 512;
+/// Each family may write this much, until the lag is grave. Then they share it, or many small ones could outrun any store.
 const MIN_RATE: f64 = 1000.0;
+const GRAVE_LAG: Duration = Duration::from_millis(750);
 const GROWTH: f64 = 1.25;
 /// So many of a fan-out's ids stand for all.
 const SAMPLE: usize = 64;
@@ -41,12 +43,26 @@ struct Writer {
     asked: Moment,
 }
 
+impl Writer {
+    fn has_room(&mut self, rate: Option<f64>, now: Moment) -> bool {
+        let rested = now.since(std::mem::replace(&mut self.asked, now)).as_secs_f64();
+        self.owed = rate.map_or(0.0, |rate| (self.owed - rate * rested).max(0.0));
+        rate.is_none_or(|rate| self.owed <= rate * PERIOD.as_secs_f64())
+    }
+
+    fn write(&mut self, keys: f64) {
+        self.keys += keys;
+        self.owed += keys;
+    }
+}
+
 #[derive(Default)]
 pub struct StorePace {
     stores: BTreeMap<Peer, Store>,
     /// The keys whose writes are counted. Usually there are none.
     behind: Spans,
     writers: BTreeMap<Family, Writer>,
+    all: Writer,
     rate: Option<f64>,
     has_refused: bool,
     /// When this period began, and the lag then.
@@ -81,6 +97,7 @@ impl StorePace {
         let unserved = lags.partition_point(|&lag| !self.behind_by(lag).is_empty());
         let lag = lags[..unserved].last().copied().unwrap_or_default();
 
+        let total = std::mem::take(&mut self.all.keys) / now.since(self.began).as_secs_f64();
         let most = self.writers.values_mut().map(|it| std::mem::take(&mut it.keys)).fold(0.0, f64::max);
         let highest = most / now.since(self.began).as_secs_f64();
         if lag.is_zero() {
@@ -91,7 +108,10 @@ impl StorePace {
             }
         } else {
             if lag >= MAX_LAG && lag > self.lag && highest > 0.0 {
-                self.rate = Some((self.rate.unwrap_or(highest).min(highest) / 2.0).max(MIN_RATE));
+                let shares = if lag < GRAVE_LAG { 1.0 } else { self.writers.len() as f64 };
+                let least = (MIN_RATE / shares).min(self.rate.unwrap_or(MIN_RATE));
+                let used = highest.min(total / shares);
+                self.rate = Some((self.rate.unwrap_or(used).min(used) / 2.0).max(least));
             }
             self.behind = self.behind.union(&self.behind_by(NOTABLE_LAG));
         }
@@ -112,19 +132,17 @@ impl StorePace {
                 *counts.entry(write.family).or_default() += keys as f64;
             }
         }
-        for &family in counts.keys() {
-            let writer = self.writers.entry(family).or_default();
-            let rested = now.since(std::mem::replace(&mut writer.asked, now)).as_secs_f64();
-            writer.owed = self.rate.map_or(0.0, |rate| (writer.owed - rate * rested).max(0.0));
-            if self.rate.is_some_and(|rate| writer.owed > rate * PERIOD.as_secs_f64()) {
-                self.has_refused = true;
-                return false;
-            }
+        // Any family may make one attempt, however low the rate, and very many may do so at once.
+        let total_rate = self.rate.filter(|_| self.lag >= GRAVE_LAG).map(|it| it * self.writers.len() as f64);
+        let has_room = counts.keys().all(|&it| self.writers.entry(it).or_default().has_room(self.rate, now))
+            && (counts.is_empty() || self.all.has_room(total_rate, now));
+        if !has_room {
+            self.has_refused = true;
+            return false;
         }
         for (family, keys) in counts {
-            let writer = self.writers.entry(family).or_default();
-            writer.keys += keys;
-            writer.owed += keys;
+            self.writers.entry(family).or_default().write(keys);
+            self.all.write(keys);
         }
         true
     }
@@ -138,16 +156,17 @@ mod tests {
 
     /// For a minute, 100,000 keys a second are offered to stores that take in so many. Returns how many a second were
     /// admitted, and the quickest store's longest lag in the second half.
-    fn offer(speeds: [f64; 3]) -> (u64, f64) {
-        let (family, ids) = (Family::new("app", "followers", Kind::Set), 0..100);
-        let writes = [Write {
-            family,
+    fn offer(families: u64, speeds: [f64; 3]) -> (u64, f64) {
+        let family = |turn| Family::new("app", &format!("followers{}", turn % families), Kind::Set);
+        let mut writes = [Write {
+            family: family(0),
             op: Op::Insert("a".into()),
-            ids: ids.map(|id| id.to_string().into()).collect(),
+            ids: (0..100).map(|id| id.to_string().into()).collect(),
         }];
         let (mut pace, mut lags, mut admitted, mut longest) = (StorePace::default(), [0f64; 3], 0, 0f64);
         for millis in 0..60_000 {
             let now = Moment(1000 * millis);
+            writes[0].family = family(millis);
             let keys = 100 * u64::from(pace.admits(&writes, now));
             admitted += keys;
             for ((store, lag), speed) in (0..).zip(&mut lags).zip(speeds) {
@@ -163,12 +182,20 @@ mod tests {
 
     #[test]
     fn slow_stores_are_kept_busy_and_under_a_second_behind() {
-        let (rate, lag) = offer([20_000.0; 3]);
+        let (rate, lag) = offer(1, [20_000.0; 3]);
         assert!((15_000..21_000).contains(&rate) && lag < 1.0, "{rate} keys a second, {lag} s behind");
     }
 
     #[test]
+    fn many_families_that_each_write_little_do_not_outrun_them() {
+        for families in [100, 1000] {
+            let (rate, lag) = offer(families, [20_000.0; 3]);
+            assert!(rate > 12_000 && lag < 5.0, "{rate} keys a second, {lag} s behind");
+        }
+    }
+
+    #[test]
     fn no_write_waits_while_one_replica_keeps_up() {
-        assert_eq!(offer([200_000.0, 1000.0, 1000.0]).0, 100_000);
+        assert_eq!(offer(1, [200_000.0, 1000.0, 1000.0]).0, 100_000);
     }
 }
