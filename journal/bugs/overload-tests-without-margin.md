@@ -47,3 +47,17 @@ The tries above show that moving them makes the second scenario refuse, so this 
 
 **A fifth try.** At 121ebee3 the first scenario failed with 8 of seeds 1 to 42, with up to 221 ms, and the second with 3. In those traced, the queue was long before its fourth round of growth, so calls were sent after 130 to 180 ms.
 Shedding after three rounds, if sends had not paused, left 6 to 9 failures in 56 and made the second worse, as did counting the wait further on. Sending the newest first once a growing queue is long left 5, but raised the worst to 243 ms. None was kept.
+
+**The cause.** A trace of each store's queue showed what the tries had missed. A store that lost one race had all its reader's gets moved to one other replica. That one then had 80 ms of work while others were idle,
+until it lost a race in turn. Pages wait for their slowest get, so they took up to 110 ms in flight. Three things have changed:
+
+- While gets queue, each goes to the replica that owes its reader the fewest answers. That alone took the first scenario's onset to no failure in 100 seeds, and left the second at 3.
+- In those 3, the gateway with the longest queue had the narrowest window, or close to it. A window now gains more in a round while its calls wait long.
+- A queue counts the busy round in which its window filled, and its calls' time in flight. That wins back the margin which the wider windows cost, and mends `the_onset_of_a_mild_overload…`.
+
+The last two's constants were chosen on the onsets of seeds 1 to 250. With seeds 1 to 42 and 301 to 358, the first scenario then failed with none, and the second with one (10), where they had failed with 8 and 3 of the first 42.
+No scenario's limit, load or seed changed. The test of the first change is `gets_are_spread_over_the_replicas…`.
+
+**What stays** is that a queue cannot tell that an excess is about to end: `known_issue_a_burst_that_would_have_passed…`.
+
+**Cost.** Stores that are full get reads from other zones, in more packets. A bottleneck has up to 10 more calls from each gateway whose queue is long. Neither was measured on real processes.

@@ -22,7 +22,7 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::cover::Cover;
 use crate::outbox::Outbox;
-use crate::stores::{Rank, Stores};
+use crate::stores::{Debt, Rank, Stores};
 use crate::waits::Waits;
 
 /// A read that has taken this long may be hedged even to a suspect. It is also the longest pause before a retry.
@@ -104,6 +104,7 @@ struct Get {
     /// Whether the store was already suspect. Trying it must not use up the budget for hedges.
     is_probe: bool,
     race: Race,
+    _debt: Debt,
 }
 
 /// How a get stands against another replica's.
@@ -426,11 +427,14 @@ impl<T> Reads<T> {
         for (store, address, slots) in groups {
             self.next_id += 1;
             let (id, is_probe) = (self.next_id, self.stores.is_suspect(store));
-            self.stores.sent(store, now);
+            let _debt = self.stores.sent(store, now);
             let is_first = slots.len() <= LONG_GET && pending.slots[slots[0]].asked.is_power_of_two();
             let start = (is_first && !pending.is_large).then(|| self.stores.race(store, now)).flatten();
             let race = if start.is_some() { Race::Planned } else { Race::None };
-            self.gets.insert(id, Get { read, store, address, slots, sent: now, timeouts: 0, is_probe, race });
+            self.gets.insert(
+                id,
+                Get { read, store, address, slots, sent: now, timeouts: 0, is_probe, race, _debt },
+            );
             self.outbox.add(address, (id, start), pending.query.is_urgent, now);
         }
         if pending.slots.iter().any(Slot::is_waiting) {

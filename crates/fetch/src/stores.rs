@@ -4,7 +4,11 @@
 //! But a reader mostly asks one replica of a range, and cannot tell from its answers alone whether the others are slow
 //! too. So while answers are slow, a get now and then **races** a second replica. A store that loses by far gets only
 //! further races until it wins one, and one that keeps losing is [ejected](Outliers).
+//!
+//! While gets queue at the stores, each goes to the replica that owes this reader the fewest answers. A page waits for its
+//! slowest get, so one long queue beside idle stores would hold up all.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use hence_wire::flow::{Hop, Outliers, Resource, Timing, Transit, Wait};
@@ -23,6 +27,9 @@ const FAILURE_LASTS: Duration = Duration::from_millis(250);
 /// One part in this many of a queue on the way counts. The outbox bounds packets, so fewer calls would mostly make those
 /// emptier, and the queue no shorter. The part that counts bounds the queue of a network that is short of bandwidth.
 const TRANSIT_PARTS: u32 = 4;
+/// Gets are spread over the replicas while they queue for this long on average. Debts count in steps of so many.
+const SPREAD_FROM: Duration = Duration::from_millis(4);
+const DEBT_STEP: usize = 2;
 const LOG_EVERY: Duration = Duration::from_secs(1);
 
 /// What a reader has learnt of the stores: which to avoid, and how long an answer should take.
@@ -36,8 +43,15 @@ pub struct Stores {
     /// When each store may next be raced, and the pause before that.
     races: Table<NodeId, (Moment, Duration)>,
     transits: Table<Address, Transit>,
+    /// Of the time that gets have queued within stores.
+    queued: Hop,
+    debts: Table<NodeId, Debt>,
     log_at: Moment,
 }
+
+/// An answer that a store owes. It counts until this is dropped.
+#[derive(Clone, Default)]
+pub struct Debt(Arc<()>);
 
 /// How an answer has done against other replicas'.
 #[derive(Clone, Copy, PartialEq)]
@@ -68,6 +82,8 @@ impl Default for Stores {
             outliers: Outliers::default(),
             races: Table::default(),
             transits: Table::default(),
+            queued: Hop::new(Duration::ZERO),
+            debts: Table::default(),
             log_at: Moment(0),
         }
     }
@@ -93,7 +109,16 @@ impl Stores {
         let spread = (u64::from(store) << 32 | u64::from(here)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
         let is_resting = self.suspects.get(&store).is_some_and(|suspect| !suspect.hop.is_ready(now));
         let is_slow = self.outliers.is_slow(store, now);
-        (is_resting || is_slow, !range.replicas.contains(&store), is_slow, zone(store) != zone(here), spread)
+        let debt = (self.queued.round_trip() > SPREAD_FROM).then(|| self.debts.get(&store)).flatten();
+        let owed = debt.map_or(0, |Debt(all)| (Arc::strong_count(all) - 1) / DEBT_STEP);
+        (
+            is_resting || is_slow,
+            !range.replicas.contains(&store),
+            is_slow,
+            owed,
+            zone(store) != zone(here),
+            spread,
+        )
     }
 
     pub fn is_sound(&self, store: NodeId, now: Moment) -> bool {
@@ -110,10 +135,11 @@ impl Stores {
     }
 
     /// Notes that a get was sent. A suspect gets one in each back-off, to show whether it has recovered.
-    pub fn sent(&mut self, store: NodeId, now: Moment) {
+    pub fn sent(&mut self, store: NodeId, now: Moment) -> Debt {
         if let Some(suspect) = self.suspects.get_mut(&store) {
             suspect.hop.sent(now);
         }
+        self.debts.entry(store).or_default().clone()
     }
 
     fn has_lost(&self, store: NodeId) -> bool {
@@ -195,6 +221,7 @@ impl Stores {
         if rank == Rank::Won || rank == Rank::Alone && !has_lost {
             self.all.measure(took);
             self.timeout.measure_held(timing.held);
+            self.queued.measure(timing.wait.map_or(Duration::ZERO, |wait| wait.time));
         }
         if !has_lost {
             self.timeout.measure(took, &self.all);
@@ -236,5 +263,31 @@ impl Stores {
     /// How long a get may take, if it has been overdue so many times already.
     pub fn timeout(&self, earlier: u32) -> Duration {
         self.timeout.after(earlier, &self.all)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hence_lattice::Span;
+
+    use super::*;
+
+    /// The most that any of three replicas is given of 60 gets, once one has queued for so long.
+    fn greatest_share(time: Duration) -> usize {
+        let (mut stores, now) = (Stores::default(), Moment(0));
+        let (map, range) = (Map::new([0; 32], Default::default()), Range::new(Span::ALL, [0, 1, 2].into()));
+        let wait = Some(Wait { node: ([10, 0, 0, 1], 1).into(), resource: Resource::Reads, time });
+        stores.answered(0, time, Timing { held: time, wait }, Rank::Alone, now);
+        let mut debts = [const { Vec::new() }; 3];
+        for _ in 0..60 {
+            let store = (0..3).min_by_key(|&store| stores.rank(store, &range, &map, 9, now)).unwrap();
+            debts[store as usize].push(stores.sent(store, now));
+        }
+        debts.iter().map(Vec::len).max().unwrap()
+    }
+
+    #[test]
+    fn gets_are_spread_over_the_replicas_only_while_they_queue() {
+        assert_eq!([1, 10].map(Duration::from_millis).map(greatest_share), [60, 20]);
     }
 }

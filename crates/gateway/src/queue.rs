@@ -31,6 +31,9 @@ const LONG_WAIT: Duration = Duration::from_millis(150);
 /// Or until it has waited this long, if the newest is bound to wait longer still. That leaves time for the calls that are sent.
 const WARNING_WAIT: Duration = Duration::from_millis(110);
 const FORESEEN_WAIT: Duration = Duration::from_millis(160);
+/// Or until that call would take this long in all. Only so much of its time in flight counts, as it may be slow by nature.
+const LONG_CALL: Duration = Duration::from_millis(175);
+const MAX_FLIGHT: Duration = Duration::from_millis(85);
 /// Nor until it has reached a new height in this many busy rounds. One stall can look like two or three.
 const GROWING_ROUNDS: u32 = 4;
 /// That count begins again after this long without one, so that clients who come and go do not add up.
@@ -72,6 +75,8 @@ pub struct Queue {
     calm_own: u64,
     calm_sent: u64,
     sent: u64,
+    /// A moving average of how long calls take once they are sent.
+    flight: Duration,
     shedding_until: Moment,
 }
 
@@ -89,7 +94,13 @@ impl Queue {
         now < self.shedding_until
     }
 
-    fn longest_wait(&self, now: Moment) -> Duration {
+    /// Notes how long an answered call took once it was sent.
+    pub fn answered(&mut self, took: Duration) {
+        self.flight = (self.flight * 15 + took.min(MAX_FLIGHT)) / 16;
+    }
+
+    /// Of the calls that have not been refused before.
+    pub fn longest_wait(&self, now: Moment) -> Duration {
         self.calls.front().map_or(Duration::ZERO, |call| now.since(call.arrived))
     }
 
@@ -97,7 +108,9 @@ impl Queue {
     fn is_long(&self, now: Moment) -> bool {
         let Some(oldest) = self.calls.front() else { return false };
         let (wait, sent) = (now.since(oldest.arrived), (self.sent - oldest.sent_before) as u32);
-        wait >= LONG_WAIT || wait >= WARNING_WAIT && wait * self.len() as u32 >= FORESEEN_WAIT * sent
+        wait >= LONG_WAIT
+            || wait + self.flight >= LONG_CALL
+            || wait >= WARNING_WAIT && wait * self.len() as u32 >= FORESEEN_WAIT * sent
     }
 
     /// Begins to shed as soon as a growing queue is long, which is seldom just when a round ends. Chance may
@@ -201,6 +214,10 @@ impl Queue {
         if self.is_empty() {
             self.highest_backlog = backlog;
             self.highest_own = own;
+            // An overload fills the window first, and the queue grows the faster for the cut that follows.
+            if has_grown && was_busy {
+                (self.growing_rounds, self.grew_at) = (1, now);
+            }
         } else if has_grown {
             self.highest_backlog = backlog;
             self.highest_own = own;

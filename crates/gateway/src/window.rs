@@ -8,6 +8,7 @@
 //!
 //! [FAST TCP]: https://doi.org/10.1109/TNET.2006.886335
 
+use std::ops::Range;
 use std::time::Duration;
 
 use hence_wire::Moment;
@@ -16,6 +17,9 @@ use hence_wire::Moment;
 pub const TARGET: Duration = Duration::from_millis(10);
 /// What a window gains in each round in which it was full.
 const INCREMENT: f32 = 4.0;
+/// It gains up to this much more, as the wait before it grows through this range.
+const MAX_BONUS: f32 = 10.0;
+const BEHIND: Range<Duration> = Duration::from_millis(40)..Duration::from_millis(100);
 /// A window that is little used is this wide, which leaves room for a burst.
 const AT_REST: f32 = 64.0;
 
@@ -96,6 +100,14 @@ impl Window {
         waits.limit += limit;
         self.silent_until = now + wait;
         wait > TARGET
+    }
+
+    /// Adds to the increment of a window whose calls have waited so long to enter it. Those that share a bottleneck then get
+    /// equal waits rather than equal parts, and none has to refuse while another's queue is short.
+    pub fn widen_for(&mut self, queued: Duration) {
+        let part =
+            queued.saturating_sub(BEHIND.start).div_duration_f32(BEHIND.end.saturating_sub(BEHIND.start));
+        self.limit += MAX_BONUS * part.min(1.0);
     }
 
     /// Sets the limit for the next round. Returns whether the last one's answers had queued enough to keep

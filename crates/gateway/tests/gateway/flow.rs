@@ -140,16 +140,24 @@ fn known_issue_calls_abandoned_behind_stalled_writes_are_put_down_to_cpu() {
     assert!(!is_for_cpu, "an idle executor is blamed");
 }
 
-/// A queue that grows slowly still sends calls that have waited nearly 150 ms, however long they then take.
 #[test]
-#[should_panic(expected = "the longest wait")]
-fn known_issue_the_onset_of_a_mild_overload_keeps_slow_calls_for_over_200_ms() {
+fn the_onset_of_a_mild_overload_keeps_slow_calls_for_under_200_ms() {
     let mut rig = rig(MILLISECOND / 5, 68 * MILLISECOND);
     rig.offer(4, 2000);
     let onset = rig.offer(6, 2000);
     rig.run(500);
     let longest = rig.calls[onset].iter().map(|sent| sent.took).max().unwrap();
     assert!(longest < 200 * MILLISECOND, "the longest wait is {longest:?}");
+}
+
+/// A queue cannot tell that an excess is about to end. Served in order, none of these would take 200 ms.
+#[test]
+#[should_panic(expected = "Some(429)")]
+fn known_issue_a_burst_that_would_have_passed_is_refused_in_part() {
+    let mut rig = rig(MILLISECOND / 5, Duration::ZERO);
+    let burst = rig.offer(8, 320);
+    rig.run(500);
+    rig.slowest(burst);
 }
 
 #[test]
