@@ -47,3 +47,5 @@ An independent review, by reading the commits and the code. No test was run. "As
 ## What was done
 
 Six were then restored as the review says: live queries and 429, the check's operator, `history_in`, the cluster that has gone back, the clock case, and the simulated growth. The check's four faults that restore etcd passed with no release.
+
+A crowded store now gets a spare only if its files fill over half of its disk. Fleets of every size have the first budgets again, so the miss at 3,500 is a known issue; it was not run again. The benchmark's driver still weighs gateways.

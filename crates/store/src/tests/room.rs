@@ -161,6 +161,8 @@ fn hide(disk: &MemoryDisk, mut names: Vec<String>) -> Vec<String> {
 fn assert_whole_with_the_stores_that_it_asks_for(cluster: &mut Cluster) {
     for spare in 3..cluster.stores.len() {
         if cluster.status().roles[0].report.waiting_for.iter().any(|it| it.contains("add a store")) {
+            let capacity = cluster.status().roles[0].report.space.unwrap().capacity;
+            assert!(2 * cluster.stores[0].1.bytes() > capacity, "a second copy would fit");
             let version = open(&cluster.stores[0].1.fork()).version();
             assert!(version.recoverable() == version.damaged(), "it has dropped rows");
             cluster.drain(spare, false);

@@ -53,21 +53,6 @@ const TIERS: [Tier; 5] = [
     },
 ];
 
-/// A larger fleet than this is of real machines, whose packets go through no tunnel. We assume, and have not measured, that a packet
-/// there costs a tenth as much (5.8 µs) and a byte a quarter (2 ns). They get the same share of one core.
-const MAX_SMALL_MACHINES: usize = 1000;
-const CHEAPER_ON_REAL_MACHINES: Traffic = Traffic { packets: 10, bytes: 4 };
-
-impl Tier {
-    fn budget_among(&self, machines: usize) -> Traffic {
-        let (Traffic { packets, bytes }, cheaper) = (self.budget, CHEAPER_ON_REAL_MACHINES);
-        match machines {
-            ..=MAX_SMALL_MACHINES => self.budget,
-            _ => Traffic { packets: packets * cheaper.packets, bytes: bytes * cheaper.bytes },
-        }
-    }
-}
-
 /// The longest tick that keeps a post's visibility within its limit.
 const TICK: Duration = Duration::from_millis(40);
 /// A busy relay or store takes turns of up to this long, and writes to each peer once in each.
@@ -502,11 +487,8 @@ fn measure(setup: Setup) -> Outcome {
     println!("  {barriers} barriers: median {median:.0?}, p99 {barriers_p99:.0?}");
     let mut outcome =
         Outcome { busiest: Default::default(), relay_intake: Traffic::default(), waited, barriers_p99 };
-    if size > MAX_SMALL_MACHINES {
-        println!("  budgets are those of real machines, assuming 5.8 µs a packet and 2 ns a byte");
-    }
     for (index, tier @ Tier { name, roles, .. }) in TIERS.iter().enumerate() {
-        let budget = tier.budget_among(size);
+        let budget = tier.budget;
         let machines = || traffic.iter().filter(|(ip, _)| fleet.tiers[ip] == index).map(|(_, with)| with);
         let most = |part: &dyn Fn(&[Traffic]) -> u64| machines().map(|with| part(with)).max().unwrap_or(0);
         let busiest =
@@ -542,7 +524,7 @@ fn measured(setup: Setup) -> Outcome {
 fn assert_within_budgets(setup: Setup) {
     let outcome = measured(setup);
     let is_over = |(tier, it): &(&Tier, Traffic)| {
-        let budget = tier.budget_among(setup.machines);
+        let budget = tier.budget;
         it.packets > budget.packets || it.bytes > budget.bytes
     };
     let over: Vec<_> = TIERS.iter().zip(outcome.busiest).filter(is_over).map(|(tier, _)| tier.name).collect();
