@@ -134,7 +134,12 @@ impl Job {
     }
 
     pub(crate) fn now(&self) -> Now {
-        Now { date: self.scope.now.as_millis(), time: self.scope.view.snapshot(), jumped: self.date_jumped }
+        Now {
+            date: self.scope.now.as_millis(),
+            time: self.scope.view.snapshot(),
+            jumped: self.date_jumped,
+            proven: 0,
+        }
     }
 
     /// The least that its `ctx.now()` may be.

@@ -31,6 +31,9 @@ impl Lead {
     /// The cluster time that `at` waits for, if the clocks stay as they are `now`.
     pub fn ripe(self, at: u64, now: Now) -> Time {
         match self.bearing_on(at, now) {
+            lead if lead.ms >= 0 && now.lead().ms > 0 && at <= now.proven + JUMP as u64 && now.proven > 0 => {
+                Time::ZERO
+            }
             lead if !lead.is_none() && lead.has_lasted(now) => lead.soonest(at),
             // Cluster time has not leapt to make it up, so it still tells how long the wait has been.
             lead if lead.ms < 0 || now.time.as_millis() < lead.date => {
@@ -86,12 +89,14 @@ pub struct Now {
     pub time: Time,
     /// When the date was seen to jump away from cluster time. Only that tells wrong clocks from a downtime.
     pub jumped: Option<Time>,
+    /// A monotonic clock that has run through any downtime shows that this date has come. Zero if there is none.
+    pub proven: u64,
 }
 
 impl Now {
     /// A moment at which the two agree.
     pub fn at(date: u64) -> Now {
-        Now { date, time: Time::from_millis(date), jumped: None }
+        Now { date, time: Time::from_millis(date), jumped: None, proven: 0 }
     }
 
     pub(crate) fn lead_ms(self) -> i64 {
@@ -120,7 +125,7 @@ mod tests {
     /// So long after the start in cluster time, with clocks that are `ahead` of it.
     fn after(passed: u64, ahead: i64, has_jumped: bool) -> Now {
         let Now { date, time, .. } = Now::at(START + passed);
-        Now { date: date.saturating_add_signed(ahead), time, jumped: has_jumped.then_some(time) }
+        Now { date: date.saturating_add_signed(ahead), time, jumped: has_jumped.then_some(time), proven: 0 }
     }
 
     fn is_due(at: u64, made: Now, now: Now) -> bool {
@@ -162,6 +167,14 @@ mod tests {
     fn a_date_that_passed_in_a_downtime_is_due_at_once() {
         let made = after(0, 40 * DAY as i64, false);
         assert!(is_due(START + DAY, made, made));
+    }
+
+    #[test]
+    #[should_panic(expected = "it is late")]
+    fn known_issue_a_job_is_late_after_a_downtime_that_no_monotonic_clock_has_run_through() {
+        let (made, now) = (after(0, 0, false), after(0, DAY as i64, false));
+        assert!(is_due(START + 60_000, made, Now { proven: now.date, ..now }));
+        assert!(is_due(START + 60_000, made, now), "it is late");
     }
 
     #[test]

@@ -20,6 +20,7 @@ const APP: &str = "import { counter, mutation, query } from 'hence';
       counts.clear(ctx, 'kept', { at: +id }), ctx.schedule(add, { id: 'late' }, { at: +id });
     });
     export const soon = mutation((ctx) => ctx.schedule(add, { id: 'soon' }, { at: ctx.now() + 1500 }));
+    export const later = mutation((ctx) => ctx.schedule(add, { id: 'later' }, { at: ctx.now() + 35_000 }));
     export const count = query((ctx, { id }) => counts.get(ctx, id));
     export const now = query((ctx) => ctx.now());";
 const TIMER: &str = "export const tick = mutation({ every: 300 }, (ctx) => counts.add(ctx, 'ticks', 1));";
@@ -107,6 +108,24 @@ fn a_key_whose_date_passed_in_a_downtime_is_cleared_before_it_is_renewed() {
     succeeds(&mut up);
     it.call("keep", "");
     assert_eq!(it.count("kept"), 1);
+    // No monotonic clock bears out that downtime, however often the cluster starts.
+    it.cluster.run("down");
+    succeeds(&mut up);
+    it.await_a_timed_job();
+    assert_eq!(it.count("late"), 0);
+}
+
+#[test]
+fn a_job_whose_date_passed_in_a_downtime_runs_at_once_if_the_machine_has_not_booted() {
+    let mut it = Clocked::serving(APP, "");
+    it.call("later", "");
+    it.cluster.run("down");
+    sleep(Duration::from_secs(40));
+    it.cluster.run("up --detach");
+    for _ in 0..3 {
+        it.await_a_timed_job();
+    }
+    assert_eq!(it.count("later"), 1);
 }
 
 #[test]

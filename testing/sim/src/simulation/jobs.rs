@@ -73,7 +73,7 @@ impl Simulation {
             let jobs = history.jobs.as_ref().expect("it had them before");
             // Clocks that were wrong may have been put back since.
             let date = date.min(jobs.date).as_millis();
-            let now = Now { date, time, jumped: None };
+            let now = Now { date, time, jumped: None, proven: 0 };
             match (jobs.waiting(now).into_iter().filter(|&at| at <= date).count(), jobs.timer_due() <= date) {
                 (0, false) => Ok(()),
                 (count, timer) => {
