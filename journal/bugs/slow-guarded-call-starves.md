@@ -30,5 +30,6 @@ counted as a stray copy (rule 87), so when its next run was refused as overloade
 Every count was exact, with nested guarded callees too. With empty runs, 50 to 200 clients had about as many answers as with no turns.
 One cost is inherent: a call whose `Hence-Timeout` is shorter than another's turn gets 504. With a limit of 500 ms beside a run of 740 ms, 57 of 5,706 did. With no turns none did, but the slow call won only once the others had stopped.
 
-**What is left.** A request is given a turn only at its second loss, or at a retry's first. So it needs time for three runs, or for two in a retry (`known_issue_a_guarded_run_of_over_half_its_time_loses_to_quick_ones`).
-To cure that, a guard would have to be taken before the first run, like a lock. That was not tried.
+**The third fix.** A request got a turn only at its second loss, so it needed time for three runs. Now a run that has taken 0.6 s reserves its guard, and renews that every 0.3 s. If it is behind already, it begins again at once.
+A reservation lasts 1.5 s, so that is how long a dead executor's holds up others. Quick calls now wait for such a run's first try too. Jobs reserve nothing, as they run only when nothing else is ready.
+Tests: `a_guarded_run_of_over_half_its_time_reserves_its_turn` and `a_long_guarded_run_ends_only_once_beside_quick_ones`.

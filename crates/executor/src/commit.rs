@@ -12,7 +12,9 @@ use hence_causal::{LedgerId, Stamp, Time, View, rules};
 use hence_lattice::{Family, Op, Origin, Record, Write};
 use hence_wire::failure::Failure;
 use hence_wire::flow::{Overloaded, Resource, Wait};
-use hence_wire::message::append::{Append, Attempt, Claim, CommitTime, Issued, Terms, Verdict};
+use hence_wire::message::append::{
+    Append, Attempt, Claim, CommitTime, Follows, Issued, Link, Terms, Verdict,
+};
 use hence_wire::message::invoke::{IdempotencyKey, Outcome, Refusal};
 use hence_wire::{Io, Moment, Peer};
 
@@ -34,6 +36,9 @@ const LINK_HEADROOM: usize = 4;
 const SHORT_BACKLOG: usize = 1 << 20;
 /// A call whose attempt has found no room for this long goes back to its gateway's queue.
 const MAX_WAIT_FOR_ROOM: Duration = Duration::from_secs(1);
+
+/// It outlasts a function's longest step, during which it cannot be renewed.
+const RESERVATION: Duration = Duration::from_millis(1500);
 
 /// What this executor has learnt of the ledgers from their verdicts. Each attempt's own state is its
 /// [submission](crate::submission).
@@ -294,6 +299,25 @@ pub fn ask_for_receipt(
     let job = work.jobs.get(&id)?;
     let RootKind::Request { key: Some(key), .. } = &job.root.kind else { return None };
     send_once(id, question(job, key, programs), ledger, link, io)
+}
+
+/// Asks for a request's guard to be kept while it runs. The verdict is `Behind` if this run is lost already.
+pub fn reserve_guard(
+    (id, follows): (JobId, Option<Follows>),
+    programs: &Programs,
+    link: &CacheLink,
+    work: &Work,
+    io: &mut dyn Io,
+) -> Option<()> {
+    let job = work.jobs.get(&id)?;
+    let RootKind::Request { key: Some(key), .. } = &job.root.kind else { return None };
+    let attempt = Attempt {
+        rerun_within: Some(RESERVATION.min(job.deadline.since(io.now()))),
+        link: Some(Link { run: 0, follows }),
+        terms: Terms { reserves: true, ..Terms::default() },
+        ..question(job, key, programs)
+    };
+    send_once(id, attempt, None, link, io)
 }
 
 /// Sends an attempt whose loss costs only time to that ledger, or else to the first that may have its receipt.

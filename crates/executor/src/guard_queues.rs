@@ -39,6 +39,8 @@ const BUSY: usize = 4;
 const MAX_WAITING: usize = 2048;
 const MAX_WAIT: Duration = Duration::from_secs(1);
 const SHORT_QUEUE: usize = 128;
+/// A run that takes this long reserves its guard, and then does so again twice as often.
+const LONG_RUN: Duration = Duration::from_millis(600);
 /// So much of a token is left for a request's own record and the unsaved ones, which may end up in two batches.
 const NUMBERS_FOR_UNSAVED: usize = 4;
 
@@ -53,6 +55,7 @@ pub struct Place {
     follows: u64,
     /// While it is rehearsed, the view that it came with.
     rehearsed_from: Option<View>,
+    next_reservation: Option<Moment>,
     /// Whether its view may have the references of a chain.
     is_chained: bool,
     /// It has a receipt under its present guard, and so needs no turn.
@@ -107,6 +110,11 @@ impl Queue {
 }
 
 impl Job {
+    fn follows(&self) -> Option<Follows> {
+        let unsaved = self.scope.unsaved.len();
+        (unsaved > 0).then_some(Follows { run: self.place.follows, unsaved })
+    }
+
     /// Raises a mutation's view toward the `frontier`, and makes room for its own record. That is done now, so that its
     /// token holds only what it could read (rule 68).
     pub(crate) fn choose_mutations_view(&mut self, frontier: Time) {
@@ -227,6 +235,21 @@ impl GuardQueues {
         self.queue_of(job).is_some_and(|(queue, _)| queue.running == Some(id))
     }
 
+    /// The requests that are to reserve their guards now, with what they follow.
+    pub fn long_running(&self, work: &mut Work, now: Moment) -> Vec<(JobId, Option<Follows>)> {
+        let is_due = |job: &Job| {
+            job.place.guard.is_some()
+                && matches!(job.stage, Stage::Running)
+                && now >= job.place.next_reservation.unwrap_or(job.since + LONG_RUN)
+        };
+        let due = work.jobs_where(is_due).into_iter();
+        Vec::from_iter(due.filter_map(|id| {
+            let job = work.jobs.get_mut(&id).filter(|job| self.has_turn(id, job))?;
+            job.place.next_reservation = Some(now + LONG_RUN / 2);
+            Some((id, job.follows()))
+        }))
+    }
+
     /// Lets a request keep its turn under a new id.
     pub fn rename(&mut self, id: JobId, renamed: JobId, job: &Job) {
         if let Some(queue) = job.place.guard.and_then(|guard| self.by_guard.get_mut(&guard)) {
@@ -236,9 +259,7 @@ impl GuardQueues {
 
     /// Makes a link of the attempt of a request that has run in its turn, and is now called `id`.
     pub fn add_link(&mut self, id: JobId, job: &mut Job, attempt: &mut Attempt, run: u64) {
-        let unsaved = std::mem::take(&mut job.scope.unsaved);
-        let follows =
-            (!unsaved.is_empty()).then_some(Follows { run: job.place.follows, unsaved: unsaved.len() });
+        let (follows, unsaved) = (job.follows(), std::mem::take(&mut job.scope.unsaved));
         let Some((guard, queue)) = job.place.guard.and_then(|it| Some((it, self.by_guard.get_mut(&it)?)))
         else {
             return assert!(follows.is_none(), "a request has read unsaved writes outside its guard's queue");

@@ -330,7 +330,7 @@ impl Executor {
         }
     }
 
-    /// Takes the answer to [`commit::ask_for_receipt`]. A request that has a receipt need not wait for its turn.
+    /// Takes the answer to [`commit::ask_for_receipt`] or [`commit::reserve_guard`]. A request that has a receipt need not wait for its turn.
     fn heard_of_receipt(&mut self, id: JobId, verdict: Verdict, io: &mut dyn Io) {
         match verdict {
             Verdict::Earlier { .. }
@@ -338,6 +338,13 @@ impl Executor {
             {
                 self.restart(id, &View::default(), io.now());
                 self.work.jobs.entry(id).and_modify(|job| job.place.has_receipt = true);
+            }
+            Verdict::Behind(token)
+                if let Some(job) =
+                    self.work.jobs.get(&id).filter(|job| self.guard_queues.has_turn(id, job))
+                    && !(job.scope.unsaved.is_empty() && job.scope.view.holds_all_of(&token)) =>
+            {
+                self.restart(id, &token, io.now());
             }
             Verdict::Moved { to, .. } => {
                 commit::ask_for_receipt(id, Some(to), &self.runner.programs, &self.link, &self.work, io);

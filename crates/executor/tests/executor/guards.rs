@@ -184,7 +184,10 @@ fn a_retry_that_has_a_receipt_does_not_wait_for_a_turn() {
     deliver(Peer::At(address(1)), ready(), io);
     assert!([2, 3].into_iter().all(|id| deliver(CALLER, request(id, "byName"), io).is_empty()));
     io.now = io.now + Duration::from_millis(1100);
-    let [(new, _), (retry, question)] = deliver(CALLER, request(4, "byName"), io).try_into().unwrap();
+    let sent = deliver(CALLER, request(4, "byName"), io);
+    let (reservations, questions): (Vec<_>, Vec<_>) = sent.into_iter().partition(|it| it.1.terms.reserves);
+    assert!(matches!(&reservations[..], [(_, slow)] if slow.only_asks));
+    let [(new, _), (retry, question)] = questions.try_into().unwrap();
     assert!(question.only_asks);
     assert!(deliver(ledger, verdict(new, Verdict::NoReceipt), io).is_empty());
     let [(id, attempt)] = deliver(ledger, verdict(retry, earlier()), io).try_into().unwrap();

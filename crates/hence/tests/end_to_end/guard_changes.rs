@@ -1,4 +1,4 @@
-//! Guards whose values a deploy changes while a call is running.
+//! Guards whose values a deploy changes, or that others take, while a call is running.
 
 use std::thread::JoinHandle;
 
@@ -33,4 +33,38 @@ fn a_call_is_not_run_again_by_code_that_would_not_let_it_in() {
         deploy_during_a_claim(&APP.replace("{ guard }", "{ guard, access: 'internal' }"));
     let status = slow.join().unwrap().status;
     assert!(matches!(status, 200 | 503) && !cluster.run("logs handles").contains("new code"), "{status}");
+}
+
+#[test]
+fn a_long_guarded_run_ends_only_once_beside_quick_ones() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    let app = "import { counter, mutation } from 'hence';
+        const counts = counter('counts');
+        export const add = mutation({ guard: 'id' }, async (ctx, { id, lookups }) => {
+          const count = await counts.get(ctx, id);
+          for (let i = 0; i < lookups; i++) await counts.get(ctx, ctx.uuid());
+          if (lookups) console.log(`a long run of ${id} ends`);
+          return counts.add(ctx, id, 1), count;
+        });";
+    let mut client = cluster.deploy(&cluster.write_app("app", app));
+    cluster.run("scale app --min 3");
+    cluster.wait_for_executors(3);
+    let is_long = |lookups: &u32| {
+        let began = std::time::Instant::now();
+        client.call("add", json!({"id": "other", "lookups": lookups})).ok();
+        began.elapsed().as_secs() >= 2
+    };
+    let lookups = [2000, 4000, 8000].into_iter().find(is_long).unwrap_or(16_000);
+    let mut quick = client.stranger();
+    let slow = std::thread::spawn(move || client.call("add", json!({"id": "ada", "lookups": lookups})).ok());
+    let mut counts = Vec::new();
+    while !slow.is_finished() {
+        counts.push(quick.call("add", json!({"id": "ada"})).ok().as_u64().unwrap());
+    }
+    counts.push(slow.join().unwrap().as_u64().unwrap());
+    counts.sort();
+    assert!(counts.iter().copied().eq(0..counts.len() as u64), "{counts:?}");
+    let ends = || Some(cluster.run("logs app").matches("run of ada ends").count()).filter(|&ends| ends > 0);
+    assert_eq!(eventually("it is logged", ends), 1);
 }

@@ -3,6 +3,8 @@
 //! Guards are optimistic: of the attempts that saw the same last record, the first to arrive counts, and the others run
 //! again. So a request that has been losing for long has the guard kept for its next run, and the one that has been
 //! losing longest goes first. This only delays attempts, so nothing is lost if a new leader knows none of it.
+//!
+//! A long run may have no time for another. So it **reserves** its guard while it is still going on.
 
 use std::time::Duration;
 
@@ -50,10 +52,21 @@ impl Contention {
         now: Moment,
     ) -> Decision {
         let (Some(guard), key) = (attempt.guard, attempt.claim.key) else { return decision };
+        let back_by = attempt.rerun_within.map(|time| now + time + 2 * round);
         match decision {
+            Decision::Accept
+            | Decision::Now(Verdict::Behind(_))
+            | Decision::OnceSaved(Verdict::Behind(_))
+                if attempt.terms.reserves =>
+            {
+                self.lost(guard, key, back_by, now);
+                if let Decision::Accept = decision {
+                    return Decision::OnceSaved(Verdict::NoReceipt);
+                }
+            }
             _ if attempt.terms.renews => {}
             Decision::Now(Verdict::Behind(_)) | Decision::OnceSaved(Verdict::Behind(_)) => {
-                self.lost(guard, key, attempt.rerun_within.map(|time| now + time + 2 * round), now)
+                self.lost(guard, key, back_by, now)
             }
             Decision::Accept if !self.admits(guard, key, now) => return Decision::Now(Verdict::GuardKept),
             _ => {}

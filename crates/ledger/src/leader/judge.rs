@@ -100,7 +100,7 @@ impl PendingBatch {
         if !is_attached {
             return Ok(Decision::Now(Verdict::Behind(View::default())));
         }
-        if attempt.only_asks {
+        if attempt.only_asks && !(attempt.terms.reserves && guard.is_some()) {
             // Rule 265: a leader that has been replaced lacks its successor's receipts.
             return Ok(Decision::OnceSaved(Verdict::NoReceipt));
         }
@@ -182,6 +182,7 @@ impl PendingBatch {
     }
 
     pub fn accept(&mut self, attempt: Attempt, stamp: Stamp) -> &Origin {
+        assert!(!attempt.only_asks, "a question is saved");
         let Attempt { claim, guard, view, writes, outcome, barrier, .. } = attempt;
         self.claims.insert(claim.key, self.entries.len());
         self.guards.extend(guard.filter(|_| !writes.is_empty()).map(|guard| (guard, self.entries.len())));

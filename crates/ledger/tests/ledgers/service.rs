@@ -94,9 +94,29 @@ fn so_does_one_that_runs_for_five_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "it never gets its turn")]
-fn known_issue_a_guarded_run_of_over_half_its_time_loses_to_quick_ones() {
-    assert!(contend(800, usize::MAX, 2400).contains(&1), "it never gets its turn");
+fn a_guarded_run_of_over_half_its_time_reserves_its_turn() {
+    let (mut script, mut last) = (Script::new(3, Tuning::default()), View::default());
+    let (start, mut began, mut view) = (script.wall(), script.wall(), View::default());
+    for key in 100.. {
+        assert!(script.wall().since(start) < seconds(30), "it never gets its turn");
+        for _ in 0..2 {
+            let quick = Attempt { guard: Some(7), view: last.clone(), ..script.attempt(key) };
+            script.submit(script.members()[0], quick);
+            script.wait(millis(150));
+            if let Some(Verdict::Behind(token)) = script.verdicts().pop() {
+                last = token;
+            }
+        }
+        let mut slow = Attempt { guard: Some(7), view: view.clone(), ..script.attempt(1) };
+        if script.wall().since(began) < seconds(16) {
+            (slow.only_asks, slow.terms.reserves, slow.rerun_within) = (true, true, Some(millis(1500)));
+        }
+        match script.ask(slow) {
+            Verdict::Saved(_) => return assert_ne!(view, View::default(), "it has had no rival"),
+            Verdict::Behind(token) => (began, view) = (script.wall(), token),
+            other => assert!(matches!(other, Verdict::NoReceipt), "{other:?}"),
+        }
+    }
 }
 
 /// Sends the attempt of a run of 10 ms, and returns the view with which to run again if it loses.

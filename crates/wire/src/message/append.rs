@@ -79,6 +79,8 @@ pub struct Terms {
     pub upkeep: Range<usize>,
     /// Its outcome is a move that its key has a receipt for already, and is to be saved again.
     pub renews: bool,
+    /// It only asks, and its run is still going on. The guard is to be kept for that, or for the next if it is behind already.
+    pub reserves: bool,
     /// The app and the code that have run under its guard.
     pub code: Option<(Text, CodeId)>,
     /// Whether that code computes any guard.
