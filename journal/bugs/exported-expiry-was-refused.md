@@ -7,3 +7,5 @@
 **Fix.** An expiry's step may be any date.
 
 **Test.** `a_renewed_expiry_is_exported_and_imported`.
+
+**Cost.** None is known.

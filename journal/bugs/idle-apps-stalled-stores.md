@@ -7,3 +7,5 @@
 **Fix.** That is done once for all apps (`Layout`). An agenda has entries only for buckets with jobs.
 
 **Test.** `an_idle_app_keeps_nothing_for_a_bucket_and_reads_only_new_ones`.
+
+**Cost.** None is known.

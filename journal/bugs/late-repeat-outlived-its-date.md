@@ -7,3 +7,5 @@
 **Fix.** A repeat is fenced as a renewal is. If it is late it runs again, or takes the later date that the key has got meanwhile. The second kind of entry and the 5 s are gone.
 
 **Tests.** `a_late_repeat_runs_again_unless_the_key_has_a_later_date`.
+
+**Cost.** A request that repeats a date just as it passes runs twice.

@@ -9,3 +9,5 @@
 **Fix.** They come from the folder if it has any, then from the running backup, and only then from the defaults.
 
 **Test.** `the_options_outlast_the_loss_of_the_folder`.
+
+**Cost.** None is known.

@@ -9,3 +9,5 @@
 **Fix.** If every member's disk is there, has the last epoch's end and has not entered the new one, that has saved nothing, and their logs count. With a member missing the report still assumes the worst.
 
 **Test.** `an_epoch_that_is_only_in_the_map_is_no_loss_unless_its_members_are_missing`.
+
+**Cost.** None is known.

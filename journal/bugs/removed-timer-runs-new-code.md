@@ -9,3 +9,5 @@
 **The fix.** `take_code_of` gives up on a step whose timer has changed, which leaves it to the dispatcher.
 
 **Tests.** `a_timer_runs_again_only_if_its_schedule_is_the_same`.
+
+**Cost.** None is known.

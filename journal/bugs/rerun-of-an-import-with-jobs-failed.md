@@ -9,3 +9,5 @@
 **Test.** `an_import_with_jobs_that_is_run_again_has_nothing_left_to_do`.
 
 **From a pipe** the rerun was still refused, as only files could be read once more to hash them. The thread that cuts the input now hashes it too, and reads on to its end if jobs are refused. Each batch is hashed twice. See `an_import_with_jobs_that_is_piped_again…`.
+
+**Cost.** Such a rerun reads its files once more.

@@ -7,3 +7,5 @@
 **Fix.** It saves a record four times in a receipt's life. If it was paused for longer, it says at once to run it again.
 
 **Test.** `a_deletion_outlasts_a_receipts_life`.
+
+**Cost.** Four small records in each receipt's life, while a deletion runs.

@@ -7,3 +7,5 @@
 **Fix.** They pick one that the head leads to.
 
 **Test.** `verify_finds_a_missing_file_and_sound_files_with_the_wrong_rows` and `a_backup_that_is_damaged_or_incomplete_is_refused_by_name_and_nothing_is_founded`.
+
+**Cost.** None is known.

@@ -7,3 +7,5 @@
 **Fix.** That holds only if that moment is at most 2 s after the request's own, as executors' clocks may be.
 
 **Tests.** `a_date_replaces_one_from_clocks_that_have_since_been_put_back`.
+
+**Cost.** A request that is dated over 2 s before another can replace the date that the other gave.
