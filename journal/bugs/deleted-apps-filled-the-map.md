@@ -8,4 +8,6 @@
 
 **Tests.** `deleted_apps_leave_little_in_the_map`, `rule_880_holds_once_the_map_has_forgotten_the_deletion`.
 
-**Cost.** A write of any app that is under way from before a large deletion until the next deploy is refused once. Each deleted app's own name stays, so deploys are refused after some tens of thousands of different ones.
+**Cost.** A write of any app that is under way from before a large deletion until the next deploy is refused once.
+
+Each deleted app's own name stayed too. Past 1,024 they are now dropped, and the highest of their counts stands for every name that is not in use, so no namespace comes twice (`names_that_are_forgotten…`).

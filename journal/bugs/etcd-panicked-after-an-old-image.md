@@ -4,7 +4,7 @@
 
 **Cause.** `hence etcd` has the leader changed first, but the old leader's heartbeats were still in its queue. Their term was the image's own, so they were believed.
 
-**Fix.** Before etcd starts, the new leader's term is appended to the member's log, as etcd would do on hearing that leader. A log with a torn end is left alone, so that member may still need a second start.
+**Fix.** Before etcd starts, the new leader's term is appended to the member's log, as etcd would do on hearing that leader. A torn end is cut off first, by etcd's own test for one (`a_log_with_a_torn_end_is_put_in_the_term…`).
 
 **Not taken.** A wait for the queue to drain has no bound while the old leader is frozen or cut off.
 

@@ -5,6 +5,7 @@
 **Cause.** An import or a deploy waits only for the members of its time. A node learns an epoch from its peers too, and led it with whatever map it had.
 
 **Fix** (rule 543). A leader judges no attempt until a map of its own has had its epoch. That map has all that was done before the node became a member.
+A node whose map lacks its epoch counts as cut off, even if a stale controller answers it. So it is replaced as a leader, and is not made one (`a_leader_that_gets_pulses_but_no_map_is_replaced`).
 
 **Test.** `a_leader_saves_nothing_until_its_own_map_has_its_epoch`.
 

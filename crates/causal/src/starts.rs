@@ -103,6 +103,11 @@ impl Starts {
         self.after(id).is_none_or(|later| later.iter().any(|start| start.ceiling.is_some()))
     }
 
+    /// The latest start in which every ledger has gone on from its disks alone.
+    pub fn latest_from_disks(&self) -> StartId {
+        self.0.iter().rfind(|start| start.ceiling.is_some()).map_or(0, |start| start.id)
+    }
+
     pub fn knows(&self, id: StartId) -> bool {
         self.after(id).is_some()
     }

@@ -348,6 +348,7 @@ impl ControllerState {
         self.pulse.synced = placement::synced(map, &stores);
         self.pulse.synced_twice = placement::synced_twice(map, &stores);
         self.pulse.closed = self.pulse.closed.max(self.liveness.highest_closed()).max(self.leases.frontier());
+        self.pulse.history = map.starts.latest_from_disks();
         self.pulse.headroom = placement::headroom(map, &stores);
         let ledgers = self.liveness.present(Role::Ledger, now);
         self.pulse.claims = Report::greatest_claims(ledgers.map(|it| &it.heartbeat.report));

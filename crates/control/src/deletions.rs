@@ -35,6 +35,7 @@ pub fn apply(edit: &DeletionEdit, map: &mut Map) -> Result<(), String> {
             let family = deletion.family.clone();
             map.deletions.finished.retain(|it| (&it.app, &it.deletion.family) != (app, &family));
             map.deletions.finished.push(Finished { app: app.clone(), deletion, cleared: *cleared });
+            map.deletions.forget_names(map.apps.keys());
             if let Some((family, app)) = family.zip(map.apps.get_mut(app)) {
                 app.retired.families.remove(&family);
                 app.retired.announced.remove(&family);
@@ -68,7 +69,7 @@ fn begin(name: &Text, family: &Option<Text>, command: u64, map: &mut Map) -> Res
     };
     if family.is_none() {
         map.apps.remove(name);
-        *map.deletions.apps.entry(name.clone()).or_default() += 1;
+        map.deletions.apps.insert(name.clone(), map.deletions.count(name) + 1);
         map.import.iter_mut().for_each(|import| import.forget(name));
     }
     Ok(Deletion { family: family.clone(), namespace, names, command })

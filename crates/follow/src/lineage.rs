@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use hence_causal::{StartId, Starts, Time};
+use hence_wire::message::control::Pulse;
 
 /// Far more than a role's word of the closed time can lag. Ledgers that get this much further have not stopped.
 const RUNNING_ON: Duration = Duration::from_secs(10);
@@ -23,12 +24,18 @@ impl Lineage {
         Lineage { start: starts.latest(), unproven: None }
     }
 
-    /// Takes a new map's starts, and the highest time that was known to be closed before it came.
-    pub fn is_broken_by(&mut self, starts: &Starts, closed: Time) -> bool {
+    /// Takes a pulse, beside the `starts` of this role's map. One that has overtaken the next map may be of another history.
+    pub fn hear(&mut self, pulse: &Pulse, starts: &Starts) {
+        let has_run_on =
+            |then: Time| pulse.history == starts.latest_from_disks() && pulse.closed > then + RUNNING_ON;
         // Only the controllers had restarted then.
-        if let Some((start, _)) = self.unproven.take_if(|(_, then)| closed > *then + RUNNING_ON) {
+        if let Some((start, _)) = self.unproven.take_if(|(_, then)| has_run_on(*then)) {
             self.start = start;
         }
+    }
+
+    /// Takes a new map's starts, and the highest time that was known to be closed before it came.
+    pub fn is_broken_by(&mut self, starts: &Starts, closed: Time) -> bool {
         let latest = starts.latest();
         if latest != self.unproven.map_or(self.start, |(start, _)| start) {
             self.unproven = Some((latest, closed));
@@ -45,13 +52,14 @@ mod tests {
 
     #[test]
     fn only_a_start_that_the_ledgers_did_not_run_through_breaks_it() {
-        for (ran_on_for, is_broken) in [(1, true), (60, false)] {
+        for (ran_on_for, history, is_broken) in [(1, 0, true), (60, 0, false), (60, 2, true)] {
             let mut starts = Starts::default();
             starts.push(1);
             let mut lineage = Lineage::new(&starts);
             starts.push(2);
             assert!(!lineage.is_broken_by(&starts, Time(5)));
             let last = Time(5) + Duration::from_secs(ran_on_for);
+            lineage.hear(&Pulse { closed: last, history, ..Pulse::default() }, &starts);
             starts.note_end(LedgerEnd { ledger: 0, epoch: 1, last, reserved: last }, 1);
             assert_eq!(lineage.is_broken_by(&starts, last), is_broken);
         }

@@ -69,4 +69,9 @@ impl<'a> Context<'a> {
     pub fn reply(&mut self, to: Peer, step: Step) {
         self.io.send(to, Replicate { ledger: self.ledger, from: self.me.node, step }.into());
     }
+
+    /// Whether it hears no controller that knows of this epoch.
+    pub fn is_cut_off(&self, epoch: &Epoch) -> bool {
+        self.uplink.is_cut_off() || self.recorded_epoch().number < epoch.number
+    }
 }

@@ -331,10 +331,16 @@ impl LedgerNode {
 
     fn advance_scrubber(&mut self, io: &mut dyn Io) -> Moment {
         if io.now() >= self.scrubber.due {
+            let last = match &self.state {
+                State::Running { participants, .. } => {
+                    participants.iter().map(|it| it.replica.log.last).max()
+                }
+                _ => None,
+            };
             let mut scrubber = std::mem::replace(&mut self.scrubber, Scrubber::first_due(Moment::NEVER));
             if self
                 .with_participant(scrubber.ledger, io, |participant, cx| {
-                    scrubber.advance(&mut participant.replica, cx)
+                    scrubber.advance(last.unwrap_or_default(), &mut participant.replica, cx)
                 })
                 .is_some()
             {

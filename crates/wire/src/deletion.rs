@@ -11,12 +11,16 @@ use serde::{Deserialize, Serialize};
 
 /// About the most that finished deletions take in the map after a deploy.
 const MAX_FINISHED_BYTES: usize = 64 << 10;
+const MAX_UNUSED_NAMES: usize = 1024;
 
 /// See the module's header.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Deletions {
     /// How many apps of each name have been deleted.
     pub apps: BTreeMap<Text, u32>,
+    /// Stands for that count, for every name that is not listed.
+    #[serde(default)]
+    pub of_unlisted_apps: u32,
     /// By app.
     pub unfinished: BTreeMap<Text, Deletion>,
     /// The last of each app's name, and of each family, in the order in which they ended.
@@ -73,7 +77,22 @@ impl Deletions {
 
     /// The [`Manifest::namespace`](crate::map::Manifest) of the app that has this name, or of the next to have it.
     pub fn namespace_for(&self, app: &str) -> Option<Text> {
-        self.apps.get(app).map(|count| format!("{app}#{}", count + 1).into())
+        Some(self.count(app)).filter(|&count| count > 0).map(|count| format!("{app}#{}", count + 1).into())
+    }
+
+    /// No more apps of this name have been deleted. It changes for no name while that is in use.
+    pub fn count(&self, app: &str) -> u32 {
+        self.apps.get(app).copied().unwrap_or(self.of_unlisted_apps)
+    }
+
+    /// Lists only the names that are `in_use` or being deleted, if there are many others.
+    pub fn forget_names<'a>(&mut self, in_use: impl Iterator<Item = &'a Text>) {
+        let names = in_use.cloned().chain(self.unfinished.keys().cloned());
+        let kept = BTreeMap::from_iter(names.map(|name| (name.clone(), self.count(&name))));
+        if self.apps.len() > kept.len() + MAX_UNUSED_NAMES {
+            self.of_unlisted_apps = self.apps.values().copied().fold(self.of_unlisted_apps, u32::max);
+            self.apps = kept;
+        }
     }
 }
 
@@ -123,6 +142,16 @@ pub enum DeletionEdit {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn names_that_are_forgotten_get_no_namespace_twice_and_those_in_use_keep_theirs() {
+        let apps = (0..2 * MAX_UNUSED_NAMES as u32).map(|it| (it.to_string().into(), 1 + it % 3)).collect();
+        let mut deletions = Deletions { apps, ..Deletions::default() };
+        deletions.forget_names(["0".into(), "first".into()].iter());
+        assert_eq!(deletions.apps.len(), 2);
+        let namespaces = ["first", "0", "2"].map(|app| deletions.namespace_for(app));
+        assert_eq!(namespaces, [None, Some("0#2".into()), Some("2#4".into())]);
+    }
 
     #[test]
     fn a_deletion_is_unfinished_at_any_cut_before_its_keys_were_cleared() {

@@ -9,6 +9,7 @@ use hence_wire::import::{ImportEdit, Phase};
 use hence_wire::map::{Manifest, Map, Range};
 use hence_wire::message::admin::Edit;
 use hence_wire::message::append::{Append, Verdict};
+use hence_wire::message::control::Control;
 use hence_wire::{Message, Moment, Settings};
 
 use crate::cluster::{deploy, ms};
@@ -297,4 +298,26 @@ fn storage_nodes_save_an_epoch_at_once_though_they_have_just_saved_another() {
             assert!(machines.all[machine].storage_copy.map().ledgers[0].number > before, "machine {machine}");
         }
     }
+}
+
+#[test]
+fn a_cold_start_chooses_a_map_though_the_registry_stops_between_its_promises_and_its_write() {
+    let mut machines = Machines::start(3, 3, 1);
+    let (registry, before) = (machines.registry.clone(), machines.registry.map());
+    machines.stop(0..3);
+    machines.world.set_filter(move |sent| {
+        if matches!(sent.message, Message::Control(Control::Gossip(gossip)) if gossip.is_proposing) {
+            registry.set_down(true);
+        }
+        Fate::Deliver
+    });
+    machines.boot(0..3);
+    assert_eq!(machines.registry.map().version, before.version);
+    assert!((0..3).all(|index| machines.map(index).is_some_and(|map| map.apps == before.apps)));
+
+    machines.world.clear_filter();
+    machines.registry.set_down(false);
+    machines.world.run_for(ms(8000));
+    assert!(matches!(machines.write(0, 0), Some(Verdict::Earlier { .. })));
+    assert_eq!(machines.registry.map().rank(), machines.map(0).unwrap().rank());
 }

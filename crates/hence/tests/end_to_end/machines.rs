@@ -570,8 +570,7 @@ fn status_warns_of_a_member_of_etcd_that_no_controller_has_missed() {
 }
 
 #[test]
-#[should_panic(expected = "they wait for each other")]
-fn known_issue_storage_nodes_that_move_during_a_full_restart_wait_with_the_controllers() {
+fn storage_nodes_may_all_move_during_a_full_restart() {
     let fleet = Fleet::init("etcds", 1);
     let _etcd = fleet.start("etcd", 0);
     let start = |first_host: usize| {
@@ -593,4 +592,24 @@ fn known_issue_storage_nodes_that_move_during_a_full_restart_wait_with_the_contr
         serde_json::from_slice(&status).is_ok_and(|status: serde_json::Value| status["serving"] == true)
     });
     assert!(comes_to_serve, "they wait for each other");
+}
+
+#[test]
+fn a_new_folder_keeps_the_tenure_that_only_etcd_knows_of() {
+    let fleet = Fleet::init("etcd", 1);
+    let (etcd, controller) = (fleet.start("etcd", 0), fleet.join(0, "controller"));
+    let start = |times| {
+        let node = fleet.join(1, "storage");
+        eventually("it joins", || (fleet.log("join-1").matches("is node").count() == times).then_some(()));
+        node
+    };
+    let tenure = || std::fs::read_to_string(fleet.cluster.scratch.path().join("join-1/tenure.json")).unwrap();
+    drop(start(1));
+    controller.signal(libc::SIGSTOP);
+    fleet.wipe("join-1");
+    drop((start(2), etcd));
+    let held = tenure();
+    controller.signal(libc::SIGCONT);
+    let _node = start(3);
+    assert_eq!(tenure(), held);
 }

@@ -303,7 +303,7 @@ impl Replica {
             is_busy: cx.io.is_busy(),
             lateness: cx.speeds.wakeups.total(),
             room: files.room,
-            is_cut_off: cx.uplink.is_cut_off(),
+            is_cut_off: cx.is_cut_off(&self.entered),
         }
     }
 

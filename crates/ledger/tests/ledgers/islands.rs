@@ -135,6 +135,23 @@ fn a_leader_saves_nothing_until_its_own_map_has_its_epoch() {
 }
 
 #[test]
+fn a_leader_that_gets_pulses_but_no_map_is_replaced() {
+    let mut script = Script::new(4, Tuning::default());
+    script.write(0);
+    let [first, _, third] = script.members();
+    let mut old = script.map();
+    script.kill(third);
+    // It takes no map below this version.
+    old.version += 1000;
+    script.tell(first, Control::Map(old.into()));
+    script.await_next_epoch();
+    assert_eq!(script.members()[0], first);
+    script.tell(first, Replicate { ledger: 0, from: third, step: Step::Epoch(script.epoch()) });
+    script.wait(seconds(5));
+    script.write(1);
+}
+
+#[test]
 fn backups_that_hear_no_controller_do_not_keep_a_leader_from_being_drained() {
     for places in [1..2, 2..3, 1..3] {
         let mut island = Island::new(6, 1);

@@ -240,8 +240,7 @@ fn a_small_ledger_is_scrubbed_twice_in_30_s() {
 }
 
 #[test]
-#[should_panic(expected = "the second pass is late")]
-fn known_issue_a_large_ledger_is_not_scrubbed_twice_in_30_s() {
+fn a_large_ledger_that_is_idle_is_scrubbed_twice_in_30_s() {
     expect_two_scrubs_of(80);
 }
 

@@ -42,17 +42,23 @@ impl Log {
 }
 
 /// Puts a stopped member in `term`, as a message from that term's leader would, so that it ignores earlier leaders.
-/// A log with a torn or damaged end is left for etcd to judge.
+/// A torn end is cut off, as etcd would do. A damaged log is left for etcd to judge.
 pub fn raise_term(mut files: Vec<PathBuf>, term: u64) -> io::Result<()> {
     files.sort();
-    let Reader { state, checksum, end, .. } = Reader::through(&files)?;
-    let Some((newest, end)) = files.last().zip(end).filter(|_| state.term < term) else { return Ok(()) };
+    let Reader { state, checksum, end, torn_at, .. } = Reader::through(&files)?;
+    let Some((newest, end)) = files.last().zip(end.or(torn_at)).filter(|_| state.term < term) else {
+        return Ok(());
+    };
     let data = State { term, ..state }.encode_to_vec();
     let record =
         Record { kind: STATE, checksum: crc32c::crc32c_append(checksum, &data), data }.encode_to_vec();
     let padding = record.len().next_multiple_of(8) - record.len();
     let head = record.len() as u64 | if padding > 0 { (0x80 | padding as u64) << 56 } else { 0 };
     let file = File::options().write(true).open(newest)?;
+    if torn_at.is_some() {
+        file.set_len(end)?;
+        file.sync_data()?;
+    }
     file.write_all_at(&[&head.to_le_bytes(), &record[..], &vec![0; padding]].concat(), end)?;
     file.sync_data()
 }
@@ -66,6 +72,8 @@ struct Reader {
     checksum: u32,
     /// Where the last file's next frame would go, unless one of them is torn or damaged.
     end: Option<u64>,
+    /// Where its last whole frame ends, if what follows was never wholly written.
+    torn_at: Option<u64>,
 }
 
 impl Reader {
@@ -81,6 +89,7 @@ impl Reader {
     /// Takes a file's records up to the first that is torn or damaged. Returns where they end, if there is no such.
     fn read(&mut self, file: &Path) -> io::Result<Option<u64>> {
         let mut end = 0;
+        self.torn_at = None;
         let mut file = BufReader::new(File::open(file)?);
         let mut next = |count| {
             let mut bytes = Vec::new();
@@ -89,10 +98,16 @@ impl Reader {
         loop {
             let head = next(8)?.try_into().map_or(0, u64::from_le_bytes);
             if head == 0 {
-                return Ok(next(ZEROS_AT_THE_END)?.iter().all(|&byte| byte == 0).then_some(end));
+                let is_whole = is_blank(&next(ZEROS_AT_THE_END)?);
+                self.torn_at = (!is_whole).then_some(end);
+                return Ok(is_whole.then_some(end));
             }
             let (record, padding) = (next(head & u64::from(u32::MAX))?, next(head >> 56 & 7)?);
-            if self.take(&record).is_none() {
+            let is_short =
+                ((record.len() + padding.len()) as u64) < (head & u64::from(u32::MAX)) + (head >> 56 & 7);
+            if is_short || self.take(&record).is_none() {
+                self.torn_at =
+                    (is_short || has_a_blank_sector(&[record, padding].concat(), end + 8)).then_some(end);
                 return Ok(None);
             }
             end += (8 + record.len() + padding.len()) as u64;
@@ -119,6 +134,17 @@ impl Reader {
         }
         Some(())
     }
+}
+
+fn is_blank(bytes: &[u8]) -> bool {
+    bytes.iter().all(|&byte| byte == 0)
+}
+
+/// This is how etcd tells a torn write from damage, for bytes that begin at `offset` in their file.
+fn has_a_blank_sector(bytes: &[u8], offset: u64) -> bool {
+    const SECTOR: usize = 512;
+    let (first, rest) = bytes.split_at(bytes.len().min(SECTOR - offset as usize % SECTOR));
+    is_blank(first) || rest.chunks(SECTOR).any(is_blank)
 }
 
 const METADATA: u64 = 1;
@@ -175,8 +201,7 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "it would believe its old leader")]
-    fn known_issue_a_log_with_a_torn_end_stays_in_its_term() {
+    fn a_log_with_a_torn_end_is_put_in_the_term_and_a_damaged_one_is_left_alone() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let files = vec![file.path().to_owned()];
         let term_after = |term| {
@@ -186,5 +211,10 @@ mod tests {
         assert_eq!([2, 3].map(term_after), [2, 3]);
         file.as_file().set_len(file.as_file().metadata().unwrap().len() - 8).unwrap();
         assert_eq!(term_after(4), 4, "it would believe its old leader");
+        let last_record = file.as_file().metadata().unwrap().len() - 16;
+        file.as_file().write_all_at(&[0; 16], last_record).unwrap();
+        assert_eq!(term_after(5), 5);
+        file.as_file().write_all_at(&[1; 16], last_record).unwrap();
+        assert_eq!(term_after(6), 2);
     }
 }

@@ -365,6 +365,8 @@ pub struct Pulse {
     pub synced_twice: Time,
     /// The highest time that the controller, or any store or controller that it has heard, has known all ledgers to close.
     pub closed: Time,
+    /// The history that this is of: see [`hence_causal::Starts::latest_from_disks`].
+    pub history: hence_causal::StartId,
     /// What the controller, or any store, has heard from the leaders. Only a ledger node is told.
     pub saved: LastSaved,
 }
