@@ -191,6 +191,8 @@ impl Machines {
 
     fn ask(&mut self, to: Address, message: impl Into<Message>, millis: u64) -> Option<Message> {
         self.world.hang_up(self.client, Peer::At(to));
+        // A late answer to an earlier question must not pass for this one's.
+        self.world.received(self.client);
         exchange(&mut self.world, self.client, to, message, ms(millis))
     }
 

@@ -241,6 +241,14 @@ impl Cluster {
         }
     }
 
+    /// Runs a second process of a node, on a copy of its disk. Nobody dials that one.
+    pub fn start_clone(&mut self, node: NodeId) {
+        let (host, disk) = (self.world.add_host("clone"), MemoryDisk::default());
+        disk.restore(self.disk(node).image());
+        let machine = LedgerNode::new(self.identity(node), TimedDisk(disk), self.tuning.clone());
+        self.world.start(host, host.address(1), machine);
+    }
+
     /// What `hence verify` would say of the ledgers.
     pub fn audit(&mut self) -> Vec<String> {
         let host = self.world.add_host("auditor");

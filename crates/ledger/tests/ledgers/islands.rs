@@ -265,3 +265,23 @@ fn a_newcomer_is_silent_on_a_detour_until_it_has_copied_the_next_records() {
     script.wait(millis(500));
     assert_eq!(script.published().keys, Vec::from_iter(1..=50));
 }
+
+#[test]
+fn a_running_clone_of_a_member_causes_no_failover() {
+    for place in 0..3 {
+        let mut script = Script::new(3, Tuning::default());
+        script.write(0);
+        let node = script.members()[place];
+        script.start_clone(node);
+        script.wait(seconds(10));
+        assert_eq!(script.epoch().number, 1);
+
+        script.kill((node + 1) % 3);
+        script.start((node + 1) % 3);
+        script.wait(seconds(20));
+        let settled = script.epoch().number;
+        script.write(1);
+        script.wait(seconds(10));
+        assert_eq!((script.epoch().number, script.replay().keys), (settled, vec![0, 1]));
+    }
+}
