@@ -37,6 +37,7 @@ and only once for each kind of change and result, unless it moves a number on. O
 | A counter was missed under a random shard, and where a second run did nothing | Fields are followed by themselves, and a second run may see only the numbers that moved |
 | A counter was missed after a read of a random cold key | A trial that fails has that key fetched |
 | A loop that filled a set under a new uuid ran each trial to its limit | A key that is not at hand has the trial's own writes |
+| A counter was missed while others wrote a key that the call had read | The call's own trials fetch whatever is not at hand |
 | A stored sequence behind a cache, and a count of hits and misses, were refused | A trial after the call's own writes must get the id too, and the id must keep moving on |
 
 **What cannot be refused.** Isolation promises that `query(() => ++count)` always gives 1, and that a counter may number a list's items. To its client such a query is `query(() => 1)`,
@@ -45,7 +46,7 @@ and the mutation that follows has the same bytes as one whose id is meant to be 
 - Remembering such numbers in tokens or gateways, and refusing writes under them. A page that numbers its rows would then get writes to product 1 refused, and a saved 422 would depend on other calls.
 - Keeping the counter's state between calls. That breaks isolation, and two executors would still repeat.
 
-A trial that breaks a limit counts only as far as it came.
+A stored value that is not named as an id is not refused either, and a trial that breaks a limit counts only as far as it came.
 
 **Tests.** `a_write_under_an_id_that_every_call_would_get_is_refused`, `so_it_is_however_the_id_reaches_the_write`, `such_an_id_is_not_left_for_a_later_call_to_write_under`, `an_id_from_a_counter_on_another_executor_is_refused`, and `other_changes_to_the_top_level_are_not_refused_and_apply_once`.
 

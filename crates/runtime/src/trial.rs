@@ -1,8 +1,8 @@
 //! A **trial** runs a call that has ended again, to learn which ids it would write under. It has no effect.
 //!
-//! Its time and its random numbers are given, so two trials differ only in what they are meant to. The call has fetched what
-//! it read, so a key that is not at hand is taken for a new one, which is empty. But a callee or a memo may have run on another machine,
-//! so with those it is fetched, and the trials begin again. So it is if the trial has failed without it.
+//! Its time and its random numbers are given, so two trials differ only in what they are meant to. What the call read may have
+//! left the cache, or be on another machine. So the trials that stand for it fetch what is not at hand, and begin again. Others take a key
+//! that those did not read for a new one, which is empty, unless they then fail.
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
@@ -13,9 +13,9 @@ use std::time::Duration;
 use hence_causal::{Stamp, View};
 use hence_jobs::expiry::Expiry;
 use hence_lattice::{Family, Json, Op, Origin, Part, Selector, Text, Value, Write};
-use hence_wire::Table;
 use hence_wire::auth::{Environment, User};
 use hence_wire::message::invoke::Outcome;
+use hence_wire::{Table, TableSet};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -43,12 +43,12 @@ pub struct Trials {
     pub mark: u32,
     /// For `Date`, in Unix milliseconds.
     pub date: i64,
-    /// Whether to fetch what is not at hand even before a callee has begun.
-    pub fetches: bool,
+    /// Hashes of the keys that are fetched if they are not at hand.
+    pub needed: TableSet<u64>,
     pub misses: u32,
     pub replay: Replay,
     pub has_replayed: bool,
-    /// That of the trials which stand for the call itself. Only those fetch.
+    /// That of the trials which stand for the call itself.
     pub seed: u64,
     /// What they have taken so far.
     pub cpu: Duration,
@@ -83,7 +83,6 @@ struct Notes {
     repeats_ids: bool,
     replay: Replay,
     has_replayed: bool,
-    has_run_callee: bool,
 }
 
 pub fn hash(it: impl Hash) -> u64 {
@@ -115,12 +114,9 @@ impl Trials {
         let depth = u32::from(real.is_callee(self.call));
         let mut host = TrialHost {
             real,
-            max_misses: if seed == self.seed && !self.is_out_of_time(engine) {
-                MAX_MISSES - self.misses
-            } else {
-                0
-            },
-            fetches: self.fetches,
+            max_misses: if !self.is_out_of_time(engine) { MAX_MISSES.saturating_sub(self.misses) } else { 0 },
+            is_for_call: seed == self.seed,
+            needed: std::mem::take(&mut self.needed),
             misses: 0,
             notes: &notes,
             random: StdRng::seed_from_u64(seed),
@@ -153,6 +149,7 @@ impl Trials {
             host.misses += u32::from(host.real.read(&question, &id).is_none());
         }
         self.misses += host.misses;
+        self.needed = std::mem::take(&mut host.needed);
         if host.misses > 0 && !vm.is_wrecked() {
             return Err(Step::Waiting);
         }
@@ -192,7 +189,6 @@ fn run_call(
         while ended.is_none() {
             let (callee, function, arguments) = callees.pop_front()?;
             let replayed = notes.borrow_mut().replay.take(&function, &arguments);
-            notes.borrow_mut().has_run_callee |= replayed.is_none();
             if let Some((_, mark)) = replayed {
                 let mut notes = notes.borrow_mut();
                 (notes.has_replayed, notes.mark) = (true, notes.mark.max(mark));
@@ -212,7 +208,8 @@ struct TrialHost<'a> {
     max_misses: u32,
     /// The last key that was taken for empty.
     guess: Option<(Question, Text)>,
-    fetches: bool,
+    is_for_call: bool,
+    needed: TableSet<u64>,
     misses: u32,
     random: StdRng,
     callees: CallId,
@@ -263,22 +260,21 @@ impl Host for TrialHost<'_> {
         if let Some(json) = self.assigned.get(&hash((family, id, field))) {
             return Some((json.as_deref().map_or(Part::Absent, Part::Json), None));
         }
-        if let Some(value) = self.fresh.get(&hash((family, id)))
-            && self.real.peek(question, id).is_none()
-        {
-            self.guess = Some((Question { selector: selector.clone(), ..*question }, id.into()));
-            return Some((value.part(selector, &mut self.items), None));
+        let key = hash((family, id));
+        self.needed.extend(self.is_for_call.then_some(key));
+        let nothing = self.empty.insert(empty(family));
+        match self.real.peek(question, id).map(|part| part == nothing.part(selector, &mut self.items)) {
+            Some(true) => {}
+            None if self.misses >= self.max_misses || !self.needed.contains(&key) => {
+                self.guess = Some((Question { selector: selector.clone(), ..*question }, id.into()));
+            }
+            _ => {
+                let found = self.real.read(question, id);
+                self.misses += u32::from(found.is_none());
+                return found.map(|(part, _)| (part, None));
+            }
         }
-        if self.misses < self.max_misses && (self.fetches || self.notes.borrow().has_run_callee) {
-            let found = self.real.read(question, id);
-            self.misses += u32::from(found.is_none());
-            return found.map(|(part, _)| (part, None));
-        }
-        let part = self.real.peek(question, id).unwrap_or_else(|| {
-            self.guess = Some((Question { selector: selector.clone(), ..*question }, id.into()));
-            self.empty.insert(empty(family)).part(selector, &mut self.items)
-        });
-        Some((part, None))
+        Some((self.fresh.get(&key).unwrap_or(nothing).part(selector, &mut self.items), None))
     }
 
     fn recall(&mut self, question: MemoQuestion, arguments: &[&str], found: &mut Recalled) {

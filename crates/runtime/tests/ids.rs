@@ -281,6 +281,19 @@ fn so_it_is_after_a_loop_that_fills_a_new_key() {
 }
 
 #[test]
+fn so_it_is_if_a_key_that_the_call_read_has_left_the_cache() {
+    let code = "export const stock = mutation((ctx) => registers.put(ctx, 'tea', 1)), quote = query(() => 1);
+        export const main = mutation(async (ctx) => {
+          if (await registers.get(ctx, 'tea') && await ctx.call(quote)) sets.add(ctx, 'all', next());
+        })";
+    let mut app = with_ids(COUNTER, code);
+    app.call("stock", "{}");
+    let (call, step) = app.start("main", "{}");
+    app.host.cached = Some(Default::default());
+    assert!(matches!(app.finish(call, step), Outcome::Threw(why) if why.contains("writes under an id")));
+}
+
+#[test]
 fn such_an_id_is_not_left_for_a_later_call_to_write_under() {
     let uncounted = "const all = new Set(); export const next = () => 'o' + all.add({}).size";
     for (name, function) in [
@@ -404,4 +417,12 @@ fn known_issue_a_count_that_a_client_takes_for_an_id_is_not_refused() {
     let mut app = App::new(code);
     let id = app.call("next", "{}");
     assert_ne!(app.call("save", &id), "null", "it was taken for a count");
+}
+
+#[test]
+#[should_panic(expected = "it was loaded again")]
+fn known_issue_an_apps_own_draw_has_it_loaded_again_for_a_packages_cache() {
+    let code = "const instance = Math.random(); export const main = query(() => (next(), instance))";
+    let mut app = with_ids("let made; export const next = () => made ??= {}", code);
+    assert_eq!(app.call("main", "{}"), app.call("main", "{}"), "it was loaded again");
 }
