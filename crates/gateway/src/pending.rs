@@ -36,6 +36,8 @@ pub struct Job {
     pub parent: Option<Parent>,
     /// When it came to its lane, and for how long it had waited behind its user's other calls.
     pub arrived: Moment,
+    /// When its request's date was read.
+    pub dated: Moment,
     pub held_back: Duration,
     /// Since when it may have been waiting, in a socket too.
     pub waiting_since: Moment,
@@ -55,6 +57,7 @@ impl Job {
             sender: None,
             affinity: None,
             parent: None,
+            dated: arrived,
             arrived,
             held_back: Duration::ZERO,
             waiting_since: arrived,
@@ -274,7 +277,8 @@ impl Pending {
         (self.attempts, self.sent) = (self.attempts + 1, now);
         let (id, time_left) = (self.id(ticket), self.job.deadline.since(now));
         executors.sent(to, id, now);
-        let request = Request { id, roster: reach.all.version, time_left, ..self.job.request.clone() };
+        let date = self.job.request.date + now.since(self.job.dated);
+        let request = Request { id, roster: reach.all.version, time_left, date, ..self.job.request.clone() };
         io.send(Peer::At(to), Invoke::Request(request).into());
     }
 }

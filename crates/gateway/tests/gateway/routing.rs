@@ -112,6 +112,13 @@ fn hedge_a_long_request(rig: &mut Rig) -> (usize, usize) {
     (first, 1 - first)
 }
 
+#[test]
+fn a_call_is_dated_anew_each_time_that_it_is_sent() {
+    let mut rig = Rig::new(2, COST);
+    let (first, second) = hedge_a_long_request(&mut rig);
+    assert!(rig.seen(second)[0].date > rig.seen(first)[0].date);
+}
+
 fn cancelled(rig: &Rig, index: usize) -> &[u64] {
     &rig.world.inspect::<Executor>(rig.executors[index]).unwrap().cancelled
 }

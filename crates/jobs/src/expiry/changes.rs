@@ -268,8 +268,10 @@ impl Change {
     /// Whether it leaves the key with its `latest` date. An earlier one replaces that only if the function saw it, and
     /// was not just behind the request that gave it.
     fn keeps(&self, latest: Date, ran: Now) -> bool {
+        // A request that was held up on its way has an old date, but a recent snapshot.
+        let present = if ran.jumped.is_none() { ran.date.max(ran.time.as_millis()) } else { ran.date };
         let is_behind =
-            |at| self.seen != Some(latest.at) || (at..=ran.date + SKEW).contains(&latest.entry.asked);
+            |at| self.seen != Some(latest.at) || (at..=present + SKEW).contains(&latest.entry.asked);
         !self.clears && self.asks.is_some_and(|at| at == latest.at || (at < latest.at && is_behind(at)))
     }
 

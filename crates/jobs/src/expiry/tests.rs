@@ -223,6 +223,14 @@ fn a_date_that_had_passed_when_a_later_one_was_given_changes_nothing() {
 }
 
 #[test]
+fn nor_does_that_of_a_request_which_was_held_up_for_long_before_it_ran() {
+    let mut data = Data::default();
+    data.call(Some(900_000), 60_000);
+    data.save(data.run(Some(1000), Now { date: 999, ..Now::at(60_001) }));
+    assert_eq!(data.sweep(Now::at(899_999)), 2);
+}
+
+#[test]
 fn neither_kind_of_time_clears_a_key_alone() {
     let mut data = expiring_at_1000();
     assert_eq!(data.sweep(Now { date: 1_000_000, ..Now::at(500) }), 1);
