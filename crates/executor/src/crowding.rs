@@ -1,9 +1,11 @@
-//! A bound on how many long requests of one function run side by side.
+//! A bound on how many long requests run side by side.
 //!
 //! A gateway learns of a queue from answers. But requests of many steps queue again at each, so if too many begin, all run
 //! out of time together and none is answered. So when a function's long requests keep meeting queues, only half as many
 //! may run. Younger ones that have begun go on, until their time gets short: they then go back to their gateways.
 //! Those that are slow by nature, or stuck, meet no queue.
+//!
+//! Many functions may each have too few for that. So those whose requests have lately been long also count as one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -30,9 +32,18 @@ const MAX_MEAN_WAIT: Duration = Duration::from_millis(30);
 const MIN_LIMIT: usize = 2;
 /// A limit is lifted once no request has met it for this long.
 const LASTS: Duration = Duration::from_secs(10);
+/// So many functions must have long requests before they count as one. A flood of one must not keep out another.
+const MANY_FUNCTIONS: usize = 3;
+
+/// The requests that a limit is for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Crowd {
+    Function(QueueId),
+    LongFunctions,
+}
 
 /// The waits that some runs have met in this period.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Waits {
     total: Duration,
     /// How many runs have met any.
@@ -70,7 +81,9 @@ struct Limit {
 
 #[derive(Default)]
 pub struct Crowding {
-    limits: BTreeMap<QueueId, Limit>,
+    limits: BTreeMap<Crowd, Limit>,
+    /// When each function last had a long request that was still queueing for its steps.
+    long_functions: BTreeMap<QueueId, Moment>,
     period_ends: Moment,
 }
 
@@ -86,17 +99,28 @@ impl Crowding {
         jobs: &Table<JobId, Box<Job>>,
         now: Moment,
     ) -> Result<(), Overloaded> {
-        let Some(Limit { requests: Some(limit), cause, begun, met, .. }) = self.limits.get_mut(&queue) else {
-            return Ok(());
-        };
-        if jobs.values().filter(|job| job.queue == queue && is_running_for_client(job)).count() >= *limit {
-            *met = now;
-            return Err(*cause);
+        let (own, shared) = (Crowd::Function(queue), self.long_functions.contains_key(&queue));
+        let crowds = || [own].into_iter().chain(shared.then_some(Crowd::LongFunctions));
+        for crowd in crowds() {
+            let Some(Limit { requests: Some(limit), cause, met, .. }) = self.limits.get_mut(&crowd) else {
+                continue;
+            };
+            let counts =
+                |it: &Job| it.queue == queue || crowd != own && self.long_functions.contains_key(&it.queue);
+            if jobs.values().filter(|job| is_running_for_client(job) && counts(job)).count() >= *limit {
+                *met = now;
+                return Err(*cause);
+            }
         }
-        *begun += 1;
-        // They have become quick.
-        if *begun > 8 * *limit {
-            self.limits.remove(&queue);
+        for crowd in crowds() {
+            let Some(Limit { requests: Some(limit), begun, .. }) = self.limits.get_mut(&crowd) else {
+                continue;
+            };
+            *begun += 1;
+            // They have become quick.
+            if *begun > 8 * *limit {
+                self.limits.remove(&crowd);
+            }
         }
         Ok(())
     }
@@ -115,24 +139,40 @@ impl Crowding {
             return endings;
         }
         self.period_ends = now + PERIOD;
-        let mut functions = BTreeMap::<QueueId, (Vec<(Moment, JobId, Moment)>, Waits)>::new();
-        for (&id, job) in jobs.iter_mut().filter(|(_, job)| is_running_for_client(job)) {
-            let (running, waits) = functions.entry(job.queue).or_default();
-            running.push((job.dated.1, id, job.deadline));
-            waits.join(std::mem::take(&mut job.run.waits));
+        self.long_functions.retain(|_, seen| now.since(*seen) < LASTS);
+        let is_long = |job: &Job| now.since(job.dated.1) >= LONG && job.run.waits.runs > 0;
+        let long = jobs.values().filter(|job| is_running_for_client(job) && is_long(job));
+        self.long_functions.extend(long.map(|job| (job.queue, now)));
+        let are_many = self.long_functions.len() >= MANY_FUNCTIONS;
+        if !are_many {
+            self.limits.remove(&Crowd::LongFunctions);
         }
-        for (queue, (mut running, waits)) in functions {
+        let mut crowds = BTreeMap::<Crowd, (Vec<(Moment, JobId, Moment)>, Waits)>::new();
+        for (&id, job) in jobs.iter_mut().filter(|(_, job)| is_running_for_client(job)) {
+            let is_shared = are_many && self.long_functions.contains_key(&job.queue);
+            let met = std::mem::take(&mut job.run.waits);
+            for crowd in
+                [Crowd::Function(job.queue)].into_iter().chain(is_shared.then_some(Crowd::LongFunctions))
+            {
+                let (running, waits) = crowds.entry(crowd).or_default();
+                running.push((job.dated.1, id, job.deadline));
+                waits.join(met);
+            }
+        }
+        for (crowd, (mut running, waits)) in crowds {
             running.sort_unstable();
             let is_crowd = running.get(CROWD - 1).is_some_and(|&(came, ..)| now.since(came) >= LONG);
-            let shortage = waits.shortage().or((ready.backlog(queue) > MAX_MEAN_WAIT).then_some(cpu));
-            let limit = self.limits.get(&queue).map(|limit| limit.requests);
+            let is_backlogged =
+                matches!(crowd, Crowd::Function(queue) if ready.backlog(queue) > MAX_MEAN_WAIT);
+            let shortage = waits.shortage().or(is_backlogged.then_some(cpu));
+            let limit = self.limits.get(&crowd).map(|limit| limit.requests);
             let Some(cause) = shortage.filter(|_| is_crowd || limit.flatten().is_some()) else { continue };
             let requests = limit.map(|it| MIN_LIMIT.max(running.len().min(it.unwrap_or(usize::MAX)) / 2));
             let beyond = running.iter().skip(requests.unwrap_or(usize::MAX).max(CROWD - 1));
             let late =
                 beyond.filter(|&&(came, _, deadline)| now.since(came) * TIME_PARTS >= deadline.since(came));
             endings.extend(late.map(|&(_, id, _)| Ending::Refused(id, Refusal::Overloaded(cause))));
-            self.limits.insert(queue, Limit { requests, cause, begun: 0, met: now, crowded: now });
+            self.limits.insert(crowd, Limit { requests, cause, begun: 0, met: now, crowded: now });
         }
         self.limits.retain(|_, limit| {
             limit.begun = 0;
