@@ -22,6 +22,8 @@ use crate::{Counters, Driver, Ended, Membership, Tenant, Waker, now};
 
 /// The sender waits while its machine has yet to take this much, so that peers see a backlog as they would without it.
 const MAX_UNTAKEN_BYTES: u64 = 4 << 20;
+/// A link is cut if it is sent to while the sender has yet to carry out so many commands.
+const MAX_UNWRITTEN: usize = 1 << 19;
 const UNTAKEN_PAUSE: Duration = Duration::from_micros(500);
 
 /// Links are named by the machine's tokens.
@@ -69,12 +71,14 @@ pub(crate) struct Offload {
     /// About how many bytes those came in.
     untaken: Arc<AtomicU64>,
     sender: WakeOnDrop,
-    /// When each flush was made, from the oldest that is not known to be written.
-    flushes: VecDeque<Moment>,
+    /// When each flush was made, and after how many commands, from the oldest that is not known to be written.
+    flushes: VecDeque<(Moment, usize)>,
     /// How many of those have been.
     written: Arc<AtomicUsize>,
     counters: Arc<Counters>,
     counted: [u64; 3],
+    /// How many commands have ever been flushed.
+    flushed: usize,
 }
 
 /// It is dropped after the queue of commands, so the sender wakes to find that closed.
@@ -100,6 +104,7 @@ impl Offload {
             written: Arc::default(),
             counters: driver.endpoints[0].counters(),
             counted: [0; 3],
+            flushed: 0,
         };
         let sender = Sender {
             commands: its_commands,
@@ -157,7 +162,8 @@ impl Offload {
             count(total, (own - std::mem::replace(counted, own)) as usize);
         }
         self.flushes.drain(..self.written.swap(0, Relaxed));
-        self.flushes.push_back(now());
+        self.flushes.push_back((now(), self.flushed));
+        self.flushed += self.unflushed.len();
         self.commands.send(std::mem::take(&mut self.unflushed)).map_err(|_| ErrorKind::BrokenPipe)?;
         self.sender.0.wake();
         Ok(())
@@ -165,7 +171,16 @@ impl Offload {
 
     /// The age of the oldest flush that the sender has yet to write.
     pub fn lag(&self) -> Duration {
-        self.flushes.get(self.written.load(Relaxed)).map_or(Duration::ZERO, |&flushed| now().since(flushed))
+        self.flushes
+            .get(self.written.load(Relaxed))
+            .map_or(Duration::ZERO, |&(flushed, _)| now().since(flushed))
+    }
+
+    /// Whether its queue is full.
+    pub fn is_swamped(&self) -> bool {
+        let written =
+            self.flushes.get(self.written.load(Relaxed)).map_or(self.flushed, |&(_, before)| before);
+        self.flushed - written + self.unflushed.len() >= MAX_UNWRITTEN
     }
 }
 

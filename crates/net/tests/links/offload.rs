@@ -161,3 +161,33 @@ fn an_offloaded_callers_host_is_still_known() {
     round_trips(&mut Client::new(address, None).unwrap(), &[1]);
     assert_eq!(hosts.recv(), Ok(Some(address.ip())));
 }
+
+/// Answers with a million messages in one turn.
+struct Torrent;
+
+impl Machine for Torrent {
+    fn receive(&mut self, from: Peer, _: Message, io: &mut dyn Io) {
+        io.offload(from);
+        (0..1_000_000).for_each(|_| io.send(from, Invoke::Ping.into()));
+        io.send(from, Invoke::Pong.into());
+    }
+
+    fn lost(&mut self, _: Peer, _: &mut dyn Io) {}
+
+    fn poll(&mut self, _: &mut dyn Io) -> Moment {
+        Moment::NEVER
+    }
+}
+
+#[test]
+fn a_link_is_cut_rather_than_queue_for_its_sender_without_bound() {
+    let listener = Listener::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let mut client = Client::new(listener.address(), None).unwrap();
+    let mut driver = Driver::new(Some(listener), None).unwrap();
+    std::thread::spawn(move || driver.run(&mut Torrent));
+    client.send(Invoke::Ping);
+    client.receive(4 * PATIENCE).unwrap();
+    while let Ok(message) = client.receive(4 * PATIENCE) {
+        assert!(matches!(message, Message::Invoke(Invoke::Ping)), "all were queued");
+    }
+}
