@@ -18,3 +18,6 @@ dropped the inserts before their removes ran again. Those are now kept apart (`r
 so a run in such a job also uses up no rerun. Five of six runs then left none, and one, on a crowded host, got a 504. The cost is that a function which reads that much, and removes from other sets in each run, gets a 504, where it used to get a 200 that might leave the add.
 That is open, as `known_issue_a_remove_of_another_name_in_each_run…`. A second tester thinks that the 161 were answers cut short at 60 MiB, so that only those need give a rerun back; that was not tried.
 In 20,000 removes, that tester saw none cover more or less than its token had seen.
+
+**That was then tried.** Only an answer that lacks a copy which was asked for now gives a rerun back. So a remove of another name in each run is refused after eight, as without the heavy reads
+(`a_remove_of_another_name_in_each_run…`). The load of 150 MB was not run again, but a remove that is out of reruns can no longer leave its member: its request is refused.

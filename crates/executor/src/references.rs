@@ -1,7 +1,7 @@
 //! The records that tokens name above the frontier. With them a session reads its own writes at
 //! once, even while a stalled ledger holds the frontier back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +24,8 @@ struct Search {
 #[derive(Default)]
 pub struct References {
     records: BTreeMap<Stamp, Arc<Record>>,
+    /// Their stamps in the order in which they came, and some of records that have gone.
+    arrivals: VecDeque<Stamp>,
     bytes: usize,
     searches: BTreeMap<Stamp, Search>,
     /// Counts on from one search to the next, so that they begin with a member that answers.
@@ -34,7 +36,11 @@ impl References {
     pub fn keep(&mut self, record: Arc<Record>) {
         // Making room first lets even a view of sixteen of the largest records be gathered in the end.
         while self.bytes > MAX_BYTES && self.records.len() > hence_causal::MAX_REFERENCES {
-            self.drop_oldest();
+            let earliest = self.arrivals.pop_front().expect("each record has come");
+            self.bytes -= self.records.remove(&earliest).map_or(0, |record| record.weight());
+        }
+        if !self.records.contains_key(&record.stamp()) {
+            self.arrivals.push_back(record.stamp());
         }
         self.bytes += record.weight();
         self.bytes -= self.records.insert(record.stamp(), record).map_or(0, |twin| twin.weight());
@@ -73,10 +79,32 @@ impl References {
         while self.records.first_key_value().is_some_and(|(stamp, _)| stamp.time() <= time) {
             self.drop_oldest();
         }
+        while self.arrivals.pop_front_if(|stamp| stamp.time() <= time).is_some() {}
         self.searches.retain(|stamp, _| stamp.time() > time);
     }
 
     fn drop_oldest(&mut self) {
         self.bytes -= self.records.pop_first().map_or(0, |(_, record)| record.weight());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hence_lattice::{Family, Kind, Op, Origin, Write};
+
+    use super::*;
+
+    #[test]
+    fn two_old_records_can_be_gathered_though_newer_ones_fill_the_room() {
+        let (mut references, stamp) = (References::default(), |time| Stamp::new(Time(time), 0));
+        for time in (10..100).chain([1, 2]) {
+            let op = Op::Assign(Some("1".repeat(1 << 20).as_str().into()));
+            let write =
+                Write { family: Family::new("app", "pages", Kind::Register), op, ids: ["a".into()].into() };
+            let origin = Origin { stamp: stamp(time), view: Default::default() };
+            references.keep(Arc::new(Record { origin, writes: vec![write] }));
+        }
+        assert!([1, 2].iter().all(|&time| references.records.contains_key(&stamp(time))));
+        assert!(references.bytes < 2 * MAX_BYTES);
     }
 }

@@ -322,7 +322,8 @@ fn rule_353_what_a_remove_has_asked_for_outlasts_heavier_copies() {
 }
 
 #[test]
-#[should_panic = "it has sent []"]
-fn known_issue_a_remove_of_another_name_in_each_run_never_ends_after_heavy_reads() {
-    covered_by("anyAfterHeavy", token(), Duration::from_secs(3600), Settings::default(), &adds(&[1100]));
+fn a_remove_of_another_name_in_each_run_ends_undecided_after_heavy_reads() {
+    let covered =
+        covered_by("anyAfterHeavy", token(), Duration::from_secs(3600), Settings::default(), &adds(&[1100]));
+    assert_eq!(covered, View::at(Time::MAX));
 }
