@@ -90,7 +90,7 @@ With `disks --rate 3000 -- --mix timeline=40,react=60`, all three gateways began
 So these are calls that nobody waits for any more. A stall alone makes no queue shed.
 
 A gateway learns what calls wait for only from their answers, and stalled writes have none. So it names what the function last queued for. To name the ledger, executors would have to report on calls that are still under way.
-That is [a known issue](../../README.md#known-issues).
+It now [names nothing](../bugs/abandoned-calls-blamed-the-cpu.md).
 
 ## With an hour's receipts
 

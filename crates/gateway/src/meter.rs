@@ -20,6 +20,8 @@ pub struct Meter {
     rejected: u64,
     /// By the resource that was short.
     shed: [u64; Resource::ALL.len()],
+    /// The 429s that name none.
+    shed_otherwise: u64,
     failed: u64,
     hits: u64,
     misses: u64,
@@ -51,6 +53,7 @@ impl Default for Meter {
             threw: 0,
             rejected: 0,
             shed: Default::default(),
+            shed_otherwise: 0,
             failed: 0,
             hits: 0,
             misses: 0,
@@ -74,6 +77,7 @@ impl Meter {
                 self.latencies[bucket(latency)] += 1;
             }
             Err(Problem::Overloaded(cause)) => self.shed[cause.resource as usize] += 1,
+            Err(problem) if problem.status() == 429 => self.shed_otherwise += 1,
             Err(problem) if problem.is_retryable() => self.failed += 1,
             Err(_) => self.rejected += 1,
         }
@@ -100,7 +104,7 @@ impl Meter {
             ("answered_total", self.answered as f64),
             ("threw_total", self.threw as f64),
             ("rejected_total", self.rejected as f64),
-            ("shed_total", self.shed.iter().sum::<u64>() as f64),
+            ("shed_total", (self.shed.iter().sum::<u64>() + self.shed_otherwise) as f64),
             ("failed_total", self.failed as f64),
             ("cache_hits_total", self.hits as f64),
             ("cache_misses_total", self.misses as f64),

@@ -101,6 +101,13 @@ impl Job {
         self.request.busy_guard.is_none()
     }
 
+    /// Whether its client allows it less than the limit on a request.
+    pub fn is_hurried(&self) -> bool {
+        let allowed = self.held_back + self.deadline.since(self.arrived);
+        self.request.step.is_none()
+            && self.map.as_ref().is_some_and(|map| allowed < map.settings.request_limit)
+    }
+
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
         let key = match &self.request.key {

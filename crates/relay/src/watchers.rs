@@ -463,6 +463,16 @@ impl Watcher {
 mod tests {
     use super::*;
 
+    /// A relay is not told how much memory it has.
+    #[test]
+    #[should_panic(expected = "it keeps every key")]
+    fn known_issue_a_relay_watches_keys_without_bound() {
+        let mut watchers = Watchers::new(0);
+        let slot = watchers.add(Peer::Caller(0), Span::ALL, Time::ZERO, false);
+        (0..4_000_000).for_each(|tag| watchers.watch(slot, Tag(tag)));
+        assert!(watchers.tags() < 4_000_000, "it keeps every key");
+    }
+
     #[test]
     fn a_slot_is_used_again_only_once_its_watches_are_swept_up() {
         let mut watchers = Watchers::new(0);

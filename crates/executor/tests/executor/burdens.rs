@@ -9,13 +9,14 @@ use hence_runtime::Limits;
 use hence_wire::message::append::Append;
 use hence_wire::message::invoke::{Invoke, Outcome, Refusal};
 use hence_wire::message::miss::Miss;
-use hence_wire::{Machine, Peer};
+use hence_wire::{Machine, Moment, Peer};
 
 use crate::rig::{FRONTIER, Outbox, address, call_at, connect_cache, start};
 
 const APP: &str = "import { mutation, query, set } from 'hence';
     const sets = set('sets');
     export const look = query((ctx) => sets.has(ctx, 'a', '0'));
+    export const spread = query((ctx) => Promise.all(Array.from({ length: 900 }, () => ctx.call(look))));
     export const spin = query(async (ctx) => { await sets.has(ctx, 'a', '0'); for (;;); });
     export const count = mutation(async (ctx) => {
       for (let n = 0; n < 12_000; n++) sets.add(ctx, 'a', `${n}`);
@@ -41,7 +42,12 @@ fn end_of(
     executor.receive(Peer::At(address(20)), Append::Fetched(stamp, Some(Arc::new(record))).into(), io);
     call_at(view, &mut executor, 1, function, io);
     connect_cache(&mut executor, io);
+    #[allow(clippy::disallowed_methods, reason = "folds take real time")]
+    let began = std::time::Instant::now();
     loop {
+        if function == "spread" {
+            io.now = Moment(0) + 30 * began.elapsed();
+        }
         if let Some((_, Invoke::Return { returned, .. })) = io.sent.pop() {
             return returned.map(|it| it.outcome);
         }
@@ -68,4 +74,11 @@ fn a_quick_call_is_not_failed_for_the_time_that_its_sessions_writes_take() {
 fn a_call_that_counts_after_many_adds_is_failed_only_if_it_had_the_whole_set() {
     assert!(matches!(end_of("count", 0, 500, whole), Ok(Outcome::Threw(_))));
     assert_eq!(end_of("count", 0, 500, |part| whole(part).least(part)), Err(Refusal::TooManyMisses));
+}
+
+/// Each callee folds all of them again. The clock runs thirty times as fast, so that the test takes a second.
+#[test]
+#[should_panic(expected = "TimedOut")]
+fn known_issue_many_callees_under_a_sessions_large_write_time_out() {
+    end_of("spread", 100_000, 60_000, whole).unwrap();
 }

@@ -115,6 +115,26 @@ fn a_clients_deadline_is_passed_on_and_kept() {
 }
 
 #[test]
+fn a_call_whose_time_ends_while_an_overload_keeps_it_from_running_gets_429() {
+    let mut rig = rig(Duration::ZERO, Duration::ZERO);
+    rig.world.drive(rig.executors[0], |it: &mut Executor, _| it.refusal = Some(BUSY));
+    let hurried = Call { timeout: Some(500 * MILLISECOND), ..call("key", None) };
+    (0..100).for_each(|_| _ = rig.send(hurried));
+    rig.run(600);
+    assert_eq!(rig.calls.iter().filter(|sent| sent.status == Some(429)).count(), 100);
+}
+
+/// A window starts wide, so these are sent before any answer has told of the queue.
+#[test]
+#[should_panic(expected = "some have timed out")]
+fn known_issue_calls_that_are_sent_into_an_overload_get_504() {
+    let mut rig = rig(10 * MILLISECOND, Duration::ZERO);
+    (0..100).for_each(|_| _ = rig.send(Call { timeout: Some(200 * MILLISECOND), ..call("key", None) }));
+    rig.run(300);
+    assert!(rig.calls.iter().all(|sent| sent.status != Some(504)), "some have timed out");
+}
+
+#[test]
 fn a_refusal_names_the_resource_and_the_node() {
     let mut rig = rig(MILLISECOND / 5, Duration::ZERO);
     rig.offer(15, 2000);
@@ -124,8 +144,7 @@ fn a_refusal_names_the_resource_and_the_node() {
 
 /// Only answers say what calls have waited for, and writes that wait for a stalled disk have none yet.
 #[test]
-#[should_panic(expected = "an idle executor is blamed")]
-fn known_issue_calls_abandoned_behind_stalled_writes_are_put_down_to_cpu() {
+fn calls_abandoned_behind_stalled_writes_are_not_put_down_to_cpu() {
     let mut rig = Rig::new(1, Duration::ZERO);
     rig.send(call("key", None));
     rig.run(100);

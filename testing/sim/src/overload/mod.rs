@@ -405,6 +405,22 @@ fn cache_servers_that_are_all_taken_for_frozen_for_a_moment_fail_no_read() {
     rig.pages(&busy).assert_all_answered();
 }
 
+/// Each read takes a cache server as long as one of 60 MiB does with half a core.
+#[test]
+#[should_panic(expected = "a busy cache server is taken for frozen")]
+fn known_issue_large_reads_fail_if_each_keeps_a_cache_server_silent() {
+    let (mut rig, traffic) = (Rig::cold(NEAR), [Traffic("page", 2.0, 0..1 << 40)]);
+    let start = rig.offer(&traffic, 2 * SECOND).start;
+    rig.cluster.world.set_cost(|message| match message {
+        Message::Miss(Miss::Read { .. }) => 400 * MILLISECOND,
+        _ => MESSAGE_COST,
+    });
+    let busy = rig.offer(&traffic, 5 * SECOND);
+    rig.offer(&[], 30 * SECOND);
+    rig.finish(start);
+    assert_eq!(rig.pages(&busy).failed, 0, "a busy cache server is taken for frozen");
+}
+
 #[test]
 fn stalls_of_any_node_cause_no_refusal() {
     simulate(|round_trip| {

@@ -289,7 +289,7 @@ pub struct Tally {
     answered: Vec<Duration>,
     refused: Vec<Duration>,
     /// Any other status, or no response.
-    failed: usize,
+    pub failed: usize,
 }
 
 fn percentile(sorted: &[Duration], rank: usize) -> Duration {

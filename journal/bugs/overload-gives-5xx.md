@@ -1,0 +1,14 @@
+# An overload gave 5xx in place of 429
+
+**Found by** independent tests of overloads with the shipped client, which allows a first attempt 2 s.
+
+**Cause.** A call whose `Hence-Timeout` ended in its gateway's queue got 504, though only the overload had kept it from running. And a 429 that names no resource, such as `too_many_calls`, was counted in `failed_total`.
+
+**Fix.** Such a call gets 429, and earns seniority, if its lane has met a shortage since it came and no attempt or copy of it may have run. Every 429 counts in `shed_total`.
+A call that uses up the whole 30 s still gets 504, as documented.
+
+**Test.** `a_call_whose_time_ends_while_an_overload…`. In one run each of an overload of 20 functions, the 5xx fell from 1,762 to 363.
+
+**What stays.** A call that has been sent on gets 504 if its time ends there. The 363 are likely those, but were not traced.
+
+**Cost.** None.
