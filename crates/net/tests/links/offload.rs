@@ -186,8 +186,7 @@ fn a_link_is_cut_rather_than_queue_for_its_sender_without_bound() {
     let mut driver = Driver::new(Some(listener), None).unwrap();
     std::thread::spawn(move || driver.run(&mut Torrent));
     client.send(Invoke::Ping);
-    client.receive(4 * PATIENCE).unwrap();
-    while let Ok(message) = client.receive(4 * PATIENCE) {
-        assert!(matches!(message, Message::Invoke(Invoke::Ping)), "all were queued");
-    }
+    let mut received = std::iter::repeat_with(|| client.receive(4 * PATIENCE));
+    let end = received.find(|it| !matches!(it, Ok(Message::Invoke(Invoke::Ping)))).unwrap();
+    assert_ne!(end.expect_err("all were queued").kind(), std::io::ErrorKind::TimedOut);
 }
