@@ -34,7 +34,7 @@ const SUBMIT_AGAIN: Duration = Duration::from_millis(200);
 pub fn apply(edit: &ImportEdit, map: &mut Map) -> Result<(), String> {
     let (id, current) = (edit_id(edit), map.import.as_mut());
     match (edit, current) {
-        (ImportEdit::Begin { app, name, parts, .. }, current) => {
+        (ImportEdit::Begin { app, name, parts, follows, .. }, current) => {
             let Some(known) = map.apps.get(app) else {
                 return Err(format!("there is no app named {app}: `hence deploy` it first"));
             };
@@ -44,7 +44,11 @@ pub fn apply(edit: &ImportEdit, map: &mut Map) -> Result<(), String> {
                     let is_resumed = is_same && last.ends.len() == *parts as usize;
                     return if is_resumed { resume(last, known) } else { Err(in_the_way(last)) };
                 }
-                if !last.precedes(id) || (is_same && !name.is_empty() && last.phase != Phase::Aborted) {
+                let is_moot = match last.phase {
+                    Phase::Aborted => *follows != Some(last.id),
+                    _ => is_same && !name.is_empty(),
+                };
+                if !last.precedes(id) || is_moot {
                     return Ok(());
                 }
                 // A command tells a repeat by its lines, but only if both have one part.

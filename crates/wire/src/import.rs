@@ -121,7 +121,8 @@ pub struct Position {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ImportEdit {
     /// Does nothing if the same import is under way, or is done and has a name.
-    Begin { id: Time, app: Text, name: Text, parts: u32 },
+    /// Nor does it undo an abort that its sender had not seen: `follows` is the import that was over by the sender's map.
+    Begin { id: Time, app: Text, name: Text, parts: u32, follows: Option<Time> },
     /// Says that a part has no more lines.
     End { id: Time, part: u32, end: Position },
     /// It is refused once the import is committing.

@@ -221,7 +221,8 @@ fn controllers_whose_disks_fail_go_on_but_call_no_deploy_done() {
 #[test]
 fn controllers_whose_disks_fail_call_no_other_change_done() {
     let to = Box::new(Settings { receipt_life: ms(10_000), ..Settings::default() });
-    let begin = ImportEdit::Begin { id: Time(5_000), app: "app".into(), name: "".into(), parts: 1 };
+    let begin =
+        ImportEdit::Begin { id: Time(5_000), app: "app".into(), name: "".into(), parts: 1, follows: None };
     let scale = Edit::Scale { app: "app".into(), min: None, max: Some(0), idle: None };
     for edit in [Edit::Import(begin), Edit::Settings { from: Box::default(), to }, scale] {
         let mut machines = Machines::start(3, 3, 1);
@@ -239,7 +240,8 @@ fn controllers_whose_disks_fail_call_no_other_change_done() {
 fn an_import_gets_no_record_until_most_controllers_have_saved_the_decision() {
     let mut machines = Machines::start(3, 3, 1);
     let Some(Verdict::Saved(stamp)) = machines.write(0, 1) else { panic!("the ledger takes no write") };
-    let begin = ImportEdit::Begin { id: stamp.time(), app: "app".into(), name: "".into(), parts: 1 };
+    let begin =
+        ImportEdit::Begin { id: stamp.time(), app: "app".into(), name: "".into(), parts: 1, follows: None };
     machines.edit(0, Edit::Import(begin)).unwrap();
     machines.all[..2].iter().for_each(|it| it.controllers_copy.set_down(true));
     machines.world.set_filter(|sent| {

@@ -37,7 +37,9 @@ pub fn rewrite(registry: &Memory, change: impl FnOnce(&mut Import)) {
 fn no_two_imports_have_ids_in_one_millisecond() {
     let mut cluster = Cluster::start();
     cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
-    let begin = |id| ImportEdit::Begin { id: Time(id), app: "app".into(), name: "".into(), parts: 1 };
+    let follows = Some(Time(5_100));
+    let begin =
+        |id| ImportEdit::Begin { id: Time(id), app: "app".into(), name: "".into(), parts: 1, follows };
     let mut latest_after = |edit| {
         cluster.edit(0, Edit::Import(edit)).unwrap();
         cluster.registry.map().import.as_ref().unwrap().id
@@ -49,10 +51,29 @@ fn no_two_imports_have_ids_in_one_millisecond() {
 }
 
 #[test]
+fn a_late_edit_of_another_part_does_not_undo_an_abort() {
+    let mut cluster = Cluster::start();
+    cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
+    let begin =
+        |id, follows| ImportEdit::Begin { id, app: "app".into(), name: "it".into(), parts: 2, follows };
+    let mut phase_after = |edit| {
+        cluster.edit(0, Edit::Import(edit)).unwrap();
+        cluster.registry.map().import.unwrap().phase
+    };
+    let (first, second) = (Time(5_000), Time(6_000));
+    phase_after(begin(first, None));
+    phase_after(ImportEdit::Abort { id: first });
+    assert_eq!(phase_after(begin(second, None)), Phase::Aborted);
+    assert_eq!(phase_after(begin(second, Some(first))), Phase::Staging);
+}
+
+#[test]
 fn rule_360_the_next_import_keeps_how_the_last_one_ended() {
     let mut cluster = Cluster::start();
     cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
-    let begin = |id| Edit::Import(ImportEdit::Begin { id, app: "app".into(), name: "".into(), parts: 1 });
+    let begin = |id| {
+        Edit::Import(ImportEdit::Begin { id, app: "app".into(), name: "".into(), parts: 1, follows: None })
+    };
     let (id, end) = (Time(5_000), Position { batches: 1, hash: 1 });
     cluster.edit(0, begin(id)).unwrap();
     rewrite(&cluster.registry, |import| (import.phase, import.ends) = (Phase::Done(id), vec![Some(end)]));
@@ -68,7 +89,8 @@ fn rule_360_the_next_import_keeps_how_the_last_one_ended() {
 fn an_imports_record_is_not_sent_again_while_the_registry_is_down() {
     let mut cluster = Cluster::start();
     cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
-    let begin = ImportEdit::Begin { id: Time(5_000), app: "app".into(), name: "".into(), parts: 1 };
+    let begin =
+        ImportEdit::Begin { id: Time(5_000), app: "app".into(), name: "".into(), parts: 1, follows: None };
     cluster.edit(0, Edit::Import(begin)).unwrap();
     // The record waits for a heartbeat of the ledger's.
     let (host, uplink) = (cluster.world.add_host("reporter"), Uplink::new(cluster.identity(7), Role::Ledger));
@@ -103,7 +125,8 @@ fn rule_270_no_family_changes_under_an_import() {
     let allow_loss = vec!["x".into()];
     let change = Edit::Deploy { app: app.clone(), bundle, manifest, allow_loss: allow_loss.clone() };
     let from = cluster.edit(0, change).map(|_| cluster.registry.map().apps["app"].code).unwrap();
-    let begin = ImportEdit::Begin { id: Time(5_000), app: app.clone(), name: "".into(), parts: 1 };
+    let begin =
+        ImportEdit::Begin { id: Time(5_000), app: app.clone(), name: "".into(), parts: 1, follows: None };
     cluster.edit(0, Edit::Import(begin.clone())).unwrap();
     let roll_back = Edit::Rollback { app, from, allow_loss };
     assert_refused(cluster.edit(0, roll_back.clone()));

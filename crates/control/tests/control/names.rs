@@ -375,7 +375,8 @@ fn an_imports_copy_of_the_families_counts_towards_the_maps_bound() {
         |words: &[String]| (words.concat().into(), Declaration { kind: Kind::Counter, keep: u64::MAX });
     let families = words.chunks(4).map(family).collect();
     cluster.edit(0, deploy("many", Manifest { families, ..Manifest::default() })).unwrap();
-    let begin = ImportEdit::Begin { id: Time(5_000), app: "app".into(), name: "".into(), parts: 1 };
+    let begin =
+        ImportEdit::Begin { id: Time(5_000), app: "app".into(), name: "".into(), parts: 1, follows: None };
     let refusal = cluster.edit(0, Edit::Import(begin)).err();
     assert!(
         matches!(&refusal, Some(Declined::Invalid(why)) if why.contains("too little room")),
