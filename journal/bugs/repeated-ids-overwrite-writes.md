@@ -47,6 +47,7 @@ and the mutation that follows has the same bytes as one whose id is meant to be 
 - Keeping the counter's state between calls. That breaks isolation, and two executors would still repeat.
 
 A stored value that is not named as an id is not refused either, and a trial that breaks a limit counts only as far as it came.
+To refuse then would fail correct programs: a trial bills the memos that its call recalled, and the callees that it runs, to one limit. That gap could be closed by giving each its own, which has not been tried.
 
 **Tests.** `a_write_under_an_id_that_every_call_would_get_is_refused`, `so_it_is_however_the_id_reaches_the_write`, `such_an_id_is_not_left_for_a_later_call_to_write_under`, `an_id_from_a_counter_on_another_executor_is_refused`, and `other_changes_to_the_top_level_are_not_refused_and_apply_once`.
 
