@@ -11,3 +11,5 @@
 **Test.** `a_renewal_with_no_time_to_run_again_does_not_answer_from_what_has_expired`.
 
 **Cost.** Such a call gets 504, and its retry the answer.
+
+**Still open** after eight reruns, or after two if time is short. The run is then saved, as a function that outlasts its keys' lives would otherwise never end. Left to try: holding its keys for the length of a rerun.

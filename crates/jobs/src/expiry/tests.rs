@@ -324,3 +324,22 @@ fn an_expiry_from_before_keys_had_dates_is_fenced_held_and_cancelled_like_any_ot
     assert_eq!(data.sweep(Now::at(1000)), 1);
     assert!([data, repeated].iter().flat_map(|it| it.jobs.values()).all(BTreeMap::is_empty));
 }
+
+#[test]
+#[should_panic(expected = "cleared before its date")]
+fn known_issue_a_renewal_in_a_cluster_that_started_under_fast_clocks_clears_its_key() {
+    let mut data = Data::default();
+    data.call(Some(30_000), 0);
+    data.save_first(data.run(Some(930_000), Now { date: 900_000, ..Now::at(5000) }));
+    assert_eq!(data.adds, 1, "it is cleared before its date");
+}
+
+#[test]
+#[should_panic(expected = "it answers from what has expired")]
+fn known_issue_a_renewal_that_has_had_all_its_reruns_is_saved_though_its_key_expired_under_it() {
+    let (mut data, now) = (expiring_at_1000(), Now::at(1001));
+    let mut changes = data.late(Some(2000)).changes;
+    data.sweep(now);
+    let conclusion = changes.conclude(&data.read(changes.reading(), now), now, false);
+    assert!(!matches!(conclusion, Conclusion::Save(_)), "it answers from what has expired");
+}
