@@ -27,7 +27,8 @@
 | With 1 and 2 | 19 s | 333 |
 | With all, so starved that gateways lost their leases | 24 s | 619 |
 | With all, repeated to measure its CPU, which was 3.1 cores | 7 s | 0 |
+| 7bd50773, on a host whose load reached 370 | 17 s | 18 |
 
-**What stays.** No order helps if the cluster cannot serve each waiting client once in 15 s. Equal queries with no token still share one seniority.
+**What stays.** So the check still failed in two runs of three, and has not been run on cores of its own. No order helps if the cluster cannot serve each waiting client once in 15 s. Equal queries with no token still share one seniority.
 
 **Cost.** A function that sheds takes up to 16 MiB for refusals, up from 12, and 8 MiB for outcomes. First attempts get one turn in sixteen while retries are overdue.
