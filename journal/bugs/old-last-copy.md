@@ -11,6 +11,9 @@ Members that have all restarted refuse to go on from logs that end before it, ev
 
 At first the controllers heard through the sender thread, in the same turn as the verdicts. The test failed once in four runs, presumably as the leader was killed before that thread had run.
 
+An independent check cut all storage off from the controllers first, and the old copy passed. So gateways now report the writes that they have answered, whenever the controllers' frontier stands still
+(`controllers_that_do_not_hear_a_ledger_are_told_of_its_writes…`).
+
 **What is left, and why it cannot be mended.** Suppose that every store and controller has lost its memory too, or was cut off. Compare two runs. In one, the power fails everywhere as the copy is made, and two disks are lost. In the other, a write is saved first,
 and the third disk is then put back to the copy. A write is synced on the three members alone before its 200, so every disk is the same in both. The first run is two wiped nodes, which must be whole again unaided. So the second goes on too.
 
@@ -19,7 +22,7 @@ and the third disk is then put back to the copy. A write is synced on the three 
 - To sync a fourth disk before each 200 only moves the bound to four faults, and three machines have no fourth.
 
 A store whose disk has folded into those last 0.4 s could tell, if its manifest listed each ledger's last entry. Stores fold a few times a minute, so that would catch few, and was not built.
-The clients can tell: their tokens get `lost_history`. `known_issue_an_old_last_copy_that_nobody_has_passed_counts_as_whole` shows what is left.
+The clients can tell if the controllers have restarted: their tokens get `lost_history`. `known_issue_an_old_last_copy_that_nobody_has_passed_counts_as_whole` shows what is left.
 
 **Tests.** `a_last_copy_that_lacks_only_the_last_write_does_not_count_as_whole`, and `a_last_copy_is_old_if_anyone_has_heard_of_a_later_entry…`.
 

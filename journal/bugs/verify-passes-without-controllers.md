@@ -9,3 +9,5 @@
 **Tests.** `verify_tells_whether_another_zone_may_be_stopped`.
 
 **Cost.** One more option.
+
+The plain command is about copies, and scripts wait on it for a repair after two of five machines are lost. So it goes on passing with a minority down.

@@ -200,6 +200,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it is refused")]
+    fn known_issue_a_sound_view_from_before_very_many_starts_is_refused() {
+        let mut starts = restarted(2);
+        (3..3 + MAX_STARTS as u64).for_each(|id| starts.push(id));
+        assert!(starts.has_view(1, &write(10, 0)), "it is refused");
+    }
+
+    #[test]
     fn no_number_of_starts_makes_a_lost_view_good() {
         let mut starts = restarted(2);
         for id in 3..2 * MAX_STARTS as u64 {

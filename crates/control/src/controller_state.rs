@@ -199,7 +199,9 @@ impl ControllerState {
             return io.send(from, Control::Map(self.map.clone()).into());
         }
         self.has_forked |= heartbeat.report.has_forked() && hence_causal::rules::holds(72);
-        self.saved.join(&heartbeat.report.saved);
+        if role == Role::Store || heartbeat.era == self.map.ballot.era {
+            self.saved.join(&heartbeat.report.saved);
+        }
         let needs_latest =
             matches!(heartbeat.report.detail, Detail::AwaitsMap(version) if version <= self.map.version);
         if role == Role::Gateway {
@@ -250,7 +252,9 @@ impl ControllerState {
 
     /// Takes a heartbeat that it may not answer, as its map is not known to be chosen.
     pub fn overhear(&mut self, from: Peer, heartbeat: Heartbeat, now: Moment) {
-        self.saved.join(&heartbeat.report.saved);
+        if heartbeat.role == Role::Store {
+            self.saved.join(&heartbeat.report.saved);
+        }
         self.liveness.record(from, Heartbeat { map_version: 0, ..heartbeat }, now);
     }
 

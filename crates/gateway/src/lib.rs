@@ -38,6 +38,7 @@ mod secrets;
 mod sends;
 mod trace;
 mod window;
+mod witness;
 
 pub use call::{Call, Response, Served, Ticket};
 pub use credentials::internal_key;

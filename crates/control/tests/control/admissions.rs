@@ -280,3 +280,18 @@ fn three_storage_nodes_on_two_machines_are_no_witnesses() {
     machines.boot([3]);
     assert_eq!(machines.waits_for(0), None);
 }
+
+/// They do not know what they had cleared, so they grant nothing until a probe is saved and every ledger has passed it.
+#[test]
+#[should_panic(expected = "reads are refused")]
+fn known_issue_controllers_that_restart_while_a_ledger_has_no_leader_grant_no_lease() {
+    let mut machines = Machines::start(3, 1, 1);
+    machines.stop([2]);
+    machines.world.run_for(ms(2000));
+    assert!(machines.grant(0).is_some());
+    machines.stop([0]);
+    machines.boot([0]);
+    machines.release(0, "m2");
+    assert_eq!(machines.waits_for(0), None);
+    assert!(machines.grant(0).is_some(), "reads are refused");
+}

@@ -16,6 +16,8 @@ use hence_wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 pub const BARRIER: Time = Time(1000);
 /// A request with these arguments is never answered.
 pub const STUCK: &str = "\"stuck\"";
+/// One with these is saved by ledger 0, at [`BARRIER`].
+pub const SAVED: &str = "\"saved\"";
 /// One with these is answered with 15 MiB.
 pub const LARGE: &str = "\"large\"";
 
@@ -87,6 +89,8 @@ pub struct Controller {
     pub floor: Time,
     pub cleared: Time,
     pub demands: Vec<Demand>,
+    /// What the last heartbeat said that ledger 0 had saved.
+    pub saved: Time,
     pub gauges: BTreeMap<String, f64>,
     /// The connection of the last renewal.
     pub gateway: Option<Peer>,
@@ -107,6 +111,7 @@ impl Controller {
             floor: Time::ZERO,
             cleared: Time::ZERO,
             demands: Vec::new(),
+            saved: Time::ZERO,
             gauges: BTreeMap::new(),
             gateway: None,
             reports: Vec::new(),
@@ -120,6 +125,7 @@ impl Machine for Controller {
         match message {
             Message::Control(Control::Heartbeat(heartbeat)) => {
                 self.gauges.extend(heartbeat.report.gauges.iter().map(|(name, it)| (name.to_string(), *it)));
+                self.saved = heartbeat.report.saved.of(0);
                 if !self.withholds_map {
                     io.send(from, Control::Map(Arc::new(self.map.clone())).into());
                 }
@@ -275,9 +281,14 @@ impl Machine for Executor {
                 wait: Some(Wait { node: CULPRIT, resource: self.bottleneck, time }),
                 ..Stats::default()
             };
+            let mut token = request.token;
+            token.extend(
+                matches!(&outcome, Outcome::Returned(text) if &**text == SAVED)
+                    .then(|| hence_causal::Stamp::new(BARRIER, 0)),
+            );
             let answer = Answer {
                 outcome,
-                token: request.token,
+                token,
                 newest: Default::default(),
                 barrier,
                 time_left,

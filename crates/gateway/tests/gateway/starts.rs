@@ -7,6 +7,7 @@ use hence_follow::Identity;
 use hence_gateway::{Call, Gateway};
 
 use crate::rig::{MILLISECOND, Rig, call};
+use crate::stand_ins::{BARRIER, SAVED};
 
 fn token_of(start: StartId) -> String {
     let (mut starts, mut token) = (Starts::default(), String::new());
@@ -70,4 +71,18 @@ fn a_gateway_that_has_not_heard_the_date_starts_no_call() {
     rig.set(&[0, 1, 2], |controller| controller.withholds_date = false);
     rig.run(900);
     assert_eq!(rig.calls[early].status, Some(200));
+}
+
+#[test]
+fn controllers_that_do_not_hear_a_ledger_are_told_of_its_writes_until_the_next_start() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    rig.send(Call { arguments: SAVED, ..call("echo", None) });
+    rig.run(600);
+    rig.set(&[0, 1, 2], |controller| {
+        assert_eq!(controller.saved, BARRIER);
+        controller.map.starts.push(5);
+        controller.map.version += 1;
+    });
+    rig.run(1000);
+    rig.set(&[0, 1, 2], |controller| assert_eq!(controller.saved, hence_causal::Time::ZERO));
 }

@@ -326,6 +326,24 @@ fn restore_snapshot(fleet: &Fleet) {
 }
 
 #[test]
+#[should_panic(expected = "etcd on machine 2 answers `get")]
+fn known_issue_a_member_that_was_away_during_a_restore_stays_out() {
+    let fleet = Fleet::init("etcds", 3);
+    let path = |name| fleet.cluster.scratch.path().join(name);
+    let members = Vec::from_iter((0..3).map(|machine| fleet.start("etcd", machine)));
+    (0..3).for_each(|machine| drop(fleet.ask_etcd(machine, "put key old")));
+    fleet.ask_etcd(0, "snapshot save snapshot");
+    drop(members);
+    crate::identity::copy(&path("etcd-2"), &path("away"));
+    restore_snapshot(&fleet);
+    fleet.wipe("etcd-2");
+    std::fs::rename(path("away"), path("etcd-2")).unwrap();
+    let _members = Vec::from_iter((0..3).map(|machine| fleet.start("etcd", machine)));
+    fleet.ask_etcd(0, "put key new");
+    assert_eq!(fleet.ask_etcd(2, "get key --print-value-only"), "new");
+}
+
+#[test]
 fn a_restored_snapshot_whose_members_have_all_left_loses_no_write() {
     let fleet = Fleet::init("etcds", 3);
     let cluster = &fleet.cluster;

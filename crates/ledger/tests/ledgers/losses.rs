@@ -273,30 +273,43 @@ fn an_added_ledger_goes_on_from_its_disks_only_once_the_cutover_shows_that_they_
     }
 }
 
-#[test]
-fn a_cutover_from_after_a_restart_does_not_vouch_for_an_added_ledgers_last_disk() {
+/// So many of its disks go back, and the others are emptied.
+fn expect_an_added_ledger_to_wait(old: NodeId) {
     let mut script = Script::new(3, Tuning::default());
     script.edit(|map| map.grow_ledgers(2));
     script.await_next_epoch();
     script.wait(seconds(1));
-    let mut old = script.disk(0).clone();
-    let names = old.list().unwrap().into_iter().filter(|name| name.starts_with('1'));
-    let files = Vec::from_iter(names.map(|name| (old.read(&name, 0, usize::MAX).unwrap(), name)));
+    let mut files = Vec::new();
+    for mut disk in (0..old).map(|node| script.disk(node).clone()) {
+        let names = disk.list().unwrap().into_iter().filter(|name| name.starts_with('1'));
+        files.extend(names.map(|name| (disk.clone(), disk.read(&name, 0, usize::MAX).unwrap(), name)));
+    }
     script.wait(seconds(2));
     (0..3).for_each(|node| script.kill(node));
     script.registry.borrow_mut().closed = script.wall() - millis(500);
-    for (mut bytes, name) in files {
-        bytes.resize(old.read(&name, 0, usize::MAX).unwrap().len(), 0);
-        old.commit(&name, 0, &bytes).unwrap();
+    for (mut disk, mut bytes, name) in files {
+        bytes.resize(disk.read(&name, 0, usize::MAX).unwrap().len(), 0);
+        disk.commit(&name, 0, &bytes).unwrap();
     }
-    script.start(0);
-    (1..3).for_each(|node| bring_back(&mut script, node, Image::default()));
+    (0..old).for_each(|node| script.start(node));
+    (old..3).for_each(|node| bring_back(&mut script, node, Image::default()));
     let reports = script.registry.borrow().reports.clone().into_values();
     let cutover = reports.flat_map(|it| it.leading).find(|it| it.ledger == 0).unwrap().cutover;
     script.edit(|map| map.growths[0].cutover = cutover);
     script.wait(seconds(5));
-    assert_eq!(script.map().ledgers[1].number, 1);
+    assert_eq!(script.map().ledgers[1].number, 1, "it goes on");
     assert!(script.waiting_for().iter().any(|it| it.contains("its one remaining disk")));
+}
+
+#[test]
+fn a_cutover_from_after_a_restart_does_not_vouch_for_an_added_ledgers_last_disk() {
+    expect_an_added_ledger_to_wait(1);
+}
+
+#[test]
+#[should_panic(expected = "it goes on")]
+fn known_issue_two_old_copies_of_an_added_ledger_pass_if_its_cutover_is_late() {
+    expect_an_added_ledger_to_wait(2);
 }
 
 fn follow(script: &mut Script, epoch: u64, after: Time) -> Published {

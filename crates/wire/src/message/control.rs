@@ -183,7 +183,7 @@ pub struct Report {
     pub missing: Option<Box<Missing>>,
     /// A time that a store or a controller knows every ledger to have closed.
     pub closed: Time,
-    /// What a store has heard from the leaders.
+    /// What a store has heard from the leaders, or a gateway has answered.
     pub saved: LastSaved,
     pub detail: Detail,
 }
@@ -367,7 +367,7 @@ pub struct Pulse {
     pub closed: Time,
     /// The history that this is of: see [`hence_causal::Starts::latest_from_disks`].
     pub history: hence_causal::StartId,
-    /// What the controller, or any store, has heard from the leaders. Only a ledger node is told.
+    /// What the controller has heard from leaders, stores and gateways. Only a ledger node is told.
     pub saved: LastSaved,
 }
 
