@@ -27,6 +27,8 @@ The nodes that found the ledgers are new in both runs, and nothing that runs has
 - **The map's age.** Machines may join in any order and at any pace, and images can be restored within a minute.
 - **The backup.** It is named in the map, and so not in these images.
 
+A mark in the operator's folder, from which new nodes are set up, would help if that was copied after the founding. It has not been tried.
+
 Nothing is erased meanwhile. The first history's tokens get `lost_history`, and its nodes keep their files (`ledgers_that_are_founded_again_refuse_the_first_ones_tokens_and_stop_for_their_nodes`).
 
 **Tests.** `rule_71_nodes_that_were_never_members_do_not_found_a_ledger_again`, `rule_70_empty_nodes_do_not_found_a_ledger_while_three_others_are_silent`

@@ -10,7 +10,7 @@ The first try still took the key: the next grant found the lease running by the 
 **What is left.** If no clock shows the pause, the machine's state is just what it was an instant before, when it had to answer. Only a round trip that begins after the request has come can tell the two apart,
 and it would have to reach most controllers, for every read of the fleet. The other way is for barriers to wait for ever for a silent gateway. Neither was built. `known_issue_a_pause_that_no_clock_shows_leaves_the_lease_running` shows it.
 
-The first is coordination on every call, which the design exists to avoid. With the second, one dead gateway would stop all barriers.
+The first is coordination on every call, which the design exists to avoid. It is a price, and a setting could offer to pay it. With the second, one dead gateway would stop all barriers.
 
 A third way was built, and taken out again: a controller told a silent gateway that its lease had lapsed, and the gateway then dropped its leases and its running calls. It gained nothing. Where packets wait for the paused machine, so do the barrier's round
 and the new map: with both clocks stopped, four pauses showed no hidden post and took no revoked key, with the notice or without it. Where they are lost, so is the notice.

@@ -7,13 +7,13 @@
 **Cause.** Its snapshot lay between the last record on the images and their reservation. A sound token that saw the ledger idle has the same.
 
 **Fix.** Each closed time comes with the time of the ledger's last saved entry. A relay passes the newest of those to its caches with each frontier, and an executor puts its cache's in each answer.
-The token names that record, and is refused by a history that lacks it.
+The token names that record, and is refused by a history that lacks it. An independent check found that the next token forgot it if that call's cache was behind. It now keeps it (`a_token_names_the_newest_record…`).
 
 **Not taken.** To close only times that a synced batch has promised would need no new field. But an idle ledger would sync in every tick, ten times as often, and a lone write would wait behind that.
 If it promised further ahead, the next write would be stamped in the future, and be seen that much later.
 
 **What is left.** One record stands for all ledgers. If their images are of different moments, the newest may be kept while an earlier one of another ledger is lost. A time for each of up to 256 ledgers does not fit in 256 characters,
-and a digest of them could be checked only against a history of every ledger. Nor is a snapshot covered that is above its cache's frontier, as when the relay has stalled, or a token of an earlier release.
+and a digest of them could be checked only against a history of every ledger. That holds only for many ledgers: a few could each have a time. A cache's frontier could also be checked against every ledger's reservation. Neither has been tried. Nor is a snapshot covered that is above its cache's frontier, as when the relay has stalled, or a token of an earlier release.
 `known_issue_a_view_from_between_two_ledgers_images_passes` shows it.
 
 **Tests.** `a_token_from_just_after_the_images_is_refused_just_if_it_has_read_a_lost_write`, and `a_snapshot_within_a_reservation_of_the_images…`.

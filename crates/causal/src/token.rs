@@ -112,7 +112,8 @@ impl Signer {
         Ok(self.read_all(header)?.0)
     }
 
-    fn read_all(&self, header: &[u8]) -> Result<(Session, Stamp), BadToken> {
+    /// The same, with the newest record that any of them names.
+    pub fn read_all(&self, header: &[u8]) -> Result<(Session, Stamp), BadToken> {
         let (mut session, mut newest) = (Session::default(), Stamp::default());
         // Of parallel requests, the last to be answered need not have seen the most.
         let wanted = if crate::rules::holds(13) { usize::MAX } else { 1 };

@@ -326,8 +326,7 @@ fn restore_snapshot(fleet: &Fleet) {
 }
 
 #[test]
-#[should_panic(expected = "etcd on machine 2 answers `get")]
-fn known_issue_a_member_that_was_away_during_a_restore_stays_out() {
+fn a_member_that_was_away_during_a_restore_enters_again() {
     let fleet = Fleet::init("etcds", 3);
     let path = |name| fleet.cluster.scratch.path().join(name);
     let members = Vec::from_iter((0..3).map(|machine| fleet.start("etcd", machine)));

@@ -115,8 +115,10 @@ enum Other {
     Ahead,
     /// It waits with an older log.
     Behind,
-    /// Its disk is empty, or from the other side of a restore.
+    /// Its disk is empty.
     NoVoter,
+    /// Its disk is from the other side of a restore.
+    Foreign,
 }
 
 /// Whether fewer than a majority are running or would start before the member that has found these.
@@ -166,6 +168,8 @@ impl Restarted<'_> {
         let count = |kinds: &[Other]| found.iter().filter(|it| kinds.contains(it)).count();
         // Then it is for them to admit this one.
         let most_are_running = is_majority(count(&[Other::Running]), &found);
+        // They will serve without it, and it then enters as a newcomer. Its own etcd would never hear them.
+        let most_are_foreign = is_majority(count(&[Other::Foreign]), &found);
         let has_its_log = |it: &Other| matches!(it, Other::Running | Other::Ahead | Other::Behind);
         let others = self.others.iter().zip(&found).map(|(member, it)| (&member.host, has_its_log(it)));
         let is_safe_unaided = hence_control::outlasts_an_old_disk(others.chain([(&self.own.host, true)]));
@@ -193,12 +197,12 @@ impl Restarted<'_> {
             eprintln!("{}", WaitingVoter::of_etcd(self.own, absent.clone()));
         }
         state.absent = absent;
-        (state.absent.is_empty() && has_turn(&found)).then_some(without)
+        (state.absent.is_empty() && has_turn(&found) && !most_are_foreign).then_some(without)
     }
 
     fn ask(&self, member: &EtcdMember) -> Other {
         if let Some(cluster) = self.members.cluster_at(&member.peer_url()) {
-            return if cluster == self.log.cluster { Other::Running } else { Other::NoVoter };
+            return if cluster == self.log.cluster { Other::Running } else { Other::Foreign };
         }
         match member.ask(self.cluster, Command::Status) {
             None => Other::Silent,
@@ -206,6 +210,7 @@ impl Restarted<'_> {
                 let is_ahead = log.is_starting || (log.last, member) > (self.log.last, self.own);
                 if is_ahead { Other::Ahead } else { Other::Behind }
             }
+            Some(Reply::Waiting(Waiting { log: Some(_), .. })) => Other::Foreign,
             Some(_) => Other::NoVoter,
         }
     }
