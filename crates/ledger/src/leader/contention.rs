@@ -59,8 +59,11 @@ impl Contention {
             | Decision::OnceSaved(Verdict::Behind(_))
                 if attempt.terms.reserves =>
             {
-                self.lost(guard, key, back_by, now);
-                if let Decision::Accept = decision {
+                // If it is behind, those that it follows may be waiting still, and its turn would hold them up.
+                let is_current = matches!(decision, Decision::Accept);
+                let follows_none = attempt.link.is_none_or(|link| link.follows.is_none());
+                self.lost(guard, key, back_by.filter(|_| is_current || follows_none), now);
+                if is_current {
                     return Decision::OnceSaved(Verdict::NoReceipt);
                 }
             }

@@ -9,7 +9,7 @@ use hence_ledger::Tuning;
 use hence_simnet::Fate;
 use hence_wire::Message;
 use hence_wire::map::{App, CodeId, Declaration, Manifest, Scale};
-use hence_wire::message::append::{Attempt, Claim, Issued, Verdict};
+use hence_wire::message::append::{Attempt, Claim, Follows, Issued, Link, Verdict};
 use hence_wire::message::control::Control;
 use hence_wire::message::invoke::Outcome;
 use hence_wire::message::publish::{Publish, WINDOW_BYTES};
@@ -117,6 +117,23 @@ fn a_guarded_run_of_over_half_its_time_reserves_its_turn() {
             other => assert!(matches!(other, Verdict::NoReceipt), "{other:?}"),
         }
     }
+}
+
+#[test]
+fn a_reservation_does_not_hold_up_the_attempts_that_it_follows() {
+    let mut script = Script::new(3, Tuning::default());
+    for _ in 0..4 {
+        let mut slow = Attempt { guard: Some(7), only_asks: true, ..script.attempt(1) };
+        slow.terms.reserves = true;
+        slow.rerun_within = Some(millis(1500));
+        slow.link = Some(Link { run: 0, follows: Some(Follows { run: 5, unsaved: 1 }) });
+        assert!(matches!(script.ask(slow), Verdict::Behind(_)));
+        script.wait(millis(300));
+    }
+    let link = Some(Link { run: 5, follows: None });
+    let quick = Attempt { guard: Some(7), link, ..script.attempt(2) };
+    let verdict = script.ask(quick);
+    assert!(matches!(verdict, Verdict::Saved(_)), "{verdict:?}");
 }
 
 /// Sends the attempt of a run of 10 ms, and returns the view with which to run again if it loses.
