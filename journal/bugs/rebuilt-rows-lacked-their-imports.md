@@ -8,8 +8,8 @@
 
 **Fix.** A copy also takes the list from the rows that it reads. A restore believes a map that says an import was done before the cut, for backups of clusters that an earlier build restored. As it opens, a store also takes from the map the imports that it does not list.
 
-**What is left.** A restore needs no more: its new secret shuts out every token from before its cut. After an earlier release's repair, a token can be older than an import that the map has since forgotten, as it keeps 33. Its rows' provisional stamp still says when it began, and it counts from then. That release kept the time of its record nowhere else, so no store can know whether a token from in between saw it. An independent review pointed out a fix that has not been tried: give `token_too_old` to tokens from between that beginning and the next known import's. Any guess either undoes the import or skips a remove that should count.
+**Imports that the map has forgotten.** A restore needs no more: its new secret shuts out every token from before its cut. After an earlier release's repair, a token can be older than an import that the map has since forgotten, as it keeps 33. Its rows' provisional stamp still says when it began, and it counts from then. That release kept the time of its record nowhere else, so no store can know whether a token from in between saw it. Any guess either undoes the import or skips a remove that should count. An independent review pointed out that P41 allows a refusal. Stores now mark such a stamp as undated, and executors learn the time of the oldest import that the map has as done. A late write with an older token looks at the stamps, and gets `400 token_too_old` if it would cover an undated one. If its snapshot covers none, it is saved without that snapshot, as another replica may count the import from its beginning.
 
-**Test.** `a_named_import_is_still_done_after_two_restores`, `a_late_remove_spares_what_was_imported_after_a_repair_too`, `stores_that_an_earlier_release_repaired_learn…`.
+**Test.** `a_named_import_is_still_done_after_two_restores`, `a_late_remove_spares_what_was_imported_after_a_repair_too`, `stores_that_an_earlier_release_repaired_learn…`. The refusal is tested in parts, not on a cluster that the earlier release repaired: `an_import_whose_time_is_lost…`, `forgotten_imports_took_effect…` and `an_import_that_the_map_has_forgotten…`. The last was an expected failure that asked for the lost time, and now asks for an undated stamp.
 
-**Cost.** None.
+**Cost.** A late write with a token from before the last 33 imports reads its key first. It may be refused though it did see the undated import. Executors' directory has one more field.

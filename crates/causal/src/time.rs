@@ -46,6 +46,8 @@ impl Sub<Duration> for Time {
 pub type LedgerId = u16;
 
 const LEDGER_BITS: u32 = 12;
+/// In place of the ledger in the stamp of an import whose time is lost. Sets use the one above it.
+const UNDATED: LedgerId = Stamp::MAX_LEDGERS as LedgerId - 2;
 
 /// Names a record and places it in the one order that every replica folds by: time, then ledger.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -61,6 +63,17 @@ impl Stamp {
     pub fn new(time: Time, ledger: LedgerId) -> Stamp {
         assert!(time <= Time::MAX && usize::from(ledger) < Self::MAX_LEDGERS);
         Stamp(time.0 << LEDGER_BITS | u64::from(ledger))
+    }
+
+    /// Stands for the record of an import of which only the beginning is known.
+    pub fn undated_import(began: Time) -> Stamp {
+        Stamp::new(began, UNDATED)
+    }
+
+    /// Whether it is such a stamp, given that those imports were `over_by` then. A store that lists no later import
+    /// gives it as the rows have it, with the beginning in milliseconds.
+    pub fn is_undated_import(self, over_by: Time) -> bool {
+        self.ledger() == UNDATED || self.time().0 <= over_by.as_millis()
     }
 
     pub fn time(self) -> Time {

@@ -6,7 +6,7 @@
 //!
 //! A token may also have lost references, so that it cannot tell whether its client saw some records. If a remove, or a put to
 //! versions, meets one of those, it is **undecided**, and its request is refused. So is one that still lacks the inserts
-//! in its call's last run.
+//! in its call's last run, and one that meets an import whose time is lost, with a token from when that may have been loading.
 
 use hence_causal::{Time, View, rules};
 use hence_lattice::{Adds, Key, Op, Selector, Tag, Value, Write};
@@ -66,7 +66,9 @@ impl Work {
             && rules::holds(8);
         let maybe_seen = job.scope.maybe_seen;
         let mut is_undecided = maybe_seen > seen.snapshot();
-        if !is_old && !is_undecided {
+        let forgotten_by = run.imports_forgotten_by;
+        let may_predate_import = Time::ZERO < seen.snapshot() && seen.snapshot() < forgotten_by;
+        if !is_old && !is_undecided && !may_predate_import {
             return;
         }
         let name = (Tag::of(write.family, id), write.family, id.as_str());
@@ -87,6 +89,16 @@ impl Work {
             through = adds.seen_through(seen, snapshot);
             is_undecided &=
                 adds.stamps().iter().any(|&stamp| stamp.time() <= maybe_seen && !seen.contains(stamp));
+            // An import replaces its keys, so nothing in them is older.
+            if may_predate_import && let Some(&oldest) = adds.stamps().first() {
+                if oldest.time() <= through {
+                    is_undecided |= oldest.is_undated_import(forgotten_by);
+                } else if is_old || member.is_none() || seen.references().is_empty() {
+                    // The snapshot covers nothing here, but could on a replica that has lost the import's time.
+                    through = Time::ZERO;
+                    **seen = View::from_numbers(through, seen.numbers());
+                }
+            }
         } else if call.reruns.discount_run() {
             run.wants.add(call_id, want);
             if run.missing.last() != Some(&call_id) {

@@ -63,6 +63,16 @@ impl Import {
         [kept, &[EarlierImport { id: self.id, app, name, phase: self.phase, end }]].concat()
     }
 
+    /// A time by which the imports that are no longer remembered had taken effect. It is zero if there can be none.
+    pub fn forgotten_by(&self) -> Time {
+        if self.earlier.len() < MAX_EARLIER {
+            return Time::ZERO;
+        }
+        // An id may be from before the last import's record, as a command's edit may come late.
+        let mut phases = self.earlier.iter().map(|it| it.phase).chain([self.phase]);
+        phases.find_map(|it| if let Phase::Done(time) = it { Some(time) } else { None }).unwrap_or(self.id)
+    }
+
     /// The earlier imports into `app` that took effect, the newest first.
     pub fn done_before<'a>(&'a self, app: &'a str) -> impl Iterator<Item = &'a EarlierImport> {
         self.earlier.iter().rev().filter(move |it| it.app == app && matches!(it.phase, Phase::Done(_)))
@@ -127,4 +137,26 @@ pub enum ImportEdit {
     End { id: Time, part: u32, end: Position },
     /// It is refused once the import is committing.
     Abort { id: Time },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forgotten_imports_took_effect_before_the_first_that_is_remembered_to_have() {
+        let after = |count: u64, is_done: fn(u64) -> bool| {
+            let next = |last: Option<Import>, number| {
+                let (app, name, families, ends) = Default::default();
+                let phase = if is_done(number) { Phase::Done(Time(10 * number + 5)) } else { Phase::Aborted };
+                let earlier = last.as_ref().map(Import::history).unwrap_or_default();
+                Some(Import { id: Time(10 * number), app, name, families, ends, phase, earlier })
+            };
+            (1..=count).fold(None, next).unwrap().forgotten_by()
+        };
+        assert_eq!(after(32, |_| true), Time::ZERO);
+        assert_eq!(after(34, |_| true), Time(25));
+        assert_eq!(after(34, |number| number != 2), Time(35));
+        assert_eq!(after(34, |number| number == 1), Time(340));
+    }
 }

@@ -78,6 +78,16 @@ fn covered_by(function: &str, seen: View, age: Duration, settings: Settings, add
 
 /// What each remove covers, and after how many reads. `adds` are the member's inserts, which are not cached.
 fn removes(function: &str, seen: View, age: Duration, settings: Settings, adds: &Adds) -> (Vec<View>, usize) {
+    removes_under(Directory { settings, ..Directory::default() }, function, seen, age, adds)
+}
+
+fn removes_under(
+    directory: Directory,
+    function: &str,
+    seen: View,
+    age: Duration,
+    adds: &Adds,
+) -> (Vec<View>, usize) {
     let io = &mut Outbox::default();
     let mut executor = start(APP, Limits::default(), io);
     let view = View::at(token().snapshot() + age);
@@ -86,7 +96,6 @@ fn removes(function: &str, seen: View, age: Duration, settings: Settings, adds: 
     call.scope.now = Time::ZERO;
     executor.receive(CALLER, Invoke::Call(call).into(), io);
     executor.poll(io);
-    let directory = Directory { settings, ..Directory::default() };
     executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(directory)).into(), io);
     // By then it has stopped waiting for its cache to reach the snapshot.
     io.now = io.now + Duration::from_millis(25);
@@ -100,6 +109,7 @@ fn removes(function: &str, seen: View, age: Duration, settings: Settings, adds: 
                 id if id.starts_with("large") => Err(Unable::TooLarge),
                 id if id.starts_with("small") => Ok(Some(Value::Register(None))),
                 id if id.starts_with("heavy") => Ok(Some(heavy.clone())),
+                _ if function == "revise" => Ok(Some(versions(adds))),
                 _ => Ok(Some(Value::Set(Arc::new(Elements::one("eve", Some(adds.clone())))))),
             });
             let filled = Miss::Filled { id, values: values.collect(), timing: Default::default() };
@@ -111,6 +121,10 @@ fn removes(function: &str, seen: View, age: Duration, settings: Settings, adds: 
         panic!("it has sent {:?}", io.sent)
     };
     (returned.writes.iter().map(|write| write.op.seen().unwrap().clone()).collect(), reads)
+}
+
+fn versions(adds: &Adds) -> Value {
+    Value::Versions(adds.stamps().iter().map(|&stamp| (stamp, "1".into())).collect())
 }
 
 fn adds(millis: &[u64]) -> Adds {
@@ -186,7 +200,7 @@ fn attempt_with(header: &str, function: &str, adds: &Adds, io: &mut Outbox) -> (
     while executor.poll(io) == io.now {}
     let Some((server, Miss::Read { id, .. })) = io.misses.pop() else { panic!("nothing was read") };
     let value = match function {
-        "revise" => Value::Versions(adds.stamps().iter().map(|&stamp| (stamp, "1".into())).collect()),
+        "revise" => versions(adds),
         _ => Value::Set(Arc::new(Elements::one("eve", Some(adds.clone())))),
     };
     executor.receive(
@@ -326,4 +340,31 @@ fn a_remove_of_another_name_in_each_run_ends_undecided_after_heavy_reads() {
     let covered =
         covered_by("anyAfterHeavy", token(), Duration::from_secs(3600), Settings::default(), &adds(&[1100]));
     assert_eq!(covered, View::at(Time::MAX));
+}
+
+#[test]
+fn an_import_whose_time_is_lost_is_overruled_only_by_tokens_that_surely_saw_it() {
+    let at = |millis| View::at(Time::from_millis(millis));
+    let undated = Stamp::undated_import(Time::from_millis(1000));
+    let (as_stored, dated) = (Stamp::new(Time(1000), 0), Stamp::new(Time::from_millis(2000), 0));
+    for (stamp, token, expected) in [
+        (undated, 1000, undecided()),
+        (undated, 2999, undecided()),
+        (undated, 3000, at(3000)),
+        (undated, 999, at(0)),
+        (as_stored, 1500, undecided()),
+        (as_stored, 3000, at(3000)),
+        (as_stored, 0, at(0)),
+        // Another replica may have it undated.
+        (dated, 1500, at(0)),
+        (dated, 2500, at(2500)),
+    ] {
+        for function in ["unhide", "revise"] {
+            let directory =
+                Directory { imports_forgotten_by: Time::from_millis(3000), ..Directory::default() };
+            let (covered, _) =
+                removes_under(directory, function, at(token), Duration::from_secs(3600), &Adds::only(stamp));
+            assert_eq!(covered[0], expected, "{function} of {stamp:?} with a token from {token}");
+        }
+    }
 }

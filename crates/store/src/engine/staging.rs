@@ -138,7 +138,7 @@ impl Imports {
             Ok(at) => Stamp::new(self.0[at].1, 0),
             // An earlier release's repair has lost this import's time. It took effect after it began.
             Err(at) if at < self.0.len() && (FIRST_ID_MILLIS..PAGE_MICROS).contains(&time) => {
-                Stamp::new(Time::from_millis(time), 0)
+                Stamp::undated_import(Time::from_millis(time))
             }
             Err(_) => stamp,
         }
@@ -178,7 +178,7 @@ mod tests {
             [0, 1000, 2000].map(|it| Time::from_millis(1_800_000_000_000 + it));
         let mut imports = Imports::default();
         imports.extend([(listed, recorded)]);
-        assert_eq!(imports.resolve(Imports::provisional_stamp(forgotten)).time(), forgotten);
+        assert_eq!(imports.resolve(Imports::provisional_stamp(forgotten)), Stamp::undated_import(forgotten));
         for real in [Time(5), forgotten].map(|time| Stamp::new(time, 1)) {
             assert_eq!(imports.resolve(real), real);
         }

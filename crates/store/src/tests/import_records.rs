@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hence_causal::Time;
+use hence_causal::{Stamp, Time};
 use hence_lattice::{Family, Kind, Op, Write};
 use hence_wire::import::{Import, Phase};
 use hence_wire::map::Map;
@@ -169,16 +169,21 @@ fn commit_after_a_start(are_late: Option<bool>) {
 
 #[test]
 fn stores_that_an_earlier_release_repaired_learn_their_imports_from_the_map() {
-    start_with_no_imports_listed(true);
+    let (time, stamps) = start_with_no_imports_listed(true);
+    assert!(stamps.iter().all(|stamp| stamp.time() == time), "earlier tokens have seen it: {stamps:?}");
 }
 
 #[test]
-#[should_panic(expected = "earlier tokens have seen it")]
-fn known_issue_an_import_that_the_map_has_forgotten_stays_unknown_to_such_stores() {
-    start_with_no_imports_listed(false);
+fn an_import_that_the_map_has_forgotten_is_undated_in_such_stores() {
+    let (time, stamps) = start_with_no_imports_listed(false);
+    assert!(
+        stamps.iter().all(|stamp| stamp.is_undated_import(time)),
+        "earlier tokens have seen it: {stamps:?}"
+    );
 }
 
-fn start_with_no_imports_listed(is_in_the_map: bool) {
+/// Returns an import's time, and the stamp that each store gives its rows.
+fn start_with_no_imports_listed(is_in_the_map: bool) -> (Time, Vec<Stamp>) {
     let (mut cluster, id) = with_a_prepared_import();
     let time = append_import(&mut cluster, id);
     if is_in_the_map {
@@ -189,11 +194,7 @@ fn start_with_no_imports_listed(is_in_the_map: bool) {
         restart(&mut cluster, store, |disk| open(disk).commit(|it| it.imports = Imports::default()).unwrap());
     }
     cluster.world.run_for(seconds(1));
-    for (_, disk) in &cluster.stores {
-        assert_eq!(
-            open(&disk.fork()).version().imports.resolve(Imports::provisional_stamp(id)).time(),
-            time,
-            "earlier tokens have seen it"
-        );
-    }
+    let resolve =
+        |disk: &MemoryDisk| open(&disk.fork()).version().imports.resolve(Imports::provisional_stamp(id));
+    (time, cluster.stores.iter().map(|(_, disk)| resolve(disk)).collect())
 }
