@@ -12,4 +12,7 @@
 
 **Cost.** Such a call gets 504, and its retry the answer.
 
-**Still open** after eight reruns, or after two if time is short. The run is then saved, as a function that outlasts its keys' lives would otherwise never end. Left to try: holding its keys for the length of a rerun.
+**The second fix.** After eight reruns, or after two if time was short, the stale run was still saved. Now the call gets a 504, and no run is saved.
+Test: `a_renewal_whose_keys_expire_under_every_run_is_not_saved_from_a_stale_one`.
+
+**Its cost.** A function that never ends before the next of its keys expires is refused for as long as that lasts. Left to try: holding its keys for the length of a rerun.

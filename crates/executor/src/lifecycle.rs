@@ -245,6 +245,7 @@ impl Executor {
                 self.begin_attempt(id, attempt, io);
             }
             expiries::Next::Restart(token) => self.restart(id, &token, io.now()),
+            expiries::Next::GiveUp => self.refuse(id, Refusal::TimedOut, io),
         }
     }
 
