@@ -20,4 +20,9 @@ Numbering the requests in order was rejected. It would survive a date in the bod
 If several calls thus give one id, the step runs again, and only those jobs are named by their callees' arguments. To rename them at the commit was turned down, as their callees would have been told one id.
 It costs such a step a second run. Tests: the one above, now with a date among a callee's arguments, and `a_timers_run_has_the_same_cause_after_failed_tries…`.
 
-**Still open** for the very same request from several callees, since those may run at once on different executors and cannot count each other's.
+**The third fix.** That second run keeps its mutations on one thread, where the repeated requests share one count (`executor/src/gathering.rs`). They are the same, so any order gives the same set of keys.
+A callee that runs again gives its numbers back, and one that computes for long takes the whole step to the slow lane. It costs such a step its callees' affinity, and their running side by side.
+Test: `a_request_that_several_callees_send_keeps_its_keys…`.
+
+**Still open** if a number goes unused: its callee throws after it has sent, or runs again and does not send. Which number that is depends on the order, so such a step runs once more, and names those requests by their callees' arguments.
+To run the callees in turns would close the gaps, but would show each its siblings' writes.

@@ -17,7 +17,7 @@ use hence_wire::message::invoke::Outcome;
 use rand::Rng;
 
 use crate::claim;
-use crate::job::{Call, CallId, Job, JobId, Work};
+use crate::job::{CallId, Job, JobId, Work};
 
 impl Work {
     /// The one for a job that is running.
@@ -34,16 +34,13 @@ impl Work {
         arguments: Json,
         at: Option<u64>,
     ) -> Result<String, String> {
-        let Call { job, ref mut lineage, .. } = *self.calls.get_mut(&call).ok_or("the call is over")?;
+        let job = self.calls.get(&call).ok_or("the call is over")?.job;
+        let id = self.name_job(call, function, &arguments).unwrap_or_else(|| {
+            let mut random = [0; 16];
+            self.random.fill_bytes(&mut random);
+            uuid::Builder::from_random_bytes(random).into_uuid()
+        });
         let request = self.jobs.get(&job).ok_or("the request is over")?;
-        let id = match lineage {
-            Some(lineage) => lineage.name(function, &arguments),
-            None => {
-                let mut random = [0; 16];
-                self.random.fill_bytes(&mut random);
-                uuid::Builder::from_random_bytes(random).into_uuid()
-            }
-        };
         let task = Task { function: function.into(), arguments, user: request.scope.caller.user.clone() };
         let write = request.schedule(&self.job_writer(job), id, task, at);
         self.write(call, write).map(|()| id.to_string())

@@ -35,3 +35,28 @@ export const notifyAll = mutation({ access: "internal" }, async (ctx, origin: st
   ctx.schedule(notify, `${origin}/later`, { at: ctx.now() + 1 });
 });
 export const notifyAllSoon = mutation((ctx, origin: string) => ctx.schedule(notifyAll, origin));
+
+type Ping = { url: string; salt: number; spins: number; throws: boolean };
+
+export const ping = mutation(async (ctx, { url, spins, throws }: Ping) => {
+  await posts.get(ctx, ctx.uuid());
+  ctx.send({ url });
+  await posts.get(ctx, ctx.uuid());
+  if (throws) throw new Error("and so nothing is sent");
+  let sum = 0;
+  for (let i = 0; i < spins; i++) sum += i;
+  return sum;
+});
+
+export const pingAll = mutation({ access: "internal" }, async (ctx, url: string) => {
+  const order = [0, 1, 2, 3, 4].toSorted(() => Math.random() - 0.5);
+  const [isSlow, throws] = [url.endsWith("slow"), url.endsWith("throws")];
+  const calls = order.map((i) => {
+    const args = { url, salt: throws ? i : Math.random(), spins: isSlow && i === 0 ? 3e6 : 0, throws: throws && i === 0 };
+    return ctx.call(ping, args, { affinity: `${i}` });
+  });
+  await Promise.allSettled(calls);
+});
+export const pingAllSoon = mutation((ctx, origin: string) => {
+  for (const path of ["quick", "slow", "throws"]) ctx.schedule(pingAll, `${origin}/${path}`);
+});

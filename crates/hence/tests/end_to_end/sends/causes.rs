@@ -9,6 +9,15 @@ use crate::harness::{Cluster, eventually};
 
 #[test]
 fn a_job_that_runs_again_after_a_restore_sends_each_request_under_the_same_key() {
+    sends_the_same_after_a_restore("notifyAllSoon", 24);
+}
+
+#[test]
+fn a_request_that_several_callees_send_keeps_its_keys_though_their_arguments_or_order_change() {
+    sends_the_same_after_a_restore("pingAllSoon", 28);
+}
+
+fn sends_the_same_after_a_restore(function: &str, count: usize) {
     let (cluster, mut client) = serving("--storage 3");
     let mock = Mock::serve(|_, _| response(200, ""));
     let backup = cluster.backup_folder();
@@ -17,7 +26,7 @@ fn a_job_that_runs_again_after_a_restore_sends_each_request_under_the_same_key()
     cluster.run(&format!("backup start {}", backup.display()));
     cluster.run("jobs sends --pause");
     for _ in 0..2 {
-        client.call("notifyAllSoon", json!(mock.origin)).ok();
+        client.call(function, json!(mock.origin)).ok();
     }
     cluster.run("backup stop");
     let run_jobs = |cluster: &Cluster| {
@@ -26,7 +35,7 @@ fn a_job_that_runs_again_after_a_restore_sends_each_request_under_the_same_key()
             let requests = mock.requests.lock().unwrap();
             let sent =
                 requests.iter().map(|it| (it.headers()["idempotency-key"].clone(), it.uri().to_string()));
-            Some(BTreeMap::from_iter(sent)).filter(|it| it.len() == 24)
+            Some(BTreeMap::from_iter(sent)).filter(|it| it.len() == count)
         });
         cluster.run("down");
         mock.requests.lock().unwrap().clear();
