@@ -50,12 +50,8 @@ fn a_long_guarded_run_ends_only_once_beside_quick_ones() {
     let mut client = cluster.deploy(&cluster.write_app("app", app));
     cluster.run("scale app --min 3");
     cluster.wait_for_executors(3);
-    let is_long = |lookups: &u32| {
-        let began = std::time::Instant::now();
-        client.call("add", json!({"id": "other", "lookups": lookups})).ok();
-        began.elapsed().as_secs() >= 2
-    };
-    let lookups = [2000, 4000, 8000].into_iter().find(is_long).unwrap_or(16_000);
+    // Even at 0.1 ms for each, the run is well past the 0.6 s at which it first reserves.
+    let lookups = 16_000;
     let mut quick = client.stranger();
     let slow = std::thread::spawn(move || client.call("add", json!({"id": "ada", "lookups": lookups})).ok());
     let mut counts = Vec::new();
