@@ -12,7 +12,7 @@
 
 **Cost.** Such a call gets 504, and its retry the answer.
 
-**The second fix.** After eight reruns, or after two if time was short, the stale run was still saved. Now the call gets a 504, and no run is saved.
-Test: `a_renewal_whose_keys_expire_under_every_run_is_not_saved_from_a_stale_one`.
+**Still open** after eight reruns, or after two if time is short. The run is then saved, as a function that outlasts its keys' lives would otherwise never end. Left to try: holding its keys for the length of a rerun.
 
-**Its cost.** A function that never ends before the next of its keys expires is refused for as long as that lasts. Left to try: holding its keys for the length of a rerun.
+**What failed.** 88255a22 gave such a call a 504 and saved nothing, and was undone. An independent test renewed 900 keys that expire 15 ms apart. Some key expired under every run, so the call starved for 13 s and all were lost, where 828 had been kept.
+A fix must save the new dates even when it drops the run.

@@ -21,7 +21,7 @@ use rand::Rng;
 use crate::claim;
 use crate::job::{Call, CallId, Job, JobId, Stage, Work};
 
-/// A function with many keys may never end before the next of them expires. It is refused after so many.
+/// A function with many keys may never end before the next of them expires.
 const MAX_RERUNS: u8 = 8;
 /// So many are begun even if its time will run out, as its client's retry will then give the right answer.
 const SURE_RERUNS: u8 = 2;
@@ -77,8 +77,6 @@ pub enum Next {
     /// These are [preliminaries](Preliminaries), of which it waits for the first.
     SubmitFirst(Attempt, Vec<Attempt>),
     Restart(View),
-    /// Keys have expired under each of its runs, so none is saved.
-    GiveUp,
 }
 
 impl Job {
@@ -180,7 +178,7 @@ impl Work {
         };
         let may_run_again =
             job.expiries.reruns < if now + took < job.deadline { MAX_RERUNS } else { SURE_RERUNS };
-        let conclusion = changes.conclude(&dates, job.now());
+        let conclusion = changes.conclude(&dates, job.now(), may_run_again);
         let next = match conclusion {
             Conclusion::Save(Fenced { writes, fence }) => {
                 let own_writes = attempt.writes.len();
@@ -196,7 +194,6 @@ impl Work {
             _ if !job.scope.unsaved.is_empty() => {
                 return Some(Next::Restart(View::at(Time(attempt.view.ceiling().0 + 1))));
             }
-            Conclusion::RunAgain if !may_run_again => return Some(Next::GiveUp),
             Conclusion::RunAgain => {
                 job.expiries.reruns += 1;
                 return Some(Next::Restart(View::default()));

@@ -245,7 +245,6 @@ impl Executor {
                 self.begin_attempt(id, attempt, io);
             }
             expiries::Next::Restart(token) => self.restart(id, &token, io.now()),
-            expiries::Next::GiveUp => self.refuse(id, Refusal::TimedOut, io),
         }
     }
 

@@ -36,11 +36,6 @@ const EXPIRING: &str = "
       for (let i = 0; i < lookups; i++) await codes.get(ctx, ctx.uuid());
       return calls.get(ctx, id);
     });
-    export const renewAll = mutation(async (ctx, { ids }) => {
-      for (const id of ids) codes.clear(ctx, id, { at: ctx.now() + 600_000 });
-      for (let i = 0; i < 300; i++) await codes.get(ctx, ctx.uuid());
-      return codes.getMany(ctx, ids);
-    });
     export const reuseAll = mutation((ctx) => {
       for (let i = 0; i < 5000; i++) codes.clear(ctx, `${i}`), codes.put(ctx, `${i}`, 'new');
       return ctx.now();
@@ -189,21 +184,4 @@ fn a_renewal_with_no_time_to_run_again_does_not_answer_from_what_has_expired() {
     let headers = [("Idempotency-Key", "once"), ("Hence-Timeout", &timeout)];
     client.request("call/slowHit", &headers, arguments.to_string().as_bytes()).unwrap();
     assert_eq!(client.send("slowHit", "once", arguments).ok(), 1);
-}
-
-#[test]
-fn a_renewal_whose_keys_expire_under_every_run_is_not_saved_from_a_stale_one() {
-    let (_cluster, mut client) = serving();
-    client.call("open", json!({"from": 0, "first": now_ms()})).ok();
-    let all = json!({"ids": Vec::from_iter((0..1000).map(|id: u32| id.to_string()))});
-    let began = Instant::now();
-    let answer = loop {
-        let headers = [("Idempotency-Key", "once")];
-        let reply = client.request("call/renewAll", &headers, all.to_string().as_bytes()).unwrap();
-        if reply.status != 504 {
-            break reply.ok();
-        }
-        assert!(began.elapsed() < Duration::from_secs(60), "it is refused though no key is left to expire");
-    };
-    assert!(client.call("read", all).ok() == answer, "it answers from what has expired");
 }

@@ -140,8 +140,9 @@ impl Changes {
         self.reached = self.reached.max(time);
     }
 
-    /// Takes what its reading has given in a view with the snapshot `now.time`.
-    pub fn conclude(&mut self, dates: &[Dates], now: Now) -> Conclusion {
+    /// Takes what its reading has given in a view with the snapshot `now.time`. If the function may not
+    /// run again, its writes follow any expiry that it has missed.
+    pub fn conclude(&mut self, dates: &[Dates], now: Now, may_run_again: bool) -> Conclusion {
         assert_eq!(dates.len(), self.keys.len(), "a key's dates have not been read");
         for (change, dates) in self.keys.values_mut().zip(dates) {
             if self.reads == 0 {
@@ -155,7 +156,7 @@ impl Changes {
         self.reads += 1;
         let rows = Vec::from_iter(self.keys.iter().zip(dates));
         self.expire_first(&rows, now)
-            .or_else(|| self.is_stale.then_some(Conclusion::RunAgain))
+            .or_else(|| (self.is_stale && may_run_again).then_some(Conclusion::RunAgain))
             .or_else(|| self.await_missed_dates(&rows, now))
             .or_else(|| self.gain_time(&rows, now))
             .unwrap_or_else(|| Conclusion::Save(self.own_writes(&rows, now)))

@@ -66,7 +66,7 @@ impl Data {
     }
 
     fn conclude(&self, request: &mut Request, now: Now) -> Conclusion {
-        let mut conclusion = request.changes.conclude(&self.read(request.changes.reading(), now), now);
+        let mut conclusion = request.changes.conclude(&self.read(request.changes.reading(), now), now, true);
         if let Conclusion::Save(record) = &mut conclusion {
             record.writes.extend(request.writes.clone());
         }
@@ -332,4 +332,14 @@ fn known_issue_a_renewal_in_a_cluster_that_started_under_fast_clocks_clears_its_
     data.call(Some(30_000), 0);
     data.save_first(data.run(Some(930_000), Now { date: 900_000, ..Now::at(5000) }));
     assert_eq!(data.adds, 1, "it is cleared before its date");
+}
+
+#[test]
+#[should_panic(expected = "it answers from what has expired")]
+fn known_issue_a_renewal_that_has_had_all_its_reruns_is_saved_though_its_key_expired_under_it() {
+    let (mut data, now) = (expiring_at_1000(), Now::at(1001));
+    let mut changes = data.late(Some(2000)).changes;
+    data.sweep(now);
+    let conclusion = changes.conclude(&data.read(changes.reading(), now), now, false);
+    assert!(!matches!(conclusion, Conclusion::Save(_)), "it answers from what has expired");
 }
