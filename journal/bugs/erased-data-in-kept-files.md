@@ -1,8 +1,17 @@
 # Erased data outlasts its purge in three places
 
-**Open.** Found by an independent reading of the documents.
+**Partly fixed.** Found by an independent reading of the documents.
 
-**`kept` and `.damaged` files.** They are kept because they could not be read, and may be the last copy of confirmed writes. What cannot be read cannot be filtered, so the only purge is to remove the whole file. A timer would then destroy what an operator may be trying to get back, and losing such data ranks above this leak. So the operator removes them. See `known_issue_erased_data_stays_in_the_files…`.
+**`kept` and `.damaged` files** stayed whole until an operator removed them, as they may be the last copy of confirmed writes. An independent review pointed out that this holds for few of their bytes.
+
+- **A store now sifts a kept file** once it has no other link: it writes zeroes over each sound block, and each blob, that has no deleted id (`engine/kept.rs`). A filtered copy would have been simpler, but a sector that fails to read cannot be copied.
+- **A ledger empties a `.damaged` file** after a quarter of `--purge-after-s`, as a sound one would have been removed by then. Erasing only its sound frames would have left the older records in the tail of a reused segment.
+
+Tests: `store/src/tests/kept.rs`, `erased_data_leaves_the_files…` and `deleted_data_leaves_a_ledgers_damaged_file…`. The cost is one reading and writing of each kept file, and that a damaged log must be copied within six hours if it is to be studied.
+
+What is left is what may be the last copy, whose loss ranks above this leak. In a store, that is a block or an index that cannot be read, a folder with no manifest, and a block that has a deleted id beside others.
+That block could be written again without them, but if the files were then put back, those ids would pass for absent. In a ledger, it is the files of a log that lost its end, or that a recovery went on without.
+Files that an earlier release kept do not say why, and so stay whole. See `known_issue_erased_data_stays_in_a_block…`.
 
 **A job's arguments.** They are live data: the job must still run with them, or be retried. Nothing tells the platform that they are a copy of a key that has been erased. They are purged once the job has run or been discarded.
 

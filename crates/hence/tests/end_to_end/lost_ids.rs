@@ -408,16 +408,15 @@ fn a_repair_does_not_end_while_no_store_has_opened_its_folder() {
 }
 
 #[test]
-#[should_panic(expected = "a kept file has it")]
-fn known_issue_erased_data_stays_in_the_files_that_a_deletion_has_kept() {
+fn erased_data_leaves_the_files_that_a_deletion_has_kept() {
     let (cluster, mut client, folders) = with_trimmed_victim();
     lose_victim(&cluster, |folder| assert!(flip(folder, "value of victim") > 0));
     delete_lost(&cluster);
     client.write(json!([["register.delete", "sound"]]));
     eventually("it is purged", || {
-        find(&folders[0].join("rows-1"), "value of sound").is_empty().then_some(())
+        folders.iter().all(|folder| find(folder, "value of sound").is_empty()).then_some(())
     });
-    assert!(find(&folders[0], "value of sound").is_empty(), "a kept file has it");
+    assert!(folders.iter().all(|folder| !find(&folder.join("kept"), "walue of victim").is_empty()));
 }
 
 /// The ledgers hold their log for a backup that is away, and the import goes ahead without that.

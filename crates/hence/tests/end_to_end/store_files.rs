@@ -155,3 +155,23 @@ fn a_flipped_bit_on_each_of_three_stores_is_repaired_where_it_is() {
         assert!(!folder.join("rows-2").exists());
     }
 }
+
+#[test]
+fn deleted_data_leaves_a_ledgers_damaged_file_though_its_node_restarts() {
+    let (cluster, mut client) = Cluster::serving_with(&format!("{BRISK} --scrub-rest-s 1"));
+    let folder = store_folders(&cluster)[0].with_file_name("ledger");
+    client
+        .write(json!([["register.put", "a", "the rotten value"], ["register.put", "b", "the erased value"]]));
+    client.write(json!([["register.delete", "b"]]));
+    cluster.run("down");
+    assert!(flip(&folder, "the rotten value") > 0);
+    cluster.up("");
+    cluster.run(&format!("settings {PURGING}"));
+    let is_set_aside = |(path, _): &(PathBuf, usize)| path.extension().is_some_and(|it| it == "damaged");
+    let (path, _) =
+        eventually("it is set aside", || find(&folder, "the erased value").into_iter().find(is_set_aside));
+    cluster.run("down");
+    cluster.up("");
+    eventually("it is purged", || find(&folder, "the erased value").is_empty().then_some(()));
+    assert!(path.exists() && cluster.run("status").contains("has been damaged"));
+}

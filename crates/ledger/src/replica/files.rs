@@ -2,7 +2,8 @@
 //!
 //! A file that could not be read is never deleted or reused. It keeps its name, and so is read again, until all that it
 //! may hold has been copied. Only then is it **set aside**, under its name and `.damaged`, and reported until an
-//! operator removes it.
+//! operator removes it. Its data must go once it is deleted, so the file is emptied a while later, unless it may hold
+//! what the ledger has gone on without. A **mark**, an empty file beside it, says from when that while counts.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
@@ -10,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_causal::LedgerId;
+use hence_causal::{LedgerId, Time};
 use hence_wire::flow::Hop;
 use hence_wire::map::Epoch;
 use hence_wire::message::replicate::{Age, Batch, Receipt};
@@ -31,6 +32,7 @@ const LABEL: &str = "label";
 /// an emptied one (rule 103), for as long as it is blank to some ledger.
 pub const NEWCOMERS_NOTE: (&str, &[u8]) = ("new", b"This node joined its cluster with this folder.\n");
 const SET_ASIDE: &str = ".damaged";
+const COPIED: &str = ".copied-";
 /// As much as an audit reads at once. All other chores wait behind them.
 const FILES_AHEAD: usize = 8;
 /// The most that the ages of a ledger's receipts can take.
@@ -160,6 +162,10 @@ pub struct Files {
     unused: BTreeSet<Name>,
     /// The files that have been set aside, and the chores that do so.
     set_aside: BTreeMap<String, Ticket>,
+    /// Those of them that are to be emptied, each with the time in its mark, once it has one.
+    copied: BTreeMap<Name, Option<Time>>,
+    /// The ledgers whose files may hold what no other node has.
+    irreplaceable: BTreeSet<LedgerId>,
     /// Which mutations the disk had room for when it was last measured.
     pub room: Room,
 }
@@ -184,6 +190,10 @@ impl Files {
         let mut names: Vec<Name> = listing.iter().filter_map(|name| Name::parse(name)).collect();
         names.sort();
         let is_new = listing.iter().any(|name| name == NEWCOMERS_NOTE.0);
+        let parse_mark = |mark: &String| {
+            let (name, time) = mark.split_once(COPIED)?;
+            Some((Name::parse(name)?, Some(Time(time.parse().ok()?))))
+        };
         let mut files = Files {
             disk,
             label,
@@ -205,6 +215,8 @@ impl Files {
             to_keep: BTreeSet::new(),
             unused: BTreeSet::new(),
             set_aside: set_aside.map(|name| (name.clone(), Ticket(0))).collect(),
+            copied: listing.iter().filter_map(parse_mark).collect(),
+            irreplaceable: BTreeSet::new(),
             room: Room::Ample,
         };
         // With no other file, the label was the last write and may be torn.
@@ -348,9 +360,15 @@ impl Files {
         }
     }
 
-    /// Has `remove` set this file aside instead.
+    /// Has `remove` set this file aside instead, as it may be the last of its kind.
     pub fn keep(&mut self, name: Name) {
         self.to_keep.insert(name);
+        self.note_irreplaceable(name.ledger);
+    }
+
+    /// No file of this ledger that this process sets aside from now on will be emptied.
+    pub fn note_irreplaceable(&mut self, ledger: LedgerId) {
+        self.irreplaceable.insert(ledger);
     }
 
     /// Tells whether a file must be neither deleted nor reused.
@@ -515,10 +533,33 @@ impl Files {
                 let to = format!("{name}{SET_ASIDE}");
                 let ticket = self.queue(Chore::Rename { name: name.to_string(), to: to.clone() });
                 self.set_aside.insert(to, ticket);
+                self.copied.extend((!self.irreplaceable.contains(&ledger)).then_some((name, None)));
             } else {
                 self.remove(name);
             }
         }
+    }
+
+    /// Marks the files that have been copied and set aside, and empties those that have been so for `delay`.
+    pub fn empty_copied(&mut self, now: Time, delay: Duration) -> io::Result<()> {
+        for (name, marked) in self.copied.clone() {
+            let since = marked.unwrap_or(now);
+            let (file, mark) = (format!("{name}{SET_ASIDE}"), format!("{name}{COPIED}{}", since.0));
+            let empty = |name: &String| Chore::Put { name: name.clone(), bytes: Arc::default() };
+            if marked.is_none() {
+                self.queue(empty(&mark));
+                self.copied.insert(name, Some(since));
+            } else if since <= now - delay && self.set_aside.get(&file).is_none_or(|it| self.is_done(*it)) {
+                // An operator may have removed either.
+                if self.disk.list()?.contains(&file) {
+                    self.queue(empty(&file));
+                }
+                self.queue(empty(&mark));
+                self.queue(Chore::Remove { name: mark });
+                self.copied.remove(&name);
+            }
+        }
+        Ok(())
     }
 
     /// Forgets which of a ledger's files were damaged, before they are all loaded again.

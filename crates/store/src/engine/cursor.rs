@@ -149,7 +149,7 @@ impl Cursor {
             self.segment_number += 1;
             self.ahead = 0..0;
         }
-        let start = self.table.blocks_offset(self.segment_number);
+        let start = self.table.footer.blocks_offset(self.segment_number);
         if self.ahead.is_empty() {
             let (segment, first) = (&self.segment, self.ahead.start);
             let is_wanted = |block: &usize| {

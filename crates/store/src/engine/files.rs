@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use hence_lattice::spans::Spans;
 
 use super::{Fault, Result, Sizes};
 
@@ -65,8 +66,8 @@ pub trait Folder: Send + Sync {
     fn remove_set_aside(&self);
 
     /// Keeps for an operator, under this number, those of these files that exist, and any folder that was set aside.
-    /// They outlast their removal from here. It copies nothing, and may be repeated.
-    fn keep(&self, names: &[String], number: u64) -> Result<()>;
+    /// What they have in `spans` outlasts their removal from here. It copies nothing, and may be repeated.
+    fn keep(&self, names: &[String], spans: &Spans, number: u64) -> Result<()>;
 }
 
 impl dyn Folder {

@@ -24,6 +24,7 @@ mod files;
 mod handles;
 mod index;
 mod index_cache;
+mod kept;
 mod manifest;
 mod memory;
 pub mod pack;
@@ -297,7 +298,7 @@ impl Engine {
         }
         let names = files.iter().flat_map(|&number| [file_name(number), roster_name(number)]);
         let (names, folder) = (Vec::from_iter(names.chain([manifest::NAME.into()])), &self.shared.folder);
-        folder.with_ballast(|| folder.keep(&names, time.0))
+        folder.with_ballast(|| folder.keep(&names, spans, time.0))
     }
 
     /// Drops all that it has in `spans`, for a record at `time`, but [keeps](Engine::keep) the files. In the part that is

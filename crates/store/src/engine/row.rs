@@ -340,16 +340,18 @@ impl BlockDecoder {
             0 => Ok(Cell::Inline(value)),
             IS_TOMBSTONE => Ok(Cell::Tombstone),
             _ => {
-                let mut words = Packed(value);
-                let file = file(words.word()?).ok_or(Fault::Malformed)?;
-                Ok(Cell::Blob(Blob {
-                    file,
-                    offset: words.word()?,
-                    length: words.word()?,
-                    checksum: words.word()?,
-                }))
+                let [number, offset, length, checksum] = self.pointer()?.ok_or(Fault::Malformed)?;
+                Ok(Cell::Blob(Blob { file: file(number).ok_or(Fault::Malformed)?, offset, length, checksum }))
             }
         }
+    }
+
+    /// What [`BlockEncoder::push_pointer`] was given, if the current row holds a blob.
+    #[inline]
+    pub fn pointer(&self) -> Result<Option<[u64; 4]>> {
+        let mut words = Packed(&self.body[self.value.clone()]);
+        let read = || Ok([words.word()?, words.word()?, words.word()?, words.word()?]);
+        (self.flags & IS_BLOB != 0).then(read).transpose()
     }
 
     /// The current row's inline value, without a copy.

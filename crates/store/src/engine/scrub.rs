@@ -125,7 +125,7 @@ impl Step<'_> {
 
     fn segment(&mut self, number: usize, blobs: &mut Vec<PendingBlob>) -> Result<()> {
         let (table, name) = (self.table, self.table.file.name());
-        let (start, end) = (table.blocks_offset(number), table.footer.segments[number].extent.end);
+        let (start, end) = (table.footer.blocks_offset(number), table.footer.segments[number].extent.end);
         self.bytes += end - start;
         let bytes = self.read(&name, start..end)?;
         let part = |extent: Range<u64>| {

@@ -15,7 +15,7 @@ use super::rows::{NEVER, compact, exported, fold_into, get, hashes, open, put, w
 use crate::compaction::{self, Collector, Limits};
 use crate::engine::{Disk, Engine, Fault, MemoryDisk, Pass, RealDisk};
 
-fn files(folder: &Path) -> Vec<PathBuf> {
+pub fn files(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let mut files: Vec<_> =
         paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect();

@@ -16,6 +16,7 @@ mod garbage;
 mod import_records;
 mod importing;
 mod jobs;
+mod kept;
 mod lost_tables;
 mod model;
 mod queues;
