@@ -16,7 +16,7 @@ use crate::engine::Engine;
 use crate::id_values::{self, IdValue};
 use crate::quickjs::Draft;
 use crate::report::Report;
-use crate::trial::{Made, Trials, hash};
+use crate::trial::{Callees, Made, Trials, hash};
 use crate::{CallId, Host, Step, load};
 
 /// How many new calls must get an id, if there is time. One of few values, such as a shard's number, may recur by chance.
@@ -111,15 +111,22 @@ impl Check {
     }
 
     /// Its callees have been checked, so they run again only if something is amiss without them.
+    /// If they are then too much for one run, a [sample](crate::sample) of them does.
     fn find(&mut self, host: &mut dyn Host) -> Result<Finding, Step> {
-        if !self.changed.by_callee {
-            let found = self.run_trials(Carry::All, host)?;
-            if !self.trials.has_replayed || !matches!(found, Finding::InArguments | Finding::Refusal(_)) {
-                return Ok(found);
+        loop {
+            match self.run_trials(Carry::All, host)? {
+                Finding::InArguments | Finding::Refusal(_) if self.trials.has_replayed => {
+                    (self.trials.callees, self.trials.has_replayed) = (Callees::Run, false);
+                }
+                Finding::Harmless if !self.shares_seed && self.trials.lighten(&self.engine) => {
+                    if self.engine.vm.is_wrecked() {
+                        self.engine = load::twin(&self.engine).map_err(|_| Step::NoEngine)?;
+                    }
+                }
+                Finding::Nothing if self.trials.is_sampled() => return Ok(Finding::Harmless),
+                found => return Ok(found),
             }
         }
-        (self.trials.replay, self.trials.has_replayed) = Default::default();
-        self.run_trials(Carry::All, host)
     }
 
     fn run_trials(&mut self, carry: Carry, host: &mut dyn Host) -> Result<Finding, Step> {
@@ -129,6 +136,9 @@ impl Check {
         let first = trials.run(engine, &mut draft, Sharing::All, seed, host)?;
         if first.result.is_none() && trials.has_replayed {
             return Ok(Finding::InArguments);
+        }
+        if first.is_cut_short && trials.is_sampled() {
+            return Ok(Finding::Harmless);
         }
 
         if memos_share_seed {
@@ -152,6 +162,7 @@ impl Check {
             return Ok(Finding::Harmless);
         }
         if carry == Carry::All
+            && !(first.is_cut_short && next.is_cut_short)
             && (next.result.is_none() || next.ids.len() < first.ids.len())
             && replaced(&first, &next, false).is_empty()
         {

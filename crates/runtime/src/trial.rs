@@ -26,6 +26,7 @@ use crate::id_values::{self, IdValue};
 use crate::quickjs::{Breach, Draft, Usage};
 use crate::replay::Replay;
 use crate::running::{Current, Role};
+use crate::sample::Sample;
 use crate::{CallId, DecodedSlot, Host, MAX_CALL_DEPTH, MemoQuestion, Question, Recalled, Step, api};
 
 /// The callees that a request spread over many machines may have read more than one can hold.
@@ -33,6 +34,21 @@ const MAX_MISSES: u32 = 256;
 const MAX_FRESH_KEYS: usize = 1024;
 /// That of a nanoid.
 const MIN_RANDOM_ID_BYTES: usize = 21;
+/// A function is costly if its calls take over one part in so many of a call's CPU time.
+const COSTLY_SHARE: u32 = 8;
+/// Nobody is billed for the outcomes that stand in for others.
+const MAX_STAND_IN_BYTES: usize = 16 << 20;
+
+/// What a trial does with the callees that it begins.
+#[derive(Clone, Default)]
+pub enum Callees {
+    /// It runs only those whose outcomes were not kept.
+    #[default]
+    Replayed,
+    Run,
+    /// It also recalls all the memos that it can, and has twice a call's CPU time.
+    Sampled(Sample),
+}
 
 /// The trials of one call.
 pub struct Trials {
@@ -48,6 +64,9 @@ pub struct Trials {
     pub misses: u32,
     pub replay: Replay,
     pub has_replayed: bool,
+    pub callees: Callees,
+    /// If one has broken a limit, the functions that had most part in that.
+    pub costly: Option<TableSet<Text>>,
     /// That of the trials which stand for the call itself.
     pub seed: u64,
     /// What they have taken so far.
@@ -70,6 +89,8 @@ pub struct Made {
     /// The first result of each memo and argument.
     pub memos: Table<u64, u64>,
     pub result: Option<Json>,
+    /// It broke a limit.
+    pub is_cut_short: bool,
 }
 
 #[derive(Default)]
@@ -83,6 +104,49 @@ struct Notes {
     repeats_ids: bool,
     replay: Replay,
     has_replayed: bool,
+    treatment: Callees,
+    /// How the first call of each function ended, in a sample.
+    stand_ins: Table<Text, Outcome>,
+    stand_in_bytes: usize,
+    /// What each function's calls have taken, with their callees.
+    cpu: Table<Text, Duration>,
+}
+
+impl Notes {
+    /// The outcome of a callee that is not to be run.
+    fn replay(&mut self, function: &Text, arguments: &Json) -> Option<Outcome> {
+        let (outcome, mark) = match &self.treatment {
+            Callees::Run => return None,
+            Callees::Replayed => {
+                let replayed = self.replay.take(function, arguments)?;
+                self.has_replayed = true;
+                self.made.arguments.extend(id_values::parts(hash(function), arguments));
+                replayed
+            }
+            Callees::Sampled(sample) => {
+                let (replayed, stand_in) =
+                    (self.replay.take(function, arguments), self.stand_ins.get(function));
+                if !sample.leaves_out(function, stand_in.is_some()) {
+                    return None;
+                }
+                replayed.or_else(|| Some((stand_in?.clone(), self.mark)))?
+            }
+        };
+        self.mark = self.mark.max(mark);
+        Some(outcome)
+    }
+
+    fn note_run(&mut self, function: Text, outcome: Option<&Outcome>, cpu: Duration) {
+        if let (Callees::Sampled(_), Some(outcome)) = (&self.treatment, outcome)
+            && self.stand_in_bytes < MAX_STAND_IN_BYTES
+            && !self.stand_ins.contains_key(&function)
+        {
+            self.stand_in_bytes += outcome.weight();
+            self.stand_ins.insert(function.clone(), outcome.clone());
+        }
+        let total = self.cpu.entry(function).or_default();
+        *total = total.saturating_add(cpu);
+    }
 }
 
 pub fn hash(it: impl Hash) -> u64 {
@@ -92,6 +156,22 @@ pub fn hash(it: impl Hash) -> u64 {
 impl Trials {
     pub fn is_out_of_time(&self, engine: &Engine) -> bool {
         self.cpu > 4 * engine.app.limits.cpu
+    }
+
+    pub fn is_sampled(&self) -> bool {
+        matches!(self.callees, Callees::Sampled(_))
+    }
+
+    /// If one has been cut short, has the next do less. Returns whether that is worth a try.
+    pub fn lighten(&mut self, engine: &Engine) -> bool {
+        let Some(costly) = self.costly.take() else { return false };
+        if let Callees::Sampled(sample) = &mut self.callees {
+            return sample.spare(costly) && !self.is_out_of_time(engine);
+        }
+        let mut sample = Sample::default();
+        sample.spare(costly);
+        (self.callees, self.has_replayed, self.cpu) = (Callees::Sampled(sample), false, Duration::ZERO);
+        true
     }
 
     /// Runs one from the top level as `draft` has it, and leaves its changes there. All of them together have one slice.
@@ -106,7 +186,12 @@ impl Trials {
         let (vm, limits, notes) = (
             &engine.vm,
             &engine.app.limits,
-            RefCell::new(Notes { mark: self.mark, replay: self.replay.clone(), ..Notes::default() }),
+            RefCell::new(Notes {
+                mark: self.mark,
+                replay: self.replay.clone(),
+                treatment: self.callees.clone(),
+                ..Notes::default()
+            }),
         );
         if vm.is_wrecked() {
             return Ok(Made::default());
@@ -129,12 +214,11 @@ impl Trials {
         };
         let current = Current { id: self.call, serial: engine.running.issue_serial(), role: Role::default() };
         let (mut used, slice) = (Usage::default(), limits.slice);
+        let allowance = Usage { cpu: limits.cpu * (1 + u32::from(self.is_sampled())), ..limits.allowance() };
         engine.changes.sharing.set(sharing);
         let (outcome, breach) = engine.running.during(current, &mut host, || {
             let work = || run_call(engine, &notes, &self.function, &self.arguments, depth);
-            vm.at_date(self.date, || {
-                vm.in_draft(draft, || vm.run(engine, &mut used, limits.allowance(), slice, work))
-            })
+            vm.at_date(self.date, || vm.in_draft(draft, || vm.run(engine, &mut used, allowance, slice, work)))
         });
         engine.changes.sharing.set(Sharing::None);
         engine.broken_limit.take_complaint(vm);
@@ -153,12 +237,16 @@ impl Trials {
         if host.misses > 0 && !vm.is_wrecked() {
             return Err(Step::Waiting);
         }
-        let Notes { mut made, has_replayed, .. } = notes.take();
+        let Notes { mut made, has_replayed, cpu, .. } = notes.take();
+        if breach.is_some() {
+            let costly = cpu.into_iter().filter(|it| it.1 > limits.cpu / COSTLY_SHARE);
+            self.costly = Some(costly.map(|it| it.0).collect());
+        }
         self.has_replayed |= has_replayed;
         if let Some(json) = result.as_ref().filter(|_| depth == 0) {
             made.id_values.extend(id_values::in_result(&self.function, json));
         }
-        Ok(Made { result, ..made })
+        Ok(Made { result, is_cut_short: breach.is_some(), ..made })
     }
 }
 
@@ -188,18 +276,28 @@ fn run_call(
         }
         while ended.is_none() {
             let (callee, function, arguments) = callees.pop_front()?;
-            let replayed = notes.borrow_mut().replay.take(&function, &arguments);
-            if let Some((_, mark)) = replayed {
-                let mut notes = notes.borrow_mut();
-                (notes.has_replayed, notes.mark) = (true, notes.mark.max(mark));
-                notes.made.arguments.extend(id_values::parts(hash(&function), &arguments));
-            }
-            let outcome =
-                replayed.map(|it| it.0).or_else(|| run_call(engine, notes, &function, &arguments, depth + 1));
+            let replayed = notes.borrow_mut().replay(&function, &arguments);
+            let outcome = replayed.or_else(|| run_callee(engine, notes, function, &arguments, depth + 1));
             ended = outcome.map(|outcome| (callee, outcome));
         }
     }
     Some(Outcome::Threw("a limit has been broken".into()))
+}
+
+fn run_callee(
+    engine: &Engine,
+    notes: &RefCell<Notes>,
+    function: Text,
+    arguments: &str,
+    depth: u32,
+) -> Option<Outcome> {
+    let before = engine.vm.burned();
+    let outcome = run_call(engine, notes, &function, arguments, depth);
+    // The limit may be that of memory.
+    let cpu =
+        if engine.vm.has_broken_limit() { Duration::MAX } else { engine.vm.burned().saturating_sub(before) };
+    notes.borrow_mut().note_run(function, outcome.as_ref(), cpu);
+    outcome
 }
 
 struct TrialHost<'a> {
@@ -278,7 +376,11 @@ impl Host for TrialHost<'_> {
     }
 
     fn recall(&mut self, question: MemoQuestion, arguments: &[&str], found: &mut Recalled) {
-        self.real.recall(question, arguments, found);
+        let is_sampled = matches!(self.notes.borrow().treatment, Callees::Sampled(_));
+        self.real.recall(question, arguments, &mut |at, mut memo| {
+            memo.changes_top_level &= !is_sampled;
+            found(at, memo);
+        });
     }
 
     fn remember(&mut self, question: MemoQuestion, memo: hence_memo::Memo) {

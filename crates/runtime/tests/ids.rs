@@ -3,7 +3,7 @@
 mod support;
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hence_runtime::{Limits, Step};
 use hence_wire::message::invoke::Outcome;
@@ -407,6 +407,86 @@ fn a_job_may_have_what_a_call_gathered_at_the_top_level_but_no_counters_id() {
     };
     assert_eq!(scheduling("{ notes, order: 'o1' }"), "null");
     assert_refused(&scheduling("[ctx.uuid(), next()]"), "a job");
+}
+
+/// Each of its slow functions takes a fifth of a call's CPU time, or a two-hundredth for `brief`.
+#[allow(clippy::disallowed_methods, reason = "the work must suit this machine")]
+fn with_slow_callees(body: &str) -> App {
+    let spin = "const spin = (rounds) => { for (let n = 0; n < rounds; n++); };";
+    let mut timed = App::new(&format!("{spin} export const main = query(() => spin(1e5))"));
+    let time = |_| {
+        let began = Instant::now();
+        assert_eq!(timed.call("main", "{}"), "null");
+        began.elapsed().as_micros()
+    };
+    let per_ms = 100_000_000 / (0..30).map(time).min().unwrap();
+    let code = format!(
+        "import {{ next }} from 'node_modules/ids';
+         let made;
+         {spin}
+         const perMs = {per_ms}, work = () => spin(60 * perMs);
+         const often = async (count, step) => {{ for (let n = 0; n < count; n++) await step(n) }};
+         const kept = memo(() => (made ??= {{}}, work())), hold = () => new Uint8Array(80 << 20);
+         export const slow = query(work), brief = query(() => spin(1.5 * perMs)), large = query(() => hold().length);
+         export const chain = query((ctx, left) => (work(), left ? ctx.call(chain, left - 1) : 0));
+         export const putLarge = mutation((ctx, id) => registers.put(ctx, id, hold().length));
+         export const make = query(next), fresh = query((ctx) => ctx.uuid()), warm = query((ctx, n) => kept.get(ctx, n));
+         export const put = mutation((ctx, id) => registers.put(ctx, id, 1));
+         export const main = mutation(async (ctx) => {{ const toil = () => often(8, () => ctx.call(slow)); {body} }})"
+    );
+    let limits = Limits { cpu: Duration::from_millis(300), ..Limits::default() };
+    App::load(&with_modules(&code, &[("node_modules/ids", COUNTER)]), limits)
+}
+
+#[test]
+fn a_counters_id_is_refused_if_the_callees_are_too_much_for_one_run() {
+    for body in [
+        "await toil(); registers.put(ctx, next(), 1)",
+        "await toil(); await ctx.call(put, next())",
+        "await toil(); registers.put(ctx, await ctx.call(make), 1)",
+        "const id = await ctx.call(make); await toil(); registers.put(ctx, id, 1)",
+        "await often(500, () => ctx.call(brief, 'x'.repeat(999))); registers.put(ctx, next(), 1)",
+        "const held = hold(); await ctx.call(large); registers.put(ctx, next(), held.length)",
+        "await ctx.call(chain, 16); registers.put(ctx, next(), 1)",
+    ] {
+        assert_refused(&with_slow_callees(body).call("main", "{}"), body);
+    }
+}
+
+#[test]
+fn so_it_is_if_the_memos_are() {
+    let mut app =
+        with_slow_callees("await often(16, (n) => kept.get(ctx, n)); registers.put(ctx, next(), 1)");
+    (0..16).for_each(|n| assert_eq!(app.call("warm", &n.to_string()), "null"));
+    assert_refused(&app.call("main", "{}"), "recalled memos");
+}
+
+#[test]
+fn such_callees_get_no_other_use_of_a_counter_refused() {
+    for body in [
+        "await often(8, () => ctx.call(slow, next())); registers.put(ctx, 'last', 1)",
+        "await toil(); maps.put(ctx, await ctx.call(fresh), next(), 1)",
+        "await toil(); await ctx.call(put, await ctx.call(fresh) + await ctx.call(make))",
+    ] {
+        assert_eq!(with_slow_callees(body).call("main", "{}"), "null", "{body}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "out of reach")]
+fn known_issue_a_counters_id_in_a_callee_that_fits_in_no_check_is_not_refused() {
+    let mut app =
+        with_slow_callees("const held = hold(); await ctx.call(putLarge, next()); return held.length");
+    assert_refused(&app.call("main", "{}"), "out of reach");
+}
+
+#[test]
+#[should_panic(expected = "taken for a label")]
+fn known_issue_a_stored_id_that_is_not_named_as_one_is_not_refused() {
+    let code = "export const open = mutation((ctx, user) => registers.put(ctx, user, { cart: next() }));
+        export const add = mutation(async (ctx, user) => sets.add(ctx, (await registers.get(ctx, user)).cart, 'tea'))";
+    let mut app = with_ids(COUNTER, code);
+    assert_ne!(["open", "add"].map(|it| app.call(it, r#""ada""#)), ["null"; 2], "taken for a label");
 }
 
 #[test]
