@@ -254,3 +254,25 @@ fn a_deep_page_asks_for_no_more_than_one_read_may_hold() {
     }
     assert!(app.host.largest_list <= 32 << 20, "{}", app.host.largest_list);
 }
+
+#[test]
+fn a_page_may_end_in_a_long_tie_without_reading_it_all_but_not_begin_there() {
+    let fill = "export const more = mutation((ctx, [ids, round]) => {
+        for (let n = 0; n < 2000; n++) long.append(ctx, `${n % ids}`, { at: 7, n, round, text: 'x'.repeat(3500) });
+    })";
+    let limits = Limits { cpu: Duration::from_secs(60), ..Limits::default() };
+    for ids in [1, 100] {
+        let mut app = App::load(&support::bundle(&format!("{APP} {fill}")), limits);
+        let two_pages = |app: &mut App| {
+            let first = merge(app, ids, 20, json!({ "by": "at" }));
+            assert_eq!(first[19]["at"], 7, "{first}");
+            merge(app, ids, 20, json!({ "by": "at", "below": first[19] }))
+        };
+        app.call("more", &json!([ids, 0]).to_string());
+        assert_eq!(two_pages(&mut app)[19]["at"], 7);
+        (1..6).for_each(|round| drop(app.call("more", &json!([ids, round]).to_string())));
+        let refused = two_pages(&mut app);
+        assert!(app.host.largest_list <= 12 << 20, "{}", app.host.largest_list);
+        assert!(refused.as_str().is_some_and(|it| it.contains("tie with `below`")));
+    }
+}

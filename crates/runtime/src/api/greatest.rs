@@ -148,6 +148,11 @@ impl Greatest {
         Ranked { prefix: kept.prefix, text, json }
     }
 
+    /// It is empty for a plain string that is ranked by itself.
+    pub fn json(&self, kept: &Kept) -> &str {
+        self.ranked(kept).json
+    }
+
     #[inline]
     fn is_above(&self, kept: &Kept, entry: Ranked) -> bool {
         kept.prefix > entry.prefix || kept.prefix == entry.prefix && self.ranked(kept) > entry
