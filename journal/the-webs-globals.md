@@ -55,4 +55,4 @@ A cluster with one executor, and its client, on two cores of a busy host; 4 s ea
 | `url.pathname = "\t\\"` | `//` | `/` |
 
 The first two were faults of the `url` crate. So the parser is now Ada, which is Node's own, though it is C++ and the program then needs `libstdc++`. With it, seeds 1 to 11 differ from Node 20 in three ways: the third and fourth rows, and a
-space at the end of a `mailto:` path, which Ada escapes. As we read the standard, Ada is right in each, and the test leaves them out. What loading the library adds to an executor's start was not measured by itself.
+space at the end of a `mailto:` path, which Ada escapes. Node 26.10 answers as Ada does in all three, so they are Node 20's faults, and the test leaves them out. What loading the library adds to an executor's start was not measured by itself.

@@ -46,9 +46,16 @@ and the mutation that follows has the same bytes as one whose id is meant to be 
 - Remembering such numbers in tokens or gateways, and refusing writes under them. A page that numbers its rows would then get writes to product 1 refused, and a saved 422 would depend on other calls.
 - Keeping the counter's state between calls. That breaks isolation, and two executors would still repeat.
 
-A stored value that is not named as an id is not refused either, and a trial that breaks a limit counts only as far as it came.
-To refuse then would fail correct programs: a trial bills the memos that its call recalled, and the callees that it runs, to one limit. That gap could be closed by giving each its own, which has not been tried.
+A stored value that is not named as an id is not refused either. That was tried, and undone as it refused correct programs: `{ cart: "o1" }` has the same form as `{ label: "line1" }`, from a counter that numbers one call's items.
+Only the later call that writes under it shows the difference, and it reads bytes that a constant would have left too.
 
-**Tests.** `a_write_under_an_id_that_every_call_would_get_is_refused`, `so_it_is_however_the_id_reaches_the_write`, `such_an_id_is_not_left_for_a_later_call_to_write_under`, `an_id_from_a_counter_on_another_executor_is_refused`, and `other_changes_to_the_top_level_are_not_refused_and_apply_once`.
+**Trials that break a limit.** A trial bills its callees, and the memos that its call only recalled, to one limit. So after 1 s of them it stopped, and an id that came later passed.
+To refuse every such call was rejected on paper: it would fail each bulk request that uses zod or nanoid. The trials are now repeated with a sample (`sample.rs`).
+A function that was costly runs once, or if need be not at all, and its other calls get outcomes that are known. Cheap ones all run, as one may give an id's random part.
+On a local cluster six forms with 2 to 3 s of callees had all got 200 and now get 422, in 10 to 15 s. Five correct ones still get 200, no later than before.
+An id is still missed if only a call that the sample leaves out makes it or writes under it: a later call of a costly function, a recalled memo, or a callee that does not fit beside its caller.
+And a correct id can be refused if it has a counter's value, and its only random part is from such a call.
+
+**Tests.** `a_write_under_an_id_that_every_call_would_get_is_refused`, `so_it_is_however_the_id_reaches_the_write`, `such_an_id_is_not_left_for_a_later_call_to_write_under`, `an_id_from_a_counter_on_another_executor_is_refused`, `a_counters_id_is_refused_if_the_callees_are_too_much_for_one_run`, and `other_changes_to_the_top_level_are_not_refused_and_apply_once`.
 
 **Cost.** Such a mutation's JavaScript runs three or four times, which includes any with a zod schema that the top level has not used. Others pay for a few look-ups in empty sets. A counter that numbers one call's own writes now needs the option.
