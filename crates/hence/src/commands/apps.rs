@@ -42,7 +42,7 @@ impl Deploy {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         let (app, purpose) =
             (app_in(&self.folder)?, Purpose::Serving { allow_loss: self.consent.families() });
-        deploy(cluster, &app, hence_bundler::bundle(&self.folder)?, purpose).map(print)
+        deploy(cluster, &app, super::bundle::bundle(&self.folder)?, purpose).map(print)
     }
 }
 

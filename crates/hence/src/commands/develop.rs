@@ -88,7 +88,7 @@ impl Dev {
             let is_saved = sources != deployed;
             if is_saved || failed_at.is_some_and(|then| then.elapsed() > RETRY_AFTER) {
                 (deployed, failed_at) = (sources, None);
-                let outcome = hence_bundler::bundle(&self.folder).map_err(Into::into).and_then(|code| {
+                let outcome = super::bundle::bundle(&self.folder).and_then(|code| {
                     imported = files_of(&code.0, &self.folder);
                     deploy(cluster, app, code, Purpose::Developing).inspect_err(|error| {
                         let is_refused = matches!(error.downcast_ref(), Some(Declined::Invalid(_)));

@@ -5,6 +5,7 @@ mod apps;
 mod auth;
 mod backup;
 mod bench;
+mod bundle;
 mod call;
 mod delete;
 mod develop;
@@ -110,6 +111,7 @@ enum Command {
     Etcd(etcd::Etcd),
     Join(machines::Join),
     Executor(crate::node::Executor),
+    Bundle(bundle::Bundle),
 }
 
 impl Hence {
@@ -153,6 +155,7 @@ impl Hence {
             Command::Etcd(etcd) => etcd.run(&cluster()?),
             Command::Join(join) => join.run(&cluster()?),
             Command::Executor(executor) => executor.run(&cluster()?),
+            Command::Bundle(bundle) => bundle.run(),
         }
     }
 }

@@ -330,10 +330,10 @@ fn dev_deploys_a_save_from_while_the_cluster_was_down() {
 }
 
 #[test]
-#[should_panic(expected = "it crashed")]
-fn known_issue_a_deploy_crashes_on_source_that_is_millions_deep() {
+fn a_deploy_refuses_source_that_is_millions_deep() {
     let (cluster, _) = Cluster::serving();
     let folder = cluster.write_app("deep", &"[".repeat(8 << 20));
-    let status = cluster.command(&format!("deploy {}", folder.display())).output().unwrap().status;
-    assert_eq!(status.code(), Some(1), "it crashed");
+    let output = cluster.command(&format!("deploy {}", folder.display())).output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "it crashed");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("nested too deeply"));
 }
