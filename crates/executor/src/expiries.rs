@@ -2,12 +2,11 @@
 //! `hence_jobs::expiry` has the design.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use hence_causal::{Time, View};
 use hence_jobs::Hidden;
 use hence_jobs::expiry::{
-    Batch, Changes, Conclusion, Dates, FRESH, Fenced, OUTRUN, RECORDS_IN_TURN, Reading,
+    Batch, Changes, Conclusion, Dates, FRESH, Fenced, OUTRUN, RECORDS_IN_TURN, Reading, StaleRuns,
 };
 use hence_lattice::{Op, Part, Selector, Write};
 use hence_runtime::{Host, Question};
@@ -21,17 +20,12 @@ use rand::Rng;
 use crate::claim;
 use crate::job::{Call, CallId, Job, JobId, Stage, Work};
 
-/// A function with many keys may never end before the next of them expires.
-const MAX_RERUNS: u8 = 8;
-/// So many are begun even if its time will run out, as its client's retry will then give the right answer.
-const SURE_RERUNS: u8 = 2;
-
 /// What a job keeps from one view to the next.
 #[derive(Default)]
 pub struct Progress {
     /// It waits for a later view, in which only the dates are read again.
     set_aside: Option<Box<Unfinished>>,
-    reruns: u8,
+    stale_runs: StaleRuns,
 }
 
 impl Progress {
@@ -50,14 +44,12 @@ pub struct Unfinished {
 
 enum Clears {
     Batch(Batch),
-    /// With how long its function took.
-    Request(Changes, Duration),
+    Request(Changes),
 }
 
 /// What is needed to take an attempt back if it misses its fence.
 pub struct AtFence {
     changes: Changes,
-    took: Duration,
     own_writes: usize,
     /// Its function was slow, and the dates have not been read since.
     pub is_likely_missed: bool,
@@ -95,11 +87,11 @@ impl Job {
         let (Some(at_fence), Some(sent)) = (self.run.at_fence.take(), self.submission()) else {
             return self.after_preliminary(&View::at(time)).unwrap_or(Next::Restart(View::at(time)));
         };
-        let AtFence { mut changes, took, own_writes, .. } = *at_fence;
+        let AtFence { mut changes, own_writes, .. } = *at_fence;
         changes.miss_fence(time);
         let mut attempt = Attempt { link: None, view: view.clone(), ..Attempt::clone(&sent.attempt) };
         attempt.writes.truncate(own_writes);
-        let clears = Clears::Request(changes, took);
+        let clears = Clears::Request(changes);
         self.expiries.set_aside = Some(Box::new(Unfinished { attempt, clears, reading: None }));
         Next::Restart(view)
     }
@@ -109,19 +101,19 @@ impl Work {
     /// Takes the attempt of a run that has ended.
     pub(crate) fn change_dates(&mut self, id: JobId, mut attempt: Attempt, now: Moment) -> Next {
         match self.clears(id, &mut attempt.writes, now) {
-            Some(clears) => self
-                .finish_attempt(id, Unfinished { attempt, clears, reading: None }, now)
-                .unwrap_or(Next::Wait),
+            Some(clears) => {
+                self.finish_attempt(id, Unfinished { attempt, clears, reading: None }).unwrap_or(Next::Wait)
+            }
             None => Next::Submit(attempt),
         }
     }
 
     /// Goes on with the attempt for which this call has been reading, if it is no function's.
-    pub(crate) fn resume_attempt(&mut self, call: CallId, now: Moment) -> Option<(JobId, Next)> {
+    pub(crate) fn resume_attempt(&mut self, call: CallId) -> Option<(JobId, Next)> {
         let id = self.calls.get(&call)?.job;
         let unfinished = self.jobs.get_mut(&id)?.run.unfinished.take()?;
         self.calls.remove(&call);
-        Some((id, self.finish_attempt(id, *unfinished, now).unwrap_or(Next::Wait)))
+        Some((id, self.finish_attempt(id, *unfinished).unwrap_or(Next::Wait)))
     }
 
     /// Goes on with the attempt that a job has set aside, if any, now that it has its new view.
@@ -134,12 +126,12 @@ impl Work {
         let job = self.jobs.get_mut(&id)?;
         // Else others with its guard have come between.
         let mut unfinished = job.expiries.set_aside.take().filter(|_| job.scope.unsaved.is_empty())?;
-        if let Clears::Request(changes, _) = &mut unfinished.clears {
+        if let Clears::Request(changes) = &mut unfinished.clears {
             changes.hear(job.scope.view.ceiling());
         }
         job.scope.now = job.dated.0 + now.since(job.dated.1);
         (job.stage, job.since, job.run.manifest) = (Stage::Running, now, Some(manifest.clone()));
-        Some(self.finish_attempt(id, *unfinished, now).unwrap_or(Next::Wait))
+        Some(self.finish_attempt(id, *unfinished).unwrap_or(Next::Wait))
     }
 
     fn clears(&self, id: JobId, writes: &mut Vec<Write>, now: Moment) -> Option<Clears> {
@@ -155,17 +147,26 @@ impl Work {
         let may_clear = writes.iter().any(|write| matches!(write.op, Op::Clear))
             || self.job_writer(id).count_scheduled(writes) > 0;
         let took = (job.dated.0 + now.since(job.dated.1)).since(job.scope.now);
-        may_clear.then(|| Clears::Request(Changes::take(writes, app, &manifest.families, job.now()), took))
+        may_clear.then(|| {
+            Clears::Request(Changes::take(
+                writes,
+                app,
+                &manifest.families,
+                job.now(),
+                took,
+                &job.expiries.stale_runs,
+            ))
+        })
     }
 
-    fn finish_attempt(&mut self, id: JobId, mut unfinished: Unfinished, now: Moment) -> Option<Next> {
+    fn finish_attempt(&mut self, id: JobId, mut unfinished: Unfinished) -> Option<Next> {
         let Some(dates) = self.read_dates(id, &mut unfinished) else {
             self.jobs.get_mut(&id)?.run.unfinished = Some(Box::new(unfinished));
             return None;
         };
         let (job, mut attempt) = (self.jobs.get_mut(&id)?, unfinished.attempt);
-        let (mut changes, took) = match unfinished.clears {
-            Clears::Request(changes, took) => (changes, took),
+        let mut changes = match unfinished.clears {
+            Clears::Request(changes) => changes,
             Clears::Batch(batch) => {
                 // A batch that is begun again saves nothing, and its dispatcher reads the bucket anew.
                 let Some(writes) = batch.conclude(&dates, job.now()) else {
@@ -176,15 +177,11 @@ impl Work {
                 return Some(Next::Submit(attempt));
             }
         };
-        let may_run_again =
-            job.expiries.reruns < if now + took < job.deadline { MAX_RERUNS } else { SURE_RERUNS };
-        let conclusion = changes.conclude(&dates, job.now(), may_run_again);
-        let next = match conclusion {
+        let next = match changes.conclude(&dates, job.now()) {
             Conclusion::Save(Fenced { writes, fence }) => {
                 let own_writes = attempt.writes.len();
-                let is_likely_missed = took > FRESH / 2 && job.scope.view == attempt.view;
-                job.run.at_fence =
-                    fence.map(|_| Box::new(AtFence { changes, took, own_writes, is_likely_missed }));
+                let is_likely_missed = changes.took > FRESH / 2 && job.scope.view == attempt.view;
+                job.run.at_fence = fence.map(|_| Box::new(AtFence { changes, own_writes, is_likely_missed }));
                 attempt.writes.extend(writes);
                 (attempt.terms.after, attempt.terms.fence) = (job.scope.view.ceiling(), fence);
                 job.scope.view.clone_from(&attempt.view);
@@ -194,8 +191,8 @@ impl Work {
             _ if !job.scope.unsaved.is_empty() => {
                 return Some(Next::Restart(View::at(Time(attempt.view.ceiling().0 + 1))));
             }
-            Conclusion::RunAgain => {
-                job.expiries.reruns += 1;
+            Conclusion::RunAgain(stale_runs) => {
+                job.expiries.stale_runs = stale_runs;
                 return Some(Next::Restart(View::default()));
             }
             Conclusion::Wait(time) => Next::Restart(View::at(time)),
@@ -224,7 +221,7 @@ impl Work {
                 Next::SubmitFirst(first, others)
             }
         };
-        let clears = Clears::Request(changes, took);
+        let clears = Clears::Request(changes);
         job.expiries.set_aside = Some(Box::new(Unfinished { attempt, clears, reading: None }));
         Some(next)
     }
@@ -236,7 +233,7 @@ impl Work {
         self.calls.insert(call, Call::new(id, job.root.function.clone(), job.root.arguments.clone()));
         let reading = unfinished.reading.get_or_insert_with(|| match &unfinished.clears {
             Clears::Batch(batch) => batch.reading(),
-            Clears::Request(changes, _) => changes.reading(),
+            Clears::Request(changes) => changes.reading(),
         });
         let app = job.run.manifest.as_ref()?.namespace(self.usual_job_writer.app());
         let (family, ceiling) = (Hidden::Jobs.family(app), job.scope.view.ceiling());

@@ -36,6 +36,11 @@ const EXPIRING: &str = "
       for (let i = 0; i < lookups; i++) await codes.get(ctx, ctx.uuid());
       return calls.get(ctx, id);
     });
+    export const renewAll = mutation(async (ctx, { ids }) => {
+      for (const id of ids) codes.clear(ctx, id, { at: ctx.now() + 600_000 });
+      for (let i = 0; i < 300; i++) await codes.get(ctx, ctx.uuid());
+      return codes.getMany(ctx, ids);
+    });
     export const reuseAll = mutation((ctx) => {
       for (let i = 0; i < 5000; i++) codes.clear(ctx, `${i}`), codes.put(ctx, `${i}`, 'new');
       return ctx.now();
@@ -184,4 +189,14 @@ fn a_renewal_with_no_time_to_run_again_does_not_answer_from_what_has_expired() {
     let headers = [("Idempotency-Key", "once"), ("Hence-Timeout", &timeout)];
     client.request("call/slowHit", &headers, arguments.to_string().as_bytes()).unwrap();
     assert_eq!(client.send("slowHit", "once", arguments).ok(), 1);
+}
+
+#[test]
+fn a_renewal_of_keys_that_keep_expiring_answers_with_just_those_that_it_has_kept() {
+    let (_cluster, mut client) = serving();
+    let ids = Vec::from_iter((0..1000).map(|id: u32| id.to_string()));
+    client.call("issueAll", json!({"ids": ids, "code": "old", "life": 0, "step": 30})).ok();
+    let answer = client.send("renewAll", "once", json!({"ids": ids})).ok();
+    assert!(client.call("read", json!({"ids": ids})).ok() == answer, "it answers from what has expired");
+    assert_eq!(answer[999], "old", "it has starved until no key was left");
 }

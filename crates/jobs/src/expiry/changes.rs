@@ -1,7 +1,8 @@
 //! What a request's clears do to the keys' dates.
 //!
 //! The dates are read once the function has run, and again each time that its attempt comes too late for a fence. The
-//! function itself runs again only if a key to which it gives a date has expired under it.
+//! function itself runs again only if a key to which it gives a date has expired under it. Its other keys are held
+//! for the length of that run, or the next would expire under it too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,6 +33,11 @@ const HOLD_A_RECORD: Duration = Duration::from_millis(20);
 pub const RECORDS_IN_TURN: usize = 8;
 /// Where snapshots lag, a hold is longer by up to this, so that later requests see it in time to use it too.
 const HOLD_FOR_LAG: Duration = Duration::from_millis(500);
+/// Others may keep giving its keys short lives, so after this many tries a rerun holds them all.
+const ROUNDS_BEFORE_ALL: u32 = 2;
+/// A longer hold might be taken for another cluster's. Of this, a rerun may have the second.
+const MAX_HOLD: Duration = Duration::from_secs(FOREIGN.as_secs() / 2);
+const MAX_HELD_RUN: Duration = Duration::from_secs(MAX_HOLD.as_secs() - 5);
 
 /// What a request does to one key.
 struct Change {
@@ -42,6 +48,16 @@ struct Change {
     asks: Option<u64>,
     /// The key's date in the function's own view.
     seen: Option<u64>,
+    /// A date that an earlier run of the request asked to replace before it had come.
+    renewed: Option<u64>,
+}
+
+/// What a request keeps of the runs under which a key has expired.
+#[derive(Default)]
+pub struct StaleRuns {
+    count: u32,
+    /// The keys' dates that they asked in time to replace.
+    renewed: BTreeMap<Uuid, u64>,
 }
 
 /// The keys whose dates a request may change. Those must be read before its attempt is made.
@@ -49,15 +65,19 @@ pub struct Changes {
     app: Text,
     jobs: Family,
     keys: BTreeMap<Uuid, Change>,
-    /// When the function ran.
+    /// When the function ran, for how long, and how often before.
     ran: Now,
+    pub took: Duration,
+    stale_runs: u32,
     /// How often the dates have been read.
     reads: u32,
     /// The cluster time at which an attempt last missed its fence, and the latest that is known to have come.
     missed_at: Time,
     reached: Time,
     /// Whether a key has expired under the function.
-    is_stale: bool,
+    pub(super) is_stale: bool,
+    /// How often it has since tried to hold keys for the next run.
+    hold_rounds: u32,
 }
 
 /// Writes that must not be stamped above the fence.
@@ -74,7 +94,7 @@ pub enum Conclusion {
     Wait(Time),
     /// They must be read again once each of these has been tried, on the same view and under that guard.
     First(BTreeMap<Uuid, Fenced>),
-    RunAgain,
+    RunAgain(StaleRuns),
 }
 
 /// A key with its dates.
@@ -87,10 +107,14 @@ impl Changes {
         app: &str,
         families: &BTreeMap<Text, Declaration>,
         ran: Now,
+        took: Duration,
+        earlier: &StaleRuns,
     ) -> Changes {
         let (jobs, mut keys, mut names) = (Hidden::Jobs.family(app), BTreeMap::new(), BTreeMap::new());
         let mut add = |key: Expiry, asks: Option<u64>| {
-            let change = keys.entry(key.job()).or_insert(Change { key, clears: false, asks, seen: None });
+            let job = key.job();
+            let renewed = earlier.renewed.get(&job).copied();
+            let change = keys.entry(job).or_insert(Change { key, clears: false, asks, seen: None, renewed });
             change.clears |= asks.is_none();
             change.asks = asks;
         };
@@ -118,10 +142,13 @@ impl Changes {
             jobs,
             keys,
             ran,
+            took,
+            stale_runs: earlier.count,
             reads: 0,
             missed_at: Time::ZERO,
             reached: Time::ZERO,
             is_stale: false,
+            hold_rounds: 0,
         }
     }
 
@@ -140,9 +167,8 @@ impl Changes {
         self.reached = self.reached.max(time);
     }
 
-    /// Takes what its reading has given in a view with the snapshot `now.time`. If the function may not
-    /// run again, its writes follow any expiry that it has missed.
-    pub fn conclude(&mut self, dates: &[Dates], now: Now, may_run_again: bool) -> Conclusion {
+    /// Takes what its reading has given in a view with the snapshot `now.time`.
+    pub fn conclude(&mut self, dates: &[Dates], now: Now) -> Conclusion {
         assert_eq!(dates.len(), self.keys.len(), "a key's dates have not been read");
         for (change, dates) in self.keys.values_mut().zip(dates) {
             if self.reads == 0 {
@@ -155,8 +181,10 @@ impl Changes {
         }
         self.reads += 1;
         let rows = Vec::from_iter(self.keys.iter().zip(dates));
-        self.expire_first(&rows, now)
-            .or_else(|| (self.is_stale && may_run_again).then_some(Conclusion::RunAgain))
+        let first = self.expire_first(&rows, now);
+        self.hold_rounds += u32::from(first.is_none() && self.is_stale);
+        first
+            .or_else(|| self.is_stale.then(|| self.prepare_rerun(&rows, now)))
             .or_else(|| self.await_missed_dates(&rows, now))
             .or_else(|| self.gain_time(&rows, now))
             .unwrap_or_else(|| Conclusion::Save(self.own_writes(&rows, now)))
@@ -186,6 +214,28 @@ impl Changes {
         (!first.is_empty()).then_some(Conclusion::First(first))
     }
 
+    /// Holds the keys that would expire under the next run.
+    fn prepare_rerun(&self, rows: &[Row], now: Now) -> Conclusion {
+        let present = now.time.max(self.reached);
+        let run = doubled(self.took * 3 / 2 + self.first_hold(), self.stale_runs).min(MAX_HELD_RUN);
+        let ends_within = |&((_, change), dates): &Row, time: Duration| {
+            let ends = dates.latest().map(|date| deadline(date, now).max(dates.hold));
+            !change.clears && ends.is_some_and(|ends| ends <= present + time)
+        };
+        if let count @ 1.. = rows.iter().filter(|row| ends_within(row, run)).count() {
+            let hold = (run + self.hold(count, now)).min(MAX_HOLD);
+            let held =
+                rows.iter().filter(|row| self.hold_rounds > ROUNDS_BEFORE_ALL || ends_within(row, hold));
+            return self.first(held, |editor, (_, dates)| editor.hold(dates.hold.max(present + hold)));
+        }
+        let renewed = rows.iter().filter_map(|&((&job, change), dates)| {
+            let date = dates.latest().filter(|&date| !change.clears && !change.keeps(date, self.ran))?;
+            assert!(!change.follows(date, self.ran), "a key whose date had come has not been cleared");
+            Some((job, date.at))
+        });
+        Conclusion::RunAgain(StaleRuns { count: self.stale_runs + 1, renewed: renewed.collect() })
+    }
+
     /// A request that has come too late for a date does not put that off.
     fn await_missed_dates(&self, rows: &[Row], now: Now) -> Option<Conclusion> {
         let deadlines =
@@ -200,20 +250,40 @@ impl Changes {
         let within = |time: Duration| {
             rows.iter().filter(move |row| self.fence(row, now).is_some_and(|fence| fence <= present + time))
         };
-        let hold = (FIRST_HOLD + HOLD_A_KEY * rows.len() as u32) * (1 << self.reads.min(MAX_DOUBLINGS));
-        within(if self.reads > 2 { hold / 8 } else { Duration::ZERO }).next()?;
-        let for_records = HOLD_A_RECORD * within(hold).count().min(RECORDS_IN_TURN) as u32;
-        let hold = (hold + for_records + HOLD_FOR_LAG.min(2 * present.since(now.time))).min(FOREIGN / 2);
-        let mut first = BTreeMap::<_, Fenced>::new();
-        for &(key, dates) in within(hold) {
-            let record = first.entry(Bucket::of_expiry(*key.0).guard()).or_default();
-            let mut editor = self.editor(key, &mut record.writes);
+        within(if self.reads > 2 { doubled(self.first_hold(), self.reads) / 8 } else { Duration::ZERO })
+            .next()?;
+        let hold = self.hold(within(doubled(self.first_hold(), self.reads)).count(), now);
+        Some(self.first(within(hold), |editor, (key, dates)| {
             match key.1.races(dates, self.ran).is_some_and(|date| date.has_come(now) && date.may_clear(now)) {
                 true => editor.expire(&self.app, dates),
                 false => editor.hold(dates.hold.max(present + hold)),
             }
+        }))
+    }
+
+    fn first_hold(&self) -> Duration {
+        FIRST_HOLD + HOLD_A_KEY * self.keys.len() as u32
+    }
+
+    /// Long enough to hold so many keys, to read the dates again, and to be saved.
+    fn hold(&self, keys: usize, now: Now) -> Duration {
+        let for_records = HOLD_A_RECORD * keys.min(RECORDS_IN_TURN) as u32;
+        let for_lag = HOLD_FOR_LAG.min(2 * self.reached.since(now.time));
+        (doubled(self.first_hold(), self.reads) + for_records + for_lag).min(MAX_HOLD)
+    }
+
+    /// Has each of these keys edited, under its bucket's guard.
+    fn first<'a>(
+        &self,
+        rows: impl Iterator<Item = &'a Row<'a>>,
+        edit: impl Fn(&mut Editor, Row),
+    ) -> Conclusion {
+        let mut first = BTreeMap::<_, Fenced>::new();
+        for &row @ (key, _) in rows {
+            let record = first.entry(Bucket::of_expiry(*key.0).guard()).or_default();
+            edit(&mut self.editor(key, &mut record.writes), row);
         }
-        Some(Conclusion::First(first))
+        Conclusion::First(first)
     }
 
     /// Until this cluster time nobody clears the key without having seen the request, if that matters to it.
@@ -258,6 +328,10 @@ impl Changes {
     }
 }
 
+fn doubled(time: Duration, times: u32) -> Duration {
+    time * (1 << times.min(MAX_DOUBLINGS))
+}
+
 /// Until this cluster time, nobody clears the key for that date, even with no hold.
 fn deadline(date: Date, now: Now) -> Time {
     let by_date = (now.lead().ms > 0).then(|| now.lead().soonest(date.at) + SNAPSHOT_LAG);
@@ -277,7 +351,7 @@ impl Change {
 
     /// Whether it gives the key a new life, after the one that ended at `latest`.
     fn follows(&self, latest: Date, ran: Now) -> bool {
-        !self.clears && !self.keeps(latest, ran) && latest.has_come(ran)
+        !self.clears && !self.keeps(latest, ran) && latest.has_come(ran) && self.renewed != Some(latest.at)
     }
 
     /// The date before which it must be saved. To ask for one that has passed is right on either side of its expiry.

@@ -26,7 +26,7 @@ mod tests;
 use std::time::Duration;
 
 pub use batch::Batch;
-pub use changes::{Changes, Conclusion, Fenced, RECORDS_IN_TURN};
+pub use changes::{Changes, Conclusion, Fenced, RECORDS_IN_TURN, StaleRuns};
 pub use dates::Dates;
 use dates::{Date, Entry};
 use hence_causal::{Time, rules};

@@ -32,10 +32,14 @@ struct Request {
 impl Request {
     /// It has the counter cleared at a date, or now, and adds to it.
     fn new(at: Option<u64>, now: Now) -> Request {
+        Request::after(&StaleRuns::default(), at, now)
+    }
+
+    fn after(earlier: &StaleRuns, at: Option<u64>, now: Now) -> Request {
         let clear = at.map_or(on_counter(Op::Clear), |at| key().write(Hidden::Jobs.family(APP), at));
         let mut writes = vec![clear, on_counter(Op::Add(Count::default()))];
         let families = [(key().family, Declaration { kind: Kind::Counter, keep: u64::MAX })].into();
-        Request { changes: Changes::take(&mut writes, APP, &families, now), writes }
+        Request { changes: Changes::take(&mut writes, APP, &families, now, Duration::ZERO, earlier), writes }
     }
 }
 
@@ -66,7 +70,7 @@ impl Data {
     }
 
     fn conclude(&self, request: &mut Request, now: Now) -> Conclusion {
-        let mut conclusion = request.changes.conclude(&self.read(request.changes.reading(), now), now, true);
+        let mut conclusion = request.changes.conclude(&self.read(request.changes.reading(), now), now);
         if let Conclusion::Save(record) = &mut conclusion {
             record.writes.extend(request.writes.clone());
         }
@@ -149,7 +153,7 @@ fn a_late_repeat_runs_again_unless_the_key_has_a_later_date() {
     let mut data = expiring_at_1000();
     let [mut alone, mut late] = [Some(1000); 2].map(|at| data.late(at));
     assert_eq!(data.sweep(Now::at(1000)), 0);
-    assert!(matches!(data.conclude(&mut alone, Now::at(1001)), Conclusion::RunAgain));
+    assert!(matches!(data.conclude(&mut alone, Now::at(1001)), Conclusion::RunAgain(_)));
     data.call(Some(9000), 1001);
     assert_eq!(data.save(data.conclude(&mut late, Now::at(1002))), Some(1152));
     assert_eq!([1010, 8999, 9000].map(|date| data.sweep(Now::at(date))), [2, 2, 0]);
@@ -335,11 +339,17 @@ fn known_issue_a_renewal_in_a_cluster_that_started_under_fast_clocks_clears_its_
 }
 
 #[test]
-#[should_panic(expected = "it answers from what has expired")]
-fn known_issue_a_renewal_that_has_had_all_its_reruns_is_saved_though_its_key_expired_under_it() {
-    let (mut data, now) = (expiring_at_1000(), Now::at(1001));
-    let mut changes = data.late(Some(2000)).changes;
-    data.sweep(now);
-    let conclusion = changes.conclude(&data.read(changes.reading(), now), now, false);
-    assert!(!matches!(conclusion, Conclusion::Save(_)), "it answers from what has expired");
+fn a_rerun_keeps_a_key_whose_date_has_come_only_if_the_first_run_renewed_it() {
+    for (first_asks, is_kept) in [(5000, true), (1000, false)] {
+        let mut data = expiring_at_1000();
+        let mut first = Request::new(Some(first_asks), Now::at(980));
+        first.changes.is_stale = true;
+        data.save_first(data.conclude(&mut first, Now::at(980)));
+        let Conclusion::RunAgain(earlier) = data.conclude(&mut first, Now::at(990)) else {
+            panic!("it is held")
+        };
+        assert_eq!(data.sweep(Now::at(1010)), 1, "it expires under the rerun");
+        let next = data.conclude(&mut Request::after(&earlier, Some(5000), Now::at(1010)), Now::at(1010));
+        assert_eq!(matches!(next, Conclusion::Save(_)), is_kept);
+    }
 }
