@@ -24,5 +24,12 @@ It costs such a step a second run. Tests: the one above, now with a date among a
 A callee that runs again gives its numbers back, and one that computes for long takes the whole step to the slow lane. It costs such a step its callees' affinity, and their running side by side.
 Test: `a_request_that_several_callees_send_keeps_its_keys…`.
 
-**Still open** if a number goes unused: its callee throws after it has sent, or runs again and does not send. Which number that is depends on the order, so such a step runs once more, and names those requests by their callees' arguments.
-To run the callees in turns would close the gaps, but would show each its siblings' writes.
+**The fourth fix.** If a number went unused, as when its callee threw, all those requests were named by their callees' arguments after all. And an independent test found that equal requests with different
+`then`s swapped their keys, which gave all that followed them new ones. Now a callee that throws or is dropped gives its numbers back. If that leaves a gap, or the requests differ in `then` or `at`,
+the step runs once more with its mutations in turn, in the order of their calls. Each sees only what its caller had written when it was called. A callee's arguments no longer count anywhere.
+Tests: the last one, where the callee that throws now has random arguments too, and `equal_requests_whose_responses_go_to_different_calls…`.
+
+**Its cost.** Such a step runs three times, and in the last its callees' reads do not overlap. All three share a job's 28 s.
+
+**Still open.** A scheduled job is named by its arguments, so one with a date among them gives its requests new keys. To name it by its place instead would do that to every job that is scheduled after an `await`
+beside others, as their order depends on what is cached. For that reason too, equal requests with different `then`s can still swap keys if one call makes them, or calls their callees, in another order.

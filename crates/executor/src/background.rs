@@ -35,7 +35,7 @@ impl Work {
         at: Option<u64>,
     ) -> Result<String, String> {
         let job = self.calls.get(&call).ok_or("the call is over")?.job;
-        let id = self.name_job(call, function, &arguments).unwrap_or_else(|| {
+        let id = self.name_job(call, function, &arguments, at).unwrap_or_else(|| {
             let mut random = [0; 16];
             self.random.fill_bytes(&mut random);
             uuid::Builder::from_random_bytes(random).into_uuid()
@@ -127,7 +127,7 @@ impl Job {
         let timer = manifest.functions.get(function)?.timer.as_ref();
         let name = lineage::cause(step, manifest.namespace(app), function, timer, self.now().date)?;
         let repeated = self.repeated_jobs.clone().or((!step.progress.has_repeats).then(Vec::new));
-        Some(Cause { step: name, call: name, repeated })
+        Some(Cause { step: name, repeated })
     }
 
     pub(crate) fn now(&self) -> Now {

@@ -2,10 +2,9 @@
 //! `hence_jobs::lineage` has the design.
 
 use hence_jobs::lineage::{self, Lineage, Name};
-use hence_wire::message::invoke::Outcome;
 use uuid::Uuid;
 
-use crate::job::{CallId, Work};
+use crate::job::{Call, CallId, Work};
 
 impl Work {
     /// The first call of this one's step, if that is gathered.
@@ -16,12 +15,21 @@ impl Work {
     }
 
     /// The id of a call's next job, if that follows from a cause.
-    pub(crate) fn name_job(&mut self, id: CallId, function: &str, arguments: &str) -> Option<Uuid> {
+    pub(crate) fn name_job(
+        &mut self,
+        id: CallId,
+        function: &str,
+        arguments: &str,
+        at: Option<u64>,
+    ) -> Option<Uuid> {
         let thing = match self.calls.get_mut(&id)?.lineage.as_mut()?.name(function, arguments) {
             Name::Id(id) => return Some(id),
             Name::Shared(thing) => thing,
         };
-        let number = self.lineage(id).last()?.lineage.as_ref()?.free_number(thing);
+        let first = self.gatherer(id)?;
+        let first = self.calls.get_mut(&first)?.lineage.as_mut()?;
+        first.note(thing, arguments, at);
+        let number = first.free_number(thing);
         self.up_from(id, |it| it.take(thing, number));
         Some(lineage::numbered(thing, number))
     }
@@ -33,17 +41,16 @@ impl Work {
         }
     }
 
-    /// If a call's end leaves a number unused, which one would depend on the order. Returns the call that must then begin again.
-    pub(crate) fn stop_sharing(&mut self, id: CallId, outcome: &Outcome) -> Option<CallId> {
-        let (first, lineage) = (self.gatherer(id)?, self.calls.get(&id)?.lineage.as_ref()?);
-        let is_unused = match outcome {
-            Outcome::Threw(_) => id != first && lineage.has_taken_any(),
-            _ => id == first && lineage.has_gap(),
+    /// Whether a call that has ended is a step's first, and must begin again with its callees in turn.
+    pub(crate) fn must_run_in_turn(&mut self, id: CallId) -> bool {
+        let Some(Call { caller: None, lineage: Some(lineage), reruns, .. }) = self.calls.get_mut(&id) else {
+            return false;
         };
-        let call = self.calls.get_mut(&first).filter(|_| is_unused)?;
-        call.lineage.as_mut()?.stop_sharing();
-        call.reruns.grant_rerun();
-        Some(first)
+        let must = lineage.depends_on_order() && !std::mem::replace(&mut lineage.is_in_turn, true);
+        if must {
+            reruns.grant_rerun();
+        }
+        must
     }
 
     fn up_from(&mut self, id: CallId, mut change: impl FnMut(&mut Lineage)) {

@@ -6,8 +6,8 @@
 //! Invariant: **two runs give a job one id just if they have the same cause, and ask for the same thing.** The order of unlike
 //! things does not count, since it may depend on what is cached, and a key that named another request would have that dropped.
 //! Nor does it count which callee asks, unless several ask for the same. They cannot know that, so the step then runs again,
-//! **gathered** on one thread, where they share one count. Any order then gives the same set of ids, unless a number goes unused,
-//! as when its callee throws. Only then are they told apart by their arguments.
+//! **gathered** on one thread, where they share one count. Their order still matters if a number goes unused, as when its callee
+//! throws, or if they differ in what is no part of a name. Then the step runs once more, with its callees **in turn**.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,14 +18,18 @@ use uuid::{Builder, Uuid};
 use crate::outgoing::Exchange;
 use crate::timer;
 
-/// Names the jobs and callees of one run of one call.
+/// Names the jobs of one run of one call.
 pub struct Lineage {
     pub cause: Cause,
     /// How often it has asked for each thing.
     counts: BTreeMap<Uuid, u32>,
     /// The numbers that it and the calls beneath it have taken from each shared count.
     taken: Taken,
-    shares_counts: bool,
+    /// What the first of those asked for each thing, in full, and whether another has asked otherwise.
+    in_full: BTreeMap<Uuid, Uuid>,
+    is_mixed: bool,
+    /// Whether its mutations run one at a time.
+    pub is_in_turn: bool,
 }
 
 pub type Taken = BTreeMap<Uuid, BTreeSet<u32>>;
@@ -39,7 +43,14 @@ pub enum Name {
 
 impl Lineage {
     pub fn new(cause: Cause) -> Lineage {
-        Lineage { cause, counts: BTreeMap::new(), taken: Taken::new(), shares_counts: true }
+        Lineage {
+            cause,
+            counts: BTreeMap::new(),
+            taken: Taken::new(),
+            in_full: BTreeMap::new(),
+            is_mixed: false,
+            is_in_turn: false,
+        }
     }
 
     pub fn is_gathered(&self) -> bool {
@@ -50,27 +61,18 @@ impl Lineage {
     pub fn name(&mut self, function: &str, arguments: &str) -> Name {
         // A receiver sees only the request, and not what is to be done with its response.
         let request = Exchange::of(function, arguments).map(|it| Exchange { then: None, ..it }.to_json());
-        let ([in_step, in_call], count) = self.next(function, request.as_deref().unwrap_or(arguments));
-        match self.cause.repeated.as_ref().is_none_or(|it| it.contains(&numbered(in_step, 1))) {
-            true if self.shares_counts => Name::Shared(in_step),
-            true => Name::Id(numbered(in_call, count)),
-            false => Name::Id(numbered(in_step, count)),
+        let asked = request.as_deref().unwrap_or(arguments);
+        let thing = hash(&[self.cause.step.as_bytes(), function.as_bytes(), asked.as_bytes()]);
+        if self.cause.repeated.as_ref().is_none_or(|it| it.contains(&numbered(thing, 1))) {
+            return Name::Shared(thing);
         }
-    }
-
-    pub fn of_callee(&mut self, function: &str, arguments: &str) -> Lineage {
-        let ([_, in_call], count) = self.next(function, arguments);
-        let cause = Cause { call: numbered(in_call, count), ..self.cause.clone() };
-        Lineage { shares_counts: self.shares_counts, ..Lineage::new(cause) }
-    }
-
-    /// Names a thing within its step and within itself, and counts it.
-    fn next(&mut self, function: &str, arguments: &str) -> ([Uuid; 2], u32) {
-        let things = [self.cause.step, self.cause.call]
-            .map(|it| hash(&[it.as_bytes(), function.as_bytes(), arguments.as_bytes()]));
-        let count = self.counts.entry(things[0]).or_default();
+        let count = self.counts.entry(thing).or_default();
         *count += 1;
-        (things, *count)
+        Name::Id(numbered(thing, *count))
+    }
+
+    pub fn of_callee(&self) -> Lineage {
+        Lineage { is_in_turn: self.is_in_turn, ..Lineage::new(self.cause.clone()) }
     }
 
     /// The lowest that is not taken.
@@ -83,16 +85,15 @@ impl Lineage {
         assert!(self.taken.entry(thing).or_default().insert(number), "two jobs have one number");
     }
 
-    pub fn has_taken_any(&self) -> bool {
-        self.taken.values().any(|it| !it.is_empty())
+    /// Notes all that a call has asked for under a shared name.
+    pub fn note(&mut self, thing: Uuid, arguments: &str, at: Option<u64>) {
+        let in_full = hash(&[arguments.as_bytes(), &at.unwrap_or(0).to_le_bytes()]);
+        self.is_mixed |= *self.in_full.entry(thing).or_insert(in_full) != in_full;
     }
 
-    pub fn has_gap(&self) -> bool {
-        self.taken.values().any(|it| it.last().is_some_and(|&last| last as usize > it.len()))
-    }
-
-    pub fn stop_sharing(&mut self) {
-        self.shares_counts = false;
+    /// Whether callees that had run in another order might have named their jobs otherwise.
+    pub fn depends_on_order(&self) -> bool {
+        self.is_mixed || self.taken.values().any(|it| it.last().is_some_and(|&last| last as usize > it.len()))
     }
 
     /// Returns what each caller above it is to give back.
@@ -179,54 +180,26 @@ mod tests {
     }
 
     fn first_call(repeated: Option<Vec<Uuid>>) -> Lineage {
-        Lineage::new(Cause { step: Uuid::nil(), call: Uuid::nil(), repeated })
+        Lineage::new(Cause { step: Uuid::nil(), repeated })
     }
 
-    fn by_callee(first: &mut Lineage, arguments: &str, job: &str) -> Name {
-        first.of_callee("callee", arguments).name(job, "{}")
+    #[test]
+    #[should_panic(expected = "its arguments count")]
+    fn known_issue_a_job_with_a_date_in_its_arguments_gives_its_requests_other_keys() {
+        let cause = |arguments| first_call(Some(Vec::new())).name("charge", arguments);
+        assert_eq!(cause(r#"{"begun":1}"#), cause(r#"{"begun":2}"#), "its arguments count");
     }
 
-    fn with_repeated_ping() -> Lineage {
+    #[test]
+    fn a_request_that_several_callees_send_has_one_count() {
         let Name::Id(id) = first_call(Some(Vec::new())).name("ping", "{}") else { panic!("it is shared") };
-        first_call(Some(vec![id]))
-    }
-
-    #[test]
-    #[should_panic(expected = "their arguments count")]
-    fn known_issue_a_repeated_request_has_other_keys_if_a_sender_throws_and_arguments_change() {
-        let mut first = with_repeated_ping();
-        first.stop_sharing();
-        assert_eq!(
-            by_callee(&mut first, "1", "ping"),
-            by_callee(&mut first, "2", "ping"),
-            "their arguments count"
-        );
-    }
-
-    #[test]
-    fn a_request_that_several_callees_send_has_one_count_whatever_their_arguments() {
-        let mut first = with_repeated_ping();
-        let Name::Shared(thing) = by_callee(&mut first, "1", "ping") else { panic!("it is not shared") };
-        assert_eq!(by_callee(&mut first, "2", "ping"), Name::Shared(thing));
+        let mut first = first_call(Some(vec![id]));
+        let Name::Shared(thing) = first.of_callee().name("ping", "{}") else { panic!("it is not shared") };
+        assert_eq!(first.of_callee().name("ping", "{}"), Name::Shared(thing));
+        assert_eq!(first.of_callee().name("pay", "{}"), first_call(Some(Vec::new())).name("pay", "{}"));
         (1..=3).for_each(|number| first.take(thing, number));
-        assert_eq!((first.free_number(thing), first.has_gap()), (4, false));
+        assert_eq!((first.free_number(thing), first.depends_on_order()), (4, false));
         first.give_back(&[(thing, [2].into())].into());
-        assert_eq!((first.free_number(thing), first.has_gap()), (2, true));
-    }
-
-    #[test]
-    fn a_callees_arguments_count_only_for_what_another_asks_for_too() {
-        let mut first = with_repeated_ping();
-        first.stop_sharing();
-        assert_eq!(
-            by_callee(&mut first, "1", "pay"),
-            by_callee(&mut first_call(Some(Vec::new())), "2", "pay")
-        );
-        let ping = |arguments| {
-            let mut first = with_repeated_ping();
-            first.stop_sharing();
-            by_callee(&mut first, arguments, "ping")
-        };
-        assert_ne!(ping("1"), ping("2"));
+        assert_eq!((first.free_number(thing), first.depends_on_order()), (2, true));
     }
 }

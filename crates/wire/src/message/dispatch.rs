@@ -104,8 +104,6 @@ impl Serialize for Progress {
 pub struct Cause {
     /// Names the job, or the timer's period.
     pub step: Uuid,
-    /// Names this call among the step's.
-    pub call: Uuid,
     /// The ids that several of its calls would give, if only the step counted. `None` stands for all.
     pub repeated: Option<Vec<Uuid>>,
 }

@@ -52,7 +52,7 @@ export const pingAll = mutation({ access: "internal" }, async (ctx, url: string)
   const order = [0, 1, 2, 3, 4].toSorted(() => Math.random() - 0.5);
   const [isSlow, throws] = [url.endsWith("slow"), url.endsWith("throws")];
   const calls = order.map((i) => {
-    const args = { url, salt: throws ? i : Math.random(), spins: isSlow && i === 0 ? 3e6 : 0, throws: throws && i === 0 };
+    const args = { url, salt: Math.random(), spins: isSlow && i === 0 ? 3e6 : 0, throws: throws && i === 0 };
     return ctx.call(ping, args, { affinity: `${i}` });
   });
   await Promise.allSettled(calls);
@@ -60,3 +60,15 @@ export const pingAll = mutation({ access: "internal" }, async (ctx, url: string)
 export const pingAllSoon = mutation((ctx, origin: string) => {
   for (const path of ["quick", "slow", "throws"]) ctx.schedule(pingAll, `${origin}/${path}`);
 });
+
+type Ticket = { origin: string; order: number };
+
+export const ship = mutation({ access: "internal" }, (ctx, { origin, order }: Ticket) => ctx.send({ url: `${origin}/ship/${order}` }));
+export const takeTicket = mutation(async (ctx, ticket: Ticket) => {
+  for (let reads = Math.random() * 8; reads > 0; reads--) await posts.get(ctx, ctx.uuid());
+  ctx.send({ url: `${ticket.origin}/ticket` }, ship, ticket);
+});
+export const takeTickets = mutation({ access: "internal" }, (ctx, origin: string) =>
+  Promise.all([0, 1, 2, 3, 4].map((order) => ctx.call(takeTicket, { origin, order }))),
+);
+export const takeTicketsSoon = mutation((ctx, origin: string) => ctx.schedule(takeTickets, origin));

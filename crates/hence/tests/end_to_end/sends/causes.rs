@@ -17,6 +17,11 @@ fn a_request_that_several_callees_send_keeps_its_keys_though_their_arguments_or_
     sends_the_same_after_a_restore("pingAllSoon", 28);
 }
 
+#[test]
+fn equal_requests_whose_responses_go_to_different_calls_keep_their_own_keys() {
+    sends_the_same_after_a_restore("takeTicketsSoon", 20);
+}
+
 fn sends_the_same_after_a_restore(function: &str, count: usize) {
     let (cluster, mut client) = serving("--storage 3");
     let mock = Mock::serve(|_, _| response(200, ""));
