@@ -36,6 +36,18 @@ under every operator, dates and regular expressions. They differed only as below
 | A `stack` getter that ran after a broken limit ended its executor | The forced jump was off while a run unwound. It now waits 1 s |
 | `hence deploy` aborted on 20,000 brackets, or 50,000 strings joined by `+` | The bundler's parser has no limit on depth. It now has 1 GiB of stack to grow into |
 
+**A fourth search** compared the traps, and the calls of an iterator, that 54 built-ins and operators make.
+
+| How it showed | The cause |
+|---|---|
+| A spread, `Array.from`, `new Map` and their like closed an iterator whose `next` had thrown | One path served all errors |
+| `toSorted`, `toReversed`, `toSpliced` and `with` gave `undefined` for what a proxy's `get` made up | They asked `has` first |
+| In sloppy mode, a function that two cases of a `switch` declared was undefined after the second | The first was taken for a `let` |
+| A pattern's `source` had a bare `/` after `[]`, or a bare end of a line | They were not escaped |
+
+Eight more of test262's scripts pass, and none fails that passed. The search also compared 40,000 dates that are not in ISO's form. None that Node reads was refused. Some that it refuses are read, and the year `0099` is 99, where Node has 1999.
+`Math`'s functions can differ in the last digit, as the standard allows.
+
 **Left as they are.** These fail loudly: a spread of over 65,535 arguments, and joining an array that holds itself. The other scripts that fail are
 about sloppy mode, `Atomics`, error types, or the order in which getters, traps and callbacks that change their own input are run.
 

@@ -50,6 +50,26 @@ static __exception int REPLACES(JS_CopyDataProperties)(JSContext *ctx, JSValue t
     return status;
 }
 
+static int get_element_or_hole(JSContext *ctx, JSValueConst array, int64_t index, JSValue *element) {
+    *element = JS_GetPropertyInt64(ctx, array, index);
+    return JS_IsException(*element) ? -1 : true;
+}
+
+/* Whether a `var` of that name could stand in the place of a function's declaration. */
+static bool may_leave_its_block(JSContext *ctx, JSFunctionDef *function, JSAtom name) {
+    for (int at = function->scope_first;; at = function->vars[at].scope_next) {
+        if ((at = find_lexical_decl(ctx, function, name, at, false)) < 0)
+            return true;
+        if (at == GLOBAL_VAR_OFFSET || function->vars[at].var_kind != JS_VAR_FUNCTION_DECL ||
+            function->vars[at].scope_level != function->scope_level)
+            return false;
+    }
+}
+
+static const char *escape_line_end(int unit) {
+    return unit == '\n' ? "\\n" : unit == '\r' ? "\\r" : unit == 0x2028 ? "\\u2028" : unit == 0x2029 ? "\\u2029" : NULL;
+}
+
 /* Gives the closures of a block's last run their own copies of its variables. */
 static void close_captured(JSFunctionDef *function, int scope, DynBuf *code) {
     for (int at = function->scopes[scope].first; at >= 0; at = function->vars[at].scope_next) {

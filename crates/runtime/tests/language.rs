@@ -282,6 +282,57 @@ fn rare_but_sound_programs_run() {
 }
 
 #[test]
+fn an_iterator_whose_next_fails_is_not_closed() {
+    for walk in [
+        "[...it]",
+        "Array.from(it)",
+        "new Map(it)",
+        "new Set(it)",
+        "Uint8Array.from(it)",
+        "AggregateError(it)",
+    ] {
+        let code = format!(
+            "let closed = 0; const it = {{ [Symbol.iterator]: () => it, next() {{ throw 7 }}, return: () => closed++ }};
+             try {{ {walk} }} catch (error) {{ return [error, closed] }}"
+        );
+        assert_eq!(evaluate(&code), "[7,0]", "{walk}");
+    }
+}
+
+#[test]
+fn a_copy_of_an_array_has_the_elements_that_a_proxy_makes_up() {
+    let code =
+        "const it = new Proxy([], { get: (all, key) => ({ length: 2, 0: 8, 1: 7 })[key] ?? all[key] });
+        return [it.toSorted(), it.toReversed(), it.toSpliced(1, 0, 1), it.with(0, 1), it.with(1, 1)]";
+    assert_eq!(evaluate(code), "[[7,8],[7,8],[8,1,7],[1,7],[8,1]]");
+    assert_eq!(evaluate("return Array.from({ length: 1, 0: 7, [Symbol.iterator]: null })"), "[7]");
+}
+
+#[test]
+fn each_case_of_a_sloppy_switch_may_declare_the_same_function() {
+    let cases = "switch (2) { case 1: function f() {} break; case 2: function f() {} } return typeof f";
+    assert_eq!(evaluate(&format!("return Function('{cases}')()")), r#""function""#);
+    assert_eq!(evaluate(&format!("return Function('let f = 1; {cases}')()")), r#""number""#);
+}
+
+#[test]
+fn a_pattern_is_printed_as_a_sound_literal() {
+    let code = r"return ['[]/', '\\\n', '\u2028', '\\\u2029', '\\\\\r'].map((it) => RegExp(it).source)";
+    assert_eq!(evaluate(code), r#"["[]\\/","\\n","\\u2028","\\u2029","\\\\\\r"]"#);
+}
+
+#[test]
+#[should_panic(expected = "unlike Node")]
+fn known_issue_some_corners_give_other_values_than_in_node() {
+    let code = "return [
+        Object.keys({ ...{ get a() { delete this.b }, b: 2 } }).length,
+        Function('function f() { return typeof f.caller } return f()')(),
+        Function('{ { function f() {} } let f } return typeof f')(),
+    ]";
+    assert_eq!(evaluate(code), r#"[1,"function","undefined"]"#, "unlike Node");
+}
+
+#[test]
 #[should_panic(expected = "unlike Node")]
 fn known_issue_some_programs_that_node_runs_fail() {
     for code in
