@@ -112,6 +112,7 @@ impl Replica {
     fn missing(&self, version: &Version) -> Box<Missing> {
         let spans =
             self.lacking(Copy::has_pages).difference(&self.damaged.difference(self.rereader.unreadable()));
+        let spans = spans.union(&self.rereader.unfitted(&version.set_aside).intersection(&self.held));
         let listed: Spans = spans.iter().take(MAX_MISSING_SPANS).collect();
         Box::new(Missing {
             strays: self.whole().intersection(&self.strays).iter().collect(),
