@@ -9,3 +9,6 @@
 **Tests.** `lines_of_a_deleted_family_are_imported_again…`, `a_repeat_is_known_after_the_map_has_forgotten_it`.
 
 **Cost.** From a cluster's 18th import on, each takes a few more records and a read, and leaves about three small keys.
+
+**After an upgrade.** An independent test of the upgrade got the same exit 0 when 929ce747 had made both the import and the deletion, as that noted none of the above. The first import of this release now notes the time of the earlier one's last, and forgets its app if that has been deleted.
+Any other repeat of it fails until it has `--again`, even if nothing was deleted. A named one is still done, as it was. Test: `an_earlier_releases_import_is_not_taken_for_intact`.

@@ -13,3 +13,5 @@
 **Test.** `a_named_import_is_still_done_after_two_restores`, `a_late_remove_spares_what_was_imported_after_a_repair_too`, `stores_that_an_earlier_release_repaired_learn…`. The refusal is tested in parts, not on a cluster that the earlier release repaired: `an_import_whose_time_is_lost…`, `forgotten_imports_took_effect…` and `an_import_that_the_map_has_forgotten…`. The last was an expected failure that asked for the lost time, and now asks for an undated stamp.
 
 **Cost.** A late write with a token from before the last 33 imports reads its key first. It may be refused though it did see the undated import. Executors' directory has one more field.
+
+**That refused sound tokens.** An independent test of imports made 33 in a new cluster, and an older token's put under `ctx.uuid()` got 400, as each run had another key to read. Only an earlier release's imports can be undated, so the look is now taken only for tokens from before the last of those. Test: `many_imports_do_not_make_a_token_too_old…`.

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use hence_causal::{Time, View, rules};
 use hence_lattice::{Json, Place, Span, Text, Write};
+use hence_wire::deletion::Deletions;
 use hence_wire::import::{Import, ImportEdit, MAX_PARTS, Phase};
 use hence_wire::map::{App, Map, NodeId, Range, Role};
 use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
@@ -63,6 +64,9 @@ pub fn apply(edit: &ImportEdit, map: &mut Map) -> Result<(), String> {
                     "an import has up to {MAX_PARTS} parts, and a name of {MAX_NAME_BYTES} bytes"
                 ));
             }
+            if map.deletions.untracked_imports.is_none() {
+                begin_tracking(map.import.as_mut(), &mut map.deletions);
+            }
             map.import = Some(Import {
                 id,
                 app: app.clone(),
@@ -90,6 +94,17 @@ pub fn apply(edit: &ImportEdit, map: &mut Map) -> Result<(), String> {
             _ => Err("it is too late to abort the import: it has been committed".into()),
         },
         _ => Err("another import has taken the place of this one".into()),
+    }
+}
+
+/// Comes before this release's first import. An earlier one's `last` still names its app, even if that has been deleted.
+fn begin_tracking(last: Option<&mut Import>, deletions: &mut Deletions) {
+    deletions.untracked_imports = Some(last.as_deref().map_or(Time::ZERO, Import::all_done_by));
+    let Some(last) = last else { return };
+    for finished in deletions.finished.iter().filter(|it| it.deletion.family.is_none()) {
+        if last.phase.done().is_some_and(|time| time < finished.cleared) {
+            last.forget(&finished.app);
+        }
     }
 }
 
@@ -271,4 +286,24 @@ fn has_prepared(report: &Report, id: Time, span: Span) -> bool {
         let found = prepared.spans.get(prepared.spans.partition_point(|own| own.last < span.last));
         prepared.import == id && found.is_some_and(|own| own.first <= span.first)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use hence_wire::deletion::{Deletion, Finished};
+
+    use super::*;
+
+    #[test]
+    fn an_earlier_releases_import_is_forgotten_if_its_app_was_deleted_afterwards() {
+        for (deleted, cleared, left) in [("app", 3, ""), ("app", 1, "app"), ("other", 3, "app")] {
+            let (id, name, families, ends, earlier) = Default::default();
+            let mut last =
+                Import { id, app: "app".into(), name, families, ends, phase: Phase::Done(Time(2)), earlier };
+            let deletion = Deletion { family: None, namespace: deleted.into(), names: [].into(), command: 0 };
+            let finished = vec![Finished { app: deleted.into(), deletion, cleared: Time(cleared) }];
+            begin_tracking(Some(&mut last), &mut Deletions { finished, ..Deletions::default() });
+            assert_eq!(last.app, left);
+        }
+    }
 }

@@ -31,6 +31,10 @@ pub struct Deletions {
     /// When `hence storage delete` last began to delete, if there had been any import.
     #[serde(default)]
     pub of_lost_ids: Time,
+    /// Earlier releases noted no deletion of lost ids, nor when a family lost data. Their imports took effect by this time.
+    /// It is `None` until this one has begun an import.
+    #[serde(default)]
+    pub untracked_imports: Option<Time>,
 }
 
 /// A deletion that has ended.

@@ -70,7 +70,13 @@ impl Import {
         }
         // An id may be from before the last import's record, as a command's edit may come late.
         let mut phases = self.earlier.iter().map(|it| it.phase).chain([self.phase]);
-        phases.find_map(|it| if let Phase::Done(time) = it { Some(time) } else { None }).unwrap_or(self.id)
+        phases.find_map(Phase::done).unwrap_or(self.id)
+    }
+
+    /// A time by which it and all earlier imports had taken effect, if they ever did. It must be over.
+    pub fn all_done_by(&self) -> Time {
+        let mut phases = self.earlier.iter().map(|it| it.phase).chain([self.phase]).rev();
+        phases.find_map(Phase::done).unwrap_or(self.id)
     }
 
     /// The earlier imports into `app` that took effect, the newest first.
@@ -116,6 +122,13 @@ pub enum Phase {
     Done(Time),
     /// It will never have a record, and stores delete what they staged.
     Aborted,
+}
+
+impl Phase {
+    /// The time of its record, if it is done.
+    pub fn done(self) -> Option<Time> {
+        if let Phase::Done(time) = self { Some(time) } else { None }
+    }
 }
 
 /// A place in one part's input, between two batches of lines.

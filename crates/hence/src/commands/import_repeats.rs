@@ -10,7 +10,7 @@ use anyhow::{Result, bail, ensure};
 use hence_causal::Time;
 use hence_jobs::imports::past_import;
 use hence_lattice::{Family, Key, Kind, Op, Selector, Text, Value, Write};
-use hence_wire::import::{EarlierImport, MAX_EARLIER, Phase, Position};
+use hence_wire::import::{EarlierImport, MAX_EARLIER, Position};
 use hence_wire::map::Map;
 use hence_wire::message::admin::Status;
 use hence_wire::message::read::Want;
@@ -64,7 +64,7 @@ impl Sign<'_> {
 /// The earlier imports that the map has and that took effect, with their times.
 fn done_in(map: &Map) -> impl Iterator<Item = (&EarlierImport, Time)> {
     let earlier = map.import.iter().flat_map(|import| &import.earlier).filter(|it| !it.app.is_empty());
-    earlier.filter_map(|it| if let Phase::Done(time) = it.phase { Some((it, time)) } else { None })
+    earlier.filter_map(|it| Some((it, it.phase.done()?)))
 }
 
 fn may_forget(map: &Map) -> bool {
@@ -116,6 +116,10 @@ impl Repeats<'_> {
             return Ok(false);
         }
         self.check_intact(map, time, families)?;
+        ensure!(
+            map.deletions.untracked_imports < Some(time),
+            Refusal("an earlier release may have deleted some of their keys, but ".into())
+        );
         // After other lines, the caller may well mean to go back to these.
         ensure!(latest == Some(time) || !self.name.is_empty(), Refusal(String::new()));
         Ok(true)

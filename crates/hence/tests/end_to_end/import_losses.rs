@@ -267,3 +267,18 @@ fn a_key_with_very_many_versions_is_imported_and_replaced_only_by_who_saw_it() {
         cluster.run("verify");
     }
 }
+
+#[test]
+fn many_imports_do_not_make_a_token_too_old_for_a_put_under_a_new_id() {
+    let source = "import { mutation, versions } from 'hence';
+        const notes = versions<number>('notes');
+        export const add = mutation((ctx) => notes.put(ctx, ctx.uuid(), 1, { onlySeen: true }));";
+    let (cluster, _) = serving();
+    let mut client = cluster.deploy(&cluster.write_app("notes", source));
+    client.call("add", json!({})).ok();
+    write_total(&cluster, "first", 100);
+    for _ in 0..hence_wire::import::MAX_EARLIER + 2 {
+        cluster.run("import app first --again");
+    }
+    client.call("add", json!({})).ok();
+}

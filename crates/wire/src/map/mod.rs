@@ -9,7 +9,7 @@ mod range;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 
-use hence_causal::{LedgerId, Starts};
+use hence_causal::{LedgerId, Starts, Time};
 use hence_lattice::{Place, Text};
 use serde::{Deserialize, Serialize};
 
@@ -199,6 +199,13 @@ impl Map {
     pub fn named_code(&self) -> BTreeSet<CodeId> {
         let earlier = self.apps.values().flat_map(|app| &app.earlier).map(|deploy| deploy.code);
         self.apps.values().map(|app| app.code).chain(earlier).collect()
+    }
+
+    /// A time by which every import whose time a store may have lost took effect. Only an earlier release's repair did
+    /// that, and stores learn the times of those that the map remembers.
+    pub fn imports_forgotten_by(&self) -> Time {
+        let forgotten_by = self.import.as_ref().map_or(Time::ZERO, |it| it.forgotten_by());
+        forgotten_by.min(self.deletions.untracked_imports.unwrap_or(Time::MAX))
     }
 
     /// See [`Manifest::namespace()`].

@@ -126,6 +126,6 @@ pub struct Directory {
     /// Each ledger's members, the leader first.
     pub ledgers: Vec<Vec<Address>>,
     pub growths: Vec<crate::growth::Growth>,
-    /// See [`Import::forgotten_by`](crate::import::Import::forgotten_by).
+    /// See [`Map::imports_forgotten_by`](crate::map::Map::imports_forgotten_by).
     pub imports_forgotten_by: Time,
 }

@@ -203,3 +203,13 @@ fn assert_is_refused_unchanged_after(name: &str, reason: &str, harm: impl Fn(&Pa
     assert!(refusal.contains(reason), "{refusal}");
     succeeds(Command::new("diff").args(["-r", "--no-dereference"]).args([cluster.dir(), copy.dir()]));
 }
+
+#[test]
+fn an_earlier_releases_import_is_not_taken_for_intact() {
+    let (cluster, facts) = unpack("282b1eab-busy");
+    cluster.up("");
+    assert!(cluster.refuses("import contract lines.jsonl").contains("an earlier release may have deleted"));
+    facts.assert_all(&cluster);
+    cluster.run("import contract lines.jsonl --again");
+    assert!(cluster.run("import contract lines.jsonl").contains("Nothing is left to do"));
+}
