@@ -17,7 +17,14 @@ It came back when copies of the map replaced that file. Controllers without copi
 emptied: two of them and a new one served an empty cluster. Now a cold start waits while any controller has no copy and any ledger is unfounded (rule 513).
 `emptied_machines_with_every_role_do_not_found_the_ledgers_again_after_a_restore` fails without that.
 
-**What is left.** If the controllers return from images of the same time as the registry, or those that are running are all new, every running process has just what it had in the cluster's first
+Controllers that returned from copies of their folders still founded them. Two more things now make a cold start wait in the same way, and the old storage nodes then bring everything back:
+
+- A controller's map is not in the folder that it first ran on, going by [its inode and date of birth](old-last-copy.md).
+- Its copy of the cluster's folder has met the ledgers. Commands and nodes note that there, in `ledgers-founded`. A new ledger node with such a folder does not join an earlier map either.
+
+The tests are in `old_copies.rs`. A controller that is moved before any ledger is founded now needs one command.
+
+**What is left.** If the controllers return from images of whole file systems, of the same time as the registry, or those that are running are all new, and the copies of the cluster's folder are as old, every running process has just what it had in the cluster's first
 minute, when it had to found the ledgers. No rule can tell the two runs apart. The first old node to join then stops the ledger, and keeps its files (rule 72), but its writes
 are not brought back. `known_issue_a_ledger_is_founded_again_if_the_controllers_have_gone_back_too` shows it.
 
@@ -26,8 +33,6 @@ The nodes that found the ledgers are new in both runs, and nothing that runs has
 - **An operator's word for each founding.** A cluster that is set up as the guide has always said would then never serve. And the word is given before storage joins, so it would be in the images.
 - **The map's age.** Machines may join in any order and at any pace, and images can be restored within a minute.
 - **The backup.** It is named in the map, and so not in these images.
-
-A mark in the operator's folder, from which new nodes are set up, would help if that was copied after the founding. It has not been tried.
 
 Nothing is erased meanwhile. The first history's tokens get `lost_history`, and its nodes keep their files (`ledgers_that_are_founded_again_refuse_the_first_ones_tokens_and_stop_for_their_nodes`).
 

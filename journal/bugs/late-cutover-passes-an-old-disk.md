@@ -4,10 +4,13 @@
 
 **Cause.** A frontier below the cutover says nothing of an added ledger. The earlier ledgers give the start of their present epochs as the cutover, and after a restart that is above every frontier.
 
-**Fix** (rule 746). If a frontier is past its disks at all, the ledger goes on unaided only from two members' disks.
+**What failed.** At first the ledger only refused to go on unaided from one disk that a frontier had passed. Two old copies still passed, as did one on an operator's word.
 
-**What is left.** Two old copies still pass, as does one on an operator's word. To refuse them, the earlier ledgers' members would have to keep the first cutover on their disks, and hand it to their successors.
+**Fix** (rule 746). As a member of a founding ledger takes up new counts, it syncs its reservation with them. No follower passes that **threshold** without following the added ledgers. The next epoch records the lowest that any member has,
+and only a later epoch can report a later cutover. So a frontier above the threshold shows old disks, as for any ledger. The first rule is gone.
 
-**Test.** `a_cutover_from_after_a_restart_does_not_vouch_for_an_added_ledgers_last_disk`.
+**Not taken.** An added ledger could save nothing until the cutover is recorded. Its keys would then wait for as long as the registry is down.
 
-**Cost.** If a ledger stops just as it is added, and loses two disks, it needs `hence ledger recover`.
+**Test.** `a_cutover_from_after_a_restart_does_not_vouch_for_an_added_ledgers_old_disks`, with one, two and three old disks.
+
+**Cost.** The map has up to one more time for each founding ledger and recent growth. No sync is added.

@@ -37,6 +37,27 @@ pub struct Cutover {
     pub dates: Dates,
 }
 
+/// A founding ledger has let nobody past `time` who followed fewer than so many `ledgers`.
+///
+/// A [`Cutover`] says as much, but is higher with each failover or restart that comes before it is recorded. So each member
+/// notes this on its disk as it takes up new [`Counts`], and the epochs after that have it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Threshold {
+    pub ledgers: LedgerId,
+    pub time: Time,
+}
+
+impl Epoch {
+    /// Keeps the lowest of these and its own for each growth. Once a growth's receipts have expired, its cutover is old enough.
+    pub fn note_thresholds(&mut self, thresholds: impl IntoIterator<Item = Threshold>, map: &Map) {
+        let is_recent = |ledgers| map.growths.iter().any(|it| it.to == ledgers && it.expired_by.is_none());
+        self.thresholds.extend(thresholds);
+        self.thresholds.retain(|it| is_recent(it.ledgers));
+        self.thresholds.sort_unstable();
+        self.thresholds.dedup_by_key(|it| it.ledgers);
+    }
+}
+
 impl Growth {
     fn new(from: LedgerId, to: LedgerId) -> Growth {
         Growth { from, to, cutover: None, expired_by: None }
@@ -135,6 +156,11 @@ impl Map {
         self.growths.first().map_or(self.ledgers.len() as LedgerId, |first| first.from)
     }
 
+    /// Whether all of those have had members.
+    pub fn has_founded_its_ledgers(&self) -> bool {
+        self.ledgers.iter().take(self.founding_ledgers().into()).all(|epoch| epoch.number > 0)
+    }
+
     /// How many ledgers can have records. The rest have just been added, and no other has moved keys to them yet.
     pub fn followed_ledgers(&self) -> LedgerId {
         self.ledgers.iter().map(|epoch| epoch.counts.ledgers()).fold(self.founding_ledgers(), LedgerId::max)
@@ -150,7 +176,15 @@ impl Map {
     /// It is unknown from when keys begin to move to the ledger until the cutover is recorded.
     pub fn unfollowed_through(&self, ledger: LedgerId) -> Option<Time> {
         match self.growths.iter().rfind(|growth| growth.from <= ledger && rules::holds(746)) {
-            Some(Growth { cutover: Some(cutover), .. }) => Some(cutover.time),
+            Some(Growth { cutover: Some(cutover), .. }) => {
+                let thresholds = self.ledgers.iter().flat_map(|epoch| &epoch.thresholds);
+                Some(
+                    thresholds
+                        .filter(|it| ledger < it.ledgers)
+                        .map(|it| it.time)
+                        .fold(cutover.time, Time::min),
+                )
+            }
             Some(_) => (ledger >= self.followed_ledgers()).then_some(Time::MAX),
             None => Some(Time::ZERO),
         }

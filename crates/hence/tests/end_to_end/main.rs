@@ -51,6 +51,7 @@ mod migrations;
 mod murmurline;
 mod new_folders;
 mod offline_export;
+mod old_copies;
 mod old_images;
 mod online_export;
 mod operating;

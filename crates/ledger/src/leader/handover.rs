@@ -20,6 +20,7 @@ use hence_wire::message::control::Amendment;
 
 use crate::context::Context;
 use crate::recovery;
+use crate::replica::Replica;
 
 const PROPOSE_AGAIN: Duration = Duration::from_millis(100);
 
@@ -35,10 +36,18 @@ impl Handover {
     }
 
     /// To be called when the old members and the new have all synced a batch.
-    pub fn propose(&mut self, epoch: &Epoch, closed: Time, all_whole: bool, cx: &mut Context) {
+    pub fn propose(
+        &mut self,
+        epoch: &Epoch,
+        closed: Time,
+        all_whole: bool,
+        replica: &Replica,
+        cx: &mut Context,
+    ) {
         if cx.now() >= self.next_proposal {
             self.next_proposal = cx.now() + PROPOSE_AGAIN;
             let mut epoch = recovery::successor(epoch, End::OPEN, self.members.clone(), closed, all_whole);
+            epoch.note_thresholds(replica.threshold, cx.map);
             if let Some(counts) = super::ownership::next_counts(&epoch, cx) {
                 epoch.counts = counts;
             }

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use hence_causal::{LedgerId, Time};
 use hence_wire::flow::Hop;
+use hence_wire::growth::Threshold;
 use hence_wire::map::Epoch;
 use hence_wire::message::replicate::{Age, Batch, Receipt};
 use hence_wire::{Io, Room};
@@ -72,6 +73,14 @@ pub struct Entered {
     /// A second copy of the label's [`Files::disk_id`]. Earlier releases wrote none.
     #[serde(default)]
     pub disk: Option<u64>,
+    /// The [`Disk::folder_id`] of where this was written. Earlier releases wrote none.
+    #[serde(default)]
+    pub folder: Option<u64>,
+    /// See [`Standing::is_copy`](hence_wire::message::replicate::Standing::is_copy).
+    #[serde(default)]
+    pub is_copy: bool,
+    #[serde(default)]
+    pub threshold: Option<Threshold>,
 }
 
 fn decode_epoch(bytes: &[u8]) -> Option<Entered> {
@@ -311,6 +320,14 @@ impl Files {
             self.set_epoch_aside(ledger);
         }
         Ok(entered)
+    }
+
+    pub fn folder_id(&self) -> u64 {
+        self.disk.folder_id()
+    }
+
+    pub fn was_put_back(&self, name: Name) -> bool {
+        self.disk.was_put_back(&name.to_string())
     }
 
     /// Tells whether the file of a ledger's epoch is sound. `None` if there is none yet.

@@ -24,6 +24,7 @@ pub use files::{Files, NEWCOMERS_NOTE, check_ids_are_readable, folder_format};
 pub use frames::{FRAME_HEADER, Name};
 use hence_causal::{Time, assert_rule, rules};
 use hence_wire::Moment;
+use hence_wire::growth::Threshold;
 use hence_wire::map::Epoch;
 use hence_wire::message::replicate::{Batch, Health, Horizon, Marks, Part, Piece, Stretch};
 pub use log::{Log, is_in_order};
@@ -47,6 +48,9 @@ pub struct Replica {
     pub entered: Epoch,
     /// The disk may have been emptied of a later epoch than that. This stays on the disk too.
     pub is_blank: bool,
+    /// So do these two, which are as in its [`Standing`](hence_wire::message::replicate::Standing).
+    pub is_copy: bool,
+    pub threshold: Option<Threshold>,
     pub fan_outs: FanOuts,
     /// The chore that writes the last piece that was copied here.
     last_copy: Ticket,
@@ -67,8 +71,12 @@ impl Replica {
             replica.take_receipts(gap, cx)?;
         }
         replica.receipts.skip_to(saved, cx);
-        let Entered { epoch, is_blank, disk } = entered.unwrap_or_default();
+        let Entered { epoch, is_blank, disk, folder, is_copy, threshold } = entered.unwrap_or_default();
         replica.entered = epoch;
+        replica.threshold = threshold;
+        replica.is_copy = is_copy
+            || folder.is_some_and(|folder| folder != cx.files.folder_id())
+            || replica.log.last_written().is_some_and(|name| cx.files.was_put_back(name));
         if replica.entered.number < replica.log.epoch {
             // All that is known of the log's epoch is its number, and what it must have come from.
             let Epoch { start, forced, ceilings, counts, .. } = replica.entered;
@@ -76,7 +84,8 @@ impl Replica {
                 Epoch { number: replica.log.epoch, start, forced, ceilings, counts, ..Epoch::default() };
         }
         replica.is_blank = replica.entered.number == 0 || (is_blank && rules::holds(130));
-        if disk.is_some_and(|disk| disk != cx.files.labelled_disk_id(cx.ledger)) {
+        if disk.is_some_and(|disk| disk != cx.files.labelled_disk_id(cx.ledger)) || replica.is_copy != is_copy
+        {
             replica.write_epoch(cx);
             cx.files.finish_chores()?;
         }
@@ -167,11 +176,17 @@ impl Replica {
             return Ok(());
         }
         if self.entered != *epoch {
-            let has_grown = self.entered.counts != epoch.counts;
+            let is_member = epoch.members.contains(&cx.me);
+            let has_grown = is_member && self.entered.counts != epoch.counts;
+            if has_grown && epoch.counts.first().is_some_and(|&founding| cx.ledger < founding) {
+                let time = epoch.start.max(self.marks().reserved);
+                self.threshold = Some(Threshold { ledgers: epoch.counts.ledgers(), time });
+            }
+            self.is_copy &= !is_member;
             self.entered = epoch.clone();
             self.write_epoch(cx);
             // The log has only the epoch's number, so no member may work in it until its disk says which keys have moved.
-            if has_grown && epoch.members.contains(&cx.me) {
+            if has_grown {
                 cx.files.finish_chores()?;
             }
         }
@@ -180,8 +195,14 @@ impl Replica {
 
     pub fn write_epoch(&self, cx: &mut Context) {
         if rules::holds(71) {
-            let disk = Some(cx.files.labelled_disk_id(cx.ledger));
-            let entered = Entered { epoch: self.entered.clone(), is_blank: self.is_blank, disk };
+            let entered = Entered {
+                epoch: self.entered.clone(),
+                is_blank: self.is_blank,
+                disk: Some(cx.files.labelled_disk_id(cx.ledger)),
+                folder: Some(cx.files.folder_id()),
+                is_copy: self.is_copy,
+                threshold: self.threshold,
+            };
             cx.files.write_epoch(cx.ledger, &entered);
             cx.files.remove_newcomers_note(cx.map.ledgers.len());
         }

@@ -7,6 +7,7 @@ use hence_wire::Settings;
 use hence_wire::loss::Loss;
 use hence_wire::map::{Epoch, NodeId};
 use hence_wire::message::append::{Issued, Verdict};
+use hence_wire::message::oversee::Oversee;
 use hence_wire::message::publish::Publish;
 use hence_wire::message::replicate::{Replicate, Step, Stretch};
 
@@ -298,18 +299,15 @@ fn expect_an_added_ledger_to_wait(old: NodeId) {
     script.edit(|map| map.growths[0].cutover = cutover);
     script.wait(seconds(5));
     assert_eq!(script.map().ledgers[1].number, 1, "it goes on");
-    assert!(script.waiting_for().iter().any(|it| it.contains("its one remaining disk")));
+    (0..3).for_each(|node| script.tell(node, Oversee::Recover { ledger: 1, epoch: 1 }));
+    script.wait(seconds(10));
+    assert_eq!(script.map().ledgers[1].number, 1, "it goes on for an operator");
+    assert!(script.waiting_for().iter().any(|it| it.contains("ledger 1 cannot go on: it had gone further")));
 }
 
 #[test]
-fn a_cutover_from_after_a_restart_does_not_vouch_for_an_added_ledgers_last_disk() {
-    expect_an_added_ledger_to_wait(1);
-}
-
-#[test]
-#[should_panic(expected = "it goes on")]
-fn known_issue_two_old_copies_of_an_added_ledger_pass_if_its_cutover_is_late() {
-    expect_an_added_ledger_to_wait(2);
+fn a_cutover_from_after_a_restart_does_not_vouch_for_an_added_ledgers_old_disks() {
+    (1..=3).for_each(expect_an_added_ledger_to_wait);
 }
 
 fn follow(script: &mut Script, epoch: u64, after: Time) -> Published {

@@ -4,7 +4,7 @@ use hence_causal::Time;
 use serde::{Deserialize, Serialize};
 
 use super::NodeId;
-use crate::growth::Counts;
+use crate::growth::{Counts, Threshold};
 use crate::loss::Loss;
 use crate::message::replicate::Part;
 
@@ -43,6 +43,9 @@ pub struct Epoch {
     /// The numbers of ledgers that its keys have been divided among. It takes none that they give a later owner.
     #[serde(default)]
     pub counts: Counts,
+    /// Those of earlier epochs, for the growths that are recent.
+    #[serde(default)]
+    pub thresholds: Vec<Threshold>,
 }
 
 /// Begun by a founding, and by any recovery that has fewer than two members which never stopped. If the

@@ -283,6 +283,8 @@ pub struct Standing {
     pub is_blank: bool,
     /// It joined the cluster with this disk, so a blank one has forgotten nothing.
     pub is_new: bool,
+    /// Its files have been copied or put back since it last worked as a member, so it may have saved more than they hold.
+    pub is_copy: bool,
     /// It may be counted on for the next epoch. If it is a member, it has stopped acknowledging.
     pub sealed: bool,
     /// Its log's last entry, and the last that it knows to be saved.
@@ -291,6 +293,8 @@ pub struct Standing {
     pub reserved: Time,
     /// The reservation before that, which all three members had synced.
     pub confirmed: Time,
+    /// From when it last took up new counts as a member.
+    pub threshold: Option<crate::growth::Threshold>,
     pub health: Health,
     /// The copy that it was last told the size of would not fit on its disk.
     pub lacks_room: bool,
