@@ -12,10 +12,15 @@ The token names that record, and is refused by a history that lacks it. An indep
 **Not taken.** To close only times that a synced batch has promised would need no new field. But an idle ledger would sync in every tick, ten times as often, and a lone write would wait behind that.
 If it promised further ahead, the next write would be stamped in the future, and be seen that much later.
 
-**What is left.** One record stands for all ledgers. If their images are of different moments, the newest may be kept while an earlier one of another ledger is lost. A time for each of up to 256 ledgers does not fit in 256 characters,
-and a digest of them could be checked only against a history of every ledger. That holds only for many ledgers: a few could each have a time. A cache's frontier could also be checked against every ledger's reservation. Neither has been tried. Nor is a snapshot covered that is above its cache's frontier, as when the relay has stalled, or a token of an earlier release.
+**Images of different moments.** One record stands for all ledgers, so the newest could be kept while an earlier one of another ledger was lost, however far apart their images were. A snapshot cannot be checked against the ledger that has
+reserved least, as a session that trades references passes a ledger that has stopped. A frontier can. So a token names its cache's frontier too, and each start notes the lowest ceiling of any ledger
+(`tokens_from_between_one_ledgers_images_and_anothers_are_refused`).
+
+**What is left.** A token passes if it is from within the first images' reservation, about 0.4 s, and the newest record by then is on a later image. So does one whose snapshot alone is later, as when its relay has stalled, or one of an earlier release.
+Only each ledger's last record would tell. For 256 ledgers that does not fit in 256 characters, and a digest could be checked only against a history of every ledger. For a few it would fit, at the price of a time for each in every
+message from a relay to a cache, in every answer and in every token. That was not built.
 `known_issue_a_view_from_between_two_ledgers_images_passes` shows it.
 
 **Tests.** `a_token_from_just_after_the_images_is_refused_just_if_it_has_read_a_lost_write`, and `a_snapshot_within_a_reservation_of_the_images…`.
 
-**Cost.** A token is 11 characters longer, and earlier releases do not read it. Each tick's messages have up to ten more bytes.
+**Cost.** A token is 22 characters longer, and earlier releases do not read it. Each tick's messages have up to ten more bytes.

@@ -140,9 +140,10 @@ impl Region {
         Time(acquire(&self.rows.words()[FRONTIER]))
     }
 
-    /// A saved record, at least as new as any up to a frontier that was read before this.
-    pub fn newest(&self) -> Stamp {
-        Stamp(acquire(&self.rows.words()[NEWEST]))
+    /// The frontier, and a saved record that is at least as new as any up to it.
+    pub fn reached(&self) -> hence_causal::Reached {
+        let frontier = self.frontier();
+        hence_causal::Reached { frontier, newest: Stamp(acquire(&self.rows.words()[NEWEST])) }
     }
 
     pub(crate) fn set_newest(&self, newest: Stamp) {

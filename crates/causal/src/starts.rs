@@ -9,7 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LedgerId, Stamp, Time, View};
+use crate::{LedgerId, Reached, Stamp, Time, View};
 
 /// Whatever names a start from before these is taken for a lost history's.
 const MAX_STARTS: usize = 1024;
@@ -30,6 +30,9 @@ struct Start {
     ends: Vec<LedgerEnd>,
     /// Once all ledgers have, the highest time that any had reserved.
     ceiling: Option<Time>,
+    /// No frontier was higher before this start, going by the disks that have reserved the least.
+    #[serde(default)]
+    frontier: Option<Time>,
 }
 
 /// What a ledger's members found on their disks, when they had all restarted.
@@ -74,12 +77,13 @@ impl Starts {
     }
 
     pub fn push(&mut self, id: StartId) {
-        self.0.push(Start { id, ends: Vec::new(), ceiling: None });
+        self.0.push(Start { id, ends: Vec::new(), ceiling: None, frontier: None });
         self.0.drain(..self.0.len().saturating_sub(MAX_STARTS));
         let mut later_ends = 0;
         for start in self.0.iter_mut().rev() {
             if later_ends >= MAX_ENDS {
                 start.ends.clear();
+                start.frontier = None;
             }
             later_ends += start.ends.len();
         }
@@ -96,6 +100,13 @@ impl Starts {
         let Some((latest, earlier)) = self.0.split_last_mut() else { return };
         let cut_short = earlier.iter_mut().filter(|start| start.ceiling.is_none() && !start.ends.is_empty());
         cut_short.chain([latest]).for_each(|start| start.note_end(end, ledgers));
+    }
+
+    /// Notes that some ledger's disks have let no frontier pass `time` before the latest start.
+    pub fn bound_frontiers(&mut self, time: Time) {
+        if let Some(latest) = self.0.last_mut() {
+            latest.frontier = Some(latest.frontier.map_or(time, |held| held.min(time)));
+        }
     }
 
     /// Whether what came about while `id` was the latest start may be lost: every ledger has gone on from its disks alone since.
@@ -117,10 +128,12 @@ impl Starts {
         self.has(id, view.ceiling(), |end| view.references().iter().any(|&it| end.lacks(it)))
     }
 
-    /// The same for one record that was saved by then.
-    pub fn has_record(&self, id: StartId, stamp: Stamp) -> bool {
+    /// The same for how far the ledgers had come by then.
+    pub fn has_reached(&self, id: StartId, Reached { newest, frontier }: Reached) -> bool {
+        let is_short = |start: &Start| start.frontier.is_some_and(|it| it < frontier);
         // A ceiling leaves out a ledger that was being added.
-        self.has(id, Time::ZERO, |end| end.lacks(stamp))
+        self.has(id, Time::ZERO, |end| end.lacks(newest))
+            && !self.after(id).into_iter().flatten().any(is_short)
     }
 
     /// Whether this history has what came about while `id` was the latest start, reached `time`, and `is_past` those ends.
@@ -191,12 +204,14 @@ mod tests {
         }
     }
 
-    /// The reader has seen a lost record of the first ledger's, from 12. The newest is the second's, whose images are later.
+    /// The reader has seen a lost record of the first ledger's, from 12. The newest is the second's, whose images are a moment later.
     #[test]
     #[should_panic(expected = "it passes")]
     fn known_issue_a_view_from_between_two_ledgers_images_passes() {
-        let (starts, newest) = (restarted(2), Stamp::new(Time(20), 1));
-        assert!(!(starts.has_view(1, &View::at(Time(23))) && starts.has_record(1, newest)), "it passes");
+        let mut starts = restarted(2);
+        starts.bound_frontiers(Time(15));
+        let reached = Reached { newest: Stamp::new(Time(13), 1), frontier: Time(14) };
+        assert!(!(starts.has_view(1, &View::at(Time(14))) && starts.has_reached(1, reached)), "it passes");
     }
 
     #[test]

@@ -4,7 +4,8 @@
 //! not seen, so such a token has another version, and begins with the snapshot that it was traded from (rule 68).
 //!
 //! A snapshot just past the end of a log may hold a record that has been lost, or none at all. So a token also names the
-//! **newest** record that was known to be saved when it was made, and is good only in a history that has that.
+//! **newest** record that was known to be saved when it was made, and is good only in a history that has that. One ledger may
+//! have gone back further than that record's, so it names a frontier too, which every ledger must have reached.
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
@@ -20,8 +21,10 @@ const PLAIN: u8 = 3;
 const WITH_START: u8 = 4;
 /// Likewise for one that names the newest record.
 const WITH_NEWEST: u8 = 8;
+/// And for one that names a frontier.
+const WITH_FRONTIER: u8 = 16;
 const MAC_BYTES: usize = 12;
-const MAX_BYTES: usize = 1 + 8 * (4 + MAX_REFERENCES) + MAC_BYTES;
+const MAX_BYTES: usize = 1 + 8 * (5 + MAX_REFERENCES) + MAC_BYTES;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadToken {
@@ -45,6 +48,21 @@ pub struct Session {
     pub maybe_seen: Time,
 }
 
+/// How far the ledgers were known to have come when a token was made. It tells which history the token is of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Reached {
+    /// The latest record that was saved.
+    pub newest: Stamp,
+    /// A time that all had closed. A snapshot may be higher.
+    pub frontier: Time,
+}
+
+impl Reached {
+    pub fn join(self, other: Reached) -> Reached {
+        Reached { newest: self.newest.max(other.newest), frontier: self.frontier.max(other.frontier) }
+    }
+}
+
 /// Signs and checks tokens. A forged one could name a time that never comes.
 #[derive(Clone)]
 pub struct Signer {
@@ -63,27 +81,28 @@ impl Signer {
         Signer { starts: Some(starts), ..self }
     }
 
-    /// Appends a token for `view` that names no newest record.
+    /// Appends a token for `view` that names no newest record or frontier.
     pub fn sign(&self, view: &View, token: &mut String) {
-        self.sign_after(Stamp::default(), view, token);
+        self.sign_after(Reached::default(), view, token);
     }
 
-    /// Appends the token for `view`: 50 characters, and 11 for each reference.
-    pub fn sign_after(&self, newest: Stamp, view: &View, token: &mut String) {
+    /// Appends the token for `view`: 60 characters, and 11 for each reference.
+    pub fn sign_after(&self, reached: Reached, view: &View, token: &mut String) {
         let mut view = view.clone();
         let seen_through = view.snapshot();
         view.fit(MAX_REFERENCES);
-        self.write(&view, seen_through, newest, token);
+        self.write(&view, seen_through, reached, token);
     }
 
     /// One token in place of the comma-separated ones in a header.
     pub fn join(&self, header: &[u8]) -> Result<String, BadToken> {
-        let ((Session { view, seen, .. }, newest), mut token) = (self.read_all(header)?, String::new());
-        self.write(&view, seen.snapshot(), newest, &mut token);
+        let ((Session { view, seen, .. }, reached), mut token) = (self.read_all(header)?, String::new());
+        self.write(&view, seen.snapshot(), reached, &mut token);
         Ok(token)
     }
 
-    fn write(&self, view: &View, seen_through: Time, newest: Stamp, token: &mut String) {
+    fn write(&self, view: &View, seen_through: Time, reached: Reached, token: &mut String) {
+        let (newest, frontier) = (reached.newest, reached.frontier.min(view.snapshot()));
         let mut bytes = smallvec::SmallVec::<[u8; 256]>::new();
         let is_traded = seen_through != view.snapshot();
         bytes.push(if is_traded { TRADED } else { PLAIN });
@@ -94,6 +113,10 @@ impl Signer {
         if newest != Stamp::default() {
             bytes[0] |= WITH_NEWEST;
             bytes.extend_from_slice(&newest.0.to_be_bytes());
+        }
+        if frontier != Time::ZERO {
+            bytes[0] |= WITH_FRONTIER;
+            bytes.extend_from_slice(&frontier.0.to_be_bytes());
         }
         if is_traded {
             bytes.extend_from_slice(&seen_through.0.to_be_bytes());
@@ -112,31 +135,31 @@ impl Signer {
         Ok(self.read_all(header)?.0)
     }
 
-    /// The same, with the newest record that any of them names.
-    pub fn read_all(&self, header: &[u8]) -> Result<(Session, Stamp), BadToken> {
-        let (mut session, mut newest) = (Session::default(), Stamp::default());
+    /// The same, with the newest record and the highest frontier that any of them names.
+    pub fn read_all(&self, header: &[u8]) -> Result<(Session, Reached), BadToken> {
+        let (mut session, mut reached) = (Session::default(), Reached::default());
         // Of parallel requests, the last to be answered need not have seen the most.
         let wanted = if crate::rules::holds(13) { usize::MAX } else { 1 };
         for token in header.rsplit(|&byte| byte == b',').take(wanted).map(<[u8]>::trim_ascii) {
             if !token.is_empty() {
                 let (Session { view, seen, maybe_seen }, named) = self.read_one(token)?;
-                newest = newest.max(named);
+                reached = reached.join(named);
                 session.view.unite(&view);
                 session.view.fit(MAX_REFERENCES);
                 session.seen.unite(&seen);
                 session.maybe_seen = session.maybe_seen.max(maybe_seen);
             }
         }
-        Ok((session, newest))
+        Ok((session, reached))
     }
 
-    fn read_one(&self, token: &[u8]) -> Result<(Session, Stamp), BadToken> {
+    fn read_one(&self, token: &[u8]) -> Result<(Session, Reached), BadToken> {
         let mut buffer = [0; MAX_BYTES + 2];
         let length = BASE64.decode_slice(token, &mut buffer).map_err(|_| BadToken::Foreign)?;
         let (signed, mac) = buffer[..length].split_last_chunk::<MAC_BYTES>().ok_or(BadToken::Foreign)?;
         let expected = blake3::keyed_hash(&self.key, signed);
         let difference = mac.iter().zip(expected.as_bytes()).fold(0, |bits, (a, b)| bits | (a ^ b));
-        let (0, [version @ 1..=15, numbers @ ..]) = (difference, signed) else {
+        let (0, [version @ 1..=31, numbers @ ..]) = (difference, signed) else {
             return Err(BadToken::Foreign);
         };
 
@@ -144,8 +167,14 @@ impl Signer {
         let mut next = || numbers.next().ok_or(BadToken::Foreign);
         let start = if version & WITH_START == 0 { 0 } else { next()? };
         let newest = Stamp(if version & WITH_NEWEST == 0 { 0 } else { next()? });
+        let frontier = Time(if version & WITH_FRONTIER == 0 { 0 } else { next()? });
+        let reached = Reached { newest, frontier };
         let first = Time(next()?);
-        let snapshot = if version & !(WITH_START | WITH_NEWEST) == TRADED { Time(next()?) } else { first };
+        let snapshot = if version & !(WITH_START | WITH_NEWEST | WITH_FRONTIER) == TRADED {
+            Time(next()?)
+        } else {
+            first
+        };
         let mut seen = View::from_numbers(first, numbers);
         let mut view = seen.clone();
         view.raise(snapshot);
@@ -154,10 +183,10 @@ impl Signer {
             seen = View::at(first);
         }
         match &self.starts {
-            Some(starts) if !(starts.has_view(start, &view) && starts.has_record(start, newest)) => {
+            Some(starts) if !(starts.has_view(start, &view) && starts.has_reached(start, reached)) => {
                 Err(if starts.knows(start) { BadToken::Lost } else { BadToken::UnknownStart(start) })
             }
-            _ => Ok((Session { maybe_seen: view.snapshot(), view, seen }, newest)),
+            _ => Ok((Session { maybe_seen: view.snapshot(), view, seen }, reached)),
         }
     }
 }
@@ -185,7 +214,8 @@ mod tests {
         let before = Signer::new(&[1; 32]).within(starts.clone());
         let [sound, lost] = [20, 22].map(|newest| {
             let mut token = String::new();
-            before.sign_after(Stamp::new(Time(newest), 0), &View::at(Time(23)), &mut token);
+            let reached = Reached { newest: Stamp::new(Time(newest), 0), frontier: Time(23) };
+            before.sign_after(reached, &View::at(Time(23)), &mut token);
             token
         });
         let joined = before.join(format!("{sound},{lost},{sound}").as_bytes()).unwrap();
@@ -194,6 +224,39 @@ mod tests {
         let after = Signer::new(&[1; 32]).within(starts);
         let refusals = [sound, lost, joined].map(|token| after.read(token.as_bytes()).err());
         assert_eq!(refusals, [None, Some(BadToken::Lost), Some(BadToken::Lost)]);
+    }
+
+    /// The first ledger's images have reserved 15, and the second's, which have the newest record, 25.
+    #[test]
+    fn a_token_whose_frontier_is_past_any_ledgers_images_is_lost() {
+        let mut starts = Starts::default();
+        starts.push(1);
+        let before = Signer::new(&[1; 32]).within(starts.clone());
+        let [sound, lost] = [15, 16].map(|frontier| {
+            let reached = Reached { newest: Stamp::new(Time(20), 1), frontier: Time(frontier) };
+            let mut token = String::new();
+            before.sign_after(reached, &View::at(Time(23)), &mut token);
+            token
+        });
+        let joined = before.join(format!("{sound},{lost},{sound}").as_bytes()).unwrap();
+        starts.push(2);
+        [15, 25].into_iter().for_each(|time| starts.bound_frontiers(Time(time)));
+        let after = Signer::new(&[1; 32]).within(starts);
+        let refusals = [sound, lost, joined].map(|token| after.read(token.as_bytes()).err());
+        assert_eq!(refusals, [None, Some(BadToken::Lost), Some(BadToken::Lost)]);
+    }
+
+    #[test]
+    fn the_longest_token_fits_and_is_read() {
+        let (mut starts, mut view, mut token) = (Starts::default(), View::at(Time(5)), String::new());
+        starts.push(1);
+        for time in 1..100 {
+            view.unite(&View::from_numbers(Time(5), [Stamp::new(Time(100 * time), 0).0].into_iter()));
+        }
+        let signer = Signer::new(&[1; 32]).within(starts);
+        let reached = Reached { newest: Stamp::new(Time(3), 0), frontier: Time(4) };
+        signer.sign_after(reached, &view, &mut token);
+        assert_eq!((token.len(), signer.read_all(token.as_bytes()).unwrap().1), (242, reached));
     }
 
     proptest! {

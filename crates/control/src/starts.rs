@@ -24,6 +24,10 @@ pub fn note_end(map: &mut Map, ledger: LedgerId, next: &Epoch) {
         LedgerEnd { ledger, epoch: next.number - 1, last, reserved: next.start },
         map.followed_ledgers().into(),
     );
+    // Unlike its reservation, this allows for the time before an added ledger was followed.
+    if let Some(&(_, ceiling)) = next.ceilings.last().filter(|(ended, _)| ended + 1 == next.number) {
+        map.starts.bound_frontiers(ceiling);
+    }
 }
 
 #[derive(Default)]

@@ -190,7 +190,7 @@ impl Executor {
                 reply: Ok(Answer {
                     outcome,
                     token: job.scope.view,
-                    newest: self.work.cache.region().newest(),
+                    reached: self.work.cache.region().reached(),
                     barrier: None,
                     time_left,
                     stats,
@@ -378,7 +378,7 @@ impl Executor {
         let answer = Answer {
             outcome,
             token,
-            newest: self.work.cache.region().newest(),
+            reached: self.work.cache.region().reached(),
             barrier,
             time_left: job.deadline.since(io.now()),
             stats: job.run.stats(),

@@ -170,7 +170,7 @@ impl Directory {
         call: &Call<&str>,
         date: Time,
         nonce: impl FnOnce() -> u128,
-    ) -> Result<(Request, hence_causal::Stamp), Problem> {
+    ) -> Result<(Request, hence_causal::Reached), Problem> {
         let (name, app, credential) = self.authenticate(call, Some(call.function))?;
         let caller = credential.caller(call.user, date)?;
         // A retry gets its outcome even if its function has gone since.
@@ -193,7 +193,7 @@ impl Directory {
         let arguments = check_arguments(call.arguments)?;
         // Rule 68: a join may hold records that none of the tokens does, which the client has not seen.
         let session = call.session.unwrap_or("").as_bytes();
-        let (Session { view: token, seen, maybe_seen }, newest) = self.signer.read_all(session)?;
+        let (Session { view: token, seen, maybe_seen }, reached) = self.signer.read_all(session)?;
         let request = Request {
             busy_guard: None,
             date_jumped: None,
@@ -224,7 +224,7 @@ impl Directory {
             traced: false,
             live: None,
         };
-        if app.scale.max == 0 { Err(Problem::Stopped) } else { Ok(request) }.map(|request| (request, newest))
+        if app.scale.max == 0 { Err(Problem::Stopped) } else { Ok(request) }.map(|request| (request, reached))
     }
 }
 

@@ -32,8 +32,8 @@ pub struct Job {
     pub sender: Option<Sender>,
     /// The cluster's latest start when its token was checked.
     pub start: StartId,
-    /// The newest record that its tokens named. The one that replaces them names no older.
-    pub newest: hence_causal::Stamp,
+    /// What its tokens named. The one that replaces them names no less.
+    pub reached: hence_causal::Reached,
     pub affinity: Option<Text>,
     pub parent: Option<Parent>,
     /// When it came to its lane, and for how long it had waited behind its user's other calls.
@@ -56,7 +56,7 @@ impl Job {
             deadline: arrived + request.time_left,
             request,
             start,
-            newest: Default::default(),
+            reached: Default::default(),
             sender: None,
             affinity: None,
             parent: None,

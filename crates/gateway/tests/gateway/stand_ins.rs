@@ -289,7 +289,7 @@ impl Machine for Executor {
             let answer = Answer {
                 outcome,
                 token,
-                newest: Default::default(),
+                reached: Default::default(),
                 barrier,
                 time_left,
                 stats,

@@ -92,10 +92,11 @@ fn controllers_that_do_not_hear_a_ledger_are_told_of_its_writes_until_the_next_s
 fn a_token_names_the_newest_record_of_the_one_that_it_replaces() {
     let (mut rig, mut sent) = (Rig::new(1, Duration::ZERO), String::new());
     let (signer, newest) = (Signer::new(&[7; 32]), hence_causal::Stamp::new(BARRIER, 0));
-    signer.sign_after(newest, &View::default(), &mut sent);
+    let reached = hence_causal::Reached { newest, ..Default::default() };
+    signer.sign_after(reached, &View::default(), &mut sent);
     rig.send(Call { session: Some(&sent), ..call("echo", None) });
     rig.world.run_for(Duration::from_millis(10));
     let response = rig.world.drive(rig.gateway, |it: &mut hence_gateway::Gateway, _| it.next_response());
     let token = response.flatten().unwrap().1.unwrap().token;
-    assert_eq!(signer.read_all(token.as_bytes()).unwrap().1, newest);
+    assert_eq!(signer.read_all(token.as_bytes()).unwrap().1, reached);
 }

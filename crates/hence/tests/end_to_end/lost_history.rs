@@ -134,6 +134,27 @@ fn a_token_from_just_after_the_images_is_refused_just_if_it_has_read_a_lost_writ
     assert_eq!(sound.read(get()), json!([1]));
 }
 
+/// The second ledger's images have the newest record of about half the readers.
+#[test]
+fn tokens_from_between_one_ledgers_images_and_anothers_are_refused() {
+    let (cluster, mut writer) =
+        Cluster::serving_with("--storage 3 --serving 1 --ledgers 2 --suspect-after-ms 10000");
+    let mut sound = write_and_read(&mut writer);
+    let images = Images::of_running(&cluster, &["ledger", "controller"]);
+    write_and_read(&mut writer);
+    let readers = Vec::from_iter((0..20).map(|_| write_and_read_at_once(&mut writer)));
+    cluster.run("down");
+    for folder in &images.0[..3] {
+        let mut keep = std::process::Command::new("sh");
+        keep.args(["-c", r#"rm "$0.image"/ledger/1* && cp "$0"/ledger/1* "$0.image"/ledger"#]);
+        crate::harness::succeeds(keep.arg(folder));
+    }
+    images.go_back();
+    cluster.up("");
+    readers.iter().for_each(assert_is_lost);
+    sound.read(get());
+}
+
 /// The members stop before any follower can have passed what the image has reserved.
 #[test]
 fn a_last_copy_that_lacks_only_the_last_write_does_not_count_as_whole() {

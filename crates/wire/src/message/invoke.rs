@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_causal::{Stamp, Time, View};
+use hence_causal::{Reached, Time, View};
 use hence_lattice::{Json, Record, Text, Write};
 use serde::{Deserialize, Serialize};
 
@@ -157,8 +157,8 @@ impl Outcome {
 pub struct Answer {
     pub outcome: Outcome,
     pub token: View,
-    /// The latest record that the executor's cache knows to be saved. It tells which history the token is of.
-    pub newest: Stamp,
+    /// As the executor's cache knows it.
+    pub reached: Reached,
     /// The gateway holds the answer until no gateway can start a request below this.
     pub barrier: Option<Time>,
     /// By the executor's count, which leaves out the time that the request and the answer spend in between.
