@@ -6,7 +6,7 @@
 
 **Fix.** A copy may have a name that the registry lists with no role. `hence status` and `hence verify --all-up` count such a name as down.
 
-**Test.** `a_controller_moves_with_a_copy_of_its_files`.
+**Tests.** `a_controller_moves_with_a_copy_of_its_files`, `a_name_that_is_left_with_no_role_is_down`.
 
 **Cost.** Between those two steps, a copy of an older folder can get the name too. It is let in as an empty one would be.
 

@@ -20,7 +20,7 @@ and begins again if it exits, or hears from no leader in 15 s (rule 153). It is 
 restart. The test is `registry::a_founding_that_most_members_drop_out_of_begins_again`.
 
 **Where it waits, and says so.** A new registry needs all its members once. And if most members stop while the first leader's first entry is on only one or two disks, an operator must empty those.
-To the members with empty disks, each is the same as a registry in use of which they have lost their copies, and founding again would then lose the map.
+To the members with empty disks, each is the same as a registry in use of which they have lost their copies, and founding again would then lose the map (`known_issue_a_founding_waits_if_only_a_minority…`).
 
 An independent check asked a new member twice, as a script does that waits for it and then goes on. In 3 of 8 starts the second request met the restart, and failed. Until then the member
 now listens for clients on a port that only `hence etcd` knows (`registry::a_new_member_takes_no_clients_before_its_restart`).

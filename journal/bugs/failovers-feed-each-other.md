@@ -24,5 +24,5 @@ After the fixes that share passed on two cores. `scenario failover --rounds 5`, 
 **Cost.** Where a node is in k ledgers, a failure is noticed later by 2k − 3 usual syncs. No message or format changed.
 
 **What is left.** Syncs that jumped to seconds still caused failovers until the estimates caught up, as a member that had not yet met the stall could not tell it from one failed disk.
-It now times a sync of its own first (`ledgers_do_not_fail_over_when_all_syncs_jump_to_seconds`). Turns that jump to seconds for another reason are not covered.
+It now times a sync of its own first (`ledgers_do_not_fail_over_when_all_syncs_jump_to_seconds`). Turns that jump to seconds for another reason are not covered (`known_issue_ledgers_fail_over_when_all_turns_jump_to_seconds`).
 With a whole cluster on one core, `hence-check` also failed `progress`, as a guarded write waited 16 s. The likely cause, that [a slow guarded call could lose every race](slow-guarded-call-starves.md), has since been fixed. Two more runs on one core were cut short before their verdicts.

@@ -22,7 +22,7 @@ The 10,000 unused seeds, the twenty further faults and the whole check under ove
 ## Untraced
 
 - Under pauses of up to 3 s, one independent soak saw a guarded window emptied early. One call saw the last window's entry, and one expiry too many stayed listed. All were before 507fedf2.
-- A controller on an empty disk once exited as replaced, under repeated power cuts.
+- A controller on an empty disk once exited as replaced, under repeated power cuts. [One way to that](../bugs/twice-emptied-node-exits.md) has since been found.
 - A deletion of lost ids that has no room to replay leaves them unreadable, while `hence storage lost` lists none. It has [since been fixed](../bugs/deletion-without-room-lists-nothing.md).
 
 ## What the fixes cost

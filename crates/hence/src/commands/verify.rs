@@ -218,6 +218,19 @@ mod tests {
     }
 
     #[test]
+    fn a_name_that_is_left_with_no_role_is_down() {
+        let mut status = status_with_store(false, &[], 0);
+        let nodes = &mut Arc::make_mut(&mut status.map).nodes;
+        nodes.get_mut(&1).unwrap().roles.insert(Role::Controller, ([127, 0, 0, 1], 2).into());
+        nodes.insert(2, hence_wire::map::Node { name: "vacant".into(), ..Default::default() });
+        assert_eq!(check_presence(&status, false).unwrap(), None);
+        assert_eq!(check_presence(&status, true).unwrap_err().to_string(), "these nodes are down: vacant");
+        let report = serde_json::to_value(crate::commands::status::Report::from(&status)).unwrap();
+        let down = report["nodes"].as_array().unwrap().iter().filter(|node| node["up"] == false);
+        assert_eq!(Vec::from_iter(down.map(|node| &node["id"])), ["vacant"]);
+    }
+
+    #[test]
     fn no_audit_is_waited_for_while_a_store_is_down() {
         let mut status = status_with_store(false, &[], 0);
         status.roles[0].up = false;

@@ -25,6 +25,10 @@ impl Foreground {
         self.0.id()
     }
 
+    pub fn is_running(&mut self) -> bool {
+        self.0.try_wait().unwrap().is_none()
+    }
+
     pub fn signal(&self, signal: i32) {
         // SAFETY: `kill` takes no pointers.
         unsafe { libc::kill(self.0.id() as i32, signal) };

@@ -1,26 +1,145 @@
 //! Every machine restarts, and one of them is not as it was.
 
 use hence_machines::hardware::{self, Condition, Hardware};
+use rcgen::{CertificateParams, DnType, Issuer, KeyPair};
 
 use crate::backups::now_ms;
 use crate::harness::eventually;
 use crate::identity::copy;
 use crate::machines::{EVERYTHING, Fleet, Foreground, host};
 
-#[test]
-fn a_machine_whose_clock_shows_1970_takes_part() {
-    let fleet = Fleet::init("etcds", 1);
+fn join_at_1970(fleet: &Fleet) -> Foreground {
     let scratch = fleet.cluster.scratch.path();
     hardware::compile(scratch).unwrap();
     let hardware = Hardware::new(scratch, "flat").unwrap();
     hardware.set(Condition { clock_ahead_s: 60 - now_ms() as i64 / 1000, ..Condition::SOUND }).unwrap();
-    let _others = [fleet.start("etcd", 0), fleet.join(0, EVERYTHING), fleet.join(1, EVERYTHING)];
     let (port, address) = (fleet.cluster.ports.first, host(2));
     let words = format!("join --zone z2 --port {port} --roles {EVERYTHING} --address {address} --data flat");
     let mut join = fleet.cluster.command(&words);
     hardware.attach(&mut join);
-    let _flat = Foreground::start(&mut join, &scratch.join("flat.log"));
+    Foreground::start(&mut join, &scratch.join("flat.log"))
+}
+
+#[test]
+fn a_machine_whose_clock_shows_1970_takes_part() {
+    let fleet = Fleet::init("etcds", 1);
+    let _others = [fleet.start("etcd", 0), fleet.join(0, EVERYTHING), fleet.join(1, EVERYTHING)];
+    let _flat = join_at_1970(&fleet);
     fleet.wait_until_serving(3);
+}
+
+/// An earlier release's certificates begin in 1975, as this one does.
+#[test]
+#[should_panic(expected = "it cannot use etcd")]
+fn known_issue_a_machine_at_1970_cannot_use_etcd_with_an_earlier_releases_certificates() {
+    let fleet = Fleet::init("etcds", 1);
+    let path = |name| fleet.cluster.dir().join("credentials").join(name);
+    let key = |name| KeyPair::from_pem(&std::fs::read_to_string(path(name)).unwrap()).unwrap();
+    let mut authority = CertificateParams::default();
+    authority.distinguished_name.push(DnType::CommonName, "Hence cluster authority");
+    let member = CertificateParams::new(["member.hence.internal".into(), host(0)]).unwrap();
+    let member = member.signed_by(&key("member.key"), &Issuer::new(authority, key("authority.key")));
+    std::fs::write(path("member.pem"), member.unwrap().pem()).unwrap();
+    let _others = [fleet.start("etcd", 0), fleet.join(0, "controller")];
+    fleet.cluster.run_until_it_succeeds("status");
+    std::fs::remove_file(fleet.cluster.dir().join("controllers.json")).unwrap();
+    let _flat = join_at_1970(&fleet);
+    eventually("it joins", || {
+        let log = fleet.log("flat");
+        assert!(!log.contains("not valid yet"), "it cannot use etcd");
+        log.contains("is node").then_some(())
+    });
+}
+
+/// The first empty disk leaves a tenure in etcd that no controller has seen.
+#[test]
+fn a_node_whose_disk_is_emptied_in_two_outages_does_not_exit_as_replaced() {
+    for roles in ["storage", "controller,storage"] {
+        let fleet = Fleet::init("etcd", 1);
+        let boot_others = || [0, 1, 2].map(|machine| fleet.join(machine, EVERYTHING));
+        let boot_empty = |starts| {
+            fleet.wipe("join-3");
+            let node = fleet.join(3, roles);
+            eventually("it starts", || {
+                (fleet.log("join-3").matches(" is node ").count() > starts).then_some(())
+            });
+            node
+        };
+        let (etcd, others) = (fleet.start("etcd", 0), boot_others());
+        fleet.wait_until_serving(3);
+        let node = fleet.join(3, roles);
+        fleet.wait_until_serving(4);
+        fleet.cluster.deploy_contract();
+        drop((others, node));
+        let starts = fleet.log("join-3").matches(" is node ").count();
+        drop((boot_empty(starts), etcd));
+
+        let _others = boot_others();
+        let mut node = boot_empty(starts + 1);
+        eventually("it has the controllers' map", || (fleet.cluster.nodes("relay").len() == 4).then_some(()));
+        let _etcd = fleet.start("etcd", 0);
+        fleet.cluster.run_until_it_succeeds("settings --cache-mb 9");
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        assert!(node.is_running(), "{}", fleet.log("join-3"));
+        fleet.wait_until_serving(4);
+    }
+}
+
+#[test]
+fn a_node_that_starts_afresh_does_not_repeat_a_take_over() {
+    let fleet = Fleet::init("etcd", 1);
+    let boot_others = || [0, 1, 2].map(|machine| fleet.join(machine, "controller,storage"));
+    let (_etcd, others) = (fleet.start("etcd", 0), boot_others());
+    let node = fleet.join(3, "gateway,executor --take-over");
+    fleet.wait_until_serving(4);
+    fleet.cluster.deploy_contract();
+    drop(others);
+    let _others = boot_others();
+    eventually("it starts afresh", || (fleet.log("join-3").matches(" is node ").count() > 1).then_some(()));
+    let words = std::fs::read_to_string(format!("/proc/{}/cmdline", node.id())).unwrap();
+    assert!(words.contains("--roles") && !words.contains("--take-over"), "{words}");
+    fleet.wait_until_serving(4);
+}
+
+#[test]
+fn a_node_that_joins_a_restored_registry_under_a_used_id_serves_once_the_newest_map_is_back() {
+    let fleet = Fleet::init("etcd", 1);
+    let boot_first = || [fleet.start("etcd", 0), fleet.join(0, EVERYTHING)];
+    let boot_storage = || [1, 2].map(|machine| fleet.join(machine, EVERYTHING));
+    let first = boot_first();
+    fleet.cluster.run_until_it_succeeds("status");
+    drop(first);
+    let [folder, image] = ["etcd-0", "image"].map(|name| fleet.cluster.scratch.path().join(name));
+    copy(&folder, &image);
+    let join_alone = |machine| {
+        let running = [fleet.start("etcd", 0), fleet.join(machine, EVERYTHING)];
+        let id = eventually("it joins", || {
+            Some(
+                fleet
+                    .log(&format!("join-{machine}"))
+                    .split_once(" is node ")?
+                    .1
+                    .split_once(',')?
+                    .0
+                    .to_owned(),
+            )
+        });
+        (id, running)
+    };
+    let (used, running) = join_alone(3);
+    let others = (fleet.join(0, EVERYTHING), boot_storage());
+    fleet.wait_until_serving(4);
+    fleet.cluster.deploy_contract();
+    drop((running, others));
+    fleet.wipe("etcd-0");
+    copy(&image, &folder);
+    crate::old_copies::forget_the_ledgers(&fleet);
+
+    let (id, _running) = join_alone(4);
+    assert_eq!(id, used);
+    let _others = (fleet.join(0, EVERYTHING), boot_storage(), fleet.join(3, EVERYTHING));
+    fleet.wait_until_serving(5);
+    fleet.cluster.wait_until_whole();
 }
 
 #[test]

@@ -227,6 +227,23 @@ fn a_founding_that_most_members_drop_out_of_begins_again() {
     (0..3).for_each(|machine| drop(fleet.ask_etcd(machine, "put key value")));
 }
 
+/// The disks are as if the others had stopped before the first leader's first entry reached them.
+#[test]
+#[should_panic(expected = "they wait")]
+fn known_issue_a_founding_waits_if_only_a_minority_has_heard_its_first_leader() {
+    let fleet = Fleet::init("etcds", 3);
+    let mut members = Vec::from_iter((0..3).map(|machine| fleet.start("etcd", machine)));
+    (0..3).for_each(|machine| drop(fleet.ask_etcd(machine, "get key")));
+    members.truncate(1);
+    for machine in 1..3 {
+        fleet.wipe(&format!("etcd-{machine}"));
+        members.push(fleet.start("etcd", machine));
+    }
+    // A founding that is cut short begins again after 15 s.
+    std::thread::sleep(std::time::Duration::from_secs(25));
+    assert!(fleet.etcdctl(1, "get key").output().unwrap().status.success(), "they wait");
+}
+
 /// A new member is restarted once, which would fail whatever a client had asked of it.
 #[test]
 fn a_new_member_takes_no_clients_before_its_restart() {

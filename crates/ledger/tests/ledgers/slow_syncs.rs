@@ -142,6 +142,23 @@ fn ledgers_do_not_fail_over_when_all_syncs_jump_to_seconds() {
     assert_eq!(epochs(&cluster), before, "failovers that cannot help");
 }
 
+/// Each node stalls for 1.5 s of every 1.8, though its syncs are quick.
+#[test]
+#[should_panic(expected = "failovers that cannot help")]
+fn known_issue_ledgers_fail_over_when_all_turns_jump_to_seconds() {
+    let mut cluster = Cluster::new(1, 6, 4, Tuning::default());
+    let (before, hosts) = (epochs(&cluster), Vec::from_iter((0..6).map(|node| cluster.host(node))));
+    hosts.iter().for_each(|&host| cluster.world.pause(host));
+    for &host in hosts.iter().cycle().take(200) {
+        cluster.world.resume(host);
+        cluster.world.run_for(millis(300));
+        cluster.world.pause(host);
+    }
+    hosts.iter().for_each(|&host| cluster.world.resume(host));
+    cluster.world.run_for(seconds(10));
+    assert_eq!(epochs(&cluster), before, "failovers that cannot help");
+}
+
 #[test]
 fn ledgers_go_on_within_a_second_of_a_stall_of_every_disk() {
     for (seed, ledgers) in (0..10).flat_map(|seed| [(seed, 1), (seed, 4)]) {
