@@ -71,6 +71,8 @@ impl Executor {
     /// Starts a job, or leaves it in its guard's queue.
     fn start_or_queue(&mut self, id: JobId, now: Moment, io: &mut dyn Io) -> Result<(), NotStarted> {
         let Executor { work, link, runner, .. } = self;
+        let waits = work.jobs.get(&id).is_none_or(|job| matches!(job.stage, Stage::Waiting));
+        assert!(waits, "a job is started twice, so one of its runs could not be stopped");
         let (manifest, directory) = admission::prerequisites(id, now, &mut runner.programs, link, work, io)
             .ok_or(NotStarted::Waits)?;
         // A scheduled job runs only when nothing else is ready, so no call may wait for it.
@@ -181,6 +183,8 @@ impl Executor {
         if job.is_request() && declared.is_some_and(|function| function.mutation) {
             return self.commit(id, outcome, writes, io);
         }
+        let has_key = matches!(job.root.kind, RootKind::Request { key: Some(_), .. });
+        assert!(!has_key, "a mutation is answered without its ledger's verdict");
         let Some(mut job) = self.remove_job(id) else { return };
         let (id, stats, spans) = (job.ticket, job.run.stats(), job.take_spans(io));
         let (time_left, reads) = (job.deadline.since(io.now()), std::mem::take(&mut job.run.reads));
@@ -399,11 +403,14 @@ impl Executor {
         if !(job.expiries.is_set_aside() && self.guard_queues.has_turn(id, job)) {
             self.guard_queues.leave(id, job);
         }
+        // Each copy of an attempt gets a verdict, and so do questions, so it may be waiting already.
+        if !(matches!(job.stage, Stage::Waiting) && self.admission.waiting.contains(&id)) {
+            self.admission.waiting.push(id);
+        }
         job.scope.view.unite(token);
         job.stage = Stage::Waiting;
         job.since = now;
         job.run = Run::default();
-        self.admission.waiting.push(id);
     }
 
     /// Ends a job without an outcome. Its sender may try it elsewhere.

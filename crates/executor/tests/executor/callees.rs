@@ -145,7 +145,7 @@ fn cut_off(machine: IpAddr) -> Invoke {
 }
 
 /// An answer with one write, of this id.
-fn wrote(id: usize) -> Returned {
+pub fn wrote(id: usize) -> Returned {
     Returned {
         outcome: Outcome::Returned("0".into()),
         writes: vec![Write { family: Family(1), op: Op::Assign(None), ids: [id.to_string().into()].into() }],

@@ -14,6 +14,7 @@ mod overlays;
 mod receipts;
 mod references;
 mod refusals;
+mod restarts;
 mod results;
 mod rig;
 mod sharing;
