@@ -76,9 +76,10 @@ impl Work {
         }
         let repeated = self.job_writer(id).repeated(writes);
         let Some(job) = self.jobs.get_mut(&id).filter(|_| !repeated.is_empty()) else { return false };
-        let step = job.step.as_mut().expect("it takes a step");
-        let is_first = !std::mem::replace(&mut step.progress.has_repeats, true);
-        job.repeated_jobs = is_first.then_some(repeated);
+        job.ungathered_run = job.run.own_time.total.max(job.run.stats.cpu);
+        if job.repeated_jobs.replace(repeated).is_some() {
+            job.stop_gathering();
+        }
         true
     }
 
@@ -121,13 +122,20 @@ impl Job {
         writer.schedule(id, task, guard, at, self.now())
     }
 
+    /// Has any later run of a gathered step tell its callees apart, in this try or another.
+    pub(crate) fn stop_gathering(&mut self) {
+        if let Some((step, _)) = self.step.as_mut().zip(self.repeated_jobs.take()) {
+            step.progress.has_repeats = true;
+        }
+    }
+
     /// What the ids of its jobs follow from, if it takes a step.
     pub(crate) fn cause(&self, manifest: &Manifest, app: &str) -> Option<Cause> {
         let (step, function) = (self.step.as_deref()?, &self.root.function);
         let timer = manifest.functions.get(function)?.timer.as_ref();
         let name = lineage::cause(step, manifest.namespace(app), function, timer, self.now().date)?;
         let repeated = self.repeated_jobs.clone().or((!step.progress.has_repeats).then(Vec::new));
-        Some(Cause { step: name, repeated })
+        Some(Cause { call: name, repeated })
     }
 
     pub(crate) fn now(&self) -> Now {

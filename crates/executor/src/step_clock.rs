@@ -24,7 +24,7 @@ const MAX_HEALTHY_WAIT: Duration = Duration::from_millis(50);
 /// For how long sweeps have seen a run under way, but for the platform's faults.
 #[derive(Default)]
 pub struct OwnTime {
-    total: Duration,
+    pub total: Duration,
     /// The read that it last waited for, and for how long.
     read: Option<u64>,
     waited: Duration,
@@ -59,10 +59,17 @@ impl StepClock {
             .extend(in_the_way.into_iter().map(|id| Ending::Refused(id, remote.overloaded(Resource::Cpu))));
         for id in others {
             let Some(job) = work.jobs.get_mut(&id) else { continue };
-            if job.run.own_time.add(gap, job.run.read).max(job.run.stats.cpu) > limit / 2
-                && job.deadline.since(now) < limit / TIME_TO_SAVE
+            let own_time =
+                job.ungathered_run + job.run.own_time.add(gap, job.run.read).max(job.run.stats.cpu);
+            if own_time > limit / 2 && job.deadline.since(now) < limit / TIME_TO_SAVE
+                || job.ungathered_run > limit / 2
             {
-                let complaint = format!("the job ran out of a request's {} s", limit.as_secs_f32());
+                let mut complaint = format!("the job ran out of a request's {} s", limit.as_secs_f32());
+                if job.repeated_jobs.is_some() {
+                    complaint +=
+                        ", as it ran twice for callees that ask for the same job. Its next try will not";
+                }
+                job.stop_gathering();
                 overdue.push(Ending::Failed(id, Outcome::Threw(complaint)));
             }
         }

@@ -8,6 +8,7 @@
 //! Nor does it count which callee asks, unless several ask for the same. They cannot know that, so the step then runs again,
 //! **gathered** on one thread, where they share one count. Their order still matters if a number goes unused, as when its callee
 //! throws, or if they differ in what is no part of a name. Then the step runs once more, with its callees **in turn**.
+//! If it has no time for all that, its next try tells its callees apart by their arguments.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -54,25 +55,32 @@ impl Lineage {
     }
 
     pub fn is_gathered(&self) -> bool {
-        self.cause.repeated.as_ref().is_none_or(|it| !it.is_empty())
+        self.cause.repeated.as_ref().is_some_and(|it| !it.is_empty())
     }
 
     /// Names its next job.
     pub fn name(&mut self, function: &str, arguments: &str) -> Name {
         // A receiver sees only the request, and not what is to be done with its response.
         let request = Exchange::of(function, arguments).map(|it| Exchange { then: None, ..it }.to_json());
-        let asked = request.as_deref().unwrap_or(arguments);
-        let thing = hash(&[self.cause.step.as_bytes(), function.as_bytes(), asked.as_bytes()]);
-        if self.cause.repeated.as_ref().is_none_or(|it| it.contains(&numbered(thing, 1))) {
-            return Name::Shared(thing);
+        let (thing, id) = self.next(function, request.as_deref().unwrap_or(arguments));
+        match self.cause.repeated.as_ref().is_some_and(|it| it.contains(&numbered(thing, 1))) {
+            true => Name::Shared(thing),
+            false => Name::Id(id),
         }
-        let count = self.counts.entry(thing).or_default();
-        *count += 1;
-        Name::Id(numbered(thing, *count))
     }
 
-    pub fn of_callee(&self) -> Lineage {
-        Lineage { is_in_turn: self.is_in_turn, ..Lineage::new(self.cause.clone()) }
+    pub fn of_callee(&mut self, function: &str, arguments: &str) -> Lineage {
+        let call =
+            if self.cause.repeated.is_none() { self.next(function, arguments).1 } else { self.cause.call };
+        Lineage { is_in_turn: self.is_in_turn, ..Lineage::new(Cause { call, ..self.cause.clone() }) }
+    }
+
+    /// Names a thing, and this asking for it.
+    fn next(&mut self, function: &str, arguments: &str) -> (Uuid, Uuid) {
+        let thing = hash(&[self.cause.call.as_bytes(), function.as_bytes(), arguments.as_bytes()]);
+        let count = self.counts.entry(thing).or_default();
+        *count += 1;
+        (thing, numbered(thing, *count))
     }
 
     /// The lowest that is not taken.
@@ -180,7 +188,7 @@ mod tests {
     }
 
     fn first_call(repeated: Option<Vec<Uuid>>) -> Lineage {
-        Lineage::new(Cause { step: Uuid::nil(), repeated })
+        Lineage::new(Cause { call: Uuid::nil(), repeated })
     }
 
     #[test]
@@ -194,9 +202,14 @@ mod tests {
     fn a_request_that_several_callees_send_has_one_count() {
         let Name::Id(id) = first_call(Some(Vec::new())).name("ping", "{}") else { panic!("it is shared") };
         let mut first = first_call(Some(vec![id]));
-        let Name::Shared(thing) = first.of_callee().name("ping", "{}") else { panic!("it is not shared") };
-        assert_eq!(first.of_callee().name("ping", "{}"), Name::Shared(thing));
-        assert_eq!(first.of_callee().name("pay", "{}"), first_call(Some(Vec::new())).name("pay", "{}"));
+        let Name::Shared(thing) = first.of_callee("callee", "{}").name("ping", "{}") else {
+            panic!("it is not shared")
+        };
+        assert_eq!(first.of_callee("callee", "{}").name("ping", "{}"), Name::Shared(thing));
+        assert_eq!(
+            first.of_callee("callee", "{}").name("pay", "{}"),
+            first_call(Some(Vec::new())).name("pay", "{}")
+        );
         (1..=3).for_each(|number| first.take(thing, number));
         assert_eq!((first.free_number(thing), first.depends_on_order()), (4, false));
         first.give_back(&[(thing, [2].into())].into());

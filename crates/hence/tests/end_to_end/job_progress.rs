@@ -101,3 +101,17 @@ fn a_backlog_of_slow_jobs_lets_other_functions_jobs_pass() {
     client.call("order", json!({})).ok();
     await_runs(&mut client, 1);
 }
+
+#[test]
+fn a_long_job_whose_callees_schedule_the_same_thing_ends() {
+    let source = "export const refresh = mutation((ctx) => runs.add(ctx, 'all', 1));
+        export const part = mutation((ctx) => {
+          ctx.schedule(refresh, {});
+          for (const until = Date.now() + 250; Date.now() < until; );
+        });
+        export const nightly = mutation(async (ctx) => { for (let i = 0; i < 21; i++) await ctx.call(part, {}); });
+        export const order = mutation((ctx) => ctx.schedule(nightly, {}));";
+    let (_cluster, mut client) = serving("--request-limit-s 10", source);
+    client.call("order", json!({})).ok();
+    await_runs(&mut client, 21);
+}

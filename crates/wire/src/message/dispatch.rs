@@ -75,7 +75,7 @@ pub struct Progress {
     pub moves: u8,
     /// How many times running the function has thrown.
     pub tries: u32,
-    /// Whether several calls of an earlier try have asked for the same job.
+    /// Whether several calls of an earlier try have asked for the same job, and it had no time to run again for that.
     #[serde(default)]
     pub has_repeats: bool,
     /// How often a timer has been put back with the clocks, after which a period may come again.
@@ -102,9 +102,9 @@ impl Serialize for Progress {
 /// What the ids of a call's jobs follow from, if it is a part of a step.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cause {
-    /// Names the job, or the timer's period.
-    pub step: Uuid,
-    /// The ids that several of its calls would give, if only the step counted. `None` stands for all.
+    /// Names the job or the timer's period, and this call among its others if that counts.
+    pub call: Uuid,
+    /// The ids that several of its calls would give, if only the step counted. `None` if the call counts too.
     pub repeated: Option<Vec<Uuid>>,
 }
 
