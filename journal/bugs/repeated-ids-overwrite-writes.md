@@ -53,8 +53,10 @@ Only the later call that writes under it shows the difference, and it reads byte
 To refuse every such call was rejected on paper: it would fail each bulk request that uses zod or nanoid. The trials are now repeated with a sample (`sample.rs`).
 A function that was costly runs once, or if need be not at all, and its other calls get outcomes that are known. Cheap ones all run, as one may give an id's random part.
 On a local cluster six forms with 2 to 3 s of callees had all got 200 and now get 422, in 10 to 15 s. Five correct ones still get 200, no later than before.
-An id is still missed if only a call that the sample leaves out makes it or writes under it: a later call of a costly function, a recalled memo, or a callee that does not fit beside its caller.
-And a correct id can be refused if it has a counter's value, and its only random part is from such a call.
+An id is still missed if only a call that the sample leaves out makes it or writes under it: a later call of a costly function, a recalled memo, or a callee that does not fit beside its caller. So is one behind many slow functions, as the sampling ends after two tries:
+five of half a second each were refused in one run, and passed in another on a busier machine.
+At first a counter's value beside a uuid from such a call was refused, as that call's real outcome was the same in every trial. So if a function's one run ends otherwise than it really did,
+its other calls get that run's outcome. Such a correct id can still be refused if even one run of each function takes over 2 s in all.
 
 **Tests.** `a_write_under_an_id_that_every_call_would_get_is_refused`, `so_it_is_however_the_id_reaches_the_write`, `such_an_id_is_not_left_for_a_later_call_to_write_under`, `an_id_from_a_counter_on_another_executor_is_refused`, `a_counters_id_is_refused_if_the_callees_are_too_much_for_one_run`, and `other_changes_to_the_top_level_are_not_refused_and_apply_once`.
 

@@ -108,6 +108,8 @@ struct Notes {
     /// How the first call of each function ended, in a sample.
     stand_ins: Table<Text, Outcome>,
     stand_in_bytes: usize,
+    /// How that call really ended. It stays only if its stand-in differs, and the function's other real outcomes are then of no use.
+    unlike: Table<Text, Outcome>,
     /// What each function's calls have taken, with their callees.
     cpu: Table<Text, Duration>,
 }
@@ -127,8 +129,12 @@ impl Notes {
                 let (replayed, stand_in) =
                     (self.replay.take(function, arguments), self.stand_ins.get(function));
                 if !sample.leaves_out(function, stand_in.is_some()) {
+                    if let (None, Some((real, _))) = (stand_in, replayed) {
+                        self.unlike.entry(function.clone()).or_insert(real);
+                    }
                     return None;
                 }
+                let replayed = replayed.filter(|_| !self.unlike.contains_key(function));
                 replayed.or_else(|| Some((stand_in?.clone(), self.mark)))?
             }
         };
@@ -141,6 +147,9 @@ impl Notes {
             && self.stand_in_bytes < MAX_STAND_IN_BYTES
             && !self.stand_ins.contains_key(&function)
         {
+            if self.unlike.get(&function) == Some(outcome) {
+                self.unlike.remove(&function);
+            }
             self.stand_in_bytes += outcome.weight();
             self.stand_ins.insert(function.clone(), outcome.clone());
         }
@@ -237,8 +246,10 @@ impl Trials {
         if host.misses > 0 && !vm.is_wrecked() {
             return Err(Step::Waiting);
         }
-        let Notes { mut made, has_replayed, cpu, .. } = notes.take();
+        let Notes { mut made, has_replayed, mut cpu, unlike, .. } = notes.take();
         if breach.is_some() {
+            // One that ended otherwise than it really did may give an id its random part, so it must go on running.
+            cpu.retain(|function, took| *took == Duration::MAX || !unlike.contains_key(function));
             let costly = cpu.into_iter().filter(|it| it.1 > limits.cpu / COSTLY_SHARE);
             self.costly = Some(costly.map(|it| it.0).collect());
         }

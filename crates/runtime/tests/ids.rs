@@ -429,6 +429,7 @@ fn with_slow_callees(body: &str) -> App {
          const kept = memo(() => (made ??= {{}}, work())), hold = () => new Uint8Array(80 << 20);
          export const slow = query(work), brief = query(() => spin(1.5 * perMs)), large = query(() => hold().length);
          export const chain = query((ctx, left) => (work(), left ? ctx.call(chain, left - 1) : 0));
+         export const slowFresh = query((ctx) => (work(), ctx.uuid()));
          export const putLarge = mutation((ctx, id) => registers.put(ctx, id, hold().length));
          export const make = query(next), fresh = query((ctx) => ctx.uuid()), warm = query((ctx, n) => kept.get(ctx, n));
          export const put = mutation((ctx, id) => registers.put(ctx, id, 1));
@@ -465,6 +466,7 @@ fn so_it_is_if_the_memos_are() {
 fn such_callees_get_no_other_use_of_a_counter_refused() {
     for body in [
         "await often(8, () => ctx.call(slow, next())); registers.put(ctx, 'last', 1)",
+        "await often(8, async () => maps.put(ctx, await ctx.call(slowFresh), next(), 1))",
         "await toil(); maps.put(ctx, await ctx.call(fresh), next(), 1)",
         "await toil(); await ctx.call(put, await ctx.call(fresh) + await ctx.call(make))",
     ] {
