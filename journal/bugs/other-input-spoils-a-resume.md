@@ -13,10 +13,11 @@ A pipe's batches wait in the window.
 
 **What it cost.** Such a resume reads its files once more, without parsing them. Not measured.
 
-**Still open** for a pipe, if a store lags by the whole window or more: `known_issue_another_stream_spoils_an_import…`. The command must then send what it cannot check, or a pipe
-could never refill a store that has lost its disk. Two ways out were considered and not tried. Stores could keep every batch's hash, which changes their folders' format.
-Or a store that disagrees could drop its share, but the parts of an import share their runs, so it would drop the other parts too.
-
 An independent tester attacked the fix on real processes.
+
+**A pipe that outruns the window** must send what it cannot check, or it could never refill a store that has lost its disk. If the command then fails before the furthest position, it has those stores drop what they staged there, and waits up to 10 s for that: `another_stream_is_taken_back…`.
+The parts of an import share their runs, so the other parts must be sent to such a store again.
+
+**Still open** if that command is killed first, or the store is away: `known_issue_another_stream_spoils_an_import…`. The next command could tell which store is astray only once it had read past the lines that this needs, so it would have to be run twice, which is no less than `--abort` costs.
 
 Spooling the pipe to a file until it reaches the furthest position was weighed too. It would need room for all that the stores have, and so fail resumes with the right lines that work today.

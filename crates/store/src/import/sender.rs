@@ -6,6 +6,7 @@
 //!
 //! Only a position shows whether an input is the one that a store has, and a store that lags would take another's
 //! batches before they reached the position of the rest. So nothing is sent until the furthest is met (rule 362).
+//! A stream that fills the window first is sent **unproven**, and is retracted if it fails before it gets there.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -62,9 +63,12 @@ struct Target {
     asked: Option<u64>,
     next_ask: Moment,
     obstacle: Option<String>,
+    /// Where it may have unproven batches.
+    unproven: Spans,
 }
 
 /// One part's side of the conversation with all stores.
+#[derive(Default)]
 pub struct Sender {
     import: Time,
     part: u32,
@@ -75,13 +79,15 @@ pub struct Sender {
     position: Position,
     /// A position that the input must be seen to reach before anything is sent.
     unmet: Option<Position>,
+    /// That position, if batches are being sent all the same.
+    unproven_until: Option<Position>,
+    is_retracting: bool,
 }
 
 impl Sender {
     /// A sender that has no stores to send to, until it has a map.
     pub fn new(import: Time, part: u32) -> Sender {
-        let (targets, window) = Default::default();
-        Sender { import, part, targets, window, window_bytes: 0, position: Position::default(), unmet: None }
+        Sender { import, part, ..Sender::default() }
     }
 
     /// Sends to the stores that will be the replicas once the moves under way have finished.
@@ -123,7 +129,21 @@ impl Sender {
 
     /// Sends what it has held back, as there is no room to read on.
     pub fn stop_holding(&mut self) {
-        self.unmet = None;
+        self.unproven_until = self.unmet.take().or(self.unproven_until);
+    }
+
+    /// Sends no more batches, and has the stores drop any that are unproven.
+    pub fn retract(&mut self) {
+        self.is_retracting = true;
+        self.window.clear();
+        self.window_bytes = 0;
+        // An answer to an earlier question may be from before the last piece.
+        self.targets.values_mut().for_each(|target| (target.asked, target.next_ask) = (None, Moment(0)));
+    }
+
+    /// Whether some store may have unproven batches.
+    pub fn has_unproven(&self) -> bool {
+        self.targets.values().any(|target| !target.unproven.is_empty())
     }
 
     /// Goes back to the first batch.
@@ -150,10 +170,13 @@ impl Sender {
         let from = self.position;
         let to = batch.end(from);
         let differs = |other: Position| other.batches == to.batches && other != to;
-        if self.any_synced(differs) || self.unmet.is_some_and(differs) {
+        if self.any_synced(differs) || self.unmet.or(self.unproven_until).is_some_and(differs) {
             return Err(OtherInput);
         }
         self.unmet.take_if(|unmet| *unmet == to);
+        if self.unproven_until.take_if(|until| *until == to).is_some() {
+            self.targets.values_mut().for_each(|target| target.unproven = Spans::default());
+        }
         self.position = to;
         if batch.is_parsed() {
             self.window_bytes += batch.weight();
@@ -200,6 +223,7 @@ impl Sender {
         if answers.is_some() && answers == target.asked {
             target.asked = None;
             target.sent = accepted.into();
+            target.unproven = target.unproven.intersection(&target.sent.begun());
             target.next = 0;
             target.in_flight.retain(|piece| target.sent.has_batch(piece.batch, &piece.spans));
         }
@@ -216,6 +240,7 @@ impl Sender {
             *target = Target {
                 spans: target.spans.clone(),
                 next_ask: target.next_ask,
+                unproven: target.unproven.clone(),
                 ..Target::new(target.address)
             };
         }
@@ -248,6 +273,12 @@ impl Sender {
         for target in self.targets.values_mut() {
             let peer = Peer::At(target.address);
             if io.now() >= target.next_ask {
+                if self.is_retracting && !target.unproven.is_empty() {
+                    io.send(
+                        peer,
+                        Stage::Retract { import, part, spans: target.unproven.iter().collect() }.into(),
+                    );
+                }
                 // The question is repeated with the same id, so that a slow answer still counts.
                 let id = *target.asked.get_or_insert_with(|| io.random());
                 io.send(peer, Stage::Ask { id, import, part }.into());
@@ -260,6 +291,9 @@ impl Sender {
                 && let Some(Held { from, to, batch }) = self.window.get((target.next - first) as usize)
             {
                 let spans = target.sent.advance(&target.spans, *from, *to);
+                if self.unproven_until.is_some() {
+                    target.unproven = target.unproven.union(&spans);
+                }
                 if !spans.is_empty() {
                     let lines = batch.piece(&spans).into();
                     let piece =
@@ -301,6 +335,7 @@ impl Target {
             asked: None,
             next_ask: Moment(0),
             obstacle: None,
+            unproven: Spans::default(),
         }
     }
 

@@ -84,6 +84,8 @@ pub struct Stager {
     merge: Option<Merge>,
     /// The spans that the step under way is dropping.
     forgetting: Spans,
+    /// The spans whose lines a command has taken back, until a step drops them.
+    retracted: Spans,
     /// When next to look for files that are missing.
     search_due: Moment,
     /// Why the last job failed, and when to go on.
@@ -99,6 +101,11 @@ impl Stager {
                 self.tell(from, Some(id), engine, io);
             }
             Stage::Piece(piece) if self.open == Some(piece.import) => self.accept(piece, held, io.now()),
+            Stage::Retract { import, part, spans } if self.open == Some(import) => {
+                let spans = spans.into_iter().filter(|span| span.first <= span.last).collect();
+                let begun = self.accepted.get(&part).map(Progress::begun).unwrap_or_default();
+                self.retracted = self.retracted.union(&begun.intersection(&spans));
+            }
             _ => {}
         }
     }
@@ -211,12 +218,14 @@ impl Stager {
         match staging {
             Some(staging) if staging.import == import.id && is_wanted => {
                 let (id, unheld) = (import.id, staging.occupied().difference(store.held));
-                if !unheld.is_empty() {
+                let voted = staging.prepared_spans.union(&staging.missing_spans());
+                let unwanted = unheld.union(&self.retracted.difference(&voted));
+                if !unwanted.is_empty() {
                     self.open = None;
                     if is_idle {
-                        self.forgetting = unheld.clone();
+                        (self.forgetting, self.retracted) = (unwanted.clone(), Spans::default());
                         self.run(false, engine, workers, move |engine| {
-                            commit(engine, id, |it| it.forget(&unheld))
+                            commit(engine, id, |it| it.forget(&unwanted))
                         });
                     }
                     return Moment::NEVER;

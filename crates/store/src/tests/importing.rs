@@ -270,8 +270,13 @@ fn with_an_import_begun() -> Cluster {
     cluster
 }
 
-/// Interrupts an import when one store has none of it, tries `other` input, and resumes with the right one.
 fn resume_after(other: &'static str, is_stream: bool, window_bytes: usize) {
+    resume_after_input(Letters::new(other, is_stream), window_bytes);
+}
+
+/// Interrupts an import when one store has none of it, tries `other` input, and resumes with the right one.
+fn resume_after_input(other: Letters, window_bytes: usize) {
+    let (is_stream, is_killed) = (!other.is_repeatable(), other.stops_at.is_some());
     let mut cluster = with_an_import_begun();
     let send = |cluster: &mut Cluster, input: Letters, window_bytes| {
         let request = ImportRequest {
@@ -298,8 +303,8 @@ fn resume_after(other: &'static str, is_stream: bool, window_bytes: usize) {
     assert_eq!(send(&mut cluster, interrupted, 1 << 20), None);
     cluster.world.clear_filter();
 
-    let refusal = send(&mut cluster, Letters::new(other, is_stream), window_bytes);
-    assert_eq!(refusal, Some(Err(ImportError::OtherInput)));
+    let refusal = send(&mut cluster, other, window_bytes);
+    assert_eq!(refusal, (!is_killed).then_some(Err(ImportError::OtherInput)));
     let outcome = send(&mut cluster, Letters::new("abcdef", is_stream), window_bytes);
     assert_eq!(outcome, None, "the right input is refused");
     assert_eq!(cluster.map().import.unwrap().ends[0].map(|end| end.batches), Some(6));
@@ -319,9 +324,16 @@ fn a_stream_resumes_though_a_store_lags_by_more_than_the_window() {
 }
 
 #[test]
+fn another_stream_is_taken_back_from_a_store_that_lags_far_behind() {
+    for other in ["uvwxyz", "abxdef", "xy"] {
+        resume_after(other, true, 1);
+    }
+}
+
+#[test]
 #[should_panic(expected = "the right input is refused")]
-fn known_issue_another_stream_spoils_an_import_that_a_store_lags_far_behind() {
-    resume_after("uvwxyz", true, 1);
+fn known_issue_another_stream_spoils_an_import_if_its_command_is_killed() {
+    resume_after_input(Letters { stops_at: Some(2), ..Letters::new("uvwxyz", true) }, 1);
 }
 
 #[test]

@@ -28,6 +28,9 @@ pub enum Stage {
         /// Why the store stages nothing just now, for an operator.
         obstacle: Option<String>,
     },
+    /// The part's lines in these spans may be another input's. Parts share their runs, so a store that has any there drops
+    /// the lines of every part, unless it has prepared them. It never answers.
+    Retract { import: Time, part: u32, spans: Vec<Span> },
 }
 
 /// What one batch of lines has in some spans.
