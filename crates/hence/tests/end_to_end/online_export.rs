@@ -86,3 +86,15 @@ fn it_follows_a_link_and_says_what_to_name_in_a_volume() {
     assert_eq!(export(&cluster, "contract", "volume/export")["counter/a"], 1);
     succeeds(Command::new("umount").arg(path("volume")));
 }
+
+#[test]
+#[should_panic(expected = "a number is too large")]
+fn known_issue_an_export_with_a_raw_number_is_refused_by_an_import() {
+    let source = "import { mutation, register } from 'hence';
+        const values = register('values');
+        export const put = mutation((ctx) => values.put(ctx, 'a', JSON.rawJSON('1e999')));";
+    let (cluster, _) = Cluster::serving();
+    cluster.deploy(&cluster.write_app("raw", source)).call("put", json!({})).ok();
+    cluster.run("export raw out");
+    succeeds(cluster.command("import raw").args(files_of_lines(&cluster.scratch.path().join("out"))));
+}
