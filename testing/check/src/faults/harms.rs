@@ -10,6 +10,7 @@ use rustix::process::{Signal, kill_process};
 use super::catalogue::REFILLED;
 use super::cluster::{APP, Role, Role::*, ZONES};
 use super::{Nemesis, disks};
+use crate::promises::LONGEST_STALL;
 use crate::record::Phase;
 
 /// The promised limits for a dead executor to be replaced, and for `hence scale` to take effect.
@@ -425,8 +426,14 @@ pub fn fill_all_disks(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.pause(17.0..19.0);
     let explained = nemesis.require_explanation();
     folders.iter().try_for_each(|folder| disks::make_room(folder))?;
-    nemesis.wait_for_service(nemesis.recording.now());
-    let has_resumed = nemesis.clients.longest_wait() < Duration::from_secs(2);
+    let room_made = nemesis.recording.now();
+    nemesis.wait_for_service(room_made);
+    let (clients, wait) = (&nemesis.clients, nemesis.clients.longest_wait());
+    // Under overload some request is always seconds old. None may date from the full disks, or have been refused for them.
+    let is_only_overloaded = wait < nemesis.recording.since(room_made + LONGEST_STALL)
+        && clients.have_seen(429, wait)
+        && !clients.have_seen(507, wait);
+    let has_resumed = wait < Duration::from_secs(2) || is_only_overloaded;
     nemesis.kill(&victims);
     disks::at_once(&folders, disks::move_back)?;
     anyhow::ensure!(has_resumed, "writes did not resume when the disks had room again");

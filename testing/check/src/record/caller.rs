@@ -162,6 +162,7 @@ impl Caller {
             Err(_) => (None, String::new(), "timed out".to_owned()),
         };
         let (id, ended) = (self.next_id(), recording.now());
+        self.shared.statuses.lock().expect("no client panics").extend(status.map(|status| (status, ended)));
         let attempt = Attempt { id, operation: *operation, gateway, sent, ended, status, token, body };
         recording.add(&Event::Attempt(attempt.clone()));
         attempt

@@ -92,6 +92,8 @@ struct Shared {
     phase: Mutex<Phase>,
     /// When each operation began that has no final answer yet.
     waiting: Mutex<BTreeMap<Id, Micros>>,
+    /// When an attempt last got each status.
+    statuses: Mutex<BTreeMap<u16, Micros>>,
 }
 
 /// Running clients, as their director sees them.
@@ -115,6 +117,7 @@ impl Clients {
             stopping: AtomicBool::new(false),
             phase: Mutex::new(Phase::Usual),
             waiting: Mutex::default(),
+            statuses: Mutex::default(),
         });
         let (audits, mut audits_wanted) = mpsc::unbounded_channel();
         let (restored, restored_audits) = restored::Auditor::new();
@@ -176,6 +179,12 @@ impl Clients {
     pub fn longest_wait(&self) -> Duration {
         let waiting = self.shared.waiting.lock().expect("no client panics");
         waiting.values().next().map_or(Duration::ZERO, |&began| self.shared.recording.since(began))
+    }
+
+    /// Whether any attempt has got this status in the last so long.
+    pub fn have_seen(&self, status: u16, within: Duration) -> bool {
+        let statuses = self.shared.statuses.lock().expect("no client panics");
+        statuses.get(&status).is_some_and(|&seen| self.shared.recording.since(seen) <= within)
     }
 
     /// Returns once every operation has its answer, or has given up.
