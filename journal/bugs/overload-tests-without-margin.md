@@ -61,3 +61,12 @@ No scenario's limit, load or seed changed. The test of the first change is `gets
 **What stays** is that a queue cannot tell that an excess is about to end: `known_issue_a_burst_that_would_have_passed…`.
 
 **Cost.** Stores that are full get reads from other zones, in more packets. A bottleneck has up to 10 more calls from each gateway whose queue is long. Neither was measured on real processes.
+
+**The second scenario's last cause.** A trace of every key that was asked of a store showed that about one in twelve, in the first 300 ms, was asked for twice at one moment. Two pages of one user shared
+their first fetch, and so missed their next keys in one turn. The executor sent a turn's misses last first. So the page with the later snapshot led, and the other could not join it.
+They now go in the order in which they missed (`requests_that_miss_in_one_turn…`), which costs nothing. No threshold, limit, load or seed changed.
+
+| The onset's longest wait, at both distances | Under 100 ms | 100 to 119 | 120 to 139 | 140 to 159 | 160 or more | With refusals |
+|---|--:|--:|--:|--:|--:|--:|
+| Before: seeds 1 to 60 | 18 | 76 | 21 | 3 | 2 | 1 |
+| After: seeds 1 to 260 | 354 | 154 | 11 | 1 | 0 | 0 |
