@@ -161,12 +161,15 @@ impl Crowding {
         }
         for (crowd, (mut running, waits)) in crowds {
             running.sort_unstable();
-            let is_crowd = running.get(CROWD - 1).is_some_and(|&(came, ..)| now.since(came) >= LONG);
+            let limit = self.limits.get(&crowd).map(|limit| limit.requests);
+            // Under a limit there may be too few for a crowd, so it is enough that most are long. Short ones must not keep it
+            // narrow: they queue behind other functions however few they are, and would be left next to no turns.
+            let last = if limit.flatten().is_some() { (CROWD - 1).min(running.len() / 2) } else { CROWD - 1 };
+            let is_crowd = running.get(last).is_some_and(|&(came, ..)| now.since(came) >= LONG);
             let is_backlogged =
                 matches!(crowd, Crowd::Function(queue) if ready.backlog(queue) > MAX_MEAN_WAIT);
             let shortage = waits.shortage().or(is_backlogged.then_some(cpu));
-            let limit = self.limits.get(&crowd).map(|limit| limit.requests);
-            let Some(cause) = shortage.filter(|_| is_crowd || limit.flatten().is_some()) else { continue };
+            let Some(cause) = shortage.filter(|_| is_crowd) else { continue };
             let requests = limit.map(|it| MIN_LIMIT.max(running.len().min(it.unwrap_or(usize::MAX)) / 2));
             let beyond = running.iter().skip(requests.unwrap_or(usize::MAX).max(CROWD - 1));
             let late =
