@@ -31,4 +31,4 @@ The clients can tell if the controllers have restarted: their tokens get `lost_h
 
 **Tests.** `a_last_copy_that_lacks_only_the_last_write_does_not_count_as_whole`, and `a_last_copy_is_old_if_anyone_has_heard_of_a_later_entry…`.
 
-**Cost.** A leader sends each controller one more small message for each batch, from the thread that commits. Stores' heartbeats and ledger nodes' pulses have a time for each ledger. The CPU time was not measured.
+**Cost.** A leader sends each controller one more small message for each batch, from the thread that commits. In a simulated fleet of 1,000 machines, a controller went from 7,800 packets a second to 13,800, against a budget of 8,000. Stores' heartbeats and ledger nodes' pulses have a time for each ledger. The CPU time was not measured.

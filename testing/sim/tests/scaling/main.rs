@@ -614,3 +614,11 @@ fn a_fleet_of_any_size_keeps_to_its_budgets() {
         is_crowded: number("CROWDED") == Some(1),
     });
 }
+
+/// Every ledger tells every controller of each batch.
+#[test]
+#[ignore = "takes minutes, as `scripts/scaling 1000` does"]
+#[should_panic(expected = r#"over their budgets: ["controller"]"#)]
+fn known_issue_a_thousand_machines_send_their_controllers_too_many_packets() {
+    assert_within_budgets(Setup { machines: 1000, ..SMALL });
+}
