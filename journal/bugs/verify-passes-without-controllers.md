@@ -11,3 +11,5 @@
 **Cost.** One more option.
 
 The plain command is about copies, and scripts wait on it for a repair after two of five machines are lost. So it goes on passing with a minority down.
+A controller that has not come back from a restart looks the same as one whose machine is lost, so no default serves both. A script that goes on regardless stops calls until the zone is back, and loses nothing.
+One that waited for a repair in vain would never end.

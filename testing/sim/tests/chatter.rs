@@ -115,7 +115,13 @@ impl Fleet {
         let controllers: Vec<Address> = map.with_role(Role::Controller).map(|(_, at)| at).collect();
         for ((&node, entry), &host) in map.nodes.iter().zip(&self.hosts) {
             for (role, &at) in &entry.roles {
-                let me = Identity { node, tenure: 0, pid: node, controllers: controllers.clone() };
+                let me = Identity {
+                    node,
+                    tenure: 0,
+                    joins_again: false,
+                    pid: node,
+                    controllers: controllers.clone(),
+                };
                 match role {
                     Role::Controller => world.start(host, at, Controller::new(me, registry.client())),
                     Role::Ledger => {

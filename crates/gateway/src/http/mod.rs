@@ -203,8 +203,13 @@ mod tests {
     fn a_few_http2_connections_are_spread_evenly_whatever_comes_between_them() {
         let listener = Listener::bind_public("127.0.0.1:0".parse().unwrap()).unwrap();
         let (address, driver) = (listener.address(), Driver::new(None, None).unwrap());
-        let gateway =
-            Gateway::new(hence_follow::Identity { node: 1, tenure: 0, pid: 0, controllers: Vec::new() });
+        let gateway = Gateway::new(hence_follow::Identity {
+            node: 1,
+            tenure: 0,
+            joins_again: false,
+            pid: 0,
+            controllers: Vec::new(),
+        });
         let http = Http { listener, https: None, threads: 3, window: Duration::ZERO, prepare_thread: || {} };
         let server = Server::new(gateway, http, driver.poller(), driver.waker()).unwrap();
         let counts = || Vec::from_iter(server.inboxes.iter().map(|it| it.http2_connections.load(Relaxed)));

@@ -42,7 +42,13 @@ impl Rig {
         world.start(
             hosts[0],
             gateway,
-            Gateway::new(Identity { node: 9, tenure: 0, pid: 0, controllers: controllers.clone() }),
+            Gateway::new(Identity {
+                node: 9,
+                tenure: 0,
+                joins_again: false,
+                pid: 0,
+                controllers: controllers.clone(),
+            }),
         );
         for (&host, &address) in hosts[1..].iter().zip(&controllers) {
             world.start(host, address, Controller::new(map(&controllers), &executors));

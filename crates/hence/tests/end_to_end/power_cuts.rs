@@ -165,3 +165,28 @@ fn a_node_that_boots_first_on_an_image_from_before_a_swap_of_its_disk_catches_up
     fleet.wait_until_serving(3);
     fleet.cluster.wait_until_whole();
 }
+
+#[test]
+fn so_does_one_that_finds_its_name_there_though_that_has_been_removed_since() {
+    let fleet = Fleet::init("etcd", 1);
+    let boot_others = || [0, 1, 2].map(|machine| fleet.join(machine, EVERYTHING));
+    let (others, running) = (boot_others(), (fleet.start("etcd", 0), fleet.join(3, "gateway --name n")));
+    fleet.wait_until_serving(4);
+    drop(running);
+    let [folder, image] = ["etcd-0", "image"].map(|name| fleet.cluster.scratch.path().join(name));
+    copy(&folder, &image);
+    let etcd = fleet.start("etcd", 0);
+    fleet.cluster.run_until_it_succeeds("node remove n");
+    drop((etcd, others));
+    ["etcd-0", "join-3"].into_iter().for_each(|name| fleet.wipe(name));
+    copy(&image, &folder);
+
+    let (_etcd, node) = (fleet.start("etcd", 0), fleet.join(3, "gateway --name n"));
+    eventually("it joins", || (fleet.log("join-3").matches(" is node ").count() > 1).then_some(()));
+    // One that saw the ledgers start would begin afresh for that.
+    node.signal(libc::SIGSTOP);
+    let _others = boot_others();
+    fleet.wait_until_serving(3);
+    node.signal(libc::SIGCONT);
+    fleet.wait_until_serving(4);
+}

@@ -212,7 +212,13 @@ impl Cluster {
     }
 
     pub fn identity(&self, node: NodeId) -> Identity {
-        Identity { node, tenure: 0, pid: 0, controllers: vec![self.controller.address(1)] }
+        Identity {
+            node,
+            tenure: 0,
+            joins_again: false,
+            pid: 0,
+            controllers: vec![self.controller.address(1)],
+        }
     }
 
     pub fn host(&self, node: NodeId) -> Host {

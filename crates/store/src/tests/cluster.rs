@@ -233,7 +233,13 @@ impl Cluster {
     }
 
     pub fn identity(&self, index: usize) -> Identity {
-        Identity { node: index as NodeId + 1, tenure: 0, pid: 0, controllers: vec![self.controller] }
+        Identity {
+            node: index as NodeId + 1,
+            tenure: 0,
+            joins_again: false,
+            pid: 0,
+            controllers: vec![self.controller],
+        }
     }
 
     pub fn start(&mut self, store: usize) {

@@ -84,8 +84,10 @@ impl Rig {
             Epoch { number: 1, members: vec![Member { node: 1, disk: 0, run: 0 }], ..Epoch::default() };
         map.ranges.push(hence_wire::map::Range::new(Span::ALL, vec![1]));
         let (mut io, disk) = (Outbox::default(), MemoryDisk::default());
-        let (identity, now) =
-            (Identity { node: 1, tenure: 0, pid: 0, controllers: vec![at] }, io.now.clone());
+        let (identity, now) = (
+            Identity { node: 1, tenure: 0, joins_again: false, pid: 0, controllers: vec![at] },
+            io.now.clone(),
+        );
         let mut store =
             Store::simulated(identity, disk.clone()).charging(move |_| now.update(|now| now + key_cost));
         store.receive(PEER, Control::Map(Arc::new(map)).into(), &mut io);

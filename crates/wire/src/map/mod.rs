@@ -195,6 +195,11 @@ impl Map {
         self.nodes.get(&node).is_some_and(|node| node.tenure > tenure)
     }
 
+    /// Whether a node has joined, and is no longer listed. Its id is the version that first had it.
+    pub fn has_removed(&self, node: NodeId) -> bool {
+        u64::from(node) < self.version && !self.nodes.contains_key(&node)
+    }
+
     /// The code of every app's current deploy, and of those that it can roll back to.
     pub fn named_code(&self) -> BTreeSet<CodeId> {
         let earlier = self.apps.values().flat_map(|app| &app.earlier).map(|deploy| deploy.code);

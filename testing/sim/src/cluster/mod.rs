@@ -204,7 +204,13 @@ impl Cluster {
         let (node, controllers) = (&self.nodes[index], addresses(founders, Role::Controller));
         node.disks.iter().for_each(|disks| disks.reopen(self.world.random().bits()));
         for (&role, &address) in &node.roles {
-            let identity = Identity { node: id, tenure: 0, pid: node.pid, controllers: controllers.clone() };
+            let identity = Identity {
+                node: id,
+                tenure: 0,
+                joins_again: false,
+                pid: node.pid,
+                controllers: controllers.clone(),
+            };
             let (world, host, disks) =
                 (&mut self.world, node.host, || node.disks.clone().expect("it stores"));
             let seed = world.random().bits();

@@ -296,7 +296,13 @@ impl Fleet {
         for (index, ((&node, entry), &host)) in map.nodes.iter().zip(hosts).enumerate() {
             let regions = Regions::default();
             for (role, &at) in &entry.roles {
-                let me = Identity { node, tenure: 0, pid: node, controllers: controllers.clone() };
+                let me = Identity {
+                    node,
+                    tenure: 0,
+                    joins_again: false,
+                    pid: node,
+                    controllers: controllers.clone(),
+                };
                 match role {
                     Role::Controller => world.start(host, at, Controller::new(me, self.registry.client())),
                     Role::Ledger => {
