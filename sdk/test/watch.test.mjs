@@ -209,3 +209,16 @@ test("a large result is not fetched again after a refusal, and is still given af
   again.answer("t2");
   assert.deepEqual([await a.next(), await a.next(), await a.next()], [result, "forbidden", result]);
 });
+
+test("a wait allows its queries as long as they last took, and no longer once they are quick", async (t) => {
+  const one = await watched(t), timeoutOf = ({ headers }) => Number(headers["hence-timeout"]);
+  watch(t, client([one], { patienceMs: 3000 }), "a");
+  const slow = await one.next();
+  await sleep(1700);
+  slow.answer("t1", { digest: "1", result: 1 });
+  const waiting = await one.next();
+  assert.ok(waiting.wait !== "0" && timeoutOf(waiting) > 3300, `${timeoutOf(waiting)} ms`);
+  problem(waiting.response, 503, "unavailable");
+  (await one.next()).answer("t2");
+  assert.equal(timeoutOf(await one.next()), 3000);
+});
