@@ -58,6 +58,12 @@ five of half a second each were refused in one run, and passed in another on a b
 At first a counter's value beside a uuid from such a call was refused, as that call's real outcome was the same in every trial. So if a function's one run ends otherwise than it really did,
 its other calls get that run's outcome. Such a correct id can still be refused if even one run of each function takes over 2 s in all.
 
+**A stored counter that is added to and then read** is not seen to move on, as the trial that stands for a later call lacks its own adds. So numbered lines under such an order's number need `repeatsIds`.
+Giving that trial its adds was built, and mended this. It was not kept, since by reading it would let a repeated id pass under a shard such as `count % 4`, and so lose writes.
+
+**An app's own draw** still has it loaded again for a package's cache. The app may hand its number to any package, and two losing draws of a seeded package look like a cache in the trials.
+To tell them apart, the engine would have to follow the number.
+
 **Tests.** `a_write_under_an_id_that_every_call_would_get_is_refused`, `so_it_is_however_the_id_reaches_the_write`, `such_an_id_is_not_left_for_a_later_call_to_write_under`, `an_id_from_a_counter_on_another_executor_is_refused`, `a_counters_id_is_refused_if_the_callees_are_too_much_for_one_run`, and `other_changes_to_the_top_level_are_not_refused_and_apply_once`.
 
 **Cost.** Such a mutation's JavaScript runs three or four times, which includes any with a zod schema that the top level has not used. Others pay for a few look-ups in empty sets. A counter that numbers one call's own writes now needs the option.

@@ -125,3 +125,17 @@ fn a_stored_sequence_behind_a_modules_cache_is_no_counter() {
     let mut client = cluster.deploy(&cluster.write_app("invoices", source));
     (1..=3).for_each(|id| assert_eq!(client.call("issue", json!({})).ok()["id"], id));
 }
+
+#[test]
+#[should_panic(expected = "writes under an id")]
+fn known_issue_numbered_lines_under_a_stored_counters_sum_are_refused() {
+    let source = "import { counter, map, mutation } from 'hence';
+        let line = 0;
+        const orders = counter('orders'), lines = map('lines');
+        export const next = mutation((ctx) => (orders.add(ctx, 'all', 1), orders.get(ctx, 'all')));
+        export const place = mutation({ guard: 'shop' }, async (ctx) => lines.put(ctx, `${await ctx.call(next)}`, `${++line}`, 1));";
+    let (cluster, _) = one_machine();
+    let mut client = cluster.deploy(&cluster.write_app("orders", source));
+    let answer = client.call("place", json!({ "shop": "a" }));
+    assert_eq!(answer.status, 200, "{}", answer.body);
+}
