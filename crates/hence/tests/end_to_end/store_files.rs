@@ -167,11 +167,34 @@ fn deleted_data_leaves_a_ledgers_damaged_file_though_its_node_restarts() {
     assert!(flip(&folder, "the rotten value") > 0);
     cluster.up("");
     cluster.run(&format!("settings {PURGING}"));
-    let is_set_aside = |(path, _): &(PathBuf, usize)| path.extension().is_some_and(|it| it == "damaged");
     let (path, _) =
         eventually("it is set aside", || find(&folder, "the erased value").into_iter().find(is_set_aside));
     cluster.run("down");
     cluster.up("");
     eventually("it is purged", || find(&folder, "the erased value").is_empty().then_some(()));
     assert!(path.exists() && cluster.run("status").contains("has been damaged"));
+}
+
+#[test]
+fn a_log_that_has_lost_its_end_is_not_emptied() {
+    let (cluster, mut client) = Cluster::serving_with(BRISK);
+    let folder = store_folders(&cluster)[0].with_file_name("ledger");
+    client.write(json!([["register.put", "a", "the kept value"]]));
+    client.write(json!([["register.put", "b", "the lost value"]]));
+    client.write(json!([["register.put", "c", "the last value"]]));
+    cluster.run("down");
+    for (path, at) in find(&folder, "the lost value") {
+        fs::OpenOptions::new().write(true).open(path).unwrap().set_len(at as u64).unwrap();
+    }
+    cluster.up("");
+    cluster.run(&format!("settings {PURGING}"));
+    let is_kept = || find(&folder, "the kept value").iter().any(is_set_aside);
+    eventually("it is set aside", || is_kept().then_some(()));
+    // That is twice as long as another file stays.
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    assert!(is_kept());
+}
+
+fn is_set_aside((path, _): &(PathBuf, usize)) -> bool {
+    path.extension().is_some_and(|it| it == "damaged")
 }
