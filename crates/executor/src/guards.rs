@@ -9,7 +9,8 @@
 //! If the value has changed by then, it moves again.
 //!
 //! Two live attempts that need different guards could move each other on without end, as a move is quicker than a run. So
-//! one that has saved a move, and then meets another's, pauses to let its rival finish, for twice as long each time.
+//! one that has saved a move, and then meets another's, pauses to let its rival finish, for twice as long each time, and
+//! for no less than its own run took.
 //! Others' moves never count against an attempt.
 //!
 //! Invariants:
@@ -43,8 +44,8 @@ pub struct OwnMoves {
     /// The guard that it last lacked, and how often that has changed.
     needed: Option<u128>,
     pub values: u8,
-    /// Whether it saved the latest move.
-    has_saved: bool,
+    /// When it saved the latest move, if it did.
+    saved: Option<Moment>,
     pause: Duration,
     pub paused_until: Option<Moment>,
     /// The guards that it has been moved on from.
@@ -128,10 +129,9 @@ impl Job {
 impl OwnMoves {
     /// Returns when it may run again after a move: after a pause if it has a live rival.
     pub(crate) fn give_way(&mut self, is_own: bool, now: Moment) -> Moment {
-        if !std::mem::replace(&mut self.has_saved, is_own) || is_own {
-            return now;
-        }
+        let earlier = std::mem::replace(&mut self.saved, is_own.then_some(now));
+        let Some(saved) = earlier.filter(|_| !is_own) else { return now };
         self.pause = (2 * self.pause).clamp(FIRST_PAUSE, MAX_PAUSE);
-        *self.paused_until.insert(now + self.pause)
+        *self.paused_until.insert(now + self.pause.max(now.since(saved)))
     }
 }

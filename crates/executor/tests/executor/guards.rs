@@ -149,6 +149,26 @@ fn an_attempt_gives_way_to_a_rival_that_moves_it_on_from_its_own_guard() {
 }
 
 #[test]
+fn an_attempt_with_a_long_run_gives_its_rival_as_long() {
+    let io = &mut Outbox::default();
+    let executor = &mut with_call("computed", "{}", io);
+    judge(executor, Verdict::Saved(Stamp::new(Time(9), 0)), io);
+    (0..5).for_each(|_| _ = executor.poll(io));
+    let Some(Append::Submit { id, .. }) = io.appends.pop() else { panic!("it has not run") };
+    io.now = io.now + Duration::from_secs(3);
+    let verdict = Append::Verdict { id, verdict: rivals_move(), commit_time: Default::default() };
+    executor.receive(Peer::At(address(20)), verdict.into(), io);
+    let directory = Arc::new(Directory { ledgers: vec![vec![address(20)]], ..Directory::default() });
+    let tenths = (1..40).find(|_| {
+        io.now = io.now + Duration::from_millis(100);
+        executor.receive(Peer::At(address(1)), Miss::Ready(directory.clone()).into(), io);
+        (0..5).for_each(|_| _ = executor.poll(io));
+        !io.appends.is_empty()
+    });
+    assert_eq!(tenths, Some(30));
+}
+
+#[test]
 fn a_caller_who_is_no_user_cannot_choose_a_users_guard() {
     let [plain, chosen] =
         ["{}", r#"{"$user":"ada"}"#].map(|arguments| guard_of_writes("byUser", arguments, None));
