@@ -11,5 +11,7 @@
 **It brought a loss.** A gateway that started under fast clocks took them for a downtime. A key that was renewed through it, and whose old date those clocks had passed, was cleared first.
 Now heartbeats and pulses carry a jump, so it is known for as long as any role that knows of it runs (`nodes_that_start_under_fast_clocks_do_not_take_them_for_a_downtime`).
 If every process stops and starts under fast clocks, their disks and clocks are just what a downtime would leave, so nothing can tell the two apart.
+Two more ways were weighed, and not built. A machine that has not booted could doubt a date that its monotonic clock does not bear out. But that clock stands still in a suspended or restored machine, whose renewals would then
+revive expired keys for an hour, and wrong clocks mostly come with a boot. To refuse such renewals until cluster time has caught up would stop every rate limit for up to an hour after each real downtime.
 
 **Cost.** One role that has wrongly seen a jump, within a receipt's life of a downtime, makes all renewals wait for cluster time as dispatchers do.

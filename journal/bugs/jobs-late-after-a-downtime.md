@@ -12,3 +12,5 @@
 **Test.** `a_job_whose_date_passed_in_a_downtime_runs_at_once_if_the_machine_has_not_booted`.
 
 **Cost.** A storage node's folder has a file `clock.json`.
+
+**Across an upgrade,** an independent test found the same of what 929ce747 had scheduled *after* a downtime, as its fields have no lead. To go by their dates alone would let a jump erase every older key. The changelog says to wait.

@@ -7,6 +7,7 @@ mod cancelling;
 mod chains;
 mod crowds;
 mod evictions;
+mod expiries;
 mod guards;
 mod late_writes;
 mod misses;
