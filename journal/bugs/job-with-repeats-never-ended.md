@@ -11,3 +11,6 @@
 **Test.** `a_long_job_whose_callees_schedule_the_same_thing_ends`.
 
 **Cost.** Such a job uses one of its ten tries. After a restore, its callees' requests keep their keys only if it is as slow again, and they have the same arguments.
+
+**It brought a wrong key,** which an independent test found. Only the ids that had repeated shared a count, and one with a date in it is new in the second run. That then counted as a step that cannot be gathered.
+Now a gathered step shares every count (`a_dated_job_that_several_callees_schedule…`).

@@ -12,7 +12,7 @@ use hence_lattice::{Json, Write};
 use hence_runtime::Host;
 use hence_wire::failure::Failure;
 use hence_wire::map::Manifest;
-use hence_wire::message::dispatch::{Action, Cause, Task};
+use hence_wire::message::dispatch::{Action, Cause, Counting, Task};
 use hence_wire::message::invoke::Outcome;
 use rand::Rng;
 
@@ -74,10 +74,9 @@ impl Work {
         if self.jobs.get(&id).is_none_or(|job| job.step.is_none()) {
             return false;
         }
-        let repeated = self.job_writer(id).repeated(writes);
-        let Some(job) = self.jobs.get_mut(&id).filter(|_| !repeated.is_empty()) else { return false };
-        job.ungathered_run = job.run.own_time.total.max(job.run.stats.cpu);
-        if job.repeated_jobs.replace(repeated).is_some() {
+        let has_repeats = self.job_writer(id).has_repeats(writes);
+        let Some(job) = self.jobs.get_mut(&id).filter(|_| has_repeats) else { return false };
+        if job.ungathered_run.replace(job.run.own_time.total.max(job.run.stats.cpu)).is_some() {
             job.stop_gathering();
         }
         true
@@ -124,7 +123,7 @@ impl Job {
 
     /// Has any later run of a gathered step tell its callees apart, in this try or another.
     pub(crate) fn stop_gathering(&mut self) {
-        if let Some((step, _)) = self.step.as_mut().zip(self.repeated_jobs.take()) {
+        if let Some((step, _)) = self.step.as_mut().zip(self.ungathered_run.take()) {
             step.progress.has_repeats = true;
         }
     }
@@ -134,8 +133,12 @@ impl Job {
         let (step, function) = (self.step.as_deref()?, &self.root.function);
         let timer = manifest.functions.get(function)?.timer.as_ref();
         let name = lineage::cause(step, manifest.namespace(app), function, timer, self.now().date)?;
-        let repeated = self.repeated_jobs.clone().or((!step.progress.has_repeats).then(Vec::new));
-        Some(Cause { call: name, repeated })
+        let counting = match (self.ungathered_run, step.progress.has_repeats) {
+            (Some(_), _) => Counting::Gathered,
+            (None, true) => Counting::ByCall,
+            (None, false) => Counting::Alone,
+        };
+        Some(Cause { call: name, counting })
     }
 
     pub(crate) fn now(&self) -> Now {

@@ -59,13 +59,11 @@ impl StepClock {
             .extend(in_the_way.into_iter().map(|id| Ending::Refused(id, remote.overloaded(Resource::Cpu))));
         for id in others {
             let Some(job) = work.jobs.get_mut(&id) else { continue };
-            let own_time =
-                job.ungathered_run + job.run.own_time.add(gap, job.run.read).max(job.run.stats.cpu);
-            if own_time > limit / 2 && job.deadline.since(now) < limit / TIME_TO_SAVE
-                || job.ungathered_run > limit / 2
-            {
+            let earlier = job.ungathered_run.unwrap_or_default();
+            let own_time = earlier + job.run.own_time.add(gap, job.run.read).max(job.run.stats.cpu);
+            if own_time > limit / 2 && job.deadline.since(now) < limit / TIME_TO_SAVE || earlier > limit / 2 {
                 let mut complaint = format!("the job ran out of a request's {} s", limit.as_secs_f32());
-                if job.repeated_jobs.is_some() {
+                if job.ungathered_run.is_some() {
                     complaint +=
                         ", as it ran twice for callees that ask for the same job. Its next try will not";
                 }

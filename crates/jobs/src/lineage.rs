@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hence_wire::map::Timer;
-use hence_wire::message::dispatch::{Action, Cause, Step};
+use hence_wire::message::dispatch::{Action, Cause, Counting, Step};
 use uuid::{Builder, Uuid};
 
 use crate::outgoing::Exchange;
@@ -38,7 +38,7 @@ pub type Taken = BTreeMap<Uuid, BTreeSet<u32>>;
 #[derive(Debug, PartialEq)]
 pub enum Name {
     Id(Uuid),
-    /// Other calls ask for this thing too, so the step's first call has its number.
+    /// Other calls may ask for this thing too, so the step's first call has its number.
     Shared(Uuid),
 }
 
@@ -55,7 +55,7 @@ impl Lineage {
     }
 
     pub fn is_gathered(&self) -> bool {
-        self.cause.repeated.as_ref().is_some_and(|it| !it.is_empty())
+        self.cause.counting == Counting::Gathered
     }
 
     /// Names its next job.
@@ -63,15 +63,18 @@ impl Lineage {
         // A receiver sees only the request, and not what is to be done with its response.
         let request = Exchange::of(function, arguments).map(|it| Exchange { then: None, ..it }.to_json());
         let (thing, id) = self.next(function, request.as_deref().unwrap_or(arguments));
-        match self.cause.repeated.as_ref().is_some_and(|it| it.contains(&numbered(thing, 1))) {
+        match self.is_gathered() {
             true => Name::Shared(thing),
             false => Name::Id(id),
         }
     }
 
     pub fn of_callee(&mut self, function: &str, arguments: &str) -> Lineage {
-        let call =
-            if self.cause.repeated.is_none() { self.next(function, arguments).1 } else { self.cause.call };
+        let call = if self.cause.counting == Counting::ByCall {
+            self.next(function, arguments).1
+        } else {
+            self.cause.call
+        };
         Lineage { is_in_turn: self.is_in_turn, ..Lineage::new(Cause { call, ..self.cause.clone() }) }
     }
 
@@ -164,7 +167,7 @@ mod tests {
             let request = serde_json::from_str(&format!(r#"{{"url": "https://a.example/{path}"}}"#)).unwrap();
             let then = Some(("paid".into(), format!(r#"{{"at":{now}}}"#).as_str().into()));
             let exchange = Exchange { request, then, turned_away: None, response: None };
-            first_call(Some(Vec::new())).name(crate::outgoing::FUNCTION, &exchange.to_json())
+            first_call(Counting::Alone).name(crate::outgoing::FUNCTION, &exchange.to_json())
         };
         assert!(key("pay", 1) == key("pay", 2) && key("pay", 1) != key("refund", 1));
     }
@@ -187,29 +190,26 @@ mod tests {
         assert_ne!(of(3, 0, 0), of(4, 0, 1));
     }
 
-    fn first_call(repeated: Option<Vec<Uuid>>) -> Lineage {
-        Lineage::new(Cause { call: Uuid::nil(), repeated })
+    fn first_call(counting: Counting) -> Lineage {
+        Lineage::new(Cause { call: Uuid::nil(), counting })
     }
 
     #[test]
     #[should_panic(expected = "its arguments count")]
     fn known_issue_a_job_with_a_date_in_its_arguments_gives_its_requests_other_keys() {
-        let cause = |arguments| first_call(Some(Vec::new())).name("charge", arguments);
+        let cause = |arguments| first_call(Counting::Alone).name("charge", arguments);
         assert_eq!(cause(r#"{"begun":1}"#), cause(r#"{"begun":2}"#), "its arguments count");
     }
 
     #[test]
     fn a_request_that_several_callees_send_has_one_count() {
-        let Name::Id(id) = first_call(Some(Vec::new())).name("ping", "{}") else { panic!("it is shared") };
-        let mut first = first_call(Some(vec![id]));
+        let Name::Id(id) = first_call(Counting::Alone).name("ping", "{}") else { panic!("it is shared") };
+        let mut first = first_call(Counting::Gathered);
         let Name::Shared(thing) = first.of_callee("callee", "{}").name("ping", "{}") else {
             panic!("it is not shared")
         };
         assert_eq!(first.of_callee("callee", "{}").name("ping", "{}"), Name::Shared(thing));
-        assert_eq!(
-            first.of_callee("callee", "{}").name("pay", "{}"),
-            first_call(Some(Vec::new())).name("pay", "{}")
-        );
+        assert_eq!(numbered(thing, 1), id, "a request that is alone has another key once it is gathered");
         (1..=3).for_each(|number| first.take(thing, number));
         assert_eq!((first.free_number(thing), first.depends_on_order()), (4, false));
         first.give_back(&[(thing, [2].into())].into());

@@ -134,8 +134,8 @@ impl Writer {
         writes.iter().filter(|write| write.family == self.jobs).count()
     }
 
-    /// The ids that several of those have.
-    pub fn repeated(&self, writes: &[Write]) -> Vec<Uuid> {
+    /// Whether several of those have one id.
+    pub fn has_repeats(&self, writes: &[Write]) -> bool {
         let made = |write: &Write| match &write.op {
             Op::AssignField(name, _)
                 if write.family == self.jobs && !Bucket::with_id(&write.ids[0])?.has_expiries() =>
@@ -146,7 +146,7 @@ impl Writer {
         };
         let mut ids = Vec::from_iter(writes.iter().filter_map(made));
         ids.sort_unstable();
-        ids.chunk_by(Uuid::eq).filter_map(|same| same.get(1).copied()).collect()
+        ids.chunk_by(Uuid::eq).any(|same| same.len() > 1)
     }
 
     fn enqueue(&self, (field, lead): (Field, Lead), is_timed: bool, task: Task, progress: Progress) -> Write {

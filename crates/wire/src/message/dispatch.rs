@@ -104,8 +104,18 @@ impl Serialize for Progress {
 pub struct Cause {
     /// Names the job or the timer's period, and this call among its others if that counts.
     pub call: Uuid,
-    /// The ids that several of its calls would give, if only the step counted. `None` if the call counts too.
-    pub repeated: Option<Vec<Uuid>>,
+    pub counting: Counting,
+}
+
+/// How a step numbers the jobs that are alike.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Counting {
+    /// Each call counts its own, in the hope that no other has any.
+    Alone,
+    /// Its calls run on one thread, and share each count.
+    Gathered,
+    /// Each call counts its own, under a name that follows from its arguments.
+    ByCall,
 }
 
 /// One change of a job's or a timer's stored state, which is one record.

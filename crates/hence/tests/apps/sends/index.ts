@@ -72,3 +72,16 @@ export const takeTickets = mutation({ access: "internal" }, (ctx, origin: string
   Promise.all([0, 1, 2, 3, 4].map((order) => ctx.call(takeTicket, { origin, order }))),
 );
 export const takeTicketsSoon = mutation((ctx, origin: string) => ctx.schedule(takeTickets, origin));
+
+export const report = mutation({ access: "internal" }, (_ctx, _date: number) => {});
+export const bill = mutation((ctx, { url, date }: { url: string; date: number }) => {
+  ctx.send({ url });
+  ctx.schedule(report, date);
+});
+export const billAll = mutation({ access: "internal" }, async (ctx, origin: string) => {
+  for (const customer of [0, 1, 2]) {
+    await posts.get(ctx, ctx.uuid());
+    await ctx.call(bill, { url: `${origin}/${customer}`, date: ctx.now() });
+  }
+});
+export const billAllSoon = mutation((ctx, origin: string) => ctx.schedule(billAll, origin));

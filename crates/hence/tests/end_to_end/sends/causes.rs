@@ -22,6 +22,11 @@ fn equal_requests_whose_responses_go_to_different_calls_keep_their_own_keys() {
     sends_the_same_after_a_restore("takeTicketsSoon", 20);
 }
 
+#[test]
+fn a_dated_job_that_several_callees_schedule_leaves_the_keys_of_their_requests() {
+    sends_the_same_after_a_restore("billAllSoon", 6);
+}
+
 fn sends_the_same_after_a_restore(function: &str, count: usize) {
     let (cluster, mut client) = serving("--storage 3");
     let mock = Mock::serve(|_, _| response(200, ""));
