@@ -363,7 +363,7 @@ impl App {
                 continue;
             }
             let action = match Exchange::of(&task.function, &task.arguments) {
-                Some(_) => Action::Send { job, at, is_timed },
+                Some(_) => Action::Send { claimant: 0, job, at, is_timed },
                 None => Action::Run { job, at, is_timed },
             };
             self.start(Found { id: (source.clone(), field), action, progress, task }, reading, cx);

@@ -69,6 +69,7 @@ pub struct Sends {
     /// By app, the troubles that are not logged again before `next_log`.
     logged: Table<Text, Vec<String>>,
     next_log: Moment,
+    tries: u64,
 }
 
 impl Default for Sends {
@@ -76,16 +77,35 @@ impl Default for Sends {
         let ((replies, responses), (stepping, sent, answered, counts, logged)) =
             (channel(), Default::default());
         let deliver = Box::new(|it: Delivery| it.reply.send(Err("this gateway has no way out".into())));
-        Sends { deliver, replies, responses, stepping, sent, answered, counts, logged, next_log: Moment(0) }
+        Sends {
+            deliver,
+            replies,
+            responses,
+            stepping,
+            sent,
+            answered,
+            counts,
+            logged,
+            next_log: Moment(0),
+            tries: 0,
+        }
     }
 }
 
 impl Sends {
     /// Makes room for the request that an order is to claim, if it is such an order. It must be [awaited](Sends::await_step).
-    pub fn admit(&mut self, order: &Order, now: Moment) -> Result<Option<Try>, NotSaved> {
-        let is_claim = matches!(order.step.action, Action::Send { .. });
-        let exchange = is_claim.then(|| Exchange::of(&order.task.function, &order.task.arguments));
-        let Some(exchange) = exchange.flatten() else { return Ok(None) };
+    pub fn admit(
+        &mut self,
+        order: &mut Order,
+        incarnation: u64,
+        now: Moment,
+    ) -> Result<Option<Try>, NotSaved> {
+        let Action::Send { claimant, .. } = &mut order.step.action else { return Ok(None) };
+        let Some(exchange) = Exchange::of(&order.task.function, &order.task.arguments) else {
+            return Ok(None);
+        };
+        self.tries += 1;
+        *claimant = incarnation.wrapping_add(self.tries);
         let new = Try { order: order.clone(), exchange, deadline: now + Duration::from_millis(CLAIM) };
         let count = self.counts.entry(new.destination()).or_default();
         if *count == MAX_AT_ONCE {
@@ -123,9 +143,12 @@ impl Sends {
         };
         let Order { app, namespace, step, snapshot, start, .. } = &mut attempt.order;
         let app = map.apps.get(app).filter(|it| it.manifest.namespace(app) == namespace.as_str());
-        let claimed_until = saved.filter(|it| it.starter == step.starter).and_then(|it| it.claimed_until);
-        let (Action::Send { job, .. }, Some(at), Some(app)) = (step.action, claimed_until, app) else {
-            return self.forget(&attempt);
+        let claim = saved.and_then(|it| it.claimant.zip(it.claimed_until));
+        let (job, at, app) = match (step.action, claim, app) {
+            (Action::Send { job, claimant, .. }, Some((first, at)), Some(app)) if first == claimant => {
+                (job, at, app)
+            }
+            _ => return self.forget(&attempt),
         };
         step.action = Action::Sent { job, at };
         step.number += 1;

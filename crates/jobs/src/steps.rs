@@ -54,14 +54,19 @@ pub struct Saved {
     /// The date to which a step that claims a request has moved its field.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub claimed_until: Option<u64>,
+    /// Only this one may send it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub claimant: Option<u64>,
 }
 
 impl Saved {
     pub fn new(step: &Step, failure: Option<Failure>, now: u64) -> Saved {
+        let claimant = if let Action::Send { claimant, .. } = step.action { Some(claimant) } else { None };
         Saved {
             starter: step.starter,
             threw: matches!(failure, Some(Failure::Error { .. })),
-            claimed_until: matches!(step.action, Action::Send { .. }).then_some(now + outgoing::CLAIM),
+            claimed_until: claimant.map(|_| now + outgoing::CLAIM),
+            claimant,
         }
     }
 
@@ -191,7 +196,7 @@ impl Writer {
             Action::Run { job, at, is_timed } => {
                 replace(job, at, is_timed, put_off(job, is_timed, task, next))
             }
-            Action::Send { job, at, is_timed } => {
+            Action::Send { job, at, is_timed, .. } => {
                 let claim = self.enqueue(next_field(job, outgoing::CLAIM), true, task, step.progress);
                 replace(job, at, is_timed, Some(claim))
             }

@@ -142,6 +142,8 @@ pub enum Action {
     },
     /// Takes the right to send a job's request, for a while.
     Send {
+        /// Names one gateway's try, as the order may be given to several. The gateway fills it in.
+        claimant: u64,
         job: Uuid,
         at: u64,
         is_timed: bool,

@@ -8,6 +8,7 @@ mod commits;
 mod guard_changes;
 mod lagging_caches;
 mod large_responses;
+mod repeated_orders;
 mod rig;
 mod slow_machines;
 mod timed_jobs;
