@@ -16,8 +16,12 @@ After eight reruns, or after two if time was short, the stale run was still save
 
 **What failed.** 88255a22 gave such a call a 504 and saved nothing, and was undone. An independent test renewed 900 keys that expire 15 ms apart. Some key expired under every run, so the call starved for 13 s and all were lost, where 828 had been kept.
 
-**The second fix.** No stale run is saved. Before the next, the keys that would expire under it are held, for one and a half times the last run's length, and twice as long each time.
-A date that an earlier run asked in time to replace is renewed even if it has come since. One that it only repeated is not, or a rate limit would carry a count into its next window.
-Tests: `a_renewal_of_keys_that_keep_expiring…` and `a_rerun_keeps_a_key_whose_date_has_come…`.
+**The second fix.** A run that has lost a key which it asked in time to renew is never saved. After four stale runs, or two slow ones, the keys that it renews are held for the next, and renewed even if their dates have come since.
+Tests: `a_renewal_of_keys_that_keep_expiring…` and `a_later_rerun_holds_a_key…`.
 
-**Its cost.** Held keys, and those that share their holds, expire later by the hold, and a request that must clear one waits for it.
+**Its cost.** Held keys, and those that share their holds, expire later by a little over a run's length, and a request that must clear one waits for that.
+
+**What failed again.** At first keys whose dates were only repeated were held too, and no stale run was saved. An independent test counted against 300 staggered windows in one call.
+Each rerun had to wait for its own hold to clear the next window, so the call starved, and others waited 7 s. To renew such keys instead would carry counts into the next window.
+
+**Still open.** So a run is still saved after eight reruns, or two if time is short, if a key expired whose date it repeated, or whose date had come before it began.

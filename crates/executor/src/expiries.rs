@@ -101,19 +101,19 @@ impl Work {
     /// Takes the attempt of a run that has ended.
     pub(crate) fn change_dates(&mut self, id: JobId, mut attempt: Attempt, now: Moment) -> Next {
         match self.clears(id, &mut attempt.writes, now) {
-            Some(clears) => {
-                self.finish_attempt(id, Unfinished { attempt, clears, reading: None }).unwrap_or(Next::Wait)
-            }
+            Some(clears) => self
+                .finish_attempt(id, Unfinished { attempt, clears, reading: None }, now)
+                .unwrap_or(Next::Wait),
             None => Next::Submit(attempt),
         }
     }
 
     /// Goes on with the attempt for which this call has been reading, if it is no function's.
-    pub(crate) fn resume_attempt(&mut self, call: CallId) -> Option<(JobId, Next)> {
+    pub(crate) fn resume_attempt(&mut self, call: CallId, now: Moment) -> Option<(JobId, Next)> {
         let id = self.calls.get(&call)?.job;
         let unfinished = self.jobs.get_mut(&id)?.run.unfinished.take()?;
         self.calls.remove(&call);
-        Some((id, self.finish_attempt(id, *unfinished).unwrap_or(Next::Wait)))
+        Some((id, self.finish_attempt(id, *unfinished, now).unwrap_or(Next::Wait)))
     }
 
     /// Goes on with the attempt that a job has set aside, if any, now that it has its new view.
@@ -131,7 +131,7 @@ impl Work {
         }
         job.scope.now = job.dated.0 + now.since(job.dated.1);
         (job.stage, job.since, job.run.manifest) = (Stage::Running, now, Some(manifest.clone()));
-        Some(self.finish_attempt(id, *unfinished).unwrap_or(Next::Wait))
+        Some(self.finish_attempt(id, *unfinished, now).unwrap_or(Next::Wait))
     }
 
     fn clears(&self, id: JobId, writes: &mut Vec<Write>, now: Moment) -> Option<Clears> {
@@ -159,7 +159,7 @@ impl Work {
         })
     }
 
-    fn finish_attempt(&mut self, id: JobId, mut unfinished: Unfinished) -> Option<Next> {
+    fn finish_attempt(&mut self, id: JobId, mut unfinished: Unfinished, now: Moment) -> Option<Next> {
         let Some(dates) = self.read_dates(id, &mut unfinished) else {
             self.jobs.get_mut(&id)?.run.unfinished = Some(Box::new(unfinished));
             return None;
@@ -177,7 +177,7 @@ impl Work {
                 return Some(Next::Submit(attempt));
             }
         };
-        let next = match changes.conclude(&dates, job.now()) {
+        let next = match changes.conclude(&dates, job.now(), job.deadline.since(now)) {
             Conclusion::Save(Fenced { writes, fence }) => {
                 let own_writes = attempt.writes.len();
                 let is_likely_missed = changes.took > FRESH / 2 && job.scope.view == attempt.view;

@@ -121,7 +121,7 @@ impl Executor {
             let time = if steps == 0 { Duration::MAX } else { MAX_TURN.saturating_sub(last.since(began)) };
             let Some((queue, wake)) = self.work.ready.pop(time) else { return };
             if let Wake::Resume(call) = wake
-                && let Some((id, next)) = self.work.resume_attempt(call)
+                && let Some((id, next)) = self.work.resume_attempt(call, last)
             {
                 self.after_dates(id, next, io);
                 continue;

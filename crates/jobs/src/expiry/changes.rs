@@ -1,8 +1,8 @@
 //! What a request's clears do to the keys' dates.
 //!
 //! The dates are read once the function has run, and again each time that its attempt comes too late for a fence. The
-//! function itself runs again only if a key to which it gives a date has expired under it. Its other keys are held
-//! for the length of that run, or the next would expire under it too.
+//! function itself runs again only if a key to which it gives a date has expired under it. If that recurs, the keys
+//! that it renews are held for the length of a run. Those whose dates it only repeats are not, as their next windows would wait.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -33,6 +33,12 @@ const HOLD_A_RECORD: Duration = Duration::from_millis(20);
 pub const RECORDS_IN_TURN: usize = 8;
 /// Where snapshots lag, a hold is longer by up to this, so that later requests see it in time to use it too.
 const HOLD_FOR_LAG: Duration = Duration::from_millis(500);
+/// A function that counts in many windows may never run between the ends of two. Its writes then follow the expiries.
+const MAX_RERUNS: u32 = 8;
+/// So many are begun even if its time will run out, as its client's retry will then give the right answer.
+const SURE_RERUNS: u32 = 2;
+/// So many are tried with no hold, if there is ample time.
+const UNHELD_RERUNS: u32 = 3;
 /// Others may keep giving its keys short lives, so after this many tries a rerun holds them all.
 const ROUNDS_BEFORE_ALL: u32 = 2;
 /// A longer hold might be taken for another cluster's. Of this, a rerun may have the second.
@@ -56,7 +62,7 @@ struct Change {
 #[derive(Default)]
 pub struct StaleRuns {
     count: u32,
-    /// The keys' dates that they asked in time to replace.
+    /// The dates that they asked in time to replace, and whose keys are held.
     renewed: BTreeMap<Uuid, u64>,
 }
 
@@ -68,14 +74,15 @@ pub struct Changes {
     /// When the function ran, for how long, and how often before.
     ran: Now,
     pub took: Duration,
-    stale_runs: u32,
+    pub(super) stale_runs: u32,
     /// How often the dates have been read.
     reads: u32,
     /// The cluster time at which an attempt last missed its fence, and the latest that is known to have come.
     missed_at: Time,
     reached: Time,
-    /// Whether a key has expired under the function.
+    /// Whether a key has expired under the function, and whether it had asked in time to renew such a key.
     pub(super) is_stale: bool,
+    has_lost_renewal: bool,
     /// How often it has since tried to hold keys for the next run.
     hold_rounds: u32,
 }
@@ -148,6 +155,7 @@ impl Changes {
             missed_at: Time::ZERO,
             reached: Time::ZERO,
             is_stale: false,
+            has_lost_renewal: false,
             hold_rounds: 0,
         }
     }
@@ -167,8 +175,8 @@ impl Changes {
         self.reached = self.reached.max(time);
     }
 
-    /// Takes what its reading has given in a view with the snapshot `now.time`.
-    pub fn conclude(&mut self, dates: &[Dates], now: Now) -> Conclusion {
+    /// Takes what its reading has given in a view with the snapshot `now.time`, and the time that its request has left.
+    pub fn conclude(&mut self, dates: &[Dates], now: Now, time_left: Duration) -> Conclusion {
         assert_eq!(dates.len(), self.keys.len(), "a key's dates have not been read");
         for (change, dates) in self.keys.values_mut().zip(dates) {
             if self.reads == 0 {
@@ -178,13 +186,16 @@ impl Changes {
                 Some(date) => change.follows(date, self.ran),
                 None => !change.clears && change.seen.is_some(),
             };
+            self.has_lost_renewal |= dates.latest().is_none() && change.renews_what_it_saw(self.ran);
         }
         self.reads += 1;
+        let max_reruns = if self.took < time_left { MAX_RERUNS } else { SURE_RERUNS };
+        let runs_again = self.has_lost_renewal || (self.is_stale && self.stale_runs < max_reruns);
         let rows = Vec::from_iter(self.keys.iter().zip(dates));
         let first = self.expire_first(&rows, now);
-        self.hold_rounds += u32::from(first.is_none() && self.is_stale);
+        self.hold_rounds += u32::from(first.is_none() && runs_again);
         first
-            .or_else(|| self.is_stale.then(|| self.prepare_rerun(&rows, now)))
+            .or_else(|| runs_again.then(|| self.prepare_rerun(&rows, now, time_left)))
             .or_else(|| self.await_missed_dates(&rows, now))
             .or_else(|| self.gain_time(&rows, now))
             .unwrap_or_else(|| Conclusion::Save(self.own_writes(&rows, now)))
@@ -214,10 +225,19 @@ impl Changes {
         (!first.is_empty()).then_some(Conclusion::First(first))
     }
 
-    /// Holds the keys that would expire under the next run.
-    fn prepare_rerun(&self, rows: &[Row], now: Now) -> Conclusion {
+    /// Holds the renewed keys that would expire under the next run. That delays others, so it first tries without.
+    fn prepare_rerun(&self, rows: &[Row], now: Now, time_left: Duration) -> Conclusion {
+        let unheld = if self.took * MAX_RERUNS < time_left { UNHELD_RERUNS } else { 1 };
+        let may_hold = |((_, change), dates): &Row| {
+            self.stale_runs >= unheld
+                && !change.clears
+                && dates.latest().is_none_or(|date| !change.keeps(date, self.ran))
+        };
+        let rows = Vec::from_iter(rows.iter().copied().filter(may_hold));
         let present = now.time.max(self.reached);
-        let run = doubled(self.took * 3 / 2 + self.first_hold(), self.stale_runs).min(MAX_HELD_RUN);
+        let run =
+            doubled(self.took * 5 / 4 + self.first_hold(), self.stale_runs.saturating_sub(UNHELD_RERUNS))
+                .min(MAX_HELD_RUN);
         let ends_within = |&((_, change), dates): &Row, time: Duration| {
             let ends = dates.latest().map(|date| deadline(date, now).max(dates.hold));
             !change.clears && ends.is_some_and(|ends| ends <= present + time)
@@ -229,7 +249,7 @@ impl Changes {
             return self.first(held, |editor, (_, dates)| editor.hold(dates.hold.max(present + hold)));
         }
         let renewed = rows.iter().filter_map(|&((&job, change), dates)| {
-            let date = dates.latest().filter(|&date| !change.clears && !change.keeps(date, self.ran))?;
+            let date = dates.latest().filter(|&date| deadline(date, now) < dates.hold)?;
             assert!(!change.follows(date, self.ran), "a key whose date had come has not been cleared");
             Some((job, date.at))
         });
@@ -352,6 +372,11 @@ impl Change {
     /// Whether it gives the key a new life, after the one that ended at `latest`.
     fn follows(&self, latest: Date, ran: Now) -> bool {
         !self.clears && !self.keeps(latest, ran) && latest.has_come(ran) && self.renewed != Some(latest.at)
+    }
+
+    fn renews_what_it_saw(&self, ran: Now) -> bool {
+        let is_in_time = |at| at > ran.date || self.renewed == Some(at);
+        !self.clears && self.asks > self.seen && self.seen.is_some_and(is_in_time)
     }
 
     /// The date before which it must be saved. To ask for one that has passed is right on either side of its expiry.

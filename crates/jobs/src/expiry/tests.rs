@@ -70,7 +70,8 @@ impl Data {
     }
 
     fn conclude(&self, request: &mut Request, now: Now) -> Conclusion {
-        let mut conclusion = request.changes.conclude(&self.read(request.changes.reading(), now), now);
+        let mut conclusion =
+            request.changes.conclude(&self.read(request.changes.reading(), now), now, Duration::MAX);
         if let Conclusion::Save(record) = &mut conclusion {
             record.writes.extend(request.writes.clone());
         }
@@ -339,17 +340,38 @@ fn known_issue_a_renewal_in_a_cluster_that_started_under_fast_clocks_clears_its_
 }
 
 #[test]
-fn a_rerun_keeps_a_key_whose_date_has_come_only_if_the_first_run_renewed_it() {
-    for (first_asks, is_kept) in [(5000, true), (1000, false)] {
+fn a_later_rerun_holds_a_key_only_if_it_renews_that() {
+    for (stale_runs, first_asks, is_held) in [(3, 5000, true), (3, 1000, false), (0, 5000, false)] {
         let mut data = expiring_at_1000();
         let mut first = Request::new(Some(first_asks), Now::at(980));
-        first.changes.is_stale = true;
-        data.save_first(data.conclude(&mut first, Now::at(980)));
+        (first.changes.is_stale, first.changes.stale_runs) = (true, stale_runs);
+        if is_held {
+            data.save_first(data.conclude(&mut first, Now::at(980)));
+        }
         let Conclusion::RunAgain(earlier) = data.conclude(&mut first, Now::at(990)) else {
-            panic!("it is held")
+            panic!("it waits")
         };
-        assert_eq!(data.sweep(Now::at(1010)), 1, "it expires under the rerun");
+        assert_eq!(data.clone().sweep(Now::at(1010)), usize::from(is_held));
         let next = data.conclude(&mut Request::after(&earlier, Some(5000), Now::at(1010)), Now::at(1010));
-        assert_eq!(matches!(next, Conclusion::Save(_)), is_kept);
+        assert_eq!(matches!(next, Conclusion::Save(_)), is_held);
     }
+}
+
+fn runs_again_after_many_reruns(at: u64) -> bool {
+    let mut data = expiring_at_1000();
+    let mut late = data.late(Some(at));
+    late.changes.stale_runs = 100;
+    data.sweep(Now::at(1001));
+    matches!(data.conclude(&mut late, Now::at(1001)), Conclusion::RunAgain(_))
+}
+
+#[test]
+fn a_renewal_whose_key_has_expired_under_it_is_never_saved() {
+    assert!(runs_again_after_many_reruns(2000));
+}
+
+#[test]
+#[should_panic(expected = "it answers from what has expired")]
+fn known_issue_a_call_under_whose_every_run_a_window_ends_is_saved() {
+    assert!(runs_again_after_many_reruns(1000), "it answers from what has expired");
 }
