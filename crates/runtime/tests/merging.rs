@@ -276,3 +276,14 @@ fn a_page_may_end_in_a_long_tie_without_reading_it_all_but_not_begin_there() {
         assert!(refused.as_str().is_some_and(|it| it.contains("tie with `below`")));
     }
 }
+
+#[test]
+fn an_entry_that_many_feeds_share_is_no_long_tie() {
+    let shared = json!({ "at": 2, "text": "x".repeat(100_000) });
+    let mut app = filled(json!([[{ "at": 1 }]]));
+    for id in 0..100 {
+        app.call("fill", &Value::from([vec![json!([]); id], vec![json!([shared])]].concat()).to_string());
+    }
+    assert_eq!(merge(&mut app, 100, 1, json!({ "by": "at" })), json!([shared]));
+    assert_eq!(merge(&mut app, 100, 1, json!({ "by": "at", "below": shared })), json!([{ "at": 1 }]));
+}

@@ -3,42 +3,56 @@
 //! Pages agree on the order within a tie only if each has read all of it. A long one is not read to its end. A page may end
 //! there, but none may begin there, as it could skip entries.
 
-use std::mem::take;
+use hence_wire::{SecretSet, SecretTable};
+
+use crate::trial::hash;
 
 pub const MAX_TIE_BYTES: usize = 8 << 20;
-/// What each counts for besides its JSON, so that many small ones make a long tie too.
-pub const BYTES_A_TIED_ENTRY: usize = 32;
+/// What each copy of an entry counts for, so that many small ones make a long tie too. Its JSON counts once.
+const BYTES_A_COPY: usize = 32;
 
-/// A feed that has given enough entries, and whose last may tie with older ones.
-pub struct Tied {
-    pub place: usize,
-    pub field: String,
-    /// Of the entries with that field, as far as it has been read.
-    pub bytes: usize,
-}
-
-/// What one round has seen of them.
+/// What a merge has seen of the ties in which it may begin or end. Fields and entries are hashed.
 #[derive(Default)]
 pub struct Ties {
-    pub feeds: Vec<Tied>,
-    /// Of the entries that tie with `below`, by their feed's place.
-    pub first_bytes: hence_wire::Table<usize, usize>,
+    bytes: SecretTable<u64, usize>,
+    entries: SecretSet<u64>,
+    /// By field, and by the place of their feed.
+    copies: SecretTable<(u64, usize), usize>,
+    /// The feeds that have given enough entries in this round, and whose last may tie with older ones.
+    unfinished: Vec<(u64, usize)>,
 }
 
 impl Ties {
-    pub fn begins_in_long_one(&self) -> bool {
-        self.first_bytes.values().sum::<usize>() > MAX_TIE_BYTES
+    /// Takes a feed's entries that have this field, as far as it has been read.
+    pub fn count<'a>(&mut self, field: &str, place: usize, all: impl Iterator<Item = &'a str>) {
+        let field = hash(field);
+        let (bytes, copies) =
+            (self.bytes.entry(field).or_default(), self.copies.entry((field, place)).or_default());
+        for json in all.skip(*copies) {
+            *copies += 1;
+            *bytes += BYTES_A_COPY + if self.entries.insert(hash(json)) { json.len() } else { 0 };
+        }
+    }
+
+    pub fn may_go_on(&mut self, field: &str, place: usize) {
+        self.unfinished.push((hash(field), place));
+    }
+
+    pub fn is_last_unfinished(&self, place: usize) -> bool {
+        self.unfinished.last().is_some_and(|it| it.1 == place)
+    }
+
+    pub fn bytes(&self, field: &str) -> usize {
+        self.bytes.get(&hash(field)).copied().unwrap_or(0)
     }
 
     /// Adds the feeds that must be read on for the tie in which the page ends. Returns how deep a read should show it to be too long.
     pub fn follow(&mut self, field: Option<&str>, depth: u32, deeper: &mut Vec<usize>) -> u32 {
-        let mut feeds = take(&mut self.feeds);
-        feeds.retain(|it| Some(&*it.field) == field);
-        let bytes = feeds.iter().map(|it| it.bytes).sum();
-        if !(1..=MAX_TIE_BYTES).contains(&bytes) {
+        let feeds = std::mem::take(&mut self.unfinished);
+        let Some((field, bytes @ 1..=MAX_TIE_BYTES)) = field.map(|it| (hash(it), self.bytes(it))) else {
             return u32::MAX;
-        }
-        deeper.extend(feeds.iter().map(|it| it.place));
+        };
+        deeper.extend(feeds.iter().filter(|it| it.0 == field).map(|it| it.1));
         ((MAX_TIE_BYTES + MAX_TIE_BYTES / 4) * depth as usize).div_ceil(bytes).try_into().unwrap_or(u32::MAX)
     }
 }
