@@ -8,7 +8,9 @@ Counts at each gateway of a debug build showed that about 25 writes a second wer
 **Cause.** An executor limits a function's requests once five of them are half a second old and keep queueing. But once it had a limit, any queue halved it again, however short the requests had become.
 Under overload a mutation always queues behind queries. So all of the app's mutations came to share two places on each executor, though they then took 200 ms, much of it waiting for other nodes.
 
-**Fix.** A limit narrows only while five of its requests, or most of them, are long. Otherwise it widens as it does in a calm.
+**Fix.** A limit widens as it does in a calm while its requests are short: one has just ended within half a second, and most that run are younger.
+
+**Tried.** At first their ages alone decided. But long requests are young too when they begin. In one run of an overload of twenty long functions, that gave 31% of the calm rate where the old rule gave 59%.
 
 **Test.** `a_limit_widens_once_its_requests_are_short…`.
 
@@ -17,6 +19,7 @@ Under overload a mutation always queues behind queries. So all of the app's muta
 | | Longest wait | Calls over 8 s | Calls answered |
 |---|--:|--:|--:|
 | Before | 11.8 s | 201 | 44,050 |
-| After | 4.9 s | 0 | 62,892 |
+| By their ages alone | 4.9 s | 0 | 62,892 |
+| The fix, later, on a far busier host | 8.7 s | 2 | 22,101 |
 
-**Cost.** In an overload, long requests run side by side until most are half a second old, so each takes longer.
+**Cost.** In an overload, queries lose the turns that mutations had been denied. A function with both short and long requests may have more of the long ones running.

@@ -77,6 +77,8 @@ struct Limit {
     met: Moment,
     /// When they last met a queue.
     crowded: Moment,
+    /// Until then they may be taken for short, as one has just proved to be.
+    short_until: Moment,
 }
 
 #[derive(Default)]
@@ -125,6 +127,19 @@ impl Crowding {
         Ok(())
     }
 
+    /// Notes that a job's run has come to its end.
+    pub fn finished(&mut self, job: &Job, now: impl Fn() -> Moment) {
+        let shared = self.long_functions.contains_key(&job.queue).then_some(Crowd::LongFunctions);
+        for crowd in [Crowd::Function(job.queue)].into_iter().chain(shared) {
+            if let Some(limit) = self.limits.get_mut(&crowd)
+                && is_running_for_client(job)
+                && now().since(job.dated.1) < LONG
+            {
+                limit.short_until = now() + LONG;
+            }
+        }
+    }
+
     /// Ends the period if that is due, and returns the requests that are to make way. `cpu` names this executor's thread.
     #[must_use]
     pub fn sweep(
@@ -161,11 +176,16 @@ impl Crowding {
         }
         for (crowd, (mut running, waits)) in crowds {
             running.sort_unstable();
+            let is_long =
+                |place: usize| running.get(place).is_some_and(|&(came, ..)| now.since(came) >= LONG);
+            let is_crowd = match self.limits.get(&crowd) {
+                // Short requests queue behind other functions however few they are, and would be left next to no turns.
+                Some(Limit { requests: Some(_), short_until, .. }) => {
+                    now >= *short_until || is_long((CROWD - 1).min(running.len() / 2))
+                }
+                _ => is_long(CROWD - 1),
+            };
             let limit = self.limits.get(&crowd).map(|limit| limit.requests);
-            // Under a limit there may be too few for a crowd, so it is enough that most are long. Short ones must not keep it
-            // narrow: they queue behind other functions however few they are, and would be left next to no turns.
-            let last = if limit.flatten().is_some() { (CROWD - 1).min(running.len() / 2) } else { CROWD - 1 };
-            let is_crowd = running.get(last).is_some_and(|&(came, ..)| now.since(came) >= LONG);
             let is_backlogged =
                 matches!(crowd, Crowd::Function(queue) if ready.backlog(queue) > MAX_MEAN_WAIT);
             let shortage = waits.shortage().or(is_backlogged.then_some(cpu));
@@ -175,7 +195,8 @@ impl Crowding {
             let late =
                 beyond.filter(|&&(came, _, deadline)| now.since(came) * TIME_PARTS >= deadline.since(came));
             endings.extend(late.map(|&(_, id, _)| Ending::Refused(id, Refusal::Overloaded(cause))));
-            self.limits.insert(crowd, Limit { requests, cause, begun: 0, met: now, crowded: now });
+            self.limits
+                .insert(crowd, Limit { requests, cause, begun: 0, met: now, crowded: now, short_until: now });
         }
         self.limits.retain(|_, limit| {
             limit.begun = 0;

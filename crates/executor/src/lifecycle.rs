@@ -170,6 +170,7 @@ impl Executor {
             return self.restart(id, &View::default(), io.now());
         }
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
+        self.work.crowding.finished(job, || io.now());
         let outcome = job.outcome_of_run(outcome);
         if let (true, Some(Failure::Error { message, data })) = (job.is_request(), Failure::of(&outcome)) {
             (self.work.log)(&job.root.function, if data.is_some() { "info" } else { "error" }, message);
