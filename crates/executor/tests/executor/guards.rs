@@ -221,9 +221,8 @@ fn a_retry_that_has_a_receipt_does_not_wait_for_a_turn() {
 
 /// The session has made one call, which was the last of a chain. Another ledger's outage holds the frontier back.
 #[test]
-#[should_panic(expected = "a chain of 17 needs")]
-fn known_issue_a_query_after_a_long_chain_waits_for_the_frontier() {
-    for length in [16, 17] {
+fn a_query_after_a_long_chain_does_without_the_frontier() {
+    for length in [16, 17, 250] {
         let io = &mut Outbox::default();
         let mut executor = start(APP, Limits::default(), io);
         let mut token = View::at(FRONTIER);
