@@ -32,3 +32,16 @@
 **What stays.** So the check still failed in two runs of three, and has not been run on cores of its own. No order helps if the cluster cannot serve each waiting client once in 15 s. Equal queries with no token still share one seniority.
 
 **Cost.** A function that sheds takes up to 16 MiB for refusals, up from 12, and 8 MiB for outcomes. First attempts get one turn in sixteen while retries are overdue.
+
+## Traced again
+
+A release build failed that check in one run of two. Two more causes were found.
+
+- The chief one was in the executors: [their limit on long requests never widened](limit-on-long-requests-never-widened.md).
+- A 507 spent a write's seniority, so once disks had room again, a client that had waited 25 s started anew. No 5xx spends it now (`a_write_that_meets_full_disks…`).
+
+**What stays.** Equal queries with no token are still a lottery: nothing tells an old client's attempt from a new one's. With a debug build on four busy cores,
+the faults that send 1,920 of those at a time had 18 failures of progress, with reads that waited up to 21 s. Two ways out were weighed, and not tried. To queue them all would run each of a client's hedges too.
+To answer them all from one run would break the promise of a run for each, and give different clients the same random numbers.
+
+**Tried.** A seniority for each affinity. But a client that merely sends one query often then passes for a retry, so a flood was no longer refused at once (`overload_is_refused_at_once…`). It was undone.

@@ -12,3 +12,5 @@ A call that uses up the whole 30 s still gets 504, as documented.
 **What stays.** A call that has been sent on gets 504 if its time ends there. The 363 are likely those, but were not traced.
 
 **Cost.** None.
+
+**Why those are not just called 429.** The shipped client allows its next attempt twice as long after a 504, and not after a 429. A call that needs longer than its first attempt's time relies on that.

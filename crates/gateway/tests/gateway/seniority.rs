@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use hence_gateway::Call;
+use hence_wire::message::invoke::Refusal;
 
 use crate::rig::{MILLISECOND, Rig, call};
+use crate::stand_ins::Executor;
 
 /// Offers five times the capacity, and sends `own` in the middle of that. Returns its status.
 fn status_in_flood(rig: &mut Rig, own: Call<&str>) -> u16 {
@@ -25,10 +27,14 @@ fn status_in_flood(rig: &mut Rig, own: Call<&str>) -> u16 {
 /// A gateway that sheds calls of the function.
 fn shedding(function: &str) -> Rig {
     let mut rig = Rig::new(1, MILLISECOND);
-    while rig.world.now() < Duration::from_secs(2) {
-        status_in_flood(&mut rig, Call { arguments: "[]", ..call(function, None) });
-    }
+    flood_until(&mut rig, function, Duration::from_secs(2));
     rig
+}
+
+fn flood_until(rig: &mut Rig, function: &str, end: Duration) {
+    while rig.world.now() < end {
+        status_in_flood(rig, Call { arguments: "[]", ..call(function, None) });
+    }
 }
 
 #[test]
@@ -47,6 +53,17 @@ fn a_key_with_other_arguments_spends_no_seniority_and_nor_does_an_attempt_that_t
         let [first, _, last] = [write, between, write].map(|call| status_in_flood(&mut rig, call));
         assert_eq!([first, last], [429, 200]);
     }
+}
+
+#[test]
+fn a_write_that_meets_full_disks_spends_no_seniority() {
+    let (mut rig, write) = (shedding("key"), Call { key: Some("a"), ..call("key", None) });
+    assert_eq!(status_in_flood(&mut rig, write), 429);
+    rig.world.drive(rig.executors[0], |it: &mut Executor, _| it.refusal = Some(Refusal::StorageFull));
+    assert_eq!(status_in_flood(&mut rig, write), 507);
+    rig.world.drive(rig.executors[0], |it: &mut Executor, _| it.refusal = None);
+    flood_until(&mut rig, "key", Duration::from_secs(3));
+    assert_eq!(status_in_flood(&mut rig, write), 200);
 }
 
 /// Each write of the flood is served at another gateway once it is refused here, and is sent again ten seconds later.
