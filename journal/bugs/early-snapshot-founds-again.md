@@ -19,7 +19,7 @@ emptied: two of them and a new one served an empty cluster. Now a cold start wai
 
 Controllers that returned from copies of their folders still founded them. Two more things now make a cold start wait in the same way, and the old storage nodes then bring everything back:
 
-- A controller's map is not in the folder that it first ran on, going by [its inode and date of birth](old-last-copy.md).
+- A controller's map is not in the folder that it first ran on, going by [a file's date of change](old-last-copy.md).
 - Its copy of the cluster's folder has met the ledgers. Commands and nodes note that there, in `ledgers-founded`. A new ledger node with such a folder does not join an earlier map either.
 
 The tests are in `old_copies.rs`. A controller that is moved before any ledger is founded now needs one command.

@@ -1,18 +1,25 @@
 //! Telling copies of files from the originals. Nothing tells an image of a whole file system.
 
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::UNIX_EPOCH;
 
 /// A write sets both of a file's dates, though on some file systems not at the same instant.
 const SLACK_MS: i64 = 100;
 
-/// Stays the same when the folder is renamed. An inode alone would not do, as a copy can get that of the folder that it replaces.
+/// An empty file that is made once, and never touched again.
+pub const ORIGIN: &str = "origin";
+
+/// When the folder's [`ORIGIN`] was last changed, which no program that copies files can set. It makes that if need be.
 pub fn folder_id(folder: &Path) -> io::Result<u64> {
-    let metadata = folder.metadata()?;
-    let born = metadata.created().ok().and_then(|date| date.duration_since(UNIX_EPOCH).ok());
-    Ok(metadata.ino() ^ born.unwrap_or_default().as_nanos() as u64)
+    let path = folder.join(ORIGIN);
+    if !path.try_exists()? {
+        File::create(&path)?.sync_all()?;
+        crate::sync_path(folder)?;
+    }
+    let metadata = path.metadata()?;
+    Ok((metadata.ctime() << 30 | metadata.ctime_nsec()) as u64)
 }
 
 /// Whether something has been done to a file since the date of its last write.

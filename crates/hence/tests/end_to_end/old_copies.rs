@@ -1,10 +1,11 @@
 //! Folders return from copies of their files, and no process has run on that could say how old those are.
 
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, eventually, succeeds};
 use crate::identity::copy;
 use crate::machines::{Fleet, Foreground};
 
@@ -21,10 +22,25 @@ fn replace(folder: &Path) {
     copy(&folder.with_extension("copy"), folder);
 }
 
-/// As `rsync -a --delete` does, which keeps the folders themselves.
+fn shell(script: &str, folder: &Path) {
+    succeeds(Command::new("sh").args(["-c", script]).arg(folder));
+}
+
+/// As `rsync -a --delete` does, which leaves alone the file that is the same in both.
+fn synchronize(folder: &Path) {
+    shell(
+        r#"find "$0" -type f ! -name origin -delete && rm "$0.copy/ledger/origin" && cp -a "$0.copy/." "$0""#,
+        folder,
+    );
+}
+
 fn refill(folder: &Path) {
-    crate::harness::succeeds(std::process::Command::new("find").arg(folder).args(["-type", "f", "-delete"]));
-    copy(&folder.with_extension("copy").join("."), folder);
+    shell(r#"find "$0" -type f -delete"#, folder);
+    overwrite(folder);
+}
+
+fn overwrite(folder: &Path) {
+    shell(r#"cp -r "$0.copy/." "$0""#, folder);
 }
 
 fn await_status(cluster: &Cluster, words: &str) {
@@ -41,7 +57,9 @@ fn ledger_folders(cluster: &Cluster) -> Vec<PathBuf> {
 
 #[test]
 fn a_ledger_with_only_copies_left_waits_for_a_members_own_folder() {
-    for (copies, put_back) in [(1, replace as fn(&Path)), (1, refill), (2, replace)] {
+    for (copies, put_back) in
+        [(1, replace as fn(&Path)), (1, synchronize), (1, refill), (1, overwrite), (2, replace)]
+    {
         let (cluster, mut client) = Cluster::serving_with("--storage 3 --serving 1 --ledgers 1");
         let folders = ledger_folders(&cluster);
         for node in &cluster.nodes("ledger")[..copies] {
