@@ -161,6 +161,17 @@ mod tests {
         State { steps: 1, last, retry_at, ..State::default() }.next(&timer).1
     }
 
+    /// It runs under clocks that are an hour fast, and those are corrected 3 s later.
+    #[test]
+    #[should_panic(expected = "has had its run")]
+    fn known_issue_a_period_that_fast_clocks_showed_runs_again() {
+        let (timer, early) = (Timer::Every(HOUR), Now { date: NOW + HOUR, ..Now::at(NOW) });
+        let state =
+            State { steps: 2, last: early.date, lead: Some(early.lead()), agreed: NOW, ..State::default() };
+        let (_, at, _) = state.next_as_of(&timer, None, Now::at(NOW + 3000));
+        assert!(at > early.date, "the period at {at} has had its run");
+    }
+
     #[test]
     fn a_timer_is_due_when_a_later_period_begins() {
         let cron = |pattern: &str| Timer::Cron(pattern.into());
