@@ -14,3 +14,5 @@
 
 **It brought a wrong key,** which an independent test found. Only the ids that had repeated shared a count, and one with a date in it is new in the second run. That then counted as a step that cannot be gathered.
 Now a gathered step shares every count (`a_dated_job_that_several_callees_schedule…`).
+
+**Two such jobs pushed each other out,** in another independent test. An executor keeps the job that has got furthest, and a second run counted as not yet begun. Now its first counts too (`two_jobs_whose_callees_schedule…`).

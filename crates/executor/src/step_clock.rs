@@ -88,6 +88,11 @@ fn split_off_those_in_the_way(running: Vec<JobId>, work: &Work, limit: Duration)
     let computes = |id: &JobId| cpu[function(id)] > limit / LITTLE_CPU;
     let is_crowded = cpu.values().sum::<Duration>() > limit / TIME_TO_SHARE / 2
         && running.iter().any(|id| is_long(id) && computes(id));
-    let furthest = running.iter().copied().max_by_key(|id| run(id).stats.cpu);
+    // A gathered run goes to the slow lane as a whole, and its CPU time is known only once it is back.
+    let progress = |id: &JobId| match work.jobs[id].ungathered_run {
+        Some(earlier) => earlier + run(id).own_time.total,
+        None => run(id).stats.cpu,
+    };
+    let furthest = running.iter().copied().filter(computes).max_by_key(progress);
     running.into_iter().partition(|id| is_crowded && computes(id) && Some(*id) != furthest)
 }

@@ -102,16 +102,26 @@ fn a_backlog_of_slow_jobs_lets_other_functions_jobs_pass() {
     await_runs(&mut client, 1);
 }
 
+const REPEATING: &str = "export const refresh = mutation((ctx) => runs.add(ctx, 'all', 1));
+    export const part = mutation((ctx) => {
+      ctx.schedule(refresh, {});
+      for (const until = Date.now() + 250; Date.now() < until; );
+    });
+    export const nightly = mutation(async (ctx) => { for (let i = 0; i < 21; i++) await ctx.call(part, {}); });
+    export const order = mutation((ctx) => ctx.schedule(nightly, {}));";
+
+#[test]
+fn two_jobs_whose_callees_schedule_the_same_thing_do_not_push_each_other_out() {
+    let (cluster, mut client) = serving("", REPEATING);
+    cluster.run("scale app --max 1");
+    (0..2).for_each(|_| _ = client.call("order", json!({})).ok());
+    await_runs(&mut client, 21);
+    await_runs(&mut client, 42);
+}
+
 #[test]
 fn a_long_job_whose_callees_schedule_the_same_thing_ends() {
-    let source = "export const refresh = mutation((ctx) => runs.add(ctx, 'all', 1));
-        export const part = mutation((ctx) => {
-          ctx.schedule(refresh, {});
-          for (const until = Date.now() + 250; Date.now() < until; );
-        });
-        export const nightly = mutation(async (ctx) => { for (let i = 0; i < 21; i++) await ctx.call(part, {}); });
-        export const order = mutation((ctx) => ctx.schedule(nightly, {}));";
-    let (_cluster, mut client) = serving("--request-limit-s 10", source);
+    let (_cluster, mut client) = serving("--request-limit-s 10", REPEATING);
     client.call("order", json!({})).ok();
     await_runs(&mut client, 21);
 }
