@@ -52,11 +52,16 @@ Only the later call that writes under it shows the difference, and it reads byte
 **Trials that break a limit.** A trial bills its callees, and the memos that its call only recalled, to one limit. So after 1 s of them it stopped, and an id that came later passed.
 To refuse every such call was rejected on paper: it would fail each bulk request that uses zod or nanoid. The trials are now repeated with a sample (`sample.rs`).
 A function that was costly runs once, or if need be not at all, and its other calls get outcomes that are known. Cheap ones all run, as one may give an id's random part.
-On a local cluster six forms with 2 to 3 s of callees had all got 200 and now get 422, in 10 to 15 s. Five correct ones still get 200, no later than before.
-An id is still missed if only a call that the sample leaves out makes it or writes under it: a later call of a costly function, a recalled memo, or a callee that does not fit beside its caller. So is one behind many slow functions, as the sampling ends after two tries:
-five of half a second each were refused in one run, and passed in another on a busier machine.
-At first a counter's value beside a uuid from such a call was refused, as that call's real outcome was the same in every trial. So if a function's one run ends otherwise than it really did,
-its other calls get that run's outcome. Such a correct id can still be refused if even one run of each function takes over 2 s in all.
+On a local cluster five forms with 2 to 3 s of callees had all got 200, and now get 422.
+
+An independent test broke the first samples in two ways:
+
+| How it showed | The fix |
+|---|---|
+| Numbered lines were refused under a uuid that a left-out call had returned or stored, as that was the same in every trial | Ids count no more once a left-out call has given anything but `null` or what its function's one run gave, or once a read follows a left-out mutation |
+| A request of 4 s with random ids and large arguments spent over 30 s in trials | A sample has half a call's time in place of twice, and none is taken after 4 s of trials. An outcome is kept even if its arguments are too large |
+
+So an id is still missed after such a left-out call, in one, in a recalled memo, and behind many different slow functions.
 
 **A stored counter that is added to and then read** is not seen to move on, as the trial that stands for a later call lacks its own adds. So numbered lines under such an order's number need `repeatsIds`.
 Giving that trial its adds was built, and mended this. It was not kept, since by reading it would let a repeated id pass under a shard such as `count % 4`, and so lose writes.

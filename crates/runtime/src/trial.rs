@@ -46,7 +46,7 @@ pub enum Callees {
     #[default]
     Replayed,
     Run,
-    /// It also recalls all the memos that it can, and has twice a call's CPU time.
+    /// It also recalls all the memos that it can, and has half a call's CPU time.
     Sampled(Sample),
 }
 
@@ -108,15 +108,19 @@ struct Notes {
     /// How the first call of each function ended, in a sample.
     stand_ins: Table<Text, Outcome>,
     stand_in_bytes: usize,
-    /// How that call really ended. It stays only if its stand-in differs, and the function's other real outcomes are then of no use.
-    unlike: Table<Text, Outcome>,
+    /// The functions of which a real call is known to have ended as the stand-in did.
+    confirmed: TableSet<Text>,
+    has_left_out_mutation: bool,
+    /// A call that was left out may have given it a value, which is then the same in every trial even if it is random.
+    /// So its ids count no more.
+    is_blind: bool,
     /// What each function's calls have taken, with their callees.
     cpu: Table<Text, Duration>,
 }
 
 impl Notes {
     /// The outcome of a callee that is not to be run.
-    fn replay(&mut self, function: &Text, arguments: &Json) -> Option<Outcome> {
+    fn replay(&mut self, function: &Text, is_mutation: bool, arguments: &Json) -> Option<Outcome> {
         let (outcome, mark) = match &self.treatment {
             Callees::Run => return None,
             Callees::Replayed => {
@@ -129,13 +133,20 @@ impl Notes {
                 let (replayed, stand_in) =
                     (self.replay.take(function, arguments), self.stand_ins.get(function));
                 if !sample.leaves_out(function, stand_in.is_some()) {
-                    if let (None, Some((real, _))) = (stand_in, replayed) {
-                        self.unlike.entry(function.clone()).or_insert(real);
-                    }
                     return None;
                 }
-                let replayed = replayed.filter(|_| !self.unlike.contains_key(function));
-                replayed.or_else(|| Some((stand_in?.clone(), self.mark)))?
+                let is_constant = match &replayed {
+                    Some((Outcome::Returned(json), _)) if &**json == "null" => true,
+                    Some((real, _)) => stand_in == Some(real),
+                    None => self.confirmed.contains(function),
+                };
+                if replayed.as_ref().is_some_and(|it| stand_in == Some(&it.0)) {
+                    self.confirmed.insert(function.clone());
+                }
+                let given = replayed.or_else(|| Some((stand_in?.clone(), self.mark)))?;
+                self.is_blind |= !is_constant;
+                self.has_left_out_mutation |= is_mutation;
+                given
             }
         };
         self.mark = self.mark.max(mark);
@@ -147,9 +158,6 @@ impl Notes {
             && self.stand_in_bytes < MAX_STAND_IN_BYTES
             && !self.stand_ins.contains_key(&function)
         {
-            if self.unlike.get(&function) == Some(outcome) {
-                self.unlike.remove(&function);
-            }
             self.stand_in_bytes += outcome.weight();
             self.stand_ins.insert(function.clone(), outcome.clone());
         }
@@ -175,7 +183,10 @@ impl Trials {
     pub fn lighten(&mut self, engine: &Engine) -> bool {
         let Some(costly) = self.costly.take() else { return false };
         if let Callees::Sampled(sample) = &mut self.callees {
-            return sample.spare(costly) && !self.is_out_of_time(engine);
+            return sample.spare(costly) && self.cpu < engine.app.limits.cpu;
+        }
+        if self.is_out_of_time(engine) {
+            return false;
         }
         let mut sample = Sample::default();
         sample.spare(costly);
@@ -223,7 +234,7 @@ impl Trials {
         };
         let current = Current { id: self.call, serial: engine.running.issue_serial(), role: Role::default() };
         let (mut used, slice) = (Usage::default(), limits.slice);
-        let allowance = Usage { cpu: limits.cpu * (1 + u32::from(self.is_sampled())), ..limits.allowance() };
+        let allowance = Usage { cpu: limits.cpu / (1 + u32::from(self.is_sampled())), ..limits.allowance() };
         engine.changes.sharing.set(sharing);
         let (outcome, breach) = engine.running.during(current, &mut host, || {
             let work = || run_call(engine, &notes, &self.function, &self.arguments, depth);
@@ -246,15 +257,13 @@ impl Trials {
         if host.misses > 0 && !vm.is_wrecked() {
             return Err(Step::Waiting);
         }
-        let Notes { mut made, has_replayed, mut cpu, unlike, .. } = notes.take();
+        let Notes { mut made, has_replayed, cpu, is_blind, .. } = notes.take();
         if breach.is_some() {
-            // One that ended otherwise than it really did may give an id its random part, so it must go on running.
-            cpu.retain(|function, took| *took == Duration::MAX || !unlike.contains_key(function));
             let costly = cpu.into_iter().filter(|it| it.1 > limits.cpu / COSTLY_SHARE);
             self.costly = Some(costly.map(|it| it.0).collect());
         }
         self.has_replayed |= has_replayed;
-        if let Some(json) = result.as_ref().filter(|_| depth == 0) {
+        if let Some(json) = result.as_ref().filter(|_| depth == 0 && !is_blind) {
             made.id_values.extend(id_values::in_result(&self.function, json));
         }
         Ok(Made { result, is_cut_short: breach.is_some(), ..made })
@@ -287,7 +296,8 @@ fn run_call(
         }
         while ended.is_none() {
             let (callee, function, arguments) = callees.pop_front()?;
-            let replayed = notes.borrow_mut().replay(&function, &arguments);
+            let replayed =
+                notes.borrow_mut().replay(&function, engine.app.is_mutation(&function), &arguments);
             let outcome = replayed.or_else(|| run_callee(engine, notes, function, &arguments, depth + 1));
             ended = outcome.map(|outcome| (callee, outcome));
         }
@@ -340,6 +350,11 @@ fn empty(family: Family) -> Value {
 }
 
 impl TrialHost<'_> {
+    fn note_read(&self) {
+        let notes = &mut *self.notes.borrow_mut();
+        notes.is_blind |= notes.has_left_out_mutation;
+    }
+
     fn note_write(&self, write: impl Hash) {
         let made = &mut self.notes.borrow_mut().made;
         made.writes = hash((made.writes, write));
@@ -347,14 +362,14 @@ impl TrialHost<'_> {
 
     fn note_values(&self, values: Vec<IdValue>) {
         let mut notes = self.notes.borrow_mut();
-        if !notes.repeats_ids {
+        if !notes.repeats_ids && !notes.is_blind {
             notes.made.id_values.extend(values);
         }
     }
 
     fn note_id(&self, family: u64, id: &str, field: Option<&Text>) {
         let mut notes = self.notes.borrow_mut();
-        if !notes.repeats_ids {
+        if !notes.repeats_ids && !notes.is_blind {
             notes.made.ids.insert((family, hash((id, field))));
             let field = field.filter(|_| id.len() < MIN_RANDOM_ID_BYTES);
             notes.made.fields.extend(field.map(|field| ((family, hash(field)), hash(id))));
@@ -364,6 +379,7 @@ impl TrialHost<'_> {
 
 impl Host for TrialHost<'_> {
     fn read(&mut self, question: &Question, id: &str) -> Option<(Part<'_>, Option<&DecodedSlot>)> {
+        self.note_read();
         let &Question { family, ref selector, .. } = question;
         let field = if let Selector::Element(field) = selector { Some(field) } else { None };
         if let Some(json) = self.assigned.get(&hash((family, id, field))) {
@@ -387,6 +403,7 @@ impl Host for TrialHost<'_> {
     }
 
     fn recall(&mut self, question: MemoQuestion, arguments: &[&str], found: &mut Recalled) {
+        self.note_read();
         let is_sampled = matches!(self.notes.borrow().treatment, Callees::Sampled(_));
         self.real.recall(question, arguments, &mut |at, mut memo| {
             memo.changes_top_level &= !is_sampled;

@@ -382,6 +382,14 @@ fn callees_that_fill_a_cache_are_not_tried_again_at_each_depth() {
 }
 
 #[test]
+fn nor_are_those_with_large_arguments() {
+    let code = "let made; export const read = query((ctx) => counters.get(ctx, 'n'));
+        export const main = mutation((ctx) => ctx.call(read, made ??= 'x'.repeat(70000)))";
+    let mut app = App::new(code);
+    assert_eq!((app.call("main", "{}"), app.host.reads), ("0".into(), 1));
+}
+
+#[test]
 fn a_call_that_only_fills_a_cache_shares_a_seeded_top_level() {
     let package = "const seed = Math.random(); export const next = () => seed";
     let mut app = with_ids(package, "let made; export const main = query(() => (made ??= {}, next()))");
@@ -427,9 +435,10 @@ fn with_slow_callees(body: &str) -> App {
          const perMs = {per_ms}, work = () => spin(60 * perMs);
          const often = async (count, step) => {{ for (let n = 0; n < count; n++) await step(n) }};
          const kept = memo(() => (made ??= {{}}, work())), hold = () => new Uint8Array(80 << 20);
-         export const slow = query(work), brief = query(() => spin(1.5 * perMs)), large = query(() => hold().length);
-         export const chain = query((ctx, left) => (work(), left ? ctx.call(chain, left - 1) : 0));
-         export const slowFresh = query((ctx) => (work(), ctx.uuid()));
+         export const slow = query(work), brief = query(() => spin(1.5 * perMs)), large = query(() => void hold());
+         export const chain = query((ctx, left) => (work(), left ? ctx.call(chain, left - 1) : null));
+         export const slowFresh = query((ctx, skips) => (work(), skips === true ? null : ctx.uuid()));
+         export const open = mutation((ctx, name) => (work(), registers.put(ctx, name, ctx.uuid())));
          export const putLarge = mutation((ctx, id) => registers.put(ctx, id, hold().length));
          export const make = query(next), fresh = query((ctx) => ctx.uuid()), warm = query((ctx, n) => kept.get(ctx, n));
          export const put = mutation((ctx, id) => registers.put(ctx, id, 1));
@@ -467,6 +476,8 @@ fn such_callees_get_no_other_use_of_a_counter_refused() {
     for body in [
         "await often(8, () => ctx.call(slow, next())); registers.put(ctx, 'last', 1)",
         "await often(8, async () => maps.put(ctx, await ctx.call(slowFresh), next(), 1))",
+        "await often(8, async (n) => { const id = await ctx.call(slowFresh, !n); if (id) maps.put(ctx, id, next(), 1) })",
+        "await often(8, async (n) => maps.put(ctx, await ctx.call(open, `${n}`) ?? await registers.get(ctx, `${n}`), next(), 1))",
         "await toil(); maps.put(ctx, await ctx.call(fresh), next(), 1)",
         "await toil(); await ctx.call(put, await ctx.call(fresh) + await ctx.call(make))",
     ] {
