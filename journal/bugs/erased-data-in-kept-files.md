@@ -6,6 +6,7 @@
 
 - **A store now sifts a kept file** once it has no other link: it writes zeroes over each sound block, and each blob, that has no deleted id (`engine/kept.rs`). A filtered copy would have been simpler, but a sector that fails to read cannot be copied.
 - **A ledger empties a `.damaged` file** after a quarter of `--purge-after-s`, as a sound one would have been removed by then. Erasing only its sound frames would have left the older records in the tail of a reused segment.
+  At first that went by cluster time, which a restarted backup may not know, so its test failed about every other time. A first guess blamed a stop between the file's renaming and its mark. That gap was closed too.
 
 Tests: `store/src/tests/kept.rs`, `erased_data_leaves_the_files…` and `deleted_data_leaves_a_ledgers_damaged_file…`. The cost is one reading and writing of each kept file, and that a damaged log must be copied within six hours if it is to be studied.
 

@@ -34,10 +34,13 @@ impl Rereads {
 
 impl Participant {
     pub(super) fn tend_damage(&mut self, cx: &mut Context) -> io::Result<Moment> {
+        // A node that has led nothing since its start may not know cluster time.
+        if let Some(date) = cx.clock.date(cx.now()) {
+            cx.files.empty_copied(date, cx.map.settings.purge_after / 4)?;
+        }
         if cx.files.has_unused() && self.is_whole(cx) && !self.replica.log.has_lost_its_end {
             cx.files.clear_unused(cx.ledger);
         }
-        cx.files.empty_copied(cx.time(), cx.map.settings.purge_after / 4)?;
         let is_provisional = cx.files.is_disk_id_provisional(cx.ledger);
         if is_provisional && matches!(self.duty, Duty::Sealed(_)) {
             self.rereads.request(cx);

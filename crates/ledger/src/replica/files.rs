@@ -58,6 +58,10 @@ fn epoch_file(ledger: LedgerId) -> String {
     format!("{ledger}.epoch")
 }
 
+fn mark_file(name: Name, since: Time) -> String {
+    format!("{name}{COPIED}{}", since.0)
+}
+
 fn ages_file(ledger: LedgerId) -> String {
     format!("{ledger}.ages")
 }
@@ -171,8 +175,10 @@ pub struct Files {
     unused: BTreeSet<Name>,
     /// The files that have been set aside, and the chores that do so.
     set_aside: BTreeMap<String, Ticket>,
-    /// Those of them that are to be emptied, each with the time in its mark, once it has one.
-    copied: BTreeMap<Name, Option<Time>>,
+    /// Those of them that are to be emptied, each with the date in its mark.
+    copied: BTreeMap<Name, Time>,
+    /// The date for a new mark, as [`Files::empty_copied`] was last given it.
+    time: Time,
     /// The ledgers whose files may hold what no other node has.
     irreplaceable: BTreeSet<LedgerId>,
     /// Which mutations the disk had room for when it was last measured.
@@ -201,7 +207,7 @@ impl Files {
         let is_new = listing.iter().any(|name| name == NEWCOMERS_NOTE.0);
         let parse_mark = |mark: &String| {
             let (name, time) = mark.split_once(COPIED)?;
-            Some((Name::parse(name)?, Some(Time(time.parse().ok()?))))
+            Some((Name::parse(name)?, Time(time.parse().ok()?)))
         };
         let mut files = Files {
             disk,
@@ -225,6 +231,7 @@ impl Files {
             unused: BTreeSet::new(),
             set_aside: set_aside.map(|name| (name.clone(), Ticket(0))).collect(),
             copied: listing.iter().filter_map(parse_mark).collect(),
+            time: Time::ZERO,
             irreplaceable: BTreeSet::new(),
             room: Room::Ample,
         };
@@ -476,9 +483,7 @@ impl Files {
     }
 
     pub fn remove_ages(&mut self, ledger: LedgerId) {
-        // It may never have been written, or be waiting to be removed already.
-        self.queue(Chore::Put { name: ages_file(ledger), bytes: Arc::default() });
-        self.queue(Chore::Remove { name: ages_file(ledger) });
+        self.remove_if_there(ages_file(ledger));
     }
 
     /// Whether the disk would still have ample room after `bytes` more.
@@ -547,36 +552,53 @@ impl Files {
     pub fn clear_unused(&mut self, ledger: LedgerId) {
         for name in Vec::from_iter(self.unused.extract_if(.., |name| name.ledger == ledger)) {
             if self.to_keep.remove(&name) {
+                // The mark comes first, or a stop could leave the file whole for good. So a stop may have left one.
+                self.remove_mark(name);
+                if !self.irreplaceable.contains(&ledger) {
+                    self.put_empty(mark_file(name, self.time));
+                    self.copied.insert(name, self.time);
+                }
                 let to = format!("{name}{SET_ASIDE}");
                 let ticket = self.queue(Chore::Rename { name: name.to_string(), to: to.clone() });
                 self.set_aside.insert(to, ticket);
-                self.copied.extend((!self.irreplaceable.contains(&ledger)).then_some((name, None)));
             } else {
                 self.remove(name);
             }
         }
     }
 
-    /// Marks the files that have been copied and set aside, and empties those that have been so for `delay`.
+    /// Empties the files that were marked at least `delay` from the date `now`, which may have jumped either way.
     pub fn empty_copied(&mut self, now: Time, delay: Duration) -> io::Result<()> {
-        for (name, marked) in self.copied.clone() {
-            let since = marked.unwrap_or(now);
-            let (file, mark) = (format!("{name}{SET_ASIDE}"), format!("{name}{COPIED}{}", since.0));
-            let empty = |name: &String| Chore::Put { name: name.clone(), bytes: Arc::default() };
-            if marked.is_none() {
-                self.queue(empty(&mark));
-                self.copied.insert(name, Some(since));
-            } else if since <= now - delay && self.set_aside.get(&file).is_none_or(|it| self.is_done(*it)) {
-                // An operator may have removed either.
+        self.time = now;
+        for (name, since) in self.copied.clone() {
+            let file = format!("{name}{SET_ASIDE}");
+            if now.since(since).max(since.since(now)) >= delay
+                && self.set_aside.get(&file).is_none_or(|it| self.is_done(*it))
+            {
+                // An operator may have removed it.
                 if self.disk.list()?.contains(&file) {
-                    self.queue(empty(&file));
+                    self.put_empty(file);
                 }
-                self.queue(empty(&mark));
-                self.queue(Chore::Remove { name: mark });
-                self.copied.remove(&name);
+                self.remove_mark(name);
             }
         }
         Ok(())
+    }
+
+    fn remove_mark(&mut self, name: Name) {
+        if let Some(since) = self.copied.remove(&name) {
+            self.remove_if_there(mark_file(name, since));
+        }
+    }
+
+    fn put_empty(&mut self, name: String) {
+        self.queue(Chore::Put { name, bytes: Arc::default() });
+    }
+
+    /// It may never have been written, or be waiting to be removed already.
+    fn remove_if_there(&mut self, name: String) {
+        self.put_empty(name.clone());
+        self.queue(Chore::Remove { name });
     }
 
     /// Forgets which of a ledger's files were damaged, before they are all loaded again.
