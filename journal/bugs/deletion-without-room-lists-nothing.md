@@ -10,4 +10,4 @@
 
 **Tests.** `ids_whose_later_writes_do_not_fit_are_listed…`. `a_deleted_id_is_not_absent_at_a_snapshot_before_its_deletion` is for a guard beside it, which had none. Each failed without its line.
 
-**Cost.** On disks that are full for a moment, the command fails where it would have waited. The ids then come back by themselves.
+**What failed.** At first the command took such a report for a missed deletion, and failed where it had waited. `other_keys_are_read_while_lost_ids…` showed that. The report now says that it awaits room, which costs a heartbeat one byte.

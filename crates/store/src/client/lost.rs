@@ -108,7 +108,11 @@ impl Lost {
         let Lost { spans: lost, frontier, unheard, .. } = Lost::of(status);
         let damaged = status.map.ranges.iter().map(|range| range.span).filter(|&span| lost.overlaps(span));
         let left = deleted.intersection(&lost);
-        let is_current = left.is_empty() || frontier >= time && unheard.is_empty();
+        let awaits_room = status
+            .roles
+            .iter()
+            .any(|role| role.up && role.report.missing.as_ref().is_some_and(|it| it.awaits_room));
+        let is_current = left.is_empty() || frontier >= time && unheard.is_empty() && !awaits_room;
         (is_current && deleted.difference(&whole.chain(damaged).collect()).is_empty()).then_some(left)
     }
 

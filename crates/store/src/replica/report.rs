@@ -112,12 +112,14 @@ impl Replica {
     fn missing(&self, version: &Version) -> Box<Missing> {
         let spans =
             self.lacking(Copy::has_pages).difference(&self.damaged.difference(self.rereader.unreadable()));
-        let spans = spans.union(&self.rereader.unfitted(&version.set_aside).intersection(&self.held));
+        let unfitted = self.rereader.unfitted(&version.set_aside).intersection(&self.held);
+        let spans = spans.union(&unfitted);
         let listed: Spans = spans.iter().take(MAX_MISSING_SPANS).collect();
         Box::new(Missing {
             strays: self.whole().intersection(&self.strays).iter().collect(),
             spans: listed.iter().collect(),
             untold: listed.intersection(self.rereader.untold()).iter().collect(),
+            awaits_room: !unfitted.is_empty(),
             rereads: self.rereader.rounds,
             frontier: self.history.as_ref().map(History::frontier).unwrap_or_default(),
             last_import: version.imports.last(),

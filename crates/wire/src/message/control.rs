@@ -233,6 +233,8 @@ pub struct Missing {
     pub frontier: Time,
     /// The last import that it knows to have taken effect.
     pub last_import: Option<Imported>,
+    /// Whether some of the spans have been deleted, and lack only room.
+    pub awaits_room: bool,
 }
 
 /// An import, and when it took effect.
