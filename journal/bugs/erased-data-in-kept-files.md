@@ -5,6 +5,7 @@
 **`kept` and `.damaged` files** stayed whole until an operator removed them, as they may be the last copy of confirmed writes. An independent review pointed out that this holds for few of their bytes.
 
 - **A store now sifts a kept file** once it has no other link: it writes zeroes over each sound block, and each blob, that has no deleted id (`engine/kept.rs`). A filtered copy would have been simpler, but a sector that fails to read cannot be copied.
+  An independent test then found large sets' ids and members in the table's index, which is now written again without them.
 - **A ledger empties a `.damaged` file** after a quarter of `--purge-after-s`, as a sound one would have been removed by then. Erasing only its sound frames would have left the older records in the tail of a reused segment.
   At first that went by cluster time, which a restarted backup may not know, so its test failed about every other time. A first guess blamed a stop between the file's renaming and its mark. That gap was closed too.
 

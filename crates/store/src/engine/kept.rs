@@ -27,7 +27,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Result;
 use super::files::file_name;
-use super::pack::{FRAME_BYTES, take_frame};
+use super::pack::{begin_frame, end_frame, take_frame};
 use super::row::BlockDecoder;
 use super::table::Footer;
 
@@ -107,6 +107,7 @@ fn try_to_sift(rows: &Path, name: &OsStr) -> Result<()> {
         write_note(&folders[0], &blobs_kind(file_name(number).as_ref()), blobs)?;
     }
     erase(&file, spare)?;
+    restrict_index(&file, footer, &spans)?;
     File::create(path.with_extension(SIFTED))?;
     blobs.into_keys().for_each(|number| sift(rows, file_name(number).as_ref()));
     Ok(())
@@ -114,12 +115,15 @@ fn try_to_sift(rows: &Path, name: &OsStr) -> Result<()> {
 
 /// `None` unless the file is a table whose last copy of its footer is sound.
 fn footer_of(file: &File) -> Result<Option<Footer>> {
+    let body = take_frame(&mut read(file, last_footer(file)?)?, 0);
+    Ok(body.and_then(|body| postcard::from_bytes(&body).ok()))
+}
+
+/// Where that copy is, by the file's last four bytes.
+fn last_footer(file: &File) -> Result<Range<u64>> {
     let end = file.metadata()?.len().saturating_sub(4);
     let size = read(file, end..end + 4)?.first_chunk().map_or(0, |size| u32::from_le_bytes(*size));
-    let Some(start) = end.checked_sub(size.into()).filter(|_| size as usize > FRAME_BYTES) else {
-        return Ok(None);
-    };
-    Ok(take_frame(&mut read(file, start..end)?, 0).and_then(|body| postcard::from_bytes(&body).ok()))
+    Ok(end.checked_sub(size.into()).unwrap_or(end)..end)
 }
 
 /// The sound blocks of a table that have no row in `spans`. It adds the blobs of all sound blocks to `blobs`.
@@ -147,6 +151,40 @@ fn spare_blocks(
         }
     }
     Ok(spare)
+}
+
+/// A table's index has the keys at which large ids are cut. This writes it again without those outside `spans`.
+fn restrict_index(file: &File, mut footer: Footer, spans: &Spans) -> Result<()> {
+    for (number, handle) in footer.segments.iter().enumerate() {
+        if let Some((mut segment, true)) = footer.load_segment(number, |extent| read(file, extent))?
+            && segment.restrict_splits(spans)
+        {
+            let mut bytes = frame(&segment, handle.extent.start);
+            bytes.resize((handle.extent.end - handle.extent.start) as usize, 0);
+            file.write_all_at(&bytes, handle.extent.start)?;
+        }
+    }
+    let splits = footer.segments.iter_mut().map(|handle| &mut handle.split);
+    if splits.filter_map(|split| split.take_if(|key| !spans.contains(key.get().place))).count() > 0 {
+        let (copy, first, second) =
+            (frame(&footer, 0), footer.blocks_offset(footer.segments.len()), last_footer(file)?);
+        let padding = |room: u64| vec![0; (room as usize).saturating_sub(copy.len())];
+        // One at a time, so that a crash tears only one. The second is found from the file's end.
+        file.write_all_at(&[&copy[..], &padding(second.start.saturating_sub(first))].concat(), first)?;
+        file.sync_data()?;
+        let size = (copy.len() as u32).to_le_bytes();
+        let end = [&padding(second.end - second.start)[..], &copy, &size].concat();
+        file.write_all_at(&end, file.metadata()?.len() - end.len() as u64)?;
+    }
+    Ok(file.sync_data()?)
+}
+
+fn frame(value: &impl Serialize, offset: u64) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let start = begin_frame(&mut bytes);
+    postcard::to_io(value, &mut bytes).expect("a Vec takes every write");
+    end_frame(&mut bytes, start, offset);
+    bytes
 }
 
 /// The parts of a file of blobs that have no id in `spans`. Blobs lie in the order of their places, so the `known` ones

@@ -5,10 +5,10 @@ use std::path::Path;
 
 use hence_causal::Time;
 use hence_lattice::spans::Spans;
-use hence_lattice::{Kind, Place, Span};
+use hence_lattice::{Kind, Op, Place, Span};
 
 use super::disk::files;
-use super::rows::{get, open, put, write};
+use super::rows::{exported, get, open, put, write};
 use crate::engine::{Engine, RealDisk};
 
 /// Values of this size have a block each.
@@ -99,4 +99,24 @@ fn known_issue_erased_data_stays_in_a_block_that_is_kept_for_another_id() {
     keep(&engine, 7, 1);
     empty(engine);
     assert_eq!(ids_in(folder.path()), [7], "its neighbours stay");
+}
+
+#[test]
+fn a_kept_index_loses_the_members_of_other_ids_and_still_finds_its_own() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut engine = open(&RealDisk(folder.path().into()));
+    engine.sizes.segment = 100;
+    let insert = |id: u32, member| (id.to_string(), Op::Insert(format!("{}{member:0100}", text(id)).into()));
+    write(&engine, Kind::Set, (0..10).flat_map(|id| (0..1000).map(move |member: u32| insert(id, member))));
+    assert!(engine.version().slices().any(|it| it.table.footer.segments.iter().any(|it| it.split.is_some())));
+    let rows = |engine: &Engine, id| {
+        exported(engine, Span { first: Place::of(id), last: Place::of(id) }.into()).ok()
+    };
+    let before = rows(&engine, "7");
+    keep(&engine, 7, 1);
+    empty(engine);
+    assert_eq!(ids_in(folder.path()), [7]);
+    let kept = open(&RealDisk(folder.path().join("kept/1")));
+    assert!(!kept.version().slices().any(|it| it.table.is_damaged()), "a copy of a footer is spoilt");
+    assert!(before.is_some() && rows(&kept, "7") == before && rows(&kept, "8").is_none());
 }
