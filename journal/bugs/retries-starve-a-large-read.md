@@ -13,3 +13,7 @@ The first alone made that seed pass, on that commit. A fetch still outlives its 
 With a try every 150 ms after a stall, each a second's work for six stores, 2 of the last 15 were answered before, 1 with the sharing alone, and all with both. One try alone takes 160 ms, and took 470.
 
 **Cost.** There is a new message, `Read::Cancel`. Up to two thirds of a long read now cross zones, and warm three stores' memory in place of one's. Not measured.
+
+**What stays.** Seed 42000336 of the guards' series at 15dd581e, one of 800, failed in the same way. After a full restart, the dispatchers' search for jobs took about half of each slow store's time for over 20 s.
+Tries then came faster than the stores could read for them. A fetch lasts 3 s though its request had 700 ms, and a cache of 1 KiB kept nothing of it. So each new try queued for 1.7 to 3 s behind those that had ended.
+To end a fetch with its request would mend that, but would starve a read whose retry needs the cache that its first try fills. That was not tried. `known_issue_tries_of_a_large_cold_read…` is the scripted form.

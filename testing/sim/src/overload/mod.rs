@@ -253,6 +253,25 @@ fn a_large_cold_read_is_answered_though_its_tries_overlap() {
     });
 }
 
+/// More such tries, at stores that are half as quick. One alone is answered.
+#[test]
+#[should_panic(expected = "the stores are busy with tries that have ended")]
+fn known_issue_tries_of_a_large_cold_read_starve_each_other_at_slow_stores() {
+    let mut rig = Rig::with_plan(NEAR, |plan| {
+        (plan.settings.request_limit, plan.settings.cache_bytes) = (700 * MILLISECOND, Some(16 << 10));
+        plan.key_cost *= 2;
+    });
+    rig.warm_up(0..0);
+    let start = rig.cluster.world.now();
+    rig.arrive("audit", 0);
+    let alone = start..rig.offer(&[], SECOND).end;
+    rig.all(&alone).assert_all_answered();
+    let tries = [Traffic("audit", 30.0, 0..3)];
+    let (_, later) = (rig.offer(&tries, 4 * SECOND), rig.offer(&tries, 3 * SECOND));
+    rig.finish(start);
+    assert!(rig.all(&later).answered_a_second() >= 1.0, "the stores are busy with tries that have ended");
+}
+
 #[test]
 fn a_refusal_names_the_cache_server_that_is_short() {
     assert_named(Role::Cache, Resource::Reads, 0.9, |message| match message {
