@@ -337,3 +337,21 @@ fn a_deploy_refuses_source_that_is_millions_deep() {
     assert_eq!(output.status.code(), Some(1), "it crashed");
     assert!(String::from_utf8_lossy(&output.stderr).contains("nested too deeply"));
 }
+
+#[test]
+fn a_deploy_works_from_a_parent_that_ignores_its_children() {
+    use std::os::unix::process::CommandExt;
+    let (cluster, _) = Cluster::serving();
+    let folder =
+        cluster.write_app("app", "import { query } from 'hence'; export const one = query(() => 1);");
+    let mut command = cluster.command(&format!("deploy {}", folder.display()));
+    // SAFETY: `signal` may be called between a fork and an exec.
+    unsafe {
+        command.pre_exec(|| {
+            libc::signal(libc::SIGCHLD, libc::SIG_IGN);
+            Ok(())
+        })
+    };
+    succeeds(&mut command);
+    assert_eq!(cluster.run("call app one"), "1");
+}
