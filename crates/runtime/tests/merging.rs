@@ -287,3 +287,15 @@ fn an_entry_that_many_feeds_share_is_no_long_tie() {
     assert_eq!(merge(&mut app, 100, 1, json!({ "by": "at" })), json!([shared]));
     assert_eq!(merge(&mut app, 100, 1, json!({ "by": "at", "below": shared })), json!([{ "at": 1 }]));
 }
+
+#[test]
+fn but_a_first_page_does_not_read_every_copy_of_many_such() {
+    let fill = "export const more = mutation((ctx) => {
+        for (let n = 0; n < 10000; n++) long.append(ctx, `${n % 100}`, { at: 7, n: n / 100 | 0, text: 'x'.repeat(6000) });
+    })";
+    let limits = Limits { cpu: Duration::from_secs(60), ..Limits::default() };
+    let mut app = App::load(&support::bundle(&format!("{APP} {fill}")), limits);
+    app.call("more", "{}");
+    assert_eq!(merge(&mut app, 100, 20, json!({ "by": "at" }))[19]["at"], 7);
+    assert!(app.host.largest_list < 30 * 6000, "{}", app.host.largest_list);
+}

@@ -8,8 +8,10 @@ use hence_wire::{SecretSet, SecretTable};
 use crate::trial::hash;
 
 pub const MAX_TIE_BYTES: usize = 8 << 20;
-/// What each copy of an entry counts for, so that many small ones make a long tie too. Its JSON counts once.
+/// What each copy of an entry counts for, so that many small ones make a long tie too.
 const BYTES_A_COPY: usize = 32;
+/// The JSON of so many of each feed counts once, however many feeds share it. More would take too much reading.
+const SHAREABLE: usize = 4;
 
 /// What a merge has seen of the ties in which it may begin or end. Fields and entries are hashed.
 #[derive(Default)]
@@ -30,7 +32,8 @@ impl Ties {
             (self.bytes.entry(field).or_default(), self.copies.entry((field, place)).or_default());
         for json in all.skip(*copies) {
             *copies += 1;
-            *bytes += BYTES_A_COPY + if self.entries.insert(hash(json)) { json.len() } else { 0 };
+            *bytes += BYTES_A_COPY
+                + if *copies > SHAREABLE || self.entries.insert(hash(json)) { json.len() } else { 0 };
         }
     }
 
