@@ -17,10 +17,10 @@ An independent check cut all storage off from the controllers first, and the old
 **With no witness.** The argument below took a copy to be the same as its original. That is true only of an image of a whole file system. No copy keeps the date of change of `origin`, a file that is never written, and a segment that `rsync -a` puts back alone has been
 changed since the date of its last write. A member notes either sign on its disk, until an epoch names its process. If a member's disk is lost and all that are left are such copies, the ledger waits for another disk, or for the operator, who
 knows when the copy was made. A member's own disk still goes on unaided, as do three copies, which is a cluster that has moved.
-The first try went by the folder's inode and date of birth, and an independent test got past that with `cp -r` into the same folder.
+The first try went by the folder's inode and date of birth, and an independent test got past that with `cp -r` into the same folder. Another did with `rsync -a` after a restart, which changes no old segment, so the label's dates count too.
 Tests: `a_ledger_with_only_copies_left_waits…` and `a_last_disk_goes_on_unaided…`. It costs one command if two disks are lost between a node's move, or a `chown` of its files, and its next epoch.
 
-**What is left, and why it cannot be mended.** Suppose that the disk returns from such an image, and that every store and controller has lost its memory too, or was cut off. Compare two runs. In one, the power fails everywhere as the copy is made, and two disks are lost. In the other, a write is saved first,
+**What is left, and why it cannot be mended.** Suppose that the disk returns from such an image, or that only the files which differ are put back, without their dates, and that every store and controller has lost its memory too, or was cut off. Compare two runs. In one, the power fails everywhere as the copy is made, and two disks are lost. In the other, a write is saved first,
 and the third disk is then put back to the copy. A write is synced on the three members alone before its 200, so every disk is the same in both. The first run is two wiped nodes, which must be whole again unaided. So the second goes on too.
 
 - To wait for an operator whenever one restarted disk is left breaks that promise after a power cut in which two disks fail, which Hence must outlast, for the sake of a third fault, which it need not.

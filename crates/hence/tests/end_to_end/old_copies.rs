@@ -85,6 +85,24 @@ fn a_ledger_with_only_copies_left_waits_for_a_members_own_folder() {
     }
 }
 
+/// The later start has written only new segments, so `rsync -a --delete` touches none of the copy's.
+#[test]
+fn so_does_one_whose_last_folder_is_synchronized_with_a_copy_from_before_a_restart() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 3 --serving 1 --ledgers 1");
+    let folders = ledger_folders(&cluster);
+    cluster.run("down");
+    set_aside(&folders[0]);
+    cluster.up("");
+    client.write(add());
+    cluster.run("down");
+    let script = r#"cd "$0"; for it in $(find . -type f); do [ -e "$0.copy/$it" ] && [ ! "$it" -nt "$0.copy/$it" ] || rm "$it"; done
+        cp -au "$0.copy/." ."#;
+    shell(script, &folders[0]);
+    folders[1..].iter().for_each(|folder| std::fs::remove_dir_all(folder).unwrap());
+    let _up = Foreground::start(&mut cluster.command("up --detach"), &folders[0].with_extension("log"));
+    await_status(&cluster, "Bring back a member");
+}
+
 #[test]
 fn a_last_disk_goes_on_unaided_and_a_copy_of_it_on_an_operators_word() {
     let (cluster, mut client) = Cluster::serving_with("--storage 3 --serving 1 --ledgers 2");

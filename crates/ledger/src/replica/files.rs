@@ -147,6 +147,8 @@ pub struct Files {
     label: Label,
     /// Whether it was damaged or missing when the disk was opened.
     was_label_lost: bool,
+    /// Each start writes the label, so it is put back even with a copy whose segments have not changed since.
+    was_label_put_back: bool,
     /// Ids that stand in for the label's, for logs whose ends failed to read. See [`Files::doubt_disk_id`].
     provisional: BTreeMap<LedgerId, u64>,
     /// How often this process has written the label.
@@ -210,6 +212,7 @@ impl Files {
             Some((Name::parse(name)?, Time(time.parse().ok()?)))
         };
         let mut files = Files {
+            was_label_put_back: is_labelled && disk.was_put_back(LABEL),
             disk,
             label,
             was_label_lost: is_label_lost,
@@ -334,7 +337,7 @@ impl Files {
     }
 
     pub fn was_put_back(&self, name: Name) -> bool {
-        self.disk.was_put_back(&name.to_string())
+        self.was_label_put_back || self.disk.was_put_back(&name.to_string())
     }
 
     /// Tells whether the file of a ledger's epoch is sound. `None` if there is none yet.
