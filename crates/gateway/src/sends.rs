@@ -60,6 +60,8 @@ pub struct Sends {
     responses: Receiver<(Ticket, Result<Incoming, String>)>,
     /// Those with a step under way, by its ticket.
     stepping: Table<Ticket, Try>,
+    /// Those that wait for a lease, or for their app's jobs to be resumed.
+    claimed: Vec<(Ticket, Try)>,
     /// Those that have left, by their claims' tickets.
     sent: Table<Ticket, Try>,
     /// Those whose responses are to be saved, each from some moment on.
@@ -88,6 +90,7 @@ impl Default for Sends {
             logged,
             next_log: Moment(0),
             tries: 0,
+            claimed: Vec::new(),
         }
     }
 }
@@ -141,19 +144,35 @@ impl Sends {
             Err(Problem::KeyReused) => return self.forget(&attempt),
             Err(_) => return self.await_step(attempt, None, now),
         };
-        let Order { app, namespace, step, snapshot, start, .. } = &mut attempt.order;
-        let app = map.apps.get(app).filter(|it| it.manifest.namespace(app) == namespace.as_str());
+        let Order { step, snapshot, start, .. } = &mut attempt.order;
         let claim = saved.and_then(|it| it.claimant.zip(it.claimed_until));
-        let (job, at, app) = match (step.action, claim, app) {
-            (Action::Send { job, claimant, .. }, Some((first, at)), Some(app)) if first == claimant => {
-                (job, at, app)
-            }
+        let (job, at) = match (step.action, claim) {
+            (Action::Send { job, claimant, .. }, Some((first, at))) if first == claimant => (job, at),
             _ => return self.forget(&attempt),
         };
         step.action = Action::Sent { job, at };
         step.number += 1;
         *snapshot = claimed.unwrap_or(*snapshot);
         *start = map.starts.latest();
+        self.claimed.push((ticket, attempt));
+    }
+
+    /// Sends what has been claimed. The gateway must hold a lease, or a pause may have returned that its `map` lacks.
+    pub fn send_claimed(&mut self, map: &Map, now: Moment) {
+        for (ticket, attempt) in std::mem::take(&mut self.claimed) {
+            self.send(ticket, attempt, map, now);
+        }
+    }
+
+    fn send(&mut self, ticket: Ticket, attempt: Try, map: &Map, now: Moment) {
+        let Order { app, namespace, step, .. } = &attempt.order;
+        let app = map.apps.get(app).filter(|it| it.manifest.namespace(app) == namespace.as_str());
+        let (Action::Sent { job, .. }, Some(app), true) = (step.action, app, now < attempt.deadline) else {
+            return self.forget(&attempt);
+        };
+        if app.jobs_paused {
+            return self.claimed.push((ticket, attempt));
+        }
         let reply = Reply(ticket, self.replies.clone());
         match attempt.exchange.request.prepare(&app.secrets, &app.origins) {
             Ok(mut request) => {

@@ -4,11 +4,11 @@
 //! store pays for each key that it reads, and everyone pays for each message. Times are simulated, so
 //! they are the same in every run. `--nocapture` prints each second, with p99s.
 
+mod claimed_sends;
 mod commits;
 mod guard_changes;
 mod lagging_caches;
 mod large_responses;
-mod repeated_orders;
 mod rig;
 mod slow_machines;
 mod timed_jobs;

@@ -1,0 +1,74 @@
+//! Which gateway sends a request that has been claimed, and when.
+
+use std::sync::mpsc::{Receiver, channel};
+
+use hence_gateway::Delivery;
+use hence_jobs::outgoing::Incoming;
+use hence_simnet::Fate;
+use hence_wire::map::Role;
+use hence_wire::message::admin::Edit;
+use hence_wire::message::dispatch::Dispatch;
+use hence_wire::message::invoke::{Bundle, Invoke};
+use hence_wire::{Message, Peer};
+
+use super::on_a_large_stack;
+use super::rig::{NEAR, Rig, SECOND};
+
+const APP: &str = "import { mutation } from 'hence';
+    export const send = mutation((ctx) => ctx.send({ url: 'http://outside/' }));";
+
+fn sending() -> (Rig, Receiver<()>) {
+    let mut rig = Rig::cold(NEAR);
+    rig.cluster.install(Bundle::of(APP));
+    let (note_request, requests) = channel();
+    rig.cluster.answer_sends_with(move |Delivery { reply, .. }| {
+        note_request.send(()).unwrap();
+        reply.send(Ok(Incoming { status: 200, ..Incoming::default() }));
+    });
+    (rig, requests)
+}
+
+#[test]
+fn only_one_of_the_gateways_that_are_given_an_order_sends_its_request() {
+    on_a_large_stack(|| {
+        let ((mut rig, requests), (note_order, orders)) = (sending(), channel());
+        rig.cluster.world.set_filter(move |it| {
+            if let Message::Dispatch(Dispatch::Start { order, .. }) = it.message {
+                _ = note_order.send(order.clone());
+            }
+            Fate::Deliver
+        });
+        rig.offer(&[], 3 * SECOND);
+        rig.arrive("send", 0);
+        rig.offer(&[], 3 * SECOND);
+        let (order, dispatcher) = (orders.try_recv().unwrap(), rig.cluster.world.add_probe("dispatcher"));
+        for node in rig.cluster.nodes_with(Role::Gateway) {
+            let gateway = Peer::At(rig.cluster.nodes[node].roles[&Role::Gateway]);
+            rig.cluster.world.send(dispatcher, gateway, Dispatch::Start { id: 0, order: order.clone() });
+        }
+        rig.offer(&[], 3 * SECOND);
+        assert_eq!(requests.try_iter().count(), 1);
+    });
+}
+
+#[test]
+fn a_request_that_was_claimed_before_a_pause_leaves_only_after_it() {
+    on_a_large_stack(|| {
+        let (mut rig, requests) = sending();
+        rig.offer(&[], 3 * SECOND);
+        rig.cluster.world.set_filter(|it| match it.message {
+            Message::Invoke(Invoke::Reply { .. }) => Fate::Hold,
+            _ => Fate::Deliver,
+        });
+        rig.arrive("send", 0);
+        rig.offer(&[], SECOND / 5);
+        let app = rig.cluster.map().apps.keys().next().unwrap().clone();
+        for paused in [true, false] {
+            rig.cluster.edit(Edit::PauseJobs { app: app.clone(), paused });
+            rig.offer(&[], SECOND / 5);
+            rig.cluster.world.set_filter(|_| Fate::Deliver);
+            rig.offer(&[], 3 * SECOND);
+            assert_eq!(requests.try_iter().count(), usize::from(!paused));
+        }
+    });
+}
