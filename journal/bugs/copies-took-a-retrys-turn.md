@@ -40,6 +40,8 @@ A release build failed that check in one run of two. Two more causes were found.
 - The chief one was in the executors: [their limit on long requests never widened](limit-on-long-requests-never-widened.md).
 - A 507 spent a write's seniority, so once disks had room again, a client that had waited 25 s started anew. No 5xx spends it now (`a_write_that_meets_full_disks…`).
 
+With both fixes, a debug build passed that check and "fill all disks" in its one run on four cores. The longest wait while the clocks jumped was 7.0 s.
+
 **What stays.** Equal queries with no token are still a lottery: nothing tells an old client's attempt from a new one's. With a debug build on four busy cores,
 the faults that send 1,920 of those at a time had 18 failures of progress, with reads that waited up to 21 s. Two ways out were weighed, and not tried. To queue them all would run each of a client's hedges too.
 To answer them all from one run would break the promise of a run for each, and give different clients the same random numbers.

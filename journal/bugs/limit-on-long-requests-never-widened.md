@@ -10,7 +10,8 @@ Under overload a mutation always queues behind queries. So all of the app's muta
 
 **Fix.** A limit widens as it does in a calm while its requests are short: one has just ended within half a second, and most that run are younger.
 
-**Tried.** At first their ages alone decided. But long requests are young too when they begin. In one run of an overload of twenty long functions, that gave 31% of the calm rate where the old rule gave 59%.
+**Tried.** At first their ages alone decided. But long requests are young too when they begin. In one run of an overload of twenty long functions, that gave 31% of the calm rate where the old rule gave 59%, on two cores each, and answered nobody for 20 s.
+With the fix it gave 45% on four cores, with no such gap.
 
 **Test.** `a_limit_widens_once_its_requests_are_short…`.
 
