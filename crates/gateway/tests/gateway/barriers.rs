@@ -136,6 +136,27 @@ fn a_gateway_without_a_lease_refuses_nothing_for_good_on_the_word_of_its_map() {
     }
 }
 
+/// Only commands that revoke something wait for the leases of gateways that are cut off.
+#[test]
+#[should_panic(expected = "a key of the present map is refused")]
+fn known_issue_a_gateway_that_has_just_been_cut_off_refuses_a_new_key() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    let keys = std::cell::RefCell::new(Default::default());
+    rig.set(&[0, 1, 2], |controller| {
+        keys.replace(std::mem::take(&mut controller.map.apps.get_mut("app").unwrap().keys));
+        controller.map.version += 1;
+    });
+    rig.run(1000);
+    rig.world.isolate(&[rig.world.host_of(rig.gateway)]);
+    rig.set(&[0, 1, 2], |controller| {
+        controller.map.apps.get_mut("app").unwrap().keys.clone_from(&keys.borrow());
+        controller.map.version += 1;
+    });
+    let ticket = rig.send(call("echo", None));
+    rig.run(1600);
+    assert_ne!(rig.calls[ticket].status, Some(401), "a key of the present map is refused");
+}
+
 #[test]
 fn a_call_that_has_waited_for_a_lease_is_judged_by_the_new_map_even_if_that_comes_last() {
     for map_is_late_by in [0, 500] {

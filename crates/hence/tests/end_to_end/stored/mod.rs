@@ -213,3 +213,12 @@ fn an_earlier_releases_import_is_not_taken_for_intact() {
     cluster.run("import contract lines.jsonl --again");
     assert!(cluster.run("import contract lines.jsonl").contains("Nothing is left to do"));
 }
+
+#[test]
+#[should_panic(expected = "it is said to be done")]
+fn known_issue_a_named_import_that_an_earlier_release_lost_is_said_to_be_done() {
+    let (cluster, _) = unpack("929ce747-lost-import");
+    cluster.up("");
+    let is_refused = !cluster.command(recording::SEED).output().unwrap().status.success();
+    assert!(is_refused || cluster.run("state seeded paid all") == "100", "it is said to be done");
+}

@@ -18,6 +18,7 @@ use crate::users;
 
 pub const SECRET: &str = "kept across an upgrade";
 pub const IMPORT: &str = "import contract lines.jsonl --name first";
+pub const SEED: &str = "import seeded lines.jsonl --name seed";
 
 /// Folds and trims come within seconds.
 const BRISK: &str = "--storage 3 --request-limit-s 2 --history-s 3";
@@ -326,4 +327,27 @@ fn recovering() {
     stores.iter().for_each(|store| store.kill());
     command.kill().and_then(|()| command.wait()).unwrap();
     recording.archive("recovering");
+}
+
+/// A deploy has given up the one key of a named import.
+#[test]
+#[ignore = "it writes an archive"]
+fn lost_import() {
+    let recording = Recording::start("");
+    let cluster = &recording.cluster;
+    let app = |kind| {
+        let source = format!(
+            "import {{ {kind}, query }} from 'hence';
+            const paid = {kind}('paid');
+            export const total = query((ctx) => paid.get(ctx, 'all'));"
+        );
+        cluster.write_app("seeded", &source)
+    };
+    cluster.deploy(&app("counter"));
+    let line = json!({"family": "paid", "id": "all", "value": 100});
+    fs::write(cluster.scratch.path().join("lines.jsonl"), line.to_string()).unwrap();
+    cluster.run(SEED);
+    app("register");
+    cluster.run("deploy seeded --allow-loss paid");
+    recording.archive("lost-import");
 }
