@@ -18,6 +18,7 @@ After eight reruns, or after two if time was short, the stale run was still save
 
 **The second fix.** A run that has lost a key which it asked in time to renew is never saved. After four stale runs, or two slow ones, the keys that it renews are held for the next, and renewed even if their dates have come since.
 Tests: `a_renewal_of_keys_that_keep_expiring…` and `a_later_rerun_holds_a_key…`.
+So they are for the last run that fits its time: an independent test found that a renewal of 10.5 s never came to a third (`a_first_rerun_holds_its_keys…`).
 
 **Its cost.** Held keys, and those that share their holds, expire later by a little over a run's length, and a request that must clear one waits for that.
 

@@ -228,8 +228,9 @@ impl Changes {
     /// Holds the renewed keys that would expire under the next run. That delays others, so it first tries without.
     fn prepare_rerun(&self, rows: &[Row], now: Now, time_left: Duration) -> Conclusion {
         let unheld = if self.took * MAX_RERUNS < time_left { UNHELD_RERUNS } else { 1 };
+        let is_last_that_fits = (self.took..self.took * 5 / 2).contains(&time_left);
         let may_hold = |((_, change), dates): &Row| {
-            self.stale_runs >= unheld
+            (self.stale_runs >= unheld || is_last_that_fits)
                 && !change.clears
                 && dates.latest().is_none_or(|date| !change.keeps(date, self.ran))
         };

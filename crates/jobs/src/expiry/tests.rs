@@ -357,6 +357,15 @@ fn a_later_rerun_holds_a_key_only_if_it_renews_that() {
     }
 }
 
+#[test]
+fn a_first_rerun_holds_its_keys_if_there_is_time_for_no_other() {
+    let (data, now) = (expiring_at_1000(), Now::at(900));
+    let mut changes = Request::new(Some(60_000), now).changes;
+    (changes.is_stale, changes.took) = (true, Duration::from_secs(11));
+    let conclusion = changes.conclude(&data.read(changes.reading(), now), now, Duration::from_secs(19));
+    assert!(matches!(conclusion, Conclusion::First(_)));
+}
+
 fn runs_again_after_many_reruns(at: u64) -> bool {
     let mut data = expiring_at_1000();
     let mut late = data.late(Some(at));
