@@ -1,6 +1,6 @@
 # Deleted ids stayed unreadable, and were not listed
 
-**Found by** a developer, as a lead. The store's simulated cluster then showed it.
+**Found** as a lead of [the last checks](../runs/final-checks-rehearsed.md). The store's simulated cluster then showed it.
 
 **How it showed.** A lost id had later writes that did not fit on any store's disk. After `hence storage delete` its reads still failed, but `hence storage lost` listed nothing. So it could not be deleted with `--with-later-writes` either.
 
