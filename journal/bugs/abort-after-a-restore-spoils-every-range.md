@@ -25,7 +25,7 @@ The abort that follows a bad first line, which had no check, now takes the same 
 
 **Cost.** An abort waits for a heartbeat or two. While a ledger is stopped, or a range has no whole replica, it fails after 10 s, unless the operator says `--not-restored`. Rule 272 stays in case that is false.
 
-**One of three storage nodes down** stops the ledgers, so an ordinary abort then needs the flag too, as an independent tester noted. Nothing that the two other stores know can spare it that. Take two histories:
+**One of three storage nodes down** stops the ledgers, so an ordinary abort then needs the flag too, as an independent review noted. Nothing that the two other stores know can spare it that. Take two histories:
 
 1. The import is staging on stores A, B and C, and C fails.
 2. A snapshot is taken at the same moment. A and B fail, and are replaced by D and E. The import is committed on C, D and E. The snapshot is restored, and of the stores only A and B are started.
@@ -34,4 +34,4 @@ In both, A and B are most of every range's replicas, have whole rows and have pr
 `rule_280_stores_that_had_no_part_in_a_commit_cannot_have_the_import_aborted` has such stores. The word of controllers that have run since the import began might tell the two apart, but they report no such thing, and it was not built.
 We keep the refusal: it costs a flag at a time when no write is served anyway, and the old bug showed an import that was said to be aborted.
 
-An independent tester attacked rule 280 on real processes.
+An independent test attacked rule 280 on real processes.

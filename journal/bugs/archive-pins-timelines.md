@@ -1,6 +1,6 @@
 # Murmurline's archived threads pushed newer posts off timelines
 
-**How it showed.** An independent tester had an account with 10,000 followers archive 20 threads with ids such as `old-001`. Later followers then saw only those, and no new post by anyone.
+**How it showed.** An independent test had an account with 10,000 followers archive 20 threads with ids such as `old-001`. Later followers then saw only those, and no new post by anyone.
 
 **The cause.** `archive` appended any id to the author's feeds. A timeline merges feeds by id, and needs ids that grow with time. Old ids of the right form, archived after newer posts, broke that order too.
 
@@ -10,4 +10,4 @@
 
 **The cost.** Two more reads in `archive`.
 
-An independent tester attacked the fix on real processes.
+An independent test attacked the fix on real processes.

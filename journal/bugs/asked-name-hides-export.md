@@ -1,6 +1,6 @@
 # A name that was asked of CommonJS hid a real export
 
-**How it showed.** An independent tester wrote `old.b` of an `import * as old` of CommonJS that had no `b`. A module with an `export *` of
+**How it showed.** An independent test wrote `old.b` of an `import * as old` of CommonJS that had no `b`. A module with an `export *` of
 both that file and one with a real `b` then lacked it: it was `undefined` in its namespace, and an import by name failed the deploy.
 
 **The cause.** A CommonJS file offers every name that anyone asks of it, since not all its exports can be seen. The language leaves out
@@ -11,4 +11,4 @@ any `export *`. It costs nothing. The asked name is still among the keys of the 
 
 **Test.** `rule_342_…`, in `bundler/tests/bundling.rs`.
 
-An independent tester attacked the fix on real processes.
+An independent test attacked the fix on real processes.

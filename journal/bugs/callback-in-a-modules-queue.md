@@ -37,7 +37,7 @@ It found no fault in the collector's new order. test262 has as many failures as 
 
 - A request that leaves only plain data in a module, with no promise and its `ctx` at most in a variable or field, gets a 200. If the call that was to make its write is run again, that is lost.
   When it returns, it has done just what a request does that adds an id to a module's table of those seen. Counting a `ctx` in a field was tried first: it slows every app with a logger, and misses a batch that keeps none.
-  An independent tester then lost 344 of 400 such writes on real processes, and a second fix was tried: a mutation is entangled if it ends while another call waits in its engine, and the modules'
+  An independent test then lost 344 of 400 such writes on real processes, and a second fix was tried: a mutation is entangled if it ends while another call waits in its engine, and the modules'
   state has changed. That passes the test. But packages fill their own tables as they run, so a plain app with zod fell from 1,143 mutations a second to 105 (debug build, 32 clients),
   and five tests of calls that only share a table failed. It would time out ordinary apps to save one that does not wait for its own write, and was undone.
 - `current = { ctx }` is slow, as below. With zod and one executor, 32 clients got 40 answers a second (debug build), against 1,700 without that line, and 512 waited up to 19 s, though all got a 200.

@@ -1,6 +1,6 @@
 # Each waiting callee held an index of its session's writes
 
-**How it showed.** An independent tester attacked rule 350. A session added 60,000 members to a set, and at once ran a query whose 400 callees each missed on it three times.
+**How it showed.** An independent test attacked rule 350. A session added 60,000 members to a set, and at once ran a query whose 400 callees each missed on it three times.
 The executor grew from 35 MB to 1.1 GB, and to 2.4 GB with more of both.
 
 **Cause.** A call made its index of the ops on a key at its second miss there, and kept it while it waited. No bound counted it.

@@ -1,6 +1,6 @@
 # The check timed the nodes as they waited for its own copy
 
-**How it showed.** An independent tester's whole `hence-check run --seed 1110550` broke convergence and progress, at the end of
+**How it showed.** An independent test's whole `hence-check run --seed 1110550` broke convergence and progress, at the end of
 "fill all disks". `hence verify` passed after 15.7 s of the 10 allowed, and two reads waited just over 15 s. No write was lost.
 Earlier whole runs had their disks in memory, and this one shared a real disk with other work.
 

@@ -1,6 +1,6 @@
 # A loop that read and wrote one cold set or map got a 422
 
-**How it showed.** An independent tester emptied a set of 40,000 by pages of 100. That took 0.1 s if the set was cached whole, and got a saved 422 for CPU time if not,
+**How it showed.** An independent test emptied a set of 40,000 by pages of 100. That took 0.1 s if the set was cached whole, and got a saved 422 for CPU time if not,
 after 223 misses. So did a loop of `size` and `add` up to 4,000, and one of `get` and `put` on 14,000 fields. A query with 100 `has` took 2.4 s just after its session had added 100,000 members.
 
 **Cause.** A call keeps a key's value with its writes folded in. Whenever that did not answer the next read it was thrown away, all that was cached was copied, and every op was
@@ -17,4 +17,4 @@ On a local cluster 32,000 such reads agreed with a model. The three loops above 
 **Cost.** A call that misses under writes holds an index of its ops on that key. All the ops are still folded again for a page or a size that has waited through later writes,
 for an element that was itself written meanwhile, and for each page of a request that has had a read that was too large. Those fall under the known issue of calls that still miss.
 
-An independent tester attacked the fix on real processes, and found that [the index took too much memory](callees-index-their-sessions-writes.md).
+An independent test attacked the fix on real processes, and found that [the index took too much memory](callees-index-their-sessions-writes.md).

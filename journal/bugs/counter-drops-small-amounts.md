@@ -19,4 +19,4 @@ is now rounded off too, which allows for cents up to 65,536 (`a_counter_takes_wh
 **A second independent check** found the same of larger balances: `250000.10 - 249999.99` threw, though it had been taken before the fix. Such a difference has no bit finer than its terms' last, so its own last bit bounds
 its error. An amount that rounds to whole cents, and is off by no more than that, is now taken, which allows for terms up to 2^22 (`a_counter_takes_the_difference_of_two_large_balances`). `0.0100000004` still throws.
 
-An independent tester attacked that last fix on real processes.
+An independent test attacked that last fix on real processes.

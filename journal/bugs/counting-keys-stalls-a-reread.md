@@ -11,4 +11,4 @@ To look at just 256 keys was tried and dropped: a few tombstones would then put 
 
 **Cost.** Among stores that can read as many of those, the newest rows are chosen. The others lend the keys that those lack (rule 215).
 
-An independent tester read the second limit and checked its test, but did not attack it on real processes.
+An independent review read the second limit and checked its test, but did not attack it on real processes.

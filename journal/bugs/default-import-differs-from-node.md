@@ -1,6 +1,6 @@
 # A default import of CommonJS was not Node's
 
-**How it showed.** An independent tester used a package of `"type": "module"` that did `import pkg from "limits"; const { MOST } = pkg`,
+**How it showed.** An independent test used a package of `"type": "module"` that did `import pkg from "limits"; const { MOST } = pkg`,
 as Node advises. `MOST` was `undefined`, and the app answered wrongly with a 200.
 
 **The cause.** Every importer got `exports.default` of a file that sets `__esModule`. Node gives `module.exports`.
@@ -12,4 +12,4 @@ TypeScript and other `.js` files keep what `esModuleInterop` gives, and the refe
 
 **The cost.** Such an importer is compiled twice. From an app's next deploy, one that relied on the unwrapping behaves as it does in Node.
 
-An independent tester attacked the fix on real processes.
+An independent test attacked the fix on real processes.

@@ -17,4 +17,4 @@ So that reprieve waits until the leader has heard a controller.
 An independent check deployed on real clusters with a leader frozen, with etcd frozen over a leader's death, with up to three of four storage nodes killed under `--recover-after-s`, and straight after `hence up`.
 None took over a second. With every member down, [a rollback failed](rollback-fails-in-an-outage.md).
 
-An independent tester read the code of rule 312 and checked its test, but did not attack it on real processes.
+An independent review read the code of rule 312 and checked its test, but did not attack it on real processes.

@@ -24,4 +24,4 @@ Rule 210 stays for the repeats that earlier builds have left in logs.
 **Cost.** A new op, `DiscardAfterImport`, and a field in stores' reports. The manifest has a third appendix, and one without it is read as before.
 Rule 310 changes no format. An import that began over a receipt's life ago commits only while some store that has voted has a whole range, and follows the ledgers.
 
-An independent tester attacked rule 310 on real processes.
+An independent test attacked rule 310 on real processes.

@@ -1,6 +1,6 @@
 # An import that was done was said to be aborted
 
-**How it showed.** An independent tester had two jobs queue for the cluster's one import. Two in five commands exited with 1 and "the import has been
+**How it showed.** An independent test had two jobs queue for the cluster's one import. Two in five commands exited with 1 and "the import has been
 aborted, or another has taken its place", though their data had taken effect. Running one again undoes the writes since.
 
 **The cause.** A command knew that its import was done only if it saw a map that said so. It asks every 100 ms, and the next import overwrites the last as soon as that is done.
@@ -19,4 +19,4 @@ Stores know only the last import that they took in, so asking them fails once th
 **An independent check** found one more way to that false word, with a command that was paused through its commit, a later import and a restore. The controllers then end
 the first as aborted, as no store remembers it (rule 271). Nothing can tell the two apart, so the message now says that after a restore it may have taken effect.
 
-An independent tester attacked rule 360 on real processes.
+An independent test attacked rule 360 on real processes.

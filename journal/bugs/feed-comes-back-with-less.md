@@ -1,6 +1,6 @@
 # A feed that changed its kind and back lost entries without a word
 
-**How it showed.** An independent tester changed a feed to another kind, and back with a lower `keep`. Both deploys needed `--allow-loss`, but the refusal spoke only of hiding data, and appends then destroyed the older entries.
+**How it showed.** An independent test changed a feed to another kind, and back with a lower `keep`. Both deploys needed `--allow-loss`, but the refusal spoke only of hiding data, and appends then destroyed the older entries.
 
 **The cause.** The map has only a family's last declaration, so the two `keep`s were never compared.
 

@@ -1,6 +1,6 @@
 # A hash written as a GUID was taken for a UUIDv7
 
-**How it showed.** An independent tester used MD5 sums, written as GUIDs, for idempotency keys. About one in 16 got 400 `key_from_future`.
+**How it showed.** An independent test used MD5 sums, written as GUIDs, for idempotency keys. About one in 16 got 400 `key_from_future`.
 
 **The cause.** A key was dated if its version digit was 7, whatever its variant bits.
 
@@ -13,4 +13,4 @@ applied. The reference says to leave out the dashes.
 
 **Test.** `a_hash_that_is_no_uuid_v7_is_not_from_the_future`, in `executor/src/claim.rs`.
 
-An independent tester attacked the fix on real processes.
+An independent test attacked the fix on real processes.

@@ -19,7 +19,7 @@ lease. So such connections now take turns at 1 ms of each of their worker's turn
 Bytes now count 64 times only once the crate has taken them, and by then a user's key has been seen (`connections_are_not_closed_for_what_has_yet_to_be_decoded`).
 Three such bursts on a local cluster lost 216, 135 and 153 calls before that change, and none after.
 
-An independent tester attacked that last fix on real processes.
+An independent test attacked that last fix on real processes.
 
 **Visitors still push each other out.** One that has sent 64 KB counts as 4 MiB for as long as it stays. A tighter bound was worked out, and not built: the compression table's 128 entries may each keep a buffer alive,
 so a connection that lasts would still count as 2 MiB. Closing idle ones first does not help those that watch. It needs the crate to say what it holds, or an allocator that counts for each connection.

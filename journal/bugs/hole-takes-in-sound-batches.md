@@ -14,4 +14,4 @@ A read or a scrub that finds an extent damaged keeps each of its sound batches, 
 
 **What stays.** If an epoch began in the gap, the batch before it goes unless it was known to be saved. The lost frames alone said whether it was cut off, so that breaks no promise.
 
-An independent tester attacked the fix on real processes.
+An independent test attacked the fix on real processes.

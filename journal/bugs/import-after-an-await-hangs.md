@@ -1,6 +1,6 @@
 # An `import()` never settled if a module beneath it had awaited
 
-**How it showed.** An independent tester imported a module in a function. It used one that had been loaded already, and that imported a third with a top-level `await`.
+**How it showed.** An independent test imported a module in a function. It used one that had been loaded already, and that imported a third with a top-level `await`.
 Every call got a 422, "waits on nothing, for ever". So did 25 of 1,500 random graphs of modules.
 
 **The cause.** QuickJS left the middle module marked as waiting after it had run, and later importers waited for it.
@@ -11,4 +11,4 @@ Every call got a 422, "waits on nothing, for ever". So did 25 of 1,500 random gr
 
 **The cost.** None.
 
-An independent tester attacked the fix on real processes.
+An independent test attacked the fix on real processes.

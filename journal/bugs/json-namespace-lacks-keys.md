@@ -1,6 +1,6 @@
 # The namespace of a JSON file lacked most of its keys
 
-**How it showed.** An independent tester wrote `import * as fees from "./fees.json"`. `fees.gold` was right, but `fees[plan]` was undefined, and a mutation saved a fee of 0 with a 200.
+**How it showed.** An independent test wrote `import * as fees from "./fees.json"`. `fees.gold` was right, but `fees[plan]` was undefined, and a mutation saved a fee of 0 with a 200.
 
 **The cause.** An ES module's exports are named in advance, and the bundler named only those that some file spelt out.
 It also took a JSON file with the keys `__esModule` and `default` for compiled code, and unwrapped it.
@@ -13,4 +13,4 @@ It also took a JSON file with the keys `__esModule` and `default` for compiled c
 
 **The cost.** A copy of the file's top level in each engine. An `export *` of a file with tens of thousands of keys fails the deploy. Files that are imported by name or as a default are as before.
 
-An independent tester attacked the fix on real processes.
+An independent test attacked the fix on real processes.

@@ -1,6 +1,6 @@
 # Read errors that passed stopped a ledger, and could lose its writes
 
-**How it showed.** An independent tester had 20% to 35% of the ledgers' reads fail for six seconds, while all three members restarted. No byte
+**How it showed.** An independent test had 20% to 35% of the ledgers' reads fail for six seconds, while all three members restarted. No byte
 changed. The ledger then waited for good, and `hence status` advised `hence ledger recover`, which gives up acknowledged writes. A restart helped in one run of two.
 
 **Causes.** The second was found by a review of the code, in tracing the first.
@@ -28,12 +28,12 @@ No format or message changed.
 The attempt was to take back every `.damaged` file at a start. Done by hand it mends the test, but a node cannot safely do it: a copy that the ledger has
 gone on without is set aside under the same names, and beside a newer log it would pass for saved. Telling the two apart needs a new kind of name, which is a change of format, and was not made.
 
-**An independent tester** broke the guide's first test of which files to take back, which went by when they were renamed. A member that was down during a recovery renames its
+**An independent test** broke the guide's first test of which files to take back, which went by when they were renamed. A member that was down during a recovery renames its
 files when it returns, which may be in the next trouble. Taking those back revived receipts that had been given up, and a retry got a 200 without its write. The guide now goes by what the node has logged.
 
-That tester also lost 10 of 20 acknowledged writes, in silence, with watermarks that were stale or gone, as rule 421 at first asked for one that could not be read. It no longer trusts
+That test also lost 10 of 20 acknowledged writes, in silence, with watermarks that were stale or gone, as rule 421 at first asked for one that could not be read. It no longer trusts
 a watermark at all for this (`rule_421_nor_does_one_whose_watermark_is_gone`). The cost is that a bad sector in the unused end of the last segment, or in the next one, makes a member count as a new disk.
 
-**Another** broke the guide's second wording, which left behind the sound receipts that a member sets aside, unlogged, beyond a lost end. A retry was then applied twice. The guide now takes those back too, which passed that tester's script.
-The same tester showed the cost of rule 421 where it matters: if every whole copy has a bad sector in a part that was never written, the ledger waits for `hence ledger recover`, which then loses nothing.
+**Another** broke the guide's second wording, which left behind the sound receipts that a member sets aside, unlogged, beyond a lost end. A retry was then applied twice. The guide now takes those back too, which passed that test's script.
+The same test showed the cost of rule 421 where it matters: if every whole copy has a bad sector in a part that was never written, the ledger waits for `hence ledger recover`, which then loses nothing.
 That is open, as `known_issue_a_bad_sector_that_was_never_written_stops_a_ledger`. Doubting the end only if the frame that would begin there touches an unread block should mend it, and was not tried.

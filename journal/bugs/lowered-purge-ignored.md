@@ -1,6 +1,6 @@
 # Ledgers ignored a lowered `--purge-after-s`
 
-**How it showed.** An independent tester lowered the setting from a day to 40 s, and deleted values. After 100 s they had left the stores, and were still in all three logs.
+**How it showed.** An independent test lowered the setting from a day to 40 s, and deleted values. After 100 s they had left the stores, and were still in all three logs.
 
 **The cause.** A log retires its files four times in that span. It worked out the next time at the last one, by the setting of then, so for up to six hours.
 
@@ -10,4 +10,4 @@
 
 **The cost.** None.
 
-An independent tester attacked the fix on real processes.
+An independent test attacked the fix on real processes.

@@ -17,4 +17,4 @@ returned, so their results and a memo's argument are now refused too. A result f
 **A later check** found that this failed ordinary apps, and only when something else had gone wrong: a callee or a memo that returned what `Promise.allSettled` or zod's `safeParse` gave made
 the request a 422. An error in such a result is now written as its `message` and its own fields, so it is neither refused nor emptied (`a_result_may_hold_an_error`). Writes and arguments still refuse one.
 
-An independent tester attacked that last fix on real processes.
+An independent test attacked that last fix on real processes.

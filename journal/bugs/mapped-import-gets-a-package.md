@@ -1,6 +1,6 @@
 # An import that `tsconfig.json` mapped to a file got a package
 
-**How it showed.** An independent tester set `baseUrl`, and imported `MAX_LENGTH` from `"constants"`, meaning the app's `constants.ts`. A CommonJS package of that name was installed.
+**How it showed.** An independent test set `baseUrl`, and imported `MAX_LENGTH` from `"constants"`, meaning the app's `constants.ts`. A CommonJS package of that name was installed.
 The app passed `tsc` and was deployed, `MAX_LENGTH` was undefined, and no text was too long.
 
 **The cause.** The bundler does not follow `paths` or `baseUrl`, and did not look at them.
@@ -15,4 +15,4 @@ A mapping to types alone, to `node_modules`, or to the source of the very packag
 **An independent check** broke the first form of this. It took a `config.json` for the source of `"config"`, and made a `require` of such a name throw an error that could be caught, so an installed package
 passed for absent. Now only TypeScript's imports are checked, and an `import()` too fails the deploy. The test is `only_what_tsc_would_map_is_refused_for_a_mapping`.
 
-An independent tester attacked both forms of the fix on real processes.
+An independent test attacked both forms of the fix on real processes.

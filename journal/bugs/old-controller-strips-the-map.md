@@ -1,6 +1,6 @@
 # A controller that missed an upgrade stripped the map
 
-**How it showed.** An independent tester upgraded a cluster from b050f8b, and started one controller's machine on the old build. It rewrote the map in etcd without tenures,
+**How it showed.** An independent test upgraded a cluster from b050f8b, and started one controller's machine on the old build. It rewrote the map in etcd without tenures,
 branches, recent edits or the first history. A folder that had been replaced then took its name back, and stopped its replacement.
 
 **The cause.** Builds refuse each other's connections, but a controller needs no peer to swap the map when it joins from another address, or when a retired mutation expires.
@@ -15,4 +15,4 @@ A swap names the version that it replaces, so an old process that holds an earli
 
 **Why not 3.** The heading is outside the checksum, and one flipped bit would turn 3 into 2 unnoticed.
 
-An independent tester attacked the fix on real processes.
+An independent test attacked the fix on real processes.

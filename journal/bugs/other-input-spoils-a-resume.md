@@ -1,6 +1,6 @@
 # Other input spoiled an import that it was refused for
 
-**How it showed.** An independent tester interrupted an import while one store lagged, and ran it again with another file. That was refused, but so was the right file afterwards,
+**How it showed.** An independent test interrupted an import while one store lagged, and ran it again with another file. That was refused, but so was the right file afterwards,
 and only `--abort` helped. No wrong data showed.
 
 **The cause.** A store knows only the hash of all the batches that it has. So the first batches of the other file could be compared with nothing, and went to the store
@@ -13,7 +13,7 @@ A pipe's batches wait in the window.
 
 **What it cost.** Such a resume reads its files once more, without parsing them. Not measured.
 
-An independent tester attacked the fix on real processes.
+An independent test attacked the fix on real processes.
 
 **A pipe that outruns the window** must send what it cannot check, or it could never refill a store that has lost its disk. If the command then fails before the furthest position, it has those stores drop what they staged there, and waits up to 10 s for that: `another_stream_is_taken_back…`.
 The parts of an import share their runs, so the other parts must be sent to such a store again.

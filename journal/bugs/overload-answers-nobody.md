@@ -14,5 +14,5 @@
 
 **Found by** an independent test.
 
-**An independent tester** spread the same load over 20 functions, and nobody was answered for 40 to 50 s: each function had too few requests for a limit. Once three functions have had long requests lately, they now also
+**An independent test** spread the same load over 20 functions, and nobody was answered for 40 to 50 s: each function had too few requests for a limit. Once three functions have had long requests lately, they now also
 share one. In one run, 405 clients then got 1.2 to 3.7 answers a second in each 10 s, where 6 got 4.5. The test is `a_crowd_that_is_spread_over_many_functions…`. The cost is that such functions can keep each other out.

@@ -1,6 +1,6 @@
 # A package ran from its TypeScript, and not from what it was built to
 
-**How it showed.** An independent tester made a package with `index.ts` beside the `index.js` that its `main` named. A class field that the package's own
+**How it showed.** An independent test made a package with `index.ts` beside the `index.js` that its `main` named. A class field that the package's own
 compiler had dropped was defined again, and `new Cents(250)` was saved as `{}` with a 200.
 
 **The cause.** The resolver put `.ts` before `.js` everywhere. That is right for an app, whose imports may name a `.js` that does not exist.
@@ -13,4 +13,4 @@ compiler had dropped was defined again, and `new Cents(250)` was saved as `{}` w
 
 **An independent check** found that the first form of this also put a package's `x.json` before its `x.ts`. JSON is last again, and the test has that case.
 
-An independent tester attacked both forms of the fix on real processes.
+An independent test attacked both forms of the fix on real processes.

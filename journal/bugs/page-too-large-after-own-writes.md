@@ -26,7 +26,7 @@ The test is `a_short_page_past_many_deleted_fields_takes_few_trips`. The cost is
 
 **An independent check** asked a cluster for pages of 1 to 20, alone and side by side, past up to 110 MB of deleted fields of 10 bytes, 5 KB and 1 MB. All were right, and the slowest request took 9.5 s.
 
-**A fourth form,** from an independent tester: the newest entries of a feed, or a `versions` key, that the session had just made small. The fix covered only pages, and
+**A fourth form,** from an independent test: the newest entries of a feed, or a `versions` key, that the session had just made small. The fix covered only pages, and
 now covers every read. The test is `a_value_is_not_too_large_for_what_its_session_has_replaced`.
 
-An independent tester attacked that last fix on real processes.
+An independent test attacked that last fix on real processes.

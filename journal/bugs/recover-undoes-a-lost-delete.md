@@ -37,4 +37,4 @@ That is taken in like any other lent key, so it never replaces a newer sound one
 
 **Cost.** `Survey::Begin` has a new field, `keys`. One loan covers about 16,000 keys, and the other ids wait for the next round, a second later. Speed was not measured.
 
-An independent tester attacked rule 301 on real processes.
+An independent test attacked rule 301 on real processes.

@@ -17,7 +17,7 @@ Where none was, its rows were kept, and it never took in the writes that were st
 **Second fix** (rules 300 and 302). Each controller notes the highest closed time in its folder, once a second, and reports it to the others. A recovery begins two seconds above that.
 Stores may have gone on after every controller had stopped, so the command also refuses while most of a range's replicas are down and none has told its time. `--without-down-stores` overrides that.
 It does not refuse if a store has rows and no part in the map, as a restored map may name only replicas that are long gone.
-An independent tester found that a store which was replaced earlier, and is back with its old rows, lifts the refusal in the same way. Its time is old, but the command has no true time to compare that with.
+An independent test found that a store which was replaced earlier, and is back with its old rows, lifts the refusal in the same way. Its time is old, but the command has no true time to compare that with.
 A first form refused for one replica that was down. That stopped ordinary recoveries of new clusters, whose stores had yet to fold and so had no time to tell.
 
 **What stays.** The stores must have got further than any controller's note, and the refusal must not apply: the flag was given and the stores return all the same, or the map is a restored one, or such a store is up,
@@ -46,4 +46,4 @@ A recovery that used to go on without any replica of some range now waits 10 s a
 **An independent check** set a local cluster's clocks back by 100 s, wiped all of a ledger's members and recovered it. The next write was taken in, the replicas agreed, and no cache or memo showed a lost write.
 The same held with no change to the clocks. With a block damaged on every store as well, both commands brought every key back to be read.
 
-An independent tester attacked rules 300 and 302 on real processes.
+An independent test attacked rules 300 and 302 on real processes.

@@ -1,6 +1,6 @@
 # A required ES module ran too early, or when it should not
 
-**How it showed.** An independent tester wrote `if (process.env.NODE_ENV !== "production") require("./debug.js")`, where the file was an
+**How it showed.** An independent test wrote `if (process.env.NODE_ENV !== "production") require("./debug.js")`, where the file was an
 ES module. It ran in production, with 200s. Any ES module ran before the first line of the file that required it.
 
 **The cause.** The bundler made a static import of each `require`.
@@ -28,4 +28,4 @@ module's text (`a_deploy_fails_if_a_required_module_would_declare_its_family_too
 It also found that every call failed if a function was the first to load any of the app's ES modules, as the natives for object literals can be made only at the top level.
 The entry now imports those (`a_function_may_be_the_first_to_load_a_module_with_an_object_literal`).
 
-An independent tester attacked both forms of the fix on real processes.
+An independent test attacked both forms of the fix on real processes.

@@ -1,6 +1,6 @@
 # A restore from before most controllers were replaced left the cluster down
 
-**How it showed.** An independent tester replaced the machines of three controllers of five, and restored an earlier snapshot of etcd by the guide. The new machines never joined, and nothing was served.
+**How it showed.** An independent test replaced the machines of three controllers of five, and restored an earlier snapshot of etcd by the guide. The new machines never joined, and nothing was served.
 Their logs said to give `--take-over`, which does nothing for a new name. `hence status` said to start controllers that no longer existed. No data was lost.
 
 **Cause.** The restored council is mostly machines that are gone. It takes most of the council to let a controller in, and a machine's storage waits with its controller.
@@ -15,4 +15,4 @@ Their logs said to give `--take-over`, which does nothing for a new name. `hence
 The controllers that are left see the same as in a partition, where the others may be granting leases. To let new ones in would then make a second majority, and barriers could be missed.
 A new machine's folder could keep the later council as proof that the old ones had left. That was not tried.
 
-An independent tester attacked the way out on real processes.
+An independent test attacked the way out on real processes.

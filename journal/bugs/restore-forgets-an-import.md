@@ -1,6 +1,6 @@
 # A restored registry forgot an import
 
-**How it showed.** An independent tester restored etcd to before an import began. If that was unfinished, its lines stayed on every store's disk: `hence status` named
+**How it showed.** An independent test restored etcd to before an import began. If that was unfinished, its lines stayed on every store's disk: `hence status` named
 no import, `--abort` said that there was none, and a cluster that it had filled refused writes. If it was done, running it again with the same `--name` imported it again.
 
 **The cause.** The commands went by the map alone. Stores keep what they have staged while the map names no later import, as its record may yet come.
@@ -15,4 +15,4 @@ empty import and aborts it. Stores drop the lines as after any later import: onc
 **Still open:** the name (`known_issue_a_restored_registry_forgets_an_imports_name`). Only the map has it. A fix would put it in the import's record and in the stores' manifests, which
 changes both formats; it has not been tried. Refusing every named import while stores know of one that the map does not would also refuse new ones, and was not taken.
 
-An independent tester attacked the fix on real processes.
+An independent test attacked the fix on real processes.

@@ -46,4 +46,4 @@ The first replaces a known issue's test, which sent a ledger the appends of code
 **Cost.** One more swap, and the field `Retired::announced`, which older maps lack harmlessly. Such code cannot go live while some ledger's members are all down or full.
 An announcement outlasts a deploy that fails: the old code's appends then keep the higher number, at one more trip each (rule 260), and a deploy or rollback of the lower one needs `--allow-loss`, as it did when the failed deploy was live.
 
-An independent tester attacked rule 311 on real processes.
+An independent test attacked rule 311 on real processes.

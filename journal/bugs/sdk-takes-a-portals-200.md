@@ -1,6 +1,6 @@
 # The client took anyone's 200 for success
 
-**How it showed.** An independent tester read that the client in `sdk/` took any 200 with a JSON body for a call's result. From a captive portal or a proxy, that told of a write which was never made.
+**How it showed.** An independent review read that the client in `sdk/` took any 200 with a JSON body for a call's result. From a captive portal or a proxy, that told of a write which was never made.
 With `giveUpAfterMs: Infinity`, its patience also doubled with each 504 until it overflowed the timer, after about 21 of them.
 
 **The fix.** A gateway's 200 always has `Hence-Session`. One without counts as no answer, and the call is retried under its key. A timer is at most 2^31 - 1 ms.

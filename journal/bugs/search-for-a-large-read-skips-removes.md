@@ -1,6 +1,6 @@
 # Removes were skipped after a read that was too large
 
-**How it showed.** An independent tester attacked [rule 351](too-large-read-of-a-callee.md). A mutation caught the failure of a callee that had a too-large read under way, and then had
+**How it showed.** An independent test attacked [rule 351](too-large-read-of-a-callee.md). A mutation caught the failure of a callee that had a too-large read under way, and then had
 20 callees remove with `onlySeen` and an old token. It got a 200, and 12 members were left. A fan-out of 15,000 in their place took 17 s, not 0.6.
 
 **Cause.** Fewer calls may ask at once until the guilty one is found. It had been dropped, so that was for good. A remove that was held back still used up one of its 8 reruns
@@ -13,4 +13,4 @@ To let removes pass the limit on calls would not be enough, as their wants are l
 
 **Cost.** A callee that removes from other sets in each run, with an old token, can keep a search from getting to the calls behind it. Its request then gets a 504.
 
-An independent tester attacked the fix on real processes, and found [another form](removes-beside-a-read-are-skipped.md).
+An independent test attacked the fix on real processes, and found [another form](removes-beside-a-read-are-skipped.md).

@@ -1,6 +1,6 @@
 # Retries that had waited longest were refused while later calls were served
 
-**How it showed.** Under a fivefold overload on two cores, an independent tester saw five writes in two runs wait 15 to 20 s, where the median
+**How it showed.** Under a fivefold overload on two cores, an independent test saw five writes in two runs wait 15 to 20 s, where the median
 was 0.7 s. Each was refused about 20 times, within 200 ms, however long it had been trying.
 
 ```sh

@@ -12,6 +12,6 @@
 
 **Found by** an independent test.
 
-**An independent tester** spread the same adds over 100 families, and another app then had no cold read answered for 75 s: nothing bounded the sum of those least rates.
+**An independent test** spread the same adds over 100 families, and another app then had no cold read answered for 75 s: nothing bounded the sum of those least rates.
 From a lag of 750 ms the families now share the 1,000 keys a second, and their total is held too, since each may make one attempt at any rate. The longest gap was then 1 s.
 The test is `many_families_that_each_write_little…`. The cost is that under such a lag a family that writes little may be slowed too.

@@ -1,6 +1,6 @@
 # A store with little memory stayed behind, and `hence verify` failed
 
-**Open.** An independent tester found it.
+**Open.** An independent test found it.
 
 **How it showed.** With `--store-memory-mb` at 12 or 2, under writes to large maps on a crowded host, one store at a time was paused for 8 s.
 `hence verify` then said for 10 to 60 s that stores were "behind the others", where P49 allows 10 s. With 256 it passed in 1.3 s.

@@ -21,4 +21,4 @@ A full store waits that much longer to make room. No format or message has chang
 **Still open.** A disk that is lost in the few seconds before a drop is not known of. No message can close that: the store hears just the same if the disk is lost a moment after the drop.
 So it is a form of [the drop itself](crowded-store-drops-sound-rows.md), which leaves two copies: `known_issue_a_long_loss_of_some_files_for_lack_of_room_…`.
 
-An independent tester read the code of rule 330 and checked its test, but did not attack it on real processes.
+An independent review read the code of rule 330 and checked its test, but did not attack it on real processes.

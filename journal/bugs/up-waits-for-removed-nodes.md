@@ -1,6 +1,6 @@
 # `hence up` waited for nodes that only a restored registry listed
 
-**How it showed.** An independent tester found it by reading the code. A node of a local cluster was drained, and the registry restored to before that.
+**How it showed.** An independent review found it by reading the code. A node of a local cluster was drained, and the registry restored to before that.
 The cluster served, but `hence up` waited 120 s for that node and then failed. If a ledger was waiting for `hence ledger recover`, it named the node instead.
 
 **Cause.** After starting a stopped cluster, it waited for every node in the map. A removed node is no longer in the folder's plan, so nothing starts it.

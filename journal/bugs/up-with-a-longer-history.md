@@ -1,6 +1,6 @@
 # A longer history that was given to `hence up` made replicas differ
 
-**How it showed.** An independent tester stopped a local cluster, started it with a longer `--history-s`, and removed members with `onlySeen` and old tokens.
+**How it showed.** An independent test stopped a local cluster, started it with a longer `--history-s`, and removed members with `onlySeen` and old tokens.
 Three reads with no write between them found 34, 24 and 24 of 65 posts hidden, and `hence verify` failed. The same change by `hence settings` did no harm.
 
 **The cause.** [The first fix](longer-history-splits-replicas.md) of rule 66 was in the controllers' edit. On a stopped cluster, `hence up` writes the settings
@@ -12,4 +12,4 @@ to the registry itself, so the age of a collapse moved with the history.
 
 **The cost.** None. Replicas that already differ are not mended by it.
 
-An independent tester attacked the fix on real processes.
+An independent test attacked the fix on real processes.

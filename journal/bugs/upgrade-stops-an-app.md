@@ -1,6 +1,6 @@
 # An upgrade can stop an app, and only its log says why
 
-**How it showed.** An independent tester deployed an app with b050f8b whose top level had `(10000).toLocaleString("en-US")`, and upgraded the cluster. Every call then got 504,
+**How it showed.** An independent test deployed an app with b050f8b whose top level had `(10000).toLocaleString("en-US")`, and upgraded the cluster. Every call then got 504,
 while `hence status` said that it was serving. A rollback to that code exited with 0, and had the same effect.
 
 **The cause.** The old build ignored the locale, and gave `10000`. This one refuses it (rule 56). An executor whose code does not load logs that, and asks for the code again until its calls time out.

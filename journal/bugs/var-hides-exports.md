@@ -1,6 +1,6 @@
 # A `var exports` hid the real one
 
-**How it showed.** An independent tester imported a package that began `if (typeof exports === "undefined") { var exports = {}; }`.
+**How it showed.** An independent test imported a package that began `if (typeof exports === "undefined") { var exports = {}; }`.
 It exported nothing, so a payment of 5000 passed its limit of 100, with a 200.
 
 **The cause.** A CommonJS file's code ran in a function inside the one that had `exports`, `require` and `module` as parameters. In Node
@@ -11,4 +11,4 @@ they are its own parameters, which a `var` does not hide.
 
 **Test.** `a_var_does_not_hide_what_commonjs_is_given`, in `bundler/tests/bundling.rs`.
 
-An independent tester attacked the fix on real processes.
+An independent test attacked the fix on real processes.
