@@ -437,6 +437,8 @@ fn with_slow_callees(body: &str) -> App {
          const kept = memo(() => (made ??= {{}}, work())), hold = () => new Uint8Array(80 << 20);
          export const slow = query(work), brief = query(() => spin(1.5 * perMs)), large = query(() => void hold());
          export const chain = query((ctx, left) => (work(), left ? ctx.call(chain, left - 1) : null));
+         export const size = query(() => hold().length);
+         export const countDown = query((ctx, left) => (work(), left ? ctx.call(countDown, left - 1) : 0));
          export const slowFresh = query((ctx, skips) => (work(), skips === true ? null : ctx.uuid()));
          export const open = mutation((ctx, name) => (work(), registers.put(ctx, name, ctx.uuid())));
          export const putLarge = mutation((ctx, id) => registers.put(ctx, id, hold().length));
@@ -491,6 +493,20 @@ fn known_issue_a_counters_id_in_a_callee_that_fits_in_no_check_is_not_refused() 
     let mut app =
         with_slow_callees("const held = hold(); await ctx.call(putLarge, next()); return held.length");
     assert_refused(&app.call("main", "{}"), "out of reach");
+}
+
+#[test]
+#[should_panic(expected = "its result may have had a part")]
+fn known_issue_an_id_after_a_callee_that_is_large_and_has_a_result_is_not_refused() {
+    let body = "const held = hold(); await ctx.call(size); registers.put(ctx, next(), held.length)";
+    assert_refused(&with_slow_callees(body).call("main", "{}"), "its result may have had a part");
+}
+
+#[test]
+#[should_panic(expected = "its result may have had a part")]
+fn known_issue_an_id_after_a_callee_that_is_slow_and_has_a_result_is_not_refused() {
+    let body = "await ctx.call(countDown, 16); registers.put(ctx, next(), 1)";
+    assert_refused(&with_slow_callees(body).call("main", "{}"), "its result may have had a part");
 }
 
 #[test]
