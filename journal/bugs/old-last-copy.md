@@ -18,6 +18,7 @@ An independent check cut all storage off from the controllers first, and the old
 changed since the date of its last write. A member notes either sign on its disk, until an epoch names its process. If a member's disk is lost and all that are left are such copies, the ledger waits for another disk, or for the operator, who
 knows when the copy was made. A member's own disk still goes on unaided, as do three copies, which is a cluster that has moved.
 The first try went by the folder's inode and date of birth, and an independent test got past that with `cp -r` into the same folder. Another did with `rsync -a` after a restart, which changes no old segment, so the label's dates count too.
+A third killed the node as it started, after it had written the label and before it had noted the copy. Such a label is now written last (`a_start_that_is_cut_short…`).
 Tests: `a_ledger_with_only_copies_left_waits…` and `a_last_disk_goes_on_unaided…`. It costs one command if two disks are lost between a node's move, or a `chown` of its files, and its next epoch.
 
 **What is left, and why it cannot be mended.** Suppose that the disk returns from such an image, or that only the files which differ are put back, without their dates, and that every store and controller has lost its memory too, or was cut off. Compare two runs. In one, the power fails everywhere as the copy is made, and two disks are lost. In the other, a write is saved first,

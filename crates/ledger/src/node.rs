@@ -167,6 +167,7 @@ impl LedgerNode {
                 Context { ledger, me, io, files, clock, registry_probe, speeds, uplink, map, tuning };
             participants.push(Participant::new(Replica::load(&its_names, &mut cx)?));
         }
+        files.finish_opening()?;
         if usize::from(self.scrubber.ledger) >= map.ledgers.len() {
             self.scrubber = Scrubber::first_due(io.now());
         }

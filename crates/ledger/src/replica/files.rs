@@ -241,10 +241,16 @@ impl Files {
         // With no other file, the label was the last write and may be torn.
         if is_label_lost && !names.is_empty() {
             files.replace_damaged_label()?;
-        } else {
+        } else if !files.was_label_put_back {
             files.write_label()?;
         }
         Ok((files, names))
+    }
+
+    /// Call it once every ledger is loaded, and so has noted on the disk whether it is a copy. Until then the dates of a
+    /// label that was put back may be the only sign of that.
+    pub fn finish_opening(&mut self) -> io::Result<()> {
+        if self.label_writes == 0 { self.write_label() } else { Ok(()) }
     }
 
     fn write_label(&mut self) -> io::Result<()> {
@@ -659,5 +665,25 @@ impl Files {
             self.unwritten.retain(|(ticket, ..)| *ticket > self.done);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::FolderDisk;
+
+    #[test]
+    fn a_start_that_is_cut_short_leaves_the_sign_that_a_folder_was_put_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let open =
+            || Files::open(Box::new(FolderDisk::open(folder.path()).unwrap()), &[0; 32], || 1).unwrap().0;
+        assert!(!open().was_label_put_back);
+        std::fs::File::open(folder.path().join(LABEL)).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        for _ in 0..2 {
+            assert!(open().was_label_put_back);
+        }
+        open().finish_opening().unwrap();
+        assert!(!open().was_label_put_back);
     }
 }
