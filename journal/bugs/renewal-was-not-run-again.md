@@ -26,3 +26,5 @@ So they are for the last run that fits its time: an independent test found that 
 Each rerun had to wait for its own hold to clear the next window, so the call starved, and others waited 7 s. To renew such keys instead would carry counts into the next window.
 
 **Still open.** So a run is still saved after eight reruns, or two if time is short, if a key expired whose date it repeated, or whose date had come before it began.
+
+And a renewal that takes over half of a request's time has no time to run again. An independent test renewed 100 leases that end 5 s apart, in a call of 16 s. It got 504 twice, and 12 expired. 929ce747 saved the first run, whatever had expired under it.

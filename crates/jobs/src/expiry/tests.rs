@@ -384,3 +384,15 @@ fn a_renewal_whose_key_has_expired_under_it_is_never_saved() {
 fn known_issue_a_call_under_whose_every_run_a_window_ends_is_saved() {
     assert!(runs_again_after_many_reruns(1000), "it answers from what has expired");
 }
+
+/// Another key expires under each try, so no retry fares better.
+#[test]
+#[should_panic(expected = "it cannot end in time")]
+fn known_issue_a_renewal_of_over_half_its_time_is_begun_again() {
+    let (mut data, now) = (expiring_at_1000(), Now::at(16_900));
+    let mut changes = data.late(Some(60_000)).changes;
+    changes.took = Duration::from_secs(16);
+    data.sweep(now);
+    let conclusion = changes.conclude(&data.read(changes.reading(), now), now, Duration::from_secs(14));
+    assert!(!matches!(conclusion, Conclusion::RunAgain(_)), "it cannot end in time");
+}
