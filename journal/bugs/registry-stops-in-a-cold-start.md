@@ -11,3 +11,6 @@
 **Test.** `a_cold_start_chooses_a_map_though_the_registry_stops…`.
 
 **Cost.** None.
+
+**Still open.** etcd then lacks that map. If the controllers all restart again before they have written it there, they take etcd for a restored one, and wait for every storage node, dead ones too.
+Seed 43006923 showed that at fc4c01c6, and so does `known_issue_a_registry_that_missed_a_start_is_taken_for_a_restored_one`.

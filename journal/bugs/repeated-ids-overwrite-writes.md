@@ -72,3 +72,5 @@ To tell them apart, the engine would have to follow the number.
 **Tests.** `a_write_under_an_id_that_every_call_would_get_is_refused`, `so_it_is_however_the_id_reaches_the_write`, `such_an_id_is_not_left_for_a_later_call_to_write_under`, `an_id_from_a_counter_on_another_executor_is_refused`, `a_counters_id_is_refused_if_the_callees_are_too_much_for_one_run`, and `other_changes_to_the_top_level_are_not_refused_and_apply_once`.
 
 **Cost.** Such a mutation's JavaScript runs three or four times, which includes any with a zod schema that the top level has not used. Others pay for a few look-ups in empty sets. A counter that numbers one call's own writes now needs the option.
+
+**Large results.** Trials keep only 64 KiB of callees' outcomes, and run the other callees again. In an independent test a request of 9 s got 504 for that, where 929ce747 answered in 7.5 s. That is open: `known_issue_callees_with_large_results_are_run_again`.

@@ -390,6 +390,16 @@ fn nor_are_those_with_large_arguments() {
 }
 
 #[test]
+#[should_panic(expected = "its callee ran again")]
+fn known_issue_callees_with_large_results_are_run_again() {
+    let code = "let made; export const read = query(async (ctx) => await counters.get(ctx, 'n') + 'x'.repeat(70000));
+        export const main = mutation(async (ctx) => (await ctx.call(read, made ??= {})).length)";
+    let mut app = App::new(code);
+    assert_eq!(app.call("main", "{}"), "70001");
+    assert_eq!(app.host.reads, 1, "its callee ran again");
+}
+
+#[test]
 fn a_call_that_only_fills_a_cache_shares_a_seeded_top_level() {
     let package = "const seed = Math.random(); export const next = () => seed";
     let mut app = with_ids(package, "let made; export const main = query(() => (made ??= {}, next()))");

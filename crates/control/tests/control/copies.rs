@@ -302,10 +302,8 @@ fn storage_nodes_save_an_epoch_at_once_though_they_have_just_saved_another() {
     }
 }
 
-#[test]
-fn a_cold_start_chooses_a_map_though_the_registry_stops_between_its_promises_and_its_write() {
-    let mut machines = Machines::start(3, 3, 1);
-    let (registry, before) = (machines.registry.clone(), machines.registry.map());
+fn restart_as_the_registry_stops(machines: &mut Machines) {
+    let registry = machines.registry.clone();
     machines.stop(0..3);
     machines.world.set_filter(move |sent| {
         if matches!(sent.message, Message::Control(Control::Gossip(gossip)) if gossip.is_proposing) {
@@ -314,6 +312,28 @@ fn a_cold_start_chooses_a_map_though_the_registry_stops_between_its_promises_and
         Fate::Deliver
     });
     machines.boot(0..3);
+}
+
+#[test]
+#[should_panic(expected = "they wait for a dead storage node")]
+fn known_issue_a_registry_that_missed_a_start_is_taken_for_a_restored_one() {
+    let mut machines = Machines::start(6, 3, 1);
+    machines.stop([5]);
+    machines.world.run_for(ms(2000));
+    restart_as_the_registry_stops(&mut machines);
+    machines.world.clear_filter();
+    machines.stop(0..3);
+    machines.registry.set_down(false);
+    machines.boot(0..3);
+    machines.world.run_for(ms(10_000));
+    assert_eq!(machines.waits_for(0), None, "they wait for a dead storage node");
+}
+
+#[test]
+fn a_cold_start_chooses_a_map_though_the_registry_stops_between_its_promises_and_its_write() {
+    let mut machines = Machines::start(3, 3, 1);
+    let before = machines.registry.map();
+    restart_as_the_registry_stops(&mut machines);
     assert_eq!(machines.registry.map().version, before.version);
     assert!((0..3).all(|index| machines.map(index).is_some_and(|map| map.apps == before.apps)));
 
