@@ -72,7 +72,8 @@ pub fn make_room(folder: &Path) -> Result<()> {
 /// starts, and would otherwise be timed as it waits for a whole copy that is none of its doing.
 pub fn move_back(folder: &Path) -> Result<()> {
     mirror(folder, &backup_of(folder))?;
-    output_of(Command::new("umount").arg(folder))?;
+    // A command that another thread is starting has a copy of this one's open folders, until it has begun.
+    output_of(Command::new("umount").arg("--lazy").arg(folder))?;
     restore(folder)
 }
 
