@@ -198,6 +198,7 @@ Begin with the first two.
 | [runs/changed-fault-tests](runs/changed-fault-tests.md) | An independent review of every fault test and promise that was changed |
 | [runs/known-wrong-answers-settled](runs/known-wrong-answers-settled.md) | A held-up clear, jobs imported twice, id packages, and four failures traced |
 | [runs/the-last-changes-read](runs/the-last-changes-read.md) | An independent reading of the packet budget, stalled ledgers, and the fixes to growth and deleting |
+| [runs/final-checks](runs/final-checks.md) | The last checks of the fixes, each failure, and what the fixes cost |
 | [runs/a-first-hour](runs/a-first-hour.md) | An independent check of the README, the npm package, the tutorial and a newcomer's mistakes |
 | [hostile-input](hostile-input.md) | Fuzzing, floods and runaway functions |
 | [tags-are-not-names](tags-are-not-names.md) | A wrong answer that no test could have drawn |
