@@ -5,7 +5,7 @@ Each ran once, on a release build of fc4c01c6, on a few cores of a host that ran
 | Check | Result |
 |---|---|
 | 280 independent cases, with the 142 that fail at 929ce747, and `HENCE_PLAIN_HTTP=true` | All passed |
-| 25 older cases | The first 15 passed |
+| 25 older cases | All passed |
 | [An independent record](promises-at-fc4c01c6.md), held against the promises | 19 of 22 runs passed, and scripts found three bugs |
 | `hence-check run --seed 11`, 158 faults in four shares | 1.41 million operations. One share **failed**: A |
 | The same with `--rooms 32 --pause-ms 2` | 4.90 million operations. Two shares **failed** progress: B. The other 31 promises held |
@@ -13,7 +13,7 @@ Each ran once, on a release build of fc4c01c6, on a few cores of a host that ran
 | 10,000 unused seeds from 43000000: 8,000 plain, and 2,000 over twelve series | Two **failed**: E and F |
 | Folders, a backup and an export of 929ce747, and folders of 282b1eab (`stored::`) | Passed, as did the record's upgrade under load |
 | `scripts/demo`, in a fresh clone | Passed |
-| `scripts/test`, in a fresh clone | **Failed** one test: G |
+| `scripts/test`, in a fresh clone | **Failed** one test: G. At e04a5768 it **failed** at a later step: H |
 
 ## Failures
 
@@ -26,6 +26,7 @@ Each ran once, on a release build of fc4c01c6, on a few cores of a host that ran
 - **F. 43006923:** controllers [took etcd for a restored one](../bugs/registry-stops-in-a-cold-start.md). It is open.
 - **G. `long_jobs_do_not_time_each_other_out`.** A job of 0.3 s took 5.3. The seeds ran beside it at idle priority, but in a scheduling group of their own, and such a process was seen to take half of a busy core.
   The test failed in the same way beside 30 busy loops on two cores, and passed three of three without them. It is unchanged.
+- **H. The scenario `bloat` wanted a median token of under 64 characters.** That allowed one reference and not two, until [tokens named a frontier](../bugs/token-from-within-a-reservation.md) and all grew by 11. It now allows 71, which is again just one reference. The limit of 256 stays.
 
 With executors killed, the check's p99 was 105 ms for reads and 286 for writes, against limits of 20 and 50.
 

@@ -79,7 +79,9 @@ pub async fn run(options: &Options) -> Result<()> {
 
     let [median, _, longest] = spread(&mut token_lengths);
     show("token characters", format!("median {median}, longest {longest}"));
-    ensure!(median < 64 && longest <= 256, "tokens are too long");
+    // However many executors have written, the usual token refers to no record but its own write.
+    const WITH_ONE_REFERENCE: usize = 71;
+    ensure!(median <= WITH_ONE_REFERENCE && longest <= 256, "tokens are too long");
 
     let mut bounded = true;
     for key in ["register", "counter", "set", "contested"] {
