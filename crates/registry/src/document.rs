@@ -11,10 +11,16 @@ use serde::de::DeserializeOwned;
 
 /// Rule 361: raise this when the map gains a field. A build that does not know the field would drop it at its next swap.
 /// The checksum does not cover it, so no number is used that is one bit from an earlier one.
-const FORMAT: &str = "hence-registry-13";
+const FORMAT: &str = "hence-registry-16";
 /// Their documents only lack some fields, or have some that are no longer used, so they are read as they are.
-const EARLIER_FORMATS: [&str; 5] =
-    ["hence-registry-2", "hence-registry-4", "hence-registry-7", "hence-registry-8", "hence-registry-10"];
+const EARLIER_FORMATS: [&str; 6] = [
+    "hence-registry-2",
+    "hence-registry-4",
+    "hence-registry-7",
+    "hence-registry-8",
+    "hence-registry-10",
+    "hence-registry-13",
+];
 /// Follows the format if the JSON is compressed.
 const GZIP: &str = "-gzip";
 
@@ -64,7 +70,7 @@ mod tests {
     #[test]
     fn rule_361_the_earlier_formats_are_read_and_never_written() {
         for (bytes, suffix) in [(encode(&[10, 20]), " "), (encode_compressed(&[10, 20]), "-gzip ")] {
-            for earlier in [2, 4, 7, 8].map(|number| format!("hence-registry-{number}{suffix}")) {
+            for earlier in [2, 4, 7, 8, 10, 13].map(|number| format!("hence-registry-{number}{suffix}")) {
                 assert!(!bytes.starts_with(earlier.as_bytes()), "an earlier build would rewrite it");
                 let rest = bytes.splitn(2, |&byte| byte == b' ').last().unwrap();
                 assert_eq!(decode::<Vec<u8>>(&[earlier.as_bytes(), rest].concat()).unwrap(), [10, 20]);
