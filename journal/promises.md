@@ -3,7 +3,7 @@
 Everything that the project's requirements, its interface's contract and its documents promise about correctness, durability, availability and security.
 Independent checks make the list from those texts alone. Keep the numbers, and give a new promise the next one. Where the documents promise less than the requirements or the
 README, the stronger version is listed, and the difference is in italics. Sources in lower case, other than the requirements and the contract, are in [`docs/`](../docs/README.md).
-All assume [what no cluster could tell](../docs/guide/guarantees.md#what-no-cluster-could-tell), and some have a [known issue](../README.md#known-issues).
+All assume [what no cluster could tell](../docs/guide/guarantees.md#what-no-cluster-could-tell), and some have a [known issue](../docs/known-issues.md).
 
 **Checked by** names what tests a promise from outside, on real processes:
 

@@ -42,7 +42,7 @@ The cost is that an excess which would have ended by itself, with waits of 160 m
 
 **It is not gone.** After [the changes to reads for a wide fleet](../warming-a-wide-fleet.md), seeds 2 to 16 were run again, and seed 8 failed with 204 ms. Its fourth round of growth was on time. But the queue grew so slowly that it foretold
 160 ms only once its oldest call had waited 141. A call that was sent just before, after 136 ms, was then 68 in flight, where the thresholds leave room for 50.
-The tries above show that moving them makes the second scenario refuse, so this is [a known issue](../../README.md#known-issues), and the scenario is unchanged.
+The tries above show that moving them makes the second scenario refuse, so this is [a known issue](../../docs/known-issues.md), and the scenario is unchanged.
 `known_issue_the_onset_of_a_mild_overload…` is the scripted form, with calls of 68 ms: its longest wait is 227 ms. In that rig, five overloads of 1.1 to 1.6 times the capacity gave 150 to 192 ms with calls of 40 ms, 159 to 244 with 55, and 171 to 265 with 68.
 
 **A fifth try.** At 121ebee3 the first scenario failed with 8 of seeds 1 to 42, with up to 221 ms, and the second with 3. In those traced, the queue was long before its fourth round of growth, so calls were sent after 130 to 180 ms.

@@ -20,7 +20,7 @@ The first fix stopped the accident only. [A second check](#a-second-check) repla
 
 ## Left open
 
-Each of the first three has a line among the [known issues](../../README.md#known-issues), and a test that is expected to fail.
+Each of the first three has a line among the [known issues](../../docs/known-issues.md), and a test that is expected to fail.
 
 - **Users' shares in a ledger's outage.** With one of two ledgers frozen, 47 of 100 writes with the app's key got a 200, and 19 of 100 with no credential.
 - **A query after a long chain** trades its references for a snapshot above a stalled frontier. This was shown with a scripted executor only.

@@ -1,6 +1,6 @@
 # Refusals and delays that were open at 929ce747
 
-The README's [known issues](../../README.md#known-issues) say which of these are still open.
+The README's [known issues](../../docs/known-issues.md) say which of these are still open.
 
 | The bug, and what to do | Test |
 |---|---|

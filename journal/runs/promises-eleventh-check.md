@@ -45,7 +45,7 @@ A mutation with an idempotency key now keeps its seniority for 30 s. No other cl
 The test is `a_write_whose_client_has_backed_off_through_an_outage_gains_seniority`. The three shares were then run once more, with the same seed.
 Share 4 had over twice the refusals for each operation that time. How much of that is the slower build's, and how much the fix's, was not measured.
 
-A query, or a mutation with no key, is known only by its arguments, and still lapses after 3 s. That is a [known issue](../../README.md#known-issues).
+A query, or a mutation with no key, is known only by its arguments, and still lapses after 3 s. That is a [known issue](../../docs/known-issues.md).
 
 **(b) "fill all disks" said that writes did not resume.** They did: the last 507 came within about 2 s of there being room, and no operation broke the limit of 15 s.
 The fault wants no request to be 2 s old at one moment, and under overload some mostly are. It was neither changed nor run again.

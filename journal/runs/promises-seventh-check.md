@@ -19,7 +19,7 @@ The record does not say when the first try ended, so how the 10.5 s divide betwe
 It ended as ten executors left. A second run of that seed, made to print its random commands, passed with 6.1 s. It had by then set `--tick-ms 2`, `--routing global`, `--range-mb 1` and `--purge-after-s 10`,
 and scaled to 12 executors, and its two cores were never over 1% idle. So the likely cause is want of CPU, but that is an inference: there was no control.
 
-**(c) The same three [known issues](../../README.md#known-issues) showed with no fault.** Each control passed, as in the sixth check.
+**(c) The same three [known issues](../../docs/known-issues.md) showed with no fault.** Each control passed, as in the sixth check.
 
 | Promise | The requests | What happened |
 |---|---|---|

@@ -20,7 +20,7 @@ That a busy disk made up the rest is an inference. [The check timed its own copy
 **(c) Other input spoiled an import that had been stopped** (P48). If one store lagged, the other input reached it before it was refused. From then on the right input was refused too.
 It repeated in three of three tries with a frozen store, and in neither control: without the other input, and with no store frozen. f53c0e3e is [the fix](../bugs/other-input-spoils-a-resume.md), which came too late for this check.
 
-**(d) Three [known issues](../../README.md#known-issues) showed with no fault.** Each control passed.
+**(d) Three [known issues](../../docs/known-issues.md) showed with no fault.** Each control passed.
 
 | Promise | The requests | What happened | Control |
 |---|---|---|---|

@@ -24,7 +24,7 @@ A preloaded library failed reads and opens, and changed no byte. Each row is one
 
 The simulation passed 260 seeds after the first fixes: 120 of the usual series, 60 of `ledger-reads`, and 40 each of `lost-ledgers` and `images`. After the last fix, `ledger-reads` passed its 60 again.
 
-One bug stays open, as a [known issue](../../README.md#known-issues): a store forgets a prepared import whose files are missing at a start.
+One bug stays open, as a [known issue](../../docs/known-issues.md): a store forgets a prepared import whose files are missing at a start.
 
 ## Earlier checks' cases
 

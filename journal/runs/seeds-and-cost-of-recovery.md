@@ -48,4 +48,4 @@ Those three failures were traced, and two from an earlier run of 7cac8eba. All m
 |---|---|---|
 | `images` 20000032, 20000076, 20000092 | A ledger's new epoch was sent out before most controllers had synced it. Within 10 ms all lost power, and the registry was an old one. The next era's map had the epoch before, so the ledger waited for an operator | Fixed in 9af88d77, after another check found the same |
 | `backups` 2018 | Two of five controllers were destroyed, all restarted, and a sixth joined with no copy of the map. `recover_after` needed over half to have copies, and three of six had | Fixed in 21672144, where half are enough. With that one comparison changed, 7cac8eba passes the seed |
-| `backups` 3238 | A ledger had 50 MB of receipts in over 600 tables. A scrub reads 4 MiB/s, and one pass took 24 s. The simulation wants two to end within 30 s | The rate is as documented, and nothing had stalled. Neither it nor the limit was changed: it is a [known issue](../../README.md#known-issues) |
+| `backups` 3238 | A ledger had 50 MB of receipts in over 600 tables. A scrub reads 4 MiB/s, and one pass took 24 s. The simulation wants two to end within 30 s | The rate is as documented, and nothing had stalled. Neither it nor the limit was changed: it is a [known issue](../../docs/known-issues.md) |
