@@ -2,42 +2,25 @@
 //
 // HENCE names the program (default: the debug build). SCREENSHOTS names a folder for pictures.
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
+import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { fileURLToPath } from "node:url";
-import { chromium } from "playwright-core";
+import { dir, fromRoot, hence, launchBrowser, program, removeCluster, startCluster } from "./cluster.mjs";
 
-const fromRoot = (path) => fileURLToPath(new URL(`../../${path}`, import.meta.url));
-const program = process.env.HENCE ?? fromRoot("target/debug/hence");
-const dir = mkdtempSync(join(tmpdir(), "hence-pages-"));
-const run = (command, words) => execFileSync(command, words, { encoding: "utf8", stdio: "pipe" }).trim();
-const hence = (...words) => run(program, [...words, "--dir", dir]);
 let browser, server, address;
 
 before(async () => {
-  for (let port = 21000; ; port += 200) {
-    try {
-      hence("up", "--detach", "--port", port);
-      break;
-    } catch (error) {
-      if (!error.message.includes("in use")) throw error;
-    }
-  }
+  startCluster();
   hence("deploy", fromRoot("examples/murmurline"));
   hence("scale", "murmurline", "--min", 3, "--max", 3);
-  const executablePath = process.env.CHROMIUM ?? run("sh", ["-c", "command -v chromium"]);
-  browser = await chromium.launch({ executablePath });
+  browser = await launchBrowser();
 });
 
 after(async () => {
   server?.kill();
   await browser?.close();
-  hence("down");
-  rmSync(dir, { recursive: true });
+  removeCluster();
 });
 
 async function photograph(page, name) {

@@ -165,6 +165,75 @@ declare module "hence" {
     body: (ctx: For<Who, MutationContext>, args: A) => R | Promise<R>,
   ): Mutation<Input, Answer<R>>;
 
+  /** The names after `:` and `*` in a route's path. */
+  type Parameter<Path extends string> = Path extends `${infer First}/${infer Rest}`
+    ? Parameter<First> | Parameter<Rest>
+    : Path extends `${":" | "*"}${infer Name}` ? Name : string extends Path ? string : never;
+
+  export interface RouteRequest<Path extends string = string> {
+    readonly method: string;
+    /** As it was sent, with its percent-encoding. */
+    readonly path: string;
+    /** All that follows the `?`, as it was sent. */
+    readonly search: string;
+    readonly params: Readonly<Record<Parameter<Path>, string>>;
+    /** If a name is repeated, this has its last value. `new URLSearchParams(search)` has them all. */
+    readonly query: Readonly<Record<string, string | undefined>>;
+    /** By their names in lower case. */
+    readonly headers: Readonly<Record<string, string | undefined>>;
+    /** The body exactly as it was sent. Check signatures against this. */
+    readonly bytes: Uint8Array<ArrayBuffer>;
+    /** The body read as UTF-8, without a byte order mark. */
+    readonly text: string;
+  }
+
+  export interface RouteResponse {
+    /** From 200 to 599. Default: 200, or 204 if there is no body. The route's writes are saved whatever it is. */
+    status?: number;
+    /** An array gives a line for each item, as `Set-Cookie` needs. */
+    headers?: Readonly<Record<string, string | readonly string[] | undefined>>;
+    body?: string | ArrayBuffer | ArrayBufferView | null;
+  }
+
+  export interface RouteOptions<Who extends Access = Access> {
+    /** Has Hence check `Authorization`, as it does for a call. Default: anyone may use the route, which gets that header unread. */
+    access?: Who;
+  }
+
+  export interface WritingRouteOptions<Path extends string, Who extends Access = Access> extends RouteOptions<Who> {
+    /** As for a mutation. */
+    barrier?: boolean;
+    /** A parameter of the path, `"$user"`, or a name with a value that is computed from the request. */
+    guard?: Parameter<Path> | "$user" | { name: string; value(request: RouteRequest<Path>, user: User | null): Json | undefined };
+  }
+
+  export interface Route {
+    /** Only for the type checker. */
+    readonly types?: { kind: "route"; args: never; result: never };
+  }
+
+  type RouteBody<Context, Path extends string> = (ctx: Context, request: RouteRequest<Path>) => RouteResponse | void | Promise<RouteResponse | void>;
+
+  interface ReadingRoute {
+    <Path extends string>(path: Path, body: RouteBody<QueryContext, Path>): Route;
+    <Path extends string, Who extends Access = Access>(path: Path, options: RouteOptions<Who>, body: RouteBody<For<Who, QueryContext>, Path>): Route;
+  }
+
+  interface WritingRoute {
+    <Path extends string>(path: Path, body: RouteBody<MutationContext, Path>): Route;
+    <Path extends string, Who extends Access = Access>(
+      path: Path,
+      options: WritingRouteOptions<Path, Who>,
+      body: RouteBody<For<Who, MutationContext>, Path>,
+    ): Route;
+  }
+
+  /**
+   * Functions that answer plain HTTP requests, such as webhooks and feeds. Export each from `index.ts`. In a path, `:name` matches
+   * one part, and a last `*name` all the rest. GET and HEAD are queries, and the other methods are mutations.
+   */
+  export const route: Readonly<Record<"get" | "head", ReadingRoute> & Record<"post" | "put" | "patch" | "delete" | "options", WritingRoute>>;
+
   /**
    * A part of an answer that many requests share, such as a post with its counts. Its result is kept, and used
    * again for as long as all that it read is unchanged, so it is never staler than a read. It becomes a part of

@@ -1,6 +1,7 @@
 //! The hashes that name a mutation and its guard. Every executor must derive the same ones, now and
 //! after an upgrade, so they are part of the disk format.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use hence_causal::Time;
@@ -9,6 +10,7 @@ use hence_wire::auth::Caller;
 use hence_wire::map::{COMPUTED_GUARD, USER_GUARD};
 use hence_wire::message::append::{Claim, Issued};
 use hence_wire::message::invoke::IdempotencyKey;
+use hence_wire::route;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
@@ -17,8 +19,19 @@ use crate::{canonical, owner};
 
 const YEAR_2100_MILLIS: u64 = 4_102_444_800_000;
 
+impl Root {
+    /// Its arguments, less any part that may differ in a retry.
+    pub(crate) fn lasting_arguments(&self) -> Cow<'_, str> {
+        match route::parts(&self.function) {
+            Some(_) => route::without_headers(&self.arguments).into(),
+            None => Cow::Borrowed(&self.arguments),
+        }
+    }
+}
+
 pub fn claim(namespace: &str, key: &IdempotencyKey, job: &Job) -> Claim {
     let Job { scope, moves, root: Root { function, arguments, .. }, .. } = job;
+    let lasting = &job.root.lasting_arguments();
     let counted =
         |name: u128| hash(&[&name.to_le_bytes(), &moves.to_le_bytes()[..if *moves < 256 { 1 } else { 4 }]]);
     match key {
@@ -35,7 +48,7 @@ pub fn claim(namespace: &str, key: &IdempotencyKey, job: &Job) -> Claim {
                     None => counted(name),
                 },
                 // No receipt has the key itself, without which nobody can test a guess at the arguments.
-                fingerprint: hash(&[b"", function.as_bytes(), &canonical::form(arguments), key.as_bytes()])
+                fingerprint: hash(&[b"", function.as_bytes(), &canonical::form(lasting), key.as_bytes()])
                     as u64,
                 issued: uuid_v7_time(key).map_or(Issued::Undated { sent: *sent }, Issued::Dated),
             };

@@ -82,7 +82,8 @@ impl Job {
     /// Takes the guard of this name that follows from the request, unless it has moved to another, or has a job's.
     pub(crate) fn take_guard(&mut self, name: Option<&str>) {
         if self.moves == 0 && self.step.is_none() {
-            self.scope.guard = name.map(|name| claim::guard(name, &self.root.arguments, &self.scope.caller));
+            self.scope.guard =
+                name.map(|name| claim::guard(name, &self.root.lasting_arguments(), &self.scope.caller));
         }
     }
 

@@ -8,7 +8,7 @@ use hence_lattice::{Json, Text};
 use hence_wire::auth::SecretsId;
 use hence_wire::map::{App, Map};
 use hence_wire::message::invoke::{IdempotencyKey, Outcome, Request, Stats};
-use hence_wire::{Moment, Table};
+use hence_wire::{Moment, Table, route};
 use uuid::fmt::Hyphenated;
 
 use crate::credentials::{self, Credential, Keys};
@@ -50,6 +50,8 @@ pub struct Call<Part> {
     pub unless: Option<Part>,
     /// It names no function, and its arguments list the queries to watch.
     pub is_batch: bool,
+    /// It is a request for a route, whose arguments the gateway has made.
+    pub is_route: bool,
 }
 
 impl<Part> Call<Part> {
@@ -71,6 +73,7 @@ impl<Part> Call<Part> {
             wait: self.wait.as_ref().map(&mut convert),
             unless: self.unless.as_ref().map(&mut convert),
             is_batch: self.is_batch,
+            is_route: self.is_route,
         }
     }
 }
@@ -96,6 +99,8 @@ pub struct Served {
     pub stats: Stats,
     /// So that a client knows to run its live queries again.
     pub is_mutation: bool,
+    /// Its result describes an HTTP response.
+    pub is_route: bool,
     /// That of a live query's outcome.
     pub digest: Option<String>,
     /// A live query's time is up, and it has no outcome but the one that its client had.
@@ -109,7 +114,15 @@ impl Served {
     }
 
     pub(crate) fn new(outcome: Outcome, token: String, stats: Stats) -> Served {
-        Served { outcome, token, stats, is_mutation: false, digest: None, is_unchanged: false }
+        Served {
+            outcome,
+            token,
+            stats,
+            is_mutation: false,
+            is_route: false,
+            digest: None,
+            is_unchanged: false,
+        }
     }
 }
 
@@ -173,6 +186,9 @@ impl Directory {
     ) -> Result<(Request, hence_causal::Reached), Problem> {
         let (name, app, credential) = self.authenticate(call, Some(call.function))?;
         let caller = credential.caller(call.user, date)?;
+        if call.is_route != route::parts(call.function).is_some() {
+            return Err(Problem::NoSuchFunction);
+        }
         // A retry gets its outcome even if its function has gone since.
         let retired = app.retired.mutations.get(call.function).filter(|_| call.key.is_some());
         let (is_mutation, access) = match app.manifest.functions.get(call.function) {

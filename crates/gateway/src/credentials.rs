@@ -10,6 +10,7 @@ use hence_wire::auth::{Access, Caller, User};
 use hence_wire::map::Map;
 
 use crate::Problem;
+use crate::http::Sites;
 
 /// What a call's `Authorization` has been found to be.
 pub(crate) enum Credential<'a> {
@@ -30,6 +31,8 @@ pub(crate) struct Keys {
     apps: Table<[u8; 32], (Text, bool)>,
     verifiers: Table<Text, Verifier>,
     verdicts: Arc<Verdicts>,
+    /// They say which app and function a request is for, if its path does not.
+    pub sites: Sites,
 }
 
 /// The twin of an app's key that may also call internal functions. It takes the cluster's secret to make, and is
@@ -60,7 +63,7 @@ impl Keys {
             verifiers.extend(app.auth.as_ref().map(|auth| (name.clone(), Verifier::new(auth))));
         }
         let verdicts = earlier.map(|keys| keys.verdicts.clone()).unwrap_or_default();
-        Keys { map: Some(map.clone()), apps, verifiers, verdicts }
+        Keys { map: Some(map.clone()), apps, verifiers, verdicts, sites: Sites::new(map) }
     }
 
     pub fn map_version(&self) -> u64 {
@@ -101,7 +104,13 @@ impl Keys {
         let (functions, retired) = (&app.manifest.functions, &app.retired.mutations);
         let Some(name) = function else { return functions.values().any(|it| it.access == Access::Anyone) };
         let access = functions.get(name).map(|it| it.access).or(retired.get(name).map(|it| it.access));
-        access == Some(Access::Anyone)
+        matches!(access, Some(Access::Anyone | Access::Unchecked))
+    }
+
+    /// Whether a route leaves `Authorization` to its own code.
+    pub fn is_unchecked(&self, app: &str, route: &str) -> bool {
+        let route = self.map.as_ref().and_then(|map| map.apps.get(app)?.manifest.functions.get(route));
+        route.is_some_and(|route| route.access == Access::Unchecked)
     }
 }
 
@@ -109,7 +118,7 @@ impl Credential<'_> {
     /// Whether it may call a function with this `access`. `names_user` is whether the call has `Hence-User`.
     pub fn check_access(&self, access: Access, names_user: bool) -> Result<(), Problem> {
         match (self, access) {
-            (Credential::None, Access::Anyone) if !names_user => Ok(()),
+            (Credential::None, Access::Anyone | Access::Unchecked) if !names_user => Ok(()),
             (Credential::None, _) => Err(Problem::Unauthorized),
             (Credential::Key { is_internal: true, .. }, _) => Ok(()),
             (_, Access::Internal) => Err(Problem::NoSuchFunction),
@@ -147,7 +156,7 @@ impl Credential<'_> {
 /// Whether [`Credential::check_access`] lets in every credential that stands for this caller.
 pub fn is_open_to(access: Access, caller: &Caller) -> bool {
     match access {
-        Access::Anyone => true,
+        Access::Anyone | Access::Unchecked => true,
         Access::User => caller.user.is_some(),
         Access::Key => !caller.is_end_user,
         Access::Internal => false,

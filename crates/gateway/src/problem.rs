@@ -22,7 +22,9 @@ pub enum Problem {
     NoSuchPath,
     NoSuchApp,
     NoSuchFunction,
-    WrongMethod,
+    NoSuchRoute,
+    /// With those that are allowed.
+    WrongMethod(Cow<'static, str>),
     TooSlow,
     KeyReused,
     /// The same.
@@ -92,7 +94,17 @@ impl Problem {
     /// Whether a newer map might not give this answer.
     pub(crate) fn rests_on_map(&self) -> bool {
         use Problem::*;
-        matches!(self, Unauthorized | BadJwt(_) | Forbidden(_) | NoSuchApp | NoSuchFunction | Stopped)
+        matches!(
+            self,
+            Unauthorized
+                | BadJwt(_)
+                | Forbidden(_)
+                | NoSuchApp
+                | NoSuchFunction
+                | NoSuchRoute
+                | WrongMethod(_)
+                | Stopped
+        )
     }
 
     /// The cluster's date, if the problem is with that of a key.
@@ -108,6 +120,7 @@ impl Problem {
         let (status, code, detail) = self.row();
         match self {
             Problem::Overloaded(cause) => (status, code, format!("{cause}: {detail}").into()),
+            Problem::WrongMethod(allowed) => (status, code, format!("{detail} {allowed}").into()),
             Problem::BadJwt(why) => (status, code, format!("{detail}: {why}").into()),
             _ => (status, code, detail.into()),
         }
@@ -131,7 +144,8 @@ impl Problem {
             NoSuchPath => (404, "not_found", "calls go to POST /v1/apps/{app}/call/{function}"),
             NoSuchApp => (404, "no_such_app", "no app of that name is deployed"),
             NoSuchFunction => (404, "no_such_function", "the app exports no function of that name"),
-            WrongMethod => (405, "method_not_allowed", "calls are sent with POST"),
+            NoSuchRoute => (404, "no_such_route", "no route matches this path"),
+            WrongMethod(_) => (405, "method_not_allowed", "this path takes only"),
             TooSlow => (408, "request_timeout", "the request took too long to arrive"),
             KeyReused => (409, "key_reused", "this idempotency key was first used with other arguments"),
             KeyExpired(_) => (410, "key_expired", "this idempotency key is too old to tell whether it was applied"),

@@ -73,6 +73,7 @@ fn running(map: &Map, code: CodeId) -> Map {
         auth: None,
         secrets: Default::default(),
         origins: Default::default(),
+        hosts: Default::default(),
         jobs_paused: false,
         crons: Default::default(),
     };

@@ -18,6 +18,8 @@ pub enum Access {
     Anyone,
     /// Only an operator.
     Internal,
+    /// A route's default: anyone may call it, and only its own code reads `Authorization`.
+    Unchecked,
 }
 
 /// Whose JWTs an app takes.

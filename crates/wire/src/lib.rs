@@ -23,6 +23,7 @@ mod machine;
 pub mod map;
 pub mod message;
 pub mod restore;
+pub mod route;
 mod settings;
 pub mod shape;
 pub mod shards;

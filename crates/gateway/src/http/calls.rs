@@ -1,5 +1,6 @@
 //! From HTTP requests, of either version, to the gateway's calls.
 
+use std::borrow::Cow;
 use std::net::IpAddr;
 
 use hence_wire::Moment;
@@ -7,8 +8,9 @@ use hence_wire::Moment;
 use super::queues::{Inbox, Outbox, Stranger};
 use super::request::{Request, unescape};
 use super::response::Reply;
+use super::routes::{Found, key_of_stranger};
 use super::source::source;
-use crate::credentials::{self, Credential};
+use crate::credentials::{self, Credential, Keys};
 use crate::{Call, Problem, Ticket};
 
 /// A ticket is a serial number, then the number of its worker, and then its connection's slot there.
@@ -81,19 +83,85 @@ pub enum Handled {
 impl Calls<'_> {
     /// Looks at a request's credential, as soon as its head has come.
     pub fn check_credential(&mut self, head: &Request) -> Result<(), Stranger> {
+        if let Some(verdict) = self.with_route(head, |_, _, _| ()) {
+            return verdict;
+        }
         let (app, function) = match app_and_function(head.path) {
             Some((app, function)) => (app, function.map(unescape)),
             None => (app_of_session(head.path).unwrap_or(""), None),
         };
-        let keys = self.inbox.keys();
-        let credential =
-            keys.identify(&unescape(app), function.as_deref(), head.bearer, credentials::hash(head.bearer));
+        self.identify(&self.inbox.keys(), &unescape(app), function.as_deref(), head.bearer)
+    }
+
+    fn identify(
+        &mut self,
+        keys: &Keys,
+        app: &str,
+        function: Option<&str>,
+        bearer: &str,
+    ) -> Result<(), Stranger> {
+        let credential = keys.identify(app, function, bearer, credentials::hash(bearer));
         self.has_key = matches!(credential, Ok(Credential::Key { .. } | Credential::Jwt(_)));
         credential.map(drop).map_err(|problem| Stranger { map_version: keys.map_version(), problem })
     }
 
+    /// Gives `take` the route that a request may use. `None` if it is not for an app's routes.
+    fn with_route<T>(
+        &mut self,
+        request: &Request,
+        take: impl FnOnce(&mut Self, &Keys, Found) -> T,
+    ) -> Option<Result<T, Stranger>> {
+        let keys = (!request.path.starts_with("/v1/apps/")).then(|| self.inbox.keys())?;
+        let found = keys.sites.find(request)?;
+        let found = found.map_err(|problem| Stranger { map_version: keys.map_version(), problem });
+        Some(found.and_then(|found| {
+            if !keys.is_unchecked(found.app, found.function) {
+                self.identify(&keys, found.app, Some(found.function), request.bearer)?;
+            }
+            Ok(take(self, &keys, found))
+        }))
+    }
+
+    fn start_route(&mut self, keys: &Keys, found: Found, request: &Request, waiting_since: Moment) -> Ticket {
+        let is_checked = !keys.is_unchecked(found.app, found.function);
+        let (bearer, user) = if is_checked { (request.bearer, request.user.as_deref()) } else { ("", None) };
+        let arguments = &*found.arguments(request, is_checked);
+        let key = request.key.as_deref();
+        let key = key.map(|key| if bearer.is_empty() { key_of_stranger(key, arguments) } else { key.into() });
+        let tokens = [request.session.as_deref().map(Cow::from), keys.sites.session_in(request.query)];
+        let session = tokens.into_iter().flatten().reduce(|first, second| first + "," + second);
+        let call = Call {
+            app: found.app.as_str(),
+            function: found.function,
+            is_route: true,
+            user,
+            arguments,
+            session: session.as_deref(),
+            key: key.as_deref(),
+            ..self.call_from(request, bearer, waiting_since)
+        };
+        self.outbox.call(self.slot, call)
+    }
+
+    /// What is alike in all the calls that requests stand for.
+    fn call_from<'a>(&self, request: &'a Request, bearer: &'a str, waiting_since: Moment) -> Call<&'a str> {
+        Call {
+            bearer,
+            bearer_hash: credentials::is_jwt(bearer).then(|| hence_jwt::hash(bearer)),
+            affinity: request.affinity.as_deref(),
+            traceparent: request.traceparent,
+            timeout: request.timeout,
+            source: self.peer.filter(|_| bearer.is_empty()).map(|peer| source(peer, request.forwarded_for)),
+            waiting_since: Some(waiting_since.min(self.waiting_since)),
+            ..Call::default()
+        }
+    }
+
     /// Refuses a request by its head alone, if its credential is no good.
     pub fn turn_away(&mut self, head: &Request) -> Option<Handled> {
+        if let Some(verdict) = self.with_route(head, |_, _, _| ()) {
+            return Some(Handled::Started(self.outbox.refuse_stranger(self.slot, verdict.err()?)));
+        }
         let stranger = self.check_credential(head).err()?;
         Some(if needs_key(head) {
             Handled::Started(self.outbox.refuse_stranger(self.slot, stranger))
@@ -106,6 +174,12 @@ impl Calls<'_> {
 
     /// Passes on a call or a health check, and answers anything else. The request may have been `waiting_since` then.
     pub fn handle(&mut self, request: Request, waiting_since: Moment) -> Handled {
+        let start = |calls: &mut Self, keys: &Keys, found: Found| {
+            calls.start_route(keys, found, &request, waiting_since)
+        };
+        if let Some(started) = self.with_route(&request, start) {
+            return Handled::Started(started.unwrap_or_else(|it| self.outbox.refuse_stranger(self.slot, it)));
+        }
         if needs_key(&request)
             && !self.has_key
             && let Err(stranger) = self.check_credential(&request)
@@ -118,24 +192,14 @@ impl Calls<'_> {
                     let call = Call {
                         app: &*unescape(app),
                         function: &*unescape(function.unwrap_or("")),
-                        bearer: request.bearer,
-                        bearer_hash: credentials::is_jwt(request.bearer)
-                            .then(|| hence_jwt::hash(request.bearer)),
                         user: request.user.as_deref(),
                         arguments: arguments.trim_start_matches('\u{feff}'),
                         session: request.session.as_deref(),
                         key: request.key.as_deref(),
-                        affinity: request.affinity.as_deref(),
-                        traceparent: request.traceparent,
-                        timeout: request.timeout,
-                        source: self
-                            .peer
-                            .filter(|_| request.bearer.is_empty())
-                            .map(|peer| source(peer, request.forwarded_for)),
-                        waiting_since: Some(waiting_since.min(self.waiting_since)),
                         wait: request.wait,
                         unless: request.unless,
                         is_batch: function.is_none(),
+                        ..self.call_from(&request, request.bearer, waiting_since)
                     };
                     return Handled::Started(self.outbox.call(self.slot, call));
                 }
@@ -150,7 +214,7 @@ impl Calls<'_> {
                 return Handled::Started(self.outbox.join_tokens(self.slot, call));
             }
             ("OPTIONS", ..) => return Handled::Answered(Reply::preflight()),
-            (_, _, Some(_)) => Problem::WrongMethod,
+            (_, _, Some(_)) => Problem::WrongMethod("POST, OPTIONS".into()),
             ("GET" | "HEAD", "/health", _) => return Handled::Started(self.outbox.check_health(self.slot)),
             _ => Problem::NoSuchPath,
         };

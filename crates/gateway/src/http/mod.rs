@@ -10,10 +10,12 @@ mod connection;
 mod handshakes;
 mod http1;
 mod http2;
+mod listeners;
 mod pipe;
 mod queues;
 pub(crate) mod request;
 mod response;
+mod routes;
 mod source;
 mod waits;
 mod worker;
@@ -33,6 +35,7 @@ use calls::{MAX_WORKERS, worker_of};
 pub(crate) use calls::{ticket_of_live_run, ticket_of_no_worker};
 use queues::{Answer, Answers, Batch, Delivery, Inbox, Outbox, Request, Stranger};
 pub(crate) use response::Reply;
+pub(crate) use routes::Sites;
 use worker::Worker;
 
 const MEASURE_LOAD_EVERY: Duration = Duration::from_secs(1);
@@ -170,6 +173,7 @@ impl Machine for Server {
         self.gateway.receive(from, message, io);
         if let Some(keys) = self.gateway.keys().filter(|_| is_map) {
             self.inboxes.iter().for_each(|inbox| inbox.set_keys(keys.clone()));
+            self.inboxes[0].send(Delivery::Map);
         }
     }
 

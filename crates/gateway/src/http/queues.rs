@@ -35,7 +35,7 @@ pub enum Request<Text> {
     Abandon,
 }
 
-/// A call whose credential is no good by this version of the map. Nothing more of it is kept.
+/// A request whose credential or path is no good by this version of the map. Nothing more of it is kept.
 #[derive(Clone)]
 pub struct Stranger {
     pub map_version: u64,
@@ -154,6 +154,8 @@ pub struct Answers {
 }
 
 pub enum Delivery {
+    /// There is a new map, so the first worker may have other addresses to listen at.
+    Map,
     Answers(Answers),
     /// A connection that has just been accepted, and since when it may have been waiting.
     Socket(Socket, Moment),

@@ -36,6 +36,11 @@ pub struct Request<'a> {
     pub method: &'a str,
     /// Without the query.
     pub path: &'a str,
+    /// What follows the `?`.
+    pub query: &'a str,
+    /// With its port, if it names one.
+    pub host: &'a str,
+    pub headers: Headers<'a>,
     /// It is empty only if there is no `Authorization`.
     pub bearer: &'a str,
     pub user: Option<Cow<'a, str>>,
@@ -53,6 +58,33 @@ pub struct Request<'a> {
     pub body: Cow<'a, [u8]>,
 }
 
+/// All of a request's headers. Only a route needs them, so a call pays nothing to list them.
+#[derive(Debug, Default, PartialEq)]
+pub enum Headers<'a> {
+    #[default]
+    None,
+    /// The whole head.
+    Http1(&'a [u8]),
+    Http2(&'a http::HeaderMap),
+}
+
+impl<'a> Headers<'a> {
+    pub fn for_each(&self, mut visit: impl FnMut(&'a str, &'a [u8])) {
+        match *self {
+            Headers::None => {}
+            Headers::Http1(bytes) => {
+                let mut headers = [const { MaybeUninit::uninit() }; MAX_HEADERS];
+                let mut head = httparse::Request::new(&mut []);
+                head.parse_with_uninit_headers(bytes, &mut headers).expect("it has been parsed before");
+                head.headers.iter().for_each(|header| visit(header.name, header.value));
+            }
+            Headers::Http2(all) => {
+                all.iter().for_each(|(name, value)| visit(name.as_str(), value.as_bytes()))
+            }
+        }
+    }
+}
+
 impl<'a> Request<'a> {
     /// Takes note of a header that means the same in every version of HTTP.
     pub fn add_header(&mut self, name: &str, value: &'a [u8]) {
@@ -64,6 +96,8 @@ impl<'a> Request<'a> {
                 .map(|(_, key)| key.trim_ascii())
                 .filter(|key| !key.is_empty())
                 .unwrap_or(NOT_A_BEARER);
+        } else if is("host") && self.host.is_empty() {
+            self.host = str::from_utf8(value).unwrap_or_default();
         } else if is("hence-user") {
             self.user = Some(text(value).unwrap_or_default());
         } else if is("hence-session") {
@@ -227,9 +261,11 @@ fn read_head<'a>(bytes: &'a [u8], request: &mut Request<'a>) -> Result<Option<(u
     let target = head.path.unwrap_or_default();
     // A client that takes this for a proxy sends the whole URL.
     let after_scheme = target.strip_prefix("http://").or_else(|| target.strip_prefix("https://"));
-    let target = after_scheme.and_then(|rest| Some(&rest[rest.find('/')?..])).unwrap_or(target);
+    let (host, target) =
+        after_scheme.and_then(|rest| Some(rest.split_at(rest.find('/')?))).unwrap_or(("", target));
+    (request.host, request.headers) = (host, Headers::Http1(&bytes[..length]));
     request.method = head.method.unwrap_or_default();
-    request.path = target.split_once('?').map_or(target, |(path, _)| path);
+    (request.path, request.query) = target.split_once('?').unwrap_or((target, ""));
     let http_1_0 = head.version == Some(0);
     request.manner =
         Manner { keep_alive: !http_1_0, http_1_0, head_only: request.method == "HEAD", ..Manner::default() };
@@ -293,7 +329,7 @@ pub fn number(digits: &[u8]) -> Option<usize> {
 }
 
 /// What is not UTF-8 is read as Latin-1, as browsers write it, so that different keys stay different.
-fn text(value: &[u8]) -> Option<Cow<'_, str>> {
+pub fn text(value: &[u8]) -> Option<Cow<'_, str>> {
     let latin_1 = |_| value.iter().copied().map(char::from).collect::<String>().into();
     (!value.is_empty()).then(|| str::from_utf8(value).map_or_else(latin_1, Cow::Borrowed))
 }

@@ -10,6 +10,7 @@ use hence_wire::flow::Resource;
 use hence_wire::message::invoke::Outcome;
 
 use super::request::Manner;
+use super::routes::Page;
 use crate::{Problem, Response, Served};
 
 pub const CONTINUE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
@@ -40,9 +41,11 @@ const PREFLIGHT: Headers = &[
 #[derive(Default)]
 pub struct Reply<'a> {
     pub status: u16,
-    /// It is empty only in a 204.
-    pub body: Cow<'a, str>,
+    pub body: Cow<'a, [u8]>,
     fixed_headers: Headers,
+    other_headers: Vec<(Cow<'a, str>, Cow<'a, str>)>,
+    /// A route has made it, and has chosen its type and which pages may read it.
+    is_page: bool,
     served: Option<&'a Served>,
     load: Option<u8>,
 }
@@ -55,25 +58,40 @@ impl<'a> Reply<'a> {
             Err(problem) => return Reply::problem(problem),
         };
         let (status, body) = match &served.outcome {
-            _ if served.is_unchanged => (204, Cow::Borrowed("")),
-            Outcome::Returned(result) => (200, Cow::Borrowed(&**result)),
+            _ if served.is_unchanged => (204, Cow::default()),
+            Outcome::Returned(result) if served.is_route => {
+                let Some(Page { status, headers: other_headers, body }) = Page::read(result) else {
+                    return Reply::problem(&Problem::Unavailable);
+                };
+                let served = Some(served);
+                return Reply {
+                    status,
+                    body,
+                    other_headers,
+                    is_page: true,
+                    served,
+                    load,
+                    fixed_headers: &[],
+                };
+            }
+            Outcome::Returned(result) => (200, Cow::Borrowed(result.as_bytes())),
             Outcome::Threw(text) => {
                 let (message, data) = Failure::read(text).parts();
                 (
                     422,
                     problem_json(422, "function_error", message, false, data.map(|data| ("data", data)))
+                        .into_bytes()
                         .into(),
                 )
             }
         };
-        Reply { status, body, fixed_headers: &[], served: Some(served), load }
+        Reply { status, body, served: Some(served), load, ..Reply::default() }
     }
 
     pub fn problem(problem: &Problem) -> Reply<'static> {
         let (status, code, detail) = problem.describe();
         let fixed_headers: Headers = match status {
             401 => &[("WWW-Authenticate", "Bearer")],
-            405 => &[("Allow", "POST, OPTIONS")],
             // It tells a balancer that other calls of the function may well be served.
             429 if matches!(problem, Problem::Overloaded(cause) if cause.resource == Resource::Guard) => {
                 &[("Retry-After", "1"), ("Hence-Busy-Guard", "1")]
@@ -82,8 +100,12 @@ impl<'a> Reply<'a> {
             _ => &[],
         };
         let now = problem.date().map(|date| ("now", date.since(Time::ZERO).as_millis()));
-        let body = problem_json(status, code, &detail, problem.is_retryable(), now).into();
-        Reply { status, body, fixed_headers, ..Reply::default() }
+        let body = problem_json(status, code, &detail, problem.is_retryable(), now).into_bytes().into();
+        let other_headers = match problem {
+            Problem::WrongMethod(allowed) => vec![("Allow".into(), allowed.clone())],
+            _ => Vec::new(),
+        };
+        Reply { status, body, fixed_headers, other_headers, ..Reply::default() }
     }
 
     pub fn preflight() -> Reply<'static> {
@@ -91,15 +113,19 @@ impl<'a> Reply<'a> {
     }
 
     pub fn healthy() -> Reply<'static> {
-        Reply { status: 200, body: r#"{"ready":true}"#.into(), ..Reply::default() }
+        Reply { status: 200, body: br#"{"ready":true}"#.into(), ..Reply::default() }
     }
 
     /// Gives each header's name to `add`, with its value in pieces.
-    pub fn headers(&self, manner: Manner, mut add: impl FnMut(&'static str, &[&str])) {
-        for (name, value) in self.fixed_headers.iter().chain(if manner.has_origin { CORS } else { &[] }) {
+    pub fn headers(&self, manner: Manner, mut add: impl FnMut(&str, &[&str])) {
+        let cors = if manner.has_origin && !self.is_page { CORS } else { &[] };
+        for (name, value) in self.fixed_headers.iter().chain(cors) {
             add(name, &[value]);
         }
-        with_date(|date| add("Date", &[date]));
+        self.other_headers.iter().for_each(|(name, value)| add(name, &[value]));
+        if !self.other_headers.iter().any(|(name, _)| name.eq_ignore_ascii_case("date")) {
+            with_date(|date| add("Date", &[date]));
+        }
         let [a, b, c, d] = &mut [itoa::Buffer::new(); 4];
         if let Some(Served { token, stats, is_mutation, digest, .. }) = self.served {
             add("Hence-Session", &[token]);
@@ -120,8 +146,10 @@ impl<'a> Reply<'a> {
         if let Some(load) = self.load {
             add("Hence-Load", &[a.format(load)]);
         }
-        if self.status != 204 {
+        if self.status != 204 && !self.is_page {
             add("Content-Type", &[if self.status == 200 { JSON } else { PROBLEM }]);
+        }
+        if !matches!(self.status, 204 | 304) {
             add("Content-Length", &[a.format(self.body.len())]);
         }
     }
@@ -142,7 +170,8 @@ impl<'a> Reply<'a> {
             put(value);
             put(&["\r\n"]);
         });
-        put(&["\r\n", if manner.head_only { "" } else { &self.body }]);
+        put(&["\r\n"]);
+        out.extend_from_slice(if manner.head_only { &[] } else { &self.body });
     }
 }
 

@@ -19,11 +19,11 @@ use slab::Slab;
 use super::calls::{Calls, SLOT_BITS, slot_of};
 use super::connection::{Connection, Protocol};
 use super::handshakes::HandshakeQueue;
+use super::listeners::{self, Listeners};
 use super::queues::{Answer, Answers, Delivery, Inbox, Outbox};
 use super::response::Reply;
 use super::waits::Pauses;
 
-const LISTENER: u64 = u64::MAX;
 /// For requests that are partly received and responses that are partly sent, all of the gateway's together.
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// Enough to empty the kernel's queue. Clients would time out in it, reconnect, and so keep it full.
@@ -41,8 +41,8 @@ pub struct Worker {
     inboxes: Arc<[Inbox]>,
     deliveries: Receiver<Delivery>,
     outbox: Outbox,
-    /// The first worker has this, and deals new connections to all in turn.
-    listener: Option<Listener>,
+    /// The first worker has these, and deals new connections to all in turn.
+    listeners: Option<Listeners>,
     accepted: usize,
     https: Option<Acceptor>,
     handshakes: HandshakeQueue,
@@ -65,11 +65,11 @@ impl Worker {
         inboxes: Arc<[Inbox]>,
         deliveries: Receiver<Delivery>,
         outbox: Outbox,
-        mut listener: Option<Listener>,
+        listener: Option<Listener>,
         https: Option<Acceptor>,
         poller: &Poller,
     ) -> io::Result<Worker> {
-        listener.as_mut().map_or(Ok(()), |listener| listener.watch(poller, LISTENER))?;
+        let listeners = listener.map(|listener| Listeners::new(listener, poller)).transpose()?;
         // A quarter are left for executors and the rest of the node.
         let files = (hence_net::raise_file_limit() as usize / inboxes.len()).min(1 << SLOT_BITS);
         Ok(Worker {
@@ -77,7 +77,7 @@ impl Worker {
             inboxes,
             deliveries,
             outbox,
-            listener,
+            listeners,
             accepted: 0,
             https,
             handshakes: HandshakeQueue::new(files / 8),
@@ -101,8 +101,7 @@ impl Worker {
 
     fn accept(&mut self, now: Moment) {
         let most = ACCEPTS_A_TURN.min(self.max_connections / 8);
-        let sockets: Vec<Socket> =
-            std::iter::from_fn(|| self.listener.as_mut()?.accept()).take(most).collect();
+        let sockets: Vec<Socket> = self.listeners.iter_mut().flat_map(Listeners::accept).take(most).collect();
         let waiting_since = self.pauses.run(now);
         let is_crowd = sockets.len() >= CROWD;
         for socket in sockets.into_iter().filter(|socket| !(is_crowd && hence_net::has_hung_up(socket))) {
@@ -298,7 +297,7 @@ impl Worker {
 impl Host for Worker {
     fn ready(&mut self, event: Event, io: &mut dyn Io) -> usize {
         let (now, before) = (io.now(), self.outbox.len());
-        if event.token == LISTENER {
+        if event.token == listeners::TOKEN {
             self.accept(now);
             return 0;
         }
@@ -331,6 +330,10 @@ impl Machine for Worker {
                 self.pauses.note_wait(since, io.now());
             }
             match delivery {
+                Delivery::Map => {
+                    let keys = self.inboxes[self.number].keys();
+                    self.listeners.iter_mut().for_each(|listeners| listeners.follow(&keys.sites));
+                }
                 Delivery::Answers(answers) => self.respond(answers, io.now()),
                 Delivery::Socket(socket, _) => self.take(socket, io.now()),
                 Delivery::Http2(stream, unread, _) => self.open_http2(stream, unread, io.now()),
@@ -363,7 +366,7 @@ impl Machine for Worker {
         {
             return now;
         }
-        self.next_check.min(self.listener.as_mut().map_or(Moment::NEVER, |listener| listener.poll(now)))
+        self.next_check.min(self.listeners.as_mut().map_or(Moment::NEVER, |listeners| listeners.poll(now)))
     }
 }
 

@@ -62,8 +62,7 @@ pub enum Verdict {
 
 /// A hash of just what the client is shown, so it is the same on all gateways and tells nothing more.
 fn digest_of(reply: &Reply) -> String {
-    let hash =
-        blake3::Hasher::new().update(&reply.status.to_le_bytes()).update(reply.body.as_bytes()).finalize();
+    let hash = blake3::Hasher::new().update(&reply.status.to_le_bytes()).update(&reply.body).finalize();
     hash.to_hex()[..32].into()
 }
 
@@ -205,7 +204,7 @@ impl Run {
             };
             let reply = Reply::to_call(response, None);
             let name = if reply.status == 200 { "result" } else { "error" };
-            write!(body, r#"{{"digest":"{digest}","{name}":{}}}"#, reply.body)
+            write!(body, r#"{{"digest":"{digest}","{name}":{}}}"#, String::from_utf8_lossy(&reply.body))
                 .expect("a string takes every write");
         }
         body.push(']');

@@ -56,6 +56,7 @@ pub fn map(controllers: &[Address]) -> Map {
         auth: None,
         secrets: Default::default(),
         origins: Default::default(),
+        hosts: Default::default(),
         jobs_paused: false,
         crons: Default::default(),
     };

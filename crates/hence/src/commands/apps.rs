@@ -91,6 +91,14 @@ pub fn deploy(cluster: &Cluster, app: &str, code: (Bundle, Manifest), purpose: P
         cluster.edit(Edit::Deploy { app: app.into(), bundle: Arc::new(bundle), manifest, allow_loss })?;
     let deployed = app_named(&map, app)?;
     let mut report = format!("Deployed {app} {}: {functions}", short(deployed.code));
+    if deployed.routes().next().is_some()
+        && let Ok(urls) = cluster.status().and_then(|status| super::routes::urls(&status, app))
+    {
+        report += &match urls.first() {
+            Some(url) => format!("\nIts routes are at {url}"),
+            None => format!("\nTo serve its routes, run `hence routes {app} --add-host HOST`"),
+        };
+    }
     for name in hence_control::dropped_families(deployed) {
         report += &format!(
             "\nIt no longer declares {name}, whose data stays until `hence delete {app} --family {name}`"

@@ -27,6 +27,7 @@ mod overview;
 mod rebuilt;
 mod repair;
 mod restore;
+mod routes;
 mod scans;
 mod secret;
 mod state;
@@ -73,6 +74,7 @@ enum Command {
     Auth(auth::Auth),
     Secret(secret::Secret),
     Allow(allow::Allow),
+    Routes(routes::Routes),
     Call(call::Call),
     Logs(logs::Logs),
     Top(Top),
@@ -127,6 +129,7 @@ impl Hence {
             Command::Key(key) => key.run(&cluster()?),
             Command::Auth(auth) => auth.run(&cluster()?),
             Command::Allow(allow) => allow.run(&cluster()?),
+            Command::Routes(routes) => routes.run(&cluster()?),
             Command::Secret(secret) => secret.run(&cluster()?),
             Command::Call(call) => call.run(&cluster()?),
             Command::Top(top) => top.run(&cluster()?),

@@ -62,6 +62,7 @@ mod repositories;
 mod restarts;
 mod restore_dates;
 mod restores;
+mod routes;
 mod sender_threads;
 mod sends;
 mod sessions;

@@ -463,6 +463,7 @@ fn deploy_a_feed(script: &mut Script, keep: u64) {
         auth: None,
         secrets: Default::default(),
         origins: Default::default(),
+        hosts: Default::default(),
         jobs_paused: false,
         crons: Default::default(),
     };

@@ -13,10 +13,10 @@ use crate::quickjs::{Attempt, ErrorKind, Js, Ref, Type, Vm};
 use crate::report::unencodable;
 
 /// A guard whose value only the app's code can tell.
-struct Computed {
-    name: Text,
+pub(super) struct Computed {
+    pub name: Text,
     /// If it is undefined, the value is the argument of that name, as the schema leaves it.
-    value: Js,
+    pub value: Js,
 }
 
 pub(super) fn apply(engine: &Engine, mutation: bool, options: Ref, body: Ref) -> Attempt<Declared> {
@@ -34,19 +34,19 @@ pub(super) fn apply(engine: &Engine, mutation: bool, options: Ref, body: Ref) ->
         barrier: check::flag(vm, "barrier", barrier.get())?,
         guard,
         computes_guard: computed.is_some(),
-        access: access_from(vm, access.get())?,
+        access: access_from(vm, access.get(), Access::Key)?,
         timer: jobs::timer(vm, every.get(), cron.get())?,
         filed_as: None,
     };
     let is_plain = !has_schema && computed.is_none();
     let handler = if is_plain { vm.keep(body) } else { with_checks(engine, body, schema.get(), computed)? };
     let repeats_ids = check::flag(vm, "repeatsIds", repeats_ids.get())?;
-    Ok(Declared { handler, traits: function, repeats_ids, name: None })
+    Ok(Declared { handler, traits: function, repeats_ids, name: None, route: None })
 }
 
-fn access_from(vm: &Vm, access: Ref) -> Attempt<Access> {
+pub(super) fn access_from(vm: &Vm, access: Ref, default: Access) -> Attempt<Access> {
     match vm.text(access)?.as_deref() {
-        None if access.type_of() == Type::Undefined => Ok(Access::Key),
+        None if access.type_of() == Type::Undefined => Ok(default),
         Some("key") => Ok(Access::Key),
         Some("user") => Ok(Access::User),
         Some("anyone") => Ok(Access::Anyone),
@@ -70,7 +70,7 @@ fn is_schema(vm: &Vm, schema: Ref) -> Attempt<bool> {
 }
 
 /// Returns the name of the guard that follows from a request alone, and the one that is computed.
-fn guard_from(vm: &Vm, guard: Ref, has_schema: bool) -> Attempt<(Option<Text>, Option<Computed>)> {
+pub(super) fn guard_from(vm: &Vm, guard: Ref, has_schema: bool) -> Attempt<(Option<Text>, Option<Computed>)> {
     if guard.is_nullish() {
         return Ok((None, None));
     }
@@ -95,7 +95,7 @@ fn guard_from(vm: &Vm, guard: Ref, has_schema: bool) -> Attempt<(Option<Text>, O
     ))
 }
 
-fn with_checks(engine: &Engine, body: Ref, schema: Ref, guard: Option<Computed>) -> Attempt<Js> {
+pub(super) fn with_checks(engine: &Engine, body: Ref, schema: Ref, guard: Option<Computed>) -> Attempt<Js> {
     let vm = &engine.vm;
     let (name, value) = match guard {
         Some(Computed { name, value }) => (vm.string(&name)?, value),

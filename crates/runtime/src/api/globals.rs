@@ -2,7 +2,7 @@
 
 use hence_lattice::Kind;
 
-use super::{Native, context, declare, web};
+use super::{Native, context, declare, routes, web};
 use crate::engine::Engine;
 use crate::quickjs::{Attempt, Js, Ref, Template};
 
@@ -90,10 +90,11 @@ pub fn hence_module(engine: &Engine) -> Attempt<Js> {
         &families[..],
     ]
     .concat();
-    let names: Vec<_> = exports.iter().map(|(name, _)| *name).chain(["AppError"]).collect();
+    let names: Vec<_> = exports.iter().map(|(name, _)| *name).chain(["AppError", "route"]).collect();
     let module = vm.compile("hence", &format!("export const {{ {} }} = import.meta", names.join(",")))?;
     let meta = vm.import_meta(&module)?;
     vm.install(meta.get(), "AppError", engine.built_ins().app_error.clone())?;
+    vm.install(meta.get(), "route", routes::makers(engine)?)?;
     exports
         .into_iter()
         .try_for_each(|(name, native)| engine.natives.install(vm, meta.get(), name, native))?;

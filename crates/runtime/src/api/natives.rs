@@ -6,8 +6,8 @@ use std::cell::RefCell;
 use hence_lattice::{Family, Kind};
 
 use super::{
-    caller, check, collation, context, declare, function_options, globals, jobs, memo, merge, read, web,
-    write,
+    caller, check, collation, context, declare, function_options, globals, jobs, memo, merge, read, routes,
+    web, write,
 };
 use crate::engine::Engine;
 use crate::quickjs::{Attempt, Js, Ref, Template, Vm};
@@ -17,6 +17,8 @@ pub(super) enum Native {
     Query,
     Mutation,
     Memo,
+    /// With its method.
+    Route(&'static str),
     LookUp {
         function: u32,
         is_many: bool,
@@ -153,6 +155,7 @@ pub fn dispatch(engine: &Engine, number: u16, this: Ref, arguments: &[Ref]) -> A
             declare::function(engine, true, Ref::UNDEFINED, argument(0))
         }
         Native::Mutation => declare::function(engine, true, argument(0), argument(1)),
+        Native::Route(method) => routes::declare(engine, method, arguments),
         Native::Memo => declare::memo(engine, argument(0)),
         Native::Declare(kind) => declare::family(engine, kind, argument(0), argument(1)),
         Native::Refuse { complaint } => {

@@ -262,6 +262,7 @@ fn with_an_import_begun() -> Cluster {
         auth: None,
         secrets: Default::default(),
         origins: Default::default(),
+        hosts: Default::default(),
         jobs_paused: false,
         crons: Default::default(),
     };

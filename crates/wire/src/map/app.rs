@@ -30,6 +30,9 @@ pub struct App {
     pub secrets: Secrets,
     #[serde(default)]
     pub origins: Origins,
+    /// Those at which its routes are served.
+    #[serde(default)]
+    pub hosts: BTreeSet<Text>,
     /// None of its jobs is started.
     #[serde(default)]
     pub jobs_paused: bool,
@@ -78,6 +81,7 @@ impl App {
             auth: None,
             secrets: Secrets::new(),
             origins: Origins::new(),
+            hosts: BTreeSet::new(),
             jobs_paused: false,
             crons: Default::default(),
         }

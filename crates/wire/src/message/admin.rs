@@ -114,6 +114,12 @@ pub enum Edit {
         origin: Text,
         allowed: bool,
     },
+    /// Has an app's routes served at a host, or no longer.
+    Host {
+        app: Text,
+        host: Text,
+        is_served: bool,
+    },
     /// Sets or deletes a secret.
     Secret {
         app: Text,
@@ -175,6 +181,7 @@ impl Edit {
                 | Edit::RotateKeys { .. }
                 | Edit::Secret { .. }
                 | Edit::Allow { .. }
+                | Edit::Host { .. }
                 | Edit::PauseJobs { paused: true, .. }
         )
     }

@@ -66,7 +66,7 @@ pub struct Arguments<'a> {
 }
 
 impl Arguments<'_> {
-    fn get(&self, index: usize) -> Ref<'_> {
+    pub(super) fn get(&self, index: usize) -> Ref<'_> {
         self.values.get(index).copied().unwrap_or(Ref::UNDEFINED)
     }
 
@@ -79,7 +79,7 @@ impl Arguments<'_> {
     }
 
     /// As a string, with U+FFFD for each lone surrogate.
-    fn text(&self, index: usize) -> Attempt<String> {
+    pub(super) fn text(&self, index: usize) -> Attempt<String> {
         self.text_of(self.get(index))
     }
 
@@ -115,7 +115,7 @@ impl Arguments<'_> {
     }
 
     /// Throws unless the call has the time and the room to work on so many bytes here.
-    fn admit(&self, bytes: usize) -> Attempt<()> {
+    pub(super) fn admit(&self, bytes: usize) -> Attempt<()> {
         let vm = &self.engine.vm;
         if bytes > MAX_QUICK_BYTES {
             vm.give_up_slice()?;

@@ -1,0 +1,142 @@
+//! HTTP routes, as far as the runtime, the executor and the gateway must agree on them.
+//!
+//! A route is an ordinary query or mutation, whose name in the manifest is its method and its pattern, such as
+//! `GET /users/:user`. So it has a function's limits, queues, metrics and receipts. The gateway passes the request as the
+//! function's arguments, and reads the response from its result.
+//!
+//! Invariant: a host leads to one app at most, so no two apps' pages share an origin or cookies.
+
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+
+use hence_lattice::Text;
+
+use crate::map::{App, Map};
+
+pub const METHODS: [&str; 7] = ["GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS"];
+
+/// `matchit` panics at 26.
+const MAX_PARAMETERS: usize = 16;
+
+/// Begins the last member of a route's arguments.
+const HEADERS_MEMBER: &str = r#","headers":{"#;
+
+/// The method and the pattern, if the function is a route.
+pub fn parts(function: &str) -> Option<(&str, &str)> {
+    function.split_once(' ').filter(|(method, pattern)| METHODS.contains(method) && pattern.starts_with('/'))
+}
+
+/// What a request has in common with its retries. Proxies and senders give each attempt its own headers.
+pub fn without_headers(arguments: &str) -> String {
+    arguments.rsplit_once(HEADERS_MEMBER).map_or_else(|| arguments.into(), |(rest, _)| format!("{rest}}}"))
+}
+
+/// The routes of one app.
+#[derive(Default)]
+pub struct Routes([matchit::Router<Text>; METHODS.len()]);
+
+impl Routes {
+    /// Adds a function, if it is a route. It fails if the pattern is bad, or matches just what another does.
+    pub fn add(&mut self, function: &str) -> Result<(), String> {
+        let Some((method, pattern)) = parts(function) else { return Ok(()) };
+        let segments = pattern.split('/').map(spell_for_matchit).collect::<Option<Vec<_>>>();
+        let mut names = Vec::from_iter(parameters(pattern));
+        names.sort_unstable();
+        let segments = segments.filter(|_| names.len() <= MAX_PARAMETERS && names.is_sorted_by(|a, b| a < b)).ok_or_else(|| {
+            format!(
+                "the route {function} has a bad path: each part between slashes must be :name, *name, or text \
+                 without spaces or any of ?#%{{}}, and there may be {MAX_PARAMETERS} names, all different"
+            )
+        })?;
+        let router = &mut self.0[number_of(method).expect("it has been checked")];
+        router.insert(segments.join("/"), function.into()).map_err(|error| match error {
+            matchit::InsertError::Conflict { with } => {
+                let other = with.replace("{*", "*").replace('{', ":").replace('}', "");
+                format!("the routes {function} and {method} {other} match the same paths: remove one")
+            }
+            other => format!("the route {function} has a bad path: {other}"),
+        })
+    }
+
+    /// The function for a request, and its parameters. Text in a pattern goes before a parameter.
+    pub fn find<'a, 'p>(&'a self, method: &str, path: &'p str) -> Option<matchit::Match<'a, 'p, &'a Text>> {
+        let find = |method| self.0[number_of(method)?].at(path).ok();
+        find(method).or_else(|| find((method == "HEAD").then_some("GET")?))
+    }
+}
+
+/// The names that a pattern gives to parts of a path.
+pub fn parameters(pattern: &str) -> impl Iterator<Item = &str> {
+    pattern.split('/').filter_map(|segment| segment.strip_prefix([':', '*']))
+}
+
+fn number_of(method: &str) -> Option<usize> {
+    METHODS.iter().position(|&known| known == method)
+}
+
+fn spell_for_matchit(segment: &str) -> Option<String> {
+    let is_name = |name: &str| !name.is_empty() && name.chars().all(|it| it.is_alphanumeric() || it == '_');
+    let is_special = |it: char| it.is_whitespace() || it.is_control() || "?#%{}".contains(it);
+    match segment.split_at_checked(1) {
+        Some((":", name)) => is_name(name).then(|| format!("{{{name}}}")),
+        Some(("*", name)) => is_name(name).then(|| format!("{{*{name}}}")),
+        _ => (!segment.contains(is_special)).then(|| segment.into()),
+    }
+}
+
+/// The address at which a gateway on loopback serves an app's routes. A name under `localhost` would be easier to read, but
+/// many resolvers do not know those.
+pub fn local_address(app: &str) -> Ipv4Addr {
+    let [a, b, c, ..] = *blake3::hash(app.as_bytes()).as_bytes();
+    Ipv4Addr::new(127, a | 128, b, c.clamp(1, 254))
+}
+
+impl App {
+    pub fn routes(&self) -> impl Iterator<Item = &Text> {
+        self.manifest.functions.keys().filter(|name| parts(name).is_some())
+    }
+}
+
+impl Map {
+    /// The app that each host leads to. A local address that two apps' names give leads to neither.
+    pub fn hosts(&self) -> BTreeMap<Text, &Text> {
+        let mut hosts = BTreeMap::new();
+        for (name, app) in self.apps.iter().filter(|(_, app)| app.routes().next().is_some()) {
+            for host in app.hosts.iter().cloned().chain([local_address(name).to_string().into()]) {
+                hosts.entry(host).and_modify(|owner| *owner = None).or_insert(Some(name));
+            }
+        }
+        hosts.into_iter().filter_map(|(host, owner)| Some((host, owner?))).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_goes_before_a_parameter_and_head_falls_back_to_get() {
+        let mut routes = Routes::default();
+        for name in ["GET /users/:user", "GET /users/me", "GET /files/*path", "POST /users/:id", "post"] {
+            routes.add(name).unwrap();
+        }
+        let find = |method, path| routes.find(method, path).map(|found| found.value.as_str());
+        assert_eq!(find("GET", "/users/me"), Some("GET /users/me"));
+        assert_eq!(find("HEAD", "/users/ada"), Some("GET /users/:user"));
+        assert_eq!(find("POST", "/users/me"), Some("POST /users/:id"));
+        assert_eq!([find("PUT", "/users/me"), find("GET", "/users/"), find("GET", "/users/a/b")], [None; 3]);
+        assert_eq!(routes.find("GET", "/files/a/b").unwrap().params.get("path"), Some("a/b"));
+    }
+
+    #[test]
+    fn bad_and_clashing_patterns_are_refused() {
+        let many = String::from_iter((0..40).map(|number| format!("/:p{number}")));
+        for pattern in ["/:", "/*", "/a?b", "/{id}", "/:id.json", "/:a/:a", "/*rest/more", "/a b", &many] {
+            let refusal = Routes::default().add(&format!("GET {pattern}")).unwrap_err();
+            assert!(refusal.contains("bad path"), "{refusal}");
+        }
+        let mut routes = Routes::default();
+        routes.add("GET /users/:user").unwrap();
+        assert!(routes.add("GET /users/:id").unwrap_err().contains("GET /users/:user match the same"));
+    }
+}
