@@ -13,3 +13,16 @@
 **The cost.** A 409 takes one more trip to the ledger, which asks for the earlier form.
 
 **Tests.** `a_receipt_confirms_no_guess_at_its_arguments_without_its_key`.
+
+## Backups now leave the fingerprint out
+
+The wrong guess above was that a restored cluster must give a retry its outcome. It must only never apply it twice, and 410 does that.
+
+| Option | After a restore | Guesses |
+|---|---|---|
+| Strip every receipt | Every retry gets 410, the shipped client's too | None, but for the case below |
+| **Strip those whose keys are not UUIDv7** | The shipped client gets its outcome, and other keys 410 | The same, as a UUIDv7 has 74 random bits |
+
+The second was built. The format is unchanged: such a receipt has an outcome that ledgers know as withheld. Reading the code for this showed a worse form. The first guard of a request that computes its own is a hash of its arguments with no key in it, and each such entry took that hash to the backup. Entries without writes now leave their guard out.
+
+**What is left.** That request's first receipt is also named by that hash together with its key, so a key that can be guessed still confirms a guess there. Leaving those receipts out of the backup would let a retry apply twice after a restore, if a deploy had changed its guard's value. Naming them without the arguments would make one key under two values of a guard a 409, where the two now count as different requests.

@@ -18,3 +18,9 @@ Files that an earlier release kept do not say why, and so stay whole. See `known
 **A job's arguments.** They are live data: the job must still run with them, or be retried. Nothing tells the platform that they are a copy of a key that has been erased. They are purged once the job has run or been discarded.
 
 **A key that is larger than its store's free space.** A run has one table for each place, and a file is freed only as a whole, so its rewrite needs room for both. A fix needs slices that end within an id, which changes the manifest and every read. Dropping the key and copying it from a peer would leave two copies meanwhile. Neither was built. See `known_issue_a_key_that_is_too_large_to_rewrite…`.
+
+## Sifting was replaced by a time limit
+
+Sifting took about 230 lines, and still left blocks that could not be read, folders with no manifest, and earlier releases' files. The assumption that failed was that a kept file must outlast the operator's acceptance of its loss.
+Now a store removes a `kept` folder once `--purge-after-s` has passed since the deletion, and a ledger empties every `.damaged` file, earlier releases' too. A store waits while any of its ids is still lost, since files are kept before a deletion is certain, and a kept folder may be the last copy of ids that nobody has given up.
+The cost is that an operator has a day (six hours, for a ledger) to copy such files. Three tests that wanted them kept for good now want them gone, and the ledger's also reads its writes back. A job's arguments are live data, and the large key is unchanged.

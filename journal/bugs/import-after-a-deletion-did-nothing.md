@@ -12,3 +12,5 @@
 
 **After an upgrade.** An independent test of the upgrade got the same exit 0 when 929ce747 had made both the import and the deletion, as that noted none of the above. The first import of this release now notes the time of the earlier one's last, and forgets its app if that has been deleted.
 Any other repeat of it fails until it has `--again`, even if nothing was deleted. A named one is still said to be done, as that release promised: nothing tells it from an intact one, and to refuse both would break every script that seeds by name. That stays open (`known_issue_a_named_import_that_an_earlier…`). Test: `an_earlier_releases_import_is_not_taken_for_intact`.
+
+**Since then** the named one is refused too. A script that seeds by name fails loudly once, where it could have been told that lost data was there. The check moved to the one function that both kinds of repeat pass through.

@@ -1,5 +1,6 @@
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hence_causal::{LedgerId, Time};
 use hence_follow::{BackupTasks, Identity, Tail, Tailed, Uplink};
@@ -24,6 +25,8 @@ use crate::serve::{Batches, FLOOD_KEYS, Get, Server};
 use crate::space::{DiskSpace, RETRY_WHEN_FULL};
 use crate::survey::Surveys;
 use crate::workers::{Done, Lane, Workers};
+
+const LOOK_AT_KEPT_EVERY: Duration = Duration::from_secs(1);
 
 /// The state machine of the store role.
 pub struct Store {
@@ -59,6 +62,7 @@ pub struct Store {
     /// The first frontier that it had. A folder that was set aside goes once every range is whole beyond it.
     first_frontier: Option<Time>,
     has_removed_set_aside: bool,
+    next_look_at_kept: Moment,
     /// Until then it has only reads to see to. Anything else that happens brings this forward.
     next_full_turn: Moment,
     /// Its memory, unless the settings say.
@@ -123,6 +127,7 @@ impl Store {
             damages: 0,
             first_frontier: None,
             has_removed_set_aside: false,
+            next_look_at_kept: Moment(0),
             next_full_turn: Moment(0),
             default_memory: 1 << 30,
             is_in_a_fleet: false,
@@ -338,7 +343,17 @@ impl Store {
         let limits = Limits::new(fold, purge_after, space, self.uplink.node());
         self.compactor.poll(engine, limits, &mut self.workers);
         self.remove_set_aside();
+        self.remove_kept(purge_after, now);
         Ok(next)
+    }
+
+    /// Removes the files that deletions of lost ids have kept. It waits while other ids are lost, as those may be in them too.
+    fn remove_kept(&mut self, purge_after: Duration, now: Moment) {
+        if now >= self.next_look_at_kept && self.replica.as_ref().is_some_and(Replica::has_all_that_it_holds)
+        {
+            self.next_look_at_kept = now + LOOK_AT_KEPT_EVERY;
+            self.engine.iter().for_each(|engine| engine.remove_kept(self.frontier() - purge_after));
+        }
     }
 
     /// Removes any folder that was set aside, once every range has been whole since this store opened.

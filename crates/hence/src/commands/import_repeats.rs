@@ -116,10 +116,6 @@ impl Repeats<'_> {
             return Ok(false);
         }
         self.check_intact(map, time, families)?;
-        ensure!(
-            map.deletions.untracked_imports < Some(time),
-            Refusal("an earlier release may have deleted some of their keys, but ".into())
-        );
         // After other lines, the caller may well mean to go back to these.
         ensure!(latest == Some(time) || !self.name.is_empty(), Refusal(String::new()));
         Ok(true)
@@ -140,6 +136,9 @@ impl Repeats<'_> {
             Some(family) => format!("the family {family} has been deleted or changed"),
             None if time < map.deletions.forgotten => "a family may have been deleted".into(),
             None if time <= map.deletions.of_lost_ids => "lost ids have been deleted".into(),
+            None if map.deletions.untracked_imports.is_none_or(|last| time <= last) => {
+                "an earlier release may have deleted some of their keys".into()
+            }
             None => return Ok(()),
         };
         bail!(Refusal(format!("{what}, but ")))

@@ -413,10 +413,11 @@ fn erased_data_leaves_the_files_that_a_deletion_has_kept() {
     lose_victim(&cluster, |folder| assert!(flip(folder, "value of victim") > 0));
     delete_lost(&cluster);
     client.write(json!([["register.delete", "sound"]]));
-    eventually("it is purged", || {
-        folders.iter().all(|folder| find(folder, "value of sound").is_empty()).then_some(())
-    });
-    assert!(folders.iter().all(|folder| !find(&folder.join("kept"), "walue of victim").is_empty()));
+    for erased in ["value of sound", "walue of victim"] {
+        eventually("it is purged", || {
+            folders.iter().all(|folder| find(folder, erased).is_empty()).then_some(())
+        });
+    }
 }
 
 /// The ledgers hold their log for a backup that is away, and the import goes ahead without that.

@@ -115,10 +115,10 @@ fn a_route_shares_guards_and_access_rules_with_calls_and_cannot_be_called() {
 #[test]
 fn a_link_with_a_session_shows_its_write_at_once() {
     let site = Site::new();
-    for count in 1..=20 {
-        let added = site.send("PATCH /counts/a", &[], b"");
+    for id in 0..20 {
+        let added = site.send(&format!("PATCH /counts/{id}"), &[], b"");
         let token = added.headers()["hence-session"].to_str().unwrap();
-        assert_eq!(site.json(&format!("GET /counts/a?session={token}"), &[]), count);
+        assert_eq!(site.json(&format!("GET /counts/{id}?session={token}"), &[]), 1);
     }
 }
 

@@ -176,7 +176,7 @@ fn deleted_data_leaves_a_ledgers_damaged_file_though_its_node_restarts() {
 }
 
 #[test]
-fn a_log_that_has_lost_its_end_is_not_emptied() {
+fn a_log_that_has_lost_its_end_is_kept_and_then_emptied() {
     let (cluster, mut client) = Cluster::serving_with(BRISK);
     let folder = store_folders(&cluster)[0].with_file_name("ledger");
     client.write(json!([["register.put", "a", "the kept value"]]));
@@ -190,9 +190,10 @@ fn a_log_that_has_lost_its_end_is_not_emptied() {
     cluster.run(&format!("settings {PURGING}"));
     let is_kept = || find(&folder, "the kept value").iter().any(is_set_aside);
     eventually("it is set aside", || is_kept().then_some(()));
-    // That is twice as long as another file stays.
-    std::thread::sleep(std::time::Duration::from_secs(10));
-    assert!(is_kept());
+    eventually("it is emptied", || (!is_kept()).then_some(()));
+    let reads = json!([["register.get", "a"], ["register.get", "b"], ["register.get", "c"]]);
+    assert_eq!(client.read(reads), json!(["the kept value", "the lost value", "the last value"]));
+    cluster.run("verify");
 }
 
 fn is_set_aside((path, _): &(PathBuf, usize)) -> bool {

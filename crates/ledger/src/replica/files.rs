@@ -2,8 +2,8 @@
 //!
 //! A file that could not be read is never deleted or reused. It keeps its name, and so is read again, until all that it
 //! may hold has been copied. Only then is it **set aside**, under its name and `.damaged`, and reported until an
-//! operator removes it. Its data must go once it is deleted, so the file is emptied a while later, unless it may hold
-//! what the ledger has gone on without. A **mark**, an empty file beside it, says from when that while counts.
+//! operator removes it. Its data must go once it is deleted, so the file is emptied a while later. A **mark**,
+//! an empty file beside it, says from when that while counts.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
@@ -181,8 +181,6 @@ pub struct Files {
     copied: BTreeMap<Name, Time>,
     /// The date for a new mark, as [`Files::empty_copied`] was last given it.
     time: Time,
-    /// The ledgers whose files may hold what no other node has.
-    irreplaceable: BTreeSet<LedgerId>,
     /// Which mutations the disk had room for when it was last measured.
     pub room: Room,
 }
@@ -235,7 +233,6 @@ impl Files {
             set_aside: set_aside.map(|name| (name.clone(), Ticket(0))).collect(),
             copied: listing.iter().filter_map(parse_mark).collect(),
             time: Time::ZERO,
-            irreplaceable: BTreeSet::new(),
             room: Room::Ample,
         };
         // With no other file, the label was the last write and may be torn.
@@ -396,12 +393,6 @@ impl Files {
     /// Has `remove` set this file aside instead, as it may be the last of its kind.
     pub fn keep(&mut self, name: Name) {
         self.to_keep.insert(name);
-        self.note_irreplaceable(name.ledger);
-    }
-
-    /// No file of this ledger that this process sets aside from now on will be emptied.
-    pub fn note_irreplaceable(&mut self, ledger: LedgerId) {
-        self.irreplaceable.insert(ledger);
     }
 
     /// Tells whether a file must be neither deleted nor reused.
@@ -563,10 +554,7 @@ impl Files {
             if self.to_keep.remove(&name) {
                 // The mark comes first, or a stop could leave the file whole for good. So a stop may have left one.
                 self.remove_mark(name);
-                if !self.irreplaceable.contains(&ledger) {
-                    self.put_empty(mark_file(name, self.time));
-                    self.copied.insert(name, self.time);
-                }
+                self.add_mark(name);
                 let to = format!("{name}{SET_ASIDE}");
                 let ticket = self.queue(Chore::Rename { name: name.to_string(), to: to.clone() });
                 self.set_aside.insert(to, ticket);
@@ -578,7 +566,12 @@ impl Files {
 
     /// Empties the files that were marked at least `delay` from the date `now`, which may have jumped either way.
     pub fn empty_copied(&mut self, now: Time, delay: Duration) -> io::Result<()> {
-        self.time = now;
+        if std::mem::replace(&mut self.time, now) == Time::ZERO {
+            // Earlier releases left some without marks.
+            let names = self.set_aside.keys().filter_map(|file| Name::parse(file.strip_suffix(SET_ASIDE)?));
+            let unmarked = Vec::from_iter(names.filter(|name| !self.copied.contains_key(name)));
+            unmarked.into_iter().for_each(|name| self.add_mark(name));
+        }
         for (name, since) in self.copied.clone() {
             let file = format!("{name}{SET_ASIDE}");
             if now.since(since).max(since.since(now)) >= delay
@@ -592,6 +585,11 @@ impl Files {
             }
         }
         Ok(())
+    }
+
+    fn add_mark(&mut self, name: Name) {
+        self.put_empty(mark_file(name, self.time));
+        self.copied.insert(name, self.time);
     }
 
     fn remove_mark(&mut self, name: Name) {

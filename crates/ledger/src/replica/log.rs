@@ -89,7 +89,6 @@ impl Log {
                 "ledger {} has lost the end of its log here, and relies on other nodes",
                 cx.ledger
             );
-            cx.files.note_irreplaceable(cx.ledger);
             if !log.unread.is_empty() && rules::holds(540) {
                 cx.files.doubt_disk_id(cx.ledger, cx.io);
             } else {

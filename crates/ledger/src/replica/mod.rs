@@ -394,7 +394,6 @@ impl Replica {
 
     /// Gives up a copy that the ledger has gone on without. Its files are kept, as they may be the last of their kind.
     pub fn set_aside(&mut self, cx: &mut Context) -> io::Result<()> {
-        cx.files.note_irreplaceable(cx.ledger);
         let tables = self.receipts.tables().map(|(_, name)| name);
         self.log.lengths().keys().copied().chain(tables).for_each(|name| cx.files.keep(name));
         self.discard(cx)?;

@@ -8,7 +8,6 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use hence_lattice::spans::Spans;
 
 use super::{Fault, Result, Sizes};
 
@@ -66,8 +65,11 @@ pub trait Folder: Send + Sync {
     fn remove_set_aside(&self);
 
     /// Keeps for an operator, under this number, those of these files that exist, and any folder that was set aside.
-    /// What they have in `spans` outlasts their removal from here. It copies nothing, and may be repeated.
-    fn keep(&self, names: &[String], spans: &Spans, number: u64) -> Result<()>;
+    /// It copies nothing, and may be repeated.
+    fn keep(&self, names: &[String], number: u64) -> Result<()>;
+
+    /// Removes, in the background, what is kept under any number below this.
+    fn remove_kept(&self, before: u64);
 }
 
 impl dyn Folder {

@@ -432,7 +432,10 @@ impl Folder for MemoryFolder {
         lock(&self.device).has_set_aside
     }
 
-    fn keep(&self, names: &[String], _: &hence_lattice::spans::Spans, _: u64) -> Result<()> {
+    /// What is kept here can only be counted, and never read.
+    fn remove_kept(&self, _: u64) {}
+
+    fn keep(&self, names: &[String], _: u64) -> Result<()> {
         self.begin(Operation::SyncDisk, "")?;
         let files = lock(&self.directory).names().clone();
         let mut device = lock(&self.device);

@@ -298,7 +298,12 @@ impl Engine {
         }
         let names = files.iter().flat_map(|&number| [file_name(number), roster_name(number)]);
         let (names, folder) = (Vec::from_iter(names.chain([manifest::NAME.into()])), &self.shared.folder);
-        folder.with_ballast(|| folder.keep(&names, spans, time.0))
+        folder.with_ballast(|| folder.keep(&names, time.0))
+    }
+
+    /// Removes the files that were [kept](Engine::keep) before this time.
+    pub fn remove_kept(&self, before: Time) {
+        self.shared.folder.remove_kept(before.0);
     }
 
     /// Drops all that it has in `spans`, for a record at `time`, but [keeps](Engine::keep) the files. In the part that is

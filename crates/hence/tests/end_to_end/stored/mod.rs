@@ -124,7 +124,7 @@ fn a_busy_cluster_of_282b1eab_opens_whole() {
     assert_eq!(client.send(function, key, json!({"id": "another"})).status, 409);
 
     // A named import that is done is not made again, over the writes since.
-    cluster.run(recording::IMPORT);
+    assert!(cluster.refuses(recording::IMPORT).contains("nothing was imported"));
     cluster.run("rollback contract");
     facts.assert_values(&mut client);
     cluster.deploy_contract();
@@ -215,8 +215,7 @@ fn an_earlier_releases_import_is_not_taken_for_intact() {
 }
 
 #[test]
-#[should_panic(expected = "it is said to be done")]
-fn known_issue_a_named_import_that_an_earlier_release_lost_is_said_to_be_done() {
+fn a_named_import_that_an_earlier_release_lost_is_not_said_to_be_done() {
     let (cluster, _) = unpack("929ce747-lost-import");
     cluster.up("");
     let is_refused = !cluster.command(recording::SEED).output().unwrap().status.success();
