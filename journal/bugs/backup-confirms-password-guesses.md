@@ -14,15 +14,14 @@
 
 **Tests.** `a_receipt_confirms_no_guess_at_its_arguments_without_its_key`.
 
-## Backups now leave the fingerprint out
+## Leaving the fingerprint out of backups: built, and taken back
 
-The wrong guess above was that a restored cluster must give a retry its outcome. It must only never apply it twice, and 410 does that.
+643f62ab has the code. A receipt whose key was no UUIDv7 went to the backup with no fingerprint and no outcome, and its retry got 410 after a restore. The backups' own tests were changed to accept that, and passed.
 
-| Option | After a restore | Guesses |
-|---|---|---|
-| Strip every receipt | Every retry gets 410, the shipped client's too | None, but for the case below |
-| **Strip those whose keys are not UUIDv7** | The shipped client gets its outcome, and other keys 410 | The same, as a UUIDv7 has 74 random bits |
+The whole suite then failed twelve more. The wrong guess was that only a restore reads receipts from a backup. `hence ledger recover` does too, and promises to lose nothing: five fault tests of lost ledgers got 410 for writes whose clients were still retrying. Four series of seeds failed as well. So the fix made a fault cost answers, for every client with UUIDv4 keys, which leak nothing. It was taken back rather than loosen those tests.
 
-The second was built. The format is unchanged: such a receipt has an outcome that ledgers know as withheld. Reading the code for this showed a worse form. The first guard of a request that computes its own is a hash of its arguments with no key in it, and each such entry took that hash to the backup. Entries without writes now leave their guard out.
+It also left a hole. A request that computes its guard has a first receipt that is *named* by a hash of its arguments and its key. Leaving that out would let a retry apply twice after a restore, if a deploy had changed the guard's value.
 
-**What is left.** That request's first receipt is also named by that hash together with its key, so a key that can be guessed still confirms a guess there. Leaving those receipts out of the backup would let a retry apply twice after a restore, if a deploy had changed its guard's value. Naming them without the arguments would make one key under two values of a guard a 409, where the two now count as different requests.
+A narrower form is untried: the executor could mark the keys that are no UUID of any kind, and only those receipts be stripped.
+
+**What stayed.** That first guard is a hash of the arguments with no key in it, and each such entry took it to the backup, even under a random key. Entries without writes now leave their guard out.

@@ -7,19 +7,6 @@ use crate::message::invoke::Outcome;
 
 const MARK: char = '\0';
 
-/// Stands for an outcome that a backup has left out. Ledgers answer its retries with 410, so no client sees it.
-const WITHHELD: &str = "\0withheld";
-
-impl Outcome {
-    pub fn withheld() -> Outcome {
-        Outcome::Threw(WITHHELD.into())
-    }
-
-    pub fn is_withheld(&self) -> bool {
-        matches!(self, Outcome::Threw(text) if text == WITHHELD)
-    }
-}
-
 /// Why a function's writes were not applied.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Failure<'a> {

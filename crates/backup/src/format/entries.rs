@@ -1,13 +1,9 @@
 //! The stored forms of the ledgers' entries and receipts, which stay as they are when the messages change.
-//!
-//! A call's arguments may hold a password that the app never stores. So no fingerprint of them is written here unless its
-//! idempotency key is a UUIDv7, whose random part keeps a reader of the backup from testing guesses.
 
 use std::sync::Arc;
 
 use hence_causal::{Time, View};
 use hence_lattice::{Json, Record};
-use hence_wire::failure::Failure;
 use hence_wire::message::append::{Claim, Issued};
 use hence_wire::message::invoke::Outcome;
 use hence_wire::message::replicate::{Entry, Receipt};
@@ -27,7 +23,8 @@ impl Object for Entries {
 impl FromIterator<Entry> for Entries {
     fn from_iter<I: IntoIterator<Item = Entry>>(entries: I) -> Entries {
         let stored = |Entry { record, claim, guard, outcome, barrier }| {
-            // A guard matters only beside writes. The first one of a request that computes its own is a hash of its arguments.
+            // A guard matters only beside writes. The first one of a request that computes its own is a plain hash of its
+            // arguments, against which a reader of the backup could test guesses at a password.
             let guard = guard.filter(|_| !record.writes.is_empty());
             (record, Request::new(claim, guard, outcome, barrier))
         };
@@ -93,22 +90,8 @@ enum KeyAge {
     Undated(Time),
 }
 
-/// Without its fingerprint, a receipt cannot tell a retry from other arguments, so it must give neither the outcome. A move
-/// stays, as it is what leads a retry to the receipt that refuses it.
-fn without_guessable_parts(claim: Claim, outcome: Outcome) -> (Claim, Outcome) {
-    let may_be_guessed = matches!(claim.issued, Issued::Undated { .. });
-    if !may_be_guessed || !claim.is_a_request() || claim.fingerprint == Claim::USED_ELSEWHERE {
-        return (claim, outcome);
-    }
-    let is_move = matches!(Failure::of(&outcome), Some(Failure::Moved(_)));
-    // The upper half only names the app.
-    let claim = Claim { fingerprint: claim.fingerprint >> 32 << 32 | 1, ..claim };
-    (claim, if is_move { outcome } else { Outcome::withheld() })
-}
-
 impl Request {
     fn new(claim: Claim, guard: Option<u128>, outcome: Outcome, barrier: bool) -> Request {
-        let (claim, outcome) = without_guessable_parts(claim, outcome);
         Request {
             key: claim.key.to_le_bytes(),
             fingerprint: claim.fingerprint.to_le_bytes(),
@@ -140,22 +123,5 @@ impl Request {
         };
         let outcome = self.outcome.map_or_else(Outcome::Threw, Outcome::Returned);
         (claim, self.guard.map(u128::from_le_bytes), outcome, self.barrier)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn under_a_key_that_can_be_guessed_all_arguments_leave_the_same_bytes() {
-        let stored = |issued, arguments: u64| {
-            let claim = Claim { key: 7, fingerprint: 9 << 32 | arguments, issued };
-            let outcome = Outcome::Returned(arguments.to_string().as_str().into());
-            postcard::to_stdvec(&Request::new(claim, None, outcome, false)).unwrap()
-        };
-        let (undated, dated) = (Issued::Undated { sent: Time(1) }, Issued::Dated(Time(1)));
-        assert_eq!(stored(undated, 2), stored(undated, 3));
-        assert_ne!(stored(dated, 2), stored(dated, 3));
     }
 }

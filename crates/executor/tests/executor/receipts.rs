@@ -55,12 +55,12 @@ fn a_key_has_one_receipt_under_a_guard_after_any_number_of_moves_but_an_earlier_
 
 #[test]
 #[should_panic(expected = "it confirms the guess")]
-fn known_issue_a_computed_guards_first_receipt_is_named_by_the_arguments() {
-    let [right, wrong] = [r#"{"password":"a"}"#, r#"{"password":"b"}"#].map(|guess| {
+fn known_issue_a_receipt_confirms_a_guess_at_both_its_key_and_its_arguments() {
+    let [saved, guessed] = [(); 2].map(|()| {
         let io = &mut Outbox::default();
-        judge(&mut with_key("sign-up", "computed", guess, io), saved(), io).claim.key
+        judge(&mut with_key("sign-up", "byName", r#"{"password":"a"}"#, io), saved(), io).claim.fingerprint
     });
-    assert_eq!(right, wrong, "it confirms the guess");
+    assert_ne!(saved, guessed, "it confirms the guess");
 }
 
 #[test]

@@ -2,14 +2,12 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
 use std::time::Duration;
-use std::time::SystemTime;
 
 use serde_json::{Value, json};
 
 use crate::backups::needed_file;
-use crate::harness::{Client, Cluster, Tallies, eventually, fails, succeeds, uuid_v7};
+use crate::harness::{Client, Cluster, Tallies, eventually, fails, succeeds};
 use crate::machines::{EVERYTHING, Fleet, Foreground};
 
 const A_WHILE: Duration = Duration::from_millis(500);
@@ -54,17 +52,14 @@ pub fn files_in(folder: &Path) -> Vec<PathBuf> {
     files
 }
 
-static DATED_KEYS: LazyLock<[String; 2]> = LazyLock::new(|| [(); 2].map(|()| uuid_v7(SystemTime::now())));
-
 /// A cluster that is gone, whose backup has images, a log, and receipts from before and after it began.
 fn destroyed() -> (Cluster, Client, Value) {
     let (old, mut client) = Cluster::serving_with("--storage 3 --ledgers 2");
     write_every_kind(&mut client, 1);
-    assert_eq!(client.send("ticket", &DATED_KEYS[0], json!({"lock": "door"})).ok(), 1);
+    assert_eq!(client.send("ticket", "first", json!({"lock": "door"})).ok(), 1);
     old.back_up();
     write_every_kind(&mut client, 2);
-    assert_eq!(client.send("ticket", &DATED_KEYS[1], json!({"lock": "door"})).ok(), 2);
-    assert_eq!(client.send("ticket", "undated", json!({"lock": "door"})).ok(), 3);
+    assert_eq!(client.send("ticket", "second", json!({"lock": "door"})).ok(), 2);
     old.wait_until_backed_up();
     let expected = read_every_kind(&client);
     destroy(&old);
@@ -74,10 +69,9 @@ fn destroyed() -> (Cluster, Client, Value) {
 #[track_caller]
 fn assert_restored(mut client: Client, expected: &Value) {
     assert!(read_every_kind(&client) == *expected);
-    assert_eq!(client.send("ticket", "undated", json!({"lock": "door"})).status, 410);
-    let tickets = [&*DATED_KEYS[1], &DATED_KEYS[0], "new"]
-        .map(|key| client.send("ticket", key, json!({"lock": "door"})).ok());
-    assert_eq!(tickets, [2, 1, 4]);
+    let tickets =
+        ["second", "first", "third"].map(|key| client.send("ticket", key, json!({"lock": "door"})).ok());
+    assert_eq!(tickets, [2, 1, 3]);
 }
 
 #[test]

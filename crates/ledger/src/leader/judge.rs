@@ -195,7 +195,7 @@ impl PendingBatch {
 }
 
 fn repeat(claim: &Claim, first: Receipt) -> Verdict {
-    if first.claim.fingerprint == Claim::USED_ELSEWHERE || first.outcome.is_withheld() {
+    if first.claim.fingerprint == Claim::USED_ELSEWHERE {
         return Verdict::OutcomeUnknown;
     }
     // A move has applied nothing. Only the receipt that it leads to can tell whether the key is used.

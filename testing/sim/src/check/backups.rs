@@ -8,8 +8,6 @@ use hence_causal::{Stamp, Time};
 use hence_lattice::Span;
 use hence_lattice::spans::Spans;
 use hence_wire::map::CodeId;
-use hence_wire::message::append::Issued;
-use hence_wire::message::replicate::Receipt;
 
 use crate::history::{History, IMPORTS, RunId};
 
@@ -75,16 +73,10 @@ fn receipts(plan: &Plan, history: &History) -> Verdict {
         {
             return Err(format!("ledger {ledger} has a receipt twice, or one from after it").into());
         }
-        // Only a receipt whose key may be guessed is to have lost its outcome.
-        let is_withheld =
-            |it: &&Receipt| it.outcome.is_withheld() && matches!(it.claim.issued, Issued::Undated { .. });
-        let withheld = BTreeSet::from_iter(stored.iter().filter(is_withheld).map(|it| it.time));
         let stored = BTreeSet::from_iter(stored.iter().map(|it| (it.time, RunId::of(&it.outcome))));
         let mut expected = published(history, plan.horizon(ledger).forgotten, plan.cut);
         let is_missing = |&(stamp, run): &(Stamp, RunId)| {
-            stamp.ledger() == ledger
-                && !stored.contains(&(stamp.time(), Some(run)))
-                && !withheld.contains(&stamp.time())
+            stamp.ledger() == ledger && !stored.contains(&(stamp.time(), Some(run)))
         };
         if let Some((stamp, run)) = expected.find(is_missing) {
             return Err(format!("{run:?} at {stamp:?} has no receipt").into());

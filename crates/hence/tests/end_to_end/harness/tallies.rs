@@ -71,13 +71,8 @@ impl Tallies {
         together(SESSIONS, |session| {
             let mut client = client.stranger();
             for (index, (key, first)) in self.0[session].iter().enumerate() {
-                let again = client.send("write", key, request(session));
+                let again = client.send("write", key, request(session)).ok();
                 let is_kept = index < kept[session];
-                // A backup has no outcome for such a key. The counts below show that it is not applied again.
-                if client.is_of_a_restore && is_kept && key.starts_with("undated") && again.status == 410 {
-                    continue;
-                }
-                let again = again.ok();
                 assert!(
                     first.as_ref().is_none_or(|first| (*first == again) == is_kept),
                     "{key}: {first:?}, then {again}"
