@@ -14,6 +14,7 @@ Begin with the first two.
 | [lost-histories](lost-histories.md) | How tokens and nodes show that every disk has gone back |
 | [erasing-and-sending](erasing-and-sending.md) | Clears, expiry, requests to the outside and migrations |
 | [jobs](jobs.md) | Jobs that count once by receipts alone, and who starts them |
+| [http-routes](http-routes.md) | Routes as ordinary functions, and an origin for each app |
 | [live-queries](live-queries.md) | Calls that wait for a change, and who wakes them |
 
 | Storage | |

@@ -1,6 +1,6 @@
 // Murmurline is its own issuer of JWTs: it checks a password, and signs with a key that is one of its secrets.
 import { AppError, mutation, query, type QueryContext, type StandardSchema } from "hence";
-import { deletedAccounts, passwords } from "./state";
+import { deletedAccounts, listedAccounts, passwords } from "./state";
 
 interface Credentials {
   name: string;
@@ -33,6 +33,7 @@ export const createAccount = mutation({ access: "anyone", args: credentials, gua
   if (uses.some(Boolean)) throw new AppError({ message: "That name is taken" });
   const salt = ctx.uuid();
   passwords.put(ctx, name, { salt, hash: await hash(password, salt) });
+  listedAccounts.put(ctx, `@${name}`, true);
   return issueToken(ctx, key, name);
 });
 

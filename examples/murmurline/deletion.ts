@@ -4,13 +4,17 @@ import * as state from "./state";
 
 const A_JOB = 500;
 
-/** All that a user does takes turns on `$user`, so nothing can be added behind the jobs' backs. */
-export const myDeleteAccount = mutation({ access: "user", guard: "$user", barrier: true }, (ctx) => {
+/**
+ * All that a user does takes turns on `$user`, so nothing can be added behind the jobs' backs. It answers `pending` if the
+ * account may have posts or follows that only `migration.ts` can find.
+ */
+export const myDeleteAccount = mutation({ access: "user", guard: "$user", barrier: true }, async (ctx) => {
   const user = ctx.user.id;
   if (!state.isAccount(user)) throw new Error("this user has no account");
   state.passwords.clear(ctx, user.slice(1));
   state.deletedAccounts.put(ctx, user, true);
   ctx.schedule(erase, { user });
+  return (await state.listedAccounts.get(ctx, user)) ? null : { pending: true };
 });
 
 export const erase: Mutation<{ user: string }, null> = mutation({ access: "internal", guard: "user" }, async (ctx, { user }) => {

@@ -3,6 +3,7 @@
 //   hence each murmurline posts listPost
 //   hence each murmurline archivedPosts listPost
 //   hence each murmurline subscribers listFollows
+//   hence each murmurline passwords markListed    (once `hence jobs` shows none left)
 import { mutation, type Mutation } from "hence";
 import { erase } from "./deletion";
 import * as state from "./state";
@@ -19,6 +20,8 @@ export const listFollows: Mutation<{ id: string; after?: string }, null> = mutat
   for (const user of accounts) ctx.schedule(addToAccount, { user, followed: id });
   if (accounts.length === A_JOB) ctx.schedule(listFollows, { id, after: accounts.at(-1) });
 });
+
+export const markListed = mutation({ access: "internal" }, (ctx, { id }: { id: string }) => state.listedAccounts.put(ctx, `@${id}`, true));
 
 /** It takes turns with `erase`. So a deletion finds what this adds, or this finds the account deleted. */
 export const addToAccount = mutation(

@@ -19,3 +19,5 @@ Others stay. To strike `live` or `2026` out of a sentence that the reader knows 
 
 **What no search can find.** A function can log any function of a secret, down to one bit a line. Only dropping every line and error of a request that has read a secret would stop that,
 and apps are promised those lines. It would not stop a function that returns or stores the secret.
+
+**Since then** that is what is done, outside `hence dev`. A flag in the request's scope goes to its callees and comes back with their results. The plan was to delete most of the search as well. It stays, because the 422 that the app's key gets, `hence jobs` and a later request that reads a stored secret would otherwise show whole secrets.

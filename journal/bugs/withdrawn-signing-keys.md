@@ -14,3 +14,5 @@
 
 **Why the day stays.** An issuer that is down and has withdrawn a key sends the same bytes as one that is down and has not. So a cluster either trusts that key or signs out every user at each outage,
 and apps are promised that their keys outlast one. Any set that can be read, even an empty one, takes effect within a turn. `known_issue_a_key_that_is_withdrawn_in_an_outage_is_trusted` shows it.
+
+**Since then** the day has become ten minutes. The choice above was a false one: an outage need sign nobody out if the answer is 503 and not 401. The price is that an issuer's outage of over ten minutes stops its app's users. Stored settings are left as they are, since a day that was chosen cannot be told from the default.

@@ -173,7 +173,8 @@ impl Executor {
         self.work.crowding.finished(job, || io.now());
         let outcome = job.outcome_of_run(outcome);
         if let (true, Some(Failure::Error { message, data })) = (job.is_request(), Failure::of(&outcome)) {
-            (self.work.log)(&job.root.function, if data.is_some() { "info" } else { "error" }, message);
+            let line = if job.scope.knows_secret { &hence_runtime::without_words(message) } else { message };
+            (self.work.log)(&job.root.function, if data.is_some() { "info" } else { "error" }, line);
         }
         if job.step.is_some() {
             let outcome = self.work.conclude_step(id, &outcome, &mut writes).expect("it takes a step");
@@ -209,6 +210,7 @@ impl Executor {
                 executors.push(self.runner.remote.address);
                 let Run { barrier, is_guarded, calls_made, descendants, .. } = job.run;
                 let returned = Returned {
+                    knows_secret: job.scope.knows_secret,
                     outcome,
                     writes,
                     barrier,

@@ -6,7 +6,7 @@ use hence_causal::Time;
 use hence_jwt::{BadJwt, Verdicts, Verified, Verifier};
 use hence_lattice::Text;
 use hence_wire::Table;
-use hence_wire::auth::{Access, Caller, User};
+use hence_wire::auth::{Access, Auth, Caller, User};
 use hence_wire::map::Map;
 
 use crate::Problem;
@@ -91,7 +91,10 @@ impl Keys {
             Ok(Credential::Key { app, is_internal: *is_internal })
         } else if is_jwt(bearer) {
             let verifier = self.verifiers.get(app).ok_or(BadJwt::NoIssuer)?;
-            Ok(Credential::Jwt(self.verdicts.verify(verifier, bearer, hash)?))
+            self.verdicts.verify(verifier, bearer, hash).map(Credential::Jwt).map_err(|why| {
+                let auth = self.map.as_ref().and_then(|map| map.apps.get(app)?.auth.as_ref());
+                if auth.is_some_and(Auth::is_stale) { Problem::IssuerUnreachable } else { why.into() }
+            })
         } else if bearer.is_empty() && self.is_open(app, function) {
             Ok(Credential::None)
         } else {

@@ -18,6 +18,8 @@ pub enum Problem {
     KeyFromFuture(Time),
     Unauthorized,
     BadJwt(BadJwt),
+    /// It is no 401, on which clients sign their users out.
+    IssuerUnreachable,
     Forbidden(&'static str),
     NoSuchPath,
     NoSuchApp,
@@ -140,6 +142,7 @@ impl Problem {
             ResultsTooLarge => (400, "results_too_large", "the results of the queries that one call watches may be 16 MiB at most"),
             Unauthorized => (401, "unauthorized", "send `Authorization: Bearer KEY`, with a key from `hence key APP`, or a user's JWT"),
             BadJwt(_) => (401, "unauthorized", "the JWT is refused"),
+            IssuerUnreachable => (503, "issuer_unreachable", "no JWT can be checked until its issuer's keys can be fetched again: see `hence auth`"),
             Forbidden(why) => (403, "forbidden", why),
             NoSuchPath => (404, "not_found", "calls go to POST /v1/apps/{app}/call/{function}"),
             NoSuchApp => (404, "no_such_app", "no app of that name is deployed"),

@@ -132,6 +132,13 @@ pub trait Host {
         None
     }
 
+    /// Notes that the call's request has read a secret, so that none of its words is logged from now on.
+    fn note_secret(&mut self, _call: CallId) {}
+
+    fn knows_secret(&self, _call: CallId) -> bool {
+        false
+    }
+
     fn secrets(&self, call: CallId) -> Option<&Secrets> {
         self.environment(call).map(|it| &it.secrets)
     }

@@ -269,11 +269,4 @@ mod tests {
         assert_eq!(index.update(&only(TOKEN).secrets).wholes.as_ptr(), built);
         assert_eq!(redact("hunter2".into(), index.update(&only("hunter2").secrets)), "[secret S]");
     }
-
-    #[test]
-    #[should_panic(expected = "it shows")]
-    fn known_issue_a_secret_that_is_spelt_backwards_is_logged() {
-        let backwards = String::from_iter(TOKEN.chars().rev());
-        assert_ne!(redact(backwards.clone(), &only(TOKEN)), backwards, "it shows");
-    }
 }

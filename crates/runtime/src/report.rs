@@ -103,13 +103,27 @@ pub fn error_from(engine: &Engine, encoded: &str) -> Attempt<Js> {
         }
         None => vm.error(message),
     };
-    let is_place = |place: &str| place.rsplit_once(':').is_some_and(|(_, line)| line.parse::<u32>().is_ok());
-    let parts = report.strip_suffix(')').and_then(|report| report.rsplit_once(" (at "));
-    let Some((message, place)) = parts.filter(|(_, place)| is_place(place)) else {
+    let Some((message, place)) = message_and_place(report) else {
         return error(report);
     };
     let error = error(message)?;
     vm.install(error.get(), THROWN_AT, vm.string(place)?).map(|()| error)
+}
+
+fn message_and_place(report: &str) -> Option<(&str, &str)> {
+    let is_place = |place: &str| place.rsplit_once(':').is_some_and(|(_, line)| line.parse::<u32>().is_ok());
+    report.strip_suffix(')')?.rsplit_once(" (at ").filter(|(_, place)| is_place(place))
+}
+
+/// What is logged of a [`Report`] once its request has read a secret: the type of a built-in error, and the place. No search
+/// could find every encoding of a secret in the rest.
+pub fn without_words(report: &str) -> String {
+    const TYPES: [&str; 6] =
+        ["AppError: ", "RangeError: ", "ReferenceError: ", "SyntaxError: ", "TypeError: ", "URIError: "];
+    let kind = TYPES.into_iter().find(|kind| report.starts_with(kind)).unwrap_or_default();
+    let place = message_and_place(report).map(|(_, place)| place.into());
+    Report { message: format!("{kind}[not shown, as this request has read a secret]"), place, data: None }
+        .to_string()
 }
 
 /// As `console.log` prints it.

@@ -37,18 +37,23 @@ pub struct Auth {
     #[serde(default)]
     pub unread_s: u64,
     /// Once that is this long the keys are dropped, as the issuer may have withdrawn them.
-    #[serde(default = "a_day_s")]
+    #[serde(default = "ten_minutes_s")]
     pub stale_after_s: u64,
 }
 
-fn a_day_s() -> u64 {
-    24 * 3600
+fn ten_minutes_s() -> u64 {
+    600
 }
 
 impl Auth {
+    /// Whether its keys have been dropped, as their URL has been unreadable for too long.
+    pub fn is_stale(&self) -> bool {
+        self.keys.is_empty() && self.unread_s > 0
+    }
+
     /// With keys that are not fetched again.
     pub fn new(issuer: String, audience: String, keys: Vec<PublicKey>) -> Auth {
-        Auth { issuer, audience, keys, url: None, revision: 0, unread_s: 0, stale_after_s: a_day_s() }
+        Auth { issuer, audience, keys, url: None, revision: 0, unread_s: 0, stale_after_s: ten_minutes_s() }
     }
 }
 

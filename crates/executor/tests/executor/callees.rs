@@ -147,6 +147,7 @@ fn cut_off(machine: IpAddr) -> Invoke {
 /// An answer with one write, of this id.
 pub fn wrote(id: usize) -> Returned {
     Returned {
+        knows_secret: false,
         outcome: Outcome::Returned("0".into()),
         writes: vec![Write { family: Family(1), op: Op::Assign(None), ids: [id.to_string().into()].into() }],
         barrier: false,

@@ -175,6 +175,7 @@ pub fn callee(view: View, id: u64, function: &str) -> Call {
         function: function.into(),
         arguments: "{}".into(),
         scope: Scope {
+            knows_secret: false,
             unsaved: Vec::new(),
             code: CODE,
             view,

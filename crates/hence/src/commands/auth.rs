@@ -24,7 +24,7 @@ pub struct Auth {
     /// The issuer's public keys, for RS256, ES256 or EdDSA. A URL is fetched again every 5 s
     #[arg(long, requires = "issuer", value_name = "FILE_OR_URL")]
     jwks: Option<String>,
-    /// Drop a URL's keys once it has been unreadable for this long [default: as before, or a day]
+    /// Drop a URL's keys once it has been unreadable for this long [default: as before, or 600]
     #[arg(long, requires = "jwks", value_name = "N")]
     stale_after_s: Option<u64>,
     /// Take no JWTs any more

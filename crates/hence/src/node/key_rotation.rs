@@ -1,6 +1,6 @@
 //! Follows the issuers whose keys are at a URL. It runs beside each controller, and they take turns.
 //!
-//! The keys are in the map, so gateways never wait for an issuer, its outage stops nobody's calls for a day, and
+//! The keys are in the map, so gateways never wait for an issuer, a short outage stops nobody's calls, and
 //! neither a large fleet nor a flood of tokens with made-up `kid`s sends it any more requests.
 
 use std::collections::BTreeMap;

@@ -119,8 +119,8 @@ fn old_post(id: &str) -> (&'static str, String, Value) {
     ("posts", id.into(), json!({ "author": "@ada", "text": "old", "parent": null }))
 }
 
-fn delete_account(key: &Client, user: &str) {
-    Client { user: Some(user.into()), ..key.clone() }.call("myDeleteAccount", json!({})).ok();
+fn delete_account(key: &Client, user: &str) -> Value {
+    Client { user: Some(user.into()), ..key.clone() }.call("myDeleteAccount", json!({})).ok()
 }
 
 #[test]
@@ -134,7 +134,7 @@ fn a_deletion_hides_imported_posts_lists_no_hidden_one_and_buries_no_notificatio
     call("hide", json!({ "user": "@ada", "post": hidden, "from": "@eve" }));
     let question = call("reply", json!({ "user": "@di", "parent": parent, "text": "" }));
     (0..45).for_each(|_| _ = call("reply", json!({ "user": "@bob", "parent": parent, "text": "" })));
-    ["@ada", "@bob"].into_iter().for_each(|user| delete_account(&key, user));
+    ["@ada", "@bob"].into_iter().for_each(|user| _ = delete_account(&key, user));
     crate::backups::await_output(&cluster, "jobs murmurline", "0 due, 0 later");
 
     for user in ["@eve", "@fay"] {
@@ -145,10 +145,12 @@ fn a_deletion_hides_imported_posts_lists_no_hidden_one_and_buries_no_notificatio
 }
 
 #[test]
-#[should_panic(expected = "it is still stored")]
-fn known_issue_an_imported_post_is_erased_only_once_it_is_migrated() {
-    let (cluster, key) = imported([old_post("old")]);
-    delete_account(&key, "@ada");
+fn a_deletion_erases_posts_that_were_imported_with_their_list_and_else_says_that_it_is_pending() {
+    let lists =
+        [("postsOfAccount", "@ada".into(), json!(["old"])), ("listedAccounts", "@ada".into(), json!(true))];
+    let (cluster, key) = imported(lists.into_iter().chain([old_post("old")]));
+    assert_eq!(delete_account(&key, "@bob"), json!({ "pending": true }));
+    assert_eq!(delete_account(&key, "@ada"), Value::Null);
     crate::backups::await_output(&cluster, "jobs murmurline", "0 due, 0 later");
     assert_eq!(cluster.run("state murmurline posts old"), "null", "it is still stored");
 }

@@ -25,7 +25,15 @@ pub(super) fn secret(engine: &Engine, context: Ref, name: Ref) -> Attempt<Js> {
     forbid_in_memo(engine, "use ctx.secret")?;
     let (call, name) = (context::receiver(engine, context)?, check::name(vm, "a secret's name", name)?);
     match engine.with_host(|host| Ok(host.secrets(call).and_then(|all| all.get(&*name).cloned())))? {
-        Some(secret) => vm.string(secret.expose()),
+        Some(secret) => {
+            if !engine.app.bundle.is_for_dev {
+                engine.with_host(|host| {
+                    host.note_secret(call);
+                    Ok(())
+                })?;
+            }
+            vm.string(secret.expose())
+        }
         None => Err(vm.throw_error(&format!("the secret {name} is not set: see `hence secret`"))),
     }
 }

@@ -279,6 +279,8 @@ pub struct Scope {
     pub code: CodeId,
     pub caller: Caller,
     pub secrets: Option<SecretsId>,
+    /// Whether any of its calls has read one, so that its words are kept out of the logs.
+    pub knows_secret: bool,
     pub view: View,
     /// The writes of the requests just before it with its guard, which it reads as if they were in the view.
     pub unsaved: Vec<Arc<Record>>,
@@ -299,6 +301,8 @@ pub struct Scope {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Returned {
     pub outcome: Outcome,
+    /// See [`Scope::knows_secret`].
+    pub knows_secret: bool,
     /// The callee's own writes; none if it threw.
     pub writes: Vec<Write>,
     pub barrier: bool,

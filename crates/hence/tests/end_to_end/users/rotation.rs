@@ -81,27 +81,25 @@ fn the_keys_of_an_unreadable_issuer_are_dropped_in_the_end_and_come_back_with_it
     cluster.run(&format!("{trust} --stale-after-s 1"));
     cluster.run(&trust);
     for (served, logged, status) in
-        [(String::new(), "takes no JWTs until", 401), (key_set(&[ONE]), "has changed its keys", 200)]
+        [(String::new(), "takes no JWTs until", 503), (key_set(&[ONE]), "has changed its keys", 200)]
     {
         *body.lock().unwrap() = served;
         // Each of three controllers has a turn in 15 s, and the keys outlast three of one's turns.
-        std::thread::sleep(std::time::Duration::from_secs(if status == 401 { 30 } else { 0 }));
+        std::thread::sleep(std::time::Duration::from_secs(if status == 503 { 30 } else { 0 }));
         eventually(logged, || cluster.run("logs --lines 50").contains(logged).then_some(()));
-        assert_eq!(status_everywhere(&key, ONE), status);
+        if status == 200 {
+            assert_eq!(status_everywhere(&key, ONE), 200);
+            continue;
+        }
+        for gateway in &key.gateways {
+            let mut user =
+                Client { gateways: vec![gateway.clone()], ..bearing(&key, ONE.token("ada", json!({}))) };
+            let answer = eventually("it has a lease", || {
+                user.post("user", None, b"{}").ok().filter(|it| it.body["code"] != "no_lease")
+            });
+            assert_eq!((answer.status, &answer.body["code"]), (503, &json!("issuer_unreachable")));
+        }
     }
-}
-
-#[test]
-#[should_panic(expected = "it is still trusted")]
-fn known_issue_a_key_that_is_withdrawn_in_an_outage_is_trusted() {
-    let (cluster, key) = club();
-    let body = Arc::new(Mutex::new(key_set(&[ONE])));
-    cluster.run(&format!("{AUTH} {}", serve(body.clone())));
-    body.lock().unwrap().clear();
-    eventually("the failure is logged", || {
-        cluster.run("logs --lines 50").contains("cannot renew").then_some(())
-    });
-    assert_eq!(status_everywhere(&key, ONE), 401, "it is still trusted");
 }
 
 /// The shipped HAProxy ends the issuer's TLS, and a second one is then its client.

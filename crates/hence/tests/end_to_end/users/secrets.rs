@@ -13,10 +13,10 @@ fn nothing_prints_a_secret_even_if_a_function_logs_or_throws_it() {
     let mut printed = cluster.refuses(&format!("call club leak {name}"));
     assert!(printed.contains("bad key [secret TOKEN]"), "{printed}");
     printed += &eventually("the lines are logged", || {
-        Some(cluster.run("logs club")).filter(|it| it.contains("bad key"))
+        Some(cluster.run("logs club"))
+            .filter(|it| it.lines().any(|line| line.contains("error") && line.contains("leak: [not shown")))
     });
-    assert!(printed.contains(r#"leaking [secret TOKEN] {"value":"[secret TOKEN]"}"#), "{printed}");
-    assert!(printed.contains("unexpected token: '[part of secret TOKEN]'"), "{printed}");
+    assert!(!printed.contains("leaking") && !printed.contains("unexpected token"), "{printed}");
     assert_eq!(cluster.run("secret club"), "TOKEN");
     printed.extend(
         ["status", "status --json", "logs", "settings", "state club", "auth club"].map(|it| cluster.run(it)),
@@ -55,4 +55,29 @@ fn secrets_issuers_and_users_receipts_outlast_a_rollback_a_restart_and_a_restore
     cluster.run("down");
     let (_restored, key) = cluster.restore(&key, "--storage 3");
     assert_eq!(observe(&key), first);
+}
+
+#[test]
+fn a_request_that_has_read_a_secret_logs_only_places_and_types() {
+    let (cluster, _) = club();
+    let source = r#"import { query } from "hence";
+        export const read = query((ctx) => [...ctx.secret("TOKEN")].reverse().join(""));
+        export const say = query((ctx, text) => console.log(text));
+        export const spill = query(async (ctx, affinity) => {
+          console.log("before");
+          const text = await ctx.call(read, {}, { affinity });
+          await ctx.call(say, text, { affinity: affinity + 1 });
+          throw new RangeError(text);
+        });"#;
+    let mut client = cluster.deploy(&cluster.write_app("club", source));
+    set_secret(&cluster, "TOKEN", "hunter2");
+    cluster.run("scale club --min 3 --max 3");
+    cluster.wait_for_executors(3);
+    (0..6).for_each(|affinity| assert_eq!(client.call("spill", json!(affinity.to_string())).status, 422));
+    let lines = ["before", "secret] (at index.ts:3)", "RangeError: [not shown", "secret] (at index.ts:8)"];
+    let log = eventually("all is logged", || {
+        Some(cluster.run("logs club --lines 50"))
+            .filter(|log| lines.iter().all(|it| log.matches(it).count() >= 6))
+    });
+    assert!(!log.contains("2retnuh"), "{log}");
 }
