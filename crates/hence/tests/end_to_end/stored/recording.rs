@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use serde_json::{Value, json};
 
-use super::{FACTS, Facts, Receipt, archive, waiting};
+use super::{FACTS, Facts, Receipt, archive, expiring, waiting};
 use crate::harness::{Client, Cluster, eventually, succeeds, uuid_v7};
 use crate::store_files::{flip, lose_victim, store_folders, wait_until_committed, wait_until_trimmed};
 use crate::users;
@@ -220,6 +220,8 @@ fn apps() {
 #[ignore = "it writes an archive"]
 fn waiting() {
     let mut recording = Recording::start(&format!("--ledgers 2 {LASTING_RECEIPTS}"));
+    let mut dated = expiring::APPS.map(|app| (app, expiring::begin(&recording.cluster, app)));
+    dated.iter_mut().for_each(|(_, client)| expiring::write_round(client, expiring::ROUNDS[0], 2000));
     recording.write_round(0);
     recording.keep_receipts(0);
     recording.import();
@@ -240,7 +242,13 @@ fn waiting() {
 
     recording.write_round(1);
     recording.keep_receipts(1);
-    for app in ["contract", "waiting"] {
+    for (app, mut client) in dated {
+        // These dates come only once the cluster is down.
+        expiring::write_round(&mut client, expiring::ROUNDS[1], 30_000);
+        expiring::deploy(&recording.cluster, app);
+        recording.facts.other_app_keys.insert(app.into(), client.key);
+    }
+    for app in [["contract", "waiting"], expiring::APPS].concat() {
         recording.cluster.run(&format!("export {app} {app}-export"));
     }
     recording.cluster.wait_until_backed_up();
