@@ -27,7 +27,6 @@ pub fn pack(value: &Value, payload: &mut Vec<u8>) {
         Value::Versions(versions) => _ = postcard::to_io(versions, payload).expect("a Vec takes every write"),
         Value::Feed(feed) => pack_feed(feed.window(), feed.newest(u32::MAX), payload),
         Value::Set(_) | Value::Map(_) => collection::pack(value, payload),
-        Value::Dated(dated) => pack(&dated.0, payload),
     }
 }
 

@@ -87,7 +87,8 @@ impl Model {
         for _ in 0..[1, 1, 1, 3, 30][self.rng.usize(..5)] {
             self.now += 1;
             let view = View::at(Time(self.now.saturating_sub(self.rng.u64(1..60))));
-            let (op, origin) = (self.op(key.family.kind()), Origin::new(Stamp::new(Time(self.now), 0), view));
+            let (op, origin) =
+                (self.op(key.family.kind()), Origin { stamp: Stamp::new(Time(self.now), 0), view });
             value.apply(&op, &origin);
             self.keys[index].1.push((self.now, value.clone()));
             match &mut change {
@@ -162,7 +163,7 @@ fn a_change_to_a_large_set_does_not_write_it_again() {
     model.cache.limits = Limits { bytes: 64 << 20, unread_changes: u8::MAX };
     let index = model.keys.iter().position(|(key, _)| key.family.kind() == Kind::Set).unwrap();
     let key = model.keys[index].0.clone();
-    let origin = |time| Origin::new(Stamp::new(Time(time), 0), View::default());
+    let origin = |time| Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
     let mut value = Value::empty(Kind::Set);
     (0..10_000).for_each(|member| value.apply(&Op::Insert(member.to_string().into()), &origin(1)));
     model.cache.expect(&key);

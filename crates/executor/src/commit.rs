@@ -390,7 +390,7 @@ pub fn saved(attempt: Attempt, stamp: Stamp) -> (Settled, Option<Record>) {
     if writes.is_empty() && link.is_none() {
         return (Settled { outcome, token: view, barrier }, None);
     }
-    let origin = Origin::new(stamp, view);
+    let origin = Origin { stamp, view };
     let token = if writes.is_empty() { origin.view.clone() } else { origin.token() };
     (Settled { outcome, token, barrier }, Some(Record { origin, writes }))
 }

@@ -279,7 +279,7 @@ impl GuardQueues {
         let mut view = queue.view.clone();
         view.extend(unsaved.iter().map(|record| record.stamp()));
         let stamp = unsaved.last().map_or(Stamp::FIRST_PROVISIONAL, |last| last.stamp().next());
-        let record = Record { origin: Origin::new(stamp, view), writes: attempt.writes.clone() };
+        let record = Record { origin: Origin { stamp, view }, writes: attempt.writes.clone() };
         queue.links.push_back(Unsaved { job: id, run, bytes: record.weight(), record: Arc::new(record) });
     }
 

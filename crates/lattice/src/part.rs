@@ -120,12 +120,11 @@ impl<'a> Iterator for Items<'a> {
 impl ExactSizeIterator for Items<'_> {}
 
 impl Value {
-    /// The answer to a selector that this value [answers](Value::answers), whatever its date. Lists are laid out in `buffer`.
+    /// The answer to a selector that this value [answers](Value::answers). Lists are laid out in `buffer`.
     pub fn part<'a>(&'a self, selector: &Selector, buffer: &'a mut String) -> Part<'a> {
         debug_assert!(self.answers(selector));
         let size = |size: Option<u64>| size.map_or(Part::Absent, |size| Part::Number(size as f64));
         match (self, selector) {
-            (Value::Dated(dated), _) => dated.0.part(selector, buffer),
             (Value::Register(json), _) => json.as_deref().map_or(Part::Absent, Part::Json),
             (Value::Counter(count), _) => Part::Number(count.to_number()),
             (Value::Max(number), _) => number.map_or(Part::Absent, Part::Number),

@@ -447,7 +447,7 @@ impl Host for TrialHost<'_> {
             }
             let key = hash((family, id));
             if self.fresh.len() < MAX_FRESH_KEYS || self.fresh.contains_key(&key) {
-                let origin = Origin::new(Stamp::UNSAVED, View::default());
+                let origin = Origin { stamp: Stamp::UNSAVED, view: View::default() };
                 self.fresh.entry(key).or_insert_with(|| empty(family)).apply(&op, &origin);
             }
             if !removes {

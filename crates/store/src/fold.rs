@@ -103,7 +103,7 @@ pub fn fold(rows: Rows, backlogs: &[Backlog], horizon: Time, sink: &mut Sink) ->
         folder.fold_place(place, &mut touches, sink).map_err(|fault| fault.at(place))?;
     }
     let Folder { due, visits, .. } = folder;
-    let origin = Origin::new(UNSTAMPED, View::default());
+    let origin = Origin { stamp: UNSTAMPED, view: View::default() };
     Ok((!visits.is_empty()).then(|| Contested { due, record: Arc::new(Record { origin, writes: visits }) }))
 }
 

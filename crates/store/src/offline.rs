@@ -256,7 +256,7 @@ mod tests {
     fn counted(deletion: Write) -> Value {
         let family = Family::new("test", "count", Kind::Counter);
         let record = |time, ledger, write| {
-            let origin = Origin::new(Stamp::new(Time(time), ledger), View::default());
+            let origin = Origin { stamp: Stamp::new(Time(time), ledger), view: View::default() };
             Arc::new(Record { origin, writes: vec![write] })
         };
         let add = Write { family, op: Op::Add(Count(1)), ids: ["id".into()].into() };

@@ -34,7 +34,7 @@ fn absorb(held: &mut Option<Value>, value: Value) {
 }
 
 fn origin(time: u64, seen: u64) -> Origin {
-    Origin::new(Stamp::new(Time(time), 0), View::at(Time(seen)))
+    Origin { stamp: Stamp::new(Time(time), 0), view: View::at(Time(seen)) }
 }
 
 impl Rig {
@@ -127,7 +127,8 @@ impl Rig {
     }
 
     fn plainly(&self, mark: u32, selector: &Selector) -> String {
-        let (mut value, unsaved) = (self.stored.clone(), Origin::new(Stamp::UNSAVED, self.view.clone()));
+        let (mut value, unsaved) =
+            (self.stored.clone(), Origin { stamp: Stamp::UNSAVED, view: self.view.clone() });
         for record in &self.records {
             record.writes.iter().for_each(|write| value.apply(&write.op, &record.origin));
         }

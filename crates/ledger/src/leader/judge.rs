@@ -186,7 +186,7 @@ impl PendingBatch {
         let Attempt { claim, guard, view, writes, outcome, barrier, .. } = attempt;
         self.claims.insert(claim.key, self.entries.len());
         self.guards.extend(guard.filter(|_| !writes.is_empty()).map(|guard| (guard, self.entries.len())));
-        let record = Arc::new(Record { origin: Origin::new(stamp, view), writes });
+        let record = Arc::new(Record { origin: Origin { stamp, view }, writes });
         let entry = Entry { record, claim, guard, outcome, barrier };
         self.bytes += entry.weight();
         self.entries.push(Arc::new(entry));

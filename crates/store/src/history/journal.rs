@@ -69,7 +69,7 @@ impl SharedIfLong {
     /// As much of a record's origin as its writes need. Only sets and versions ask what a writer had seen.
     fn of(Record { origin, writes }: &Record) -> SharedIfLong {
         if !writes.iter().any(|write| matches!(write.family.kind(), Kind::Set | Kind::Versions)) {
-            SharedIfLong::Short(Origin::new(origin.stamp, View::default()))
+            SharedIfLong::Short(Origin { stamp: origin.stamp, view: View::default() })
         } else if origin.view.references().len() <= MAX_SHORT_REFERENCES {
             SharedIfLong::Short(origin.clone())
         } else {
@@ -332,7 +332,7 @@ mod tests {
             all.extend(
                 writes.iter().flat_map(|it| it.ids.iter().map(|id| (time, id.clone(), it.op.weight()))),
             );
-            let origin = Origin::new(Stamp::new(Time(time), 0), View::default());
+            let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
             let (record, before) = (Arc::new(Record { origin, writes }), journal.total);
             journal.extend([&record]);
             let size = journal.size_from(journal.first_after(Time(time - 1)));

@@ -45,7 +45,7 @@ pub fn counts(write: &Write) -> bool {
         Op::Raise(_) => Kind::Max,
         Op::Insert(_) | Op::Remove(_) | Op::RemoveSeen(..) => Kind::Set,
         Op::AssignField(..) => Kind::Map,
-        Op::Clear | Op::Expire(_) => write.family.kind(),
+        Op::Clear => write.family.kind(),
         // The write of a bulk record has no ids.
         Op::Append { .. }
         | Op::Import(_)

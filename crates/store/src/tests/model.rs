@@ -75,7 +75,7 @@ impl Model {
             view.raise(self.random.pick(recent).time());
             view.include(self.random.pick(recent));
         }
-        let origin = Origin::new(Stamp::new(time, 0), view);
+        let origin = Origin { stamp: Stamp::new(time, 0), view };
         let mut writes = Vec::new();
         for _ in 0..self.random.within(1..6) {
             let kind = self.random.pick(&Kind::ALL);

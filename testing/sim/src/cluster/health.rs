@@ -215,7 +215,6 @@ fn everything(family: Family) -> Selector {
 fn as_read(value: &Value) -> serde_json::Value {
     let parse = |json: &str| serde_json::from_str(json).unwrap_or(json!("not JSON"));
     match value {
-        Value::Dated(_) => as_read(value.contents()),
         Value::Register(held) => json!(held.as_deref().map(parse)),
         Value::Versions(versions) => versions.values().map(|json| parse(json)).collect(),
         Value::Counter(count) => json!(count.to_number() as i64),
