@@ -15,6 +15,7 @@ Begin with the first two.
 | [erasing-and-sending](erasing-and-sending.md) | Clears, expiry, requests to the outside and migrations |
 | [jobs](jobs.md) | Jobs that count once by receipts alone, and who starts them |
 | [http-routes](http-routes.md) | Routes as ordinary functions, and an origin for each app |
+| [unfinished](unfinished/README.md) | Six replacements that are not merged, and what each lacks |
 | [live-queries](live-queries.md) | Calls that wait for a change, and who wakes them |
 
 | Storage | |

@@ -1,0 +1,13 @@
+# Replacements that are not finished
+
+Each patch replaces a mechanism behind some [known issues](../../docs/known-issues.md). None is part of the product, and none has had an
+independent test. A patch's first line names the commit that it applies to: apply it there with `zcat FILE | git apply`, and rebase. Delete it once its work is merged.
+
+| Patch | What it does | Where it stands |
+|---|---|---|
+| [fixed-top-level](fixed-top-level.patch.gz) | Refuses a call that changes the top level, and deletes the trials | The suite and the survey of packages have not been run on it |
+| [one-clock](one-clock.patch.gz) | Makes `ctx.now()`, jobs and timers go by cluster time | Its last whole run failed 9 tests of 2,372. It conflicts with serving-guests in `control` |
+| [expiry-in-the-value](expiry-in-the-value.patch.gz) | Judges a key's date as it is read | It builds on 799cf6be, which was taken back. It lacks the attempt's time and fence, the migration, imports and exports, and the old mechanism's deletion |
+| [disks-without-guessing](disks-without-guessing.patch.gz) | Has a ledger wait when it cannot be sure of its disks | Only begun, and tests fail |
+| [unseen-pauses](unseen-pauses.patch.gz) | Confirms a lease by other machines' clocks | Three of the gateway's tests fail |
+| [serving-guests](serving-guests.patch.gz) | Lets serving nodes join and leave with no change of the map | Its last whole run failed 13 tests of 2,379, and one seed of 100 |
