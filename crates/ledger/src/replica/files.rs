@@ -567,7 +567,11 @@ impl Files {
     /// Empties the files that were marked at least `delay` from the date `now`, which may have jumped either way.
     pub fn empty_copied(&mut self, now: Time, delay: Duration) -> io::Result<()> {
         if std::mem::replace(&mut self.time, now) == Time::ZERO {
-            // Earlier releases left some without marks.
+            // A mark from before the date was known would have its file emptied at once.
+            for (name, _) in self.copied.clone().into_iter().filter(|&(_, since)| since == Time::ZERO) {
+                self.remove_mark(name);
+            }
+            // Earlier releases, too, left some without marks.
             let names = self.set_aside.keys().filter_map(|file| Name::parse(file.strip_suffix(SET_ASIDE)?));
             let unmarked = Vec::from_iter(names.filter(|name| !self.copied.contains_key(name)));
             unmarked.into_iter().for_each(|name| self.add_mark(name));
