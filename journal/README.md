@@ -25,6 +25,7 @@ Begin with the first two.
 | [moves-without-a-seal](moves-without-a-seal.md) | Moving a ledger while the registry is down |
 | [taking-a-seal-back](taking-a-seal-back.md) | Going on after a false suspicion, without the registry |
 | [restarting-without-an-operator](restarting-without-an-operator.md) | Going on from two members, and the stalls that a helpful operator hid |
+| [one-clock](one-clock.md) | `ctx.now()` as cluster time, and what may move it |
 | [wrong-clocks](wrong-clocks.md) | Three kinds of time, and knowing an old key when the date cannot be trusted |
 | [failover-times](failover-times.md) | etcd's elections, cut-off leaders and disks that lag |
 | [a-late-member](a-late-member.md) | One timeout for frozen members and slow disks, and the write that waited 2.7 s |

@@ -14,7 +14,7 @@ use hence_causal::Time;
 use crate::format::{Commit, Jump, MAX_ERROR, Point, SavedMap, Window};
 use crate::{Backup, Error, Result};
 
-/// A new leader begins ahead of the last by about this much at most. That wears off by a sixteenth of the time that passes.
+/// A new leader begins ahead of the last by about this much at most. That wears off by half of the time that passes.
 const FAILOVER_LEAD: Duration = Duration::from_secs(1);
 
 impl Backup {
@@ -108,7 +108,7 @@ fn interpolate(start: Point, end: Point, date_ms: u64, is_even: bool) -> Option<
     let until = Duration::from_millis(end.date_ms.checked_sub(date_ms)?);
     let (forward, backward) = (start.time + since, end.time - until);
     let (early, late) = (forward.min(backward), forward.max(backward));
-    let worn_off = if is_even { Duration::ZERO } else { FAILOVER_LEAD.min(until / 16) };
+    let worn_off = if is_even { Duration::ZERO } else { FAILOVER_LEAD.min(until / 2) };
     // An early cut would leave out writes that were acknowledged by the date.
     (late.since(early).min(since + until) <= MAX_ERROR).then_some(late.max(backward + worn_off).min(end.time))
 }
@@ -138,9 +138,9 @@ mod tests {
     }
 
     #[test]
-    fn a_cut_allows_for_a_new_leaders_lead_that_has_partly_worn_off() {
+    fn a_cut_allows_for_a_new_leaders_lead_that_has_worn_off() {
         // At 200 a leader began 400 ahead.
-        assert_eq!(cut_if(false, 1_350, 1_000, 200), Some(600));
+        assert_eq!(cut_if(false, 1_000, 1_000, 200), Some(600));
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 /// Microseconds of cluster time, which never goes back, or of a wall clock's date. The two are close
-/// unless wall clocks have jumped or the cluster has been down, so nothing may rest on that.
+/// unless wall clocks have jumped, so nothing may rest on that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Time(pub u64);
 

@@ -34,6 +34,7 @@ use crate::map_sender::MapSender;
 use crate::news::News;
 use crate::placement;
 use crate::starts::History;
+use crate::timekeeper::Timekeeper;
 
 /// Work that grows with the cluster is done this often, not in every turn.
 const CHORES: Duration = Duration::from_millis(100);
@@ -55,7 +56,9 @@ pub struct ControllerState {
     pub liveness: Liveness,
     gateways: Outliers<NodeId>,
     pub pulse: Pulse,
-    pulse_taken: Moment,
+    pub timekeeper: Timekeeper,
+    /// Whether it heard too few other controllers at its last chores.
+    is_cut_off: bool,
     /// Rule 542. A ledger whose disks end before this has lost writes.
     pub saved: LastSaved,
     /// Until then the pulse may rest on heartbeats that lay in its sockets during a pause.
@@ -99,7 +102,8 @@ impl ControllerState {
             liveness: Liveness::new(&map, io.now()),
             gateways: Outliers::default(),
             pulse: Pulse::default(),
-            pulse_taken: io.now(),
+            timekeeper: Timekeeper::default(),
+            is_cut_off: false,
             saved: LastSaved::default(),
             doubts_until: io.now(),
             follower: Follower::new(None, Vec::new()),
@@ -224,10 +228,7 @@ impl ControllerState {
             pulse.saved = self.saved.clone();
         }
         pulse.is_slow = role == Role::Gateway && self.gateways.is_slow(node, now);
-        pulse.date_bounds = pulse.date_bounds.map(|bounds| bounds.aged(now.since(self.pulse_taken)));
-        if pulse.wall > Time::ZERO {
-            pulse.wall = pulse.wall + now.since(self.pulse_taken);
-        }
+        (pulse.date, pulse.date_bounds) = (self.date(now), self.timekeeper.walls(now));
         // A store drops its stray rows on this word, so the ledgers beside it must first have looked for a fork.
         let is_unchecked = self.map.address(node, Role::Ledger).is_some()
             && self.liveness.map_version(node, Role::Ledger) == 0;
@@ -322,6 +323,11 @@ impl ControllerState {
         self.chores_due = now;
     }
 
+    /// Zero if it is not known. A controller that is cut off may have missed an operator's word.
+    fn date(&self, now: Moment) -> Time {
+        self.timekeeper.date(now).filter(|_| !self.is_cut_off).unwrap_or_default()
+    }
+
     fn has_been_paused(&self, now: Moment) -> bool {
         now > self.chores_due + PAUSE
     }
@@ -329,17 +335,18 @@ impl ControllerState {
     fn chores(&mut self, io: &mut dyn Io) {
         let (now, map) = (io.now(), &self.map);
         self.pulse.down = self.liveness.down(map, now);
-        // One that is cut off knows only what the wall clocks said before, and they may have been set since.
         let is_cut_off = self.controllers_up(now).count() < self.majority();
-        self.pulse.wall =
-            if is_cut_off { Time::ZERO } else { self.liveness.wall(map, self.pulse.closed, now) };
-        self.pulse.jump = self.liveness.jump(self.pulse.wall, self.pulse.closed, now);
-        self.pulse.date_bounds = self.liveness.date_bounds(map, now);
+        self.is_cut_off = is_cut_off;
+        let is_new = map.ledgers.iter().all(|epoch| epoch.members.is_empty());
+        if is_new || self.timekeeper.is_due(now) {
+            // One that is cut off may hear only the few machines whose clocks are wrong.
+            let clocks = if is_cut_off { Default::default() } else { self.liveness.clocks(map, now) };
+            self.timekeeper.read(clocks, is_new, io);
+        }
         self.pulse.guards_passed = self
             .guard_changes
             .passed(map, &self.liveness, self.leases.frontier(), now)
             .filter(|_| !self.has_forked);
-        self.pulse_taken = now;
         self.history.forget_silent_witnesses(now);
         self.has_forked = (self.liveness.hears_of_a_fork(now) || self.history.has_witnesses())
             && hence_causal::rules::holds(72);
@@ -406,7 +413,7 @@ impl ControllerState {
                 hence_jobs::timer::note_deploy(
                     before,
                     app,
-                    self.liveness.wall(&self.map, self.pulse.closed, now),
+                    self.timekeeper.date(now).map_or(Time::ZERO, |date| date.max(self.pulse.closed)),
                 );
             }
         }
@@ -493,7 +500,8 @@ impl ControllerState {
 
     /// Answers a writer of the backup, which takes the word of most controllers that it has the latest apps.
     pub fn hear_writer(&mut self, from: Peer, report: WriterReport, io: &mut dyn Io) {
-        let news = self.backups.hear(report, &self.map, self.leases.frontier(), self.pulse.wall, io.now());
+        let news =
+            self.backups.hear(report, &self.map, self.leases.frontier(), self.date(io.now()), io.now());
         if self.leases.term().is_some() && !self.has_forked {
             io.send(from, Archive::News(news).into());
         }
@@ -501,6 +509,7 @@ impl ControllerState {
 
     pub fn status(&self, now: Moment) -> Status {
         Status {
+            date: self.timekeeper.date(now),
             map: self.map.clone(),
             roles: self.liveness.status(&self.map, now),
             executors: self.fleet.executors(now),
@@ -554,12 +563,7 @@ impl ControllerState {
             ("frontier_lag_seconds".into(), lag.as_secs_f64()),
             ("slowest_ledger".into(), f64::from(self.follower.slowest().unwrap_or_default())),
         ];
-        let cluster_time = (frontier > Time::ZERO).then(|| frontier + lag);
-        self.liveness.clocks(&self.map, self.pulse.closed, now).report(
-            cluster_time,
-            self.leads(now),
-            &mut report,
-        );
+        self.timekeeper.report(self.pulse.closed, self.leads(now), now, &mut report);
         report
     }
 }

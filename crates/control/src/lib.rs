@@ -33,6 +33,7 @@ mod news;
 mod placement;
 mod rounds;
 mod starts;
+mod timekeeper;
 
 pub use admission::outlasts_an_old_disk;
 pub use agent::{Agent, AgentConfig, Equip, Launch, Launched, Launcher, Processes, Processors};

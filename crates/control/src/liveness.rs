@@ -5,23 +5,19 @@ use std::time::Duration;
 
 use hence_causal::Time;
 use hence_wire::cadence::HEARTBEAT;
+use hence_wire::clock::Proof;
 use hence_wire::map::{Map, NodeId, Role};
 use hence_wire::message::admin::RoleStatus;
-use hence_wire::message::control::{DateBounds, Detail, Heartbeat, Jump};
+use hence_wire::message::control::{Detail, Heartbeat};
 use hence_wire::{Moment, Peer};
 
-use crate::clocks::{self, Clocks, JumpWatch, Reading};
+use crate::clocks::{Clocks, Reading};
 use crate::placement::{StoreReport, Stores};
 
 /// A role that has missed this many heartbeats is down.
 pub const MISSED: u32 = 4;
-/// How long a new controller waits for most wall clocks to agree, if it has not heard them all. The
-/// machines that it has not heard by then have no vote until it does: they may be switched off.
-const WAIT_FOR_CLOCKS: Duration = Duration::from_secs(10);
-/// How long it waits if all that it has heard agree. No gateway serves until then.
-const SHORT_WAIT_FOR_CLOCKS: Duration = Duration::from_secs(3);
-/// How long it waits if it has heard most, and they disagree. That leaves time to serve within 10 s of a restart.
-const WAIT_FOR_LAST_CLOCKS: Duration = Duration::from_secs(8);
+/// The machines that a new controller has not heard by then have no vote on the date until it does: they may be switched off.
+const WAIT_FOR_CLOCKS: Duration = Duration::from_secs(8);
 
 /// One role of one node, as last heard from.
 pub struct NodeRole {
@@ -36,12 +32,12 @@ pub struct NodeRole {
 }
 
 impl NodeRole {
-    /// What its wall clock shows now, if the age of its heartbeat is known.
-    fn wall_clock(&self, now: Moment) -> Option<DateBounds> {
-        let Heartbeat { wall, sent_after, .. } = self.heartbeat;
+    /// What its clocks showed, if the age of its heartbeat is known.
+    fn clocks(&self, node: &str, now: Moment) -> Option<Reading> {
+        let Heartbeat { wall, proof, sent_after, .. } = self.heartbeat;
         // A later moment is from a node that has not heard this controller since it restarted.
         let age = (sent_after <= self.heard).then(|| now.since(sent_after))?;
-        Some(DateBounds { low: wall + now.since(self.heard), high: wall + age, age })
+        Some(Reading { node: node.into(), wall, proof, least_age: now.since(self.heard), age })
     }
 }
 
@@ -50,7 +46,6 @@ pub struct Liveness {
     /// When this controller started or woke from a pause. It cannot tell who was silent before.
     listening_since: Moment,
     periods: Periods,
-    jump_watch: JumpWatch,
     /// Since when each of these nodes' agents has been heard without its cache server.
     cacheless: BTreeMap<NodeId, Moment>,
 }
@@ -79,7 +74,6 @@ impl Liveness {
             node_roles: BTreeMap::new(),
             listening_since: now,
             periods: Periods::of(map),
-            jump_watch: JumpWatch::default(),
             cacheless: BTreeMap::new(),
         }
     }
@@ -234,63 +228,27 @@ impl Liveness {
         down.map(|(&id, _)| id).collect()
     }
 
-    /// The median of the wall clocks, or zero while it may be that of a few wrong ones.
-    pub fn wall(&self, map: &Map, closed: Time, now: Moment) -> Time {
-        let clocks = self.clocks(map, closed, now);
-        let median = if clocks.is_settled() { clocks.median() } else { Time::ZERO };
-        let will_do = |wait| median == Time::ZERO && now.since(self.listening_since) >= wait;
-        let likeliest = || clocks.likeliest().filter(|_| will_do(WAIT_FOR_LAST_CLOCKS));
-        clocks.unanimous().filter(|_| will_do(SHORT_WAIT_FOR_CLOCKS)).or_else(likeliest).unwrap_or(median)
-    }
-
-    /// Takes the `date` that this controller now gives, and returns the first jump that it or any role has lately known of.
-    pub fn jump(&mut self, date: Time, closed: Time, now: Moment) -> Option<Jump> {
-        let first = |own: Option<(Jump, Moment)>| {
-            let told = self.node_roles.values().filter_map(|it| Some((it.heartbeat.jump?, it.heard)));
-            let recent = told.chain(own).filter(|&(_, heard)| now.since(heard) <= WAIT_FOR_CLOCKS);
-            recent
-                .map(|(jump, heard)| Jump { from: jump.from + now.since(heard), ..jump })
-                .min_by_key(|jump| jump.at)
-        };
-        self.jump_watch.note(date, closed, first(self.jump_watch.seen).is_some(), now);
-        first(self.jump_watch.seen)
-    }
-
     fn has_a_vote(&self, node: NodeId, role: Role, now: Moment) -> bool {
         now.since(self.listening_since) < WAIT_FOR_CLOCKS || self.node_roles.contains_key(&(role, node))
     }
 
-    /// Where the median lies, going only by heartbeats that are known to have been sent lately.
-    pub fn date_bounds(&self, map: &Map, now: Moment) -> Option<DateBounds> {
+    /// The clocks of the machines that keep the date, going only by heartbeats that are known to have been sent lately.
+    pub fn clocks(&self, map: &Map, now: Moment) -> Clocks {
         let mut machines = BTreeMap::new();
         for (&id, node) in &map.nodes {
-            for &role in node.roles.keys().filter(|&&role| self.has_a_vote(id, role, now)) {
-                let newest: &mut Option<DateBounds> = machines.entry((node.ip(), &node.zone)).or_default();
-                let reading =
-                    self.node_roles.get(&(role, id)).and_then(|node_role| node_role.wall_clock(now));
-                let recent = reading.filter(|reading| reading.age <= self.silence(role));
-                *newest = newest.iter().copied().chain(recent).min_by_key(|reading| reading.age);
-            }
-        }
-        clocks::median_bounds(machines.len(), machines.into_values().flatten().collect())
-    }
-
-    /// Each machine's wall clock, by the newest heartbeat of any node on it.
-    pub fn clocks<'a>(&self, map: &'a Map, closed: Time, now: Moment) -> Clocks<'a> {
-        let mut machines = BTreeMap::new();
-        for (&id, node) in &map.nodes {
-            for &role in node.roles.keys().filter(|&&role| self.has_a_vote(id, role, now)) {
-                let unheard = Reading { node: &node.name, date: Time::ZERO, is_fresh: false };
-                let (heard, reading) =
-                    machines.entry((node.ip(), &node.zone)).or_insert((Moment(0), unheard));
-                if let Some(node_role) = self.node_roles.get(&(role, id)).filter(|it| it.heard >= *heard) {
-                    *heard = node_role.heard;
-                    reading.date = node_role.heartbeat.wall + now.since(node_role.heard);
-                    reading.is_fresh = now.since(node_role.heard) <= self.silence(role);
+            for &role in node.roles.keys().filter(|&&it| it.keeps_the_date() && self.has_a_vote(id, it, now))
+            {
+                let first: &mut Option<Reading> = machines.entry((node.ip(), &node.zone)).or_default();
+                // A node that is new to a machine knows less than one that has counted there.
+                if first.as_ref().is_none_or(|it| !matches!(it.proof, Proof::Counted(_))) {
+                    let reading = self.node_roles.get(&(role, id)).and_then(|it| it.clocks(&node.name, now));
+                    let knows_more = |it: &Reading| first.is_none() || it.proof != Proof::Vouched;
+                    *first =
+                        reading.filter(|it| it.age <= self.silence(role) && knows_more(it)).or(first.take());
                 }
             }
         }
-        Clocks::new(machines.into_values().map(|(_, reading)| reading).collect(), closed)
+        Clocks { machines: machines.len(), readings: machines.into_values().flatten().collect() }
     }
 
     pub fn stores(&self, map: &Map, now: Moment) -> Stores<'_> {

@@ -44,11 +44,8 @@ pub struct Context<'a> {
     pub node: NodeId,
     /// The store has shown every change up to this time.
     pub frontier: Time,
-    pub date_jumped: Option<Time>,
     /// In milliseconds since 1970.
     pub date: u64,
-    /// See [`Now::proven`].
-    pub date_proven: u64,
     /// The stores that cannot be relied on to start all their jobs.
     pub down: &'a [NodeId],
     pub gateways: &'a mut Gateways<Started>,
@@ -57,7 +54,7 @@ pub struct Context<'a> {
 
 impl Context<'_> {
     fn now(&self, reading: &Reading) -> Now {
-        Now { date: self.date, time: reading.snapshot, jumped: self.date_jumped, proven: self.date_proven }
+        Now { date: self.date, time: reading.snapshot, jumped: None, proven: 0 }
     }
 }
 

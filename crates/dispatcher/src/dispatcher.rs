@@ -9,7 +9,6 @@ use hence_follow::{Tail, Tailed, Uplink};
 use hence_lattice::spans::Spans;
 use hence_lattice::{Family, Place, Text};
 use hence_wire::map::{Map, NodeId};
-use hence_wire::message::control::Jump;
 use hence_wire::message::dispatch::{Dispatch, NotSaved, Taken};
 use hence_wire::message::read::Read;
 use hence_wire::{Io, Machine, Message, Moment, Peer, Table};
@@ -20,19 +19,6 @@ use crate::layout::Layout;
 
 /// A store that is further behind than this would mostly show jobs that are done. It leaves them to the other replicas.
 const MAX_LAG: Duration = Duration::from_secs(1);
-
-/// What this machine's wall clock once showed.
-#[derive(Clone, Copy)]
-pub struct ClockMark {
-    pub date: Time,
-    pub moment: Moment,
-}
-
-impl ClockMark {
-    pub fn date_at(self, now: Moment) -> Time {
-        self.date + now.since(self.moment)
-    }
-}
 
 /// Runs a store, on that store's own thread and port, and starts the jobs that it holds.
 pub struct Dispatcher<S> {
@@ -47,29 +33,17 @@ pub struct Dispatcher<S> {
     frontier: Time,
     /// `None` until an app needs it.
     layout: Option<Arc<Layout>>,
-    /// It is dropped if it is ever ahead of cluster time, as it may then be of a fast clock.
-    mark: Option<ClockMark>,
 }
 
 /// `None` until the controllers have been heard.
 fn context<'a>(
     uplink: &'a Uplink,
-    (frontier, mark): (Time, Option<ClockMark>),
+    frontier: Time,
     gateways: &'a mut Gateways<Started>,
     io: &'a mut dyn Io,
 ) -> Option<Context<'a>> {
-    let (map, date) = (uplink.map()?, uplink.date(io.now())?.as_millis());
-    Some(Context {
-        map,
-        node: uplink.node(),
-        frontier,
-        date,
-        date_proven: mark.map_or(0, |it| it.date_at(io.now()).as_millis()),
-        date_jumped: uplink.date_jumped(),
-        down: &uplink.pulse().lacking,
-        gateways,
-        io,
-    })
+    let (map, date) = (uplink.map()?, uplink.time(io.now())?.max(frontier).as_millis());
+    Some(Context { map, node: uplink.node(), frontier, date, down: &uplink.pulse().lacking, gateways, io })
 }
 
 /// The replicas that start the jobs of a place before this node does. `None` if it is no replica.
@@ -93,12 +67,7 @@ impl<S: Tailed> Dispatcher<S> {
             whole: Spans::default(),
             frontier: Time::ZERO,
             layout: None,
-            mark: None,
         }
-    }
-
-    pub fn with_clock_mark(self, mark: Option<ClockMark>) -> Dispatcher<S> {
-        Dispatcher { mark, ..self }
     }
 
     /// Brings the agendas up to the store's map and frontier. `None` if the store has neither.
@@ -132,7 +101,6 @@ impl<S: Tailed> Dispatcher<S> {
             }
         }
         self.frontier = frontier;
-        self.mark.take_if(|mark| frontier > Time::ZERO && mark.date > frontier + Jump::LEAST);
         Some(())
     }
 
@@ -163,7 +131,7 @@ impl<S: Tailed> Dispatcher<S> {
 
     /// Hands the end of a step to its app. There is no result if the gateway was lost.
     fn end(&mut self, started: Started, result: Option<Result<Taken, NotSaved>>, io: &mut dyn Io) {
-        let cx = context(self.store.uplink(), (self.frontier, self.mark), &mut self.gateways, io);
+        let cx = context(self.store.uplink(), self.frontier, &mut self.gateways, io);
         if let Some((app, mut cx)) = self.apps.get_mut(&started.app).zip(cx) {
             app.ended(started, result, &mut cx);
         }
@@ -181,8 +149,7 @@ impl<S: Tailed> Dispatcher<S> {
         }
         let (now, uplink) = (io.now(), self.store.uplink());
         let is_current = is_following && uplink.closed().since(self.frontier) < MAX_LAG;
-        let Some(mut cx) =
-            context(uplink, (self.frontier, self.mark), &mut self.gateways, io).filter(|_| is_current)
+        let Some(mut cx) = context(uplink, self.frontier, &mut self.gateways, io).filter(|_| is_current)
         else {
             return now + SWEEP_EVERY;
         };
@@ -203,7 +170,7 @@ impl<S: Machine + Tailed> Machine for Dispatcher<S> {
             (Peer::At(gateway), Message::Dispatch(Dispatch::Pong)) => self.gateways.pong(gateway, io.now()),
             (_, Message::Read(Read::Got { id, results, .. })) => {
                 let Some(app) = self.apps.values_mut().find(|app| app.awaits(id)) else { return };
-                match context(self.store.uplink(), (self.frontier, self.mark), &mut self.gateways, io) {
+                match context(self.store.uplink(), self.frontier, &mut self.gateways, io) {
                     Some(mut cx) => app.got(&results, &mut cx),
                     None => app.abandon_read(),
                 }

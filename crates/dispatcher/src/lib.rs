@@ -25,4 +25,4 @@ mod standby;
 mod unripe;
 mod window;
 
-pub use dispatcher::{ClockMark, Dispatcher};
+pub use dispatcher::Dispatcher;

@@ -142,12 +142,7 @@ impl Job {
     }
 
     pub(crate) fn now(&self) -> Now {
-        Now {
-            date: self.scope.now.as_millis(),
-            time: self.scope.view.snapshot(),
-            jumped: self.date_jumped,
-            proven: 0,
-        }
+        Now { date: self.scope.now.as_millis(), time: self.scope.view.snapshot(), jumped: None, proven: 0 }
     }
 
     /// The least that its `ctx.now()` may be.

@@ -93,7 +93,7 @@ impl Executor {
             self.after_dates(id, next, io);
             return Ok(());
         }
-        admission::start(id, manifest, now, &runner.remote, work, io)
+        admission::start(id, manifest, now, &runner.remote, work)
     }
 
     /// Starts the requests whose turns have come.

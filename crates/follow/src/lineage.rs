@@ -17,15 +17,24 @@ pub struct Lineage {
     start: StartId,
     /// A later one, and the closed time when that was first seen.
     unproven: Option<(StartId, Time)>,
+    /// The highest closed time in any pulse.
+    closed: Time,
 }
 
 impl Lineage {
     pub fn new(starts: &Starts) -> Lineage {
-        Lineage { start: starts.latest(), unproven: None }
+        Lineage { start: starts.latest(), unproven: None, closed: Time::ZERO }
     }
 
     /// Takes a pulse, beside the `starts` of this role's map. One that has overtaken the next map may be of another history.
     pub fn hear(&mut self, pulse: &Pulse, starts: &Starts) {
+        // Time leaps when the ledgers take up a downtime, which is no sign that they have run on.
+        if let Some((_, then)) =
+            self.unproven.as_mut().filter(|_| pulse.closed > self.closed + RUNNING_ON / 2)
+        {
+            *then = pulse.closed.max(*then);
+        }
+        self.closed = self.closed.max(pulse.closed);
         let has_run_on =
             |then: Time| pulse.history == starts.latest_from_disks() && pulse.closed > then + RUNNING_ON;
         // Only the controllers had restarted then.
@@ -52,14 +61,18 @@ mod tests {
 
     #[test]
     fn only_a_start_that_the_ledgers_did_not_run_through_breaks_it() {
-        for (ran_on_for, history, is_broken) in [(1, 0, true), (60, 0, false), (60, 2, true)] {
+        for (leap, ran_on_for, history, is_broken) in
+            [(0, 1, 0, true), (0, 60, 0, false), (0, 60, 2, true), (59, 60, 0, true)]
+        {
             let mut starts = Starts::default();
             starts.push(1);
             let mut lineage = Lineage::new(&starts);
             starts.push(2);
             assert!(!lineage.is_broken_by(&starts, Time(5)));
             let last = Time(5) + Duration::from_secs(ran_on_for);
-            lineage.hear(&Pulse { closed: last, history, ..Pulse::default() }, &starts);
+            for closed in (leap..=ran_on_for).map(|it| Time(5) + Duration::from_secs(it)) {
+                lineage.hear(&Pulse { closed, history, ..Pulse::default() }, &starts);
+            }
             starts.note_end(LedgerEnd { ledger: 0, epoch: 1, last, reserved: last }, 1);
             assert_eq!(lineage.is_broken_by(&starts, last), is_broken);
         }

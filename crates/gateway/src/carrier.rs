@@ -30,7 +30,7 @@ impl Carrier {
             io.send(from, Control::Map(map.clone()).into());
         }
         // Its dates rest on this role's own round trips.
-        let pulse = Pulse { wall: Time::ZERO, date_bounds: None, ..uplink.pulse().clone() };
+        let pulse = Pulse { date: Time::ZERO, date_bounds: None, ..uplink.pulse().clone() };
         io.send(from, Control::Pulse(pulse).into());
         uplink.tell_all(Control::Carried(heartbeat).into(), false, io);
     }

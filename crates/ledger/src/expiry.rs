@@ -22,13 +22,13 @@
 use std::time::Duration;
 
 use hence_causal::{Time, rules};
+use hence_wire::clock::MAX_STEP;
 use hence_wire::loss::Loss;
 use hence_wire::message::append::{Issued, Verdict};
 use hence_wire::message::invoke::UNNOTICED_WAIT;
 use hence_wire::message::replicate::{Horizon, Part, Stretch};
 use hence_wire::{Dates, Moment, Table};
 
-use crate::clock::MAX_DATE_ERROR;
 use crate::context::Context;
 use crate::replica::Replica;
 
@@ -156,8 +156,9 @@ impl MisdatedKeys {
 pub fn advance(horizon: &mut Horizon, replica: &Replica, cx: &Context) {
     let life = cx.map.settings.receipt_life;
     let today = cx.date();
-    // Cluster time, by which delays are judged, may run a sixteenth slow.
-    let grace = (max_delay(cx) + UNNOTICED_WAIT) * 16 / 15;
+    // Cluster time, by which delays are judged, runs slow while it is ahead of the date: see `ClusterClock`.
+    let delay = max_delay(cx) + UNNOTICED_WAIT;
+    let grace = (2 * delay).min(delay * 16 / 15 + MAX_STEP);
     for table in replica.receipts.after(horizon.forgotten) {
         let (through, dates) = (table.summary.stretch.through, &table.summary.dates);
         let life = if table.may_hold_undated { life + grace } else { life };
@@ -184,5 +185,5 @@ pub fn dates_repeat_for(horizon: &Horizon, cx: &Context) -> Option<Duration> {
 /// The dates that new keys may have, if it is now `today`.
 fn current(today: Time, cx: &Context) -> Stretch {
     let half_life = cx.map.settings.receipt_life / 2;
-    Stretch { after: today - half_life, through: today + half_life.max(MAX_DATE_ERROR) }
+    Stretch { after: today - half_life, through: today + half_life.max(MAX_STEP) }
 }

@@ -385,11 +385,11 @@ impl Machine for LedgerNode {
         match message {
             Message::Control(Control::RegistryAnswers) => self.registry_probe.answered = true,
             Message::Control(control) => {
-                let is_dated = matches!(&control, Control::Pulse(pulse) if pulse.wall > Time::ZERO);
+                let is_dated = matches!(&control, Control::Pulse(pulse) if pulse.date > Time::ZERO);
                 let new_map = self.uplink.receive(from, control, io);
-                if let Some(date) = self.uplink.date(io.now()).filter(|_| is_dated) {
-                    let probation = self.uplink.map().map_or(Duration::MAX, |map| map.settings.receipt_life);
-                    self.clock.hear_date(io.now(), date, probation);
+                let now = io.now();
+                if is_dated && let Some((date, walls)) = self.uplink.date(now).zip(self.uplink.walls(now)) {
+                    self.clock.hear_date(now, date, walls);
                 }
                 if new_map {
                     self.open(io)

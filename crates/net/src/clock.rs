@@ -1,7 +1,25 @@
+use std::sync::OnceLock;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use hence_causal::Time;
 use hence_wire::Moment;
+use hence_wire::clock::{Mark, Proof};
+
+/// Carries the cluster's date from one process of a node to the next.
+pub trait DateKeeper: Send + Sync {
+    /// See [`hence_wire::Io::proof_of_date`].
+    fn proof(&self) -> Proof;
+
+    /// See [`hence_wire::Io::keep_date`].
+    fn keep(&self, mark: Mark);
+}
+
+pub(crate) static DATE_KEEPER: OnceLock<Box<dyn DateKeeper>> = OnceLock::new();
+
+/// Sets the keeper for all of this process's roles. Only the first call counts.
+pub fn keep_dates_with(keeper: impl DateKeeper + 'static) {
+    DATE_KEEPER.get_or_init(|| Box::new(keeper));
+}
 
 /// Leases are timed on this clock, so it must go on while the process is stopped or the host sleeps.
 pub fn now() -> Moment {

@@ -43,7 +43,7 @@ mod utilization;
 mod waker;
 
 pub use client::Client;
-pub use clock::{now, wall};
+pub use clock::{DateKeeper, keep_dates_with, now, wall};
 pub use driver::{Driver, Ended, FIRST_HOST_TOKEN, Host, STARTS_AFRESH, Tenant};
 pub use endpoint::Endpoint;
 pub use links::Counters;

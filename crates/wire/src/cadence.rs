@@ -25,6 +25,11 @@ const MIN_RENEWALS_A_LEASE: u32 = 3;
 const MAX_RENEWALS_A_LEASE: u32 = 10;
 
 impl Role {
+    /// Whether its machine's clocks have a vote on the date.
+    pub fn keeps_the_date(self) -> bool {
+        matches!(self, Role::Controller | Role::Ledger | Role::Store)
+    }
+
     /// Whether a fleet may have one on every executor machine. These know nothing of ledgers or ranges.
     pub fn is_numerous(self) -> bool {
         matches!(self, Role::Gateway | Role::Agent | Role::Cache)

@@ -8,6 +8,7 @@ pub mod auth;
 pub mod backup;
 pub mod ballot;
 pub mod cadence;
+pub mod clock;
 mod closing;
 pub mod codec;
 mod dates;

@@ -50,6 +50,14 @@ pub trait Io {
     /// This host's wall clock, which may be wrong by hours and may jump.
     fn wall(&self) -> Time;
 
+    /// What this node knew of the date before this process heard it.
+    fn proof_of_date(&self) -> crate::clock::Proof {
+        crate::clock::Proof::Vouched
+    }
+
+    /// Keeps the date for this node's next process, without waiting for a disk.
+    fn keep_date(&mut self, _date: Time) {}
+
     /// Bits that cannot be guessed from any others. Only a simulation can repeat them.
     fn random(&mut self) -> u64;
 

@@ -341,7 +341,7 @@ impl Simulation {
         if open.is_empty() { Ok(()) } else { Err(format!("requests {open:?} have no answer")) }
     }
 
-    /// Whatever the wall clocks say, every kind of key must work, and `ctx.now()` must follow them.
+    /// Whatever the wall clocks say, every kind of key must work, and `ctx.now()` must have followed no large jump unasked.
     fn takes_writes(&mut self) -> Result<(), String> {
         let began = self.now();
         let probes = self.workload.probe(began, &mut self.cluster.history.borrow_mut());
@@ -386,6 +386,7 @@ impl Simulation {
     fn verify(&mut self, may_have_rotted: bool) -> Result<(), String> {
         let (frontier, map) = (self.audit()?, Arc::new(self.cluster.map()));
         let status = Status {
+            date: None,
             map: map.clone(),
             roles: Vec::new(),
             executors: Vec::new(),
@@ -489,6 +490,9 @@ impl Simulation {
     }
 
     fn pass(&mut self, span: Duration) {
+        if self.nemesis.is_none() {
+            self.cluster.give_missing_date();
+        }
         let end = self.now() + span;
         while self.now() < end {
             self.nemesis.iter_mut().for_each(|nemesis| nemesis.act(&mut self.cluster));

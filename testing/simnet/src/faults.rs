@@ -127,6 +127,11 @@ impl World {
         self.retry_stalled(RETRANSMISSION);
     }
 
+    /// Whether the host has kept a date, and has not lost power since.
+    pub fn counts_the_date(&self, host: Host) -> bool {
+        matches!(self.hosts[host.index()].kept_date, Some((_, Some(_))))
+    }
+
     /// Breaks the open connections between two hosts, whichever dialled.
     pub fn break_connections(&mut self, host: Host, other: Host) {
         let ports = self.hosts[host.index()].ports.iter();
@@ -165,6 +170,9 @@ impl World {
     fn end(&mut self, host: Host, life: Life) {
         let state = &mut self.hosts[host.index()];
         (state.life, state.at_fatal_flush) = (life, None);
+        if let (Life::PoweredOff, Some((_, since))) = (life, &mut state.kept_date) {
+            *since = None;
+        }
         for port in std::mem::take(&mut state.ports) {
             self.machines[port] = None;
             let fresh = Port::new(host, self.ports[port].address);

@@ -3,6 +3,7 @@ use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::time::Duration;
 
+use hence_causal::Time;
 use hence_wire::{Address, Moment, Table};
 
 use crate::Random;
@@ -40,6 +41,8 @@ pub struct HostState {
     pub clock: Clock,
     /// How far ahead its wall clock is, in microseconds.
     pub wall_error: i64,
+    /// The last date that it kept, and the true time at which it did. Nothing counts on from that once it has lost power.
+    pub kept_date: Option<(Time, Option<Duration>)>,
     /// Called at the next `flush`, which is the last thing that the host does.
     pub at_fatal_flush: Option<Box<dyn FnOnce()>>,
 }
@@ -47,7 +50,15 @@ pub struct HostState {
 impl HostState {
     pub fn new(name: String, drift: u64, random: &mut Random) -> HostState {
         let clock = Clock { started: 0, origin: 0, rate: MILLION - drift + random.within(0..2 * drift) };
-        HostState { name, life: Life::Killed, ports: Vec::new(), clock, wall_error: 0, at_fatal_flush: None }
+        HostState {
+            name,
+            life: Life::Killed,
+            ports: Vec::new(),
+            clock,
+            wall_error: 0,
+            kept_date: None,
+            at_fatal_flush: None,
+        }
     }
 }
 

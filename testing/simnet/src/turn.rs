@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use hence_causal::Time;
+use hence_wire::clock::Proof;
 use hence_wire::{Io, Message, Moment, Peer};
 
 use crate::host::{Ending, Life};
@@ -140,6 +141,21 @@ impl Io for Turn<'_> {
     fn wall(&self) -> Time {
         let error = self.world.hosts[self.host()].wall_error;
         Time((GENESIS + self.world.now()).0.saturating_add_signed(error))
+    }
+
+    /// NTP vouches for any wall clock that is right.
+    fn proof_of_date(&self) -> Proof {
+        let host = &self.world.hosts[self.host()];
+        match host.kept_date {
+            Some((date, Some(since))) => Proof::Counted(date + (self.world.now() - since)),
+            Some(_) if host.wall_error != 0 => Proof::Lacking,
+            _ => Proof::Vouched,
+        }
+    }
+
+    fn keep_date(&mut self, date: Time) {
+        let (host, now) = (self.host(), self.world.now());
+        self.world.hosts[host].kept_date = Some((date, Some(now)));
     }
 
     fn is_busy(&self) -> bool {

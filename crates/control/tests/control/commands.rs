@@ -108,9 +108,9 @@ fn controllers_warn_of_clocks_that_disagree() {
         roles.into_iter().flat_map(|role| role.report.warnings).collect::<Vec<_>>()
     };
     assert!(warnings(&mut cluster).is_empty());
-    cluster.world.set_wall_error(cluster.agents[0], 7200);
+    cluster.world.set_wall_error(cluster.controllers[1], 7200);
     assert!(matches!(&warnings(&mut cluster)[..], [warning] if warning.contains("is 7200 s ahead")));
-    cluster.world.set_wall_error(cluster.agents[0], 0);
+    cluster.world.set_wall_error(cluster.controllers[1], 0);
     assert!(warnings(&mut cluster).is_empty());
 }
 
@@ -120,7 +120,7 @@ fn a_controller_that_hears_no_other_gives_no_date() {
     cluster.world.kill(cluster.controllers[1]);
     cluster.world.kill(cluster.controllers[2]);
     cluster.world.run_for(ms(3000));
-    assert_eq!(cluster.gateway(0).uplink.pulse().wall, hence_causal::Time::ZERO);
+    assert_eq!(cluster.gateway(0).uplink.pulse().date, hence_causal::Time::ZERO);
 }
 
 #[test]
@@ -133,9 +133,9 @@ fn a_minority_of_fast_clocks_does_not_move_the_pulse() {
     cluster.start_controller(0);
     for _ in 0..100 {
         cluster.world.run_for(ms(20));
-        assert!(cluster.gateway(0).uplink.pulse().wall < hence_simnet::GENESIS + ms(10_000));
+        assert!(cluster.gateway(0).uplink.pulse().date < hence_simnet::GENESIS + ms(10_000));
     }
-    assert!(cluster.gateway(0).uplink.pulse().wall > hence_simnet::GENESIS);
+    assert!(cluster.gateway(0).uplink.pulse().date > hence_simnet::GENESIS);
 }
 
 #[test]
@@ -325,7 +325,7 @@ fn there_is_a_date_though_most_machines_have_been_off_since_before_the_controlle
     let mut cluster = restart_with_most_machines_off();
     cluster.world.run_for(ms(12_000));
     let pulse = cluster.gateway(0).uplink.pulse();
-    assert!(pulse.wall > hence_simnet::GENESIS && pulse.date_bounds.is_some());
+    assert!(pulse.date > hence_simnet::GENESIS && pulse.date_bounds.is_some());
 }
 
 #[test]
@@ -333,17 +333,17 @@ fn a_wrong_clock_among_few_machines_holds_the_date_back_for_ten_seconds_and_does
     let mut cluster = restart_with_most_machines_off();
     cluster.world.set_wall_error(cluster.controllers[2], 7200);
     cluster.world.run_for(ms(11_000));
-    let wall = cluster.gateway(0).uplink.pulse().wall;
+    let wall = cluster.gateway(0).uplink.pulse().date;
     assert!(wall > hence_simnet::GENESIS && wall < hence_simnet::GENESIS + ms(60_000), "{wall:?}");
 }
 
 /// No gateway serves until there is a date.
 #[test]
-fn machines_that_are_off_hold_the_date_back_for_long_only_if_the_others_disagree() {
+fn machines_that_are_off_do_not_hold_the_date_back_though_the_others_disagree() {
     for error in [0, 7200] {
         let mut cluster = restart_with_most_machines_off();
         cluster.world.set_wall_error(cluster.controllers[2], error);
         cluster.world.run_for(ms(4000));
-        assert_eq!(cluster.gateway(0).uplink.pulse().wall > hence_causal::Time::ZERO, error == 0);
+        assert!(hence_wire::clock::agree(cluster.gateway(0).uplink.pulse().date, hence_simnet::GENESIS));
     }
 }

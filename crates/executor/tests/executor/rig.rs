@@ -134,7 +134,6 @@ pub fn request(executor: &mut Executor, id: u64, function: &str, io: &mut Outbox
 pub fn query(id: u64, function: &str) -> Request {
     Request {
         busy_guard: None,
-        date_jumped: None,
         has_had_jobs: false,
         id,
         app: "app".into(),

@@ -131,7 +131,7 @@ impl Machine for Controller {
                     io.send(from, Control::Map(Arc::new(self.map.clone())).into());
                 }
                 let wall = if self.withholds_date { Time::ZERO } else { io.wall() };
-                let pulse = Pulse { wall, asked: heartbeat.sent, ..Pulse::default() };
+                let pulse = Pulse { date: wall, asked: heartbeat.sent, ..Pulse::default() };
                 io.send(from, Control::Pulse(pulse).into());
                 for (&app, executors) in &self.rosters {
                     let roster = Roster {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hence_causal::Time;
 use hence_store::Lost;
+use hence_wire::clock::MAX_STEP;
 use hence_wire::import::{Import, Phase};
 use hence_wire::map::Role;
 use hence_wire::message::admin::{RoleStatus, Status};
@@ -135,6 +136,8 @@ pub fn obstacle_to_serving(status: &Status, since: Time) -> Option<String> {
         "the ledgers are not all closing time".into()
     } else if status.map.ranges.is_empty() || !status.map.ranges.iter().all(held) {
         "some keys have no store".into()
+    } else if status.date.is_none_or(|date| date > status.frontier + MAX_STEP) {
+        "the ledgers do not have the date".into()
     } else {
         let mut needed = [Role::Relay, Role::Agent, Role::Gateway].into_iter();
         let lacking = needed.find(|&role| !ready(role).any(|its| its.report.waiting_for.is_empty()))?;

@@ -61,6 +61,7 @@ impl Dev {
     pub fn run(self, dir: &Path) -> Result<()> {
         let app = app_in(&self.folder)?;
         catch_interrupts();
+        super::clock::follow_this_machine(dir);
         if let Some(cluster) = Cluster::open(dir).ok().filter(may_be_running) {
             return self.watch(&cluster, &app);
         }

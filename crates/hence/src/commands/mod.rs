@@ -7,6 +7,7 @@ mod backup;
 mod bench;
 mod bundle;
 mod call;
+mod clock;
 mod delete;
 mod develop;
 mod each;
@@ -107,6 +108,7 @@ enum Command {
     /// Adds ledgers, or decides what one cannot decide by itself
     #[command(subcommand)]
     Ledger(ledger::Ledger),
+    Clock(clock::Clock),
 
     Restore(restore::Restore),
     Init(machines::Init),
@@ -153,6 +155,7 @@ impl Hence {
             Command::Node(node) => node.run(&dir),
             Command::Storage(storage) => storage.run(&dir),
             Command::Ledger(ledger) => ledger.run(&cluster()?),
+            Command::Clock(clock) => clock.run(&cluster()?),
             Command::Restore(restore) => restore.run(&dir),
             Command::Init(init) => init.run(&dir),
             Command::Etcd(etcd) => etcd.run(&cluster()?),

@@ -31,13 +31,14 @@ fn deploy(cluster: &Cluster, version: u32) -> Client {
 }
 
 #[test]
-fn a_date_that_a_downtime_leaves_in_doubt_is_refused_for_the_two_around_it() {
+fn a_date_that_was_backed_up_only_after_a_downtime_has_just_the_writes_before_it() {
     let (old, mut client) = Cluster::serving_with("--storage 3");
     old.back_up();
     let away = old.scratch.path().join("away");
     fs::rename(old.backup_folder(), &away).unwrap();
     client.write(json!([["counter.add", "a", 1]]));
     let date = quiet_date();
+    client.write(json!([["counter.add", "a", 1]]));
     old.refuses("down");
     sleep(LONG_DOWNTIME);
     fs::rename(&away, old.backup_folder()).unwrap();
@@ -45,14 +46,8 @@ fn a_date_that_a_downtime_leaves_in_doubt_is_refused_for_the_two_around_it() {
     old.wait_until_backed_up();
     destroy(&old);
 
-    let new = Cluster::unstarted();
-    let refusal = fails(&mut new.restore_command(&old, &format!("--at {date}")));
-    let (_, dates) = refusal.split_once("their dates are ").expect(&refusal);
-    let (earlier, later) = dates.trim().split_once(" and ").unwrap();
-    for (date, count) in [(earlier, 0), (later, 1)] {
-        let (_new, mut client) = old.restore(&client, &format!("--storage 3 --at {date}"));
-        assert_eq!(client.read(json!([["counter.get", "a"]])), json!([count]));
-    }
+    let (_new, mut client) = old.restore(&client, &format!("--storage 3 --at {date}"));
+    assert_eq!(client.read(json!([["counter.get", "a"]])), json!([1]));
 }
 
 #[test]

@@ -58,10 +58,27 @@ impl Clocked {
 
     fn set_clock(&mut self, clock_ahead_s: i64) {
         self.hardware.set(Condition { clock_ahead_s, ..Condition::SOUND }).unwrap();
-        eventually("the date has followed", || {
-            let ahead_ms = self.call("now", "").as_i64().unwrap() - now_ms() as i64;
-            (ahead_ms.abs_diff(clock_ahead_s * 1000) < 5000).then_some(())
-        });
+        // Controllers read the clocks once a second.
+        sleep(Duration::from_secs(2));
+    }
+
+    fn assert_now_is_ahead_by(&mut self, seconds: i64) {
+        let before = now_ms() as i64;
+        let now = self.call("now", "").as_i64().unwrap() - seconds * 1000;
+        assert!((before - 2000..now_ms() as i64 + 2000).contains(&now), "it is out by {} ms", now - before);
+    }
+
+    /// Stops the cluster, and makes it look as if the machine had booted since.
+    fn reboot(&mut self) {
+        self.cluster.run("down");
+        for node in std::fs::read_dir(self.cluster.dir().join("nodes")).unwrap() {
+            let path = node.unwrap().path().join("date.json");
+            if let Ok(json) = std::fs::read(&path) {
+                let mut saved: Value = serde_json::from_slice(&json).unwrap();
+                saved["boot"] = "another".into();
+                std::fs::write(path, saved.to_string()).unwrap();
+            }
+        }
     }
 
     fn await_a_timed_job(&mut self) {
@@ -98,7 +115,7 @@ fn a_right_date_that_is_given_under_wrong_clocks_is_kept_to() {
 }
 
 #[test]
-fn a_key_whose_date_passed_in_a_downtime_is_cleared_before_it_is_renewed() {
+fn a_start_under_fast_clocks_is_taken_for_a_downtime_only_once_they_are_accepted() {
     let mut it = Clocked::serving(APP, "");
     it.call("keep", "");
     it.cluster.run("down");
@@ -107,12 +124,39 @@ fn a_key_whose_date_passed_in_a_downtime_is_cleared_before_it_is_renewed() {
     it.hardware.attach(&mut up);
     succeeds(&mut up);
     it.call("keep", "");
-    assert_eq!(it.count("kept"), 1);
-    // No monotonic clock bears out that downtime, however often the cluster starts.
+    it.assert_now_is_ahead_by(0);
+    assert_eq!([it.count("kept"), it.count("late")], [2, 0]);
+    eventually("it warns", || it.cluster.run("status").contains("hence clock accept").then_some(()));
+    it.cluster.run("clock accept");
+    it.assert_now_is_ahead_by(FORTY_DAYS);
+    eventually("they are due", || ([it.count("kept"), it.count("late")] == [0, 2]).then_some(()));
     it.cluster.run("down");
     succeeds(&mut up);
+    it.assert_now_is_ahead_by(FORTY_DAYS);
     it.await_a_timed_job();
-    assert_eq!(it.count("late"), 0);
+}
+
+#[test]
+fn dev_needs_no_further_step_after_a_reboot_or_a_sleep() {
+    let mut it = Clocked::serving(APP, "");
+    it.reboot();
+    it.set_clock(FORTY_DAYS);
+    let mut dev = it.cluster.command("dev");
+    dev.arg(it.cluster.write_app("other", APP));
+    it.hardware.attach(&mut dev);
+    let mut dev = dev.spawn().unwrap();
+    for ahead in [FORTY_DAYS, 2 * FORTY_DAYS] {
+        it.set_clock(ahead);
+        eventually("it has followed", || {
+            let shown = it.cluster.command("clock").output().unwrap();
+            (String::from_utf8_lossy(&shown.stdout).lines().count() == 2).then_some(())
+        });
+        it.cluster.wait_until_whole();
+        sleep(Duration::from_secs(1));
+        it.assert_now_is_ahead_by(ahead);
+    }
+    dev.kill().unwrap();
+    dev.wait().unwrap();
 }
 
 #[test]
@@ -122,6 +166,7 @@ fn a_job_whose_date_passed_in_a_downtime_runs_at_once_if_the_machine_has_not_boo
     it.cluster.run("down");
     sleep(Duration::from_secs(40));
     it.cluster.run("up --detach");
+    it.assert_now_is_ahead_by(0);
     for _ in 0..3 {
         it.await_a_timed_job();
     }
@@ -164,7 +209,6 @@ fn a_fast_clock_neither_shortens_a_backup_nor_hides_its_dates() {
     let mut it = Clocked::serving(APP, "--receipt-life-s 4");
     it.cluster.back_up();
     let mut dates = Vec::new();
-    // Cluster time takes up the second jump, and does so only after a receipt's life.
     for (ahead, seconds) in [(0, 1), (FORTY_DAYS, 8), (0, 1)] {
         it.set_clock(ahead);
         for _ in 0..2 * seconds {

@@ -185,7 +185,7 @@ impl Machine for Load {
                 let (wall, asked, down) = (io.wall(), heartbeat.sent, frozen.clone());
                 io.send(
                     from,
-                    Control::Pulse(Pulse { wall, asked, down, trim: wall, ..Pulse::default() }).into(),
+                    Control::Pulse(Pulse { date: wall, asked, down, trim: wall, ..Pulse::default() }).into(),
                 );
                 if self.nodes.insert(from) {
                     io.send(from, Control::Map(Arc::new(map.clone())).into());

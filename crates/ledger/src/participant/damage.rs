@@ -34,8 +34,7 @@ impl Rereads {
 
 impl Participant {
     pub(super) fn tend_damage(&mut self, cx: &mut Context) -> io::Result<Moment> {
-        // A node that has led nothing since its start may not know cluster time.
-        if let Some(date) = cx.clock.date(cx.now()) {
+        if let Some(date) = cx.uplink.date(cx.now()) {
             cx.files.empty_copied(date, cx.map.settings.purge_after / 4)?;
         }
         if cx.files.has_unused() && self.is_whole(cx) && !self.replica.log.has_lost_its_end {

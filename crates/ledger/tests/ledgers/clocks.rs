@@ -116,11 +116,14 @@ fn clients_with_either_date_write_after_a_restart_with_other_clocks() {
 }
 
 #[test]
-fn cluster_time_catches_up_with_a_date_that_has_lasted() {
+fn cluster_time_takes_up_a_jump_once_the_controllers_do_however_long_it_has_lasted() {
     let mut script = script();
     script.write(0);
     restart_with_clocks(&mut script, 7 * DAY);
     script.wait(seconds(LIFE + 1));
+    assert!(script.write(2).time() < date(&script, 2));
+    script.registry.borrow_mut().date = None;
+    script.wait(seconds(1));
     assert!(script.write(1).time() > date(&script, 7 * DAY - 1));
 }
 

@@ -8,8 +8,9 @@ use hence_causal::{LedgerId, Time};
 use hence_follow::Identity;
 use hence_ledger::{Auditor, LedgerNode, MemoryDisk, Tuning};
 use hence_simnet::{Fate, Host, Random, World};
+use hence_wire::clock::{DateBounds, Mark, agree};
 use hence_wire::map::{Epoch, Map, Node, NodeId, Role};
-use hence_wire::message::control::{Amendment, Control, DateBounds, Pulse, Report};
+use hence_wire::message::control::{Amendment, Control, Pulse, Report};
 use hence_wire::message::publish::LastSaved;
 use hence_wire::message::replicate::{Replicate, Step};
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer, Room, Settings};
@@ -37,6 +38,8 @@ pub struct Registry {
     /// Which mutations the stores have room for.
     pub room: Room,
     pub headroom: Option<u64>,
+    /// It follows no jump of the wall clock until a test takes it away, as an operator would.
+    pub date: Option<Mark>,
     pub reports: BTreeMap<NodeId, Report>,
     /// While there is a shelf, proposals go on it, and land only when a test says so.
     pub shelf: Option<Vec<(LedgerId, Epoch)>>,
@@ -62,7 +65,7 @@ struct Controller {
 
 impl Machine for Controller {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
-        let Registry { map, trim, closed, saved, backed_up, down, room, headroom, reports, shelf } =
+        let Registry { map, trim, closed, saved, backed_up, down, room, headroom, reports, shelf, date } =
             &mut *self.registry.borrow_mut();
         match message {
             Message::Control(Control::Heartbeat(heartbeat)) => {
@@ -70,9 +73,12 @@ impl Machine for Controller {
                 self.heard.insert(heartbeat.node, io.now());
                 reports.insert(heartbeat.node, heartbeat.report);
                 let down = self.heard.iter().filter(|(_, heard)| io.now().since(**heard) > seconds(1));
+                let counted = date.map(|date| date.at(io.now()));
+                let time = counted.filter(|&it| !agree(it, io.wall())).unwrap_or(io.wall());
+                *date = Some(Mark { time, moment: io.now() });
                 let pulse = Pulse {
                     down: down.map(|(&node, _)| node).collect(),
-                    wall: io.wall(),
+                    date: time,
                     asked: heartbeat.sent,
                     date_bounds: Some(DateBounds { low: io.wall(), high: io.wall(), age: Duration::ZERO }),
                     trim: *trim,
@@ -152,6 +158,7 @@ impl Cluster {
             headroom: None,
             reports: BTreeMap::new(),
             shelf: None,
+            date: None,
         }));
         let machine =
             Controller { registry: registry.clone(), listeners: BTreeSet::new(), heard: BTreeMap::new() };

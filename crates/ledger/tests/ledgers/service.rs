@@ -271,6 +271,8 @@ fn a_follower_that_takes_nothing_is_sent_one_window() {
         let mut attempt = script.attempt(key);
         attempt.writes[0].op = Op::Assign(Some("7".repeat(WINDOW_BYTES / 8).as_str().into()));
         stamp_of(script.ask(attempt));
+        // Records that share a tick share a message.
+        script.wait(millis(20));
     }
     script.wait(millis(100));
     let first = script.published();

@@ -24,6 +24,10 @@ pub enum Admin {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
+    /// Asks one controller about the clocks. With `accept`, an operator says that wall clocks which show that date are right.
+    Clock {
+        accept: Option<Time>,
+    },
     Status,
     /// A cheap question for a command that follows the map. It is answered with `Reply::Map`.
     Map {
@@ -189,6 +193,7 @@ impl Edit {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
+    Clock(crate::clock::ClockStatus),
     Status(Status),
     Done(Arc<Map>),
     Usage(AppUsage),
@@ -248,6 +253,8 @@ pub enum Declined {
 /// The cluster as one controller sees it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
+    /// `None` until this controller has proof of it.
+    pub date: Option<Time>,
     pub map: Arc<Map>,
     /// Every role of every node in the map.
     pub roles: Vec<RoleStatus>,

@@ -12,6 +12,7 @@ use super::council::{CopyState, Gossip};
 use super::patch::Patch;
 use super::publish::LastSaved;
 use crate::ballot::{Edition, Rank};
+use crate::clock::{DateBounds, Proof};
 use crate::map::{Epoch, Map, NodeId, Role};
 use crate::{Moment, Room, Space};
 
@@ -120,7 +121,7 @@ pub struct Heartbeat {
     /// That map's [era](crate::ballot::Ballot::era). Versions can be compared only within one.
     pub era: u64,
     pub wall: Time,
-    pub jump: Option<Jump>,
+    pub proof: Proof,
     /// When it was sent, by the sender's clock. The pulse that answers it says this back.
     pub sent: crate::Moment,
     /// A moment that the receiving controller's own clock had passed when `wall` was read. It tells the
@@ -137,21 +138,6 @@ pub struct GuardsPassed {
     pub era: u64,
     pub begun: Vec<u64>,
     pub time: Time,
-}
-
-/// A jump of the date that has been neither put back nor taken up by cluster time. A role that starts later must be told of
-/// it, or would take it for a downtime.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Jump {
-    /// In cluster time.
-    pub at: Time,
-    /// About what the date would be now without it.
-    pub from: Time,
-}
-
-impl Jump {
-    /// Cluster time follows no larger change of the date at once.
-    pub const LEAST: Duration = Duration::from_secs(30);
 }
 
 /// What a role tells controllers about itself.
@@ -314,24 +300,6 @@ pub struct RangeReport {
     pub operations_per_second: u32,
 }
 
-/// Where the median of the wall clocks lies, whatever the machines that have not been heard from show.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct DateBounds {
-    /// At least half of all clocks have reached this.
-    pub low: Time,
-    /// At least half of all clocks have not passed this.
-    pub high: Time,
-    /// None of them was read longer ago than this.
-    pub age: Duration,
-}
-
-impl DateBounds {
-    /// The same readings, `elapsed` later.
-    pub fn aged(self, elapsed: Duration) -> DateBounds {
-        DateBounds { low: self.low + elapsed, high: self.high + elapsed, age: self.age + elapsed }
-    }
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Pulse {
     /// Nodes that this controller has not heard from lately. A hint, never a proof.
@@ -340,12 +308,10 @@ pub struct Pulse {
     pub lacking: Vec<NodeId>,
     /// The gateway that this answers has lately lost far more time than the others.
     pub is_slow: bool,
-    /// The median of the machines' wall clocks, which may jump either way. Zero if it is not known.
-    pub wall: Time,
+    /// The [date](crate::clock). Zero if it is not known.
+    pub date: Time,
     pub guards_passed: Option<GuardsPassed>,
-    /// The first that any role has told of.
-    pub jump: Option<Jump>,
-    /// When the heartbeat that this answers was sent. `wall` was read between then and the pulse's arrival.
+    /// When the heartbeat that this answers was sent. `date` was read between then and the pulse's arrival.
     pub asked: crate::Moment,
     /// When this was sent, by the controller's clock.
     pub sent: crate::Moment,

@@ -95,10 +95,8 @@ pub struct Request {
     pub step: Option<Box<Step>>,
     /// What [`Refusal::BusyGuard`] has said. If present, the executor was chosen by it.
     pub busy_guard: Option<u64>,
-    /// What most machines' wall clocks said when the gateway sent it. Zero if the gateway has not heard.
+    /// Cluster time when the gateway sent it. Zero if the gateway has not heard.
     pub date: Time,
-    /// When the gateway saw that jump away from cluster time, if it did.
-    pub date_jumped: Option<Time>,
     /// The version of the gateway's roster.
     pub roster: u64,
     pub time_left: Duration,

@@ -5,9 +5,14 @@ use std::time::Duration;
 
 use hence_causal::Time;
 use hence_simnet::GENESIS;
-use hence_wire::map::NodeId;
+use hence_wire::Peer;
+use hence_wire::clock::MAX_STEP;
+use hence_wire::map::{NodeId, Role};
+use hence_wire::message::admin::{Admin, Command};
 
 use super::Cluster;
+
+const WEEK: i64 = 7 * 86_400;
 
 /// What the simulation knows of the wall clocks. Errors are in seconds ahead of true time.
 #[derive(Clone, Copy, Debug)]
@@ -18,10 +23,13 @@ pub struct Clocks {
     pub client_error: i64,
     /// When either of those last changed.
     pub changed: Duration,
+    /// The least and the greatest error that the cluster may have followed.
+    followed: (i64, i64),
 }
 
 impl Clocks {
-    pub const RIGHT: Clocks = Clocks { common_error: Some(0), client_error: 0, changed: Duration::ZERO };
+    pub const RIGHT: Clocks =
+        Clocks { common_error: Some(0), client_error: 0, changed: Duration::ZERO, followed: (0, 0) };
 
     /// The date on the clients' clock.
     pub fn client_date(&self, now: Duration) -> Time {
@@ -31,6 +39,17 @@ impl Clocks {
     /// The date on most computers' clocks, if they agree.
     pub fn common_date(&self, now: Duration) -> Option<Time> {
         self.common_error.map(|error| date(error, now))
+    }
+
+    /// The earliest and the latest that the cluster's date may rightly be.
+    pub fn followed_dates(&self, now: Duration) -> (Time, Time) {
+        let (earliest, latest) = (date(self.followed.0, now), date(self.followed.1, now));
+        // If the date has been put far back, failovers may add to cluster time faster than it slows down.
+        (earliest, if latest > earliest + 2 * MAX_STEP { latest + MAX_STEP } else { latest })
+    }
+
+    fn may_follow(&mut self, error: i64) {
+        self.followed = (self.followed.0.min(error), self.followed.1.max(error));
     }
 
     /// Whether the cluster may rightly refuse, for its date, a key that a client made at `made`. It may
@@ -47,6 +66,10 @@ fn date(error: i64, now: Duration) -> Time {
 impl Cluster {
     /// Sets one computer's wall clock.
     pub fn set_clock(&mut self, computer: usize, error: i64) {
+        // A new cluster takes whatever date its clocks show.
+        if error.unsigned_abs() <= MAX_STEP.as_secs() || self.world.now().is_zero() {
+            self.clocks.may_follow(error);
+        }
         self.hosts_on(&[computer]).into_iter().for_each(|host| self.world.set_wall_error(host, error));
     }
 
@@ -55,7 +78,8 @@ impl Cluster {
         self.computers().into_iter().for_each(|computer| self.set_clock(computer, error));
         let client_error = if clients_too { error } else { self.clocks.client_error };
         if (Some(error), client_error) != (self.clocks.common_error, self.clocks.client_error) {
-            self.clocks = Clocks { common_error: Some(error), client_error, changed: self.world.now() };
+            self.clocks =
+                Clocks { common_error: Some(error), client_error, changed: self.world.now(), ..self.clocks };
         }
     }
 
@@ -79,6 +103,31 @@ impl Cluster {
         lagging.iter().for_each(|&host| self.world.set_wall_error(host, before));
         self.lagging = lagging;
         Some(())
+    }
+
+    /// Does what an operator must if every machine that keeps the date has booted with a wrong clock. Clocks that are up to a week
+    /// ahead stand for a downtime, and are accepted. Any others are set.
+    pub fn give_missing_date(&mut self) {
+        if self.clocks.common_error == Some(0) {
+            return;
+        }
+        let map = self.map();
+        let keepers =
+            map.nodes.iter().filter(|(_, node)| node.roles.keys().any(|role| role.keeps_the_date()));
+        let mut hosts = keepers.filter_map(|(&id, _)| Some(self.nodes[self.node_with_id(id)?].host));
+        if hosts.any(|host| self.world.is_up(host) && self.world.counts_the_date(host)) {
+            return;
+        }
+        let Some(error) = self.clocks.common_error.filter(|error| (0..=WEEK).contains(error)) else {
+            self.world.note(format_args!("an operator sets the clocks"));
+            return self.set_all_clocks(0, true);
+        };
+        self.clocks.may_follow(error);
+        for (_, controller) in map.with_role(Role::Controller) {
+            let command = Box::new(Command::Clock { accept: Some(date(error, self.world.now())) });
+            self.world.hang_up(self.inspector, Peer::At(controller));
+            self.world.send(self.inspector, Peer::At(controller), Admin::Ask { id: 0, command });
+        }
     }
 
     pub(super) fn let_clocks_catch_up(&mut self) {

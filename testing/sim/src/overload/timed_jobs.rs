@@ -42,8 +42,7 @@ fn runs_on_time(rig: &mut Rig, unheard: &[usize]) -> bool {
 
 /// Only the controllers that knew a dead machine count its clock, so one that has restarted has another median for good.
 #[test]
-#[should_panic(expected = "the job is overdue")]
-fn known_issue_timed_jobs_wait_while_stores_go_by_another_date() {
+fn timed_jobs_run_on_time_whichever_controllers_the_stores_hear() {
     let is_overdue = AtomicBool::new(false);
     simulate(|round_trip| {
         let mut rig = Rig::cold(round_trip);
@@ -64,10 +63,9 @@ fn known_issue_timed_jobs_wait_while_stores_go_by_another_date() {
     assert!(!is_overdue.into_inner(), "the job is overdue");
 }
 
-/// An address has one vote, that of its newest heartbeat. A simulated gateway shares an agent's, but not its clock.
+/// An address has one vote. A simulated gateway shares an agent's, but not its clock.
 #[test]
-#[should_panic(expected = "the date swings")]
-fn known_issue_the_date_swings_while_two_clocks_share_the_deciding_address() {
+fn the_date_is_steady_while_two_clocks_share_the_deciding_address() {
     let swings = AtomicBool::new(false);
     simulate(|round_trip| {
         for gateway in 0..MACHINES {
@@ -81,9 +79,9 @@ fn known_issue_the_date_swings_while_two_clocks_share_the_deciding_address() {
             let noted = given.clone();
             rig.cluster.world.set_filter(move |it| {
                 if let Message::Control(Control::Pulse(pulse)) = it.message
-                    && pulse.wall > Time::ZERO
+                    && pulse.date > Time::ZERO
                 {
-                    noted[usize::from(pulse.wall < GENESIS)].set(true);
+                    noted[usize::from(pulse.date < GENESIS)].set(true);
                 }
                 Fate::Deliver
             });

@@ -52,11 +52,10 @@ impl Workload {
             let Outcome::Returned(result) = &answer.outcome else { return Err("a probe threw".into()) };
             let now = serde_json::from_str(result).ok().and_then(|all: Value| all["now"].as_u64());
             let now = Time::from_millis(now.unwrap_or_default());
-            let sent = self.clocks.common_date(history.sends[request.first_send].at);
-            if let Some((sent, answered)) = sent.zip(self.clocks.common_date(answer.at))
-                && !(sent - NOW_WITHIN..answered + NOW_WITHIN).contains(&now)
-            {
-                return Err(format!("ctx.now() is {now:?} when most clocks say {sent:?}"));
+            let (earliest, _) = self.clocks.followed_dates(history.sends[request.first_send].at);
+            let (_, latest) = self.clocks.followed_dates(answer.at);
+            if !(earliest - NOW_WITHIN..latest + NOW_WITHIN).contains(&now) {
+                return Err(format!("ctx.now() is {now:?} when the date is from {earliest:?} to {latest:?}"));
             }
         }
         Ok(())

@@ -1,0 +1,49 @@
+# One clock
+
+## The problem
+
+`ctx.now()` was the median of the wall clocks, while stamps went by cluster time, which took up a jump only after a receipt's life ([wrong-clocks](wrong-clocks.md)).
+Jobs, timers and expiries had to translate between the two, and to guess whether a gap was a downtime or a wrong clock. A start under fast clocks cleared a renewed key early,
+and a timer ran a period twice.
+
+## What we chose
+
+`ctx.now()` is cluster time, and only controllers decide what moves it (`control/src/timekeeper.rs`). Every controller and storage node counts on from the last date that it heard,
+and keeps that in `date.json` with the machine's boot id. The median of those counts proves a downtime, tells a new controller of a jump, and brings back one that missed `hence clock accept`.
+
+| Turned down, by reasoning | Why not |
+|---|---|
+| Record `hence clock accept` in the map | It would need etcd, which wrong clocks can make unusable |
+| Believe NTP before a count | A running cluster would then follow a wrong time server at its next restart |
+| Let `hence up` vouch for the clock after a reboot | It is a guess. Only `hence dev` makes it |
+| Need no proof if the clocks are within 30 s of the last stamp | A machine with no battery boots showing just that date |
+
+## The lead after failovers
+
+We first looked for something that kept pushing the clock ahead. There was nothing: each failover added about 330 ms, that wore off by a sixteenth, and `ctx.now()` hid all of it above a second.
+These are single runs that kill and restart 12 storage nodes in turn, about 0.6 s apart, under one client's writes.
+
+| | Greatest lead of `ctx.now()` | Afterwards |
+|---|---|---|
+| 6e8331e6 | 1,001 ms, its cap | Still 1,000 ms after 24 s |
+| A lead of up to 30 s wears off at half speed | 1,992 ms | 990 ms after 2 s, and 0 after 4 s |
+
+A leader whose clock is at half speed now also reserves half as much. We did not time that by itself. It mended seed 104, whose `ctx.now()` had been 3.1 s ahead.
+
+Time now leaps at a cold start. `Lineage` took 10 s of closed time as proof that ledgers had run on, so it now ignores leaps. That was found by reading.
+
+## Tests that were replaced
+
+No independent check has yet been made of these changes.
+
+| Test | Change |
+|---|---|
+| `wrong_clocks` (end to end) | They waited for `ctx.now()` to follow a jump. A start under fast clocks must now keep its key until the clocks are accepted |
+| The simulation's probe of `ctx.now()` | It must be within 2 s of a date that the cluster may have followed. After the date has been put back by over a minute, 30 s more is allowed above: seed 105 was a day and 2.6 s ahead |
+| The simulation's operator | It sets or accepts the clocks if no machine has a count and they are wrong |
+| `cluster_time_catches_up_with_a_date_that_has_lasted` | It must not, until the controllers do |
+| `machines_that_are_off_hold_the_date_back…` | Serving machines have no vote, so the date must come at once |
+| `controllers_warn_of_clocks_that_disagree` | It sets a controller's clock, for the same reason |
+| `a_follower_that_takes_nothing_is_sent_one_window` | It got nine records for eight. We wrongly blamed the first leader's lead. It now gives each record a tick of its own |
+| `a_date_that_a_downtime_leaves_in_doubt…` | A downtime leaves no doubt now, so that date must be restored, with just the writes before it |
+| Two expected failures in `overload/timed_jobs.rs` | They are ordinary tests |
