@@ -30,6 +30,9 @@ These are single runs that kill and restart 12 storage nodes in turn, about 0.6 
 
 A leader whose clock is at half speed now also reserves half as much. We did not time that by itself. It mended seed 104, whose `ctx.now()` had been 3.1 s ahead.
 
+Seed 105 was founded a day ahead, and later had its date put back. Failovers then added to cluster time faster than a sixteenth wore it off, and `ctx.now()` was a day and 2.6 s ahead.
+We first loosened the probe by 30 s, which was wrong. The clock now has a line for the lasting lead and another for what failovers add, and the probe is back at 2 s.
+
 Time now leaps at a cold start. `Lineage` took 10 s of closed time as proof that ledgers had run on, so it now ignores leaps. That was found by reading.
 
 ## Tests that were replaced
@@ -39,11 +42,13 @@ No independent check has yet been made of these changes.
 | Test | Change |
 |---|---|
 | `wrong_clocks` (end to end) | They waited for `ctx.now()` to follow a jump. A start under fast clocks must now keep its key until the clocks are accepted |
-| The simulation's probe of `ctx.now()` | It must be within 2 s of a date that the cluster may have followed. After the date has been put back by over a minute, 30 s more is allowed above: seed 105 was a day and 2.6 s ahead |
+| The simulation's probe of `ctx.now()` | It must be within 2 s of a date that the cluster may have followed. It used to be within 2 s of most wall clocks |
 | The simulation's operator | It sets or accepts the clocks if no machine has a count and they are wrong |
 | `cluster_time_catches_up_with_a_date_that_has_lasted` | It must not, until the controllers do |
 | `machines_that_are_off_hold_the_date_back…` | Serving machines have no vote, so the date must come at once |
 | `controllers_warn_of_clocks_that_disagree` | It sets a controller's clock, for the same reason |
 | `a_follower_that_takes_nothing_is_sent_one_window` | It got nine records for eight. We wrongly blamed the first leader's lead. It now gives each record a tick of its own |
 | `a_date_that_a_downtime_leaves_in_doubt…` | A downtime leaves no doubt now, so that date must be restored, with just the writes before it |
+| The unit tests of `jobs/src/lead.rs` and of a timer's rewinding | They went with that code. `wrong_clocks` has a reboot with NTP, one without, a sleep and failovers on real processes |
+| `a_request_that_was_claimed_before_a_pause…` | It failed on 10 seeds of 30. The simulated operator had dialled a controller that does not run, so nobody had been asked to pause within the test's 200 ms. It now waits for the acknowledgement |
 | Two expected failures in `overload/timed_jobs.rs` | They are ordinary tests |

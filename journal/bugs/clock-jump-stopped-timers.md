@@ -13,3 +13,5 @@ Now the gateway must agree, and a timer never goes back past a run whose date cl
 
 **Cost.** When the wrong dates really come, those periods run again. The simulation saw that in seed 42001216 of `--focus sends` at 15dd581e, and `known_issue_a_period_that_fast_clocks_showed_runs_again` shows it.
 To skip them, a timer would have to keep every such period, and would do nothing at the time that it was meant for. That was not built.
+
+**Since then,** [one clock](../one-clock.md) has replaced this mechanism, and ended what it left open.

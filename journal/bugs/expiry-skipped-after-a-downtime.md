@@ -15,3 +15,5 @@ Two more ways were weighed, and not built. A machine that has not booted could d
 revive expired keys for an hour, and wrong clocks mostly come with a boot. To refuse such renewals until cluster time has caught up would stop every rate limit for up to an hour after each real downtime.
 
 **Cost.** One role that has wrongly seen a jump, within a receipt's life of a downtime, makes all renewals wait for cluster time as dispatchers do.
+
+**Since then,** [one clock](../one-clock.md) has replaced this mechanism, and ended what it left open.

@@ -14,3 +14,5 @@
 **Cost.** A storage node's folder has a file `clock.json`.
 
 **Across an upgrade,** an independent test found the same of what 929ce747 had scheduled *after* a downtime, as its fields have no lead. To go by their dates alone would let a jump erase every older key. The changelog says to wait.
+
+**Since then,** [one clock](../one-clock.md) has replaced this mechanism, and ended what it left open.

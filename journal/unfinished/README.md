@@ -6,7 +6,6 @@ independent test. A patch's first line names the commit that it applies to: appl
 | Patch | What it does | Where it stands |
 |---|---|---|
 | [fixed-top-level](fixed-top-level.patch.gz) | Refuses a call that changes the top level, and deletes the trials | The suite and the survey of packages have not been run on it |
-| [one-clock](one-clock.patch.gz) | Makes `ctx.now()`, jobs and timers go by cluster time | Its last whole run failed 9 tests of 2,372. It conflicts with serving-guests in `control` |
 | [expiry-in-the-value](expiry-in-the-value.patch.gz) | Judges a key's date as it is read | It builds on 799cf6be, which was taken back. It lacks the attempt's time and fence, the migration, imports and exports, and the old mechanism's deletion |
 | [disks-without-guessing](disks-without-guessing.patch.gz) | Has a ledger wait when it cannot be sure of its disks | Only begun, and tests fail |
 | [unseen-pauses](unseen-pauses.patch.gz) | Confirms a lease by other machines' clocks | Three of the gateway's tests fail |

@@ -7,7 +7,7 @@ use std::time::Duration;
 use hence_causal::{Stamp, StartId, Time};
 use hence_jobs::outgoing::Exchange;
 use hence_jobs::queue::{Bucket, Field, Stored};
-use hence_jobs::{Hidden, Now, SNAPSHOT_LAG, expiry, timer};
+use hence_jobs::{Hidden, Now, expiry, timer};
 use hence_lattice::{Elements, Family, Json, Key, Op, Selector, Text, Value, Write};
 use hence_wire::flow::Flow;
 use hence_wire::map::{self, Map, NodeId, Role, Timer};
@@ -338,22 +338,15 @@ impl App {
         cx: &mut Context,
     ) -> Option<Field> {
         let is_timed = matches!(source, Source::Bucket(bucket) if bucket.is_timed());
-        let (mut unripe, mut rest) = (Vec::new(), None);
         for (place, (name, json)) in fields.page(Some(&cursor.just_before()), PAGE as u32).enumerate() {
             let Some(field) = Field::parse(name).filter(|field| place == 0 || *field > cursor) else {
                 continue;
             };
             if place + 1 == PAGE || !self.may_start(source, field.at, is_timed, cx) {
-                rest = Some(field);
-                break;
+                return Some(field);
             }
-            let Some(Stored { task, progress, lead, .. }) = Stored::parse(json) else { continue };
+            let Some(Stored { task, progress, .. }) = Stored::parse(json) else { continue };
             let Field { job, at, .. } = field;
-            let ripe = lead.ripe(at, cx.now(reading)) - SNAPSHOT_LAG;
-            if is_timed && ripe > reading.snapshot {
-                unripe.push((field, ripe));
-                continue;
-            }
             if self.window.is_filled_by(&task.function) {
                 self.agenda.put_off(source, field, cx.date);
                 self.next_read = cx.io.now() + READ_PAUSE;
@@ -365,8 +358,7 @@ impl App {
             };
             self.start(Found { id: (source.clone(), field), action, progress, task }, reading, cx);
         }
-        self.unripe.pass_over(source, &unripe, reading.snapshot);
-        rest
+        None
     }
 
     /// Starts the expiries that are due in a page, or else returns the first. The rest of the bucket is read once that step's
@@ -419,23 +411,13 @@ impl App {
         cx: &mut Context,
     ) -> Option<Field> {
         let (function, state) = (source.id(), state.and_then(timer::State::parse).unwrap_or_default());
-        let now = cx.now(reading);
         let timer = self.timers.get(&function)?;
         let schedule = timer::schedule(timer);
         let is_set_anew = !self.crons.are_unbroken || state.is_new_to(timer);
         let deployed = self.crons.since.get(&function).copied().filter(|_| is_set_anew);
-        let (action, at, ripe) = state.next_as_of(timer, deployed, now);
+        let (action, at) = state.next_as_of(timer, deployed, cx.date);
         if !self.may_start(source, at, true, cx) {
-            // If the clocks are put back meanwhile, that date may not come for years.
-            let expected =
-                reading.snapshot + Duration::from_millis(at.saturating_sub(cx.date)) + SNAPSHOT_LAG;
-            self.unripe.pass_over(source, &[(Field::default(), expected)], reading.snapshot);
             return Some(Field { at, ..Field::default() });
-        }
-        let ripe = ripe - SNAPSHOT_LAG;
-        if ripe > reading.snapshot {
-            self.unripe.pass_over(source, &[(Field::default(), ripe)], reading.snapshot);
-            return None;
         }
         // Other dispatchers may not know of the loss, so the step that leaps runs nothing.
         let (step, action) = match self.lost_states.way_on(&function, state.steps, reading.snapshot) {

@@ -96,7 +96,7 @@ impl Work {
         request.run.barrier &= failure.is_none();
         let (function, arguments) = (request.root.function.clone(), request.root.arguments.clone());
         let task = Task { function, arguments, user: request.scope.caller.user.clone() };
-        let now = request.now();
+        let now = request.scope.now.as_millis();
         if let Action::Each { .. } = step.action {
             writes.extend(
                 each::jobs(step.number, self.random.next_u64(), &task)
@@ -108,7 +108,7 @@ impl Work {
         if step.action.runs_function() || matches!(step.action, Action::SetTimer { .. }) {
             request.run.upkeep = own..writes.len();
         }
-        Some(steps::Saved::new(step, failure, now.date).outcome())
+        Some(steps::Saved::new(step, failure, now).outcome())
     }
 }
 
@@ -118,7 +118,7 @@ impl Job {
         let guard =
             self.run.manifest.as_ref().and_then(|it| it.functions.get(&task.function)?.guard.as_ref());
         let guard = guard.map(|name| claim::guard(name, &task.arguments, &self.scope.caller));
-        writer.schedule(id, task, guard, at, self.now())
+        writer.schedule(id, task, guard, at, self.scope.now.as_millis())
     }
 
     /// Has any later run of a gathered step tell its callees apart, in this try or another.

@@ -69,11 +69,6 @@ impl Directory {
         {
             return Err("a deploy has changed the timer");
         }
-        if let Action::RunTimer { before: Some(before), .. } = order.step.action
-            && date.as_millis() >= before
-        {
-            return Err("the clocks disagree");
-        }
         let key = steps::key(&order);
         let Order { app: name, task: Task { function, arguments, user }, step, .. } = order;
         Ok(Request {

@@ -7,8 +7,6 @@ use hence_wire::message::dispatch::{Progress, Task};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::Lead;
-
 /// One id of a hidden map. Ids are placed by their hashes, so an app's jobs are spread over all stores.
 ///
 /// Jobs that wait for a date are in the odd buckets. All in the even ones are due, whatever the clocks say. Expiries have
@@ -118,8 +116,6 @@ pub struct Stored {
     pub task: Task,
     #[serde(default, skip_serializing_if = "is_new")]
     pub progress: Progress,
-    #[serde(default, skip_serializing_if = "Lead::is_none")]
-    pub lead: Lead,
     /// Only in `$failed`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub failure: Option<LastFailure>,

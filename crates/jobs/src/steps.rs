@@ -12,7 +12,7 @@ use uuid::Uuid;
 use crate::expiry::{self, Expiry};
 use crate::outgoing::{self, Exchange, Sequel};
 use crate::queue::{Bucket, Field, LastFailure, Stored};
-use crate::{Hidden, Lead, Now, imports, timer};
+use crate::{Hidden, imports, timer};
 
 /// A job that has thrown this often has failed. A timer waits for its next period.
 pub const MAX_TRIES: u32 = 10;
@@ -123,10 +123,10 @@ impl Writer {
     }
 
     /// The write that makes a job. With no date `at` it is due at once.
-    pub fn schedule(&self, job: Uuid, task: Task, guard: Option<u128>, at: Option<u64>, now: Now) -> Write {
+    pub fn schedule(&self, job: Uuid, task: Task, guard: Option<u128>, at: Option<u64>, now: u64) -> Write {
         let progress = Progress { guard: guard.map(Uuid::from_u128), ..Progress::default() };
-        let field = Field { at: at.map_or(now.date, |at| now.or_later(at)), job, step: 0 };
-        self.enqueue((field, now.lead()), at.is_some(), task, progress)
+        let field = Field { at: at.map_or(now, |at| at.max(now)), job, step: 0 };
+        self.enqueue(field, at.is_some(), task, progress)
     }
 
     /// The write that has a key cleared at a date.
@@ -154,11 +154,11 @@ impl Writer {
         ids.chunk_by(Uuid::eq).any(|same| same.len() > 1)
     }
 
-    fn enqueue(&self, (field, lead): (Field, Lead), is_timed: bool, task: Task, progress: Progress) -> Write {
+    fn enqueue(&self, field: Field, is_timed: bool, task: Task, progress: Progress) -> Write {
         Bucket::of(field.job, is_timed).write(
             self.jobs,
             field,
-            Some(crate::to_json(&Stored { task, progress, lead, failure: None })),
+            Some(crate::to_json(&Stored { task, progress, failure: None })),
         )
     }
 
@@ -167,10 +167,9 @@ impl Writer {
     }
 
     /// What a step writes, given how its function failed, if it did. It always replaces the state that it came from.
-    pub fn conclude(&self, step: &Step, task: Task, failure: Option<Failure>, now: Now) -> Vec<Write> {
+    pub fn conclude(&self, step: &Step, task: Task, failure: Option<Failure>, now: u64) -> Vec<Write> {
         let next = failure.map(|failure| Next::after(failure, step.progress));
-        let next_field =
-            |job, pause| (Field { at: now.date + pause, job, step: step.number + 1 }, now.lead());
+        let next_field = |job, pause| Field { at: now + pause, job, step: step.number + 1 };
         let mark = step.may_be_first.then(|| self.mark.clone());
         let replace = |job, at, is_timed, successor: Option<Write>| {
             let removal =
@@ -184,11 +183,11 @@ impl Writer {
                     let (message, data) = failure.parts();
                     let failure = Some(LastFailure {
                         steps: step.number + 1,
-                        at: now.date,
+                        at: now,
                         message: message.into(),
                         data: data.map(Into::into),
                     });
-                    self.write_failed(job, Some(&Stored { task, progress, lead: Lead::default(), failure }))
+                    self.write_failed(job, Some(&Stored { task, progress, failure }))
                 }
             })
         };
@@ -226,21 +225,16 @@ impl Writer {
             Action::Discard { job } => vec![self.write_failed(job, None)],
             Action::RunTimer { schedule, .. } | Action::SetTimer { schedule, .. } => {
                 let (progress, retry_at) = match next {
-                    Some(Next { progress, pause: Some(pause) }) => (progress, Some(now.date + pause)),
+                    Some(Next { progress, pause: Some(pause) }) => (progress, Some(now + pause)),
                     _ => (Progress { guard: step.progress.guard, ..Progress::default() }, None),
                 };
-                let is_put_back = matches!(step.action, Action::RunTimer { before: Some(_), .. });
-                let progress =
-                    Progress { rewinds: step.progress.rewinds.wrapping_add(is_put_back.into()), ..progress };
                 let state = timer::State {
                     steps: step.number + 1,
                     last: if let Action::SetTimer { since: Some(since), .. } = step.action {
                         since
                     } else {
-                        now.date
+                        now
                     },
-                    lead: Some(now.lead()),
-                    agreed: if let Action::RunTimer { agreed, .. } = step.action { agreed } else { 0 },
                     retry_at,
                     progress,
                     schedule: Some(schedule),
@@ -265,19 +259,15 @@ mod tests {
     fn a_job_that_throws_waits_twice_as_long_each_time_and_then_fails_until_it_is_retried() {
         let (writer, job) = (Writer::new("app"), Uuid::from_u128(7));
         let task = || Task { function: "f".into(), arguments: "{}".into(), user: None };
-        let (mut put, mut dates) = (writer.schedule(job, task(), None, None, Now::at(0)), Vec::new());
+        let (mut put, mut dates) = (writer.schedule(job, task(), None, None, 0), Vec::new());
         while put.family == writer.jobs {
             let (name, stored) = field_of(&put);
             let Field { at, step: number, .. } = Field::parse(name).unwrap();
             let action = Action::Run { job, at, is_timed: Bucket::with_id(&put.ids[0]).unwrap().is_timed() };
             let step =
                 Step { action, number, progress: stored.unwrap().progress, starter: 1, may_be_first: false };
-            let mut writes = writer.conclude(
-                &step,
-                task(),
-                Some(Failure::Error { message: "no", data: None }),
-                Now::at(at),
-            );
+            let mut writes =
+                writer.conclude(&step, task(), Some(Failure::Error { message: "no", data: None }), at);
             assert_eq!((field_of(&writes[0]), &writes[0].ids), ((name, None), &put.ids));
             dates.push(at / 1000);
             put = writes.remove(1);
@@ -293,7 +283,7 @@ mod tests {
             starter: 0,
             may_be_first: false,
         };
-        let writes = writer.conclude(&retry, task(), None, Now::at(0));
+        let writes = writer.conclude(&retry, task(), None, 0);
         assert_eq!((field_of(&writes[0]), &writes[0].ids), ((field_of(&put).0, None), &put.ids));
         assert_eq!(field_of(&writes[1]).1.unwrap().progress, Progress::default());
     }

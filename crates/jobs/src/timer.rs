@@ -8,16 +8,10 @@ use croner::Cron;
 use croner::parser::{CronParser, Seconds, Year};
 use hence_causal::Time;
 use hence_lattice::Text;
+use hence_wire::clock::MAX_STEP;
 use hence_wire::map::{App, Crons, Timer};
 use hence_wire::message::dispatch::{Action, Progress};
 use serde::{Deserialize, Serialize};
-
-use crate::{Lead, Now};
-
-/// A step that is dated more than so many milliseconds ahead was taken under clocks that have since been put back.
-const FAR_AHEAD: u64 = 30_000;
-/// Cluster time tells when it really was to within this.
-const MAX_ERROR: u64 = 2000;
 
 /// A timer's register. This is part of the disk format. The default is that of one that has never run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -32,16 +26,6 @@ pub struct State {
     /// The [`schedule`] under which the last step was taken.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub schedule: Option<u32>,
-    /// As of the last step, unless an earlier release took that.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub lead: Option<Lead>,
-    /// The date of the last step before this one at which the clocks were not ahead of cluster time.
-    #[serde(default, skip_serializing_if = "is_zero")]
-    pub agreed: u64,
-}
-
-fn is_zero(date: &u64) -> bool {
-    *date == 0
 }
 
 /// Tells one `every` or `cron` from another. This is part of the disk format.
@@ -54,23 +38,13 @@ impl State {
         serde_json::from_str(json).ok()
     }
 
-    /// As [`State::next`], and the cluster time from which that is due. If its last steps were dated by clocks that had jumped
-    /// ahead and have been corrected, it counts from when they really were. A `cron` counts from when it was `deployed`.
-    pub fn next_as_of(&self, timer: &Timer, deployed: Option<u64>, now: Now) -> (Action, u64, Time) {
-        if let since @ Some(_) = deployed.filter(|&it| self.last < it && it <= now.date + FAR_AHEAD) {
-            return (Action::SetTimer { schedule: schedule(timer), since }, 0, Time::ZERO);
+    /// As [`State::next`], but a `cron` first notes when it was `deployed`. That is ignored if it is far beyond the time `now`, as
+    /// the app has then come from a cluster with another date.
+    pub fn next_as_of(&self, timer: &Timer, deployed: Option<u64>, now: u64) -> (Action, u64) {
+        match deployed.filter(|&it| self.last < it && it <= now + MAX_STEP.as_millis() as u64) {
+            None => self.next(timer),
+            since => (Action::SetTimer { schedule: schedule(timer), since }, 0),
         }
-        let Some(lead) = self.lead.filter(|lead| lead.ms > 0 && self.last > now.date + FAR_AHEAD) else {
-            let (action, at) = self.next(timer);
-            return (action, at, self.lead.filter(|_| at > 0).map_or(Time::ZERO, |lead| lead.ripe(at, now)));
-        };
-        let ago = now.time.since(lead.time()).as_millis() as u64;
-        let last = self.agreed.max((now.date + MAX_ERROR).saturating_sub(ago));
-        let (mut action, at) = State { last, retry_at: None, ..*self }.next(timer);
-        if let Action::RunTimer { before, .. } = &mut action {
-            *before = Some(self.last - FAR_AHEAD / 2);
-        }
-        (action, at, Time::ZERO)
     }
 
     /// What its next step does, and the date from which that is due.
@@ -85,8 +59,7 @@ impl State {
             _ => next_period(timer, self.last),
         };
         let at = next_period.into_iter().chain(self.retry_at).fold(crate::MAX_DATE, u64::min);
-        let agreed = if self.lead.is_some_and(|lead| lead.ms > 0) { self.agreed } else { self.last };
-        (Action::RunTimer { at, schedule, agreed, before: None }, at)
+        (Action::RunTimer { at, schedule }, at)
     }
 
     /// Whether it has yet to take a step under this `every` or `cron`.
@@ -161,15 +134,10 @@ mod tests {
         State { steps: 1, last, retry_at, ..State::default() }.next(&timer).1
     }
 
-    /// It runs under clocks that are an hour fast, and those are corrected 3 s later.
     #[test]
-    #[should_panic(expected = "has had its run")]
-    fn known_issue_a_period_that_fast_clocks_showed_runs_again() {
-        let (timer, early) = (Timer::Every(HOUR), Now { date: NOW + HOUR, ..Now::at(NOW) });
-        let state =
-            State { steps: 2, last: early.date, lead: Some(early.lead()), agreed: NOW, ..State::default() };
-        let (_, at, _) = state.next_as_of(&timer, None, Now::at(NOW + 3000));
-        assert!(at > early.date, "the period at {at} has had its run");
+    fn a_period_that_has_run_does_not_come_again_at_an_earlier_time() {
+        let state = State { steps: 2, last: NOW + HOUR, ..State::default() };
+        assert_eq!(state.next_as_of(&Timer::Every(HOUR), None, NOW + 3000).1, NOW + 2 * HOUR);
     }
 
     #[test]
@@ -218,5 +186,8 @@ mod tests {
     fn what_has_been_stored_still_reads() {
         let json = r#"{"steps":1,"last":2,"retry_at":3,"progress":{"guard":null,"moves":0,"tries":4}}"#;
         assert_eq!(&*crate::to_json(&State::parse(json).unwrap()), json);
+        let with_lead =
+            json.replace(r#""last":2"#, r#""last":2,"lead":{"ms":5,"date":6,"has_jumped":true},"agreed":1"#);
+        assert_eq!(State::parse(&with_lead), State::parse(json));
     }
 }

@@ -158,7 +158,7 @@ pub fn advance(horizon: &mut Horizon, replica: &Replica, cx: &Context) {
     let today = cx.date();
     // Cluster time, by which delays are judged, runs slow while it is ahead of the date: see `ClusterClock`.
     let delay = max_delay(cx) + UNNOTICED_WAIT;
-    let grace = (2 * delay).min(delay * 16 / 15 + MAX_STEP);
+    let grace = (2 * delay).min(delay * 16 / 15 + 2 * MAX_STEP);
     for table in replica.receipts.after(horizon.forgotten) {
         let (through, dates) = (table.summary.stretch.through, &table.summary.dates);
         let life = if table.may_hold_undated { life + grace } else { life };

@@ -81,51 +81,68 @@ pub struct ClockStatus {
 
 /// Cluster time, as one node knows it. It reads no wall clock, and **never goes back**.
 ///
-/// It is the higher of two lines. One is the date. The other starts from the highest time that has been shown or heard, and runs
-/// slow, so that any lead over the date wears off. A failover gives a lead of some tenths of a second, and those would add up unless
-/// each were soon gone, so it runs at half speed. A lead of over [`MAX_STEP`] may last for days, and slows it only by a sixteenth.
+/// It is the date, unless it has been ahead of that. Then it runs slow, so that the lead wears off. A failover gives a lead of some
+/// tenths of a second, and those would add up unless each were soon gone, so such a lead wears off at half speed. A lead of over
+/// [`MAX_STEP`] may last for days, and slows the clock only by a sixteenth.
 #[derive(Default)]
 pub struct ClusterClock {
-    highest: Mark,
     date: Option<Mark>,
+    /// From the highest time that has been shown or heard.
+    brief: Slowed<2>,
+    /// From a time that was far ahead of the date, while there is one. Failovers add nothing to it.
+    lasting: Option<Slowed<16>>,
+}
+
+/// A clock that loses one in every `N` microseconds.
+#[derive(Clone, Copy, Default)]
+struct Slowed<const N: u32>(Mark);
+
+impl<const N: u32> Slowed<N> {
+    fn at(self, now: Moment) -> Time {
+        let elapsed = now.0.saturating_sub(self.0.moment.0);
+        Time(self.0.time.0 + elapsed - elapsed / u64::from(N))
+    }
+
+    fn when(self, time: Time) -> Moment {
+        self.0.moment + time.since(self.0.time) * N / (N - 1) + Duration::from_micros(1)
+    }
 }
 
 impl ClusterClock {
     pub fn read(&self, now: Moment) -> Time {
-        let elapsed = now.0.saturating_sub(self.highest.moment.0);
-        let slowed = Time(self.highest.time.0 + elapsed - elapsed / u64::from(self.loses_one_in()));
-        self.date.map_or(slowed, |date| slowed.max(date.at(now)))
-    }
-
-    /// Of so many microseconds, the slow line loses one.
-    fn loses_one_in(&self) -> u32 {
-        if self.date.is_some_and(|date| agree(date.at(self.highest.moment), self.highest.time)) {
-            2
-        } else {
-            16
-        }
+        let others = [self.date.map(|it| it.at(now)), self.lasting.map(|it| it.at(now))];
+        others.into_iter().flatten().fold(self.brief.at(now), Time::max)
     }
 
     /// When it will have reached `time`, if it hears nothing meanwhile.
     pub fn when(&self, time: Time) -> Moment {
-        let parts = self.loses_one_in();
-        let slowed = self.highest.moment
-            + time.since(self.highest.time) * parts / (parts - 1)
-            + Duration::from_micros(1);
-        self.date.map_or(slowed, |date| slowed.min(date.moment + time.since(date.time)))
+        let by_date = self.date.map(|date| date.moment + time.since(date.time));
+        let others = [by_date, self.lasting.map(|it| it.when(time))];
+        others.into_iter().flatten().fold(self.brief.when(time), Moment::min)
     }
 
     /// Takes a time that another node's clock has reached.
     pub fn hear(&mut self, now: Moment, time: Time) {
         if time > self.read(now) && time < Time::MAX {
-            self.highest = Mark { time, moment: now };
+            self.go_on_from(Mark { time, moment: now });
         }
     }
 
     /// Takes the date that the controllers give.
     pub fn follow(&mut self, now: Moment, date: Time) {
-        self.highest = Mark { time: self.read(now), moment: now };
+        let time = self.read(now);
         self.date = Some(Mark { time: date, moment: now });
+        self.go_on_from(Mark { time, moment: now });
+    }
+
+    fn go_on_from(&mut self, mark: Mark) {
+        let is_near = |other: Time| mark.time <= other + MAX_STEP;
+        self.brief = Slowed(mark);
+        if self.date.is_some_and(|date| is_near(date.at(mark.moment))) {
+            self.lasting = None;
+        } else if !self.lasting.is_some_and(|it| is_near(it.at(mark.moment))) {
+            self.lasting = Some(Slowed(mark));
+        }
     }
 }
 
@@ -145,6 +162,17 @@ mod tests {
         for time in (101 * SECOND..130 * SECOND).step_by(77_777).map(Time) {
             assert!(clock.read(clock.when(time)) >= time);
         }
+    }
+
+    #[test]
+    fn failovers_add_nothing_to_a_lead_of_a_day() {
+        let mut clock = ClusterClock::default();
+        clock.follow(Moment(0), Time(86_400 * SECOND));
+        for now in (0..16).map(|seconds| Moment(seconds * SECOND)) {
+            clock.follow(now, Time(now.0));
+            clock.hear(now, clock.read(now) + Duration::from_millis(400));
+        }
+        assert_eq!(clock.read(Moment(16 * SECOND)), Time(86_415 * SECOND));
     }
 
     #[test]

@@ -13,11 +13,12 @@
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/timex.h>
 #include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
 
-struct controls { int64_t clock_ahead_s, sync_us, write_us_per_kib, hangs, sync_error, lists_writes, failing_reads_percent, fails_ledger, stalls_followers, stalls_senders, stalls_gateway; };
+struct controls { int64_t clock_ahead_s, sync_us, write_us_per_kib, hangs, sync_error, lists_writes, failing_reads_percent, fails_ledger, stalls_followers, stalls_senders, stalls_gateway, slept_s, is_synchronised; };
 // A write is followed by the bytes that it replaced. A sync covers the first `offset` bytes of the list.
 struct entry { uint64_t is_sync, inode, offset, old_size, replaced; };
 
@@ -61,7 +62,13 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     if (!true_clock) true_clock = dlsym(RTLD_NEXT, "clock_gettime");
     int result = true_clock(clock, time);
     if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) time->tv_sec += controls->clock_ahead_s;
+    if (clock == CLOCK_BOOTTIME) time->tv_sec += controls->slept_s;
     return result;
+}
+
+int adjtimex(struct timex *state) {
+    (void)state;
+    return controls->is_synchronised ? TIME_OK : TIME_ERROR;
 }
 
 static void add(struct entry entry, void *bytes) {

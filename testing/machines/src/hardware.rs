@@ -38,6 +38,10 @@ pub struct Condition {
     pub stalls_senders: bool,
     /// The gateway's thread gets no core, if it has one to itself.
     pub stalls_gateway: bool,
+    /// The clock that counts from the boot is ahead by this much, as after a sleep. It must never be lowered.
+    pub slept_s: i64,
+    /// Whether the kernel says that NTP has synchronised the wall clock.
+    pub is_synchronised: bool,
 }
 
 impl Condition {
@@ -53,6 +57,8 @@ impl Condition {
         stalls_followers: false,
         stalls_senders: false,
         stalls_gateway: false,
+        slept_s: 0,
+        is_synchronised: true,
     };
 }
 
@@ -110,6 +116,8 @@ impl Hardware {
             condition.stalls_followers.into(),
             condition.stalls_senders.into(),
             condition.stalls_gateway.into(),
+            condition.slept_s,
+            condition.is_synchronised.into(),
         ];
         // In place, as the node has the file mapped.
         let file = File::options().write(true).open(&self.controls)?;

@@ -47,8 +47,7 @@ fn a_call(rig: &mut Rig) {
 fn a_timer(rig: &mut Rig) {
     const TIMER: Timer = Timer::Every(1000);
     edit(rig, |app| function(app).timer = Some(TIMER));
-    let action =
-        Action::RunTimer { schedule: hence_jobs::timer::schedule(&TIMER), at: 0, agreed: 0, before: None };
+    let action = Action::RunTimer { schedule: hence_jobs::timer::schedule(&TIMER), at: 0 };
     let step = Step { action, number: 0, progress: Default::default(), starter: 1, may_be_first: false };
     let task = Task { function: "key".into(), arguments: "{}".into(), user: None };
     let (app, namespace) = ("app".into(), "app".into());

@@ -1,5 +1,6 @@
 //! Wall clocks that jump, and are corrected.
 
+use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ const APP: &str = "import { counter, mutation, query } from 'hence';
     export const now = query((ctx) => ctx.now());";
 const TIMER: &str = "export const tick = mutation({ every: 300 }, (ctx) => counts.add(ctx, 'ticks', 1));";
 const FORTY_DAYS: i64 = 40 * 86_400;
+const WITHOUT_NTP: Condition = Condition { is_synchronised: false, ..Condition::SOUND };
 
 /// A cluster whose processes all have one wall clock, which can be set.
 struct Clocked {
@@ -57,7 +59,7 @@ impl Clocked {
     }
 
     fn set_clock(&mut self, clock_ahead_s: i64) {
-        self.hardware.set(Condition { clock_ahead_s, ..Condition::SOUND }).unwrap();
+        self.hardware.set(Condition { clock_ahead_s, ..WITHOUT_NTP }).unwrap();
         // Controllers read the clocks once a second.
         sleep(Duration::from_secs(2));
     }
@@ -79,6 +81,13 @@ impl Clocked {
                 std::fs::write(path, saved.to_string()).unwrap();
             }
         }
+    }
+
+    /// A command whose processes have this wall clock.
+    fn command(&self, words: &str) -> Command {
+        let mut command = self.cluster.command(words);
+        self.hardware.attach(&mut command);
+        command
     }
 
     fn await_a_timed_job(&mut self) {
@@ -120,8 +129,7 @@ fn a_start_under_fast_clocks_is_taken_for_a_downtime_only_once_they_are_accepted
     it.call("keep", "");
     it.cluster.run("down");
     it.hardware.set(Condition { clock_ahead_s: FORTY_DAYS, ..Condition::SOUND }).unwrap();
-    let mut up = it.cluster.command("up --detach");
-    it.hardware.attach(&mut up);
+    let mut up = it.command("up --detach");
     succeeds(&mut up);
     it.call("keep", "");
     it.assert_now_is_ahead_by(0);
@@ -137,14 +145,81 @@ fn a_start_under_fast_clocks_is_taken_for_a_downtime_only_once_they_are_accepted
 }
 
 #[test]
+fn after_a_reboot_ntp_proves_the_downtime() {
+    let mut it = Clocked::serving(APP, "");
+    it.call("keep", "");
+    it.reboot();
+    it.hardware.set(Condition { clock_ahead_s: FORTY_DAYS, ..Condition::SOUND }).unwrap();
+    succeeds(&mut it.command("up --detach"));
+    it.assert_now_is_ahead_by(FORTY_DAYS);
+    eventually("they are due", || ([it.count("kept"), it.count("late")] == [0, 1]).then_some(()));
+}
+
+#[test]
+fn after_a_reboot_without_ntp_nothing_is_served_until_the_date_is_proven() {
+    let mut it = Clocked::serving(APP, "");
+    it.call("keep", "");
+    for is_accepted in [false, true] {
+        it.reboot();
+        it.set_clock(FORTY_DAYS);
+        let mut up = it.command("up --detach").spawn().unwrap();
+        eventually("it says what it waits for", || {
+            let status = it.cluster.command("status").output().unwrap();
+            String::from_utf8_lossy(&status.stdout).contains("hence clock accept").then_some(())
+        });
+        sleep(Duration::from_secs(3));
+        assert_eq!(it.client.post("now", None, b"{}").unwrap().status, 503);
+        if is_accepted {
+            it.cluster.run("clock accept");
+        } else {
+            // NTP puts the clocks right.
+            it.hardware.set(Condition::SOUND).unwrap();
+        }
+        assert!(up.wait().unwrap().success());
+        it.assert_now_is_ahead_by(if is_accepted { FORTY_DAYS } else { 0 });
+        it.await_a_timed_job();
+        let expected = if is_accepted { [0, 1] } else { [1, 0] };
+        eventually("just what is due is done", || {
+            ([it.count("kept"), it.count("late")] == expected).then_some(())
+        });
+    }
+}
+
+#[test]
+fn a_sleep_that_the_monotonic_clock_counts_needs_no_operator() {
+    let mut it = Clocked::serving(APP, "");
+    it.call("keep", "");
+    let nodes = it.cluster.status().nodes;
+    nodes.iter().for_each(|node| node.freeze());
+    it.hardware.set(Condition { clock_ahead_s: FORTY_DAYS, slept_s: FORTY_DAYS, ..WITHOUT_NTP }).unwrap();
+    nodes.iter().for_each(|node| node.signal(libc::SIGCONT));
+    it.assert_now_is_ahead_by(FORTY_DAYS);
+    eventually("they are due", || ([it.count("kept"), it.count("late")] == [0, 1]).then_some(()));
+}
+
+#[test]
+fn the_lead_that_failovers_give_is_soon_gone() {
+    let mut it = Clocked::serving(APP, "");
+    for node in it.cluster.nodes("ledger") {
+        node.kill();
+        eventually("it is down", || {
+            it.cluster.nodes("ledger").iter().all(|up| up.id != node.id).then_some(())
+        });
+        succeeds(&mut it.command(&format!("node start {}", node.id)));
+        it.call("add", "paid");
+    }
+    sleep(Duration::from_secs(4));
+    it.call("add", "paid");
+    let ahead = it.call("now", "").as_i64().unwrap() - now_ms() as i64;
+    assert!(ahead < 100, "it is {ahead} ms ahead");
+}
+
+#[test]
 fn dev_needs_no_further_step_after_a_reboot_or_a_sleep() {
     let mut it = Clocked::serving(APP, "");
     it.reboot();
     it.set_clock(FORTY_DAYS);
-    let mut dev = it.cluster.command("dev");
-    dev.arg(it.cluster.write_app("other", APP));
-    it.hardware.attach(&mut dev);
-    let mut dev = dev.spawn().unwrap();
+    let mut dev = it.command("dev").arg(it.cluster.write_app("other", APP)).spawn().unwrap();
     for ahead in [FORTY_DAYS, 2 * FORTY_DAYS] {
         it.set_clock(ahead);
         eventually("it has followed", || {

@@ -172,10 +172,6 @@ pub enum Action {
     RunTimer {
         at: u64,
         schedule: u32,
-        /// For its state.
-        agreed: u64,
-        /// Present if it is due only because the clocks have been put back to before this date.
-        before: Option<u64>,
     },
     /// Notes the date from which a `cron` counts, and runs nothing.
     SetTimer {

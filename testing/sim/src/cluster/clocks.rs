@@ -43,9 +43,7 @@ impl Clocks {
 
     /// The earliest and the latest that the cluster's date may rightly be.
     pub fn followed_dates(&self, now: Duration) -> (Time, Time) {
-        let (earliest, latest) = (date(self.followed.0, now), date(self.followed.1, now));
-        // If the date has been put far back, failovers may add to cluster time faster than it slows down.
-        (earliest, if latest > earliest + 2 * MAX_STEP { latest + MAX_STEP } else { latest })
+        (date(self.followed.0, now), date(self.followed.1, now))
     }
 
     fn may_follow(&mut self, error: i64) {

@@ -163,7 +163,7 @@ impl Jobs {
     /// The date from which each job that is stored is due, in milliseconds, if it has waited long enough by `now`.
     pub fn waiting(&self, now: Now) -> Vec<u64> {
         let ripe = |field: &Field| match Stored::parse(&self.values[field]) {
-            Some(job) => job.lead.ripe(field.at, now),
+            Some(_) => Time::from_millis(field.at),
             None => expiry::ripe(field.at, &self.values[field], now),
         };
         self.stored()

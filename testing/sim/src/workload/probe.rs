@@ -10,7 +10,7 @@ use super::program::{Function, Program};
 use super::{Workload, uuid_v7};
 use crate::history::History;
 
-/// How far `ctx.now()` may be from most computers' clocks.
+/// How far `ctx.now()` may be from the dates that the cluster may have followed.
 const NOW_WITHIN: Duration = Duration::from_secs(2);
 /// A date this little before one that a forgotten key had may count as used.
 const USED_DATES: Duration = Duration::from_secs(120);
@@ -42,7 +42,7 @@ impl Workload {
         (first..history.requests.len()).collect()
     }
 
-    /// Each probe must have been applied, at the time that most computers' clocks showed.
+    /// Each probe must have been applied, at a date that the cluster may have followed.
     pub fn check_probes(&self, probes: &[usize], history: &History) -> Result<(), String> {
         for &probe in probes {
             let request = &history.requests[probe];
