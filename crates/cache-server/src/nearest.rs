@@ -2,12 +2,17 @@
 
 use hence_subscription::Relays;
 use hence_wire::Address;
+use hence_wire::guest::is_guest;
 use hence_wire::map::{Map, NodeId, Role};
 
 /// The relays to use for each shard.
 pub fn relays(map: &Map, server: NodeId) -> Vec<Relays> {
     let is_neighbour = |&(node, _): &(NodeId, Address)| node < server && map.zone(node) == map.zone(server);
-    let turn = map.with_role(Role::Cache).filter(is_neighbour).count();
+    let turn = if is_guest(server) {
+        server as usize
+    } else {
+        map.with_role(Role::Cache).filter(is_neighbour).count()
+    };
     let all = ranked(map, server, turn, map.with_role(Role::Relay).collect());
     let of_shard = |nodes: Vec<NodeId>| {
         let own = nodes.into_iter().filter_map(|node| Some((node, map.address(node, Role::Relay)?)));

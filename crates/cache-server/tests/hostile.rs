@@ -26,8 +26,14 @@ impl Machine {
         let host = world.add_host("serving");
         let [ours, theirs] =
             ["ours", "theirs"].map(|app| regions.open(app, || world.random().bits()).unwrap());
-        let identity =
-            Identity { node: 1, tenure: 0, joins_again: false, pid: 1, controllers: vec![host.address(2)] };
+        let identity = Identity {
+            node: 1,
+            tenure: 0,
+            guest: None,
+            joins_again: false,
+            pid: 1,
+            controllers: vec![host.address(2)],
+        };
         world.start(host, host.address(1), CacheServer::new(identity, regions));
         Machine { world, server: host.address(1), ours, theirs }
     }

@@ -11,7 +11,7 @@ use hence_causal::Time;
 use hence_follow::Follower;
 use hence_registry::Registry;
 use hence_wire::flow::Outliers;
-use hence_wire::map::{MAX_RANGES, Map, NodeId, Role};
+use hence_wire::map::{MAX_RANGES, Map, Node, NodeId, Role};
 use hence_wire::message::admin::{Reply, Status};
 use hence_wire::message::archive::{Archive, WriterReport};
 use hence_wire::message::control::{Control, Detail, Heartbeat, Pulse, Report};
@@ -91,6 +91,7 @@ impl ControllerState {
     pub fn new(node: NodeId, map: Arc<Map>, io: &mut dyn Io) -> ControllerState {
         let mut retirements = Retirements::default();
         retirements.adopt(&map, io.now());
+        let liveness = Liveness::new(&map, io.now());
         ControllerState {
             node,
             map_sender: MapSender::new(map.clone()),
@@ -99,7 +100,6 @@ impl ControllerState {
             news: News::of(&map),
             has_forked: false,
             history: History::default(),
-            liveness: Liveness::new(&map, io.now()),
             gateways: Outliers::default(),
             pulse: Pulse::default(),
             timekeeper: Timekeeper::default(),
@@ -116,7 +116,8 @@ impl ControllerState {
             backups: Backups::default(),
             retirements,
             guard_changes: GuardChanges::default(),
-            fleet: Fleet::new(node, &map, io.now()),
+            fleet: Fleet::new(node, &liveness, io.now()),
+            liveness,
             chores_due: io.now(),
             placement_due: false,
             placed: io.now(),
@@ -143,8 +144,8 @@ impl ControllerState {
             self.leases.require(&map);
         }
         self.map_sender.follow(&map);
-        self.liveness.adopt(&map);
-        self.fleet.adopt(&map);
+        self.liveness.adopt(&map, io.now());
+        self.fleet.reconsider();
         self.retirements.adopt(&map, io.now());
         self.map = map;
     }
@@ -227,6 +228,7 @@ impl ControllerState {
         if role == Role::Ledger {
             pulse.saved = self.saved.clone();
         }
+        pulse.guests = Some(self.liveness.guests.sample(node, role, &self.map));
         pulse.is_slow = role == Role::Gateway && self.gateways.is_slow(node, now);
         (pulse.date, pulse.date_bounds) = (self.date(now), self.timekeeper.walls(now));
         // A store drops its stray rows on this word, so the ledgers beside it must first have looked for a fork.
@@ -287,8 +289,8 @@ impl ControllerState {
         let now = io.now();
         if self.has_been_paused(now) {
             // What it knew is old, and its plans may have been overtaken.
-            (self.liveness, self.fleet) =
-                (Liveness::new(&self.map, now), Fleet::new(self.node, &self.map, now));
+            self.liveness.listen_afresh(&self.map, now);
+            self.fleet = Fleet::new(self.node, &self.liveness, now);
             self.doubts_until = now + PAUSE + placement::FRESH;
         }
         if let Some(advance) = self.follower.advance() {
@@ -334,6 +336,8 @@ impl ControllerState {
 
     fn chores(&mut self, io: &mut dyn Io) {
         let (now, map) = (io.now(), &self.map);
+        self.liveness.review_guests(map, now);
+        self.leases.set_pace(self.liveness.serving_period());
         self.pulse.down = self.liveness.down(map, now);
         let is_cut_off = self.controllers_up(now).count() < self.majority();
         self.is_cut_off = is_cut_off;
@@ -420,6 +424,16 @@ impl ControllerState {
         Some(draft)
     }
 
+    /// The map without the serving nodes that an earlier release listed, and whose names or addresses guests now have.
+    pub fn unlist_superseded(&self, now: Moment) -> Option<Map> {
+        let is_superseded = |node: &Node| node.only_serves() && self.liveness.guests.supersede(node);
+        (self.placement_due && self.leads(now) && self.map.nodes.values().any(is_superseded)).then(|| {
+            let mut draft = Map::clone(&self.map);
+            draft.nodes.retain(|_, node| !is_superseded(node));
+            draft
+        })
+    }
+
     /// The map without the retired mutations that can no longer be retried, if there are any.
     pub fn expire_retired(&self, now: Moment) -> Option<Map> {
         self.retirements.expire(&self.map, now)
@@ -476,7 +490,7 @@ impl ControllerState {
     fn keep_fleet(&mut self, io: &mut dyn Io) {
         let (now, own_address) = (io.now(), self.map.address(self.node, Role::Controller));
         let slow = self.liveness.slow_caches(&self.map, now);
-        for message in self.fleet.poll(&self.map, self.leads(now), &slow, io) {
+        for message in self.fleet.poll(&self.map, &self.liveness, self.leads(now), &slow, io) {
             for gateway in self.liveness.node_roles() {
                 let Heartbeat { role, guide, .. } = gateway.heartbeat;
                 if let (Role::Gateway, true, Some(peer)) = (role, guide == own_address, gateway.peer) {
@@ -510,7 +524,7 @@ impl ControllerState {
     pub fn status(&self, now: Moment) -> Status {
         Status {
             date: self.timekeeper.date(now),
-            map: self.map.clone(),
+            map: Arc::new(self.map.with_guests(self.liveness.guests.iter())),
             roles: self.liveness.status(&self.map, now),
             executors: self.fleet.executors(now),
             backup: Box::new(self.backups.status(&self.map)),
@@ -539,7 +553,7 @@ impl ControllerState {
         let stores = self.liveness.stores(&self.map, now);
         if self.leads(now) {
             report.waiting_for.extend(self.collector.waiting_for());
-            report.waiting_for.extend(self.fleet.shortfalls(&self.map, now));
+            report.waiting_for.extend(self.fleet.shortfalls(&self.map, &self.liveness, now));
             report.waiting_for.extend(placement::waiting_for(&self.map, &stores));
             report.warnings.extend(placement::disk_warning(&self.map, &stores, self.pulse.room));
             report.warnings.extend(self.map.lacks_machines().then(|| {

@@ -13,6 +13,8 @@
 //! it names one process, whose floor never falls. They may carry back what was cleared too, which also stays true. Only a
 //! renewal, which nobody carries, makes a holder or extends a lease.
 //!
+//! A gateway that leaves **gives its lease back**: it ends the lease for good, and only then says so. Nothing waits for it after that.
+//!
 //! A controller that starts knows neither whom it leased to nor what it cleared. So it clears
 //! nothing until any such lease has run out, and grants nothing until its floor has passed a
 //! *probe*: an empty record that it appends after starting. What was cleared before lies below a
@@ -36,13 +38,15 @@ use std::time::Duration;
 use hence_causal::{LedgerId, Time, View};
 use hence_lattice::Json;
 use hence_wire::ballot::Edition;
-use hence_wire::map::{Map, Role};
+use hence_wire::cadence::HEARTBEAT;
+use hence_wire::map::Map;
 use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
 use hence_wire::message::control::{Control, Renewal};
 use hence_wire::message::floors::{FloorReport, Round};
 use hence_wire::message::invoke::Outcome;
-use hence_wire::{Io, Moment, Peer, Table};
+use hence_wire::{Io, Moment, Peer};
 
+use crate::holders::{Holder, Holders};
 use crate::liveness::MISSED;
 use crate::rounds::{self, Contact, Rounds};
 
@@ -51,16 +55,6 @@ const PROBE_AGAIN: Duration = Duration::from_millis(50);
 const TRAILING_TICKS: f32 = 2.0;
 /// It trails by less for a barrier. Requests then wait for a cache that is later than this.
 const TRAILING_TICKS_FOR_A_BARRIER: f32 = 0.5;
-
-struct Holder {
-    contact: Contact,
-    floor: Time,
-    expires: Moment,
-    /// It uses no lease from this controller under an earlier map.
-    map: Edition,
-    /// Since when it has been renewing with that map, though it needs a later one.
-    behind: Option<Moment>,
-}
 
 enum Probe {
     /// Any answer to `id` will do, as it is new with each start and each council.
@@ -96,7 +90,7 @@ pub struct Leases {
     /// Every grant that is still good carried this floor or a higher one. So a gateway that keeps
     /// asking, but never hears, delays a barrier by no more than a dead one does.
     aged_floor: Time,
-    holders: Table<u64, Holder>,
+    holders: Holders,
     /// The times that holders wait to see cleared, each with its holder.
     awaited: BTreeSet<(Time, u64)>,
     /// The last time that a holder waits for a round to say is cleared.
@@ -109,16 +103,12 @@ pub struct Leases {
     cleared: Time,
 }
 
-fn grace(map: &Map) -> Duration {
-    MISSED * map.heartbeat(Role::Gateway)
-}
-
 impl Leases {
     pub fn new(map: &Map, io: &mut dyn Io) -> Leases {
         Leases {
             council: map.council(),
             required: map.edition(),
-            grace: grace(map),
+            grace: MISSED * HEARTBEAT,
             held_by_all: Edition::default(),
             term: None,
             council_known: None,
@@ -134,7 +124,7 @@ impl Leases {
             floor: Time::ZERO,
             aging: VecDeque::new(),
             aged_floor: Time::ZERO,
-            holders: Table::default(),
+            holders: Holders::default(),
             awaited: BTreeSet::new(),
             awaited_in_rounds: Time::ZERO,
             rounds: Rounds::default(),
@@ -156,7 +146,11 @@ impl Leases {
     /// Has later grants end a gateway's lapse only once it has this map.
     pub fn require(&mut self, map: &Map) {
         self.required = map.edition();
-        self.grace = grace(map);
+    }
+
+    /// Takes the time between a gateway's heartbeats, which are what bring it a map.
+    pub fn set_pace(&mut self, heartbeat: Duration) {
+        self.grace = MISSED * heartbeat;
     }
 
     /// The latest map, up to its own, whose apps and settings every holder of a lease from this controller has.
@@ -165,8 +159,8 @@ impl Leases {
             return Edition::default();
         }
         if self.held_by_all < self.required {
-            let running = self.holders.values().filter(|holder| now < holder.expires);
-            self.held_by_all = running.map(|holder| holder.map).fold(self.required, Edition::min);
+            self.holders.expire(now);
+            self.held_by_all = self.holders.earliest_map().into_iter().fold(self.required, Edition::min);
         }
         if self.held_by_all < self.required { self.held_by_all } else { own.edition() }
     }
@@ -223,12 +217,12 @@ impl Leases {
         if council != self.council || !self.is_granting() {
             return None;
         }
-        self.holders.retain(|_, holder| now < holder.expires);
+        self.holders.expire(now);
         let granted = self.granted_floor();
         // One that has a lease may go on using it, and never see this grant.
         let (contact, required) = (Contact { peer, address }, self.required);
         let new = Holder { contact, floor: granted, expires: now, map: required, behind: None };
-        let holder = self.holders.entry(holder).or_insert(new);
+        let (id, mut holder) = (holder, self.holders.get(holder).unwrap_or(new));
         holder.contact = contact;
         holder.floor = holder.floor.max(floor);
         self.may_have_cleared = true;
@@ -237,9 +231,11 @@ impl Leases {
         }
         // One that asks, but never gets the map, must not hold up a revocation for ever.
         if holder.map < required && now > *holder.behind.get_or_insert(now) + self.grace {
+            self.holders.put(id, holder);
             return None;
         }
         holder.expires = now + self.lease;
+        self.holders.put(id, holder);
         let ((era, map_version), least) = (required, holder.map);
         Some(Control::Grant {
             council,
@@ -253,9 +249,15 @@ impl Leases {
         })
     }
 
+    /// Takes a holder's word that it will start no more requests.
+    pub fn take_back(&mut self, holder: u64) {
+        self.holders.remove(holder);
+        self.may_have_cleared = true;
+    }
+
     /// Notes that a holder waits for a time to be cleared.
     pub fn await_clearing(&mut self, holder: u64, time: Time) {
-        self.awaited.retain(|(_, other)| *other != holder && self.holders.contains_key(other));
+        self.awaited.retain(|(_, other)| *other != holder && self.holders.get(*other).is_some());
         self.awaited.insert((time, holder));
         self.may_have_cleared = true;
     }
@@ -263,14 +265,17 @@ impl Leases {
     /// Takes a holder's word for its floor. Its lease is not extended.
     pub fn floor_raised(&mut self, FloorReport { holder, floor, awaited }: FloorReport) {
         let is_grouped = rounds::are_grouped(self.holders.len());
-        let Some(holder) = self.holders.get_mut(&holder) else { return };
-        holder.floor = holder.floor.max(floor);
+        if self.holders.get(holder).is_none() {
+            return;
+        }
+        self.holders.raise_floor(holder, floor);
         self.may_have_cleared = true;
         if let Some(time) = awaited.filter(|_| is_grouped) {
             self.awaited_in_rounds = self.awaited_in_rounds.max(time);
         }
         if is_grouped && !hence_causal::rules::holds(770) {
-            self.holders.values_mut().for_each(|other| other.floor = other.floor.max(floor));
+            let others = Vec::from_iter(self.holders.iter().map(|(other, _)| other));
+            others.into_iter().for_each(|other| self.holders.raise_floor(other, floor));
         }
     }
 
@@ -286,7 +291,7 @@ impl Leases {
     /// Returns the time below which no holder of a lease from this controller will start a request.
     fn clear(&mut self, now: Moment) -> Time {
         let forgotten_leases = hence_causal::rules::holds(17) && now < self.started + self.lease;
-        let lowest = self.holders.values().map(|holder| holder.floor).fold(self.floor, Time::min);
+        let lowest = self.holders.lowest_floor().into_iter().fold(self.floor, Time::min);
         let lowest = if hence_causal::rules::holds(15) { lowest.max(self.aged_floor) } else { lowest };
         let cleared = if forgotten_leases { Time::ZERO } else { lowest };
         self.check_grant(self.granted_floor(), cleared, now);
@@ -326,7 +331,7 @@ impl Leases {
         if std::mem::take(&mut self.may_have_cleared) {
             let time = self.clear(now);
             for (_, holder) in self.awaited.extract_if(..=(time, u64::MAX), |_| true) {
-                if let Some(holder) = self.holders.get(&holder) {
+                if let Some(holder) = self.holders.get(holder) {
                     io.send(holder.contact.peer, Control::Cleared { council, term, time }.into());
                 }
             }
@@ -344,7 +349,8 @@ impl Leases {
         self.last_round =
             Round { floor, council, term, cleared, has_sequel: self.awaited_in_rounds > cleared };
         let is_for_all = self.awaited_in_rounds > last.cleared || rounds::are_grouped(self.holders.len());
-        let asked = self.holders.values().filter(|holder| is_for_all || holder.floor < floor);
+        let asked =
+            self.holders.iter().map(|(_, holder)| holder).filter(|holder| is_for_all || holder.floor < floor);
         self.rounds.begin(self.last_round, asked.map(|it| it.contact).collect(), map.settings.tick, io);
         // If another controller has raised them all already, none will answer.
         self.may_have_cleared = true;
@@ -381,6 +387,7 @@ impl Leases {
         let outlasts_gateways = self.lease > map.settings.lease || !hence_causal::rules::holds(16);
         assert!(outlasts_gateways, "rule 16: gateways' leases are longer than this controller waits");
         let now = io.now();
+        self.holders.expire(now);
         let next_floor = self.raise_own_floor(map.settings.tick, now);
         while let Some((_, floor)) = self.aging.pop_front_if(|(aged, _)| *aged <= now) {
             self.aged_floor = floor;

@@ -21,7 +21,9 @@ mod edits;
 mod fence;
 mod fleet;
 mod growth;
+mod guests;
 mod history_check;
+mod holders;
 mod imports;
 mod leases;
 mod liveness;
@@ -33,6 +35,7 @@ mod news;
 mod placement;
 mod rounds;
 mod starts;
+mod tally;
 mod timekeeper;
 
 pub use admission::outlasts_an_old_disk;

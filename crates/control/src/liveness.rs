@@ -6,12 +6,14 @@ use std::time::Duration;
 use hence_causal::Time;
 use hence_wire::cadence::HEARTBEAT;
 use hence_wire::clock::Proof;
-use hence_wire::map::{Map, NodeId, Role};
+use hence_wire::guest::{Census, Introduction, is_guest};
+use hence_wire::map::{Map, Node, NodeId, Role};
 use hence_wire::message::admin::RoleStatus;
 use hence_wire::message::control::{Detail, Heartbeat};
 use hence_wire::{Moment, Peer};
 
 use crate::clocks::{Clocks, Reading};
+use crate::guests::Guests;
 use crate::placement::{StoreReport, Stores};
 
 /// A role that has missed this many heartbeats is down.
@@ -45,6 +47,7 @@ pub struct Liveness {
     node_roles: BTreeMap<(Role, NodeId), NodeRole>,
     /// When this controller started or woke from a pause. It cannot tell who was silent before.
     listening_since: Moment,
+    pub guests: Guests,
     periods: Periods,
     /// Since when each of these nodes' agents has been heard without its cache server.
     cacheless: BTreeMap<NodeId, Moment>,
@@ -57,8 +60,11 @@ struct Periods {
 }
 
 impl Periods {
-    fn of(map: &Map) -> Periods {
-        Periods { numerous: map.heartbeat(Role::Gateway), storage_and_relays: map.heartbeat(Role::Store) }
+    fn of(map: &Map, guests: Census) -> Periods {
+        Periods {
+            numerous: map.heartbeat(Role::Gateway, guests),
+            storage_and_relays: map.heartbeat(Role::Store, guests),
+        }
     }
 }
 
@@ -73,9 +79,55 @@ impl Liveness {
         Liveness {
             node_roles: BTreeMap::new(),
             listening_since: now,
-            periods: Periods::of(map),
+            guests: Guests::default(),
+            periods: Periods::of(map, Census::default()),
             cacheless: BTreeMap::new(),
         }
+    }
+
+    /// Forgets all that it has heard, but for who the guests are.
+    pub fn listen_afresh(&mut self, map: &Map, now: Moment) {
+        *self = Liveness { guests: std::mem::take(&mut self.guests), ..Liveness::new(map, now) };
+        self.review_guests(map, now);
+    }
+
+    /// See [`Guests::hear`].
+    pub fn introduce(&mut self, introduction: Introduction, now: Moment) -> Result<Vec<NodeId>, String> {
+        let mut guests = std::mem::take(&mut self.guests);
+        let outcome = guests.hear(introduction, |node, role| self.is_up(node, role, now), now);
+        self.guests = guests;
+        outcome
+    }
+
+    /// Follows the number of guests, and forgets those that have gone.
+    pub fn review_guests(&mut self, map: &Map, now: Moment) {
+        self.periods = Periods::of(map, self.guests.slowest_pace(now));
+        if self.guests.sweep(self.listening_since, now) {
+            let silence = self.silence(Role::Gateway);
+            self.node_roles.retain(|&(_, node), it| {
+                !is_guest(node) || now.since(it.heard) <= silence || self.guests.get(node).is_some()
+            });
+        }
+    }
+
+    /// The time between the heartbeats of gateways, agents and cache servers.
+    pub fn serving_period(&self) -> Duration {
+        self.periods.numerous
+    }
+
+    /// Whether the cluster is served by guests, so that no list says whom this controller has yet to hear.
+    pub fn expects_guests(&self, map: &Map) -> bool {
+        self.guests.census().roles > 0
+            || [Role::Gateway, Role::Agent].iter().all(|&role| map.with_role(role).next().is_none())
+    }
+
+    /// The map's nodes, and then the guests.
+    pub fn nodes<'a>(&'a self, map: &'a Map) -> impl Iterator<Item = (NodeId, &'a Node)> {
+        map.nodes.iter().map(|(&id, node)| (id, node)).chain(self.guests.iter())
+    }
+
+    pub fn node<'a>(&'a self, map: &'a Map, id: NodeId) -> Option<&'a Node> {
+        map.nodes.get(&id).or_else(|| self.guests.get(id))
     }
 
     /// How long a role may go unheard.
@@ -111,12 +163,13 @@ impl Liveness {
         }
     }
 
-    pub fn adopt(&mut self, map: &Map) {
-        self.periods = Periods::of(map);
+    pub fn adopt(&mut self, map: &Map, now: Moment) {
+        self.review_guests(map, now);
         self.node_roles.retain(|&(role, node), node_role| {
             // A gateway takes calls for as long as it runs, so edits wait for it even if it has been removed.
-            let counts =
-                map.address(node, role).is_some() || (role == Role::Gateway && node_role.peer.is_some());
+            let counts = is_guest(node)
+                || map.address(node, role).is_some()
+                || (role == Role::Gateway && node_role.peer.is_some());
             counts && !map.has_replaced(node, node_role.heartbeat.tenure)
         });
     }
@@ -151,7 +204,9 @@ impl Liveness {
         let mut slow =
             BTreeSet::from_iter(heartbeats(Role::Cache).filter(|it| it.report.is_slow).map(|it| it.node));
         let cacheless = heartbeats(Role::Agent).map(|agent| agent.node).filter(|node| {
-            !heard.is_empty() && !heard.contains(node) && map.address(*node, Role::Cache).is_some()
+            !heard.is_empty()
+                && !heard.contains(node)
+                && self.node(map, *node).is_some_and(|it| it.roles.contains_key(&Role::Cache))
         });
         self.cacheless =
             cacheless.map(|node| (node, self.cacheless.get(&node).copied().unwrap_or(now))).collect();
@@ -179,6 +234,7 @@ impl Liveness {
         let mut roles =
             map.nodes.iter().flat_map(|(&id, node)| node.roles.keys().map(move |&role| (role, id)));
         (advanced <= self.listening_since && is_early(Role::Ledger))
+            || (self.expects_guests(map) && is_early(Role::Gateway))
             || roles.any(|key| is_early(key.0) && !self.node_roles.contains_key(&key))
     }
 
@@ -273,7 +329,7 @@ impl Liveness {
     }
 
     pub fn status(&self, map: &Map, now: Moment) -> Vec<RoleStatus> {
-        let roles = map.nodes.iter().flat_map(|(&id, node)| node.roles.keys().map(move |&role| (id, role)));
+        let roles = self.nodes(map).flat_map(|(id, node)| node.roles.keys().map(move |&role| (id, role)));
         let status = |(node, role)| {
             let last = self.node_roles.get(&(role, node)).map(|node_role| &node_role.heartbeat);
             RoleStatus {

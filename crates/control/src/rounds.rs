@@ -4,14 +4,19 @@
 //! **round** the controller asks one of each group, its **delegate**, which asks the rest and sends back all that they said. So
 //! a round takes two round trips, and no machine's share of it is more than the square root of the fleet.
 //!
+//! A gateway's group goes by a hash of its address. So all controllers make the same groups, a gateway has links only within its own,
+//! and one that joins or leaves moves no other. Groups split in two when the fleet has grown fourfold.
+//!
 //! Members take turns at being the delegate. That spreads the work, and one that is dead or cut off from its group costs a round,
 //! with nobody having to notice. Rounds also carry up which barriers wait, and down what has been cleared. So while they go
 //! on, a barrier costs no message of its own.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use hence_wire::message::floors::{Floors, Round};
 use hence_wire::{Address, Io, Moment, Peer};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// So many gateways are asked directly, and there are never fewer groups.
 const MIN_GROUPS: usize = 4;
@@ -40,6 +45,14 @@ pub fn cache_lag(gateways: usize) -> Duration {
     (CACHE_LAG_A_GATEWAY * gateways.saturating_sub(MIN_GROUPS) as u32).min(MAX_CACHE_LAG)
 }
 
+fn hash(address: Address) -> u64 {
+    let seed = address.port().into();
+    match address.ip() {
+        IpAddr::V4(ip) => xxh3_64_with_seed(&ip.octets(), seed),
+        IpAddr::V6(ip) => xxh3_64_with_seed(&ip.octets(), seed),
+    }
+}
+
 #[derive(Default)]
 pub struct Rounds {
     begun: usize,
@@ -52,14 +65,19 @@ impl Rounds {
         self.next
     }
 
-    pub fn begin(&mut self, round: Round, mut gateways: Vec<Contact>, tick: Duration, io: &mut dyn Io) {
+    pub fn begin(&mut self, round: Round, gateways: Vec<Contact>, tick: Duration, io: &mut dyn Io) {
         self.begun += 1;
         self.next = io.now() + tick * (gateways.len() / MIN_GROUPS).min(MAX_TICKS_APART) as u32;
-        let size = gateways.len().div_ceil(gateways.len().isqrt().max(MIN_GROUPS)).max(1);
-        // All controllers so make the same groups, and a gateway has links only within its own.
-        gateways.sort_unstable_by_key(|it| (it.address, it.peer));
-        let (unlisted, listed) = gateways.split_at(gateways.partition_point(|it| it.address.is_none()));
-        for group in unlisted.chunks(1).chain(listed.chunks(size)) {
+        let count = gateways.len().isqrt().max(MIN_GROUPS).next_power_of_two() as u64;
+        let is_grouped = are_grouped(gateways.len());
+        let mut groups = vec![Vec::new(); count as usize];
+        for gateway in gateways {
+            match gateway.address.filter(|_| is_grouped) {
+                Some(address) => groups[(hash(address) % count) as usize].push(gateway),
+                None => groups.push(vec![gateway]),
+            }
+        }
+        for group in groups.iter().filter(|group| !group.is_empty()) {
             let delegate = group[self.begun % group.len()];
             let others = group.iter().filter(|it| it.address != delegate.address).flat_map(|it| it.address);
             io.send(delegate.peer, Floors::Begin { round, others: others.collect() }.into());

@@ -125,7 +125,7 @@ impl<S: Tailed> Dispatcher<S> {
                 app.follow(declared, layout, ahead);
             }
         }
-        self.gateways.follow(&map, node);
+        self.gateways.follow(&map, node, &self.store.uplink().guests().gateways);
         self.map = Some(map);
     }
 
@@ -143,6 +143,10 @@ impl<S: Tailed> Dispatcher<S> {
         let has_work = self.apps.values().any(|app| app.due != Moment::NEVER);
         if !has_work && !self.gateways.is_anything_owed() {
             return Moment::NEVER;
+        }
+        let uplink = self.store.uplink();
+        if let Some(map) = uplink.map().filter(|_| self.gateways.guests() != uplink.guests().gateways) {
+            self.gateways.follow(map, uplink.node(), &uplink.guests().gateways);
         }
         for started in self.gateways.sweep(io) {
             self.end(started, None, io);

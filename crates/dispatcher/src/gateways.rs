@@ -27,6 +27,8 @@ struct Link<T> {
 pub struct Gateways<T> {
     /// All of them, in this dispatcher's order of preference.
     ring: Vec<Address>,
+    /// How many of the first are guests.
+    guests: usize,
     /// How many are used at once.
     used: usize,
     links: BTreeMap<Address, Link<T>>,
@@ -35,19 +37,26 @@ pub struct Gateways<T> {
 
 impl<T> Default for Gateways<T> {
     fn default() -> Self {
-        Gateways { ring: Vec::new(), used: 0, links: BTreeMap::new(), last_id: 0 }
+        Gateways { ring: Vec::new(), guests: 0, used: 0, links: BTreeMap::new(), last_id: 0 }
     }
 }
 
 impl<T> Gateways<T> {
-    pub fn follow(&mut self, map: &Map, node: NodeId) {
+    pub fn follow(&mut self, map: &Map, node: NodeId, guests: &[Address]) {
         self.ring = map.with_role(Role::Gateway).map(|(_, address)| address).collect();
         let stores = map.with_role(Role::Store).count().max(1);
         let rank = map.with_role(Role::Store).position(|(store, _)| store == node).unwrap_or(0);
         let first = rank * self.ring.len() / stores;
         self.ring.rotate_left(first);
-        self.used = self.ring.len().div_ceil(stores).max(MIN_USED);
+        self.used = self.ring.len().div_ceil(stores).max(MIN_USED) + guests.len();
+        self.ring.splice(..0, guests.iter().copied());
+        self.guests = guests.len();
         self.links.retain(|address, link| !link.owed.is_empty() || self.ring.contains(address));
+    }
+
+    /// The guests that the controllers have given it.
+    pub fn guests(&self) -> &[Address] {
+        &self.ring[..self.guests]
     }
 
     fn usable(&self) -> impl Iterator<Item = Address> {

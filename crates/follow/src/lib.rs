@@ -13,4 +13,4 @@ pub use backup_tasks::BackupTasks;
 pub use follower::{Advance, Follower};
 pub use patcher::Patcher;
 pub use tail::{Tail, Tailed};
-pub use uplink::{Identity, JOINED_AN_OLD_MAP, Uplink};
+pub use uplink::{Identity, JOINED_AN_OLD_MAP, SHARES_AN_ID, Uplink};

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use hence_causal::Time;
 use hence_follow::Uplink;
+use hence_wire::guest::GuestSample;
 use hence_wire::map::Role;
 use hence_wire::message::control::{Control, Heartbeat, Pulse};
 use hence_wire::message::fleet::{Fleet, Roll};
@@ -31,15 +32,20 @@ impl Carrier {
         }
         // Its dates rest on this role's own round trips.
         let pulse = Pulse { date: Time::ZERO, date_bounds: None, ..uplink.pulse().clone() };
-        io.send(from, Control::Pulse(pulse).into());
+        let guests = Some(GuestSample { census: uplink.guests().census, ..GuestSample::default() });
+        io.send(from, Control::Pulse(Pulse { guests, ..pulse }).into());
         uplink.tell_all(Control::Carried(heartbeat).into(), false, io);
     }
 
-    /// Passes a new map on. If that gives the node no carrier, its roles will speak for themselves.
+    /// Passes a new map on.
     pub fn follow(&mut self, uplink: &Uplink, io: &mut dyn Io) {
         let Some(map) = uplink.map() else { return };
         self.roles.values().for_each(|&role| io.send(role, Control::Map(map.clone()).into()));
-        if map.carrier(uplink.node()).is_none() {
+    }
+
+    /// Forgets the node's other roles if the fleet is so small that they speak for themselves.
+    pub fn retire_if_unneeded(&mut self, uplink: &Uplink) {
+        if !uplink.has_carrier() {
             *self = Carrier::default();
         }
     }

@@ -74,6 +74,7 @@ impl Granted {
 #[derive(Default)]
 pub struct Leases {
     address: Option<Address>,
+    is_given_back: bool,
     delegate: Delegate,
     council: u64,
     map_version: u64,
@@ -95,9 +96,11 @@ pub struct Leases {
 
 impl Leases {
     pub fn follow(&mut self, map: &Map, address: Option<Address>) {
+        if self.is_given_back {
+            return;
+        }
         self.address = address;
         self.length = map.settings.lease - map.settings.lease / SLACK;
-        self.renewal = map.renewal();
         self.next_renewal = Moment(0);
         self.map_version = map.version;
         self.era = map.ballot.era;
@@ -108,6 +111,14 @@ impl Leases {
             self.controllers = controllers().map(|address| (address, Granted::default())).collect();
             (self.council, self.until) = (map.council(), End::default());
         }
+    }
+
+    /// Ends the lease for good, and only then tells the controllers. With none to ask, no grant counts any more.
+    pub fn give_back(&mut self, holder: u64, uplink: &Uplink, io: &mut dyn Io) {
+        self.is_given_back = true;
+        self.controllers.clear();
+        self.until = End::default();
+        uplink.broadcast(Control::Leave { node: uplink.node(), holder }, io);
     }
 
     /// Asks every controller again in this turn.
@@ -256,6 +267,7 @@ impl Leases {
 
     /// Asks the controllers in turn, so that each report carries a floor that another has only just granted.
     fn renew(&mut self, holder: u64, uplink: &mut Uplink, io: &mut dyn Io) -> Moment {
+        self.renewal = uplink.renewal();
         let period = self.renewal.as_micros().max(1) as u64;
         let (now, count, mut next) = (io.now(), self.controllers.len() as u64, Moment::NEVER);
         for (turn, (&controller, granted)) in (0..).zip(&mut self.controllers) {

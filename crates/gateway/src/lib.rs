@@ -12,6 +12,7 @@ mod code;
 mod copies;
 mod credentials;
 mod delegate;
+mod departure;
 mod executors;
 mod fairness;
 mod functions;
@@ -42,6 +43,7 @@ mod witness;
 
 pub use call::{Call, Response, Served, Ticket};
 pub use credentials::internal_key;
+pub use departure::Exit;
 pub use functions::SharedUsage;
 pub use gateway::Gateway;
 pub use http::{Http, Server};

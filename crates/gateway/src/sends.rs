@@ -129,6 +129,10 @@ impl Sends {
         }
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.counts.values().all(|&count| count == 0)
+    }
+
     fn forget(&mut self, attempt: &Try) {
         let destination = attempt.destination();
         let others = self.counts.remove(&destination).expect("it was admitted") - 1;

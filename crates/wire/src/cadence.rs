@@ -2,11 +2,12 @@
 //!
 //! Every controller hears every node, so at fixed periods its load would grow with the fleet. Roles
 //! therefore speak less often as they grow in number, above all those on every executor machine.
-//! Both ends work the periods out from their maps, and allow for the two maps to differ.
+//! Both ends work the periods out from their maps and their counts of guests, and allow for those to differ.
 
 use std::time::Duration;
 
 use crate::Address;
+use crate::guest::Census;
 use crate::map::{Map, NodeId, Role};
 
 /// That of controllers at any size, and of all roles in a small cluster.
@@ -44,28 +45,34 @@ impl Map {
     }
 
     /// The time between a role's heartbeats.
-    pub fn heartbeat(&self, role: Role) -> Duration {
+    pub fn heartbeat(&self, role: Role, guests: Census) -> Duration {
         let longest = match role {
             Role::Controller => HEARTBEAT,
             _ if role.is_numerous() => MAX_OF_NUMEROUS,
             _ => MAX_OF_OTHERS,
         };
         let roles = self.nodes.values().flat_map(|node| node.roles.keys());
-        let alike = roles.filter(|other| other.is_numerous() == role.is_numerous()).count();
+        let alike = roles.filter(|other| other.is_numerous() == role.is_numerous()).count()
+            + if role.is_numerous() { guests.roles } else { 0 };
         (HEARTBEAT * alike.div_ceil(HEARD_IN_A_HEARTBEAT) as u32).clamp(HEARTBEAT, longest)
     }
 
+    /// How many gateways the cluster has.
+    pub fn gateways(&self, guests: Census) -> usize {
+        self.with_role(Role::Gateway).count() + guests.gateways
+    }
+
     /// The time between a gateway's renewals with one controller.
-    pub fn renewal(&self) -> Duration {
-        let (gateways, lease) = (self.with_role(Role::Gateway).count() as u32, self.settings.lease);
+    pub fn renewal(&self, guests: Census) -> Duration {
+        let (gateways, lease) = (self.gateways(guests) as u32, self.settings.lease);
         let fair = (self.settings.tick * gateways).div_f64(RENEWALS_A_TICK);
         fair.clamp(lease / MAX_RENEWALS_A_LEASE, lease / MIN_RENEWALS_A_LEASE)
     }
 
     /// The gateway whose renewals carry all that a node's numerous roles regularly tell the controllers. There is one from
     /// the size at which heartbeats begin to stretch.
-    pub fn carrier(&self, node: NodeId) -> Option<Address> {
+    pub fn carrier(&self, node: NodeId, guests: Census) -> Option<Address> {
         self.address(node, Role::Gateway)
-            .filter(|_| self.heartbeat(Role::Gateway) > self.renewal().max(HEARTBEAT))
+            .filter(|_| self.heartbeat(Role::Gateway, guests) > self.renewal(guests).max(HEARTBEAT))
     }
 }

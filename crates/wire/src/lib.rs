@@ -16,6 +16,7 @@ pub mod deletion;
 pub mod failure;
 pub mod flow;
 pub mod growth;
+pub mod guest;
 pub mod import;
 pub mod keeps;
 pub mod logs;

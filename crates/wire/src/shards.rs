@@ -4,8 +4,8 @@
 //! it**, at any rate, and shards need never change under load. Each cache works them out from its own map. Nobody has
 //! to agree, because any relay will follow whichever keys its caches ask for.
 //!
-//! A cache hears from a relay of each shard in every tick, so a relay feeds a third of all caches. Where that would be
-//! hundreds, a shard has more relays. Their share of the writes and their caches then both go by the fleet's square root.
+//! A cache hears from a relay of each shard in every tick, so each further shard costs a packet for every cache. Beyond a
+//! dozen, shards therefore get more relays. **Their number goes by the relays alone,** so no cache moves as the fleet grows.
 
 use hence_lattice::{Place, Span, Tag};
 
@@ -13,8 +13,8 @@ use crate::map::{Map, NodeId, Role};
 
 /// A shard should have a relay in each of three zones.
 const MIN_RELAYS_A_SHARD: usize = 3;
-/// It has `n` in each from `n * n` times this many caches: two, once one would feed 64.
-const CACHES_A_SQUARE: usize = 48;
+/// More are made only if the operator asks. See journal/guests.md.
+const MAX_SHARDS: usize = 12;
 
 /// One of `count` equal stretches of the places.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,10 +51,8 @@ impl Map {
     /// How many shards there are. A small cluster has one.
     pub fn shards(&self) -> usize {
         let relays = self.serving_relays().count();
-        let caches = self.with_role(Role::Cache).count();
         let wanted = match self.settings.shards {
-            // A few serving machines cannot write more than one relay can follow.
-            0 => relays.min(caches) / (MIN_RELAYS_A_SHARD * (caches / CACHES_A_SQUARE).isqrt().max(1)),
+            0 => MAX_SHARDS,
             chosen => chosen.into(),
         };
         wanted.min(relays / MIN_RELAYS_A_SHARD).max(1)

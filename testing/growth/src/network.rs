@@ -145,8 +145,14 @@ impl Network {
     pub fn new(layout: Layout, options: &Options) -> Network {
         let (regions, cache) = (Regions::default(), address(layout.cache, Role::Cache));
         let region = regions.open(APP, || 1).expect("there is memory");
-        let identity =
-            |node| Identity { node, tenure: 0, joins_again: false, pid: 1, controllers: Vec::new() };
+        let identity = |node| Identity {
+            node,
+            tenure: 0,
+            guest: None,
+            joins_again: false,
+            pid: 1,
+            controllers: Vec::new(),
+        };
         let real = |mut machine: Box<dyn Machine>| {
             let mut port =
                 Port { has_sender: !options.one_thread, is_busy: !options.not_busy, ..Port::default() };

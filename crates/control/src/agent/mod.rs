@@ -149,8 +149,7 @@ impl Agent {
         let busy = Vec::from_iter(self.supervisor.cores_busy(elapsed, io.now()));
         let machine_busy = self.supervisor.launcher().machine_busy();
         let load = Fleet::Load { agent: self.uplink.node(), busy, machine_busy };
-        let gateways = self.uplink.map().into_iter().flat_map(|map| map.with_role(Role::Gateway));
-        let local = gateways.filter(|(_, gateway)| gateway.ip() == self.host).map(|(_, at)| Peer::At(at));
+        let local = self.uplink.gateways().filter(|gateway| gateway.ip() == self.host).map(Peer::At);
         for &peer in self.informed.union(&local.collect()) {
             io.send(peer, load.clone().into());
         }

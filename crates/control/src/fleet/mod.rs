@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_lattice::Text;
+use hence_wire::guest::is_guest;
 use hence_wire::map::{Map, NodeId, Role, Scale};
 use hence_wire::message::admin::ExecutorStatus;
 use hence_wire::message::control::Demand;
@@ -29,7 +30,7 @@ use ejections::Ejections;
 use plan::{Offer, Plan};
 use scaler::{Calls, Scaler};
 
-use crate::liveness::{MISSED, SlowCaches};
+use crate::liveness::{Liveness, MISSED, SlowCaches};
 
 const ROUND: Duration = Duration::from_millis(250);
 /// A round takes time in proportion to the fleet, and may end in a message to every gateway. So a
@@ -91,16 +92,16 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    pub fn new(controller: NodeId, map: &Map, now: Moment) -> Fleet {
+    pub fn new(controller: NodeId, liveness: &Liveness, now: Moment) -> Fleet {
         let (agents, apps, called) = Default::default();
         Fleet {
             controller,
-            heartbeat: map.heartbeat(Role::Agent),
+            heartbeat: liveness.serving_period(),
             agents,
             apps,
             ejections: Ejections::default(),
             called,
-            hosts: hosts(map),
+            hosts: BTreeMap::new(),
             listening_since: now,
             recovered: now,
             due: now,
@@ -108,9 +109,9 @@ impl Fleet {
         }
     }
 
-    pub fn adopt(&mut self, map: &Map) {
-        self.heartbeat = map.heartbeat(Role::Agent);
-        self.hosts = hosts(map);
+    /// Takes the executors of a node that has surely gone out of the rosters.
+    pub fn forget(&mut self, node: NodeId) {
+        self.agents.remove(&node);
         self.reconsider();
     }
 
@@ -140,7 +141,7 @@ impl Fleet {
         self.due
     }
 
-    fn reconsider(&mut self) {
+    pub fn reconsider(&mut self) {
         self.due = self.rested;
     }
 
@@ -165,11 +166,23 @@ impl Fleet {
     }
 
     /// Asks a controller, which finds the nodes `down`, about the agents that are silent only here.
-    pub fn ask_for_missed_rolls(&self, controller: Peer, down: &[NodeId], map: &Map, io: &mut dyn Io) {
+    pub fn ask_for_missed_rolls(
+        &self,
+        controller: Peer,
+        down: &[NodeId],
+        map: &Map,
+        liveness: &Liveness,
+        io: &mut dyn Io,
+    ) {
         let now = io.now();
         let gone_at =
             |node| self.agents.get(&node).map_or(self.listening_since + self.roll_call(), |it| it.gone_at);
-        let agents = map.with_role(Role::Agent).map(|(node, _)| node);
+        let agents =
+            map.with_role(Role::Agent).chain(liveness.guests.with_role(Role::Agent)).map(|(node, _)| node);
+        // A guest that is forgotten here may still be heard there.
+        let agents = agents.chain(
+            self.agents.keys().copied().filter(|&it| is_guest(it) && liveness.guests.get(it).is_none()),
+        );
         let missed = Vec::from_iter(
             agents.filter(|&node| now >= gone_at(node) + ASK_FOR_ROLL && !down.contains(&node)),
         );
@@ -251,9 +264,10 @@ impl Fleet {
         executors
     }
 
-    pub fn shortfalls(&self, map: &Map, now: Moment) -> impl Iterator<Item = String> {
-        let is_heard = |node| self.agents.get(node).is_some_and(|agent| now < agent.gone_at);
-        let silent = map.nodes.iter().filter(|(id, it)| it.roles.contains_key(&Role::Agent) && !is_heard(id));
+    pub fn shortfalls(&self, map: &Map, liveness: &Liveness, now: Moment) -> impl Iterator<Item = String> {
+        let is_heard = |node: &NodeId| self.agents.get(node).is_some_and(|agent| now < agent.gone_at);
+        let silent =
+            liveness.nodes(map).filter(|(id, it)| it.roles.contains_key(&Role::Agent) && !is_heard(id));
         let silent = Vec::from_iter(silent.take(NAMED).map(|(_, node)| node.name.as_str())).join(", ");
         let advice = match silent.is_empty() {
             true => "join a machine with an agent".into(),
@@ -270,11 +284,22 @@ impl Fleet {
 
     /// A round, given the nodes whose cache servers are `slow`. Returns what gateways must be told of
     /// the rosters.
-    pub fn poll(&mut self, map: &Map, leads: bool, slow: &SlowCaches, io: &mut dyn Io) -> Vec<Invoke> {
+    pub fn poll(
+        &mut self,
+        map: &Map,
+        liveness: &Liveness,
+        leads: bool,
+        slow: &SlowCaches,
+        io: &mut dyn Io,
+    ) -> Vec<Invoke> {
         let now = io.now();
         let slots: usize = self.rosters().map(|roster| roster.slots.len()).sum();
         (self.due, self.rested) = (now + ROUND, now + GATHER_A_SLOT * slots as u32);
-        let heard_all = map.with_role(Role::Agent).all(|(node, _)| self.agents.contains_key(&node));
+        self.heartbeat = liveness.serving_period();
+        let agents = map.with_role(Role::Agent).chain(liveness.guests.with_role(Role::Agent));
+        self.hosts = agents.map(|(node, address)| (address.ip(), node)).collect();
+        let heard_all = !liveness.expects_guests(map)
+            && map.with_role(Role::Agent).all(|(node, _)| self.agents.contains_key(&node));
         if now < self.recovered || (!heard_all && now < self.listening_since + self.roll_call()) {
             return Vec::new();
         }
@@ -310,7 +335,7 @@ impl Fleet {
         }
         self.scale(map, now);
         if leads {
-            self.assign(map, slow, io);
+            self.assign(map, liveness, slow, io);
         } else {
             self.apps.values_mut().for_each(|app| app.plan = None);
         }
@@ -356,17 +381,17 @@ impl Fleet {
         self.called.clear();
     }
 
-    fn assign(&mut self, map: &Map, slow: &SlowCaches, io: &mut dyn Io) {
+    fn assign(&mut self, map: &Map, liveness: &Liveness, slow: &SlowCaches, io: &mut dyn Io) {
         let now = io.now();
         let present = || self.agents.iter().filter(|(_, agent)| now < agent.gone_at);
         let offer = |agent: &Agent| Offer::new(&agent.roll, agent.machine_busy);
-        let known = present().filter(|(node, _)| map.nodes.contains_key(node));
+        let known = present().filter(|(node, _)| liveness.node(map, **node).is_some());
         let mut offers: BTreeMap<NodeId, Offer> = known.map(|(&node, agent)| (node, offer(agent))).collect();
         // One that cannot run executors, or those of the app, or is draining, is used only if there is none better.
         let rank = |node: &NodeId, app: Option<&Text>| {
-            let (roll, node) = (&self.agents[node].roll, &map.nodes[node]);
+            let (roll, node) = (&self.agents[node].roll, map.nodes.get(node));
             let fails_app = app.is_some_and(|app| roll.failing_apps.contains(app));
-            (roll.is_failing, fails_app, node.draining && !node.spare)
+            (roll.is_failing, fails_app, node.is_some_and(|node| node.draining && !node.spare))
         };
         let best = offers.keys().map(|node| rank(node, None)).min();
         let preferred = Vec::from_iter(offers.keys().copied().filter(|node| Some(rank(node, None)) == best));
@@ -396,8 +421,4 @@ impl Fleet {
             }
         }
     }
-}
-
-fn hosts(map: &Map) -> BTreeMap<IpAddr, NodeId> {
-    map.with_role(Role::Agent).map(|(node, address)| (address.ip(), node)).collect()
 }

@@ -103,8 +103,14 @@ impl Machines {
     /// `open` is for its controller's copy of the map.
     pub fn boot_with(&mut self, index: usize, open: fn(&Memory) -> MapCopy) {
         let (node, controllers) = (index as NodeId + 1, (0..self.controllers).map(|it| self.controller(it)));
-        let identity =
-            Identity { node, tenure: 0, joins_again: false, pid: node, controllers: controllers.collect() };
+        let identity = Identity {
+            node,
+            tenure: 0,
+            guest: None,
+            joins_again: false,
+            pid: node,
+            controllers: controllers.collect(),
+        };
         let it = &mut self.all[index];
         it.ledger.crash(0);
         let ledger = LedgerNode::new(identity.clone(), it.ledger.clone(), Tuning::default());

@@ -210,6 +210,7 @@ mod tests {
         let gateway = Gateway::new(hence_follow::Identity {
             node: 1,
             tenure: 0,
+            guest: None,
             joins_again: false,
             pid: 0,
             controllers: Vec::new(),

@@ -23,20 +23,21 @@ pub struct Link {
 }
 
 /// The gateway's own machine's. One that has none takes those of its zone in turn, and then the others.
-fn choose(map: &Map, gateway: NodeId, failures: usize) -> Option<Address> {
+fn choose(map: &Map, gateway: NodeId, guests: &[Address], failures: usize) -> Option<Address> {
     map.address(gateway, Role::Cache).or_else(|| {
         let mut all = Vec::from_iter(map.with_role(Role::Cache));
         let scatter = |node| hence_lattice::Place::of(&format!("{gateway} {node}"));
         all.sort_by_cached_key(|&(node, _)| (map.zone(node) != map.zone(gateway), scatter(node)));
-        Some(all[failures.checked_rem(all.len())?].1)
+        let all = Vec::from_iter(guests.iter().copied().chain(all.into_iter().map(|(_, address)| address)));
+        Some(all[failures.checked_rem(all.len())?])
     })
 }
 
 impl Link {
     /// Connects, unless it is connected. `None` if the cluster has no cache server.
-    pub fn open(&mut self, map: &Map, gateway: NodeId, io: &mut dyn Io) -> Option<()> {
+    pub fn open(&mut self, map: &Map, gateway: NodeId, guests: &[Address], io: &mut dyn Io) -> Option<()> {
         if self.server.is_none() {
-            self.server = choose(map, gateway, self.failures);
+            self.server = choose(map, gateway, guests, self.failures);
             self.send(Wait::Open(gateway_secret(map)), io);
         }
         self.server.map(drop)

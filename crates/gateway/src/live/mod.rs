@@ -26,6 +26,7 @@ use std::time::Duration;
 
 use hence_causal::{Time, rules};
 use hence_lattice::{Tag, Text};
+use hence_wire::guest::GuestSample;
 use hence_wire::map::{App, Map, NodeId, Role};
 use hence_wire::message::invoke::Request;
 use hence_wire::message::wake::Wait as Message;
@@ -57,6 +58,7 @@ pub struct Context<'a> {
     pub directory: &'a Directory,
     pub router: &'a Router,
     pub node: NodeId,
+    pub guests: &'a GuestSample,
     pub date: Time,
     /// `None` once the gateway has been without a lease for too long. Until then a lapse makes it zero.
     pub floor: Option<Time>,
@@ -227,7 +229,9 @@ impl Live {
             self.link.count_in();
         }
         self.set_timer(ticket, timer);
-        self.link.open(&context.directory.map, context.node, io).ok_or(Problem::CacheStuck)?;
+        self.link
+            .open(&context.directory.map, context.node, &context.guests.caches, io)
+            .ok_or(Problem::CacheStuck)?;
         self.link.send(Message::Begin { id: ticket, app, snapshot, tags }, io);
         Ok(())
     }
@@ -353,7 +357,8 @@ impl Live {
             {
                 let Some(wait) = self.waits.get_mut(&ticket) else { continue };
                 let cpu = wait.cpu();
-                let executors = context.router.roster(app).slots.len() / self.gateways.max(1);
+                let executors = context.router.roster(app).slots.len()
+                    / (self.gateways + context.guests.census.gateways).max(1);
                 if let Err(later) = quota.begin_rerun(&wait.end_user, cpu, executors as u32, now) {
                     wait.state = State::Asleep(later);
                     wait.rest.put_off(later);

@@ -41,7 +41,14 @@ fn start_gateway_for(executor: Executor, https: Option<Acceptor>, threads: usize
     std::thread::spawn(move || {
         let (mut driver, gateway) = (
             Driver::new(None, None).unwrap(),
-            Gateway::new(Identity { node: 9, tenure: 0, joins_again: false, pid: 0, controllers }),
+            Gateway::new(Identity {
+                node: 9,
+                tenure: 0,
+                guest: None,
+                joins_again: false,
+                pid: 0,
+                controllers,
+            }),
         );
         let http = Http {
             listener,

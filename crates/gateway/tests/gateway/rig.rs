@@ -45,6 +45,7 @@ impl Rig {
             Gateway::new(Identity {
                 node: 9,
                 tenure: 0,
+                guest: None,
                 joins_again: false,
                 pid: 0,
                 controllers: controllers.clone(),

@@ -61,8 +61,14 @@ fn a_gateway_that_has_not_heard_the_date_starts_no_call() {
     let mut rig = Rig::new(1, Duration::ZERO);
     rig.set(&[0, 1, 2], |controller| controller.withholds_date = true);
     let host = rig.world.add_host("booted");
-    let identity =
-        Identity { node: 9, tenure: 0, joins_again: false, pid: 0, controllers: rig.controllers.clone() };
+    let identity = Identity {
+        node: 9,
+        tenure: 0,
+        guest: None,
+        joins_again: false,
+        pid: 0,
+        controllers: rig.controllers.clone(),
+    };
     rig.gateway = host.address(1);
     rig.world.start(host, rig.gateway, Gateway::new(identity));
     rig.run(100);

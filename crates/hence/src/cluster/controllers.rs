@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use hence_wire::codec::BadGreeting;
-use hence_wire::map::Map;
+use hence_wire::map::{Map, NodeId};
 use hence_wire::message::admin::{Admin, Command, Declined, Edit, Reply, Status, Ticket};
 use hence_wire::{Address, Message, Settings};
 
-use super::{Cluster, LOST_MAP, controllers_in};
+use super::{Cluster, LOST_MAP, controllers_in, in_parallel};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const AT_ONCE: Duration = Duration::from_millis(300);
@@ -46,14 +46,39 @@ impl Cluster {
 
     /// The newest map that a controller has.
     pub fn controllers_map(&self) -> Result<Map> {
-        Ok(Arc::unwrap_or_clone(self.reach()?.swap_remove(0).1.map))
+        Ok(Arc::unwrap_or_clone(self.reach()?.swap_remove(0).1.map).without_guests())
     }
 
     /// The same, of those that answer at once. Controllers that are starting hold their ports, and say nothing.
     pub fn running_controllers_map(&self) -> Result<Map> {
         let maps = self.ask_all(&self.controllers(), AT_ONCE)?.into_iter().map(|(_, status)| status.map);
         let newest = maps.filter(|map| self.recognize(map).is_ok()).max_by_key(|map| map.rank());
-        newest.map(Arc::unwrap_or_clone).context("no controller answers")
+        newest.map(|map| Arc::unwrap_or_clone(map).without_guests()).context("no controller answers")
+    }
+
+    /// The map's [outline](Map::outline), from any one controller. The registry is read only if none of those known answers.
+    pub fn outline(&self, name: &str) -> Result<Map> {
+        let mut controllers = self.controllers();
+        controllers.sort_by_cached_key(|_| crate::random_seed());
+        for controller in controllers {
+            let command = Command::Outline { name: name.into() };
+            if let Ok(Reply::Done(map)) = ask(&mut self.connect(controller)?, command, STATUS_TIMEOUT) {
+                return Ok(Arc::unwrap_or_clone(map));
+            }
+        }
+        let absence = if self.has_been_founded() {
+            LOST_MAP
+        } else {
+            "the registry has no map; start a controller, which makes it"
+        };
+        Ok(self.registry()?.read()?.context(absence)?.outline(name))
+    }
+
+    /// Has every controller that answers stop listing a guest.
+    pub fn forget(&self, guest: NodeId) -> Result<()> {
+        let tell = |&at: &Address| ask(&mut self.connect(at)?, Command::Forget { guest }, STATUS_TIMEOUT);
+        ensure!(in_parallel(&self.controllers(), tell).iter().any(Result::is_ok), "no controller answers");
+        Ok(())
     }
 
     /// Returns once every live gateway has the change.

@@ -366,8 +366,14 @@ fn main() -> io::Result<()> {
         let disk = MeteredDisk { disk, meter, slow_every: options.slow_every };
         let mut tuning = Tuning::default();
         tuning.pace = options.pace_us.map_or(tuning.pace, Duration::from_micros);
-        let identity =
-            Identity { node, tenure: 0, joins_again: false, pid: 0, controllers: vec![controller.address()] };
+        let identity = Identity {
+            node,
+            tenure: 0,
+            guest: None,
+            joins_again: false,
+            pid: 0,
+            controllers: vec![controller.address()],
+        };
         let ledger = vec![LedgerNode::new(identity, disk, tuning)];
         traffic.extend(spawn(&format!("ledger{node}"), Some(listener), ledger, &tls)?);
     }

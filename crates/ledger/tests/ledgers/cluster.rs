@@ -222,6 +222,7 @@ impl Cluster {
         Identity {
             node,
             tenure: 0,
+            guest: None,
             joins_again: false,
             pid: 0,
             controllers: vec![self.controller.address(1)],

@@ -100,7 +100,8 @@ impl Rig {
             Epoch { number: 1, members: vec![Member { node: 1, disk: 0, run: 0 }], ..Epoch::default() };
         map.ranges.push(Range::new(Span::ALL, vec![1]));
         let waiting = std::thread::current();
-        let identity = Identity { node: 1, tenure: 0, joins_again: false, pid: 0, controllers: vec![at] };
+        let identity =
+            Identity { node: 1, tenure: 0, guest: None, joins_again: false, pid: 0, controllers: vec![at] };
         let store = Store::on_disk(identity, folder.into(), move || waiting.unpark());
         let mut rig = Rig {
             store,

@@ -236,6 +236,7 @@ impl Cluster {
         Identity {
             node: index as NodeId + 1,
             tenure: 0,
+            guest: None,
             joins_again: false,
             pid: 0,
             controllers: vec![self.controller],

@@ -85,7 +85,7 @@ impl Rig {
         map.ranges.push(hence_wire::map::Range::new(Span::ALL, vec![1]));
         let (mut io, disk) = (Outbox::default(), MemoryDisk::default());
         let (identity, now) = (
-            Identity { node: 1, tenure: 0, joins_again: false, pid: 0, controllers: vec![at] },
+            Identity { node: 1, tenure: 0, guest: None, joins_again: false, pid: 0, controllers: vec![at] },
             io.now.clone(),
         );
         let mut store =

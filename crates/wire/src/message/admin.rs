@@ -33,6 +33,14 @@ pub enum Command {
     Map {
         newer_than: u64,
     },
+    /// From a guest that is about to join. It is answered with `Reply::Done`, and the map's [outline](Map::outline).
+    Outline {
+        name: String,
+    },
+    /// Has one controller stop listing a guest, and give it no executors. Answered like `Status`.
+    Forget {
+        guest: NodeId,
+    },
     /// Answered with `Reply::Done` once every live gateway has the changed map.
     Edit(Edit),
     /// The same, for an edit that could undo a later one. It is carried out soon or never, and only once.
@@ -255,6 +263,7 @@ pub enum Declined {
 pub struct Status {
     /// `None` until this controller has proof of it.
     pub date: Option<Time>,
+    /// It lists [the guests too](Map::with_guests).
     pub map: Arc<Map>,
     /// Every role of every node in the map.
     pub roles: Vec<RoleStatus>,

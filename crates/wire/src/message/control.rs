@@ -13,6 +13,7 @@ use super::patch::Patch;
 use super::publish::LastSaved;
 use crate::ballot::{Edition, Rank};
 use crate::clock::{DateBounds, Proof};
+use crate::guest::{GuestSample, Introduction};
 use crate::map::{Epoch, Map, NodeId, Role};
 use crate::{Moment, Room, Space};
 
@@ -25,6 +26,17 @@ pub enum Control {
     /// An agent's or a cache server's, from its [carrier](Map::carrier), which has answered it.
     Carried(Heartbeat),
     Pulse(Pulse),
+    /// A guest sends this ahead of each heartbeat that goes straight to a controller.
+    Introduce(Introduction),
+    /// The answer to a guest whose name, address or id a younger process has.
+    Superseded {
+        by: String,
+    },
+    /// A gateway will start no more requests under the leases of this `holder`, and its node is about to exit.
+    Leave {
+        node: NodeId,
+        holder: u64,
+    },
     /// One that most controllers have voted for.
     Map(Arc<Map>),
     /// The same, for a role that has an earlier one.
@@ -302,8 +314,10 @@ pub struct RangeReport {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Pulse {
-    /// Nodes that this controller has not heard from lately. A hint, never a proof.
+    /// The map's nodes that this controller has not heard from lately. A hint, never a proof.
     pub down: Vec<NodeId>,
+    /// What the role that this answers needs to know of them.
+    pub guests: Option<GuestSample>,
     /// The stores that are among those, or lack a part of the ranges that they are replicas of.
     pub lacking: Vec<NodeId>,
     /// The gateway that this answers has lately lost far more time than the others.

@@ -207,6 +207,7 @@ impl Cluster {
             let identity = Identity {
                 node: id,
                 tenure: 0,
+                guest: None,
                 joins_again: false,
                 pid: node.pid,
                 controllers: controllers.clone(),

@@ -34,8 +34,14 @@ pub fn start_roles(
     let controllers: Vec<Address> = map.with_role(Role::Controller).map(|(_, at)| at).collect();
     for ((&node, entry), &host) in map.nodes.iter().zip(hosts) {
         for (role, &at) in &entry.roles {
-            let me =
-                Identity { node, tenure: 0, joins_again: false, pid: node, controllers: controllers.clone() };
+            let me = Identity {
+                node,
+                tenure: 0,
+                guest: None,
+                joins_again: false,
+                pid: node,
+                controllers: controllers.clone(),
+            };
             match role {
                 Role::Controller => {
                     world.start(host, at, hence_control::Controller::new(me, registry.client()))

@@ -299,6 +299,7 @@ impl Fleet {
                 let me = Identity {
                     node,
                     tenure: 0,
+                    guest: None,
                     joins_again: false,
                     pid: node,
                     controllers: controllers.clone(),
