@@ -28,11 +28,12 @@ pub struct Front {
 
 impl Front {
     pub(super) fn new(
-        identity: Identity,
+identity: Identity, signal: super::guests::Signal,
         mailbox: Rc<RefCell<Mailbox>>,
         history: Rc<RefCell<History>>,
     ) -> Front {
         let mut gateway = Gateway::new(identity);
+gateway.leave_by(signal);
         Front {
             outside: Outside::new(&mut gateway, history),
             gateway,

@@ -9,6 +9,7 @@ mod clocks;
 mod disks;
 mod executors;
 pub mod front;
+mod guests;
 mod health;
 mod images;
 mod lag;
@@ -28,6 +29,7 @@ use hence_control::{HistoryCheck, MapCopy, MapKeeper};
 use hence_follow::Identity;
 use hence_simnet::{Fate, Host, Random, World};
 use hence_wire::flow::Overloaded;
+use hence_wire::guest::{guest_id, is_guest};
 use hence_wire::map::{self, Map, NodeId, Role};
 use hence_wire::message::control::{Control, Heartbeat};
 use hence_wire::{Address, Message};
@@ -73,6 +75,7 @@ pub struct Node {
     pub key_cost: Rc<Cell<Duration>>,
     pub destroyed: bool,
     pid: u32,
+ signal: guests::Signal,
 }
 
 /// What the simulation must attend to before the world moves on.
@@ -164,7 +167,7 @@ impl Cluster {
             inspector,
             deploys: 0,
             key_edits: 0,
-            last_pid: 0,
+            last_pid: 0, signal: Default::default(),
         }
     }
 
@@ -199,7 +202,9 @@ impl Cluster {
         let node = &mut self.nodes[index];
         let (Some(id), false, false) = (node.id, node.destroyed, self.world.is_up(node.host)) else { return };
         self.last_pid += 1;
-        node.pid = self.last_pid;
+node.pid = self.last_pid;
+node.signal = Default::default();
+let id = *node.id.insert(if is_guest(id) { guest_id(self.world.random().bits()) } else { id });
         let founders = &self.nodes[..self.nodes.len() - UNJOINED];
         let (node, controllers) = (&self.nodes[index], addresses(founders, Role::Controller));
         node.disks.iter().for_each(|disks| disks.reopen(self.world.random().bits()));
@@ -207,7 +212,7 @@ impl Cluster {
             let identity = Identity {
                 node: id,
                 tenure: 0,
-                guest: None,
+                guest: is_guest(id).then(|| node.entry().into()),
                 joins_again: false,
                 pid: node.pid,
                 controllers: controllers.clone(),
@@ -246,7 +251,7 @@ impl Cluster {
                 Role::Gateway => world.start(
                     host,
                     address,
-                    Front::new(identity, self.mailbox.clone(), self.history.clone()),
+                    Front::new(identity, node.signal.clone(), self.mailbox.clone(), self.history.clone()),
                 ),
                 Role::Controller => world.start(
                     host,
@@ -323,6 +328,7 @@ impl Cluster {
 
     /// Starts the nodes that have stopped, as a supervisor would.
     pub fn tend(&mut self) {
+self.finish_departures();
         (0..self.nodes.len()).for_each(|node| self.start(node));
     }
 

@@ -18,6 +18,7 @@ pub fn kinds(random: &mut Random) -> Vec<(&'static str, Fault)> {
     ];
     random.shuffle(&mut kinds);
     kinds.truncate(random.pick(&[1, 2, 5]));
+kinds.push(("replace a serving machine", Nemesis::replace_serving_machine));
     kinds
 }
 
@@ -32,6 +33,18 @@ impl Nemesis {
         self.random.shuffle(&mut gateways);
         let others = gateways.split_off(gateways.len().min(1));
         [gateways, others]
+    }
+
+    /// It leaves in order or dies, and a guest takes its place.
+    fn replace_serving_machine(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let only_serves = |&node: &usize| cluster.nodes[node].roles.keys().all(|role| role.is_numerous());
+        let node = self.choose((0..cluster.nodes.len()).filter(only_serves).collect())?;
+        if self.random.one_in(3) {
+            cluster.kill(node);
+        } else {
+            cluster.ask_to_leave(node, self.random.millis(0..100));
+        }
+        self.undo(cluster, Action::ReplaceByGuest(node))
     }
 
     fn part_gateways(&mut self, cluster: &mut Cluster) -> Option<()> {
