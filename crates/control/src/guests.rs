@@ -60,7 +60,10 @@ impl Guests {
         let neighbours = node.roles.values().filter_map(|address| self.by_address.get(address));
         let mut rivals = BTreeSet::from_iter(neighbours.chain(self.by_name.get(&node.name)).copied());
         rivals.extend(self.listed.contains_key(&id).then_some(id));
-        for (&id, rival) in rivals.iter().map(|id| (id, &self.listed[id])) {
+        // Two processes cannot listen at one address, so one of such a pair is only a late message, whatever its age.
+        for (&id, rival) in
+            rivals.iter().map(|id| (id, &self.listed[id])).filter(|(_, it)| !it.node.shares_address(&node))
+        {
             if rival.age + now.since(rival.heard) < age
                 && rival.node.roles.keys().any(|&role| is_up(id, role))
             {

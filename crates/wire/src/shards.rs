@@ -13,6 +13,8 @@ use crate::map::{Map, NodeId, Role};
 
 /// A shard should have a relay in each of three zones.
 const MIN_RELAYS_A_SHARD: usize = 3;
+/// With fewer, a second shard would cost every cache more messages than it saves relays.
+const MIN_RELAYS_TO_SHARD: usize = 9;
 /// More are made only if the operator asks. See journal/guests.md.
 const MAX_SHARDS: usize = 12;
 
@@ -52,6 +54,7 @@ impl Map {
     pub fn shards(&self) -> usize {
         let relays = self.serving_relays().count();
         let wanted = match self.settings.shards {
+            0 if relays < MIN_RELAYS_TO_SHARD => 1,
             0 => MAX_SHARDS,
             chosen => chosen.into(),
         };

@@ -33,6 +33,7 @@ mod formats;
 mod full_disks;
 mod functions;
 mod guard_changes;
+mod guests;
 mod harness;
 mod hostile;
 mod identity;

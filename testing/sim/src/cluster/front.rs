@@ -28,12 +28,13 @@ pub struct Front {
 
 impl Front {
     pub(super) fn new(
-identity: Identity, signal: super::guests::Signal,
+        identity: Identity,
+        signal: super::guests::Signal,
         mailbox: Rc<RefCell<Mailbox>>,
         history: Rc<RefCell<History>>,
     ) -> Front {
         let mut gateway = Gateway::new(identity);
-gateway.leave_by(signal);
+        gateway.leave_by(signal);
         Front {
             outside: Outside::new(&mut gateway, history),
             gateway,

@@ -26,7 +26,9 @@ impl Cluster {
 
     pub(super) fn finish_departures(&mut self) {
         for node in 0..self.nodes.len() {
-            if self.nodes[node].signal.0.get().is_some() { self.replace_by_guest(node); }
+            if self.nodes[node].signal.0.get().is_some() {
+                self.replace_by_guest(node);
+            }
         }
     }
 

@@ -75,7 +75,7 @@ pub struct Node {
     pub key_cost: Rc<Cell<Duration>>,
     pub destroyed: bool,
     pid: u32,
- signal: guests::Signal,
+    signal: guests::Signal,
 }
 
 /// What the simulation must attend to before the world moves on.
@@ -167,7 +167,7 @@ impl Cluster {
             inspector,
             deploys: 0,
             key_edits: 0,
-            last_pid: 0, signal: Default::default(),
+            last_pid: 0,
         }
     }
 
@@ -202,9 +202,9 @@ impl Cluster {
         let node = &mut self.nodes[index];
         let (Some(id), false, false) = (node.id, node.destroyed, self.world.is_up(node.host)) else { return };
         self.last_pid += 1;
-node.pid = self.last_pid;
-node.signal = Default::default();
-let id = *node.id.insert(if is_guest(id) { guest_id(self.world.random().bits()) } else { id });
+        node.pid = self.last_pid;
+        node.signal = Default::default();
+        let id = *node.id.insert(if is_guest(id) { guest_id(self.world.random().bits()) } else { id });
         let founders = &self.nodes[..self.nodes.len() - UNJOINED];
         let (node, controllers) = (&self.nodes[index], addresses(founders, Role::Controller));
         node.disks.iter().for_each(|disks| disks.reopen(self.world.random().bits()));
@@ -328,7 +328,7 @@ let id = *node.id.insert(if is_guest(id) { guest_id(self.world.random().bits()) 
 
     /// Starts the nodes that have stopped, as a supervisor would.
     pub fn tend(&mut self) {
-self.finish_departures();
+        self.finish_departures();
         (0..self.nodes.len()).for_each(|node| self.start(node));
     }
 
@@ -436,6 +436,7 @@ fn lay_out(plan: &Plan, world: &mut World) -> Vec<Node> {
             let roles = roles.iter().map(|&role| (role, host.address(role as u16 + 1))).collect();
             let (id, invited, destroyed, registry_lag) = (None, false, false, Lag::default());
             nodes.push(Node {
+                signal: Default::default(),
                 name,
                 invited,
                 id,

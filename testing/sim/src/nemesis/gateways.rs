@@ -18,7 +18,7 @@ pub fn kinds(random: &mut Random) -> Vec<(&'static str, Fault)> {
     ];
     random.shuffle(&mut kinds);
     kinds.truncate(random.pick(&[1, 2, 5]));
-kinds.push(("replace a serving machine", Nemesis::replace_serving_machine));
+    kinds.push(("replace a serving machine", Nemesis::replace_serving_machine));
     kinds
 }
 

@@ -85,7 +85,7 @@ const KINDS: [(&str, Fault); 40] = [
 enum Action {
     Strike,
     Start(usize),
-ReplaceByGuest(usize),
+    ReplaceByGuest(usize),
     Resume(Host),
     Recover(usize),
     AddRoom(usize),
@@ -252,7 +252,7 @@ impl Nemesis {
             match due.remove() {
                 Action::Strike => self.strike(cluster),
                 Action::Start(node) => cluster.start(node),
-Action::ReplaceByGuest(node) => cluster.replace_by_guest(node),
+                Action::ReplaceByGuest(node) => cluster.replace_by_guest(node),
                 Action::Resume(host) => cluster.world.resume(host),
                 Action::Recover(node) => cluster.set_pace(node, None),
                 Action::AddRoom(node) => cluster.nodes[node].disks.iter().for_each(Disks::add_room),

@@ -42,7 +42,8 @@ impl Simulation {
         let Some(orders) = self.cluster.history.borrow().jobs.as_ref().map(|jobs| jobs.orders.clone()) else {
             return;
         };
-        let gateways = self.cluster.nodes.iter().filter_map(|it| it.roles.get(&Role::Gateway).copied()).collect();
+        let gateways =
+            self.cluster.nodes.iter().filter_map(|it| it.roles.get(&Role::Gateway).copied()).collect();
         let host = self.cluster.world.add_host("late-dispatcher");
         self.cluster.world.start(host, host.address(1), LateDispatcher { orders, gateways });
         self.wait(Duration::from_millis(500));
