@@ -1,0 +1,14 @@
+# Serving machines as guests
+
+**The problem.** With 3,024 serving nodes, joins fell to about one a second, leases lapsed, and an orderly shrink took barriers to 1.3 s.
+Each join was a version of the map, and the dead stayed in it.
+
+**The choice.** Batching joins into one version would still write to etcd, and was not built. A node that only serves now introduces itself with
+its heartbeats, and is forgotten 20 s after the last. Groups for barriers go by a hash, and lease holders are indexed, so no renewal walks them.
+Shards stop at twelve, a number taken from `hence-growth`'s model of 3,000 caches and not measured.
+
+**Measured once, on one machine, in a development build.** A controller sends 3 KB for a join, against 996. Barriers' median during an orderly
+shrink is 70 ms, against about 790. The median gateway of 144 has 21 connections, against 41. The earlier figures are of a release build.
+
+**What failed.** Of two guests at one address the younger stayed at first. The simulation showed a dead one's late introduction stopping its
+successor. Two shards for six relays doubled a busy cache's requests for watches, so sharding begins at nine.
