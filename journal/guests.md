@@ -12,3 +12,4 @@ shrink is 70 ms, against about 790. The median gateway of 144 has 21 connections
 
 **What failed.** Of two guests at one address the younger stayed at first. The simulation showed a dead one's late introduction stopping its
 successor. Two shards for six relays doubled a busy cache's requests for watches, so sharding begins at nine.
+An outline of the map with no ledgers made a guest note, in a shared folder, that all had been founded, which kept storage nodes out.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Address;
-use crate::map::{Map, Node, NodeId, Role};
+use crate::map::{Epoch, Map, Node, NodeId, Role};
 
 /// The ids of the map's nodes are versions of the map, and lie below this.
 pub const FIRST_GUEST: NodeId = 1 << 31;
@@ -77,13 +77,18 @@ impl Map {
         self
     }
 
-    /// What a node of this name needs in order to join as a guest: the cluster's secret, its controllers, and any namesake.
+    /// What a node of this name needs in order to join as a guest: the cluster's secret, its controllers, its ledgers, and any namesake.
     pub fn outline(&self, name: &str) -> Map {
         let is_needed = |node: &Node| node.name == name || node.roles.contains_key(&Role::Controller);
         let nodes = self.nodes.iter().filter(|(_, node)| is_needed(node));
         Map {
             version: self.version,
             ballot: self.ballot,
+            ledgers: self
+                .ledgers
+                .iter()
+                .map(|it| Epoch { number: it.number, members: it.members.clone(), ..Epoch::default() })
+                .collect(),
             nodes: nodes.map(|(&id, node)| (id, node.clone())).collect(),
             ..Map::new(self.secret, self.settings.clone())
         }
