@@ -9,4 +9,3 @@ independent test. A patch's first line names the commit that it applies to: appl
 | [expiry-in-the-value](expiry-in-the-value.patch.gz) | Judges a key's date as it is read | It builds on 799cf6be, which was taken back. It lacks the attempt's time and fence, the migration, imports and exports, and the old mechanism's deletion |
 | [disks-without-guessing](disks-without-guessing.patch.gz) | Has a ledger wait when it cannot be sure of its disks | Only begun, and tests fail |
 | [unseen-pauses](unseen-pauses.patch.gz) | Confirms a lease by other machines' clocks | Three of the gateway's tests fail |
-| [serving-guests](serving-guests.patch.gz) | Lets serving nodes join and leave with no change of the map | Its last whole run failed 13 tests of 2,379, and one seed of 100 |

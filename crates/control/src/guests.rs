@@ -86,6 +86,10 @@ impl Guests {
         self.departed.insert(id, now);
     }
 
+    pub fn has_departed(&self, id: NodeId) -> bool {
+        self.departed.contains_key(&id)
+    }
+
     fn remove(&mut self, id: NodeId) {
         let Some(Guest { node, .. }) = self.listed.remove(&id) else { return };
         self.by_name.remove(&node.name);
