@@ -578,6 +578,13 @@ impl ControllerState {
             ("slowest_ledger".into(), f64::from(self.follower.slowest().unwrap_or_default())),
         ];
         self.timekeeper.report(self.pulse.closed, self.leads(now), now, &mut report);
+        let wanted = [
+            ("serving_machines_wanted", self.fleet.wanted_machines()),
+            ("storage_machines_wanted", placement::wanted_stores(&self.map, &stores)),
+        ];
+        report
+            .gauges
+            .extend(wanted.into_iter().filter_map(|(name, count)| Some((name.into(), count? as f64))));
         report
     }
 }

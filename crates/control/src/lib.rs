@@ -34,6 +34,7 @@ mod map_writer;
 mod news;
 mod placement;
 mod rounds;
+mod sizing;
 mod starts;
 mod tally;
 mod timekeeper;

@@ -16,6 +16,11 @@ pub trait Launcher: Send {
     /// The CPU time that it has used since it started.
     fn cpu(&mut self, id: u64) -> Duration;
 
+    /// The CPU time that the node's own process has used, if the launcher can tell.
+    fn own_cpu(&mut self) -> Duration {
+        Duration::ZERO
+    }
+
     /// The share of the whole machine that has been busy since this was last asked.
     fn machine_busy(&mut self) -> f32;
 

@@ -65,6 +65,8 @@ pub struct Agent {
     informed: BTreeSet<Peer>,
     tend_due: Moment,
     last_round: Moment,
+    /// What the node's process had used by then.
+    own_cpu: Option<Duration>,
     last_roll: Moment,
     /// Since the last roll.
     rounds: u32,
@@ -85,6 +87,7 @@ impl Agent {
             informed: BTreeSet::new(),
             tend_due: Moment(0),
             last_round: Moment(0),
+            own_cpu: None,
             last_roll: Moment(0),
             rounds: 0,
         }
@@ -148,7 +151,10 @@ impl Agent {
         let elapsed = io.now().since(std::mem::replace(&mut self.last_round, io.now()));
         let busy = Vec::from_iter(self.supervisor.cores_busy(elapsed, io.now()));
         let machine_busy = self.supervisor.launcher().machine_busy();
-        let load = Fleet::Load { agent: self.uplink.node(), busy, machine_busy };
+        let cpu = self.supervisor.launcher().own_cpu();
+        let used = self.own_cpu.replace(cpu).map_or(Duration::ZERO, |before| cpu.saturating_sub(before));
+        let node_busy = used.div_duration_f32(elapsed.max(Duration::from_millis(1)));
+        let load = Fleet::Load { agent: self.uplink.node(), busy, machine_busy, node_busy };
         let local = self.uplink.gateways().filter(|gateway| gateway.ip() == self.host).map(Peer::At);
         for &peer in self.informed.union(&local.collect()) {
             io.send(peer, load.clone().into());

@@ -84,12 +84,11 @@ impl Launcher for Processes {
     }
 
     fn cpu(&mut self, id: u64) -> Duration {
-        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-        if let Some(&clock) = self.cpu_clocks.get(&id) {
-            // SAFETY: it writes only to `time`, and leaves that alone if the process is gone.
-            unsafe { libc::clock_gettime(clock, &mut time) };
-        }
-        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+        self.cpu_clocks.get(&id).map_or(Duration::ZERO, |&clock| cpu_time(clock))
+    }
+
+    fn own_cpu(&mut self) -> Duration {
+        cpu_time(libc::CLOCK_PROCESS_CPUTIME_ID)
     }
 
     fn machine_busy(&mut self) -> f32 {
@@ -111,6 +110,13 @@ impl Launcher for Processes {
         }
         Some(event)
     }
+}
+
+fn cpu_time(clock: libc::clockid_t) -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: it writes only to `time`, and leaves that alone if the process is gone.
+    unsafe { libc::clock_gettime(clock, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 struct Watched {

@@ -31,6 +31,7 @@ use plan::{Offer, Plan};
 use scaler::{Calls, Scaler};
 
 use crate::liveness::{Liveness, MISSED, SlowCaches};
+use crate::sizing::ServingLoad;
 
 const ROUND: Duration = Duration::from_millis(250);
 /// A round takes time in proportion to the fleet, and may end in a message to every gateway. So a
@@ -48,12 +49,20 @@ struct Agent {
     roll: Roll,
     busy: Vec<(Text, f32)>,
     machine_busy: f32,
+    /// The cores that the node's own process has kept busy.
+    node_busy: f32,
     gone_at: Moment,
     /// What it was last told to run, unless it has sent a roll since.
     told: Option<Assignment>,
 }
 
 impl Agent {
+    /// The share of its cores that the node and its executors have kept busy.
+    fn share_busy(&self) -> f32 {
+        let executors: f32 = self.busy.iter().map(|(_, cores)| cores).sum();
+        (self.node_busy + executors) / self.roll.cores.max(1) as f32
+    }
+
     fn berths(&self, app: &str) -> impl Iterator<Item = &Berth> {
         self.roll.apps.get(app).into_iter().flatten()
     }
@@ -80,6 +89,7 @@ pub struct Fleet {
     agents: BTreeMap<NodeId, Agent>,
     apps: BTreeMap<Text, App>,
     ejections: Ejections,
+    load: ServingLoad,
     called: BTreeMap<Text, Called>,
     /// The agent of each machine.
     hosts: BTreeMap<IpAddr, NodeId>,
@@ -100,6 +110,7 @@ impl Fleet {
             agents,
             apps,
             ejections: Ejections::default(),
+            load: ServingLoad::default(),
             called,
             hosts: BTreeMap::new(),
             listening_since: now,
@@ -134,7 +145,12 @@ impl Fleet {
     pub fn cut_off(&mut self, now: Moment) {
         self.apps.clear();
         self.called.clear();
+        self.load = ServingLoad::default();
         self.recovered = now + self.silence();
+    }
+
+    pub fn wanted_machines(&self) -> Option<usize> {
+        self.load.wanted()
     }
 
     pub fn due(&self) -> Moment {
@@ -200,15 +216,19 @@ impl Fleet {
                 if before.as_ref().is_none_or(|before| before.roll != roll) {
                     self.reconsider();
                 }
-                let (busy, machine_busy) =
-                    before.map(|before| (before.busy, before.machine_busy)).unwrap_or_default();
-                self.agents.insert(roll.agent, Agent { peer, roll, busy, machine_busy, gone_at, told: None });
+                let (busy, machine_busy, node_busy) =
+                    before.map(|it| (it.busy, it.machine_busy, it.node_busy)).unwrap_or_default();
+                self.agents.insert(
+                    roll.agent,
+                    Agent { peer, roll, busy, machine_busy, node_busy, gone_at, told: None },
+                );
             }
-            fleet::Fleet::Load { agent, busy, machine_busy } => {
+            fleet::Fleet::Load { agent, busy, machine_busy, node_busy } => {
                 if let Some(agent) = self.agents.get_mut(&agent).filter(|agent| agent.peer == peer) {
                     let used: f32 = busy.iter().map(|(_, cores)| cores).sum();
                     self.ejections.observe_load(agent.roll.agent, used / agent.roll.cores.max(1) as f32, now);
                     (agent.busy, agent.machine_busy, agent.gone_at) = (busy, machine_busy, gone_at);
+                    agent.node_busy = node_busy;
                 }
             }
             fleet::Fleet::AskRolls(agents) => {
@@ -227,6 +247,7 @@ impl Fleet {
                             roll,
                             busy: Vec::new(),
                             machine_busy: 0.0,
+                            node_busy: 0.0,
                             gone_at: now,
                             told: None,
                         };
@@ -334,6 +355,7 @@ impl Fleet {
             }
         }
         self.scale(map, now);
+        self.load.observe(self.agents.values().filter(|it| now < it.gone_at).map(Agent::share_busy), now);
         if leads {
             self.assign(map, liveness, slow, io);
         } else {

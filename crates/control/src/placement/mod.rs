@@ -21,6 +21,7 @@ mod store_reports;
 mod strays;
 #[cfg(test)]
 mod tests;
+mod wanted;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -34,6 +35,7 @@ use planner::Planner;
 pub use room::{disk_warning, fullest, headroom, room};
 pub use store_reports::FRESH;
 use store_reports::StoreReports;
+pub use wanted::wanted_stores;
 
 /// A store's last heartbeat.
 #[derive(Clone, Copy, Debug)]

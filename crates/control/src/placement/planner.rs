@@ -12,7 +12,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hence_wire::import::Phase;
 use hence_wire::map::{MachineId, Move, NodeId, Range};
-use hence_wire::message::control::Effort;
 use hence_wire::{Space, Table};
 
 use super::cost::{Capacity, Demand, ROOMY, SPARE, speed};
@@ -125,13 +124,7 @@ impl<'a> Planner<'a> {
 
         let all_space: f64 =
             seen.fit.iter().filter_map(|&node| seen.space(node)).map(|it| it.capacity as f64).sum();
-        let all_effort =
-            seen.fit.iter().filter_map(|&node| seen.effort(node)).fold(Effort::default(), |sum, one| {
-                Effort {
-                    operations_per_second: sum.operations_per_second + one.operations_per_second,
-                    busy: sum.busy + one.busy,
-                }
-            });
+        let all_effort = seen.all_effort();
         let store = |node: NodeId| {
             let space = seen.space(node)?;
             let width = COPIES as f64 * space.capacity as f64 / all_space.max(1.0);

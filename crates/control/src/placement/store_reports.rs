@@ -105,6 +105,14 @@ impl<'a> StoreReports<'a> {
         self.store_report(node)?.effort
     }
 
+    /// The efforts of the fit stores together.
+    pub fn all_effort(&self) -> Effort {
+        self.fit.iter().filter_map(|&node| self.effort(node)).fold(Effort::default(), |sum, one| Effort {
+            operations_per_second: sum.operations_per_second + one.operations_per_second,
+            busy: sum.busy + one.busy,
+        })
+    }
+
     /// The part of all places that `node` has whole copies of.
     pub fn whole_width(&self, node: NodeId) -> f64 {
         let reports = self.store_report(node).into_iter().flat_map(|store| store.ranges);

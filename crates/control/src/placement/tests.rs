@@ -633,3 +633,15 @@ fn a_replica_that_lacks_rows_is_listed_for_dispatchers() {
     model.copies.get_mut(&2).unwrap().pop();
     assert_eq!(model.with_stores(|map, stores| lacking(map, stores)), [2].into());
 }
+
+#[test]
+fn the_stores_that_are_wanted_follow_the_load_and_the_data() {
+    let mut model = Model::new(6, 3);
+    model.settle();
+    let mut wanted_at = |operations, disks_full: f64| {
+        (model.operations.0, model.bytes) = (operations, disks_full * DISK / 3.0);
+        model.with_stores(|map, stores| wanted_stores(map, stores)).unwrap()
+    };
+    let loads = [(0.0, 0.1), (0.0, 2.9), (0.0, 4.9), (0.0, 1.3), (850e3, 0.1)];
+    assert_eq!(loads.map(|(operations, data)| wanted_at(operations, data)), [3, 6, 10, 4, 13]);
+}

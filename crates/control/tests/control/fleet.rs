@@ -422,3 +422,15 @@ fn rosters_follow_an_agent_that_only_the_leader_hears() {
     cluster.load(0.1, ms(3000));
     assert_eq!(cluster.serving_by_machine(), [2, 2, 2]);
 }
+
+#[test]
+fn the_serving_machines_that_are_wanted_follow_the_load() {
+    let mut cluster = Cluster::scaled(3 * CORES, 3 * CORES);
+    let mut wanted_at = |machines_full: f32| {
+        cluster.load(machines_full * CORES as f32, ms(15_000));
+        let status = cluster.status(0);
+        let mut gauges = status.roles.iter().flat_map(|role| &role.report.gauges);
+        gauges.find(|(name, _)| name == "serving_machines_wanted").unwrap().1
+    };
+    assert_eq!([0.1, 1.3, 2.8, 0.7, 0.0].map(&mut wanted_at), [1.0, 3.0, 6.0, 2.0, 1.0]);
+}

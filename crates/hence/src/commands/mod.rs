@@ -3,6 +3,7 @@
 mod allow;
 mod apps;
 mod auth;
+mod autoscale;
 mod backup;
 mod bench;
 mod bundle;
@@ -114,6 +115,7 @@ enum Command {
     Init(machines::Init),
     Etcd(etcd::Etcd),
     Join(machines::Join),
+    Autoscale(autoscale::Autoscale),
     Executor(crate::node::Executor),
     Bundle(bundle::Bundle),
 }
@@ -159,6 +161,7 @@ impl Hence {
             Command::Restore(restore) => restore.run(&dir),
             Command::Init(init) => init.run(&dir),
             Command::Etcd(etcd) => etcd.run(&cluster()?),
+            Command::Autoscale(autoscale) => autoscale.run(&cluster()?),
             Command::Join(join) => join.run(&cluster()?),
             Command::Executor(executor) => executor.run(&cluster()?),
             Command::Bundle(bundle) => bundle.run(),

@@ -35,6 +35,7 @@ pub struct Report {
     /// The node that leads each ledger.
     leaders: Vec<Option<String>>,
     serving: bool,
+    machines_wanted: super::autoscale::Wanted,
     backup: Option<backup::Summary>,
     waiting_for: Vec<String>,
     warnings: Vec<String>,
@@ -159,6 +160,7 @@ impl From<&admin::Status> for Report {
                 .collect(),
             nodes,
             serving: obstacle.is_none(),
+            machines_wanted: status.into(),
             waiting_for: obstacle
                 .into_iter()
                 .chain(complaints(status))

@@ -99,7 +99,7 @@ fn add(dir: &Path, count: u16) -> Result<()> {
     Ok(())
 }
 
-fn drain(cluster: &Cluster, names: &[String]) -> Result<()> {
+pub(super) fn drain(cluster: &Cluster, names: &[String]) -> Result<()> {
     let map = cluster.status()?.map;
     let leaving = names.iter().map(|name| node_named(&map, name)).collect::<Result<Vec<_>>>()?;
     for (done, &node) in leaving.iter().enumerate() {

@@ -5,6 +5,7 @@
 #![allow(clippy::disallowed_methods)]
 
 mod added_ledgers;
+mod autoscale;
 mod backup_commands;
 mod backup_storage;
 mod backups;

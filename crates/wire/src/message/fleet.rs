@@ -30,6 +30,8 @@ pub enum Fleet {
         busy: Vec<(Text, f32)>,
         /// The share of its whole machine that was busy meanwhile, whatever with.
         machine_busy: f32,
+        /// The cores that its node's own process kept busy.
+        node_busy: f32,
     },
     /// From a controller that does not hear these agents, to one that does.
     AskRolls(Vec<NodeId>),
