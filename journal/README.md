@@ -38,6 +38,7 @@ Begin with the first two.
 | [reading-a-ledger-again](reading-a-ledger-again.md) | Making a ledger's read errors reversible |
 | [no-holes-in-stores](no-holes-in-stores.md) | Why settlements, discards, salvages and loans gave way to repair and deletion |
 | [ledgers-without-holes](ledgers-without-holes.md) | Why a ledger that has lost history is refused, and how an old disk is told |
+| [disks-without-guessing](disks-without-guessing.md) | Why a last disk and a founding wait for an operator |
 | [unreadable-is-not-absent](unreadable-is-not-absent.md) | A search for stored things that passed for absent when they failed to read or decode |
 | [damage-and-lost-keys](damage-and-lost-keys.md) | Read errors that pass, bad sectors, and giving up what has no good copy |
 | [other-builds](other-builds.md) | A fingerprint of the messages, which nobody has to remember |

@@ -1,5 +1,7 @@
 # A snapshot from before the founding had a ledger founded again
 
+**Ended** by [asking an operator](../disks-without-guessing.md), which deleted the signs of a copy that are described here.
+
 **How it showed.** etcd was restored from before the storage nodes first joined. Three nodes that had never been members founded the ledger again, empty.
 
 **Cause.** In epoch zero every node was sure at once, and only members kept any trace of an epoch.

@@ -1,5 +1,7 @@
 # A last copy that was a moment old counted as whole
 
+**Ended** by [asking an operator](../disks-without-guessing.md), which deleted the signs of a copy that are described here.
+
 **Found by** a reading of [the rules for recoveries](../ledgers-without-holes.md).
 
 **How it showed.** A member's disk was copied, one more write got a 200, and all three members were killed. Two came back empty, and one on the copy. The ledger went on without the write, though the controllers had run throughout.

@@ -1,5 +1,7 @@
 # A sound disk was taken for a copy
 
+**Ended** by [asking an operator](../disks-without-guessing.md), which deleted the signs of a copy that are described here.
+
 **Found by** an independent test of five machines, at fc4c01c6.
 
 **How it showed.** All machines were killed. One of a ledger's members came back with no usable disk, one on an old copy, and one on its own disk. The ledger said that it had only copies left, and waited for `hence ledger recover`. It should have gone on unaided.

@@ -138,9 +138,9 @@ impl Admission {
             absent.extend(silent.iter().filter(|_| is_in_doubt || !has_heard_enough));
             absent.extend(copies.0.keys().filter(|&&node| copies.is_ahead(node, map.rank())));
             // The ledgers may have been founded since this map, on nodes that it does not list. Controllers that have joined
-            // it since the restore know no better, so they do not outvote one that has lost its disk, or has a doubt.
+            // it since the restore know no better, so they do not outvote one that has lost its disk.
             lacks_any_copy = evidence.all_had_copies
-                && words().any(|it| it.saved == Rank::default() || it.suspects_a_founding)
+                && words().any(|it| it.saved == Rank::default())
                 && council.chosen().is_none()
                 && !map.has_founded_its_ledgers();
         }

@@ -80,10 +80,6 @@ impl Council {
         &self.own
     }
 
-    pub fn suspect_a_founding(&mut self, suspects: bool) {
-        self.own.suspects_a_founding = suspects;
-    }
-
     pub fn term(&self) -> u64 {
         self.term
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hence_causal::{LedgerEnd, LedgerId, StartId, Time};
 use hence_wire::Moment;
-use hence_wire::advice::END_A_FORK;
+use hence_wire::advice::{BRING_BACK_THE_LEDGERS, END_A_FORK};
 use hence_wire::map::{Epoch, Map, NodeId};
 
 use crate::leases::Leases;
@@ -72,8 +72,12 @@ impl History {
     pub fn waiting_for(&self, map: &Map) -> Option<String> {
         let name = |id| map.nodes.get(id).map_or(format!("node {id}"), |node| node.name.clone());
         self.has_witnesses().then(|| {
+            let way_on = match map.has_founded_its_ledgers() {
+                true => END_A_FORK.into(),
+                false => format!("To bring those back, {BRING_BACK_THE_LEDGERS}"),
+            };
             format!(
-                "the cluster has gone back in time, and is stopped: it lacks changes that are known to {}. {END_A_FORK}",
+                "the cluster has gone back in time, and is stopped: it lacks changes that are known to {}. {way_on}",
                 Vec::from_iter(self.witnesses.keys().map(name)).join(", "),
             )
         })

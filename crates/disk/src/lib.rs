@@ -11,7 +11,6 @@
 
 pub mod budget;
 mod cache;
-mod copies;
 mod cpu;
 mod direct;
 mod folders;
@@ -28,7 +27,6 @@ pub use cache::{
     Residency, advise_needed, advise_random, advise_unneeded, open_file_limit, read_without_waiting,
     skip_access_times, write_behind,
 };
-pub use copies::{ORIGIN, folder_id, is_backdated};
 pub use cpu::{CoreTimes, thread_time, use_all_cores};
 pub use direct::{Extent, open_direct, read_directly, read_from_device, read_patiently};
 pub use folders::{make_folder, sync_path};

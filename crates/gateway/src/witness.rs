@@ -19,7 +19,7 @@ impl Witness {
         }
     }
 
-    /// It is empty while the controllers hear the leaders themselves.
+    /// It is empty while the controllers' frontier moves, as the stores then tell them the same.
     pub fn report(&mut self, closed: Time) -> LastSaved {
         let stands_still = std::mem::replace(&mut self.closed, closed) == closed;
         if stands_still { self.saved.clone() } else { LastSaved::default() }

@@ -14,6 +14,8 @@ use crate::slow_members::Speeds;
 pub struct Context<'a> {
     pub ledger: LedgerId,
     pub me: Member,
+    /// Whether an operator has just said that the cluster is new.
+    pub may_found: bool,
     pub io: &'a mut dyn Io,
     pub files: &'a mut Files,
     pub clock: &'a mut Clock,

@@ -33,6 +33,8 @@ const MAX_DIGESTS: usize = 256;
 const SCRUBS_AT_ONCE: usize = 2;
 /// Several times what it takes to add up a piece.
 const SYNC_TIME_PER_PIECE: Duration = Duration::from_millis(20);
+/// `hence found` repeats its order well within this.
+const FOUNDING_ORDER_STANDS: Duration = Duration::from_secs(5);
 
 /// The ledger role of one node: its part in every ledger.
 pub struct LedgerNode {
@@ -45,6 +47,8 @@ pub struct LedgerNode {
     backup_tasks: hence_follow::BackupTasks,
     digests: Vec<(Peer, LedgerId, Digest)>,
     scrubber: Scrubber,
+    /// Rule 946. Until then it may found the cluster's first ledgers. This is never stored, so no old disk can bring it back.
+    founds_until: Moment,
     state: State,
 }
 
@@ -75,8 +79,14 @@ impl LedgerNode {
             backup_tasks: Default::default(),
             digests: Vec::new(),
             scrubber: Scrubber::first_due(Moment::NEVER),
+            founds_until: Moment(0),
             state: State::AwaitingMap(Box::new(disk)),
         }
+    }
+
+    /// For a cluster that is made inside one program, as in tests. It stands in for [`Oversee::Found`].
+    pub fn told_to_found(self, is_told: bool) -> LedgerNode {
+        LedgerNode { founds_until: if is_told { Moment::NEVER } else { Moment(0) }, ..self }
     }
 
     /// This process as an epoch of `ledger` would name it. `None` unless it has opened its disk and is running.
@@ -104,6 +114,7 @@ impl LedgerNode {
             clock,
             registry_probe,
             speeds,
+            founds_until,
             state: State::Running { run, files, participants, .. },
             ..
         } = self
@@ -112,9 +123,13 @@ impl LedgerNode {
         };
         let map = uplink.map().filter(|map| usize::from(ledger) < map.ledgers.len())?;
         let participant = participants.get_mut(usize::from(ledger))?;
+        if *founds_until > Moment(0) && (io.now() >= *founds_until || map.has_founded_its_ledgers()) {
+            *founds_until = Moment(0);
+        }
         let result = act(
             participant,
             &mut Context {
+                may_found: *founds_until > Moment(0),
                 ledger,
                 me: Member { node: uplink.node(), disk: files.disk_id(ledger), run: *run },
                 io,
@@ -163,11 +178,21 @@ impl LedgerNode {
         for ledger in participants.len() as LedgerId..map.ledgers.len() as LedgerId {
             let its_names = Vec::from_iter(unclaimed.extract_if(.., |name| name.ledger == ledger));
             let me = Member { node: uplink.node(), disk: files.disk_id(ledger), run: *run };
-            let mut cx =
-                Context { ledger, me, io, files, clock, registry_probe, speeds, uplink, map, tuning };
+            let mut cx = Context {
+                ledger,
+                me,
+                io,
+                files,
+                clock,
+                registry_probe,
+                speeds,
+                uplink,
+                map,
+                tuning,
+                may_found: false,
+            };
             participants.push(Participant::new(Replica::load(&its_names, &mut cx)?));
         }
-        files.finish_opening()?;
         if usize::from(self.scrubber.ledger) >= map.ledgers.len() {
             self.scrubber = Scrubber::first_due(io.now());
         }
@@ -281,6 +306,7 @@ impl LedgerNode {
             Oversee::Recover { ledger, epoch } => {
                 self.with_participant(ledger, io, |participant, cx| participant.force(epoch, cx));
             }
+            Oversee::Found => self.founds_until = io.now() + FOUNDING_ORDER_STANDS,
             Oversee::Describe(ledger) => {
                 if let Some(description) = self
                     .with_participant(ledger, io, |participant, cx| Ok(Box::new(participant.describe(cx))))

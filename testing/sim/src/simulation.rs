@@ -11,6 +11,7 @@ mod lost_ledgers;
 mod repairs;
 mod restores;
 mod scans;
+mod unsure_ledgers;
 mod watches;
 
 use std::sync::Arc;
@@ -59,6 +60,9 @@ pub struct Simulation {
     importing: Option<Importing>,
     restorer: Option<Restorer>,
     on_trial: bool,
+    /// The nodes whose disks the last round may have rolled back, and when the operator next looks for a last disk.
+    unsound: Vec<usize>,
+    next_visit: Duration,
     /// The nodes that a trial has left out of a restart of all the others.
     left_out: Vec<usize>,
     next_inspection: Duration,
@@ -109,6 +113,8 @@ impl Simulation {
             importing: None,
             restorer: None,
             on_trial: false,
+            unsound: Vec::new(),
+            next_visit: Duration::ZERO,
             left_out: Vec::new(),
             next_inspection: Duration::ZERO,
             faults: 0,
@@ -117,6 +123,7 @@ impl Simulation {
     }
 
     pub fn run(mut self) -> Result<Summary, Failure> {
+        let first_images = self.cluster.images();
         self.cluster.install_app(&mut self.random);
         self.await_until(TO_CONVERGE, Self::is_settled)?;
         if self.plan.focus == Focus::Images {
@@ -156,7 +163,11 @@ impl Simulation {
             Focus::Images => self.try_admission()?,
             Focus::Restores => self.destroy_and_restore()?,
             Focus::Repairs => self.lose_rows_and_repair()?,
-            Focus::LostLedgers => self.lose_a_ledger()?,
+            Focus::LostLedgers => {
+                self.leave_an_old_last_disk()?;
+                self.return_to_before_the_founding(first_images)?;
+                self.lose_a_ledger()?
+            }
             _ => self.try_backup()?,
         }
         check::all(&self.cluster.history.borrow())?;
@@ -191,6 +202,7 @@ impl Simulation {
         self.pass(length);
         let nemesis = self.nemesis.take().expect("it has just been at work");
         self.faults += nemesis.strikes;
+        self.unsound = nemesis.unsound.clone();
         self.cluster.end_registry_fork(nemesis.strikes.is_multiple_of(2));
         self.cluster.heal();
         let mut healed = self.now();
@@ -473,6 +485,10 @@ impl Simulation {
                     "liveness",
                     format!("at {:?} {why}; {:?}", self.now(), self.cluster.excuses()),
                 ));
+            }
+            if self.now() >= self.next_visit {
+                self.next_visit = self.now() + Duration::from_secs(1);
+                self.cluster.recover_last_disks(&self.unsound);
             }
             self.wait(LOOK_EVERY);
         }

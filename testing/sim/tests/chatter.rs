@@ -127,7 +127,11 @@ impl Fleet {
                     Role::Controller => world.start(host, at, Controller::new(me, registry.client())),
                     Role::Ledger => {
                         let disk = hence_ledger::MemoryDisk::default();
-                        world.start(host, at, hence_ledger::LedgerNode::new(me, disk, Default::default()));
+                        world.start(
+                            host,
+                            at,
+                            hence_ledger::LedgerNode::new(me, disk, Default::default()).told_to_found(true),
+                        );
                     }
                     Role::Store => {
                         world.start(host, at, hence_store::Store::simulated(me, Default::default()))

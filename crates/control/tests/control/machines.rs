@@ -113,7 +113,8 @@ impl Machines {
         };
         let it = &mut self.all[index];
         it.ledger.crash(0);
-        let ledger = LedgerNode::new(identity.clone(), it.ledger.clone(), Tuning::default());
+        let ledger =
+            LedgerNode::new(identity.clone(), it.ledger.clone(), Tuning::default()).told_to_found(true);
         let keeper = MapKeeper::new(ledger, node, MapCopy::in_memory(&it.storage_copy));
         self.world.start(it.host, it.host.address(LEDGER), keeper);
         if index < self.controllers {

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use super::{Cluster, read_json, write_json};
 
 pub(super) const NOTE: &str = "founding.json";
-pub(super) const LEDGERS_NOTE: &str = "ledgers-founded";
 pub const LOST_MAP: &str = "the registry has lost this cluster's map; start the controllers and storage nodes on their \
                             folders, which puts it back, or restore etcd from a snapshot";
 
@@ -64,27 +63,6 @@ impl Cluster {
         self.founding().is_some()
             || self.description.local.is_some()
             || super::may_exist(&self.dir.join(super::CONTROLLERS))
-    }
-
-    /// Whether the folder has met a map in which the ledgers had been founded.
-    pub fn has_met_its_ledgers(&self) -> bool {
-        super::may_exist(&self.dir.join(LEDGERS_NOTE))
-    }
-
-    pub(super) fn note_ledgers(&self, map: &Map) -> Result<()> {
-        let is_news = map.has_founded_its_ledgers() && !self.has_met_its_ledgers();
-        if is_news { super::write_file(&self.dir.join(LEDGERS_NOTE), "") } else { Ok(()) }
-    }
-
-    /// Fails if the map has gone back to before that, so that new nodes would found them again.
-    pub fn check_has_its_ledgers(&self, map: &Map) -> Result<()> {
-        ensure!(
-            map.has_founded_its_ledgers() || !self.has_met_its_ledgers(),
-            "the cluster's map has gone back to before its ledgers were founded. Stop the controllers, empty their \
-             folders and etcd, and start them with the earlier storage nodes. If all those are gone for good, delete {}",
-            self.dir.join(LEDGERS_NOTE).display()
-        );
-        Ok(())
     }
 
     /// Fails unless the map is this cluster's. The first map that a folder meets says which that is.

@@ -13,7 +13,7 @@ pub fn map_copy(node: &Node, role: &str) -> Box<dyn Backend> {
     hence_registry::open_copy(folder_of(node, role))
 }
 
-pub fn folder_of(node: &Node, role: &str) -> PathBuf {
+fn folder_of(node: &Node, role: &str) -> PathBuf {
     Path::new(&node.dir).join(format!("{role}-map"))
 }
 

@@ -154,6 +154,9 @@ fn await_ledgers(cluster: &Cluster) -> Result<()> {
             Ok(status) => status,
             Err(error) => return Ok(Some(error.to_string())),
         };
+        if !status.map.has_founded_its_ledgers() {
+            return Ok(None);
+        }
         let (asking, mut ledgers) = (those_that_ask(&status), (0..).take(status.map.ledgers.len()));
         let undecided = ledgers.find(|ledger| !asking.contains(ledger) && !is_sound(&status, *ledger));
         Ok(undecided.map(|ledger| format!("ledger {ledger} neither works nor asks for help")))

@@ -15,6 +15,7 @@ mod each;
 mod etcd;
 mod export;
 mod export_date;
+mod found;
 mod import;
 mod import_repeats;
 mod imported_jobs;
@@ -116,6 +117,7 @@ enum Command {
     Etcd(etcd::Etcd),
     Join(machines::Join),
     Autoscale(autoscale::Autoscale),
+    Found(found::Found),
     Executor(crate::node::Executor),
     Bundle(bundle::Bundle),
 }
@@ -163,6 +165,7 @@ impl Hence {
             Command::Etcd(etcd) => etcd.run(&cluster()?),
             Command::Autoscale(autoscale) => autoscale.run(&cluster()?),
             Command::Join(join) => join.run(&cluster()?),
+            Command::Found(found) => found.run(&cluster()?),
             Command::Executor(executor) => executor.run(&cluster()?),
             Command::Bundle(bundle) => bundle.run(),
         }

@@ -219,12 +219,13 @@ fn begun_in(cluster: &Cluster, backup: &Backup, chosen: Option<Time>) -> Result<
 }
 
 /// Gives the running nodes all that the backup has, for as long as `check` passes.
-fn fill(cluster: &Cluster, plan: Plan, rows: Rebuilt, check: impl FnMut() -> Result<()>) -> Result<()> {
+fn fill(cluster: &Cluster, plan: Plan, rows: Rebuilt, mut check: impl FnMut() -> Result<()>) -> Result<()> {
     let fill = || {
         let map = Arc::new(cluster.registry()?.read()?.context(crate::cluster::LOST_MAP)?);
         if map.restoring.is_none() {
             return Ok(());
         }
+        super::found::found_ledgers(cluster, "Founding", std::time::Duration::MAX, &mut check)?;
         let table_bytes = hence_ledger::Tuning::default().table_bytes;
         rows.supply(cluster, |donor| Supply::restore(map, donor, plan.into(), table_bytes), check)?;
         for (app, _) in cluster.edit(Edit::EndRestore)?.apps.iter().filter(|(_, app)| app.jobs_paused) {

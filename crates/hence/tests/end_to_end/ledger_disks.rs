@@ -98,7 +98,7 @@ fn a_write_whose_sync_failed_is_on_three_disks_before_its_200() {
     let has_it = |path: &PathBuf| fs::read(path).unwrap().windows(7).any(|bytes| bytes == b"unlucky");
     assert!([".log", ".copy"].iter().any(|end| files(&kept, end).iter().any(has_it)), "it is on two disks");
     faulty.folders.iter().filter(|it| **it != kept).for_each(|it| fs::remove_dir_all(it).unwrap());
-    faulty.cluster.up("");
+    crate::old_copies::go_on_from_the_last_disk(&faulty.cluster);
     client.write(json!([["counter.add", "a", 1]]));
     eventually("it is read", || {
         (client.read(json!([["register.get", "b"]])) == json!(["unlucky"])).then_some(())

@@ -7,7 +7,6 @@ use serde_json::{Value, json};
 use crate::harness::{Client, Cluster, eventually};
 use crate::identity::copy;
 use crate::machines::{EVERYTHING, Fleet};
-use crate::old_copies::{forget_the_ledgers, pass_for_the_original};
 
 fn add() -> Value {
     json!([["counter.add", "n", 1], ["counter.get", "n"]])
@@ -237,14 +236,14 @@ fn assert_later_nodes_stop_the_cluster(roles: &str, restarts: usize) {
     writer.write(add());
     drop(running);
     images.go_back();
-    (0..3).for_each(|machine| pass_for_the_original(&fleet, machine));
-    forget_the_ledgers(&fleet);
     let _etcd = fleet.start("etcd", 0);
     for _ in 0..restarts {
         let _running = (start_first(), start_storage(6));
         fleet.wait_until_serving(6);
     }
     let running = (start_first(), start_storage(6));
+    // An operator takes it for a new cluster, if the images are from before the ledgers.
+    fleet.cluster.run("found");
     assert_is_lost(&writer);
     let knowing = start_storage(3);
     assert_stops(&fleet.cluster, &writer);

@@ -184,6 +184,9 @@ fn two_disks_are_lost_and_the_third_has_a_bad_bit_in_a_recent_record() {
         }
     }
     doomed.start(&doomed.nodes);
+    // The hole is found only once the ledger tries to go on from its last disk.
+    eventually("it asks", || doomed.cluster.run("status").contains("`hence ledger recover 0`").then_some(()));
+    assert!(doomed.cluster.refuses("ledger recover").contains("that no running node has"));
     doomed.expect_refusal("that no running node has");
     doomed.expect_a_whole_restore(&tallies);
 }

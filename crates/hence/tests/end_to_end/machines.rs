@@ -48,8 +48,14 @@ impl Drop for Foreground {
 }
 
 pub struct Fleet {
+    /// It waits for the storage nodes, founds the ledgers once, and exits.
+    _founder: Foreground,
     pub cluster: Cluster,
     pub etcd_port: u16,
+}
+
+pub fn start_founder(cluster: &Cluster) -> Foreground {
+    Foreground::start(&mut cluster.command("found --wait-s 300"), &cluster.scratch.path().join("found.log"))
 }
 
 pub fn host(machine: usize) -> String {
@@ -67,7 +73,7 @@ impl Fleet {
         let etcd_port = cluster.ports.first + 90;
         let members: Vec<_> = (0..members).map(|machine| format!("{}:{etcd_port}", host(machine))).collect();
         cluster.run(&format!("init {options} --registry {scheme}://{}", members.join(",")));
-        Fleet { cluster, etcd_port }
+        Fleet { _founder: start_founder(&cluster), cluster, etcd_port }
     }
 
     pub fn start(&self, words: &str, machine: usize) -> Foreground {

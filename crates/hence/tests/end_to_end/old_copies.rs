@@ -26,12 +26,11 @@ fn shell(script: &str, folder: &Path) {
     succeeds(Command::new("sh").args(["-c", script]).arg(folder));
 }
 
-/// As `rsync -a --delete` does, which leaves alone the file that is the same in both.
+/// As `rsync -rc --delete` does, which leaves alone the files that are the same in both.
 fn synchronize(folder: &Path) {
-    shell(
-        r#"find "$0" -type f ! -name origin -delete && rm "$0.copy/ledger/origin" && cp -a "$0.copy/." "$0""#,
-        folder,
-    );
+    let script = r#"cd "$0"; for it in $(find . -type f); do cmp -s "$it" "$0.copy/$it" || rm "$it"; done
+        cp -ru "$0.copy/." ."#;
+    shell(script, folder);
 }
 
 fn refill(folder: &Path) {
@@ -51,6 +50,14 @@ fn await_status(cluster: &Cluster, words: &str) {
     });
 }
 
+/// Starts a local cluster whose ledgers have one disk left. Each must ask for an operator, who then lets it go on.
+pub fn go_on_from_the_last_disk(cluster: &Cluster) {
+    let _up = Foreground::start(&mut cluster.command("up --detach"), &cluster.scratch.path().join("up.log"));
+    await_status(cluster, "has lost the latest disks");
+    cluster.run("ledger recover");
+    cluster.up("");
+}
+
 fn ledger_folders(cluster: &Cluster) -> Vec<PathBuf> {
     cluster.nodes("ledger").into_iter().map(|node| node.dir.unwrap()).collect()
 }
@@ -66,6 +73,8 @@ fn a_ledger_with_only_copies_left_waits_for_a_members_own_folder() {
             node.freeze();
             set_aside(node.dir.as_ref().unwrap());
             node.signal(libc::SIGCONT);
+            // Copies of one moment would be images of every disk that is left, which nothing can tell from a loss of power.
+            std::thread::sleep(std::time::Duration::from_secs(1));
         }
         client.write(add());
         cluster.run("down");
@@ -75,12 +84,17 @@ fn a_ledger_with_only_copies_left_waits_for_a_members_own_folder() {
         folders[copies..2].iter().for_each(|folder| std::fs::remove_dir_all(folder).unwrap());
         for _ in 0..2 {
             let _up = Foreground::start(&mut cluster.command("up --detach"), &own.with_extension("log"));
-            await_status(&cluster, "Bring back a member");
+            await_status(&cluster, "`hence ledger recover 0`");
             cluster.run("down");
         }
         std::fs::remove_dir_all(&folders[2]).unwrap();
         std::fs::rename(&own, &folders[2]).unwrap();
-        cluster.up("");
+        if copies == 1 {
+            // One disk is still lost and one is old, so nothing bears out the third.
+            go_on_from_the_last_disk(&cluster);
+        } else {
+            cluster.up("");
+        }
         assert_eq!(client.write(add()), json!([2]));
     }
 }
@@ -100,41 +114,25 @@ fn so_does_one_whose_last_folder_is_synchronized_with_a_copy_from_before_a_resta
     shell(script, &folders[0]);
     folders[1..].iter().for_each(|folder| std::fs::remove_dir_all(folder).unwrap());
     let _up = Foreground::start(&mut cluster.command("up --detach"), &folders[0].with_extension("log"));
-    await_status(&cluster, "Bring back a member");
+    await_status(&cluster, "`hence ledger recover 0`");
 }
 
 #[test]
-fn a_last_disk_goes_on_unaided_and_a_copy_of_it_on_an_operators_word() {
+fn after_a_full_restart_two_disks_go_on_unaided_and_one_on_an_operators_word() {
     let (cluster, mut client) = Cluster::serving_with("--storage 3 --serving 1 --ledgers 2");
     let folders = ledger_folders(&cluster);
-    // Once the copy has served, it is the node's own disk.
-    for (count, is_copied) in (1..).zip([false, true, false]) {
+    for (count, left) in (1..).zip([2, 1, 2]) {
         assert_eq!(client.write(add()), json!([count]));
         cluster.wait_until_whole();
         cluster.run("down");
-        folders[1..].iter().for_each(|folder| std::fs::remove_dir_all(folder).unwrap());
-        if is_copied {
-            set_aside(&folders[0]);
-            replace(&folders[0]);
-            let _up =
-                Foreground::start(&mut cluster.command("up --detach"), &folders[0].with_extension("log"));
-            (0..2).for_each(|ledger| await_status(&cluster, &format!("ledger {ledger} has only copies")));
-            cluster.run("ledger recover");
+        folders[left..].iter().for_each(|folder| std::fs::remove_dir_all(folder).unwrap());
+        if left == 1 {
+            go_on_from_the_last_disk(&cluster);
         } else {
             cluster.up("");
         }
     }
     assert_eq!(client.write(add()), json!([4]));
-}
-
-/// Makes a controller's copied folder like one on an image of the whole disk.
-pub fn pass_for_the_original(fleet: &Fleet, machine: usize) {
-    std::fs::remove_file(fleet.cluster.scratch.path().join(format!("join-{machine}/origin.json"))).unwrap();
-}
-
-/// Makes the cluster's folder like a copy from before any storage joined.
-pub fn forget_the_ledgers(fleet: &Fleet) {
-    std::fs::remove_file(fleet.cluster.dir().join("ledgers-founded")).unwrap();
 }
 
 fn start_first(fleet: &Fleet) -> [Foreground; 2] {
@@ -145,8 +143,9 @@ fn start_storage(fleet: &Fleet, first: usize) -> Vec<Foreground> {
     (first..first + 3).map(|machine| fleet.join(machine, "storage")).collect()
 }
 
-/// The controller and etcd return from before any storage joined. `restart` starts them, and three new storage nodes.
-fn assert_storage_brings_back_the_ledgers(restart: fn(&Fleet) -> ([Foreground; 2], Vec<Foreground>)) {
+/// The controller and etcd return from before any storage joined, and three new storage nodes start.
+#[test]
+fn ledgers_are_not_founded_again_unasked_and_their_storage_brings_them_back() {
     let fleet = Fleet::init("etcds", 1);
     let first = start_first(&fleet);
     fleet.cluster.run_until_it_succeeds("status");
@@ -157,52 +156,23 @@ fn assert_storage_brings_back_the_ledgers(restart: fn(&Fleet) -> ([Foreground; 2
     fleet.wait_until_serving(4);
     let mut client = fleet.client();
     client.write(add());
+    assert!(fleet.cluster.run("found").contains("nothing has changed"));
     drop(running);
     folders.iter().for_each(|folder| replace(folder));
 
-    let _running = (restart(&fleet), start_storage(&fleet, 3));
-    fleet.wait_until_serving(7);
-    assert_eq!(client.write(add()), json!([2]));
-}
-
-fn restart_and_wait(fleet: &Fleet) -> ([Foreground; 2], Vec<Foreground>) {
-    let running = (start_first(fleet), start_storage(fleet, 6));
-    await_status(&fleet.cluster, "any storage node that has had the map");
-    running
-}
-
-#[test]
-fn a_controller_on_a_copy_from_before_the_ledgers_waits_for_their_storage() {
-    assert_storage_brings_back_the_ledgers(|fleet| {
-        forget_the_ledgers(fleet);
-        restart_and_wait(fleet)
-    });
-}
-
-#[test]
-fn so_does_one_on_an_image_if_the_clusters_folder_has_met_the_ledgers() {
-    assert_storage_brings_back_the_ledgers(|fleet| {
-        pass_for_the_original(fleet, 0);
-        restart_and_wait(fleet)
-    });
-}
-
-#[test]
-fn new_storage_whose_folder_has_met_the_ledgers_does_not_found_them_again() {
-    assert_storage_brings_back_the_ledgers(|fleet| {
-        pass_for_the_original(fleet, 0);
-        forget_the_ledgers(fleet);
-        let first = start_first(fleet);
+    let (first, new) = (start_first(&fleet), start_storage(&fleet, 6));
+    eventually("they have joined", || {
         fleet.cluster.run_until_it_succeeds("status");
-        std::fs::write(fleet.cluster.dir().join("ledgers-founded"), "").unwrap();
-        let storage = start_storage(fleet, 6);
-        eventually("a new node waits", || {
-            let log = std::fs::read_to_string(fleet.cluster.scratch.path().join("join-6.log")).unwrap();
-            log.contains("has gone back to before its ledgers were founded").then_some(())
-        });
-        assert!(fleet.cluster.nodes("ledger").is_empty());
-        drop(first);
-        ["etcd-0", "join-0"].into_iter().for_each(|folder| fleet.wipe(folder));
-        (start_first(fleet), storage)
+        (fleet.cluster.nodes("ledger").len() == 3).then_some(())
     });
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    await_status(&fleet.cluster, "`hence found`");
+
+    let earlier = start_storage(&fleet, 3);
+    await_status(&fleet.cluster, "To bring those back");
+    drop((first, new, earlier));
+    ["etcd-0", "join-0", "join-6", "join-7", "join-8"].into_iter().for_each(|folder| fleet.wipe(folder));
+    let _running = (start_first(&fleet), start_storage(&fleet, 3));
+    fleet.wait_until_serving(4);
+    assert_eq!(client.write(add()), json!([2]));
 }

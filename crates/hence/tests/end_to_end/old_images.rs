@@ -43,6 +43,7 @@ impl Network {
             network.holders.push(network.plug_in(machine, "near"));
             network.processes.push(network.boot(machine));
         }
+        network.cluster.run("found");
         network
     }
 

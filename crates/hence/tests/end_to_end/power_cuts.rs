@@ -133,7 +133,6 @@ fn a_node_that_joins_a_restored_registry_under_a_used_id_serves_once_the_newest_
     drop((running, others));
     fleet.wipe("etcd-0");
     copy(&image, &folder);
-    crate::old_copies::forget_the_ledgers(&fleet);
 
     let (id, _running) = join_alone(4);
     assert_eq!(id, used);

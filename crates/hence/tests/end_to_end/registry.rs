@@ -615,6 +615,14 @@ fn emptied_machines_with_every_role_do_not_found_the_ledgers_again_after_a_resto
     expect_to_wait_for(&fleet.cluster, "any storage node");
 
     let _storage = start_storage();
+    // Both emptied machines may have been members of one ledger.
+    eventually("it serves", || {
+        let status = String::from_utf8(fleet.cluster.command("status").output().unwrap().stdout).unwrap();
+        if status.contains("has lost the latest disks") {
+            fleet.cluster.run("ledger recover");
+        }
+        status.contains("Serving at").then_some(())
+    });
     fleet.wait_until_serving(6);
     let mut client = fleet.client();
     client.send("write", "order", add).ok();

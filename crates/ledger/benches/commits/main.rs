@@ -374,7 +374,7 @@ fn main() -> io::Result<()> {
             pid: 0,
             controllers: vec![controller.address()],
         };
-        let ledger = vec![LedgerNode::new(identity, disk, tuning)];
+        let ledger = vec![LedgerNode::new(identity, disk, tuning).told_to_found(true)];
         traffic.extend(spawn(&format!("ledger{node}"), Some(listener), ledger, &tls)?);
     }
 

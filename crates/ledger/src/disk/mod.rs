@@ -44,16 +44,6 @@ pub trait Disk: Send {
 
     /// How much more can be written. It does not wait for the disk.
     fn free_space(&mut self) -> FreeSpace;
-
-    /// A copy of the files has another, though an image of the whole file system has the same.
-    fn folder_id(&self) -> u64 {
-        0
-    }
-
-    /// Whether a file has been restored with its old date, as `rsync -a` does within the same folder.
-    fn was_put_back(&self, _name: &str) -> bool {
-        false
-    }
 }
 
 /// What is left of a disk.

@@ -77,12 +77,6 @@ pub struct Entered {
     /// A second copy of the label's [`Files::disk_id`]. Earlier releases wrote none.
     #[serde(default)]
     pub disk: Option<u64>,
-    /// The [`Disk::folder_id`] of where this was written. Earlier releases wrote none.
-    #[serde(default)]
-    pub folder: Option<u64>,
-    /// See [`Standing::is_copy`](hence_wire::message::replicate::Standing::is_copy).
-    #[serde(default)]
-    pub is_copy: bool,
     #[serde(default)]
     pub threshold: Option<Threshold>,
 }
@@ -147,8 +141,6 @@ pub struct Files {
     label: Label,
     /// Whether it was damaged or missing when the disk was opened.
     was_label_lost: bool,
-    /// Each start writes the label, so it is put back even with a copy whose segments have not changed since.
-    was_label_put_back: bool,
     /// Ids that stand in for the label's, for logs whose ends failed to read. See [`Files::doubt_disk_id`].
     provisional: BTreeMap<LedgerId, u64>,
     /// How often this process has written the label.
@@ -210,7 +202,6 @@ impl Files {
             Some((Name::parse(name)?, Time(time.parse().ok()?)))
         };
         let mut files = Files {
-            was_label_put_back: is_labelled && disk.was_put_back(LABEL),
             disk,
             label,
             was_label_lost: is_label_lost,
@@ -238,16 +229,10 @@ impl Files {
         // With no other file, the label was the last write and may be torn.
         if is_label_lost && !names.is_empty() {
             files.replace_damaged_label()?;
-        } else if !files.was_label_put_back {
+        } else {
             files.write_label()?;
         }
         Ok((files, names))
-    }
-
-    /// Call it once every ledger is loaded, and so has noted on the disk whether it is a copy. Until then the dates of a
-    /// label that was put back may be the only sign of that.
-    pub fn finish_opening(&mut self) -> io::Result<()> {
-        if self.label_writes == 0 { self.write_label() } else { Ok(()) }
     }
 
     fn write_label(&mut self) -> io::Result<()> {
@@ -333,14 +318,6 @@ impl Files {
             self.set_epoch_aside(ledger);
         }
         Ok(entered)
-    }
-
-    pub fn folder_id(&self) -> u64 {
-        self.disk.folder_id()
-    }
-
-    pub fn was_put_back(&self, name: Name) -> bool {
-        self.was_label_put_back || self.disk.was_put_back(&name.to_string())
     }
 
     /// Tells whether the file of a ledger's epoch is sound. `None` if there is none yet.
@@ -667,25 +644,5 @@ impl Files {
             self.unwritten.retain(|(ticket, ..)| *ticket > self.done);
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::disk::FolderDisk;
-
-    #[test]
-    fn a_start_that_is_cut_short_leaves_the_sign_that_a_folder_was_put_back() {
-        let folder = tempfile::tempdir().unwrap();
-        let open =
-            || Files::open(Box::new(FolderDisk::open(folder.path()).unwrap()), &[0; 32], || 1).unwrap().0;
-        assert!(!open().was_label_put_back);
-        std::fs::File::open(folder.path().join(LABEL)).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-        for _ in 0..2 {
-            assert!(open().was_label_put_back);
-        }
-        open().finish_opening().unwrap();
-        assert!(!open().was_label_put_back);
     }
 }

@@ -320,12 +320,6 @@ impl Log {
         self.segments.lengths()
     }
 
-    /// The segment that has its last batch.
-    pub fn last_written(&self) -> Option<Name> {
-        let mut files = self.lengths().iter();
-        files.rfind(|&(name, &length)| name.kind == Kind::Log && length > 0).map(|(&name, _)| name)
-    }
-
     /// The segments whose last entries were dropped, as no batch that could be read said that they were saved.
     pub fn cut_segments(&self) -> impl Iterator<Item = Name> {
         let is_held =

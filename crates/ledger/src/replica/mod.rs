@@ -48,8 +48,7 @@ pub struct Replica {
     pub entered: Epoch,
     /// The disk may have been emptied of a later epoch than that. This stays on the disk too.
     pub is_blank: bool,
-    /// So do these two, which are as in its [`Standing`](hence_wire::message::replicate::Standing).
-    pub is_copy: bool,
+    /// So does this, which is as in its [`Standing`](hence_wire::message::replicate::Standing).
     pub threshold: Option<Threshold>,
     pub fan_outs: FanOuts,
     /// The chore that writes the last piece that was copied here.
@@ -71,12 +70,9 @@ impl Replica {
             replica.take_receipts(gap, cx)?;
         }
         replica.receipts.skip_to(saved, cx);
-        let Entered { epoch, is_blank, disk, folder, is_copy, threshold } = entered.unwrap_or_default();
+        let Entered { epoch, is_blank, disk, threshold } = entered.unwrap_or_default();
         replica.entered = epoch;
         replica.threshold = threshold;
-        replica.is_copy = is_copy
-            || folder.is_some_and(|folder| folder != cx.files.folder_id())
-            || replica.log.last_written().is_some_and(|name| cx.files.was_put_back(name));
         if replica.entered.number < replica.log.epoch {
             // All that is known of the log's epoch is its number, and what it must have come from.
             let Epoch { start, forced, ceilings, counts, .. } = replica.entered;
@@ -84,8 +80,7 @@ impl Replica {
                 Epoch { number: replica.log.epoch, start, forced, ceilings, counts, ..Epoch::default() };
         }
         replica.is_blank = replica.entered.number == 0 || (is_blank && rules::holds(130));
-        if disk.is_some_and(|disk| disk != cx.files.labelled_disk_id(cx.ledger)) || replica.is_copy != is_copy
-        {
+        if disk.is_some_and(|disk| disk != cx.files.labelled_disk_id(cx.ledger)) {
             replica.write_epoch(cx);
             cx.files.finish_chores()?;
         }
@@ -182,7 +177,6 @@ impl Replica {
                 let time = epoch.start.max(self.marks().reserved);
                 self.threshold = Some(Threshold { ledgers: epoch.counts.ledgers(), time });
             }
-            self.is_copy &= !is_member;
             self.entered = epoch.clone();
             self.write_epoch(cx);
             // The log has only the epoch's number, so no member may work in it until its disk says which keys have moved.
@@ -199,8 +193,6 @@ impl Replica {
                 epoch: self.entered.clone(),
                 is_blank: self.is_blank,
                 disk: Some(cx.files.labelled_disk_id(cx.ledger)),
-                folder: Some(cx.files.folder_id()),
-                is_copy: self.is_copy,
                 threshold: self.threshold,
             };
             cx.files.write_epoch(cx.ledger, &entered);

@@ -135,6 +135,8 @@ pub struct Cluster {
     pub hosts: Vec<Host>,
     pub disks: Vec<MemoryDisk>,
     unseal_requests: Rc<Cell<usize>>,
+    /// Only the first processes are told to found the ledgers.
+    is_new: bool,
 }
 
 impl Cluster {
@@ -172,8 +174,10 @@ impl Cluster {
             hosts: Vec::new(),
             disks: Vec::new(),
             unseal_requests: Rc::default(),
+            is_new: true,
         };
         (0..nodes).for_each(|_| cluster.add_node());
+        cluster.is_new = false;
         cluster.world.run_for(millis(100));
         assert!(cluster.map().ledgers.iter().all(|epoch| epoch.number == 1));
         cluster
@@ -251,7 +255,7 @@ impl Cluster {
             let disk = self.disk(node).clone();
             disk.crash(self.world.random().bits());
             let machine = LedgerNode::new(self.identity(node), TimedDisk(disk), self.tuning.clone());
-            self.world.start(self.host(node), self.address(node), machine);
+            self.world.start(self.host(node), self.address(node), machine.told_to_found(self.is_new));
         }
     }
 

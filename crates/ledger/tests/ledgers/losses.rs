@@ -80,6 +80,7 @@ fn no_retry_is_applied_again_after_every_disk_is_lost_whatever_its_key_and_the_c
         }
 
         bring_back(&mut script, members[0], last);
+        script.recover_from_the_last_disk();
         assert_eq!(stamp_of(issued(&mut script, 1, key)), stamp);
         assert_eq!(script.replay().keys, [0, 1]);
     }
@@ -132,12 +133,23 @@ fn a_last_copy_is_old_if_anyone_has_heard_of_a_later_entry_whatever_it_has_reser
 
 /// No store or controller remembers anything past the image, so all is as if the other two disks had been lost just as it was made.
 #[test]
-#[should_panic(expected = "a write is lost")]
-fn known_issue_an_old_last_copy_that_nobody_has_passed_counts_as_whole() {
+fn rule_945_a_last_disk_waits_for_an_operator_though_nobody_has_passed_it() {
     let (mut script, _) = one_old_disk_is_left();
-    script.members()[1..].iter().for_each(|&node| bring_back(&mut script, node, Image::default()));
-    script.wait(seconds(20));
-    assert!(script.epoch().number == 1 || script.replay().keys == [0, 1], "a write is lost");
+    let [_, second, third] = script.members();
+    let latest = script.disk(third).image();
+    let expect_to_wait = |script: &mut Script| {
+        script.wait(seconds(20));
+        assert_eq!(script.epoch().number, 1);
+        assert!(script.waiting_for().iter().any(|it| it.contains("`hence ledger recover 0` goes on")));
+    };
+    [second, third].into_iter().for_each(|node| bring_back(&mut script, node, Image::default()));
+    expect_to_wait(&mut script);
+
+    // This disk is as lonely, since the other that is left is older.
+    bring_back(&mut script, third, latest);
+    expect_to_wait(&mut script);
+    script.recover();
+    assert_eq!(script.replay().keys, [0, 1]);
 }
 
 #[test]
@@ -294,6 +306,10 @@ fn expect_an_added_ledger_to_wait(old: NodeId) {
     }
     (0..old).for_each(|node| script.start(node));
     (old..3).for_each(|node| bring_back(&mut script, node, Image::default()));
+    if old == 1 {
+        script.recover_from_the_last_disk();
+        script.wait(seconds(2));
+    }
     let reports = script.registry.borrow().reports.clone().into_values();
     let cutover = reports.flat_map(|it| it.leading).find(|it| it.ledger == 0).unwrap().cutover;
     script.edit(|map| map.growths[0].cutover = cutover);

@@ -226,7 +226,7 @@ fn rule_71_nodes_that_were_never_members_do_not_found_a_ledger_again() {
     // The members have yet to join again.
     script.edit(|map| map.nodes.retain(|node, _| !members.contains(node)));
     start(&mut script, &strangers);
-    script.wait(seconds(20));
+    script.try_to_found(20);
     assert_eq!(script.epoch().number, 0);
 
     script.edit(|map| map.nodes = all);
@@ -243,7 +243,7 @@ fn rule_70_empty_nodes_do_not_found_a_ledger_while_three_others_are_silent() {
     let strangers = restore_from_before_the_founding(&mut script);
     strangers.iter().for_each(|&node| script.disk(node).wipe());
     start(&mut script, &strangers);
-    script.wait(seconds(20));
+    script.try_to_found(20);
     assert_eq!(script.epoch().number, 0);
     assert!(script.waiting_for().iter().any(|it| it.contains("may know of a later epoch")));
 }
@@ -366,7 +366,8 @@ fn rule_72_a_ledger_that_was_founded_twice_stops_when_a_first_member_joins_again
     script.edit(|map| map.nodes.retain(|node, _| !members.contains(node)));
     strangers.iter().for_each(|&node| script.disk(node).wipe());
     start(&mut script, &strangers);
-    script.await_next_epoch();
+    script.try_to_found(5);
+    assert_eq!(script.epoch().number, 1);
 
     script.edit(|map| map.nodes = all);
     script.start(members[0]);
@@ -390,7 +391,7 @@ fn an_epoch_that_has_rotted_is_written_again_before_it_is_needed() {
     restore_from_before_the_founding(&mut script);
     script.edit(|map| map.nodes.retain(|node, _| strangers.contains(node) || *node == NodeId::MAX));
     start(&mut script, &strangers);
-    script.wait(seconds(10));
+    script.try_to_found(10);
     assert_eq!(script.epoch().number, 0);
 }
 
@@ -608,7 +609,7 @@ fn nodes_that_were_left_running_say_so_if_no_member_is_left_to_record_it() {
 }
 
 #[test]
-fn a_restart_of_every_node_needs_no_operator_with_any_two_emptied_or_with_new_ones() {
+fn a_restart_of_every_node_with_any_two_emptied_needs_an_operator_only_if_both_are_members() {
     for (count, added) in [(3, 0), (3, 3), (5, 0), (5, 3)] {
         for pair in (0..count as NodeId).flat_map(|one| (0..one).map(move |other| [one, other])) {
             let mut script = Script::new(count, Tuning::default());
@@ -617,7 +618,10 @@ fn a_restart_of_every_node_needs_no_operator_with_any_two_emptied_or_with_new_on
             pair.iter().for_each(|&node| script.disk(node).wipe());
             (0..added).for_each(|_| script.add_node());
             (0..count as NodeId).for_each(|node| script.start(node));
-            script.await_next_epoch();
+            match pair.iter().all(|node| script.members().contains(node)) {
+                true => script.recover_from_the_last_disk(),
+                false => script.await_next_epoch(),
+            }
             script.expect_receipt(0, stamp);
         }
     }
@@ -658,6 +662,9 @@ fn a_restart_of_every_node_needs_no_operator_whatever_has_become_of_any_two() {
         let rest = others(&script, &off);
         start(&mut script, &rest);
         script.wait(seconds(4));
+        if is_member == [true; 2] && harms == [Harm::Emptied; 2] {
+            script.recover_from_the_last_disk();
+        }
         assert_eq!(script.epoch().number, 2, "{pair:?} {harms:?}: {:?}", script.waiting_for());
         script.expect_receipt(0, stamp);
     }
@@ -686,7 +693,7 @@ fn a_ledger_is_founded_again_only_if_no_store_has_followed_it_and_then_stops() {
         script.edit(|map| map.nodes.retain(|node, _| !members.contains(node)));
         strangers.iter().for_each(|&node| script.disk(node).wipe());
         start(&mut script, &strangers);
-        script.wait(seconds(20));
+        script.try_to_found(20);
         script.edit(|map| map.nodes = all);
         if is_followed {
             expect_to_keep_a_write(&mut script, &members, 0);
@@ -700,8 +707,7 @@ fn a_ledger_is_founded_again_only_if_no_store_has_followed_it_and_then_stops() {
 
 /// Every process that runs has just what it had in the cluster's first minute.
 #[test]
-#[should_panic(expected = "it is founded again")]
-fn known_issue_a_ledger_is_founded_again_if_the_controllers_have_gone_back_too() {
+fn rule_946_a_ledger_is_not_founded_again_though_the_controllers_have_gone_back_too() {
     let mut script = Script::new(6, Tuning::default());
     script.write(0);
     let members = script.members();
@@ -712,6 +718,10 @@ fn known_issue_a_ledger_is_founded_again_if_the_controllers_have_gone_back_too()
     start(&mut script, &strangers);
     script.wait(seconds(20));
     assert_eq!(script.epoch().number, 0, "it is founded again");
+    assert!(script.waiting_for().iter().any(|it| it.contains("`hence found`")));
+    script.order_recovery();
+    script.wait(seconds(20));
+    assert_eq!(script.epoch().number, 0, "a recovery founds it");
 }
 
 /// As for rule 103, but the emptied node writes the restored registry's epoch to its disk, and restarts.

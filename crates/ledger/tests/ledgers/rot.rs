@@ -202,6 +202,7 @@ fn whichever_frame_rots_it_is_mended_unasked_and_the_disk_is_then_enough_by_itse
         (0..4).for_each(|node| script.kill(node));
         (0..4).filter(|other| *other != node).for_each(|other| script.destroy(other));
         (0..4).for_each(|node| script.start(node));
+        script.recover_from_the_last_disk();
         script.wait(seconds(1));
         assert_eq!(script.replay().keys, Vec::from_iter(0..50), "{} at {}", frame.file, frame.offset);
         assert!((0..50).all(|key| matches!(script.request(key), Verdict::Earlier { .. })));
@@ -311,6 +312,9 @@ fn the_last_copy_does_not_pass_for_a_shorter_log_because_one_frame_has_rotted() 
         frame.rot(script.disk(0).clone());
         [1, 2].into_iter().for_each(|node| script.destroy(node));
         (0..3).for_each(|node| script.start(node));
+        script.wait(seconds(2));
+        script.order_recovery();
+        script.wait(seconds(4));
         let verdict = script.request(9);
         assert!(
             matches!(verdict, Verdict::Earlier { .. } | Verdict::NotNow),

@@ -106,10 +106,27 @@ impl Script {
         self.await_next_epoch();
     }
 
+    /// Checks that the ledger asks for an operator because two of its disks are lost or old, and then gives the order.
+    #[track_caller]
+    pub fn recover_from_the_last_disk(&mut self) {
+        self.wait(seconds(2));
+        let waiting_for = self.waiting_for();
+        assert!(waiting_for.iter().any(|it| it.contains("has lost the latest disks")), "{waiting_for:?}");
+        self.recover();
+    }
+
     pub fn order_recovery(&mut self) {
         let epoch = self.epoch().number;
         (0..self.hosts.len() as NodeId)
             .for_each(|node| self.tell(node, Oversee::Recover { ledger: 0, epoch }));
+    }
+
+    /// `hence found`, which repeats its order for as long as it waits.
+    pub fn try_to_found(&mut self, patience_s: u32) {
+        for _ in 0..patience_s {
+            (0..self.hosts.len() as NodeId).for_each(|node| self.tell(node, Oversee::Found));
+            self.wait(seconds(1));
+        }
     }
 
     /// A new attempt at request `key`, which has seen nothing.

@@ -141,11 +141,28 @@ impl Run {
             let pause = self.random.millis(0..300);
             self.wait(pause);
         }
+        if self.disks_harmed == DISKS_AT_RISK {
+            self.recover_last_disks();
+        }
         // Moves may follow one another for a while, and a ledger is not whole during one.
         let mut audits = (0..5).map(|_| self.cluster.audit());
         let problems = audits.find(|problems| problems.iter().all(|problem| problem.contains("differ")));
         assert_eq!(problems, Some(Vec::new()), "{:?}", self.cluster.waiting_for());
         self.disks_harmed = 0;
+    }
+
+    /// Does what `hence status` advises, for each ledger that says that two of its disks are lost.
+    fn recover_last_disks(&mut self) {
+        self.wait(seconds(2));
+        let (waiting_for, operator) =
+            (self.cluster.waiting_for().concat(), self.cluster.world.add_probe("operator"));
+        for (ledger, epoch) in (0..).zip(self.cluster.map().ledgers) {
+            if waiting_for.contains(&format!("ledger {ledger} has lost the latest disks")) {
+                for to in Vec::from_iter(self.nodes().map(|node| Peer::At(self.cluster.address(node)))) {
+                    self.cluster.world.send(operator, to, Oversee::Recover { ledger, epoch: epoch.number });
+                }
+            }
+        }
     }
 
     fn finish(mut self) {

@@ -74,11 +74,16 @@ fn the_last_copy_never_passes_for_a_shorter_log() {
             script.disk(0).damage(&name, damage, frame);
             [1, 2].into_iter().for_each(|node| script.destroy(node));
             (0..3).for_each(|node| script.start(node));
-            let verdict = script.request(WRITES - 1);
-            assert!(
-                matches!(verdict, Verdict::Earlier { .. } | Verdict::NotNow),
-                "{verdict:?} after {damage:?} at {frame}"
-            );
+            for _ in 0..2 {
+                let verdict = script.request(WRITES - 1);
+                assert!(
+                    matches!(verdict, Verdict::Earlier { .. } | Verdict::NotNow),
+                    "{verdict:?} after {damage:?} at {frame}"
+                );
+                // Nor on an operator's word.
+                script.order_recovery();
+                script.wait(seconds(4));
+            }
             assert_eq!(script.warnings(0).len(), 1);
         }
     }
@@ -94,6 +99,7 @@ fn a_torn_last_write_is_no_damage_even_on_the_last_copy() {
         (0..3).for_each(|node| script.kill(node));
         [1, 2].into_iter().for_each(|node| script.destroy(node));
         (0..3).for_each(|node| script.start(node));
+        script.recover_from_the_last_disk();
         script.expect_receipt(0, stamp);
         script.wait(seconds(1));
         assert_eq!(script.warnings(0), NO_PROBLEMS);
@@ -236,7 +242,7 @@ fn logs_that_fail_to_read_are_not_outvoted_by_one_old_disk() {
             script.destroy(2);
         }
         start_without_the_logs_of(&mut script, 1..3);
-        expect_a_wait_until_reads_work(&mut script);
+        expect_a_wait_until_reads_work(&mut script, is_emptied);
     }
 }
 
@@ -249,14 +255,17 @@ fn nor_is_one_outvoted_by_two_old_disks() {
     (0..3).for_each(|node| script.kill(node));
     (0..).zip(old).for_each(|(node, image)| script.disk(node).restore(image));
     start_without_the_logs_of(&mut script, 2..3);
-    expect_a_wait_until_reads_work(&mut script);
+    expect_a_wait_until_reads_work(&mut script, false);
 }
 
-fn expect_a_wait_until_reads_work(script: &mut Script) {
+fn expect_a_wait_until_reads_work(script: &mut Script, is_one_disk_left: bool) {
     let verdict = script.request(WRITES - 1);
     assert!(matches!(verdict, Verdict::NotNow), "an acknowledged write is lost: {verdict:?}");
     (0..3).for_each(|node| script.disk(node).mend_reads());
     script.wait(seconds(5));
+    if is_one_disk_left {
+        script.recover_from_the_last_disk();
+    }
     expect_every_write(script);
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_causal::{LedgerId, Stamp, Time};
+use hence_causal::{LedgerId, Time};
 use hence_lattice::{Span, Text};
 use serde::{Deserialize, Serialize};
 
@@ -62,9 +62,6 @@ pub enum Control {
     LostHistory {
         node: NodeId,
     },
-
-    /// A leader has saved a batch that ends with this entry, and has yet to send its verdicts.
-    Saved(Stamp),
 
     /// Asks for an amendment. There is no reply but the next map; ask again until one settles it.
     Propose(Amendment),

@@ -45,8 +45,6 @@ pub struct Gossip {
     pub chosen: Rank,
     /// Its disk has this map's apps and their code.
     pub saved: Rank,
-    /// It has cause to think that the ledgers may have been founded, whatever its map says.
-    pub suspects_a_founding: bool,
     /// Every gateway that may hold one of its leases has this map's apps and settings, or later ones.
     pub enforced: Edition,
 }

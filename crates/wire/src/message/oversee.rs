@@ -15,6 +15,9 @@ pub enum Oversee {
         epoch: u64,
     },
 
+    /// To every ledger node, with no reply. The cluster is new, so its ledgers may begin empty.
+    Found,
+
     Describe(LedgerId),
     Described {
         ledger: LedgerId,

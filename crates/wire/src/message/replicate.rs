@@ -283,8 +283,6 @@ pub struct Standing {
     pub is_blank: bool,
     /// It joined the cluster with this disk, so a blank one has forgotten nothing.
     pub is_new: bool,
-    /// Its files have been copied or put back since it last worked as a member, so it may have saved more than they hold.
-    pub is_copy: bool,
     /// It may be counted on for the next epoch. If it is a member, it has stopped acknowledging.
     pub sealed: bool,
     /// Its log's last entry, and the last that it knows to be saved.

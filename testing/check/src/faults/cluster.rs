@@ -197,6 +197,7 @@ impl Cluster {
         let init = ["init", "--registry", &registry].into_iter().chain(settings.iter().map(String::as_str));
         cluster.hence(&init.collect::<Vec<_>>())?;
         cluster.start_the_dead()?;
+        cluster.insist(|cluster| cluster.hence(&["found"]))?;
         cluster
             .insist(|cluster| cluster.hence(&["verify"]))
             .context("the new cluster did not become whole")?;

@@ -92,6 +92,7 @@ impl<'a> Fleet<'a> {
             hardware.attach(&mut command);
             fleet.nodes.push((fleet.spawn(command, &name)?, hardware));
         }
+        fleet.hence("found")?;
         let began = Instant::now();
         while let Err(error) = fleet.hence("verify").and_then(|_| fleet.duties()) {
             if began.elapsed() > Duration::from_secs(60) {

@@ -1,5 +1,6 @@
 //! Images of whole computers, and a registry that goes back in time or splits in two, as an etcd with no gate can.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
 use hence_registry::{Memory, Registry, Request, Response};
@@ -23,6 +24,12 @@ impl Cluster {
         let nodes =
             nodes.map(|node| (node.controllers_disk.snapshot(), node.disks.as_ref().map(Disks::image)));
         Image { computer, nodes: nodes.collect(), registry: self.registry.snapshot() }
+    }
+
+    /// An image of every computer.
+    pub fn images(&self) -> Vec<Image> {
+        let computers = BTreeSet::from_iter(self.nodes.iter().map(|node| node.computer));
+        computers.into_iter().map(|computer| self.image(computer)).collect()
     }
 
     /// Leaves the computer without power.

@@ -70,6 +70,11 @@ fn edited_keys(map: &Map) -> BTreeSet<String> {
 }
 
 impl Cluster {
+    /// For when every disk goes back: the maps from then on are of another history, and are compared only with these.
+    pub fn exchange_sent_maps(&mut self, maps: SentMaps) -> SentMaps {
+        std::mem::replace(&mut self.mailbox.borrow_mut().maps, maps)
+    }
+
     pub fn add_revocable_keys(&mut self) {
         revocable().for_each(|label| self.add_key(&label, &label));
         self.add_key(ADDED, ADDED);

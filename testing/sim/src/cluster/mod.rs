@@ -199,8 +199,10 @@ impl Cluster {
             // A controller saves that map.
             self.nodes[index].controllers_disk.restore(&hence_registry::Memory::new(map));
         }
-        let node = &mut self.nodes[index];
+        let node = &self.nodes[index];
         let (Some(id), false, false) = (node.id, node.destroyed, self.world.is_up(node.host)) else { return };
+        let is_new = !self.registry_has_gone_back && !self.map().has_founded_its_ledgers();
+        let node = &mut self.nodes[index];
         self.last_pid += 1;
         node.pid = self.last_pid;
         node.signal = Default::default();
@@ -225,7 +227,8 @@ impl Cluster {
                     world.start(
                         host,
                         address,
-                        hence_ledger::LedgerNode::new(identity, disks().ledger, self.plan.tuning.clone()),
+                        hence_ledger::LedgerNode::new(identity, disks().ledger, self.plan.tuning.clone())
+                            .told_to_found(is_new),
                     );
                 }
                 Role::Store => {

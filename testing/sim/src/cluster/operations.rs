@@ -146,7 +146,7 @@ impl Cluster {
     }
 
     /// Returns whether there was any such ledger.
-    fn recover(&mut self, is_wanted: impl Fn(LedgerId, &Epoch) -> bool) -> bool {
+    pub(super) fn recover(&mut self, is_wanted: impl Fn(LedgerId, &Epoch) -> bool) -> bool {
         let map = self.map();
         // The real command is a new process. An old connection to a node that has lost power would swallow it.
         for (_, node) in map.with_role(Role::Ledger) {

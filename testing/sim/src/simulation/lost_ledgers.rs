@@ -110,7 +110,7 @@ impl Simulation {
     }
 
     /// Machines that were taken for lost come back too.
-    fn expect_nothing_lost(&mut self) -> Result<(), Failure> {
+    pub(super) fn expect_nothing_lost(&mut self) -> Result<(), Failure> {
         self.cluster.bring_back();
         self.await_until(self.now() + TO_CONVERGE, Self::is_answered)?;
         self.await_until(self.now() + TO_CONVERGE, |this| this.audit().map(drop))?;

@@ -48,7 +48,11 @@ pub fn start_roles(
                 }
                 Role::Ledger => {
                     let disk = hence_ledger::MemoryDisk::default();
-                    world.start(host, at, hence_ledger::LedgerNode::new(me, disk, Default::default()));
+                    world.start(
+                        host,
+                        at,
+                        hence_ledger::LedgerNode::new(me, disk, Default::default()).told_to_found(true),
+                    );
                 }
                 Role::Store => world.start(host, at, hence_store::Store::simulated(me, Default::default())),
                 Role::Relay => world.start(host, at, hence_relay::Relay::new(me, node.into())),

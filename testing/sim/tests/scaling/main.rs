@@ -308,7 +308,11 @@ impl Fleet {
                     Role::Controller => world.start(host, at, Controller::new(me, self.registry.client())),
                     Role::Ledger => {
                         let disk = hence_ledger::MemoryDisk::default();
-                        world.start(host, at, hence_ledger::LedgerNode::new(me, disk, Default::default()));
+                        world.start(
+                            host,
+                            at,
+                            hence_ledger::LedgerNode::new(me, disk, Default::default()).told_to_found(true),
+                        );
                     }
                     Role::Store => {
                         world.start(host, at, hence_store::Store::simulated(me, Default::default()))
@@ -622,10 +626,8 @@ fn a_fleet_of_any_size_keeps_to_its_budgets() {
     });
 }
 
-/// Every ledger tells every controller of each batch.
 #[test]
 #[ignore = "takes minutes, as `scripts/scaling 1000` does"]
-#[should_panic(expected = r#"over their budgets: ["controller"]"#)]
-fn known_issue_a_thousand_machines_send_their_controllers_too_many_packets() {
+fn a_thousand_machines_are_within_their_budgets() {
     assert_within_budgets(Setup { machines: 1000, ..SMALL });
 }
