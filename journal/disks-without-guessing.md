@@ -49,7 +49,9 @@ The test of that advice then hung. Those nodes had taken later tenures from the 
 Without rule 945, 10 seeds of 10 fail, and so they do without rule 946. The first form of the trial started only the ledger's members, and passed all 10 without rule 945: it tested nothing until the other storage nodes were started too.
 With both rules, 20 seeds pass. So did 100 each of `all`, `images`, `growth`, `restores` and `ledger-reads`.
 
-At 1,000 simulated machines the busiest controller has 7,790 packets a second, where it had 13,800. Its budget is 8,000.
+At 1,000 simulated machines the busiest controller has 7,790 packets a second, where it had 13,800. Its budget is 8,000. At 1,300 it has 10,032, where it had 17,800.
+
+On real processes, `hence-check` passed once through 11 faults that lose disks, machines, a zone or all power, with 11,693 acknowledged writes.
 
 These tests expected the earlier behaviour, and were replaced:
 
@@ -60,5 +62,5 @@ These tests expected the earlier behaviour, and were replaced:
 | `the_last_copy_never_passes…`, `the_last_copy_does_not_pass…` | A wait would have satisfied them, so they give the order too |
 | The ledger's seeded tests, and the simulation | An operator recovers a ledger that asks, but only if two disks were really harmed. The seeds and faults are the same |
 | `old_copies.rs` | Its copies of two folders are now made a second apart, as copies of one moment are the case that has become worse. Three tests of the deleted signs of a founding became one |
-| `two_disks_are_lost_and_the_third_has_a_bad_bit…`, `emptied_machines_with_every_role…`, `a_write_whose_sync_failed…`, and the outside case `blank_etcd_members_vote` | They run the command when the ledger asks for it |
+| `two_disks_are_lost_and_the_third_has_a_bad_bit…`, `emptied_machines_with_every_role…`, `a_write_whose_sync_failed…`, and the outside cases `blank_etcd_members_vote` and `more_faults` | They run the command when the ledger asks for it |
 | Every harness and outside case that sets up many machines | One more line, which runs `hence found` |
