@@ -11,10 +11,11 @@ use hence_wire::map::{COMPUTED_GUARD, USER_GUARD};
 use hence_wire::message::append::{Claim, Issued};
 use hence_wire::message::invoke::IdempotencyKey;
 use hence_wire::route;
+use hence_wire::salt::{SALTED, SALTED_NAME, Salt, name_of_arguments};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use crate::job::{Job, Root};
+use crate::job::{Job, Root, RootKind};
 use crate::{canonical, owner};
 
 const YEAR_2100_MILLIS: u64 = 4_102_444_800_000;
@@ -30,52 +31,103 @@ impl Root {
 }
 
 pub fn claim(namespace: &str, key: &IdempotencyKey, job: &Job) -> Claim {
-    let Job { scope, moves, root: Root { function, arguments, .. }, .. } = job;
-    let lasting = &job.root.lasting_arguments();
-    let counted =
-        |name: u128| hash(&[&name.to_le_bytes(), &moves.to_le_bytes()[..if *moves < 256 { 1 } else { 4 }]]);
     match key {
-        IdempotencyKey::Client { key, sent, .. } => {
-            let (app, guard) = (namespace.as_bytes(), &scope.guard.unwrap_or(0).to_le_bytes());
-            let name = match scope.caller.scope() {
-                Some(user) => hash(&[app, guard, key.as_bytes(), user.as_bytes()]),
-                None => hash(&[app, guard, key.as_bytes()]),
+        IdempotencyKey::Client { key, sent, salt, .. } => {
+            let issued = uuid_v7_time(key).map_or(Issued::Undated { sent: *sent }, Issued::Dated);
+            let name = name(namespace, key, job);
+            let (mark, name) = match salt {
+                Some(Salt(salt)) if is_named_by_arguments(job) => {
+                    (SALTED_NAME, salted_name(namespace, key, hash(&[salt, &name.to_le_bytes()]), job))
+                }
+                Some(_) => (SALTED, name),
+                None => (owner::MARK, name),
             };
-            let claim = Claim {
-                key: match job.earlier_visits() {
-                    Some(0) => name,
-                    Some(visits) => hash(&[&name.to_le_bytes(), b"visit", &visits.to_le_bytes()]),
-                    None => counted(name),
-                },
-                // No receipt has the key itself, without which nobody can test a guess at the arguments.
-                fingerprint: hash(&[b"", function.as_bytes(), &canonical::form(lasting), key.as_bytes()])
-                    as u64,
-                issued: uuid_v7_time(key).map_or(Issued::Undated { sent: *sent }, Issued::Dated),
-            };
-            owner::sign(namespace, claim)
+            let secret = salt.as_ref().map_or(key.as_bytes(), |salt| &salt.0);
+            owner::sign(mark, namespace, Claim { key: name, fingerprint: fingerprint(secret, job), issued })
         }
-        IdempotencyKey::Gateway { nonce, floor } => Claim {
-            key: if *moves == 0 { *nonce } else { counted(*nonce) },
-            // Only a step's key can come with other arguments.
-            fingerprint: unkeyed_fingerprint(function, if job.step.is_some() { arguments } else { "null" }),
-            issued: Issued::After(*floor),
-        },
+        IdempotencyKey::Gateway { nonce, floor } => {
+            let Root { function, arguments, .. } = &job.root;
+            Claim {
+                key: if job.moves == 0 { *nonce } else { counted(*nonce, job.moves) },
+                // Only a step's key can come with other arguments.
+                fingerprint: unkeyed_fingerprint(
+                    function,
+                    if job.step.is_some() { arguments } else { "null" },
+                ),
+                issued: Issued::After(*floor),
+            }
+        }
     }
+}
+
+/// Names the receipt of a client's key under the job's present guard.
+fn name(namespace: &str, key: &str, job: &Job) -> u128 {
+    let (app, guard) = (namespace.as_bytes(), &job.scope.guard.unwrap_or(0).to_le_bytes());
+    let name = match job.scope.caller.scope() {
+        Some(user) => hash(&[app, guard, key.as_bytes(), user.as_bytes()]),
+        None => hash(&[app, guard, key.as_bytes()]),
+    };
+    match job.earlier_visits() {
+        Some(0) => name,
+        Some(visits) => hash(&[&name.to_le_bytes(), b"visit", &visits.to_le_bytes()]),
+        None => counted(name, job.moves),
+    }
+}
+
+fn counted(name: u128, moves: u32) -> u128 {
+    hash(&[&name.to_le_bytes(), &moves.to_le_bytes()[..if moves < 256 { 1 } else { 4 }]])
+}
+
+/// Whether the job is still under the guard that stands in for a computed one, which is a hash of its arguments.
+fn is_named_by_arguments(job: &Job) -> bool {
+    job.moves == 0 && job.own_moves.began_by_arguments
+}
+
+fn salted_name(namespace: &str, key: &str, arguments: u128, job: &Job) -> u128 {
+    let user = job.scope.caller.scope().unwrap_or("");
+    name_of_arguments(hash(&[namespace.as_bytes(), key.as_bytes(), user.as_bytes()]), arguments)
+}
+
+/// No receipt has the `secret`, without which nobody can test a guess at the arguments.
+fn fingerprint(secret: &[u8], Job { root, .. }: &Job) -> u64 {
+    hash(&[b"", root.function.as_bytes(), &canonical::form(&root.lasting_arguments()), secret]) as u64
 }
 
 /// See [`Terms::marks`](hence_wire::message::append::Terms::marks).
 pub fn marks(namespace: &str, key: &IdempotencyKey, job: &Job) -> Vec<u128> {
-    let IdempotencyKey::Client { former, .. } = key else { return Vec::new() };
-    former.iter().map(|former| Claim::mark(namespace, claim(former, key, job).key)).collect()
+    let IdempotencyKey::Client { key, former, salt, .. } = key else { return Vec::new() };
+    let has_salted_name = salt.is_some() && is_named_by_arguments(job);
+    // As an earlier release has named it, and as a restore or an export does.
+    let names = |namespace: &str| {
+        [name(namespace, key, job)]
+            .into_iter()
+            .chain(has_salted_name.then(|| salted_name(namespace, key, 0, job)))
+    };
+    let imported = former.iter().flat_map(|former| names(former)).map(|name| Claim::mark(namespace, name));
+    has_salted_name.then(|| names(namespace)).into_iter().flatten().chain(imported).collect()
 }
 
 fn unkeyed_fingerprint(function: &str, arguments: &str) -> u64 {
     hash(&[b"", function.as_bytes(), &canonical::form(arguments)]) as u64
 }
 
-/// The fingerprints that earlier releases saved for a call: with no key, and before that with its arguments as they were spelt.
-pub fn earlier_fingerprints(Root { function, arguments, .. }: &Root) -> [u64; 2] {
-    [unkeyed_fingerprint(function, arguments), hash(&[function.as_bytes(), arguments.as_bytes()]) as u64]
+/// The fingerprints that earlier releases may have saved in place of this claim's, the latest first: with no salt, with no key
+/// either, and with the arguments as they were spelt.
+pub fn earlier_fingerprints(namespace: &str, claim: Claim, job: &Job) -> Vec<u64> {
+    let Root { function, arguments, kind, .. } = &job.root;
+    let unsalted = match kind {
+        RootKind::Request { key: Some(IdempotencyKey::Client { key, salt: Some(_), .. }), .. } => {
+            let claim = Claim {
+                key: name(namespace, key, job),
+                fingerprint: fingerprint(key.as_bytes(), job),
+                ..claim
+            };
+            Some(owner::sign(owner::MARK, namespace, claim).fingerprint)
+        }
+        _ => None,
+    };
+    let spelt = hash(&[function.as_bytes(), arguments.as_bytes()]) as u64;
+    unsalted.into_iter().chain([unkeyed_fingerprint(function, arguments), spelt]).collect()
 }
 
 /// Names a guard within an app. Arguments that JavaScript reads as equal give the same name, however

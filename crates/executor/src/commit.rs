@@ -122,7 +122,7 @@ impl Commits {
         &mut self,
         from: Peer,
         id: JobId,
-        job: &mut Job,
+        (job, namespace): (&mut Job, &str),
         verdict: Verdict,
         commit_time: CommitTime,
         io: &dyn Io,
@@ -155,6 +155,7 @@ impl Commits {
             job.run.waited(Some(wait));
         }
         let is_retired = matches!(job.root.kind, RootKind::Request { retired: Some(_), .. });
+        let claimed = attempt.claim;
         match verdict {
             Verdict::Saved(stamp) | Verdict::Chained(Origin { stamp, .. }) => {
                 let attempt = attempt.clone();
@@ -209,22 +210,25 @@ impl Commits {
                 Next::Wait
             }
             Verdict::KeyReused => {
-                let [newer, oldest] = claim::earlier_fingerprints(&job.root);
-                let fingerprint = match attempt.claim.fingerprint {
-                    tried if tried == oldest => return Next::Refuse(Refusal::KeyReused),
-                    tried if tried == newer => oldest,
-                    _ => newer,
+                let attempt = &attempt.clone();
+                let earlier = claim::earlier_fingerprints(namespace, attempt.claim, job);
+                let tried = earlier.iter().position(|&it| it == attempt.claim.fingerprint);
+                let Some(&fingerprint) = earlier.get(tried.map_or(0, |tried| tried + 1)) else {
+                    return Next::Refuse(Refusal::KeyReused);
                 };
                 Next::Replace(Attempt {
                     claim: Claim { fingerprint, ..attempt.claim },
                     only_asks: true,
+                    terms: Terms { marks: attempt.terms.marks.clone(), ..Terms::default() },
                     ..without_writes(attempt)
                 })
             }
             Verdict::NoReceipt => Next::Refuse(match job.run.refusal_of_move {
                 Some(refusal) => refusal,
                 // The receipt has just expired.
-                None if claim::earlier_fingerprints(&job.root).contains(&attempt.claim.fingerprint) => {
+                None if claim::earlier_fingerprints(namespace, claimed, job)
+                    .contains(&claimed.fingerprint) =>
+                {
                     Refusal::Unavailable
                 }
                 None if is_retired => Refusal::NoReceipt,

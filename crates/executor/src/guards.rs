@@ -25,7 +25,7 @@ use std::time::Duration;
 use hence_causal::rules;
 use hence_wire::Moment;
 use hence_wire::failure::Failure;
-use hence_wire::map::Manifest;
+use hence_wire::map::{COMPUTED_GUARD, Manifest};
 use hence_wire::message::invoke::Outcome;
 
 use crate::claim;
@@ -51,6 +51,8 @@ pub struct OwnMoves {
     /// The guards that it has been moved on from.
     visited: Vec<u128>,
     is_named_by_moves: bool,
+    /// Whether its first guard stands in for a computed one.
+    pub began_by_arguments: bool,
 }
 
 /// What a caller is told whose callee needs another guard.
@@ -82,6 +84,7 @@ impl Job {
     /// Takes the guard of this name that follows from the request, unless it has moved to another, or has a job's.
     pub(crate) fn take_guard(&mut self, name: Option<&str>) {
         if self.moves == 0 && self.step.is_none() {
+            self.own_moves.began_by_arguments = name == Some(COMPUTED_GUARD);
             self.scope.guard =
                 name.map(|name| claim::guard(name, &self.root.lasting_arguments(), &self.scope.caller));
         }

@@ -299,7 +299,8 @@ impl Executor {
         if job.submission().is_none() {
             return self.heard_of_receipt(id, verdict, io);
         }
-        match self.commits.judged(from, id, job, verdict, commit_time, io) {
+        let namespace = self.runner.programs.namespace(job.scope.code);
+        match self.commits.judged(from, id, (job, namespace), verdict, commit_time, io) {
             Next::Wait => {}
             Next::Submit => self.submit(id, io),
             Next::Replace(attempt) => self.replace_attempt(id, attempt, io),

@@ -5,17 +5,20 @@
 use hence_jobs::hash;
 use hence_wire::message::append::{Claim, Issued};
 
-/// The first bits of a fingerprint that names its owner. One of an earlier release has them only by chance.
-const MARK: u64 = 0xa5c3;
+/// The first bits of a fingerprint that names its owner. One of an earlier release has them only by chance. A
+/// [salted](hence_wire::salt) one has others.
+pub(crate) const MARK: u64 = 0xa5c3;
 
-fn upper_half(namespace: &str, key: u128) -> u64 {
+fn owner(namespace: &str, key: u128) -> u16 {
     // With the key in it, no two apps are mistaken for each other throughout.
-    MARK << 16 | u64::from(hash(&[namespace.as_bytes(), &key.to_le_bytes()]) as u16)
+    hash(&[namespace.as_bytes(), &key.to_le_bytes()]) as u16
 }
 
-pub(crate) fn sign(namespace: &str, claim: Claim) -> Claim {
+pub(crate) fn sign(mark: u64, namespace: &str, claim: Claim) -> Claim {
     Claim {
-        fingerprint: upper_half(namespace, claim.key) << 32 | u64::from(claim.fingerprint as u32),
+        fingerprint: mark << 48
+            | u64::from(owner(namespace, claim.key)) << 32
+            | u64::from(claim.fingerprint as u32),
         ..claim
     }
 }
@@ -26,9 +29,12 @@ pub fn possibly_own(namespace: &str, claims: impl Iterator<Item = Claim>) -> imp
         |it: &Claim| it.is_a_request() && matches!(it.issued, Issued::Dated(_) | Issued::Undated { .. });
     let claims = Vec::from_iter(claims.filter(is_a_clients));
     // Up to one past the last that lacks the mark, any that has it may have it by chance.
-    let unsure = claims.iter().rposition(|it| it.fingerprint >> 48 != MARK).map_or(0, |last| last + 2);
+    let unsure = claims
+        .iter()
+        .rposition(|it| it.fingerprint >> 48 != MARK && !it.is_salted())
+        .map_or(0, |last| last + 2);
     let may_own = move |(index, it): &(usize, Claim)| {
-        *index < unsure || it.fingerprint >> 32 == upper_half(namespace, it.key)
+        *index < unsure || (it.fingerprint >> 32) as u16 == owner(namespace, it.key)
     };
     claims.into_iter().enumerate().filter(may_own).map(|(_, claim)| claim)
 }
@@ -44,7 +50,7 @@ mod tests {
     #[test]
     fn an_earlier_releases_key_that_has_the_mark_by_chance_is_not_left_out() {
         let earlier = [claim(0, MARK << 48), claim(1, 1), claim(2, MARK << 48)];
-        let later = [sign("shop", claim(3, 1)), sign("catalog", claim(4, 1))];
+        let later = [sign(MARK, "shop", claim(3, 1)), sign(MARK, "catalog", claim(4, 1))];
         assert!(possibly_own("catalog", earlier.into_iter().chain(later)).map(|it| it.key).eq([0, 1, 2, 4]));
     }
 }

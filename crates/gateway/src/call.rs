@@ -8,6 +8,7 @@ use hence_lattice::{Json, Text};
 use hence_wire::auth::SecretsId;
 use hence_wire::map::{App, Map};
 use hence_wire::message::invoke::{IdempotencyKey, Outcome, Request, Stats};
+use hence_wire::salt::Salts;
 use hence_wire::{Moment, Table, route};
 use uuid::fmt::Hyphenated;
 
@@ -133,6 +134,7 @@ pub(crate) struct Directory {
     pub map: Arc<Map>,
     pub signer: Signer,
     pub keys: Arc<Keys>,
+    salts: Salts,
     /// Of each app that has any.
     secrets: Table<Text, SecretsId>,
 }
@@ -145,7 +147,8 @@ impl Directory {
             .iter()
             .filter_map(|(name, app)| Some((name.clone(), secrets::id_of(&map, app)?)))
             .collect();
-        Directory { signer: Signer::new(&map.secret).within(map.starts.clone()), keys, secrets, map }
+        let signer = Signer::new(&map.secret).within(map.starts.clone());
+        Directory { signer, keys, salts: Salts::new(&map.secret), secrets, map }
     }
 
     pub fn secrets_of(&self, app: &str) -> Option<SecretsId> {
@@ -228,6 +231,7 @@ impl Directory {
                     key: key.into(),
                     sent: Time::ZERO,
                     former: app.retired.namespaces.clone(),
+                    salt: self.salts.of(key),
                 },
                 None => IdempotencyKey::Gateway { nonce: nonce(), floor: Time::ZERO },
             }),

@@ -58,7 +58,7 @@ impl Pass {
         let (mut receipts, mut stretch) = (Vec::new(), self.rest);
         while let Some(receipt) = self.receipts.with_dependent_mut(|_, stream| stream.next()).transpose()? {
             let (time, bytes) = (receipt.time, receipt.weight());
-            receipts.push(receipt);
+            receipts.push(receipt.restored());
             if xxh3_64(&time.0.to_le_bytes()) as usize % piece_bytes < bytes {
                 stretch.through = time;
                 break;

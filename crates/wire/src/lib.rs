@@ -26,6 +26,7 @@ pub mod map;
 pub mod message;
 pub mod restore;
 pub mod route;
+pub mod salt;
 mod settings;
 pub mod shape;
 pub mod shards;

@@ -15,6 +15,7 @@ use hence_wire::message::append::{Append, Attempt, Verdict};
 use hence_wire::message::invoke::{IdempotencyKey, Invoke, Outcome, Refusal, Request};
 use hence_wire::message::miss::Miss;
 use hence_wire::message::watch::Directory;
+use hence_wire::salt::Salt;
 use hence_wire::{Machine, Peer};
 
 use crate::rig::{CALLER, FRONTIER, Outbox, address, connect_cache, query, start};
@@ -35,9 +36,18 @@ pub fn with_call(function: &str, arguments: &str, io: &mut Outbox) -> Executor {
 }
 
 pub fn with_key(key: &str, function: &str, arguments: &str, io: &mut Outbox) -> Executor {
+    with_salt((key, None), function, arguments, io)
+}
+
+pub fn with_salt(
+    (key, salt): (&str, Option<Salt>),
+    function: &str,
+    arguments: &str,
+    io: &mut Outbox,
+) -> Executor {
     let mut executor = start(APP, Limits::default(), io);
     let request = Request {
-        key: Some(IdempotencyKey::Client { key: key.into(), sent: Time::ZERO, former: Vec::new() }),
+        key: Some(IdempotencyKey::Client { key: key.into(), sent: Time::ZERO, former: Vec::new(), salt }),
         arguments: arguments.into(),
         caller: Caller { user: None, is_end_user: true },
         ..query(1, function)
@@ -181,8 +191,12 @@ fn a_retry_that_has_a_receipt_does_not_wait_for_a_turn() {
     let (io, ledger) = (&mut Outbox::default(), Peer::At(address(20)));
     let mut executor = start(APP, Limits::default(), io);
     let request = |id: u64, function| {
-        let key =
-            Some(IdempotencyKey::Client { key: id.to_string().into(), sent: Time::ZERO, former: Vec::new() });
+        let key = Some(IdempotencyKey::Client {
+            key: id.to_string().into(),
+            sent: Time::ZERO,
+            former: Vec::new(),
+            salt: None,
+        });
         Invoke::Request(Request { key, ..query(id, function) }).into()
     };
     let mut deliver = |from, message, io: &mut Outbox| {

@@ -1,12 +1,15 @@
 //! What receipts are named, and how a retry finds its own.
 
+use std::sync::Arc;
+
 use hence_causal::{Stamp, Time, View};
 use hence_jobs::hash;
 use hence_wire::failure::Failure;
-use hence_wire::message::append::Verdict;
+use hence_wire::message::append::{Attempt, Verdict};
 use hence_wire::message::invoke::{Invoke, Outcome};
+use hence_wire::salt::Salts;
 
-use crate::guards::{judge, with_call, with_key};
+use crate::guards::{judge, with_call, with_key, with_salt};
 use crate::rig::Outbox;
 
 fn earlier(outcome: Outcome) -> Verdict {
@@ -53,14 +56,39 @@ fn a_key_has_one_receipt_under_a_guard_after_any_number_of_moves_but_an_earlier_
     assert_eq!(name_after(&old), hash(&[&direct.to_le_bytes(), &[2]]));
 }
 
+fn first_attempt(secret: u8, function: &str, password: &str) -> Arc<Attempt> {
+    let (io, key) = (&mut Outbox::default(), ("sign-up", Salts::new(&[secret; 32]).of("sign-up")));
+    judge(&mut with_salt(key, function, &format!(r#"{{"password":"{password}"}}"#), io), saved(), io)
+}
+
 #[test]
-#[should_panic(expected = "it confirms the guess")]
-fn known_issue_a_receipt_confirms_a_guess_at_both_its_key_and_its_arguments() {
-    let [saved, guessed] = [(); 2].map(|()| {
+fn a_receipt_confirms_no_guess_at_its_key_and_its_arguments_without_the_clusters_secret() {
+    let [saved, retried, guessed] = [1, 1, 2].map(|secret| first_attempt(secret, "byName", "a").claim);
+    assert_eq!((saved, saved.key), (retried, guessed.key));
+    assert_ne!(saved.fingerprint, guessed.fingerprint);
+}
+
+#[test]
+fn nor_does_the_name_of_a_computed_guards_first_receipt() {
+    let [saved, guessed, other] =
+        [(1, "a"), (2, "a"), (1, "b")].map(|(secret, password)| first_attempt(secret, "computed", password));
+    assert!(saved.claim.key != guessed.claim.key && saved.claim.key != other.claim.key);
+    assert_eq!(saved.claim.without_secret(), other.claim.without_secret());
+    assert!(guessed.terms.marks.contains(&saved.claim.without_secret()));
+}
+
+#[test]
+fn a_retry_with_a_salt_finds_what_an_earlier_release_saved_without() {
+    for function in ["byName", "computed"] {
         let io = &mut Outbox::default();
-        judge(&mut with_key("sign-up", "byName", r#"{"password":"a"}"#, io), saved(), io).claim.fingerprint
-    });
-    assert_ne!(saved, guessed, "it confirms the guess");
+        let old = judge(&mut with_key("order 7", function, "{}", io), saved(), io).claim;
+        let io = &mut Outbox::default();
+        let executor = &mut with_salt(("order 7", Salts::new(&[1; 32]).of("order 7")), function, "{}", io);
+        judge(executor, Verdict::KeyReused, io);
+        let again = judge(executor, earlier(Outcome::Returned("7".into())), io);
+        assert!(again.only_asks && again.claim.fingerprint == old.fingerprint);
+        assert!(again.claim.key == old.key || again.terms.marks.contains(&old.key));
+    }
 }
 
 #[test]

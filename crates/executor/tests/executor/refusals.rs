@@ -100,7 +100,12 @@ fn a_refusal_is_final_only_if_the_attempt_was_sent_once() {
         let io = &mut Outbox::default();
         let app = "import { mutation } from 'hence'; export const pay = mutation(() => 1);";
         let mut executor = start(app, Limits::default(), io);
-        let key = Some(IdempotencyKey::Client { key: "k".into(), sent: Time::ZERO, former: Vec::new() });
+        let key = Some(IdempotencyKey::Client {
+            key: "k".into(),
+            sent: Time::ZERO,
+            former: Vec::new(),
+            salt: None,
+        });
         executor.receive(CALLER, Invoke::Request(Request { key, ..query(1, "pay") }).into(), io);
         executor.poll(io);
         // The second copy goes to a new leader, while the first lies in the old one's socket.
@@ -131,7 +136,8 @@ fn rule_260_a_request_is_saved_with_the_keep_that_its_ledger_asks_for() {
         const [posts, likes] = ['posts', 'likes'].map((name) => feed(name, { keep: 5 }));
         export const post = mutation((ctx) => [posts, likes].forEach((it) => it.append(ctx, 'id', 1)));";
     let mut executor = start(app, Limits::default(), io);
-    let key = Some(IdempotencyKey::Client { key: "k".into(), sent: Time::ZERO, former: Vec::new() });
+    let key =
+        Some(IdempotencyKey::Client { key: "k".into(), sent: Time::ZERO, former: Vec::new(), salt: None });
     executor.receive(CALLER, Invoke::Request(Request { key, ..query(1, "post") }).into(), io);
     executor.poll(io);
     let directory = Directory { ledgers: vec![vec![address(20)]], ..Directory::default() };
@@ -162,7 +168,8 @@ fn rule_260_a_request_is_saved_with_the_keep_that_its_ledger_asks_for() {
 fn with_a_guarded_attempt(io: &mut Outbox) -> Executor {
     let app = "import { mutation } from 'hence'; export const pay = mutation({ guard: 'id' }, () => 1);";
     let mut executor = start(app, Limits::default(), io);
-    let key = Some(IdempotencyKey::Client { key: "k".into(), sent: Time::ZERO, former: Vec::new() });
+    let key =
+        Some(IdempotencyKey::Client { key: "k".into(), sent: Time::ZERO, former: Vec::new(), salt: None });
     executor.receive(CALLER, Invoke::Request(Request { key, ..query(1, "pay") }).into(), io);
     executor.poll(io);
     let directory = Directory { ledgers: vec![vec![address(20)]], ..Directory::default() };
@@ -219,7 +226,12 @@ fn with_a_large_and_a_small_attempt(io: &mut Outbox) -> Executor {
         export const small = mutation(() => 1);";
     let mut executor = start(app, Limits::default(), io);
     for (id, function) in [(1, "large"), (2, "small")] {
-        let key = Some(IdempotencyKey::Client { key: function.into(), sent: Time::ZERO, former: Vec::new() });
+        let key = Some(IdempotencyKey::Client {
+            key: function.into(),
+            sent: Time::ZERO,
+            former: Vec::new(),
+            salt: None,
+        });
         executor.receive(CALLER, Invoke::Request(Request { key, ..query(id, function) }).into(), io);
     }
     executor.poll(io);
@@ -249,8 +261,12 @@ fn large_attempts_do_not_pile_up_at_a_leader_that_takes_them_all_from_its_link()
     let io = &mut Outbox::default();
     let mut executor = with_a_large_and_a_small_attempt(io);
     for id in 3..14 {
-        let key =
-            Some(IdempotencyKey::Client { key: id.to_string().into(), sent: Time::ZERO, former: Vec::new() });
+        let key = Some(IdempotencyKey::Client {
+            key: id.to_string().into(),
+            sent: Time::ZERO,
+            former: Vec::new(),
+            salt: None,
+        });
         executor.receive(CALLER, Invoke::Request(Request { key, ..query(id, "large") }).into(), io);
     }
     for _ in 0..30 {

@@ -52,7 +52,8 @@ pub fn write(receipts: &[Receipt], namespaces: &[Text], exported: u64, out: &mut
                 Issued::Dated(date) if date.as_millis() > exported => Some(date.as_millis()),
                 Issued::Dated(_) | Issued::After(_) | Issued::Unknown => return None,
             };
-            let key = if claim.is_a_request() { claim.key } else { Claim::mark(namespace, claim.key) };
+            let key =
+                if claim.is_a_request() { claim.without_secret() } else { Claim::mark(namespace, claim.key) };
             Some(UsedKey { key: Uuid::from_u128(key), _guard: None, date })
         });
     let apps = serde_json::to_string(namespaces)?;

@@ -65,6 +65,7 @@ mod restarts;
 mod restore_dates;
 mod restores;
 mod routes;
+mod salts;
 mod sender_threads;
 mod sends;
 mod sessions;

@@ -52,14 +52,18 @@ pub fn files_in(folder: &Path) -> Vec<PathBuf> {
     files
 }
 
+const FIRST: &str = "00000000-0000-4000-8000-000000000001";
+const SECOND: &str = "00000000-0000-4000-8000-000000000002";
+
 /// A cluster that is gone, whose backup has images, a log, and receipts from before and after it began.
 fn destroyed() -> (Cluster, Client, Value) {
     let (old, mut client) = Cluster::serving_with("--storage 3 --ledgers 2");
     write_every_kind(&mut client, 1);
-    assert_eq!(client.send("ticket", "first", json!({"lock": "door"})).ok(), 1);
+    assert_eq!(client.send("ticket", FIRST, json!({"lock": "door"})).ok(), 1);
     old.back_up();
     write_every_kind(&mut client, 2);
-    assert_eq!(client.send("ticket", "second", json!({"lock": "door"})).ok(), 2);
+    assert_eq!(client.send("ticket", SECOND, json!({"lock": "door"})).ok(), 2);
+    assert_eq!(client.send("ticket", "guessable", json!({"lock": "door"})).ok(), 3);
     old.wait_until_backed_up();
     let expected = read_every_kind(&client);
     destroy(&old);
@@ -69,9 +73,9 @@ fn destroyed() -> (Cluster, Client, Value) {
 #[track_caller]
 fn assert_restored(mut client: Client, expected: &Value) {
     assert!(read_every_kind(&client) == *expected);
-    let tickets =
-        ["second", "first", "third"].map(|key| client.send("ticket", key, json!({"lock": "door"})).ok());
-    assert_eq!(tickets, [2, 1, 3]);
+    let tickets = [SECOND, FIRST, "new"].map(|key| client.send("ticket", key, json!({"lock": "door"})).ok());
+    assert_eq!(tickets, [2, 1, 4]);
+    assert_eq!(client.send("ticket", "guessable", json!({"lock": "door"})).status, 410);
 }
 
 #[test]

@@ -84,8 +84,8 @@ impl PendingBatch {
             return Ok(Decision::Now(repeat(claim, receipt)));
         }
         for &key in &attempt.terms.marks {
-            if replica.receipts.of_claim(&Claim { key, ..*claim }, cx.files)?.is_some() {
-                return Ok(Decision::Now(Verdict::OutcomeUnknown));
+            if let Some(receipt) = replica.receipts.of_claim(&Claim { key, ..*claim }, cx.files)? {
+                return Ok(Decision::Now(repeat(claim, receipt)));
             }
         }
         let horizon = replica.marks().horizon;
@@ -195,7 +195,9 @@ impl PendingBatch {
 }
 
 fn repeat(claim: &Claim, first: Receipt) -> Verdict {
-    if first.claim.fingerprint == Claim::USED_ELSEWHERE {
+    if first.claim.fingerprint == Claim::USED_ELSEWHERE
+        || (claim.key != first.claim.key && !first.claim.is_a_request())
+    {
         return Verdict::OutcomeUnknown;
     }
     // A move has applied nothing. Only the receipt that it leads to can tell whether the key is used.

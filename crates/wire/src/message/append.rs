@@ -85,7 +85,7 @@ pub struct Terms {
     pub code: Option<(Text, CodeId)>,
     /// Whether that code computes any guard.
     pub computes_guards: bool,
-    /// The keys under which an import may have [marked](Claim::mark) its claim.
+    /// Other names that its receipt may have: an import's [marks](Claim::mark), and those without a [salt](crate::salt).
     pub marks: Vec<u128>,
 }
 
@@ -135,7 +135,7 @@ pub struct Claim {
 }
 
 impl Claim {
-    /// In place of a [mark](Claim::mark), an earlier release's import saved the key itself with this fingerprint.
+    /// The fingerprint of a key that is only known to be used: after a [restore](crate::salt), or an earlier release's import.
     pub const USED_ELSEWHERE: u64 = u64::MAX;
 
     /// The key of the receipt by which an import tells only this namespace that a claim's `key` has been used elsewhere.

@@ -121,7 +121,8 @@ pub enum IdempotencyKey {
     /// The client sent this one. `sent` is a cluster time that had come at some moment, less the time for
     /// which the call may have waited until then. So the call's age is at most cluster time less this (rule 85).
     /// It may have been used in the `former` [namespaces](crate::map::Retired::namespaces).
-    Client { key: Text, sent: Time, former: Vec<Text> },
+    /// It has a `salt` if it could be guessed.
+    Client { key: Text, sent: Time, former: Vec<Text>, salt: Option<crate::salt::Salt> },
     /// The client sent none. `floor` is the gateway's when it started the request, so every attempt
     /// is stamped above it.
     Gateway { nonce: u128, floor: Time },

@@ -47,7 +47,7 @@ impl Cluster {
 
     /// A new session at this cluster, with the app and the key of another's `client`.
     pub fn welcome(&self, client: &Client) -> Client {
-        Client { gateways: self.status().gateways, ..client.stranger() }
+        Client { gateways: self.status().gateways, is_of_a_restore: true, ..client.stranger() }
     }
 
     /// Repairs the lost rows from the backup, and waits until all replicas are whole and alike.

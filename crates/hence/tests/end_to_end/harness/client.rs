@@ -16,6 +16,8 @@ pub struct Client {
     pub key: String,
     pub user: Option<String>,
     pub token: String,
+    /// Its cluster was made from a backup.
+    pub is_of_a_restore: bool,
 }
 
 #[derive(Debug)]
@@ -34,6 +36,7 @@ impl Client {
             key,
             user: None,
             token: String::new(),
+            is_of_a_restore: false,
         }
     }
 

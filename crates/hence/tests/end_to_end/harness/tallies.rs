@@ -32,7 +32,11 @@ impl Tallies {
             let (mut client, mut sent, body) = (client.stranger(), Vec::new(), request(session).to_string());
             while !is_over.load(Relaxed) {
                 let dated = uuid_v7(SystemTime::now());
-                let key = if session % 2 == 0 { dated } else { format!("undated-{dated}") };
+                let key = match (session % 2, sent.len() % 2) {
+                    (0, _) => dated,
+                    (_, 0) => format!("undated-{dated}"),
+                    _ => format!("{}4{}", &dated[..14], &dated[15..]),
+                };
                 let mut result = None;
                 while result.is_none() && !is_over.load(Relaxed) {
                     let answer = client.post("write", Some(&key), body.as_bytes()).ok();
@@ -65,14 +69,21 @@ impl Tallies {
 
     /// Asserts that a cluster has the first so many requests of each session, and all that those had read. It then
     /// sends every request again: those that are there must get their first result, and each must count once in the end.
+    /// After a restore, one whose key is no random UUID must get 410 in place of its result.
     #[track_caller]
     pub fn assert_a_prefix_and_retry(&self, client: &Client) -> Vec<usize> {
         let kept = Tallies::counts(client);
         together(SESSIONS, |session| {
             let mut client = client.stranger();
             for (index, (key, first)) in self.0[session].iter().enumerate() {
-                let again = client.send("write", key, request(session)).ok();
-                let is_kept = index < kept[session];
+                let (again, is_kept) = (client.send("write", key, request(session)), index < kept[session]);
+                let again = if client.is_of_a_restore && is_kept && key.starts_with("undated") {
+                    assert_eq!(again.status, 410, "{key}: {again:?}");
+                    let Some(first) = first else { continue };
+                    first.clone()
+                } else {
+                    again.ok()
+                };
                 assert!(
                     first.as_ref().is_none_or(|first| (*first == again) == is_kept),
                     "{key}: {first:?}, then {again}"
