@@ -46,4 +46,4 @@ So a retry is refused there even if a deploy has changed the guard's value. The 
 an earlier release from retries that span the upgrade. Receipts that an earlier release saved stay as they are until the backup drops them. A function that returns its password puts it in the backup.
 
 **Tests.** `a_restored_cluster_confirms_no_guess…` on real processes, and three in the executor's `receipts`, which replace the expected failure.
-Two helpers of the restore tests expected an outcome under keys such as `first`. They now expect that under UUIDv4 keys, and exactly 410 under the others. The tests of lost ledgers expect every outcome, as before.
+Four restore tests and their helpers expected an outcome under keys such as `first`. They now expect that under UUIDv4 keys, and exactly 410 under the others. The simulation allows a 410 after a restore for a key with no date whose receipt is in the snapshot. The tests of lost ledgers expect every outcome, as before.

@@ -200,7 +200,7 @@ fn erased_data_leaves_the_backup_before_its_receipts_do() {
     let (cluster, mut client) = Cluster::serving_with("--storage 3");
     let secret = "Zq7Kx2Vw9Jm4";
     cluster.run("backup start backup --keep-s 1 --renew-s 1");
-    assert_eq!(client.send("ticket", "first", json!({"lock": "door"})).ok(), 1);
+    assert_eq!(client.send("ticket", crate::restores::FIRST, json!({"lock": "door"})).ok(), 1);
     client.write(json!([["register.put", "secret", secret]]));
     client.write(json!([["register.delete", "secret"]]));
     for _ in 0..10 {
@@ -212,7 +212,7 @@ fn erased_data_leaves_the_backup_before_its_receipts_do() {
     assert!(!grep.unwrap().success(), "it is still there");
     cluster.run("backup verify backup --offline");
     let (_new, mut client) = cluster.restore(&client, "--storage 3");
-    assert_eq!(client.send("ticket", "first", json!({"lock": "door"})).ok(), 1);
+    assert_eq!(client.send("ticket", crate::restores::FIRST, json!({"lock": "door"})).ok(), 1);
 }
 
 #[test]

@@ -52,8 +52,8 @@ pub fn files_in(folder: &Path) -> Vec<PathBuf> {
     files
 }
 
-const FIRST: &str = "00000000-0000-4000-8000-000000000001";
-const SECOND: &str = "00000000-0000-4000-8000-000000000002";
+pub const FIRST: &str = "00000000-0000-4000-8000-000000000001";
+pub const SECOND: &str = "00000000-0000-4000-8000-000000000002";
 
 /// A cluster that is gone, whose backup has images, a log, and receipts from before and after it began.
 fn destroyed() -> (Cluster, Client, Value) {

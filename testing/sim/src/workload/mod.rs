@@ -94,6 +94,8 @@ pub struct Workload {
     dates: BTreeSet<Time>,
     /// The requests that `probe` has made.
     probes: BTreeSet<usize>,
+    /// The keys with no date that were saved before the last restore, which keeps no outcome for them.
+    restored_keys: BTreeSet<String>,
     habits: Habits,
     signer: Signer,
     random: Random,
@@ -113,6 +115,7 @@ impl Workload {
             clocks: Clocks::RIGHT,
             dates: BTreeSet::new(),
             probes: BTreeSet::new(),
+            restored_keys: BTreeSet::new(),
             habits,
             signer,
             random,
@@ -180,6 +183,7 @@ impl Workload {
                 let backoff = self.random.millis(5..150);
                 return self.plan(now + backoff, Action::Resend { send });
             }
+            Err(410) if key.as_ref().is_some_and(|key| self.restored_keys.contains(key)) => {}
             Err(409) if *reuses_key => {}
             // Such a token may not be able to tell what a write with `onlySeen` is to overrule.
             Err(400) if is_too_old && history.sends[send].tokens.iter().any(is_traded) && !had_receipt() => {}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hence_causal::Signer;
 
-use super::Workload;
+use super::{Workload, is_dated};
 use crate::history::History;
 
 /// So many of the latest requests are sent again, and as many of the others.
@@ -17,6 +17,8 @@ impl Workload {
         let old = std::mem::replace(self, new);
         self.dates = old.dates;
         self.probes = old.probes;
+        let saved = history.records.values().filter_map(|run| history.requests[run.request].key.clone());
+        self.restored_keys = saved.filter(|key| !is_dated(key)).collect();
         let mut requests = Vec::from_iter((0..history.requests.len()).rev().filter(|&request| {
             let sent = &history.requests[request];
             sent.key.is_some() && !sent.reuses_key && !self.may_count_as_new(request, now, history)

@@ -1,6 +1,7 @@
 use super::*;
 use crate::formats::contents;
 use crate::harness::eventually;
+use crate::restores::{FIRST, SECOND};
 
 #[test]
 fn nothing_prints_a_secret_even_if_a_function_logs_or_throws_it() {
@@ -41,7 +42,8 @@ fn secrets_issuers_and_users_receipts_outlast_a_rollback_a_restart_and_a_restore
         let mut ada = bearing(client, TWO.token("ada", json!({ "role": "guest" })));
         assert_eq!(client.stranger().call("reveal", json!({ "name": "TOKEN" })).ok(), "new");
         assert_eq!((status_everywhere(client, ONE), ada.call("key", json!({})).status), (401, 403));
-        ["byRole", "refuse"].map(|function| ada.send(function, function, json!({ "id": "n" })).body)
+        [("byRole", FIRST), ("refuse", SECOND)]
+            .map(|(function, key)| ada.send(function, key, json!({ "id": "n" })).body)
     };
     let first = observe(&key);
     assert!(first[0][0] == "ada" && first[1]["data"].is_object(), "{first:?}");
