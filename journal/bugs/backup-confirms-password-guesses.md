@@ -32,18 +32,20 @@ The first fix's claim that "a backup has the map" was out of date: a backup's ma
 
 | Option | |
 |---|---|
-| Strip only keys that are no UUID | `hence ledger recover` would still answer their retries with 410, and the first receipt's name would still be a hash of the arguments |
+| Strip only keys that are no UUID | Clients would see the same as with a salt, but the first receipt's name would still be a hash of the arguments, and so would its line in an export |
 | Encrypt fingerprints and names on their way into the backup | It covers older receipts too. But a restore then needs a name made of the key alone, for which a receipt has only 32 spare bits |
 | Salt every key | A restore would lose every outcome, though random keys leak nothing |
-| **Salt the keys that are no UUIDv4 or UUIDv7** | Chosen. A cluster that keeps its secret, as in `ledger recover`, answers as before. A restored one answers 410 |
+| **Salt the keys that are no UUIDv4 or UUIDv7** | Chosen. The cluster answers as before, and a restored one answers 410 |
+
+The section above is wrong that `hence ledger recover` reads receipts from a backup. Those five tests end in a `hence restore`.
 
 The gateway makes the salt, so executors never hold the secret. The cost is one BLAKE3 block for such a call, none for a random key, and one more trip to the ledger for its 409.
 
 **The first receipt of a computed guard** is now named by 64 bits of the key alone, and 40 of the salted arguments. A restore and an export keep only the first part, and each attempt looks for that name too.
-So a retry is refused there even if a deploy has changed the guard's value. The attempt also looks for the name that an earlier release gave, which is sent and never saved.
+So a retry is refused there even if a deploy has changed the guard's value. At first every such receipt became a 410, which also refused a request that had saved only its move by the restore's moment. A move is now kept, unless its key has come with several arguments. The attempt also looks for the name that an earlier release gave, which is sent and never saved.
 
 **What is left.** That receipt's ledger is still chosen by the unsalted arguments, so a backup of N ledgers rules out all but one wrong guess in N, under any key. It confirms none. To choose by the key would hide the receipts of
 an earlier release from retries that span the upgrade. Receipts that an earlier release saved stay as they are until the backup drops them. A function that returns its password puts it in the backup.
 
 **Tests.** `a_restored_cluster_confirms_no_guess…` on real processes, and three in the executor's `receipts`, which replace the expected failure.
-Four restore tests and their helpers expected an outcome under keys such as `first`. They now expect that under UUIDv4 keys, and exactly 410 under the others. The simulation allows a 410 after a restore for a key with no date whose receipt is in the snapshot. The tests of lost ledgers expect every outcome, as before.
+The tests that restore a cluster expected an outcome under keys such as `first`. They now expect that under UUIDv4 keys, and exactly 410 under the others. The simulation allows a 410 after a restore for a key with no date whose receipt is in the snapshot.

@@ -12,6 +12,7 @@ use hence_backup::Plan;
 use hence_causal::{LedgerId, Time, rules};
 use hence_wire::map::{Map, Member, NodeId, Role};
 use hence_wire::message::replicate::{Horizon, Piece, Receipt, Replicate, Standing, Step, Stretch};
+use hence_wire::salt::Desalter;
 use hence_wire::{Io, Moment, Peer};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -44,6 +45,7 @@ struct Pass {
     receipts: OwnedStream,
     /// The stretch that has yet to be sent.
     rest: Stretch,
+    desalter: Desalter,
 }
 
 impl Pass {
@@ -51,6 +53,7 @@ impl Pass {
         Pass {
             receipts: OwnedStream::new(plan.clone(), |plan| Box::new(plan.receipts(ledger))),
             rest: Stretch { after: plan.horizon(ledger).forgotten, through: plan.cut },
+            desalter: Desalter::default(),
         }
     }
 
@@ -58,7 +61,7 @@ impl Pass {
         let (mut receipts, mut stretch) = (Vec::new(), self.rest);
         while let Some(receipt) = self.receipts.with_dependent_mut(|_, stream| stream.next()).transpose()? {
             let (time, bytes) = (receipt.time, receipt.weight());
-            receipts.push(receipt.restored());
+            receipts.push(self.desalter.restore(receipt));
             if xxh3_64(&time.0.to_le_bytes()) as usize % piece_bytes < bytes {
                 stretch.through = time;
                 break;

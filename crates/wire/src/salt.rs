@@ -4,7 +4,9 @@
 //! stored only hashed. Any other key could be guessed too, so its gateway adds a [`Salt`] that it makes from the cluster's secret.
 //!
 //! A restored or importing cluster has another secret, and cannot tell a retry with such a key from other arguments. It keeps
-//! only that [the key is used](Claim::without_secret), and answers 410. All of this is part of the disk format.
+//! only that [the key is used](Desalter), and answers 410. All of this is part of the disk format.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -64,22 +66,51 @@ impl Claim {
     }
 }
 
-impl Receipt {
-    /// What a restored cluster keeps of it.
-    pub fn restored(mut self) -> Receipt {
-        // Ledgers follow a move whatever its fingerprint, if they can find it.
-        let is_move = matches!(Failure::of(&self.outcome), Some(Failure::Moved(_)));
-        if self.claim.has_salted_name() || (self.claim.is_salted() && !is_move) {
-            self.claim =
-                Claim { key: self.claim.without_secret(), fingerprint: Claim::USED_ELSEWHERE, ..self.claim };
+/// Turns one ledger's receipts, oldest first, into those that a restored cluster keeps.
+#[derive(Default)]
+pub struct Desalter {
+    /// The salted name that each name without the secret stands for, or `None` if there are several.
+    names: BTreeMap<u128, Option<u128>>,
+}
+
+impl Desalter {
+    pub fn restore(&mut self, mut receipt: Receipt) -> Receipt {
+        let (claim, key) = (receipt.claim, receipt.claim.without_secret());
+        let is_ambiguous = claim.has_salted_name() && {
+            let name = self.names.entry(key).or_insert(Some(claim.key));
+            name.take_if(|name| *name != claim.key);
+            name.is_none()
+        };
+        // A move has applied nothing, and is followed whatever its fingerprint.
+        let is_move = matches!(Failure::of(&receipt.outcome), Some(Failure::Moved(_)));
+        if claim.is_salted() {
+            let fingerprint =
+                if is_move && !is_ambiguous { claim.fingerprint } else { Claim::USED_ELSEWHERE };
+            receipt.claim = Claim { key, fingerprint, ..claim };
         }
-        self
+        receipt
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_restore_keeps_a_first_move_only_while_its_key_has_had_no_other_arguments() {
+        let mut desalter = Desalter::default();
+        let kept = [1, 1, 2, 1].map(|arguments| {
+            let (key, issued) = (name_of_arguments(9, arguments), crate::message::append::Issued::Unknown);
+            let (claim, outcome) =
+                (Claim { key, fingerprint: SALTED_NAME << 48, issued }, Failure::Moved(7).into());
+            let (time, token) = Default::default();
+            let claim =
+                desalter.restore(Receipt { time, claim, guard: None, outcome, token, barrier: false }).claim;
+            assert_eq!(claim.key, name_of_arguments(9, 0));
+            claim.fingerprint != Claim::USED_ELSEWHERE
+        });
+        assert_eq!(kept, [true, true, false, false]);
+    }
 
     #[test]
     fn only_a_random_uuid_goes_without_a_salt() {

@@ -12,12 +12,12 @@ use crate::identity::copy;
 use crate::restores::{read_every_kind, write_every_kind};
 use crate::store_files::{store_folders, wait_until_committed};
 
-/// A cluster with a backup, which has every kind and three receipts.
+/// A cluster with a backup, which has every kind and four receipts.
 struct Doomed {
     cluster: Cluster,
     client: Client,
-    /// One key has no date, one is dated now, and one is from a clock that is ten minutes fast.
-    receipts: [(String, Value); 3],
+    /// One key can be guessed, one is random with no date, one is dated now, and one is from a clock that is ten minutes fast.
+    receipts: [(String, Value); 4],
     expected: Value,
     /// Those of ledger 0.
     members: Vec<String>,
@@ -31,7 +31,13 @@ impl Doomed {
         cluster.back_up();
         write_every_kind(&mut client, 0);
         let now = SystemTime::now();
-        let receipts = ["undated".into(), uuid_v7(now), uuid_v7(now + Duration::from_secs(600))].map(|key| {
+        let keys = [
+            "undated".into(),
+            crate::restores::FIRST.into(),
+            uuid_v7(now),
+            uuid_v7(now + Duration::from_secs(600)),
+        ];
+        let receipts = keys.map(|key| {
             let result = client.send("gamble", &key, json!({"id": "gambles"})).ok();
             (key, result)
         });
@@ -127,7 +133,12 @@ impl Doomed {
     fn expect_the_first_writes(&self, client: &mut Client) {
         assert_eq!(read_every_kind(client), self.expected);
         for (key, first) in &self.receipts {
-            assert_eq!(client.send("gamble", key, json!({"id": "gambles"})).ok(), *first);
+            let again = client.send("gamble", key, json!({"id": "gambles"}));
+            if client.is_of_a_restore && key == "undated" {
+                assert_eq!(again.status, 410);
+            } else {
+                assert_eq!(again.ok(), *first);
+            }
         }
     }
 }

@@ -193,7 +193,7 @@ impl Simulation {
         self.importing = None;
         self.check_restored_import()?;
         let signer = Signer::new(&self.cluster.map().secret);
-        self.workload.move_to(signer, self.now(), &mut self.cluster.history.borrow_mut());
+        self.workload.move_to(signer, &plan, self.now(), &mut self.cluster.history.borrow_mut());
         Ok(plan)
     }
 

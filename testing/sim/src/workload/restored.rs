@@ -2,22 +2,25 @@
 
 use std::time::Duration;
 
-use hence_causal::Signer;
+use hence_backup::Plan;
+use hence_causal::{LedgerId, Signer};
 
 use super::{Workload, is_dated};
-use crate::history::History;
+use crate::history::{History, RunId};
 
 /// So many of the latest requests are sent again, and as many of the others.
 const RETRIES: usize = 20;
 
 impl Workload {
     /// Every session begins anew. Requests are sent again, whether they were answered or not, and kept or not.
-    pub fn move_to(&mut self, signer: Signer, now: Duration, history: &mut History) {
+    pub fn move_to(&mut self, signer: Signer, backup: &Plan, now: Duration, history: &mut History) {
         let new = Workload::new(self.habits.clone(), signer, self.random.fork());
         let old = std::mem::replace(self, new);
         self.dates = old.dates;
         self.probes = old.probes;
-        let saved = history.records.values().filter_map(|run| history.requests[run.request].key.clone());
+        let receipts = (0..backup.map.ledgers.len() as LedgerId).flat_map(|ledger| backup.receipts(ledger));
+        let runs = receipts.filter_map(|receipt| RunId::of(&receipt.expect("the backup is sound").outcome));
+        let saved = runs.filter_map(|run| history.requests[run.request].key.clone());
         self.restored_keys = saved.filter(|key| !is_dated(key)).collect();
         let mut requests = Vec::from_iter((0..history.requests.len()).rev().filter(|&request| {
             let sent = &history.requests[request];
