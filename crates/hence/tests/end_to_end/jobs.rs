@@ -38,7 +38,11 @@ pub fn await_counts(cluster: &Cluster, wanted: [u64; 3]) {
 fn add_later(client: &mut Client, ids: std::ops::Range<u32>, spread: u32) {
     for first in ids.step_by(1000).flat_map(|first| [first; 2]) {
         client
-            .send("addLater", &first.to_string(), json!({"first": first, "count": 1000, "spread": spread}))
+            .send(
+                "addLater",
+                &format!("00000000-0000-4000-8000-{first:012}"),
+                json!({"first": first, "count": 1000, "spread": spread}),
+            )
             .ok();
     }
 }
