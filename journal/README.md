@@ -7,6 +7,7 @@ Begin with the first two.
 | The design | |
 |---|---|
 | [main-job](main-job.md) | What Hence is measured on, and what we expected it to cost |
+| [named-sends](named-sends.md) | Why the app gives each request its idempotency key |
 | [one-number-snapshots](one-number-snapshots.md) | Why there are no vector clocks |
 | [leases-without-a-disk](leases-without-a-disk.md) | Barriers, from controllers that remember nothing |
 | [guests](guests.md) | Taking serving machines out of the map, and giving a lease back |

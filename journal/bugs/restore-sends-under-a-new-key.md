@@ -31,5 +31,7 @@ Tests: the last one, where the callee that throws now has random arguments too, 
 
 **Its cost.** Such a step runs three times, and in the last its callees' reads do not overlap. All three share a job's 28 s.
 
-**Still open.** A scheduled job is named by its arguments, so one with a date among them gives its requests new keys. To name it by its place instead would do that to every job that is scheduled after an `await`
+**What that left open.** A scheduled job is named by its arguments, so one with a date among them gives its requests new keys. To name it by its place instead would do that to every job that is scheduled after an `await`
 beside others, as their order depends on what is cached. For that reason too, equal requests with different `then`s can still swap keys if one call makes them, or calls their callees, in another order.
+
+**The last fix.** All of the above is deleted: [the app names each request](../named-sends.md).

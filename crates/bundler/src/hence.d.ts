@@ -43,7 +43,7 @@ declare module "hence" {
      */
     schedule<A>(fn: Mutation<A, unknown>, args: A, options?: ScheduleOptions): string;
     /**
-     * Has an HTTP request sent, at least once, and gives that job's id, which goes with it as `Idempotency-Key`. It throws unless
+     * Has an HTTP request sent, at least once, and gives that job's id. It throws unless it has an `Idempotency-Key` and
      * `hence allow` has named the origin. It leaves only if this request's writes count, and once every caller would see them.
      * Silence, 408, 429 and 5xx are tried again, ten times in all. `then` runs exactly once, with `args` and the last response.
      */
@@ -61,8 +61,11 @@ declare module "hence" {
     /** Default: POST if there is a body, and GET if not. */
     method?: string;
     body?: string;
-    /** `{ secret: NAME }` stands for that secret's whole value, which is filled in as the request leaves, and is not stored with it. */
-    headers?: Record<string, string | { secret: string }>;
+    /**
+     * They must include `Idempotency-Key`, by which the receiver can drop repeats. Make it from what the request is for, such as an order's id.
+     * `{ secret: NAME }` stands for that secret's whole value, which is filled in as the request leaves, and is not stored with it.
+     */
+    headers: Record<string, string | { secret: string }>;
   }
 
   export interface Incoming {

@@ -7,12 +7,12 @@ use std::borrow::Cow;
 
 use hence_causal::{Time, View, rules};
 use hence_jobs::outgoing::Exchange;
-use hence_jobs::{MAX_JOBS_A_REQUEST, Now, each, expiry, lineage, steps};
+use hence_jobs::{MAX_JOBS_A_REQUEST, Now, each, expiry, steps};
 use hence_lattice::{Json, Write};
 use hence_runtime::Host;
 use hence_wire::failure::Failure;
 use hence_wire::map::Manifest;
-use hence_wire::message::dispatch::{Action, Cause, Counting, Task};
+use hence_wire::message::dispatch::{Action, Task};
 use hence_wire::message::invoke::Outcome;
 use rand::Rng;
 
@@ -35,11 +35,9 @@ impl Work {
         at: Option<u64>,
     ) -> Result<String, String> {
         let job = self.calls.get(&call).ok_or("the call is over")?.job;
-        let id = self.name_job(call, function, &arguments, at).unwrap_or_else(|| {
-            let mut random = [0; 16];
-            self.random.fill_bytes(&mut random);
-            uuid::Builder::from_random_bytes(random).into_uuid()
-        });
+        let mut random = [0; 16];
+        self.random.fill_bytes(&mut random);
+        let id = uuid::Builder::from_random_bytes(random).into_uuid();
         let request = self.jobs.get(&job).ok_or("the request is over")?;
         let task = Task { function: function.into(), arguments, user: request.scope.caller.user.clone() };
         let write = request.schedule(&self.job_writer(job), id, task, at);
@@ -67,19 +65,6 @@ impl Work {
         Outcome::Threw(format!(
             "a request may schedule at most {MAX_JOBS_A_REQUEST} jobs: have one of them schedule more"
         ))
-    }
-
-    /// Whether several calls of a step have given their jobs one id. It must then run again, and will tell them apart.
-    pub(crate) fn has_repeated_jobs(&mut self, id: JobId, writes: &[Write]) -> bool {
-        if self.jobs.get(&id).is_none_or(|job| job.step.is_none()) {
-            return false;
-        }
-        let has_repeats = self.job_writer(id).has_repeats(writes);
-        let Some(job) = self.jobs.get_mut(&id).filter(|_| has_repeats) else { return false };
-        if job.ungathered_run.replace(job.run.own_time.total.max(job.run.stats.cpu)).is_some() {
-            job.stop_gathering();
-        }
-        true
     }
 
     /// If a request takes a step, adds the step's writes to its function's and returns the outcome to save.
@@ -119,26 +104,6 @@ impl Job {
             self.run.manifest.as_ref().and_then(|it| it.functions.get(&task.function)?.guard.as_ref());
         let guard = guard.map(|name| claim::guard(name, &task.arguments, &self.scope.caller));
         writer.schedule(id, task, guard, at, self.scope.now.as_millis())
-    }
-
-    /// Has any later run of a gathered step tell its callees apart, in this try or another.
-    pub(crate) fn stop_gathering(&mut self) {
-        if let Some((step, _)) = self.step.as_mut().zip(self.ungathered_run.take()) {
-            step.progress.has_repeats = true;
-        }
-    }
-
-    /// What the ids of its jobs follow from, if it takes a step.
-    pub(crate) fn cause(&self, manifest: &Manifest, app: &str) -> Option<Cause> {
-        let (step, function) = (self.step.as_deref()?, &self.root.function);
-        let timer = manifest.functions.get(function)?.timer.as_ref();
-        let name = lineage::cause(step, manifest.namespace(app), function, timer, self.now().date)?;
-        let counting = match (self.ungathered_run, step.progress.has_repeats) {
-            (Some(_), _) => Counting::Gathered,
-            (None, true) => Counting::ByCall,
-            (None, false) => Counting::Alone,
-        };
-        Some(Cause { call: name, counting })
     }
 
     pub(crate) fn now(&self) -> Now {

@@ -30,7 +30,6 @@ mod executor;
 mod expiries;
 mod folded;
 mod forecast;
-mod gathering;
 mod guard_queues;
 mod guards;
 mod host;

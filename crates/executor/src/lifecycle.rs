@@ -166,9 +166,6 @@ impl Executor {
             return;
         }
         let outcome = self.work.limit_jobs(id, outcome, &mut writes);
-        if self.work.has_repeated_jobs(id, &writes) {
-            return self.restart(id, &View::default(), io.now());
-        }
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
         self.work.crowding.finished(job, || io.now());
         let outcome = job.outcome_of_run(outcome);

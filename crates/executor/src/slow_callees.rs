@@ -23,7 +23,7 @@ impl Work {
     }
 
     pub(crate) fn must_run_here(&self, id: CallId) -> bool {
-        self.gatherer(id).is_some() || self.lineage(id).any(|call| call.placement != Placement::ByAffinity)
+        self.lineage(id).any(|call| call.placement != Placement::ByAffinity)
     }
 
     /// Has a run that broke a limit not count, if any call beneath it is on another thread. The call must then begin again.

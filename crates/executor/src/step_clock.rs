@@ -59,15 +59,9 @@ impl StepClock {
             .extend(in_the_way.into_iter().map(|id| Ending::Refused(id, remote.overloaded(Resource::Cpu))));
         for id in others {
             let Some(job) = work.jobs.get_mut(&id) else { continue };
-            let earlier = job.ungathered_run.unwrap_or_default();
-            let own_time = earlier + job.run.own_time.add(gap, job.run.read).max(job.run.stats.cpu);
-            if own_time > limit / 2 && job.deadline.since(now) < limit / TIME_TO_SAVE || earlier > limit / 2 {
-                let mut complaint = format!("the job ran out of a request's {} s", limit.as_secs_f32());
-                if job.ungathered_run.is_some() {
-                    complaint +=
-                        ", as it ran twice for callees that ask for the same job. Its next try will not";
-                }
-                job.stop_gathering();
+            let own_time = job.run.own_time.add(gap, job.run.read).max(job.run.stats.cpu);
+            if own_time > limit / 2 && job.deadline.since(now) < limit / TIME_TO_SAVE {
+                let complaint = format!("the job ran out of a request's {} s", limit.as_secs_f32());
                 overdue.push(Ending::Failed(id, Outcome::Threw(complaint)));
             }
         }
@@ -88,11 +82,6 @@ fn split_off_those_in_the_way(running: Vec<JobId>, work: &Work, limit: Duration)
     let computes = |id: &JobId| cpu[function(id)] > limit / LITTLE_CPU;
     let is_crowded = cpu.values().sum::<Duration>() > limit / TIME_TO_SHARE / 2
         && running.iter().any(|id| is_long(id) && computes(id));
-    // A gathered run goes to the slow lane as a whole, and its CPU time is known only once it is back.
-    let progress = |id: &JobId| match work.jobs[id].ungathered_run {
-        Some(earlier) => earlier + run(id).own_time.total,
-        None => run(id).stats.cpu,
-    };
-    let furthest = running.iter().copied().filter(computes).max_by_key(progress);
+    let furthest = running.iter().copied().filter(computes).max_by_key(|id| run(id).stats.cpu);
     running.into_iter().partition(|id| is_crowded && computes(id) && Some(*id) != furthest)
 }

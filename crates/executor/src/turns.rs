@@ -9,9 +9,6 @@
 //! queue, with all that the caller has written by then. So nothing can wake the caller until that turn is over. Any
 //! other callee begins at once, since most never call a guarded function. If it does, its run counts only if it could
 //! have been a turn. Only queued callees wait for anything but their own work, so there is no deadlock.
-//!
-//! A step that [runs in turn](crate::gathering) queues its other mutations too, ahead of those. Each has just the writes
-//! that it would have had if it had begun at once.
 
 use crate::job::{Call, CallId, Wake, Work};
 use crate::overlay::OwnWrites;
@@ -20,38 +17,26 @@ use crate::programs::Programs;
 impl Work {
     /// Begins a callee, or has it wait for its turn.
     pub(crate) fn add_callee(&mut self, caller: CallId, id: CallId, callee: Call) {
-        let (is_guarded, is_in_turn) =
-            (callee.is_guarded, callee.lineage.as_ref().is_some_and(|it| it.is_in_turn));
-        let Some(Call { queued, .. }) = self.calls.get(&caller) else { return };
-        let place = match is_guarded {
-            true => Some(queued.len()),
-            false => is_in_turn.then(|| queued.partition_point(|&it| !self.is_guarded(it))),
-        };
-        self.calls.entry(caller).and_modify(|caller| {
-            caller.callees.push(id);
-            place.into_iter().for_each(|place| caller.queued.insert(place, id));
-        });
-        self.calls.insert(id, callee);
-        if !is_guarded {
-            self.share_writes(id);
-        }
-        if place.is_none() {
-            self.wake(id, Wake::Place);
+        let Some(caller) = self.calls.get_mut(&caller) else { return };
+        caller.callees.push(id);
+        if callee.is_guarded {
+            caller.queued.push_back(id);
+            self.calls.insert(id, callee);
+        } else {
+            self.calls.insert(id, callee);
+            self.begin_callee(id);
         }
     }
 
-    fn is_guarded(&self, id: CallId) -> bool {
-        self.calls.get(&id).is_some_and(|call| call.is_guarded)
-    }
-
-    /// Gives a callee all that its caller has written so far.
-    fn share_writes(&mut self, id: CallId) {
+    /// Begins a callee with all that its caller has written so far.
+    fn begin_callee(&mut self, id: CallId) {
         let caller = self.calls.get(&id).and_then(|call| call.caller);
         let Some(caller) = caller.and_then(|caller| self.calls.get_mut(&caller)) else { return };
         let (writes, mark) = (caller.writes.share(), caller.writes.log.mark());
         let Some(call) = self.calls.get_mut(&id) else { return };
         call.writes = writes;
         call.callers_mark = mark;
+        self.wake(id, Wake::Place);
     }
 }
 
@@ -68,10 +53,7 @@ pub fn pass(caller: CallId, work: &mut Work, programs: &mut Programs) {
         && running_callees(caller, work, programs) == Some(0)
         && let Some(next) = work.calls.get_mut(&caller).and_then(|call| call.queued.pop_front())
     {
-        if work.is_guarded(next) {
-            work.share_writes(next);
-        }
-        work.wake(next, Wake::Place);
+        work.begin_callee(next);
     }
 }
 

@@ -27,7 +27,6 @@ pub mod each;
 pub mod expiry;
 pub mod imports;
 mod lead;
-pub mod lineage;
 pub mod outgoing;
 pub mod queue;
 pub mod steps;

@@ -34,7 +34,8 @@ pub const MAX_BODY_BYTES: usize = 1 << 20;
 pub const CLAIM: u64 = 30_000;
 /// The longest that a receiver may have a request wait.
 const MAX_RETRY_AFTER: Duration = Duration::from_hours(24);
-/// Has the job's id in every try, unless the app has set it.
+/// The app names each request by this header, as only it knows which two are the same. A request that an earlier release stored
+/// without one has its job's id there.
 pub const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 
 /// Its task's arguments. This and all in it is part of the disk format.
@@ -111,6 +112,13 @@ impl Outgoing {
     /// All that comes before the path. It has a password if the URL does, and is then no origin that is allowed.
     pub fn origin(&self) -> &str {
         self.url.match_indices('/').nth(2).map_or("", |(path, _)| &self.url[..path])
+    }
+
+    /// Whether the app has given it an [`IDEMPOTENCY_KEY`].
+    pub fn is_named(&self) -> bool {
+        self.headers.iter().any(|(name, value)| {
+            IDEMPOTENCY_KEY == name.as_str() && matches!(value, Header::Plain(key) if !key.trim().is_empty())
+        })
     }
 
     /// The request with its secrets filled in, or why it may not be sent. That names no secret's value.

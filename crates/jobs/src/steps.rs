@@ -139,21 +139,6 @@ impl Writer {
         writes.iter().filter(|write| write.family == self.jobs).count()
     }
 
-    /// Whether several of those have one id.
-    pub fn has_repeats(&self, writes: &[Write]) -> bool {
-        let made = |write: &Write| match &write.op {
-            Op::AssignField(name, _)
-                if write.family == self.jobs && !Bucket::with_id(&write.ids[0])?.has_expiries() =>
-            {
-                Some(Field::parse(name)?.job)
-            }
-            _ => None,
-        };
-        let mut ids = Vec::from_iter(writes.iter().filter_map(made));
-        ids.sort_unstable();
-        ids.chunk_by(Uuid::eq).any(|same| same.len() > 1)
-    }
-
     fn enqueue(&self, field: Field, is_timed: bool, task: Task, progress: Progress) -> Write {
         Bucket::of(field.job, is_timed).write(
             self.jobs,

@@ -191,7 +191,6 @@ pub fn callee(view: View, id: u64, function: &str) -> Call {
         },
         writes: Vec::new(),
         depth: 1,
-        cause: None,
         may_write: true,
         time_left: Duration::from_secs(30),
     }

@@ -49,6 +49,11 @@ pub(super) fn send(engine: &Engine, this: Ref, request: Ref, then: Ref, argument
         let Environment { secrets, origins } = host.environment(call).unwrap_or(&none);
         request.prepare(secrets, origins).map_err(|why| engine.vm.throw_error(&why))
     })?;
+    if !request.is_named() {
+        let advice = "ctx.send needs an Idempotency-Key, by which the receiver can drop repeats. Name what the request is for, \
+                      as in: headers: { \"Idempotency-Key\": `charge-${order}` }";
+        return Err(engine.vm.throw_new(ErrorKind::Type, advice));
+    }
     add_job(
         engine,
         call,

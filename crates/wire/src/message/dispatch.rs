@@ -75,9 +75,6 @@ pub struct Progress {
     pub moves: u8,
     /// How many times running the function has thrown.
     pub tries: u32,
-    /// Whether several calls of an earlier try have asked for the same job, and it had no time to run again for that.
-    #[serde(default)]
-    pub has_repeats: bool,
     /// How often a timer has been put back with the clocks, after which a period may come again.
     #[serde(default)]
     pub rewinds: u32,
@@ -86,36 +83,16 @@ pub struct Progress {
 /// Only JSON can leave out the rare fields.
 impl Serialize for Progress {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let is_whole = !serializer.is_human_readable() || self.has_repeats || self.rewinds > 0;
-        let mut fields = serializer.serialize_struct("Progress", if is_whole { 5 } else { 3 })?;
+        let is_whole = !serializer.is_human_readable() || self.rewinds > 0;
+        let mut fields = serializer.serialize_struct("Progress", if is_whole { 4 } else { 3 })?;
         fields.serialize_field("guard", &self.guard)?;
         fields.serialize_field("moves", &self.moves)?;
         fields.serialize_field("tries", &self.tries)?;
         if is_whole {
-            fields.serialize_field("has_repeats", &self.has_repeats)?;
             fields.serialize_field("rewinds", &self.rewinds)?;
         }
         fields.end()
     }
-}
-
-/// What the ids of a call's jobs follow from, if it is a part of a step.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Cause {
-    /// Names the job or the timer's period, and this call among its others if that counts.
-    pub call: Uuid,
-    pub counting: Counting,
-}
-
-/// How a step numbers the jobs that are alike.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Counting {
-    /// Each call counts its own, in the hope that no other has any.
-    Alone,
-    /// Its calls run on one thread, and share each count.
-    Gathered,
-    /// Each call counts its own, under a name that follows from its arguments.
-    ByCall,
 }
 
 /// One change of a job's or a timer's stored state, which is one record.

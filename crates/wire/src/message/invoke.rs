@@ -257,8 +257,6 @@ pub struct Call {
     pub depth: u32,
     /// False beneath a query.
     pub may_write: bool,
-    /// What the ids of its jobs follow from. Without it they are random.
-    pub cause: Option<super::dispatch::Cause>,
     pub time_left: Duration,
 }
 

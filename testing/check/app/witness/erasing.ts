@@ -24,7 +24,7 @@ export const beginErasure = mutation((ctx, { id, origin }: { id: string; origin:
   // They are too long for one row.
   [..."abcde"].forEach((letter) => members.add(ctx, id, letter.repeat(900)));
   ctx.schedule(replaceMembers, id);
-  ctx.send({ url: `${origin}/${id}` }, noteResponse, { id });
+  ctx.send({ url: `${origin}/${id}`, headers: { "Idempotency-Key": id } }, noteResponse, { id });
   return ctx.now();
 });
 

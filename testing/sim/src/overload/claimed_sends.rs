@@ -12,10 +12,10 @@ use hence_wire::message::invoke::{Bundle, Invoke};
 use hence_wire::{Message, Peer};
 
 use super::on_a_large_stack;
-use super::rig::{NEAR, Rig, SECOND};
+use super::rig::{MILLISECOND, NEAR, Rig, SECOND};
 
 const APP: &str = "import { mutation } from 'hence';
-    export const send = mutation((ctx) => ctx.send({ url: 'http://outside/' }));";
+    export const send = mutation((ctx) => ctx.send({ url: 'http://outside/', headers: { 'Idempotency-Key': ctx.uuid() } }));";
 
 fn sending() -> (Rig, Receiver<()>) {
     let mut rig = Rig::cold(NEAR);
@@ -65,7 +65,11 @@ fn a_request_that_was_claimed_before_a_pause_leaves_only_after_it() {
         let app = rig.cluster.map().apps.keys().next().unwrap().clone();
         for paused in [true, false] {
             rig.cluster.edit(Edit::PauseJobs { app: app.clone(), paused });
-            rig.offer(&[], SECOND / 5);
+            // The operator tries controllers at random until one answers.
+            let asked = rig.cluster.world.now();
+            while !rig.cluster.is_operator_idle() {
+                assert!(rig.offer(&[], MILLISECOND).end < asked + 2 * SECOND, "the edit is not acknowledged");
+            }
             rig.cluster.world.set_filter(|_| Fate::Deliver);
             rig.offer(&[], 3 * SECOND);
             assert_eq!(requests.try_iter().count(), usize::from(!paused));

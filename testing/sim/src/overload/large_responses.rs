@@ -14,7 +14,7 @@ use super::rig::{MACHINES, MESSAGE_COST, NEAR, Rig, SECOND};
 const APP: &str = "import { mutation } from 'hence';
     export const answered = mutation(() => {});
     export const send = mutation((ctx, { user: count }) => {
-        for (let n = 0; n < count; n++) ctx.send({ url: `http://outside/${n}` }, answered, {});
+        for (let n = 0; n < count; n++) ctx.send({ url: `http://outside/${n}`, headers: { 'Idempotency-Key': `${n}` } }, answered, {});
     });";
 /// It stands for a body of 1 MiB, which would make the test slow.
 const BODY_BYTES: usize = 4096;

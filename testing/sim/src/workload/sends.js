@@ -6,7 +6,7 @@ const scheduleAlone = schedule;
 schedule = (ctx, run, depth) => {
   scheduleAlone(ctx, run, depth);
   if (depth > 0) return;
-  ctx.send({ url: "http://outside/", body: JSON.stringify(run) }, Answered, { run });
+  ctx.send({ url: "http://outside/", headers: { "Idempotency-Key": JSON.stringify(run) }, body: JSON.stringify(run) }, Answered, { run });
   for (const [id, period] of [["often", 20], ["seldom", 400]]) {
     expiring.add(ctx, id, 1);
     expiring.clear(ctx, id, { at: Math.round(ctx.now() / period) * period });

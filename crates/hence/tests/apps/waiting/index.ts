@@ -22,7 +22,7 @@ export const begin = mutation((ctx, url: string) => {
     codes.put(ctx, id, id);
     codes.clear(ctx, id, { at: ctx.now() + life });
   }
-  return ctx.send({ url, body: "é", headers: { Authorization: { secret: "TOKEN" } } }, answered, { id: "sent" });
+  return ctx.send({ url, body: "é", headers: { "Idempotency-Key": "begun", Authorization: { secret: "TOKEN" } } }, answered, { id: "sent" });
 });
 
 export const claim = mutation({ guard: { name: "handle", value: (handle: string) => handle.toLowerCase() } }, (ctx) => {

@@ -1,7 +1,7 @@
 //! `ctx.send` and `hence allow`, against a mock on loopback.
 
-mod causes;
 mod responses;
+mod restores;
 
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
@@ -69,7 +69,8 @@ impl Mock {
 
     /// Has the app send a GET for the path of this id. Returns the job's id.
     fn post(&self, client: &mut Client, id: &str) -> Value {
-        client.send("post", id, json!({"id": id, "request": {"url": format!("{}/{id}", self.origin)}})).ok()
+        let request = json!({"url": format!("{}/{id}", self.origin), "headers": {"Idempotency-Key": id}});
+        client.send("post", id, json!({"id": id, "request": request})).ok()
     }
 }
 
@@ -109,7 +110,7 @@ fn a_request_leaves_once_with_its_secret_and_its_last_response_comes_back_once()
     std::fs::write(&file, "Bearer hunter2").unwrap();
     succeeds(cluster.command("secret sends TOKEN").stdin(std::fs::File::open(file).unwrap()));
 
-    let headers = json!({"Authorization": {"secret": "TOKEN"}, "X-Plain": "a"});
+    let headers = json!({"Authorization": {"secret": "TOKEN"}, "X-Plain": "a", "Idempotency-Key": "order-1"});
     let request = json!({"url": format!("{}/full?q=a b", mock.origin), "body": "ü", "headers": headers});
     assert!(
         client
@@ -131,7 +132,7 @@ fn a_request_leaves_once_with_its_secret_and_its_last_response_comes_back_once()
     let sent = mock.requests.lock().unwrap().iter().find(|it| it.method() == "POST").cloned().unwrap();
     let headers =
         ["authorization", "x-plain", "idempotency-key"].map(|name| sent.headers()[name].to_str().unwrap());
-    assert_eq!((headers, sent.body().as_str()), (["Bearer hunter2", "a", job.as_str().unwrap()], "ü"));
+    assert_eq!((headers, sent.body().as_str()), (["Bearer hunter2", "a", "order-1"], "ü"));
     let logs = String::from_iter(
         contents(&cluster.dir().join("logs")).values().map(|log| String::from_utf8_lossy(log)),
     );
@@ -173,6 +174,8 @@ fn nothing_goes_to_an_origin_that_is_not_allowed_or_is_no_longer() {
         (json!({"url": url, "headers": {"Host": "other"}}), "no header"),
         (json!({"url": url, "headers": {"a": "b\r\nc: d"}}), "control character"),
         (json!({"url": url, "headers": {"a": {"secret": "NONE"}}}), "NONE is not set"),
+        (json!({"url": url}), "needs an Idempotency-Key"),
+        (json!({"url": url, "headers": {"Idempotency-Key": " "}}), "needs an Idempotency-Key"),
     ] {
         let answer = client.call("post", json!({"id": "refused", "request": request}));
         assert!(answer.thrown().contains(complaint), "{complaint}: {answer:?}");

@@ -87,7 +87,8 @@ fn a_status_counts_once_and_its_body_is_the_receivers_text_or_says_why_not() {
         ("Content-Length: 4", b"Zo", flawed("Zo", "broken_off")),
     ];
     for (header, body, expected) in cases {
-        client.call("post", json!({"id": header, "request": {"url": url}})).ok();
+        let request = json!({"url": url, "headers": {"Idempotency-Key": header}});
+        client.call("post", json!({"id": header, "request": request})).ok();
         let (mut stream, _) = listener.accept().unwrap();
         BufReader::new(&stream).lines().map(Result::unwrap).find(String::is_empty);
         let head = format!("HTTP/1.1 200 OK\r\nConnection: close\r\n{header}\r\n\r\n");
@@ -106,11 +107,11 @@ fn a_request_may_have_any_text_or_none_and_a_key_of_the_apps_own() {
         response(200, &json!([request.uri().query(), request.body(), headers]).to_string())
     });
     cluster.run(&format!("allow sends {}", mock.origin));
-    let job =
-        client.call("post", json!({"id": "empty", "request": {"url": mock.origin, "method": "PUT"}})).ok();
+    let request = json!({"url": mock.origin, "method": "PUT", "headers": {"Idempotency-Key": "put"}});
+    client.call("post", json!({"id": "empty", "request": request})).ok();
     let mut seen = client.stranger();
     let mut seen = |id| responses(&cluster, &mut seen, json!([id]))[0][0]["body"].take();
-    assert_eq!(seen("empty"), json!([null, "", ["0", null, job]]).to_string());
+    assert_eq!(seen("empty"), json!([null, "", ["0", null, "put"]]).to_string());
     client.call("postPreview", json!({"url": mock.origin, "text": "\\ud83d ë😀😀"})).ok();
     let expected = json!(["%EF%BF%BD", "\\ud83d ë😀\u{fffd}", ["16", "\\ud83d ë😀😀", "own"]]);
     assert_eq!(seen("preview"), expected.to_string());
