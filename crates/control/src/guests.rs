@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_wire::guest::{Census, FIRST_GUEST, GuestSample, Introduction};
-use hence_wire::map::{Map, Node, NodeId, Role};
+use hence_wire::map::{MachineId, Map, Node, NodeId, Role};
 use hence_wire::{Address, Moment};
 
 /// A silent guest is shown as down for this long. That outlasts the time for which its executors may stay in a roster.
@@ -31,6 +31,7 @@ pub struct Guests {
     listed: BTreeMap<NodeId, Guest>,
     by_name: BTreeMap<String, NodeId>,
     by_address: BTreeMap<Address, NodeId>,
+    by_machine: BTreeSet<(Option<MachineId>, NodeId)>,
     /// Ids are random, so those that follow any id here are a fair sample, which few joins or deaths change.
     by_role: BTreeMap<Role, BTreeMap<NodeId, Address>>,
     /// Those that have left or been removed, and when each was last heard. They are not listed again.
@@ -71,6 +72,7 @@ impl Guests {
             }
         }
         rivals.iter().for_each(|&rival| self.remove(rival));
+        self.by_machine.insert((node.home(), id));
         self.by_name.insert(node.name.clone(), id);
         for (&role, &address) in &node.roles {
             self.by_address.insert(address, id);
@@ -92,6 +94,7 @@ impl Guests {
 
     fn remove(&mut self, id: NodeId) {
         let Some(Guest { node, .. }) = self.listed.remove(&id) else { return };
+        self.by_machine.remove(&(node.home(), id));
         self.by_name.remove(&node.name);
         node.roles.values().for_each(|address| _ = self.by_address.remove(address));
         self.by_role.values_mut().for_each(|holders| _ = holders.remove(&id));
@@ -166,7 +169,7 @@ impl Guests {
             }
             Role::Agent => {
                 let beside = lacking(Role::Gateway).into_iter().flat_map(|it| self.beside(it, Role::Gateway));
-                sample.gateways = beside.map(|(_, address)| address).take(NEIGHBOURS).collect();
+                sample.gateways = beside.take(NEIGHBOURS).collect();
             }
             _ => {}
         }
@@ -174,10 +177,9 @@ impl Guests {
     }
 
     /// The guests with a role that are on a node's machine.
-    fn beside(&self, node: &Node, role: Role) -> impl Iterator<Item = (NodeId, Address)> {
-        let ports = |ip| self.by_address.range(Address::new(ip, 0)..=Address::new(ip, u16::MAX));
-        let at_its_address = node.ip().into_iter().flat_map(ports).map(|(&address, &id)| (id, address));
-        at_its_address.filter(move |(id, address)| self.listed[id].node.roles.get(&role) == Some(address))
+    fn beside(&self, node: &Node, role: Role) -> impl Iterator<Item = Address> {
+        let at_home = self.by_machine.range((node.home(), 0)..=(node.home(), NodeId::MAX));
+        at_home.filter_map(move |(_, id)| self.listed[id].node.roles.get(&role).copied())
     }
 
     /// The addresses of so many guests with a role, going round from an id, and leaving that out.

@@ -4,9 +4,9 @@
 //! each of its calls, whichever executors make them. So the executor that has waited in vain says so, and the news
 //! goes ahead of every call and every return for as long as it holds.
 
-use std::net::IpAddr;
 use std::time::Duration;
 
+use hence_wire::map::MachineId;
 use hence_wire::message::invoke::Invoke;
 use hence_wire::{Io, Moment, Peer, Table};
 
@@ -17,11 +17,15 @@ const AGE_A_HOP: Duration = Duration::from_millis(100);
 
 /// Until when each machine is passed over.
 #[derive(Default)]
-pub struct CutOff(Table<IpAddr, Moment>);
+pub struct CutOff(Table<MachineId, Moment>);
 
 impl CutOff {
-    pub fn contains(&self, machine: IpAddr, now: Moment) -> bool {
+    pub fn contains(&self, machine: MachineId, now: Moment) -> bool {
         self.0.get(&machine).is_some_and(|&until| now < until)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// Tells another executor of them, if there are any.
@@ -35,7 +39,7 @@ impl CutOff {
     }
 
     /// Passes a machine over for `time`. Returns whether that is news.
-    pub fn insert(&mut self, machine: IpAddr, time: Duration, now: Moment) -> bool {
+    pub fn insert(&mut self, machine: MachineId, time: Duration, now: Moment) -> bool {
         let is_news = !self.contains(machine, now);
         if is_news {
             self.0.insert(machine, now + time.min(PASS_OVER));

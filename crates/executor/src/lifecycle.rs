@@ -3,7 +3,6 @@
 //! Invariant: no part removes a job, restarts it or answers for it. It returns an [`Ending`], and a job leaves only through
 //! [`Executor::remove_job`]. So a job is answered at most once, and leaves no call behind and no place in a guard's queue.
 
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -146,7 +145,7 @@ impl Executor {
             Ending::Refused(id, refusal) => self.refuse(id, refusal, io),
             Ending::NoStorage(id) => {
                 if self.work.jobs.get(&id).is_some_and(|job| !job.is_request()) {
-                    self.pass_over(self.runner.remote.address.ip(), PASS_OVER, io);
+                    self.pass_over(self.runner.remote.machine(), PASS_OVER, io);
                 }
                 self.refuse(id, Refusal::Unavailable, io);
             }
@@ -455,9 +454,9 @@ impl Executor {
     }
 
     /// If that is news of this machine, its calls go back to their callers: those of one chain would wait in turn.
-    pub(crate) fn pass_over(&mut self, machine: IpAddr, time: Duration, io: &mut dyn Io) {
+    pub(crate) fn pass_over(&mut self, machine: hence_wire::map::MachineId, time: Duration, io: &mut dyn Io) {
         let remote = &mut self.runner.remote;
-        if remote.cut_off.insert(machine, time, io.now()) && machine == remote.address.ip() {
+        if remote.cut_off.insert(machine, time, io.now()) && machine == remote.machine() {
             self.refuse_all(|job| !job.is_request(), Refusal::Unavailable, io);
         }
     }

@@ -11,11 +11,12 @@
 //! The others are **spares**. They take what overflows and the place of one that dies, and a small
 //! share of the affinities keeps them warm for that.
 
-use std::net::IpAddr;
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_lattice::Place;
+use hence_wire::map::MachineId;
 use hence_wire::message::invoke::Roster;
 use hence_wire::{Address, Moment, TableSet};
 
@@ -43,19 +44,29 @@ pub struct Reach {
 
 impl Reach {
     /// `host` is this gateway's, if routing is local. All the work of that is here, and none in a request.
-    pub fn follow(&mut self, all: Arc<Roster>, host: Option<IpAddr>) {
+    pub fn follow(&mut self, all: Arc<Roster>, host: Option<MachineId>) {
         self.all = all;
         let Some(host) = host else {
             self.settle(&[]);
             return self.neighbours.slots.clear();
         };
-        let (here, mut elsewhere): (Vec<Address>, Vec<Address>) =
-            self.all.slots.iter().flatten().partition(|executor| executor.ip() == host);
+        let (mut here, mut nearest) = (Vec::new(), BTreeMap::<u64, Address>::new());
+        for &executor in self.all.slots.iter().flatten() {
+            let machine = self.all.machine_of(executor);
+            if machine == host {
+                here.push(executor);
+                continue;
+            }
+            let rank = nearness(host, machine);
+            if nearest.len() < NEIGHBOURS || nearest.last_key_value().is_some_and(|(&last, _)| rank <= last) {
+                nearest.entry(rank).and_modify(|first| *first = executor.min(*first)).or_insert(executor);
+            }
+            if nearest.len() > NEIGHBOURS {
+                nearest.pop_last();
+            }
+        }
         self.settle(&here);
-        let seed = Place::of(&host.to_string()).0;
-        elsewhere.sort_by_cached_key(|executor| (nearness(seed, executor.ip()), executor.port()));
-        elsewhere.dedup_by_key(|executor| executor.ip());
-        self.neighbours.slots = elsewhere.into_iter().take(NEIGHBOURS).map(Some).collect();
+        self.neighbours.slots = nearest.into_values().map(Some).collect();
     }
 
     fn settle(&mut self, here: &[Address]) {
@@ -111,14 +122,9 @@ impl Reach {
     }
 }
 
-/// An arbitrary order of machines that differs for each seed, so that none is everybody's neighbour.
-fn nearness(seed: u64, host: IpAddr) -> u64 {
-    let bits = match host {
-        IpAddr::V4(address) => u128::from(address.to_bits()),
-        IpAddr::V6(address) => address.to_bits(),
-    };
-    let stir = |word: u64| (word ^ word >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    stir(stir(seed ^ bits as u64) ^ (bits >> 64) as u64)
+/// An arbitrary order of machines that differs for each host, so that none is everybody's neighbour.
+fn nearness(host: MachineId, other: MachineId) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one((host, other))
 }
 
 #[cfg(test)]
@@ -131,7 +137,7 @@ mod tests {
 
     fn follow(reach: &mut Reach, host: usize, serves: impl Fn(usize) -> bool) {
         let slots = (0..3000).map(|slot| serves(slot).then(|| executor(slot))).collect();
-        reach.follow(Arc::new(Roster { slots, ..Roster::default() }), Some(executor(host).ip()));
+        reach.follow(Arc::new(Roster { slots, ..Roster::default() }), Some(MachineId::At(executor(host).ip())));
     }
 
     #[test]

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use hence_follow::{Identity, Uplink};
 use hence_lattice::Text;
-use hence_wire::map::{NodeId, Role};
+use hence_wire::map::{Node, NodeId, Role};
 use hence_wire::message::admin::{Admin, Command, Declined, LogLine};
 use hence_wire::message::control::{Control, Report};
 use hence_wire::message::fleet::{Assignment, Fleet, Roll};
@@ -50,7 +50,6 @@ pub struct AgentConfig {
 
 pub struct Agent {
     uplink: Uplink,
-    host: IpAddr,
     cores: u32,
     /// The address in the last map that listed this node.
     cache_server: Option<Address>,
@@ -76,7 +75,6 @@ impl Agent {
     pub fn new(identity: Identity, config: AgentConfig, launcher: Box<dyn Launcher>) -> Agent {
         Agent {
             uplink: Uplink::new(identity, Role::Agent),
-            host: config.host,
             cores: config.cores,
             cache_server: None,
             supervisor: Supervisor::new(config.host, config.ports, launcher),
@@ -97,6 +95,7 @@ impl Agent {
         let (agent, room) = (self.uplink.node(), self.supervisor.room() as u32);
         Fleet::Roll(Roll {
             agent,
+            machine: self.uplink.own().and_then(Node::named_machine),
             cores: self.cores,
             room,
             is_failing: self.supervisor.is_failing(now),
@@ -155,7 +154,7 @@ impl Agent {
         let used = self.own_cpu.replace(cpu).map_or(Duration::ZERO, |before| cpu.saturating_sub(before));
         let node_busy = used.div_duration_f32(elapsed.max(Duration::from_millis(1)));
         let load = Fleet::Load { agent: self.uplink.node(), busy, machine_busy, node_busy };
-        let local = self.uplink.gateways().filter(|gateway| gateway.ip() == self.host).map(Peer::At);
+        let local = self.uplink.gateways_at_home().map(Peer::At);
         for &peer in self.informed.union(&local.collect()) {
             io.send(peer, load.clone().into());
         }

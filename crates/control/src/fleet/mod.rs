@@ -12,13 +12,12 @@ mod scaler;
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault};
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hence_lattice::Text;
 use hence_wire::guest::is_guest;
-use hence_wire::map::{Map, NodeId, Role, Scale};
+use hence_wire::map::{MachineId, Map, NodeId, Role, Scale};
 use hence_wire::message::admin::ExecutorStatus;
 use hence_wire::message::control::Demand;
 use hence_wire::message::fleet::{self, Assignment, Berth, Roll, Stage};
@@ -92,7 +91,7 @@ pub struct Fleet {
     load: ServingLoad,
     called: BTreeMap<Text, Called>,
     /// The agent of each machine.
-    hosts: BTreeMap<IpAddr, NodeId>,
+    hosts: BTreeMap<MachineId, NodeId>,
     listening_since: Moment,
     /// Until then it may be hearing some agents again and not yet others.
     recovered: Moment,
@@ -317,8 +316,8 @@ impl Fleet {
         let slots: usize = self.rosters().map(|roster| roster.slots.len()).sum();
         (self.due, self.rested) = (now + ROUND, now + GATHER_A_SLOT * slots as u32);
         self.heartbeat = liveness.serving_period();
-        let agents = map.with_role(Role::Agent).chain(liveness.guests.with_role(Role::Agent));
-        self.hosts = agents.map(|(node, address)| (address.ip(), node)).collect();
+        let agents = liveness.nodes(map).filter(|(_, node)| node.roles.contains_key(&Role::Agent));
+        self.hosts = agents.filter_map(|(id, node)| Some((node.home()?, id))).collect();
         let heard_all = !liveness.expects_guests(map)
             && map.with_role(Role::Agent).all(|(node, _)| self.agents.contains_key(&node));
         if now < self.recovered || (!heard_all && now < self.listening_since + self.roll_call()) {
@@ -370,16 +369,18 @@ impl Fleet {
 
     /// Where two serve one slot, as they do while it moves, a present agent's comes first.
     fn roster(&self, app: &Text, now: Moment) -> Roster {
-        let mut slots = Vec::new();
+        let (mut slots, mut named) = (Vec::new(), BTreeMap::new());
         let gone = self.agents.values().filter(|agent| now >= agent.gone_at);
         for agent in self.present(now).map(|(_, agent)| agent).chain(gone) {
             for berth in agent.berths(app).filter(|berth| berth.stage == Stage::Serving) {
                 slots.resize(slots.len().max(berth.slot as usize + 1), None);
-                slots[berth.slot as usize].get_or_insert(berth.address);
+                if *slots[berth.slot as usize].get_or_insert(berth.address) == berth.address {
+                    named.extend(agent.roll.machine.map(|machine| (berth.address, machine)));
+                }
             }
         }
-        let version = BuildHasherDefault::<Xxh3Default>::default().hash_one(&slots);
-        Roster { app: app.clone(), version, slots }
+        let version = BuildHasherDefault::<Xxh3Default>::default().hash_one((&slots, &named));
+        Roster { app: app.clone(), version, slots, named }
     }
 
     /// Every controller does this, so that the next to lead knows the recent load.

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use hence_control::Launcher;
+use hence_wire::map::MachineId;
 use hence_wire::map::{Manifest, Role};
 use hence_wire::message::admin::{Command, Edit, Reply};
 use hence_wire::message::control::{Control, Demand};
@@ -61,7 +62,7 @@ impl Cluster {
                     app: "app".into(),
                     requests: (cores > 0.0).into(),
                     held: 0,
-                    host: Some(agent.ip()),
+                    host: Some(MachineId::At(agent.ip())),
                 };
                 for controller in 0..3 {
                     self.world.send(
@@ -142,7 +143,7 @@ fn a_machine_has_executors_for_more_than_half_of_its_cores_only_once_those_are_f
 fn a_backlog_at_a_gateway_brings_executors_before_any_cpu_time_is_known() {
     for (held, executors) in [(10, 1), (100, CORES as usize / 2)] {
         let mut cluster = Cluster::scaled(0, 100);
-        let host = Some(cluster.agents[2].address(AGENT).ip());
+        let host = Some(MachineId::At(cluster.agents[2].address(AGENT).ip()));
         let demand = Control::Demand(Demand { app: "app".into(), requests: held, held, host });
         cluster.world.send(cluster.client, Peer::At(cluster.controller(0)), demand);
         cluster.local_load([0.0; 3], ms(40));

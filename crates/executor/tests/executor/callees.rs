@@ -137,11 +137,16 @@ impl Middle {
 }
 
 fn roster(version: u64, ports: std::ops::Range<u16>) -> Arc<Roster> {
-    Arc::new(Roster { app: "app".into(), version, slots: ports.map(|port| Some(address(port))).collect() })
+    Arc::new(Roster {
+        app: "app".into(),
+        version,
+        slots: ports.map(|port| Some(address(port))).collect(),
+        ..Roster::default()
+    })
 }
 
 fn cut_off(machine: IpAddr) -> Invoke {
-    Invoke::CutOff { machine, time_left: Duration::from_secs(10) }
+    Invoke::CutOff { machine: hence_wire::map::MachineId::At(machine), time_left: Duration::from_secs(10) }
 }
 
 /// An answer with one write, of this id.

@@ -111,8 +111,12 @@ pub fn start_at(
         slow_lane: Some(Box::new(|| Some(address(9)))),
         log,
     });
-    let roster =
-        Roster { app: "app".into(), version: 1, slots: roster.map(|port| Some(address(port))).collect() };
+    let roster = Roster {
+        app: "app".into(),
+        version: 1,
+        slots: roster.map(|port| Some(address(port))).collect(),
+        ..Roster::default()
+    };
     cache.reset(frontier);
     executor.receive(CALLER, Invoke::Code(CODE, Some(bundle.into())).into(), io);
     executor.receive(CALLER, Invoke::Roster(roster.into()).into(), io);

@@ -138,6 +138,7 @@ impl Machine for Controller {
                         app: app.into(),
                         version: 1,
                         slots: executors.iter().copied().map(Some).collect(),
+                        ..Roster::default()
                     };
                     io.send(from, Invoke::Roster(Arc::new(roster)).into());
                 }

@@ -120,10 +120,13 @@ impl Map {
         (0..nodes.len()).filter(|&at| is_first(at)).count()
     }
 
-    /// The machine that a node is on, which is told by an IP address. A cluster with too few machines for three copies
+    /// The machine that a node is on, which is told by an IP address unless it has a name. A cluster with too few machines for three copies
     /// is taken for a trial, in which each address stands for one. If all storage is at 127.0.0.1, where no other
     /// machine can reach it, this is a local cluster, and each node stands for a machine.
     pub fn machine(&self, id: NodeId) -> MachineId {
+        if let Some(named) = self.nodes.get(&id).and_then(Node::named_machine) {
+            return named;
+        }
         let is_local =
             || self.storage().flat_map(Node::ip).all(|ip| ip == Ipv4Addr::LOCALHOST || node::is_nowhere(ip));
         let ip = |node: &Node| node.machine.filter(|_| !self.lacks_machines()).or_else(|| node.ip());
@@ -136,7 +139,8 @@ impl Map {
     /// Whether storage nodes share machines under different addresses, and have fewer than three between them.
     pub fn lacks_machines(&self) -> bool {
         let mut machines = BTreeSet::new();
-        self.storage().all(|node| !machines.insert(node.machine_ip()) || machines.len() < COPIES)
+        let machine = |node: &Node| node.named_machine().or(node.machine_ip().map(MachineId::At));
+        self.storage().all(|node| !machines.insert(machine(node)) || machines.len() < COPIES)
             && self.storage().any(|node| node.machine.is_some())
     }
 

@@ -9,9 +9,11 @@ use super::NodeId;
 use crate::Address;
 
 /// Tells the nodes that are lost together when a machine is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum MachineId {
     At(IpAddr),
+    /// The hash of the name that an operator has given it.
+    Named(u64),
     /// A node that stands for a machine, as in a local cluster.
     Own(NodeId),
 }
@@ -61,12 +63,25 @@ pub struct Node {
     /// The address that stands for its machine, if the nodes there have different ones (rule 150).
     #[serde(default)]
     pub machine: Option<IpAddr>,
+    /// The machine that it has been told it is on. Its address then says nothing of that.
+    #[serde(default)]
+    pub machine_name: Option<String>,
 }
 
 impl Node {
     /// The address at which its roles listen.
     pub fn ip(&self) -> Option<IpAddr> {
         self.roles.values().next().map(Address::ip)
+    }
+
+    /// Its machine, if it has been told which that is.
+    pub fn named_machine(&self) -> Option<MachineId> {
+        self.machine_name.as_deref().map(|name| MachineId::Named(hence_lattice::Place::of(name).0))
+    }
+
+    /// The machine whose gateways and executors count as its own.
+    pub fn home(&self) -> Option<MachineId> {
+        self.named_machine().or_else(|| self.ip().map(MachineId::At))
     }
 
     /// The address that it has in common with the other nodes of its machine.

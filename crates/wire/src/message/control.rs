@@ -358,7 +358,7 @@ pub struct Demand {
     /// Requests that are held because no executor can take them.
     pub held: u32,
     /// The gateway's machine, if it prefers the executors there.
-    pub host: Option<std::net::IpAddr>,
+    pub host: Option<crate::map::MachineId>,
 }
 
 impl Demand {

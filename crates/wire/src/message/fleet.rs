@@ -8,7 +8,7 @@ use hence_lattice::Text;
 use serde::{Deserialize, Serialize};
 
 use crate::Address;
-use crate::map::NodeId;
+use crate::map::{MachineId, NodeId};
 
 /// By app, the places in its roster that one agent fills.
 pub type Assignment = BTreeMap<Text, BTreeSet<u32>>;
@@ -43,6 +43,8 @@ pub enum Fleet {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Roll {
     pub agent: NodeId,
+    /// Its machine, if it has been told which that is.
+    pub machine: Option<MachineId>,
     /// How many executors it can keep busy at once.
     pub cores: u32,
     /// How many it can run at all.

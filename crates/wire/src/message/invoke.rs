@@ -1,6 +1,6 @@
 //! Running functions: a gateway sends a request to an executor, which may send calls to others.
 
-use std::net::IpAddr;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use super::wake::ReadSet;
 use crate::Address;
 use crate::auth::{Caller, Environment, SecretsId};
 use crate::flow::{Overloaded, Wait};
-use crate::map::{CodeId, Manifest, RetiredMutation};
+use crate::map::{MachineId, CodeId, Manifest, RetiredMutation};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Invoke {
@@ -61,7 +61,7 @@ pub enum Invoke {
 
     /// Between executors: a call has waited in vain for storage on that machine, which is to get none for so long.
     CutOff {
-        machine: IpAddr,
+        machine: MachineId,
         time_left: Duration,
     },
     /// The call with this id has been dropped, as it names a [`Batch`] that its receiver lacks. It is to be sent whole.
@@ -367,6 +367,8 @@ pub struct Roster {
     pub version: u64,
     /// By slot. A replacement takes its predecessor's slot, and slots come and go at the end.
     pub slots: Vec<Option<Address>>,
+    /// The machines of those executors whose nodes have been told which they are on.
+    pub named: BTreeMap<Address, MachineId>,
 }
 
 /// How one roster differs from the one before. A fleet's is too long to send whole to every gateway.
@@ -379,12 +381,20 @@ pub struct Revision {
     pub kept: u32,
     pub changed: Vec<(u32, Option<Address>)>,
     pub added: Vec<Option<Address>>,
+    pub renamed: Vec<(Address, Option<MachineId>)>,
 }
 
 impl Roster {
+    /// The machine that an executor is on.
+    pub fn machine_of(&self, executor: Address) -> MachineId {
+        self.named.get(&executor).copied().unwrap_or(MachineId::At(executor.ip()))
+    }
+
     pub fn revision_to(&self, next: &Roster) -> Revision {
         let kept = self.slots.len().min(next.slots.len());
         let pairs = (0..).zip(self.slots.iter().zip(&next.slots));
+        let gone = self.named.keys().filter(|at| !next.named.contains_key(at)).map(|&at| (at, None));
+        let new = next.named.iter().filter(|&(at, machine)| self.named.get(at) != Some(machine));
         Revision {
             app: next.app.clone(),
             from: self.version,
@@ -395,6 +405,7 @@ impl Roster {
                 .map(|(slot, (_, new))| (slot, *new))
                 .collect(),
             added: next.slots[kept..].to_vec(),
+            renamed: gone.chain(new.map(|(&at, &machine)| (at, Some(machine)))).collect(),
         }
     }
 
@@ -405,7 +416,12 @@ impl Roster {
         for &(slot, address) in &revision.changed {
             *slots.get_mut(slot as usize)? = address;
         }
-        Some(Roster { app: revision.app.clone(), version: revision.to, slots })
+        let mut named = self.named.clone();
+        for &(executor, machine) in &revision.renamed {
+            named.remove(&executor);
+            named.extend(machine.map(|machine| (executor, machine)));
+        }
+        Some(Roster { app: revision.app.clone(), version: revision.to, slots, named })
     }
 
     /// The executors to try for an affinity, best first; each appears at least once. Few affinities
