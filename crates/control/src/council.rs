@@ -30,13 +30,11 @@ use std::time::Duration;
 
 use hence_causal::{assert_rule, rules};
 use hence_wire::ballot::{Ballot, Edition, Rank};
-use hence_wire::cadence::HEARTBEAT;
+use hence_wire::cadence::{HEARTBEAT, MISSED};
 use hence_wire::map::{Map, NodeId, Role};
 use hence_wire::message::control::Control;
 use hence_wire::message::council::{Gossip, Incarnation};
 use hence_wire::{Io, Message, Moment, Peer};
-
-use crate::liveness::MISSED;
 
 /// The time between repeats of its gossip while anything is undecided, and between its requests for a map.
 const HURRIED: Duration = Duration::from_millis(50);

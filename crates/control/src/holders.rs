@@ -1,4 +1,4 @@
-//! The gateways that may hold a lease from one controller.
+//! The gateways and brokers that may hold a lease from one controller.
 //!
 //! Every renewal asks for the lowest floor of all, so **the holders are also kept in order of floor, of map and of expiry,** and no
 //! renewal walks them. The orders always list exactly the holders.
@@ -15,6 +15,8 @@ use crate::tally::Tally;
 #[derive(Clone, Copy)]
 pub struct Holder {
     pub contact: Contact,
+    /// If it is a broker: how many gateways it stands for.
+    pub clients: Option<u32>,
     pub floor: Time,
     pub expires: Moment,
     /// It uses no lease from this controller under an earlier map.
@@ -29,11 +31,19 @@ pub struct Holders {
     floors: Tally<Time>,
     maps: Tally<Edition>,
     expiries: BTreeSet<(Moment, u64)>,
+    brokers: usize,
+    clients: usize,
 }
 
 impl Holders {
-    pub fn len(&self) -> usize {
-        self.by_id.len()
+    /// How many are gateways, and not brokers.
+    pub fn direct(&self) -> usize {
+        self.by_id.len() - self.brokers
+    }
+
+    /// How many gateways they all stand for.
+    pub fn gateways(&self) -> usize {
+        self.direct() + self.clients
     }
 
     pub fn get(&self, id: u64) -> Option<Holder> {
@@ -47,6 +57,8 @@ impl Holders {
     pub fn put(&mut self, id: u64, holder: Holder) {
         self.remove(id);
         self.by_id.insert(id, holder);
+        self.brokers += usize::from(holder.clients.is_some());
+        self.clients += holder.clients.unwrap_or(0) as usize;
         self.floors.add(holder.floor);
         self.maps.add(holder.map);
         self.expiries.insert((holder.expires, id));
@@ -62,6 +74,8 @@ impl Holders {
 
     pub fn remove(&mut self, id: u64) {
         let Some(holder) = self.by_id.remove(&id) else { return };
+        self.brokers -= usize::from(holder.clients.is_some());
+        self.clients -= holder.clients.unwrap_or(0) as usize;
         self.floors.remove(holder.floor);
         self.maps.remove(holder.map);
         self.expiries.remove(&(holder.expires, id));

@@ -13,6 +13,9 @@
 //! it names one process, whose floor never falls. They may carry back what was cleared too, which also stays true. Only a
 //! renewal, which nobody carries, makes a holder or extends a lease.
 //!
+//! In a large fleet the holders are **brokers**: relays that each renew for many gateways, and answer for their floors and maps.
+//! Their leases are half as long, so a barrier waits half as long for a gateway that has died.
+//!
 //! A gateway that leaves **gives its lease back**: it ends the lease for good, and only then says so. Nothing waits for it after that.
 //!
 //! A controller that starts knows neither whom it leased to nor what it cleared. So it clears
@@ -38,16 +41,16 @@ use std::time::Duration;
 use hence_causal::{LedgerId, Time, View};
 use hence_lattice::Json;
 use hence_wire::ballot::Edition;
-use hence_wire::cadence::HEARTBEAT;
+use hence_wire::cadence::{HEARTBEAT, MISSED};
+use hence_wire::leasing::outlasting;
 use hence_wire::map::Map;
 use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
-use hence_wire::message::control::{Control, Renewal};
+use hence_wire::message::control::{Control, Grant, Renewal};
 use hence_wire::message::floors::{FloorReport, Round};
 use hence_wire::message::invoke::Outcome;
 use hence_wire::{Io, Moment, Peer};
 
 use crate::holders::{Holder, Holders};
-use crate::liveness::MISSED;
 use crate::rounds::{self, Contact, Rounds};
 
 const PROBE_AGAIN: Duration = Duration::from_millis(50);
@@ -77,7 +80,9 @@ pub struct Leases {
     term: Option<u64>,
     /// Since when most of the council has been known to know of it.
     council_known: Option<Moment>,
-    /// A little longer than a gateway takes it to be, as its clock may run slower than this one.
+    /// The lengths that it grants to a gateway and to a broker.
+    lengths: (Duration, Duration),
+    /// How long it waits for the longest to run out.
     lease: Duration,
     started: Moment,
     probe: Probe,
@@ -103,6 +108,11 @@ pub struct Leases {
     cleared: Time,
 }
 
+/// How long to wait for a lease of this length to run out.
+fn wait_for(length: Duration) -> Duration {
+    if hence_causal::rules::holds(16) { outlasting(length) } else { length / 4 }
+}
+
 impl Leases {
     pub fn new(map: &Map, io: &mut dyn Io) -> Leases {
         Leases {
@@ -112,11 +122,8 @@ impl Leases {
             held_by_all: Edition::default(),
             term: None,
             council_known: None,
-            lease: if hence_causal::rules::holds(16) {
-                map.settings.lease * 5 / 4
-            } else {
-                map.settings.lease / 4
-            },
+            lengths: (map.settings.lease, map.settings.brokered_lease()),
+            lease: wait_for(map.settings.lease),
             started: io.now(),
             probe: Probe::Sending { id: io.random(), due: io.now() },
             fresh: VecDeque::new(),
@@ -198,8 +205,9 @@ impl Leases {
         self.frontier
     }
 
+    /// How many gateways may hold its leases.
     pub fn holders(&self) -> usize {
-        self.holders.len()
+        self.holders.gateways()
     }
 
     pub fn is_granting(&self) -> bool {
@@ -213,7 +221,7 @@ impl Leases {
     }
 
     pub fn renew(&mut self, peer: Peer, renewal: Renewal, now: Moment) -> Option<Control> {
-        let Renewal { holder, address, council, asked, floor, map } = renewal;
+        let Renewal { holder, address, council, asked, floor, map, clientele } = renewal;
         if council != self.council || !self.is_granting() {
             return None;
         }
@@ -221,32 +229,40 @@ impl Leases {
         let granted = self.granted_floor();
         // One that has a lease may go on using it, and never see this grant.
         let (contact, required) = (Contact { peer, address }, self.required);
-        let new = Holder { contact, floor: granted, expires: now, map: required, behind: None };
+        let new =
+            Holder { contact, clients: None, floor: granted, expires: now, map: required, behind: None };
         let (id, mut holder) = (holder, self.holders.get(holder).unwrap_or(new));
-        holder.contact = contact;
+        (holder.contact, holder.clients) = (contact, clientele.map(|it| it.gateways));
+        self.awaited_in_rounds = self.awaited_in_rounds.max(clientele.unwrap_or_default().awaited);
+        // A broker must have the time to drop a gateway of its own that is behind.
+        let (length, grace) = match clientele {
+            Some(_) => (self.lengths.1, 2 * self.grace + self.lease),
+            None => (self.lengths.0, self.grace),
+        };
         holder.floor = holder.floor.max(floor);
         self.may_have_cleared = true;
         if map > holder.map {
             (holder.map, holder.behind) = (map, None);
         }
         // One that asks, but never gets the map, must not hold up a revocation for ever.
-        if holder.map < required && now > *holder.behind.get_or_insert(now) + self.grace {
+        if holder.map < required && now > *holder.behind.get_or_insert(now) + grace {
             self.holders.put(id, holder);
             return None;
         }
-        holder.expires = now + self.lease;
+        holder.expires = now + wait_for(length);
         self.holders.put(id, holder);
         let ((era, map_version), least) = (required, holder.map);
-        Some(Control::Grant {
+        Some(Control::Grant(Grant {
             council,
             term: self.term?,
             map_version,
             era,
             least,
             asked,
+            length,
             floor: granted,
             cleared: self.clear(now),
-        })
+        }))
     }
 
     /// Takes a holder's word that it will start no more requests.
@@ -264,7 +280,7 @@ impl Leases {
 
     /// Takes a holder's word for its floor. Its lease is not extended.
     pub fn floor_raised(&mut self, FloorReport { holder, floor, awaited }: FloorReport) {
-        let is_grouped = rounds::are_grouped(self.holders.len());
+        let is_grouped = rounds::are_grouped(self.holders.direct());
         if self.holders.get(holder).is_none() {
             return;
         }
@@ -304,7 +320,7 @@ impl Leases {
             let is_awaited =
                 self.awaits_between(self.floor, self.frontier) || self.awaited_in_rounds > self.floor;
             let ticks = if is_awaited { TRAILING_TICKS_FOR_A_BARRIER } else { TRAILING_TICKS };
-            let ripe = came + tick.mul_f32(ticks) + rounds::cache_lag(self.holders.len());
+            let ripe = came + tick.mul_f32(ticks) + rounds::cache_lag(self.holders.gateways());
             if now < ripe {
                 return if is_awaited { ripe } else { Moment::NEVER };
             }
@@ -348,9 +364,9 @@ impl Leases {
         }
         self.last_round =
             Round { floor, council, term, cleared, has_sequel: self.awaited_in_rounds > cleared };
-        let is_for_all = self.awaited_in_rounds > last.cleared || rounds::are_grouped(self.holders.len());
-        let asked =
-            self.holders.iter().map(|(_, holder)| holder).filter(|holder| is_for_all || holder.floor < floor);
+        let is_for_all = self.awaited_in_rounds > last.cleared || rounds::are_grouped(self.holders.direct());
+        let gateways = self.holders.iter().map(|(_, holder)| holder).filter(|it| it.clients.is_none());
+        let asked = gateways.filter(|holder| is_for_all || holder.floor < floor);
         self.rounds.begin(self.last_round, asked.map(|it| it.contact).collect(), map.settings.tick, io);
         // If another controller has raised them all already, none will answer.
         self.may_have_cleared = true;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hence_causal::Time;
-use hence_wire::cadence::HEARTBEAT;
+use hence_wire::cadence::{HEARTBEAT, MISSED};
 use hence_wire::clock::Proof;
 use hence_wire::guest::{Census, Introduction, is_guest};
 use hence_wire::map::{Map, Node, NodeId, Role};
@@ -16,8 +16,6 @@ use crate::clocks::{Clocks, Reading};
 use crate::guests::Guests;
 use crate::placement::{StoreReport, Stores};
 
-/// A role that has missed this many heartbeats is down.
-pub const MISSED: u32 = 4;
 /// The machines that a new controller has not heard by then have no vote on the date until it does: they may be switched off.
 const WAIT_FOR_CLOCKS: Duration = Duration::from_secs(8);
 

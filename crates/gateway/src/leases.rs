@@ -10,6 +10,9 @@
 //! they are rare. So a gateway that holds a barrier tells the controllers, which then ask all gateways in a round.
 //! While rounds go on, it tells them in its answers to those.
 //!
+//! In a large fleet it asks a [broker](crate::brokers), which brings it the same controllers' grants for a shorter lease. It then
+//! renews so often that barriers need no rounds.
+//!
 //! A majority must be of one *term*: its controllers agree on which process each of them is. Otherwise a controller and
 //! its clone could be the shared member of two majorities that do not meet.
 //!
@@ -21,28 +24,17 @@ use std::time::Duration;
 
 use hence_causal::Time;
 use hence_follow::Uplink;
-use hence_wire::ballot::Edition;
 use hence_wire::map::{Map, Role};
-use hence_wire::message::control::{Control, Renewal};
+use hence_wire::message::brokerage::Standing;
+use hence_wire::message::control::{Control, Grant, Renewal};
 use hence_wire::message::floors::{FloorReport, Floors, Round};
 use hence_wire::{Address, Io, Moment, Peer};
 
+use crate::brokers::Brokers;
 use crate::delegate::Delegate;
 
 /// This part of a lease goes unused, in case this clock runs slower than the controller's.
 const SLACK: u32 = 16;
-
-/// What a [`Control::Grant`] says.
-pub struct Grant {
-    pub council: u64,
-    pub term: u64,
-    pub map_version: u64,
-    pub era: u64,
-    pub least: Edition,
-    pub asked: Moment,
-    pub floor: Time,
-    pub cleared: Time,
-}
 
 /// The end of a lease, by each of this machine's clocks.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,6 +50,8 @@ struct Granted {
     /// That of its last word. It has granted the other two in this term.
     term: u64,
     until: End,
+    /// When the latest renewal that it has granted was sent.
+    since: Moment,
     cleared: Time,
     /// Until then it expects another round.
     in_rounds_until: Moment,
@@ -76,9 +70,13 @@ pub struct Leases {
     address: Option<Address>,
     is_given_back: bool,
     delegate: Delegate,
+    brokers: Brokers,
+    /// How often a lease has ended before the next came.
+    pub lapses: u64,
     council: u64,
     map_version: u64,
     era: u64,
+    /// That of the longest lease.
     length: Duration,
     renewal: Duration,
     controllers: BTreeMap<Address, Granted>,
@@ -89,18 +87,20 @@ pub struct Leases {
     last_awaited: Option<Time>,
     next_renewal: Moment,
     floor: Time,
-    /// The two of these that a majority has granted.
+    /// The three of these that a majority has granted.
     until: End,
+    since: Moment,
     cleared: Time,
 }
 
 impl Leases {
-    pub fn follow(&mut self, map: &Map, address: Option<Address>) {
+    pub fn follow(&mut self, map: &Map, uplink: &Uplink, holder: u64) {
         if self.is_given_back {
             return;
         }
-        self.address = address;
-        self.length = map.settings.lease - map.settings.lease / SLACK;
+        self.address = uplink.address();
+        self.brokers.choose(map, uplink.own().map_or("", |own| &own.zone), holder);
+        self.length = map.settings.lease;
         self.next_renewal = Moment(0);
         self.map_version = map.version;
         self.era = map.ballot.era;
@@ -109,7 +109,7 @@ impl Leases {
             || !controllers().all(|address| self.controllers.contains_key(&address))
         {
             self.controllers = controllers().map(|address| (address, Granted::default())).collect();
-            (self.council, self.until) = (map.council(), End::default());
+            (self.council, self.until, self.since) = (map.council(), End::default(), Moment(0));
         }
     }
 
@@ -118,6 +118,7 @@ impl Leases {
         self.is_given_back = true;
         self.controllers.clear();
         self.until = End::default();
+        self.brokers.give_back(holder, io);
         uplink.broadcast(Control::Leave { node: uplink.node(), holder }, io);
     }
 
@@ -125,6 +126,11 @@ impl Leases {
     pub fn renew_now(&mut self) {
         self.controllers.values_mut().for_each(|granted| granted.asked = None);
         self.next_renewal = Moment(0);
+        self.brokers.ask_now();
+    }
+
+    pub fn lost(&mut self, peer: Address, now: Moment) {
+        self.brokers.lost(peer, now);
     }
 
     /// Ends the lease if the wall clock has passed its end. This must come between a request's arrival and its start.
@@ -135,8 +141,19 @@ impl Leases {
         }
     }
 
+    /// Takes the grants that a broker has passed on.
+    pub fn brokered(&mut self, grants: Vec<(Address, Grant)>, now: Moment, wall: Time) {
+        let since = self.since;
+        grants.into_iter().for_each(|(controller, grant)| self.grant(controller, grant, now, wall));
+        if self.since > since {
+            self.brokers.note_renewal(now);
+        }
+        self.brokers.ask_now();
+    }
+
     pub fn grant(&mut self, from: Address, grant: Grant, now: Moment, wall: Time) {
-        let Grant { council, term, map_version, era, least, asked, floor, cleared } = grant;
+        let Grant { council, term, map_version, era, least, asked, length, floor, cleared } = grant;
+        let length = length - length / SLACK;
         let Some(granted) = self.controllers.get_mut(&from).filter(|_| council == self.council) else {
             return;
         };
@@ -153,11 +170,15 @@ impl Leases {
         let is_running = now < granted.until.moment && wall < granted.until.wall;
         // Rule 501. Each era has a start, without which no token may be judged or signed.
         if (is_running && era <= self.era && least <= (self.era, self.map_version)) || has_its_map {
-            granted.until =
-                granted.until.max(End { moment: start + self.length, wall: start_by_wall + self.length });
+            granted.until = granted.until.max(End { moment: start + length, wall: start_by_wall + length });
+            granted.since = granted.since.max(start);
         }
         granted.cleared = granted.cleared.max(cleared);
-        self.until = self.until.max(self.by_majority(from, |granted| granted.until));
+        let until = self.by_majority(from, |granted| granted.until);
+        let has_lapsed = self.until != End::default() && now >= self.until.moment;
+        self.lapses += u64::from(has_lapsed && now < until.moment && wall < until.wall);
+        self.until = self.until.max(until);
+        self.since = self.since.max(self.by_majority(from, |granted| granted.since));
         self.cleared = self.cleared.max(self.by_majority(from, |granted| granted.cleared));
         self.heed_wall_clock(now, wall);
 
@@ -228,7 +249,7 @@ impl Leases {
 
     /// Whether a majority has granted leases that were asked for after a moment.
     pub fn were_asked_for_after(&self, moment: Moment) -> bool {
-        self.until.moment > moment + self.length
+        self.since > moment
     }
 
     pub fn has_just_lapsed(&self, within: Duration, now: Moment) -> bool {
@@ -253,6 +274,16 @@ impl Leases {
         }
         let (now, first) = (io.now(), awaited.clone().min());
         self.last_awaited = awaited.max();
+        let has_brokers = uplink.has_brokers() && !self.is_given_back;
+        if now >= self.brokers.due(has_brokers) {
+            self.note_asking(now, io);
+            let (floor, map, awaited) = (self.floor, (self.era, self.map_version), self.last_awaited);
+            self.brokers.speak(Standing { holder, floor, map, awaited }, has_brokers, now, io);
+        }
+        let next = self.brokers.due(has_brokers).min(self.delegate.poll(now, io));
+        if has_brokers && !self.brokers.have_failed(now) {
+            return next;
+        }
         if let Some(time) = first.filter(|_| first != self.first_awaited) {
             self.first_awaited = first;
             for (&controller, _) in self.controllers.iter().filter(|(_, it)| now >= it.in_rounds_until) {
@@ -262,7 +293,13 @@ impl Leases {
         if now >= self.next_renewal {
             self.next_renewal = self.renew(holder, uplink, io);
         }
-        self.next_renewal.min(self.delegate.poll(now, io))
+        self.next_renewal.min(next)
+    }
+
+    /// Notes what both clocks show as it asks for a lease.
+    fn note_asking(&mut self, now: Moment, io: &dyn Io) {
+        while self.renewals.pop_front_if(|(sent, _)| now >= *sent + self.length).is_some() {}
+        self.renewals.push_back((now, io.wall()));
     }
 
     /// Asks the controllers in turn, so that each report carries a floor that another has only just granted.
@@ -270,17 +307,24 @@ impl Leases {
         self.renewal = uplink.renewal();
         let period = self.renewal.as_micros().max(1) as u64;
         let (now, count, mut next) = (io.now(), self.controllers.len() as u64, Moment::NEVER);
+        self.note_asking(now, io);
         for (turn, (&controller, granted)) in (0..).zip(&mut self.controllers) {
             // `holder` is random, which keeps gateways out of step with each other.
             let phase = holder % period + turn * period / count;
             let turn_after = |moment: Moment| Moment(moment.0 + period - (moment.0 + phase) % period);
             if granted.asked.is_none_or(|asked| now >= turn_after(asked)) {
                 granted.asked = Some(now);
-                self.renewals.retain(|&(sent, _)| now < sent + self.length);
-                self.renewals.push_back((now, io.wall()));
                 let (address, council, floor) = (self.address, self.council, self.floor);
                 let map = (self.era, self.map_version);
-                let renew = Control::Renew(Renewal { holder, address, council, asked: now, floor, map });
+                let renew = Control::Renew(Renewal {
+                    holder,
+                    address,
+                    council,
+                    asked: now,
+                    floor,
+                    map,
+                    clientele: None,
+                });
                 io.send(Peer::At(controller), renew.into());
                 uplink.flush(controller, io);
             }

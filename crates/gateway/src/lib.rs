@@ -5,6 +5,7 @@
 //! if that one dies or freezes. [`Server`] puts HTTP in front of it, on the same thread or on several others.
 
 mod app;
+mod brokers;
 mod busy_guards;
 mod call;
 mod carrier;

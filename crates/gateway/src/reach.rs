@@ -137,7 +137,10 @@ mod tests {
 
     fn follow(reach: &mut Reach, host: usize, serves: impl Fn(usize) -> bool) {
         let slots = (0..3000).map(|slot| serves(slot).then(|| executor(slot))).collect();
-        reach.follow(Arc::new(Roster { slots, ..Roster::default() }), Some(MachineId::At(executor(host).ip())));
+        reach.follow(
+            Arc::new(Roster { slots, ..Roster::default() }),
+            Some(MachineId::At(executor(host).ip())),
+        );
     }
 
     #[test]

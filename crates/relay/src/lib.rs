@@ -13,6 +13,7 @@
 //! own recent records, and they keep their entries. It sends such a cache whole records until that has listed
 //! its keys, a piece at a time, so a move takes no long step however many keys there are.
 
+mod broker;
 mod companions;
 mod hot;
 mod pushes;

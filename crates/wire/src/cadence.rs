@@ -12,6 +12,8 @@ use crate::map::{Map, NodeId, Role};
 
 /// That of controllers at any size, and of all roles in a small cluster.
 pub const HEARTBEAT: Duration = Duration::from_millis(250);
+/// A role that has missed this many heartbeats is down.
+pub const MISSED: u32 = 4;
 /// In each `HEARTBEAT` a controller hears about this many numerous roles, and as many others.
 const HEARD_IN_A_HEARTBEAT: usize = 32;
 const MAX_OF_NUMEROUS: Duration = Duration::from_secs(2);

@@ -19,6 +19,7 @@ pub mod growth;
 pub mod guest;
 pub mod import;
 pub mod keeps;
+pub mod leasing;
 pub mod logs;
 pub mod loss;
 mod machine;

@@ -16,7 +16,7 @@ use hence_simnet::{Fate, Host, World};
 use hence_wire::map::{Manifest, Map, Node, Role};
 use hence_wire::message::admin::{Admin, Command, Edit};
 use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
-use hence_wire::message::control::Control;
+use hence_wire::message::control::{Control, Grant};
 use hence_wire::message::invoke::{Bundle, Outcome};
 use hence_wire::{Address, Message, Peer, Settings};
 
@@ -197,7 +197,8 @@ impl Tap {
             (*writes, *bytes) =
                 (*writes + u64::from(begins_a_write), *bytes + hence_wire::codec::size(message) as u64);
         }
-        if let (Message::Control(Control::Grant { cleared, .. }), true) = (message, to.ip() == watched) {
+        if let (Message::Control(Control::Grant(Grant { cleared, .. })), true) = (message, to.ip() == watched)
+        {
             self.cleared.insert(from, *cleared);
         }
     }

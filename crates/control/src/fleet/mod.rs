@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_lattice::Text;
+use hence_wire::cadence::MISSED;
 use hence_wire::guest::is_guest;
 use hence_wire::map::{MachineId, Map, NodeId, Role, Scale};
 use hence_wire::message::admin::ExecutorStatus;
@@ -29,7 +30,7 @@ use ejections::Ejections;
 use plan::{Offer, Plan};
 use scaler::{Calls, Scaler};
 
-use crate::liveness::{Liveness, MISSED, SlowCaches};
+use crate::liveness::{Liveness, SlowCaches};
 use crate::sizing::ServingLoad;
 
 const ROUND: Duration = Duration::from_millis(250);

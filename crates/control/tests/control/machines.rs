@@ -231,7 +231,7 @@ impl Machines {
         let renew =
             Control::Renew(Renewal { holder: 1, council, floor: Time::MAX, map, ..Renewal::default() });
         match self.ask(self.controller(index), renew, 20)? {
-            Message::Control(Control::Grant { term, .. }) => Some(term),
+            Message::Control(Control::Grant(grant)) => Some(grant.term),
             other => panic!("not a grant: {other:?}"),
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use hence_wire::map::Map;
 use hence_wire::message::admin::Edit;
-use hence_wire::message::control::{Control, Renewal};
+use hence_wire::message::control::{Control, Grant, Renewal};
 use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::cluster::{Cluster, deploy, ms};
@@ -19,7 +19,7 @@ struct Unlisted {
 
 impl Machine for Unlisted {
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
-        if let Message::Control(Control::Grant { asked, map_version, .. }) = message {
+        if let Message::Control(Control::Grant(Grant { asked, map_version, .. })) = message {
             let until = self.leases.entry(from).or_default();
             if io.now() < *until || map_version <= self.map.version {
                 *until = asked + self.map.settings.lease;

@@ -6,7 +6,7 @@ use hence_causal::Time;
 use hence_wire::auth::Access;
 use hence_wire::flow::{Overloaded, Resource, Wait};
 use hence_wire::map::{App, AppKey, CodeId, Function, Manifest, Map, Node, Role, Scale};
-use hence_wire::message::control::{Control, Demand, Pulse, Renewal};
+use hence_wire::message::control::{Control, Demand, Grant, Pulse, Renewal};
 use hence_wire::message::floors::{FloorReport, Floors};
 use hence_wire::message::invoke::{
     Answer, Bundle, IdempotencyKey, Invoke, Load, Outcome, Refusal, Request, Roster, Stats,
@@ -151,7 +151,8 @@ impl Machine for Controller {
                 let (term, era) = (self.term, self.map.ballot.era);
                 io.send(
                     from,
-                    Control::Grant {
+                    Control::Grant(Grant {
+                        length: self.map.settings.lease,
                         council,
                         term,
                         map_version,
@@ -160,7 +161,7 @@ impl Machine for Controller {
                         asked,
                         floor,
                         cleared: self.cleared,
-                    }
+                    })
                     .into(),
                 );
             }

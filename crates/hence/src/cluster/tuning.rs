@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use hence_wire::leasing::Leasing;
 use hence_wire::{Routing, Settings};
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +49,29 @@ impl From<RoutingFlag> for Routing {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
+enum LeasingFlag {
+    /// Direct up to 128 gateways, and brokered beyond
+    Auto,
+    /// With every controller. Barriers are quickest, until a gateway dies
+    Direct,
+    /// Through a relay, for half as long
+    Brokered,
+    /// The same, but every barrier waits as if a gateway had died
+    Aged,
+}
+
+impl From<LeasingFlag> for Leasing {
+    fn from(flag: LeasingFlag) -> Leasing {
+        match flag {
+            LeasingFlag::Auto => Leasing::Auto,
+            LeasingFlag::Direct => Leasing::Direct,
+            LeasingFlag::Brokered => Leasing::Brokered,
+            LeasingFlag::Aged => Leasing::Aged,
+        }
+    }
+}
+
 macro_rules! flags {
     ($($flag:ident: $setting:ident in $unit:ident, $least:literal.., $help:literal;)*) => {
         #[derive(Clone, Default, PartialEq, clap::Args, Serialize, Deserialize)]
@@ -61,12 +85,16 @@ macro_rules! flags {
             /// Which executors a gateway uses [default: local]
             #[arg(long, value_enum)]
             routing: Option<RoutingFlag>,
+            /// How gateways renew their leases [default: auto]
+            #[arg(long, value_enum)]
+            leasing: Option<LeasingFlag>,
         }
 
         impl Tuning {
             fn apply(&self, settings: &mut Settings) {
                 $(settings.$setting = self.$flag.map_or(settings.$setting, $unit.0);)*
                 settings.routing = self.routing.map_or(settings.routing, Routing::from);
+                settings.leasing = self.leasing.map_or(settings.leasing, Leasing::from);
             }
 
             /// The flags that would choose these settings.
@@ -75,6 +103,7 @@ macro_rules! flags {
                 vec![
                     $((flag(stringify!($flag)), $unit.1(settings.$setting)),)*
                     (flag("routing"), format!("{:?}", settings.routing).to_lowercase()),
+                    (flag("leasing"), format!("{:?}", settings.leasing).to_lowercase()),
                 ]
             }
         }

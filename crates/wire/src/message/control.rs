@@ -70,22 +70,7 @@ pub enum Control {
     RegistryAnswers,
 
     Renew(Renewal),
-    /// The gateway may use this lease once it has raised its floor to `floor`. No gateway with a
-    /// lease from this controller will start a request below `cleared`.
-    /// It counts only while `council` is that of the gateway's map. It ends a lapse only if that map is
-    /// at `map_version`, the last to change apps or settings (rule 86), and of this `era`.
-    /// Grants make a majority only if they have one `term`, which names the controllers' processes.
-    Grant {
-        council: u64,
-        term: u64,
-        map_version: u64,
-        era: u64,
-        /// It extends a running lease only under this map, or a later one. The controller counts on that.
-        least: Edition,
-        asked: Moment,
-        floor: Time,
-        cleared: Time,
-    },
+    Grant(Grant),
     /// A gateway holds a barrier's answer until this time is cleared, and asks for that to be soon.
     /// This and its answer only hurry what renewals would bring about anyway, so either may be lost.
     AwaitClearing {
@@ -117,6 +102,28 @@ pub struct Renewal {
     pub floor: Time,
     /// It judges calls by this map, or a later one.
     pub map: Edition,
+    /// Present if the holder is a [broker](super::brokerage), whose lease is a shorter one.
+    pub clientele: Option<super::brokerage::Clientele>,
+}
+
+/// A gateway may use this lease once it has raised its floor to `floor`. No gateway with a
+/// lease from this controller will start a request below `cleared`.
+/// It counts only while `council` is that of the gateway's map. It ends a lapse only if that map is
+/// at `map_version`, the last to change apps or settings (rule 86), and of this `era`.
+/// Grants make a majority only if they have one `term`, which names the controllers' processes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Grant {
+    pub council: u64,
+    pub term: u64,
+    pub map_version: u64,
+    pub era: u64,
+    /// It extends a running lease only under this map, or a later one. The controller counts on that.
+    pub least: Edition,
+    pub asked: Moment,
+    /// How long the lease runs from then.
+    pub length: Duration,
+    pub floor: Time,
+    pub cleared: Time,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -14,7 +14,7 @@ use super::wake::ReadSet;
 use crate::Address;
 use crate::auth::{Caller, Environment, SecretsId};
 use crate::flow::{Overloaded, Wait};
-use crate::map::{MachineId, CodeId, Manifest, RetiredMutation};
+use crate::map::{CodeId, MachineId, Manifest, RetiredMutation};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Invoke {

@@ -3,6 +3,7 @@
 pub mod admin;
 pub mod append;
 pub mod archive;
+pub mod brokerage;
 mod changes;
 pub mod control;
 pub mod council;
@@ -65,6 +66,8 @@ conversations! {
     Control(control::Control),
     /// Controller and gateway, or two gateways.
     Floors(floors::Floors),
+    /// Gateway and relay, about leases.
+    Brokerage(brokerage::Brokerage),
     /// Controller and agent.
     Fleet(fleet::Fleet),
     /// An operator and a controller or agent.

@@ -1,0 +1,111 @@
+//! Which broker a gateway asks for its lease: see [`hence_wire::message::brokerage`].
+//!
+//! It keeps to one of three, each in another zone if it can, and turns to the next when its lease stops being renewed. Every broker
+//! that it has lately asked waits for its floor, so it tells them all. Safety rests on nothing here.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hence_wire::leasing::outlasting;
+use hence_wire::map::Map;
+use hence_wire::message::brokerage::{Brokerage, Standing};
+use hence_wire::{Address, Io, Moment, Peer};
+
+const CHOICES: usize = 3;
+/// A broker that has renewed nothing for this many of its periods is left for the next.
+const PATIENCE: u32 = 3;
+/// The next is spoken to this often, so that the way to it is open when it is needed.
+const KEEP_WARM: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Brokers {
+    /// The first is the one that it asks.
+    choices: Vec<Address>,
+    period: Duration,
+    lease: Duration,
+    /// Until when each counts this gateway among its clients.
+    asked: BTreeMap<Address, Moment>,
+    next_ask: Moment,
+    next_warming: Moment,
+    /// When a broker last renewed the lease, or else when it began to ask them.
+    renewed: Option<Moment>,
+    turned: Moment,
+}
+
+impl Brokers {
+    /// `holder` is random, which spreads gateways evenly. One keeps its broker while other relays come and go.
+    pub fn choose(&mut self, map: &Map, own_zone: &str, holder: u64) {
+        (self.period, self.lease) = (map.settings.broker_period(), map.settings.brokered_lease());
+        let draw = |broker: Address| hence_lattice::Place::of(&format!("{holder} {broker}"));
+        let mut ranked = Vec::new();
+        for (zone, mut brokers) in map.brokers() {
+            brokers.sort_by_cached_key(|&broker| draw(broker));
+            ranked
+                .extend((0..CHOICES).zip(brokers).map(|(place, at)| (place, zone != own_zone, draw(at), at)));
+        }
+        ranked.sort_unstable();
+        let choices = Vec::from_iter(ranked.into_iter().take(CHOICES).map(|(.., broker)| broker));
+        if choices.len() != self.choices.len() || choices.iter().any(|it| !self.choices.contains(it)) {
+            self.choices = choices;
+        }
+    }
+
+    pub fn ask_now(&mut self) {
+        self.next_ask = Moment(0);
+    }
+
+    pub fn note_renewal(&mut self, now: Moment) {
+        self.renewed = Some(now);
+    }
+
+    /// Whether they have all failed it for so long that it should ask the controllers itself.
+    pub fn have_failed(&self, now: Moment) -> bool {
+        self.renewed.is_some_and(|renewed| now.since(renewed) > 2 * self.lease)
+    }
+
+    pub fn lost(&mut self, broker: Address, now: Moment) {
+        // If all refuse connections, it must not go round them without a pause.
+        if self.choices.first() == Some(&broker) && now >= self.turned + self.period {
+            self.turn(now);
+        }
+    }
+
+    fn turn(&mut self, now: Moment) {
+        let by = self.choices.len().min(1);
+        self.choices.rotate_left(by);
+        (self.turned, self.next_ask) = (now, now);
+    }
+
+    /// Whether `speak` is due. An answer brings the next request forward, so that it is in time for the broker's next cycle.
+    pub fn due(&self, is_wanted: bool) -> Moment {
+        if is_wanted || !self.asked.is_empty() { self.next_ask } else { Moment::NEVER }
+    }
+
+    /// Tells brokers how it stands, and asks one for a lease if that `is_wanted`.
+    pub fn speak(&mut self, standing: Standing, is_wanted: bool, now: Moment, io: &mut dyn Io) {
+        self.renewed = is_wanted.then(|| self.renewed.unwrap_or(now));
+        if self.renewed.is_some_and(|renewed| now >= renewed.max(self.turned) + PATIENCE * self.period) {
+            self.turn(now);
+        }
+        self.next_ask = now + self.period * 3 / 2;
+        self.asked.retain(|_, until| now < *until);
+        let chosen = self.choices.first().copied().filter(|_| is_wanted);
+        if let Some(broker) = chosen {
+            self.asked.insert(broker, now + outlasting(self.lease) + self.period);
+            io.send(Peer::At(broker), Brokerage::Ask { standing, asked: now }.into());
+        }
+        let standby = self.choices.get(1).filter(|_| is_wanted && now >= self.next_warming);
+        if standby.is_some() {
+            self.next_warming = now + KEEP_WARM;
+        }
+        for &broker in self.asked.keys().chain(standby).filter(|&&broker| Some(broker) != chosen) {
+            io.send(Peer::At(broker), Brokerage::Report(standing).into());
+        }
+    }
+
+    pub fn give_back(&mut self, holder: u64, io: &mut dyn Io) {
+        for broker in std::mem::take(self).asked.into_keys() {
+            io.send(Peer::At(broker), Brokerage::GiveBack { holder }.into());
+        }
+    }
+}

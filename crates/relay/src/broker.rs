@@ -1,0 +1,194 @@
+//! A relay renews the leases of many gateways at once, so that controllers keep nothing for each and hear from none.
+//!
+//! To a controller a broker is one holder, whose floor and map are the lowest of its gateways'. It grants nothing itself. In each
+//! **cycle** it asks every controller, and passes their grants to the gateways that had asked before that.
+//!
+//! The controllers' argument for barriers and revocations needs three things of a holder, and a broker keeps each:
+//!
+//! 1. *Its lease ends before the controller stops waiting for it.* **A grant goes only to gateways whose request had come before the
+//!    broker sent its own** (rule 965). A gateway counts from its request, which is thus earlier than the controller's grant. A slow or
+//!    paused broker only shortens a lease.
+//! 2. *It starts no request below the floor that it has reported.* **A gateway is counted from its request until that lease has run out
+//!    or been given back, and its floor rises only on its own word** (rule 966). One that comes later is sent a floor that is at least
+//!    any that was reported (rule 967).
+//! 3. *It uses no lease under an earlier map than it has reported.* The same holds of maps: a grant that is passed on names the highest
+//!    that was reported as the least under which it counts (rule 967).
+//!
+//! A broker that restarts is a new holder, and the controllers wait for the old one's lease to run out.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use hence_causal::{Time, rules};
+use hence_follow::Uplink;
+use hence_wire::ballot::Edition;
+use hence_wire::cadence::MISSED;
+use hence_wire::leasing::{Leasing, outlasting};
+use hence_wire::map::{Map, Role};
+use hence_wire::message::brokerage::{Brokerage, Clientele, Standing};
+use hence_wire::message::control::{Control, Grant, Renewal};
+use hence_wire::{Address, Io, Moment, Peer};
+
+/// Once most controllers have answered, the rest have this long. Any of them may have cleared more.
+const STRAGGLERS: Duration = Duration::from_millis(5);
+
+/// A gateway that may hold a lease through this broker.
+struct Client {
+    floor: Time,
+    map: Edition,
+    expires: Moment,
+    /// Since when it has been asking with that map, though it needs a later one.
+    behind: Option<Moment>,
+}
+
+/// Each gateway's connection, and when it asked by its own clock.
+type Requests = BTreeMap<u64, (Peer, Moment)>;
+
+struct Cycle {
+    began: Moment,
+    requests: Requests,
+    grants: Vec<(Address, Grant)>,
+    /// When to pass those on.
+    due: Moment,
+}
+
+#[derive(Default)]
+pub struct Broker {
+    /// Its name as a holder, while it has clients.
+    holder: Option<u64>,
+    clients: BTreeMap<u64, Client>,
+    /// Those that have come since the last cycle began.
+    requests: Requests,
+    cycles: VecDeque<Cycle>,
+    next_cycle: Moment,
+    /// The highest that any controller has granted. It never reports a higher one.
+    floor: Time,
+    /// Recent floors, and when the last lease that began with a lower one will have run out.
+    aging: VecDeque<(Moment, Time)>,
+    aged_floor: Time,
+    reported_map: Edition,
+    /// The map that a gateway needs, and for how long one is renewed while that is on its way.
+    required: Edition,
+    grace: Duration,
+    awaited: Time,
+}
+
+impl Broker {
+    pub fn clients(&self) -> usize {
+        self.clients.len()
+    }
+
+    pub fn receive(&mut self, from: Peer, message: Brokerage, map: &Map, now: Moment) {
+        match message {
+            Brokerage::Ask { standing, asked } => {
+                let new = Client { floor: self.floor, map: self.reported_map, expires: now, behind: None };
+                self.clients.entry(standing.holder).or_insert(new);
+                self.hear(standing);
+                let client = self.clients.get_mut(&standing.holder).expect("it has just been added");
+                // One that asks, but never gets the map, must not hold up a revocation for ever.
+                if client.map >= self.required || now <= *client.behind.get_or_insert(now) + self.grace {
+                    let lease = map.settings.brokered_lease();
+                    client.expires = now + if rules::holds(966) { outlasting(lease) } else { lease / 8 };
+                    self.requests.insert(standing.holder, (from, asked));
+                    if let Some(earlier) = self.cycles.front_mut().filter(|_| !rules::holds(965)) {
+                        earlier.requests.insert(standing.holder, (from, asked));
+                    }
+                }
+            }
+            Brokerage::Report(standing) => self.hear(standing),
+            Brokerage::GiveBack { holder } => _ = self.clients.remove(&holder),
+            Brokerage::Grants(_) => {}
+        }
+    }
+
+    fn hear(&mut self, Standing { holder, floor, map, awaited }: Standing) {
+        let Some(client) = self.clients.get_mut(&holder) else { return };
+        client.floor = client.floor.max(floor);
+        if map > client.map {
+            (client.map, client.behind) = (map, None);
+        }
+        self.awaited = self.awaited.max(awaited.unwrap_or_default());
+    }
+
+    /// Takes a controller's answer, of so many `controllers`.
+    pub fn grant(&mut self, from: Address, grant: Grant, controllers: usize, now: Moment) {
+        let Some(cycle) = self.cycles.iter_mut().find(|cycle| cycle.began == grant.asked) else { return };
+        self.floor = self.floor.max(grant.floor);
+        self.required = self.required.max((grant.era, grant.map_version));
+        cycle.grants.push((from, grant));
+        if cycle.grants.len() >= controllers {
+            cycle.due = now;
+        } else if cycle.grants.len() > controllers / 2 {
+            cycle.due = cycle.due.min(now + STRAGGLERS);
+        }
+    }
+
+    /// Returns when it next needs a turn.
+    pub fn poll(&mut self, map: &Map, uplink: &Uplink, io: &mut dyn Io) -> Moment {
+        let now = io.now();
+        while let Some(at) = self.cycles.iter().position(|cycle| now >= cycle.due) {
+            let cycle = self.cycles.remove(at).expect("it has just been found");
+            self.pass_on(cycle, io);
+        }
+        if self.clients.is_empty() && self.holder.is_none() {
+            return Moment::NEVER;
+        }
+        if now >= self.next_cycle {
+            self.next_cycle = now + map.settings.broker_period();
+            self.clients.retain(|_, client| now < client.expires);
+            if self.clients.is_empty() {
+                self.retire(uplink, io);
+            } else {
+                self.begin_cycle(map, uplink, io);
+            }
+        }
+        self.cycles.iter().map(|cycle| cycle.due).fold(self.next_cycle, Moment::min)
+    }
+
+    fn begin_cycle(&mut self, map: &Map, uplink: &Uplink, io: &mut dyn Io) {
+        let (now, lease) = (io.now(), map.settings.brokered_lease());
+        self.grace = MISSED * map.heartbeat(Role::Gateway, uplink.guests().census);
+        self.aging.push_back((now + outlasting(lease), self.floor));
+        while let Some((_, floor)) = self.aging.pop_front_if(|(aged, _)| *aged <= now) {
+            self.aged_floor = floor;
+        }
+        let floor = match map.settings.leasing {
+            Leasing::Aged => self.aged_floor,
+            _ => self.clients.values().map(|it| it.floor).fold(self.floor, Time::min).max(self.aged_floor),
+        };
+        // Newcomers are held to this, and gateways are sent only the maps that are required.
+        let earliest = self.clients.values().map(|it| it.map).fold(self.required, Edition::min);
+        self.reported_map = self.reported_map.max(earliest);
+        let renewal = Renewal {
+            holder: *self.holder.get_or_insert_with(|| io.random()),
+            address: None,
+            council: map.council(),
+            asked: now,
+            floor,
+            map: self.reported_map,
+            clientele: Some(Clientele { gateways: self.clients.len() as u32, awaited: self.awaited }),
+        };
+        uplink.broadcast(Control::Renew(renewal), io);
+        let requests = std::mem::take(&mut self.requests);
+        self.cycles.push_back(Cycle { began: now, requests, grants: Vec::new(), due: now + lease });
+    }
+
+    fn pass_on(&self, Cycle { requests, mut grants, .. }: Cycle, io: &mut dyn Io) {
+        for (_, grant) in grants.iter_mut().filter(|_| rules::holds(967)) {
+            (grant.floor, grant.least) = (self.floor, grant.least.max(self.reported_map));
+            (grant.era, grant.map_version) = (grant.era, grant.map_version).max(self.reported_map);
+        }
+        for (peer, asked) in requests.into_values().filter(|_| !grants.is_empty()) {
+            let grants = grants.iter().map(|&(controller, grant)| (controller, Grant { asked, ..grant }));
+            io.send(peer, Brokerage::Grants(grants.collect()).into());
+        }
+    }
+
+    /// With no client left, it spares barriers the wait for its own lease.
+    fn retire(&mut self, uplink: &Uplink, io: &mut dyn Io) {
+        let Some(holder) = std::mem::take(self).holder else { return };
+        for &controller in uplink.controllers() {
+            io.send(Peer::At(controller), Brokerage::GiveBack { holder }.into());
+        }
+    }
+}
