@@ -58,6 +58,8 @@ pub enum Focus {
     Guards,
     /// Barriers, through so many gateways that they raise their floors in groups.
     Barriers,
+    /// Barriers and revocations, through gateways that renew with relays while machines join and die.
+    Brokers,
     /// The continuous backup, which one seed in four of the first series has too.
     Backups,
     /// A cluster that is destroyed under load, and restored under faults, to another size and perhaps an earlier moment.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use hence_simnet::Random;
 use hence_wire::backup::Target;
 use hence_wire::codec::MAX_FRAME;
+use hence_wire::leasing::Leasing;
 use hence_wire::{Message, Routing, Settings};
 
 use crate::Focus;
@@ -269,6 +270,14 @@ impl Plan {
             self.gateways = 24;
             self.agents_have_gateways = true;
         }
+    }
+
+    /// The same, with leases renewed as in a large fleet.
+    pub fn focus_on_brokers(&mut self, random: &mut Random) {
+        self.focus_on_barriers(random);
+        self.focus = Focus::Brokers;
+        self.separate_relays = random.pick(&[0, 3, 6]);
+        self.settings.leasing = if random.one_in(5) { Leasing::Aged } else { Leasing::Brokered };
     }
 
     /// Brings together what a race in a cache needs, and what separate draws almost never give at once: several

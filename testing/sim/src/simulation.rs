@@ -94,6 +94,7 @@ impl Simulation {
             Focus::Callees => plan.focus_on_callees(&mut random),
             Focus::Guards => plan.focus_on_guards(&mut random),
             Focus::Barriers => plan.focus_on_barriers(&mut random),
+            Focus::Brokers => plan.focus_on_brokers(&mut random),
             Focus::Caches => plan.focus_on_caches(&mut random),
             Focus::Deletions => plan.focus_on_deletions(&mut random),
         }
@@ -126,7 +127,7 @@ impl Simulation {
         let first_images = self.cluster.images();
         self.cluster.install_app(&mut self.random);
         self.await_until(TO_CONVERGE, Self::is_settled)?;
-        if self.plan.focus == Focus::Images {
+        if matches!(self.plan.focus, Focus::Images | Focus::Brokers) {
             self.cluster.add_revocable_keys();
         }
         // Otherwise it is started later, when the ledgers hold receipts already.
@@ -520,6 +521,9 @@ impl Simulation {
             {
                 self.next_inspection = self.now() + INSPECT_CACHES_EVERY;
                 self.cluster.inspect_caches(&self.plan.habits.mix.keys());
+            }
+            if self.plan.focus == Focus::Brokers && self.nemesis.is_some() {
+                self.cluster.inspect_leases();
             }
             self.workload.clocks = self.cluster.clocks;
             let calls = self.workload.act(self.now(), &mut self.cluster.history.borrow_mut());

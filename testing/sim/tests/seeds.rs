@@ -42,6 +42,12 @@ fn so_do_the_first_that_focus_on_barriers_and_they_replay_too() {
 }
 
 #[test]
+fn so_do_the_first_that_focus_on_brokers() {
+    let run = |seed| hence_sim::run_focused(hence_sim::Focus::Brokers, seed, false).unwrap();
+    (0..3).for_each(|seed| assert!(run(seed).answers > 0, "seed {seed}"));
+}
+
+#[test]
 fn so_do_the_first_that_add_ledgers() {
     (0..8).for_each(|seed| _ = hence_sim::run_focused(hence_sim::Focus::Growth, seed, false).unwrap());
 }

@@ -13,6 +13,7 @@ mod guests;
 mod health;
 mod images;
 mod lag;
+mod leases;
 mod maps;
 mod operations;
 mod operator;

@@ -15,6 +15,8 @@ pub struct Operator {
     pub edits: VecDeque<Edit>,
     /// The map that came with the last acknowledgement.
     pub last_result: Option<Arc<Map>>,
+    /// The labels of the keys whose revocation has been acknowledged.
+    pub revoked: Vec<hence_lattice::Text>,
     pub controllers: Vec<Address>,
     /// Numbers the first edit.
     done: u64,
@@ -23,7 +25,7 @@ pub struct Operator {
 
 impl Operator {
     pub fn new(controllers: Vec<Address>) -> Operator {
-        Operator { edits: VecDeque::new(), last_result: None, controllers, done: 0, due: Moment(0) }
+        Operator { edits: VecDeque::new(), last_result: None, revoked: Vec::new(), controllers, done: 0, due: Moment(0) }
     }
 }
 
@@ -54,6 +56,9 @@ impl Machine for Operator {
                 _ => {
                     if let Ok(Reply::Done(map)) = reply {
                         self.last_result = Some(map);
+                        if let Some(Edit::RevokeKey { label, .. }) = self.edits.front() {
+ self.revoked.push(label.clone());
+}
                     }
                     self.edits.pop_front();
                     (self.done, self.due) = (id + 1, io.now());

@@ -1,4 +1,4 @@
-//! Faults among the gateways, which carry each other's floors to the controllers.
+//! Faults among the gateways, which carry each other's floors to the controllers, and among their brokers.
 
 use std::time::Duration;
 
@@ -19,6 +19,23 @@ pub fn kinds(random: &mut Random) -> Vec<(&'static str, Fault)> {
     random.shuffle(&mut kinds);
     kinds.truncate(random.pick(&[1, 2, 5]));
     kinds.push(("replace a serving machine", Nemesis::replace_serving_machine));
+    kinds
+}
+
+pub fn kinds_with_brokers(random: &mut Random) -> Vec<(&'static str, Fault)> {
+    let mut kinds: Vec<(&str, Fault)> = vec![
+        ("cut a gateway from its brokers", Nemesis::cut_from_brokers),
+        ("cut a broker from the controllers", Nemesis::cut_broker),
+        ("slow a broker's links", Nemesis::slow_broker),
+        ("pause a broker or a controller", Nemesis::pause_lender),
+        ("kill a broker", Nemesis::kill_broker),
+        ("cut a gateway from the controllers", Nemesis::cut_gateway),
+        ("kill the controllers", Nemesis::kill_controllers),
+    ];
+    random.shuffle(&mut kinds);
+    kinds.truncate(random.pick(&[1, 2, 4, 7]));
+    kinds.push(("replace a serving machine", Nemesis::replace_serving_machine));
+    kinds.push(("add or revoke a key", Nemesis::edit_keys));
     kinds
 }
 
@@ -47,6 +64,49 @@ impl Nemesis {
         self.undo(cluster, Action::ReplaceByGuest(node))
     }
 
+    /// From some of them, and perhaps from the controllers too.
+    fn cut_from_brokers(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let ([gateway, _], mut others) = (self.split_gateways(cluster), hosts_with(Role::Relay, cluster));
+        others.retain(|_| !self.random.one_in(8));
+        others.extend(hosts_with(Role::Controller, cluster).into_iter().filter(|_| self.random.one_in(2)));
+        self.cut_either_way([gateway, others], cluster)
+    }
+
+    fn cut_broker(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let (broker, mut controllers) = (self.choose(hosts_with(Role::Relay, cluster))?, hosts_with(Role::Controller, cluster));
+        controllers.retain(|_| !self.random.one_in(4));
+        self.cut_either_way([vec![broker], controllers], cluster)
+    }
+
+    fn cut_either_way(&mut self, mut sides: [Vec<Host>; 2], cluster: &mut Cluster) -> Option<()> {
+        self.random.shuffle(&mut sides);
+        cluster.world.cut_one_way(&sides[0], &sides[1]);
+        if self.random.one_in(2) {
+            cluster.world.cut_one_way(&sides[1], &sides[0]);
+        }
+        self.undo(cluster, Action::Heal)
+    }
+
+    /// Its grants come late, and are overtaken by another's.
+    fn slow_broker(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let broker = self.choose(hosts_with(Role::Relay, cluster))?;
+        let others = hosts_with(self.random.pick(&[Role::Gateway, Role::Controller]), cluster);
+        let longest = self.random.pick(&[100, 400, 2000]);
+        self.slow_between(broker, &others, longest, cluster)
+    }
+
+    fn pause_lender(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let role = self.random.pick(&[Role::Relay, Role::Controller]);
+        self.choose(hosts_with(role, cluster)).map(|host| self.freeze(vec![host], cluster))
+    }
+
+    fn kill_broker(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let is_only_a_relay = |&node: &usize| cluster.nodes[node].roles.len() == 1;
+        let node = self.choose(cluster.nodes_with(Role::Relay).into_iter().filter(is_only_a_relay).collect())?;
+        cluster.kill(node);
+        self.undo(cluster, Action::Start(node))
+    }
+
     fn part_gateways(&mut self, cluster: &mut Cluster) -> Option<()> {
         let mut sides = self.split_gateways(cluster);
         self.random.shuffle(&mut sides);
@@ -64,7 +124,12 @@ impl Nemesis {
     /// What they carry is overtaken by grants, and by later rounds.
     fn slow_gateways(&mut self, cluster: &mut Cluster) -> Option<()> {
         let [gateway, others] = self.split_gateways(cluster);
-        let (&one, longest) = (gateway.first()?, Duration::from_millis(self.random.pick(&[100, 2000])));
+        let (&one, longest) = (gateway.first()?, self.random.pick(&[100, 2000]));
+        self.slow_between(one, &others, longest, cluster)
+    }
+
+    fn slow_between(&mut self, one: Host, others: &[Host], millis: u64, cluster: &mut Cluster) -> Option<()> {
+        let longest = Duration::from_millis(millis);
         let links = Vec::from_iter(others.iter().flat_map(|&other| [(one, other), (other, one)]));
         links.iter().for_each(|&(from, to)| cluster.world.set_delay(from, to, Duration::ZERO..longest));
         self.undo(cluster, Action::Hasten(links))

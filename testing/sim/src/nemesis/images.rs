@@ -58,7 +58,7 @@ impl Nemesis {
         Some(if self.random.one_in(4) { Memory::default() } else { snapshot })
     }
 
-    fn edit_keys(&mut self, cluster: &mut Cluster) -> Option<()> {
+    pub(super) fn edit_keys(&mut self, cluster: &mut Cluster) -> Option<()> {
         cluster.is_operator_idle().then(|| cluster.edit_keys())
     }
 

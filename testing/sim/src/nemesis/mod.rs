@@ -156,6 +156,10 @@ impl Nemesis {
             kinds.truncate(random.pick(&[0, 1, 3, 6]));
             kinds.extend(gateways::kinds(&mut random));
         }
+        if plan.focus == Focus::Brokers {
+            kinds.truncate(random.pick(&[0, 1, 3, 6]));
+            kinds.extend(gateways::kinds_with_brokers(&mut random));
+        }
         if plan.focus == Focus::LedgerReads {
             kinds.truncate(random.pick(&[0, 1, 3, 6]));
             kinds.extend([("ledgers' read errors", Nemesis::fail_ledger_reads as Fault); 2]);
@@ -195,7 +199,7 @@ impl Nemesis {
         };
         if matches!(plan.focus, Focus::Caches | Focus::Callees) {
             nemesis.mean_gap /= 5;
-        } else if plan.focus == Focus::Guards {
+        } else if matches!(plan.focus, Focus::Guards | Focus::Brokers) {
             nemesis.mean_gap /= 2;
         }
         nemesis.plan(cluster, nemesis.mean_gap, Action::Strike);
