@@ -11,7 +11,8 @@ use crate::workload::APP;
 impl Cluster {
     /// Panics if a gateway holds a lease with a floor below what any takes to be cleared, or with a key whose revocation is done.
     pub fn inspect_leases(&mut self) {
-        let revoked = self.world.inspect::<Operator>(self.operator).map_or(Vec::new(), |it| it.revoked.clone());
+        let revoked =
+            self.world.inspect::<Operator>(self.operator).map_or(Vec::new(), |it| it.revoked.clone());
         let gateways = addresses(&self.nodes, Role::Gateway);
         let fronts = gateways.iter().filter_map(|&address| self.world.inspect::<Front>(address));
         let cleared = fronts.map(|front| front.gateway.cleared()).max().unwrap_or(Time::ZERO);

@@ -25,7 +25,14 @@ pub struct Operator {
 
 impl Operator {
     pub fn new(controllers: Vec<Address>) -> Operator {
-        Operator { edits: VecDeque::new(), last_result: None, revoked: Vec::new(), controllers, done: 0, due: Moment(0) }
+        Operator {
+            edits: VecDeque::new(),
+            last_result: None,
+            revoked: Vec::new(),
+            controllers,
+            done: 0,
+            due: Moment(0),
+        }
     }
 }
 
@@ -57,8 +64,8 @@ impl Machine for Operator {
                     if let Ok(Reply::Done(map)) = reply {
                         self.last_result = Some(map);
                         if let Some(Edit::RevokeKey { label, .. }) = self.edits.front() {
- self.revoked.push(label.clone());
-}
+                            self.revoked.push(label.clone());
+                        }
                     }
                     self.edits.pop_front();
                     (self.done, self.due) = (id + 1, io.now());

@@ -73,7 +73,8 @@ impl Nemesis {
     }
 
     fn cut_broker(&mut self, cluster: &mut Cluster) -> Option<()> {
-        let (broker, mut controllers) = (self.choose(hosts_with(Role::Relay, cluster))?, hosts_with(Role::Controller, cluster));
+        let (broker, mut controllers) =
+            (self.choose(hosts_with(Role::Relay, cluster))?, hosts_with(Role::Controller, cluster));
         controllers.retain(|_| !self.random.one_in(4));
         self.cut_either_way([vec![broker], controllers], cluster)
     }
@@ -102,7 +103,8 @@ impl Nemesis {
 
     fn kill_broker(&mut self, cluster: &mut Cluster) -> Option<()> {
         let is_only_a_relay = |&node: &usize| cluster.nodes[node].roles.len() == 1;
-        let node = self.choose(cluster.nodes_with(Role::Relay).into_iter().filter(is_only_a_relay).collect())?;
+        let node =
+            self.choose(cluster.nodes_with(Role::Relay).into_iter().filter(is_only_a_relay).collect())?;
         cluster.kill(node);
         self.undo(cluster, Action::Start(node))
     }

@@ -8,6 +8,7 @@
 //! `scripts/scaling` runs any size. `docs/internals/scaling.md` has the results.
 
 mod carriers;
+mod evening;
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -21,7 +22,9 @@ use hence_control::{Agent, AgentConfig, Controller, Launch, Launched, Launcher};
 use hence_follow::Identity;
 use hence_gateway::Gateway;
 use hence_simnet::{Fate, Host, Random, World};
-use hence_wire::map::{AppKey, Map, Node, Role};
+use hence_wire::guest::is_guest;
+use hence_wire::leasing::Leasing;
+use hence_wire::map::{AppKey, Map, Node, NodeId, Role};
 use hence_wire::message::admin::{Admin, Command, Edit};
 use hence_wire::message::control::Control;
 use hence_wire::message::invoke::Bundle;
@@ -85,9 +88,20 @@ struct Setup {
     barriers: usize,
     /// Whether round trips take 2 to 13 ms, and hosts stop their machines for a tenth of the time.
     is_crowded: bool,
+    leasing: Leasing,
+    /// If present, it starts with only so many ledger nodes, stores and relays, and lightly loaded guests join it.
+    guests_of: Option<[usize; 3]>,
 }
 
-const SMALL: Setup = Setup { machines: 60, shards: 0, tick: TICK, barriers: 4, is_crowded: false };
+const SMALL: Setup = Setup {
+    machines: 60,
+    shards: 0,
+    tick: TICK,
+    barriers: 4,
+    is_crowded: false,
+    leasing: Leasing::Auto,
+    guests_of: None,
+};
 /// The longest that a crowded host stops a machine for.
 const MAX_STEAL_MS: u64 = 30;
 
@@ -108,6 +122,7 @@ struct Answers {
     load: usize,
     served: u64,
     failed: u64,
+    lapses: u64,
     timelines: u64,
     timelines_that_waited: u64,
     barrier_waits: Vec<Duration>,
@@ -123,6 +138,10 @@ struct Clients {
     machines: usize,
     random: Random,
     calls: u64,
+    /// Whether a load balancer stands before it, which keeps calls away while it starts or leaves.
+    is_balanced: bool,
+    has_served: bool,
+    lapses: u64,
     next_call: Moment,
     answers: Rc<RefCell<Answers>>,
 }
@@ -185,12 +204,16 @@ impl Machine for Clients {
             let rate = self.mix.iter().map(|&(_, rate)| rate).sum::<usize>() * load.max(TRICKLE) / 100;
             self.next_call =
                 io.now() + self.random.span(&(Duration::ZERO..Duration::from_secs(2) / rate as u32));
-            if load > 0 {
+            let health = self.gateway.health(io.now());
+            self.has_served |= health.is_ok();
+            if load > 0 && (!self.is_balanced || self.has_served && !self.gateway.is_leaving()) {
                 self.call(io);
             }
         }
         let next = self.gateway.poll(io);
         let mut answers = self.answers.borrow_mut();
+        answers.lapses +=
+            self.gateway.lease_lapses() - std::mem::replace(&mut self.lapses, self.gateway.lease_lapses());
         while let Some((id, response)) = self.gateway.next_response() {
             match response {
                 Ok(served) if matches!(served.outcome, hence_wire::message::invoke::Outcome::Returned(_)) => {
@@ -245,6 +268,7 @@ struct Fleet {
     /// Each machine's index in [`TIERS`].
     tiers: Table<IpAddr, usize>,
     orders: mpsc::Receiver<((Host, Regions), Launch)>,
+    order_sender: mpsc::Sender<((Host, Regions), Launch)>,
     executors: usize,
     answers: Rc<RefCell<Answers>>,
 }
@@ -252,7 +276,7 @@ struct Fleet {
 impl Fleet {
     /// A fleet with an executor on each machine that serves.
     fn start(setup: Setup) -> Fleet {
-        let Setup { machines: size, shards, tick, .. } = setup;
+        let Setup { machines: size, shards, tick, leasing, .. } = setup;
         let mut config = hence_simnet::Config { decode: false, ..hence_simnet::Config::default() };
         if setup.is_crowded {
             config.delay = Duration::from_micros(1000)..Duration::from_micros(6500);
@@ -261,6 +285,9 @@ impl Fleet {
         let mut counts = TIERS.map(|tier| (size * tier.percent).div_ceil(300) * 3);
         counts[0] = 5;
         counts[4] = size - counts.iter().sum::<usize>();
+        if let Some([ledgers, stores, relays]) = setup.guests_of {
+            counts = [5, ledgers, stores, relays, 0];
+        }
         let (mut hosts, mut nodes, mut tiers) = (Vec::new(), Vec::new(), Table::default());
         for tier in (0..TIERS.len()).flat_map(|tier| std::iter::repeat_n(tier, counts[tier])) {
             let (name, zone) =
@@ -271,7 +298,7 @@ impl Fleet {
             tiers.insert(host.address(0).ip(), tier);
             hosts.push(host);
         }
-        let settings = Settings { tick, shards, routing: Routing::Local, ..Settings::default() };
+        let settings = Settings { tick, shards, leasing, routing: Routing::Local, ..Settings::default() };
         let map = hence_control::found([7; 32], settings, counts[1], nodes);
         let (sender, orders) = mpsc::channel();
         let registry = hence_registry::Memory::new(map.clone());
@@ -282,72 +309,85 @@ impl Fleet {
             registry,
             tiers,
             orders,
+            order_sender: sender,
             executors: 0,
             answers: Rc::default(),
         };
-        fleet.start_roles(&map, &hosts, &sender);
+        let controllers: Vec<Address> = map.with_role(Role::Controller).map(|(_, at)| at).collect();
+        for (index, ((&node, entry), &host)) in map.nodes.iter().zip(&hosts).enumerate() {
+            fleet.start_node(node, entry, host, &controllers, (index, counts[4]));
+        }
         fleet.install_app(&map, counts[4]);
         fleet
     }
 
-    fn start_roles(&mut self, map: &Map, hosts: &[Host], orders: &mpsc::Sender<((Host, Regions), Launch)>) {
-        let controllers: Vec<Address> = map.with_role(Role::Controller).map(|(_, at)| at).collect();
-        let (world, machines) = (&mut self.world, map.with_role(Role::Gateway).count());
-        for (index, ((&node, entry), &host)) in map.nodes.iter().zip(hosts).enumerate() {
-            let regions = Regions::default();
-            for (role, &at) in &entry.roles {
-                let me = Identity {
-                    node,
-                    tenure: 0,
-                    guest: None,
-                    joins_again: false,
-                    pid: node,
-                    controllers: controllers.clone(),
-                };
-                match role {
-                    Role::Controller => world.start(host, at, Controller::new(me, self.registry.client())),
-                    Role::Ledger => {
-                        let disk = hence_ledger::MemoryDisk::default();
-                        world.start(
-                            host,
-                            at,
-                            hence_ledger::LedgerNode::new(me, disk, Default::default()).told_to_found(true),
-                        );
-                    }
-                    Role::Store => {
-                        world.start(host, at, hence_store::Store::simulated(me, Default::default()))
-                    }
-                    Role::Relay => world.start(host, at, hence_relay::Relay::new(me, node.into())),
-                    Role::Cache => {
-                        world.start(host, at, hence_cache_server::CacheServer::new(me, regions.clone()))
-                    }
-                    Role::Gateway => {
-                        let clients = Clients {
-                            gateway: Gateway::new(me),
-                            mix: [&MIX[..], &[("hide", self.setup.barriers)]].concat(),
-                            barriers: Table::default(),
-                            machine: index % machines,
-                            machines,
-                            random: world.random().fork(),
-                            calls: 0,
-                            next_call: Moment(0),
-                            answers: self.answers.clone(),
-                        };
-                        world.start(host, at, clients);
-                    }
-                    Role::Agent => {
-                        let config = AgentConfig { host: at.ip(), ports: vec![100], cores: 1 };
-                        let starter = Starter {
-                            machine: (host, regions.clone()),
-                            orders: orders.clone(),
-                            events: [].into(),
-                        };
-                        world.start(host, at, Agent::new(me, config, Box::new(starter)));
-                    }
+    /// If it has a gateway, that has the users of the machine with this `index`, among so many `machines`.
+    fn start_node(
+        &mut self,
+        node: NodeId,
+        entry: &Node,
+        host: Host,
+        controllers: &[Address],
+        (index, machines): (usize, usize),
+    ) {
+        let world = &mut self.world;
+        let regions = Regions::default();
+        for (role, &at) in &entry.roles {
+            let me = Identity {
+                node,
+                tenure: 0,
+                guest: is_guest(node).then(|| Arc::new(entry.clone())),
+                joins_again: false,
+                pid: node,
+                controllers: controllers.to_vec(),
+            };
+            match role {
+                Role::Controller => world.start(host, at, Controller::new(me, self.registry.client())),
+                Role::Ledger => {
+                    let disk = hence_ledger::MemoryDisk::default();
+                    world.start(
+                        host,
+                        at,
+                        hence_ledger::LedgerNode::new(me, disk, Default::default()).told_to_found(true),
+                    );
                 }
-                if matches!(role, Role::Relay | Role::Store | Role::Ledger) {
-                    world.set_turn_time(at, Duration::ZERO..TURN);
+                Role::Store => world.start(host, at, hence_store::Store::simulated(me, Default::default())),
+                Role::Relay => world.start(host, at, hence_relay::Relay::new(me, node.into())),
+                Role::Cache => {
+                    world.start(host, at, hence_cache_server::CacheServer::new(me, regions.clone()))
                 }
+                Role::Gateway => {
+                    let clients = Clients {
+                        gateway: Gateway::new(me),
+                        mix: match is_guest(node) {
+                            true => vec![("timeline", 1), ("hide", 1)],
+                            false => [&MIX[..], &[("hide", self.setup.barriers)]].concat(),
+                        },
+                        barriers: Table::default(),
+                        machine: index % machines,
+                        machines,
+                        random: world.random().fork(),
+                        calls: 0,
+                        is_balanced: is_guest(node),
+                        has_served: false,
+                        lapses: 0,
+                        next_call: Moment(0),
+                        answers: self.answers.clone(),
+                    };
+                    world.start(host, at, clients);
+                }
+                Role::Agent => {
+                    let config = AgentConfig { host: at.ip(), ports: vec![100], cores: 1 };
+                    let starter = Starter {
+                        machine: (host, regions.clone()),
+                        orders: self.order_sender.clone(),
+                        events: [].into(),
+                    };
+                    world.start(host, at, Agent::new(me, config, Box::new(starter)));
+                }
+            }
+            if matches!(role, Role::Relay | Role::Store | Role::Ledger) {
+                world.set_turn_time(at, Duration::ZERO..TURN);
             }
         }
     }
@@ -361,7 +401,7 @@ impl Fleet {
             hash: *blake3::hash(BEARER.as_bytes()).as_bytes(),
             made: hence_simnet::GENESIS,
         };
-        let count = Some(executors as u32);
+        let count = Some(executors as u32).filter(|_| self.setup.guests_of.is_none());
         let operator = self.world.add_probe("operator");
         let (_, controller) = map.with_role(Role::Controller).next().expect("there are controllers");
         self.run_until("its ledgers and ranges", |fleet| {
@@ -623,6 +663,7 @@ fn a_fleet_of_any_size_keeps_to_its_budgets() {
         tick: number("TICK_MS").map_or(TICK, |millis| Duration::from_millis(millis as u64)),
         barriers: number("BARRIERS").unwrap_or(SMALL.barriers),
         is_crowded: number("CROWDED") == Some(1),
+        ..SMALL
     });
 }
 

@@ -1,0 +1,244 @@
+//! A fleet of guests that grows tenfold, loses machines, has its controllers stall, and shrinks, all under barriers.
+//!
+//! The load is light, as this measures what membership costs. `scripts/evening` runs any size.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use hence_simnet::{Envelope, Fate, Host};
+use hence_wire::guest::guest_id;
+use hence_wire::leasing::Leasing;
+use hence_wire::map::{Node, Role};
+use hence_wire::{Address, Message, Table, TableSet};
+
+use super::{Answers, Clients, Fleet, SMALL, Setup, TIERS, with_stack};
+
+/// 2,700 in a minute.
+const BETWEEN_JOINS: Duration = Duration::from_millis(22);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Stands for SIGTERM, and for the process's exit.
+#[derive(Clone, Default)]
+pub struct Signal(Arc<[AtomicBool; 2]>);
+
+impl hence_gateway::Exit for Signal {
+    fn notice(&self) -> Option<Duration> {
+        self.0[0].load(Relaxed).then_some(SECOND / 2)
+    }
+
+    fn has_left(&self) {
+        self.0[1].store(true, Relaxed);
+    }
+}
+
+struct Guest {
+    host: Host,
+    gateway: Address,
+    signal: Signal,
+}
+
+/// What was measured in one part of the evening.
+#[derive(Debug)]
+struct Part {
+    barriers_median: Duration,
+    barriers_p99: Duration,
+    lapses: u64,
+    failed: u64,
+    /// The busiest controller's in a second, in and out.
+    controller_packets: u64,
+    /// The most machines that one gateway exchanged any message with.
+    gateway_peers: usize,
+}
+
+#[derive(Default)]
+struct Heard {
+    packets: Table<Address, u64>,
+    about_leases: u64,
+    peers: Table<Address, TableSet<Address>>,
+}
+
+struct Evening {
+    fleet: Fleet,
+    serving: Vec<Guest>,
+    leaving: Vec<Guest>,
+    controllers: Vec<Address>,
+}
+
+impl Evening {
+    fn join(&mut self) {
+        let number = self.fleet.hosts.len();
+        let (name, zone) = (format!("guest{number}"), format!("zone{}", number % 3));
+        let host = self.fleet.world.add_host(&name);
+        self.fleet.hosts.push((host, Duration::ZERO));
+        let roles = TIERS[4].roles.iter().map(|&role| (role, host.address(1 + role as u16))).collect();
+        let node = Node { name, zone, roles, ..Node::default() };
+        let (id, gateway, signal) =
+            (guest_id(self.fleet.world.random().bits()), node.roles[&Role::Gateway], Signal::default());
+        self.fleet.start_node(id, &node, host, &self.controllers, (number, number));
+        self.fleet.world.drive(gateway, |clients: &mut Clients, _| clients.gateway.leave_by(signal.clone()));
+        self.serving.push(Guest { host, gateway, signal });
+    }
+
+    fn pick(&mut self) -> Guest {
+        let index = self.fleet.world.random().below(self.serving.len());
+        self.serving.swap_remove(index)
+    }
+
+    fn run_for(&mut self, span: Duration) {
+        self.fleet.run_for(span);
+        for gone in self.leaving.extract_if(.., |guest| guest.signal.0[1].load(Relaxed)) {
+            self.fleet.world.cut_power(gone.host);
+        }
+    }
+
+    fn wait_until_all_serve(&mut self) {
+        let is_ready =
+            |clients: &mut Clients, io: &mut dyn hence_wire::Io| clients.gateway.readiness(io.now()).is_ok();
+        self.fleet.run_until("its leases", |fleet| {
+            self.serving.iter().all(|guest| fleet.world.drive(guest.gateway, is_ready) == Some(true))
+        });
+    }
+
+    /// Stops so many controllers for so long, three times.
+    fn stall(&mut self, controllers: usize, span: Duration) {
+        let hosts =
+            Vec::from_iter(self.controllers[..controllers].iter().map(|&at| self.fleet.world.host_of(at)));
+        for _ in 0..3 {
+            hosts.iter().for_each(|&host| self.fleet.world.pause(host));
+            self.run_for(span);
+            hosts.iter().for_each(|&host| self.fleet.world.resume(host));
+            self.run_for(SECOND);
+        }
+    }
+
+    /// Runs one part, and prints what it measured.
+    fn measure(&mut self, name: &str, part: impl FnOnce(&mut Evening)) -> Part {
+        let (heard, controllers, mut last) =
+            (Rc::<RefCell<Heard>>::default(), self.controllers.clone(), None);
+        let counts = heard.clone();
+        self.fleet.world.set_filter(move |Envelope { from, to, message }| {
+            if last.replace((from, to)) != Some((from, to)) && from.ip() != to.ip() {
+                let mut counts = counts.borrow_mut();
+                let is_of_a_lease = matches!(message, Message::Floors(_) | Message::Brokerage(_));
+                counts.about_leases += u64::from(is_of_a_lease);
+                for (here, there) in [(from, to), (to, from)] {
+                    if controllers.contains(&here) {
+                        *counts.packets.entry(here).or_default() += 1;
+                    } else if here.port() == 1 + Role::Gateway as u16 {
+                        counts.peers.entry(here).or_default().insert(there);
+                    }
+                }
+            }
+            Fate::Deliver
+        });
+        self.fleet.answers.replace(Answers { load: 100, ..Answers::default() });
+        let began = self.fleet.world.now();
+        part(self);
+        let (seconds, heard) = ((self.fleet.world.now() - began).as_secs_f64(), heard.take());
+        let Answers { mut barrier_waits, failed, lapses, .. } =
+            self.fleet.answers.replace(Answers::default());
+        barrier_waits.sort_unstable();
+        let [barriers_median, barriers_p99] =
+            [50, 99].map(|percent| barrier_waits[barrier_waits.len() * percent / 100]);
+        let part = Part {
+            barriers_median,
+            barriers_p99,
+            lapses,
+            failed,
+            controller_packets: (heard.packets.into_values().max().unwrap_or(0) as f64 / seconds) as u64,
+            gateway_peers: heard.peers.values().map(TableSet::len).max().unwrap_or(0),
+        };
+        let (machines, each) =
+            (self.serving.len(), heard.about_leases as f64 / seconds / self.serving.len() as f64);
+        println!(
+            "{name}, {seconds:.1} s, to {machines} machines, {each:.0} packets a second each for barriers: {part:.0?}"
+        );
+        part
+    }
+}
+
+/// `storage` has the numbers of ledger nodes, stores and relays.
+fn pass_an_evening(peak: usize, storage: [usize; 3], leasing: Leasing) {
+    let (few, shards) = ((peak / 10).max(3), 3);
+    let fleet = Fleet::start(Setup {
+        guests_of: Some(storage),
+        leasing,
+        shards,
+        tick: Duration::from_millis(20),
+        ..SMALL
+    });
+    let controllers = fleet.registry.map().with_role(Role::Controller).map(|(_, at)| at).collect();
+    let mut evening = Evening { fleet, serving: Vec::new(), leaving: Vec::new(), controllers };
+    (0..few).for_each(|_| evening.join());
+    evening.wait_until_all_serve();
+    evening.fleet.answers.borrow_mut().load = 100;
+    evening.run_for(6 * SECOND);
+
+    let rest = |evening: &mut Evening| evening.run_for(4 * SECOND);
+    let before = evening.measure("At rest", rest);
+    let growth = evening.measure("Growing", |evening| {
+        for _ in few..peak {
+            evening.join();
+            evening.run_for(BETWEEN_JOINS);
+        }
+        evening.wait_until_all_serve();
+        evening.run_for(SECOND);
+    });
+    let full = evening.measure("At rest", rest);
+    let deaths = evening.measure("A machine dies every 2 s", |evening| {
+        for _ in 0..5 {
+            let host = evening.pick().host;
+            evening.fleet.world.cut_power(host);
+            evening.join();
+            evening.run_for(2 * SECOND);
+        }
+    });
+    let one_stalls = evening.measure("A controller stalls for 1 s", |evening| evening.stall(1, SECOND));
+    let most_stall = evening.measure("Most stall for 250 ms", |evening| evening.stall(3, SECOND / 4));
+    let long_stall = evening.measure("Most stall for 500 ms", |evening| evening.stall(3, SECOND / 2));
+    let shrink = evening.measure("Shrinking", |evening| {
+        for _ in few..peak {
+            let guest = evening.pick();
+            guest.signal.0[0].store(true, Relaxed);
+            evening.leaving.push(guest);
+            evening.run_for(BETWEEN_JOINS);
+        }
+        (0..20).for_each(|_| evening.run_for(SECOND / 10));
+    });
+    evening.fleet.answers.borrow_mut().load = 100;
+    evening.run_for(8 * SECOND);
+    let after = evening.measure("At rest", rest);
+
+    assert_eq!(long_stall.failed, 0, "calls wait out a short lapse");
+    for part in [&before, &growth, &full, &deaths, &one_stalls, &most_stall, &shrink, &after] {
+        assert_eq!((part.lapses, part.failed), (0, 0), "{part:?}");
+        assert!(part.controller_packets <= TIERS[0].budget.packets, "{part:?}");
+    }
+    assert!(
+        full.barriers_p99 <= Duration::from_millis(500) && deaths.barriers_p99 <= Duration::from_millis(750)
+    );
+    assert!(shrink.barriers_median <= full.barriers_median.mul_f32(1.1), "departures slow barriers");
+    assert!(
+        after.controller_packets <= before.controller_packets * 11 / 10,
+        "those who have gone still cost"
+    );
+    assert!(full.gateway_peers <= 50, "a gateway has too many connections");
+}
+
+#[test]
+fn a_fleet_grows_loses_machines_and_shrinks_with_no_lapse_and_no_long_barrier() {
+    with_stack(|| pass_an_evening(40, [3, 3, 3], Leasing::Brokered));
+}
+
+#[test]
+#[ignore = "takes minutes; scripts/evening runs it"]
+fn an_evening_of_any_size() {
+    let setting = |name| std::env::var(name).ok();
+    let peak = setting("MACHINES").map_or(300, |text| text.parse().expect("a number"));
+    let leasing =
+        setting("LEASING").map_or(Leasing::Auto, |it| serde_json::from_value(it.into()).expect("a way"));
+    with_stack(move || pass_an_evening(peak, [12, 12, 36], leasing));
+}
