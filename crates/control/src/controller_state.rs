@@ -424,12 +424,18 @@ impl ControllerState {
         Some(draft)
     }
 
-    /// The map without the serving nodes that an earlier release listed, and whose names or addresses guests now have.
-    pub fn unlist_superseded(&self, now: Moment) -> Option<Map> {
-        let is_superseded = |node: &Node| node.only_serves() && self.liveness.guests.supersede(node);
-        (self.placement_due && self.leads(now) && self.map.nodes.values().any(is_superseded)).then(|| {
+    /// The map without the serving nodes whose names or addresses guests now have. If the cluster `serves_by_guests`, those
+    /// that have not come back since a restart go too, as they can come back only as guests.
+    pub fn unlist_serving_nodes(&self, serves_by_guests: bool, now: Moment) -> Option<Map> {
+        let has_gone = |id: &NodeId, node: &Node| {
+            node.only_serves()
+                && (self.liveness.guests.supersede(node)
+                    || serves_by_guests && self.liveness.has_never_heard(*id, node, now))
+        };
+        let is_due = self.placement_due && self.leads(now);
+        (is_due && self.map.nodes.iter().any(|(id, node)| has_gone(id, node))).then(|| {
             let mut draft = Map::clone(&self.map);
-            draft.nodes.retain(|_, node| !is_superseded(node));
+            draft.nodes.retain(|id, node| !has_gone(id, node));
             draft
         })
     }

@@ -1,5 +1,6 @@
 //! Who is up, from heartbeats. All of it is hints: no answer's correctness rests on it.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ use crate::placement::{StoreReport, Stores};
 
 /// The machines that a new controller has not heard by then have no vote on the date until it does: they may be switched off.
 const WAIT_FOR_CLOCKS: Duration = Duration::from_secs(8);
+/// A serving node that the map lists is taken to have gone if it has not been heard in this long.
+const WAIT_FOR_LISTED: Duration = Duration::from_secs(10);
 
 /// One role of one node, as last heard from.
 pub struct NodeRole {
@@ -47,6 +50,8 @@ pub struct Liveness {
     listening_since: Moment,
     pub guests: Guests,
     periods: Periods,
+    /// The gateway that an edit last waited for.
+    laggard: Cell<NodeId>,
     /// Since when each of these nodes' agents has been heard without its cache server.
     cacheless: BTreeMap<NodeId, Moment>,
 }
@@ -79,6 +84,7 @@ impl Liveness {
             listening_since: now,
             guests: Guests::default(),
             periods: Periods::of(map, Census::default()),
+            laggard: Cell::default(),
             cacheless: BTreeMap::new(),
         }
     }
@@ -245,17 +251,28 @@ impl Liveness {
         self.node_roles.get(&(role, node)).map_or(0, |node_role| node_role.heartbeat.map_version)
     }
 
-    /// Whether this version, and no other map's, has reached every gateway that is up.
+    /// Whether this version, and no other map's, has reached every gateway that is up. A waiting edit asks in every turn, so the
+    /// search goes on from the gateway at which the last one stopped.
     pub fn gateways_have(&self, map: &Map, version: u64, now: Moment) -> bool {
-        self.gateways_without(map, version, now).all(|node| !self.is_up(node, Role::Gateway, now))
+        let (first, last) = ((Role::Gateway, 0), (Role::Gateway, NodeId::MAX));
+        let start = (Role::Gateway, self.laggard.get());
+        let heard = self.node_roles.range(start..=last).chain(self.node_roles.range(first..start));
+        let behind = heard.filter(|(_, it)| it.heartbeat.map_version < version).map(|(&(_, node), _)| node);
+        let mut behind = behind.chain(self.listed_gateways_without(map, version));
+        let laggard = behind.find(|&node| self.is_up(node, Role::Gateway, now));
+        laggard.inspect(|&node| self.laggard.set(node)).is_none()
     }
 
-    /// The gateways that this version is not known to have reached, up or down.
-    pub fn gateways_without(&self, map: &Map, version: u64, now: Moment) -> impl Iterator<Item = NodeId> {
-        let has = move |it: &NodeRole| it.heartbeat.map_version >= version;
-        let heard = self.present(Role::Gateway, now).map(|it| it.heartbeat.node);
-        let gateways = map.with_role(Role::Gateway).map(|(node, _)| node).chain(heard);
-        gateways.filter(move |&node| !self.node_roles.get(&(Role::Gateway, node)).is_some_and(has))
+    /// The map's gateways that this version is not known to have reached, up or down.
+    pub fn listed_gateways_without(&self, map: &Map, version: u64) -> impl Iterator<Item = NodeId> {
+        let listed = map.with_role(Role::Gateway).map(|(node, _)| node);
+        listed.filter(move |&node| self.map_version(node, Role::Gateway) < version)
+    }
+
+    /// Whether it has listened for a good while, and heard nothing from this node.
+    pub fn has_never_heard(&self, id: NodeId, node: &Node, now: Moment) -> bool {
+        now.since(self.listening_since) > WAIT_FOR_LISTED
+            && node.roles.keys().all(|&role| !self.node_roles.contains_key(&(role, id)))
     }
 
     /// Whether this version has reached every ledger node that is up, and the leader of every ledger that has

@@ -49,10 +49,16 @@ impl History {
     }
 
     /// Only once every gateway has the latest start or has lost its lease. Before that, a sound token could pass the noted end.
-    pub fn may_note_ends(&self, map: &Map, liveness: &Liveness, leases: &Leases, now: Moment) -> bool {
+    pub fn may_note_ends(
+        &self,
+        map: &Map,
+        liveness: &Liveness,
+        leases: &Leases,
+        lists_all_gateways: bool,
+        now: Moment,
+    ) -> bool {
         leases.have_run_out(Some(self.since), now)
-            || (!liveness.expects_guests(map)
-                && liveness.gateways_without(map, self.version, now).next().is_none())
+            || (lists_all_gateways && liveness.listed_gateways_without(map, self.version).next().is_none())
     }
 
     pub fn hear_witness(&mut self, node: NodeId, now: Moment) {

@@ -21,7 +21,7 @@ fn controllers(cluster: &Cluster) -> Vec<SocketAddr> {
     addresses
 }
 
-fn tls_of(cluster: &Cluster) -> hence_net::Tls {
+pub fn tls_of(cluster: &Cluster) -> hence_net::Tls {
     let read = |name| std::fs::read_to_string(cluster.dir().join("credentials").join(name)).unwrap();
     let [authority, certificate, key] = ["authority.pem", "member.pem", "member.key"].map(read);
     hence_net::Tls::new(&hence_net::tls::Credentials { authority, certificate, key }).unwrap()
