@@ -527,12 +527,15 @@ impl ControllerState {
         }
     }
 
-    pub fn status(&self, now: Moment) -> Status {
+    pub fn status(&self, lists_guests: bool, now: Moment) -> Status {
+        let guests = &self.liveness.guests;
+        let map = if lists_guests { Arc::new(self.map.with_guests(guests.iter())) } else { self.map.clone() };
         Status {
             date: self.timekeeper.date(now),
-            map: Arc::new(self.map.with_guests(self.liveness.guests.iter())),
-            roles: self.liveness.status(&self.map, now),
-            executors: self.fleet.executors(now),
+            roles: self.liveness.status(&map, now),
+            map,
+            executors: self.fleet.executors(lists_guests, now),
+            guests_roles: guests.census().roles,
             backup: Box::new(self.backups.status(&self.map)),
             frontier: self.leases.frontier(),
             frontier_age: now.since(self.advanced),

@@ -344,7 +344,7 @@ impl Liveness {
     }
 
     pub fn status(&self, map: &Map, now: Moment) -> Vec<RoleStatus> {
-        let roles = self.nodes(map).flat_map(|(id, node)| node.roles.keys().map(move |&role| (id, role)));
+        let roles = map.nodes.iter().flat_map(|(&id, node)| node.roles.keys().map(move |&role| (id, role)));
         let status = |(node, role)| {
             let last = self.node_roles.get(&(role, node)).map(|node_role| &node_role.heartbeat);
             RoleStatus {

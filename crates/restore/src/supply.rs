@@ -133,7 +133,7 @@ impl Supply {
             self.asked += 1;
             let controllers = Vec::from_iter(self.map.with_role(Role::Controller));
             let (_, controller) = controllers[self.asked % controllers.len()];
-            io.send(Peer::At(controller), Admin::Ask { id: 0, command: Box::new(Command::Status) }.into());
+            io.send(Peer::At(controller), Admin::Ask { id: 0, command: Box::new(Command::Glance) }.into());
         }
         let mut next = self.donor.poll(&self.map, io)?.min(self.next_ask);
         for sender in self.senders.iter_mut().filter(|_| self.unfinished.is_empty()) {

@@ -72,11 +72,6 @@ impl Map {
         map
     }
 
-    pub fn without_guests(mut self) -> Map {
-        self.nodes.retain(|&id, _| !is_guest(id));
-        self
-    }
-
     /// What a node of this name needs in order to join as a guest: the cluster's secret, its controllers, its ledgers, and any namesake.
     pub fn outline(&self, name: &str) -> Map {
         let is_needed = |node: &Node| node.name == name || node.roles.contains_key(&Role::Controller);

@@ -403,6 +403,7 @@ impl Simulation {
             map: map.clone(),
             roles: Vec::new(),
             executors: Vec::new(),
+            guests_roles: 0,
             backup: Default::default(),
             frontier,
             frontier_age: Duration::ZERO,

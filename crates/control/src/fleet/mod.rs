@@ -271,9 +271,10 @@ impl Fleet {
         self.apps.values().filter_map(|app| app.roster.as_ref())
     }
 
-    pub fn executors(&self, now: Moment) -> Vec<ExecutorStatus> {
+    pub fn executors(&self, of_guests: bool, now: Moment) -> Vec<ExecutorStatus> {
         let mut executors = Vec::new();
-        for (&agent, Agent { roll, .. }) in self.agents.iter().filter(|(_, agent)| now < agent.gone_at) {
+        for (agent, Agent { roll, .. }) in self.present(now).filter(|&(node, _)| of_guests || !is_guest(node))
+        {
             for (app, berths) in &roll.apps {
                 executors.extend(berths.iter().map(|&berth| ExecutorStatus {
                     app: app.clone(),

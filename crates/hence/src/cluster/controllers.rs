@@ -27,9 +27,17 @@ impl Cluster {
     pub fn status(&self) -> Result<Status> {
         let began = Instant::now();
         loop {
-            let (_, status) = self.reach()?.swap_remove(0);
-            if !status.is_provisional || began.elapsed() > WAIT_FOR_ROLES {
-                return Ok(status);
+            let (mut client, glance) = self.reach()?.swap_remove(0);
+            let is_late = began.elapsed() > WAIT_FOR_ROLES;
+            if !glance.is_provisional || is_late {
+                if glance.guests_roles == 0 {
+                    return Ok(glance);
+                }
+                // Only one is asked, so that most go on granting leases meanwhile.
+                match ask(&mut client, Command::Status, STATUS_TIMEOUT) {
+                    Ok(Reply::Status(status)) => return Ok(status),
+                    _ => ensure!(!is_late, "a controller has stopped answering; try again"),
+                }
             }
             std::thread::sleep(SECOND_OPINIONS);
         }
@@ -40,20 +48,20 @@ impl Cluster {
         for (mut client, _) in self.ask_all(&self.controllers(), AT_ONCE).unwrap_or_default() {
             client.send(hence_wire::message::archive::Archive::Hurry);
             // The answer shows that the hint has arrived.
-            _ = ask(&mut client, Command::Status, AT_ONCE);
+            _ = ask(&mut client, Command::Glance, AT_ONCE);
         }
     }
 
     /// The newest map that a controller has.
     pub fn controllers_map(&self) -> Result<Map> {
-        Ok(Arc::unwrap_or_clone(self.reach()?.swap_remove(0).1.map).without_guests())
+        Ok(Arc::unwrap_or_clone(self.reach()?.swap_remove(0).1.map))
     }
 
     /// The same, of those that answer at once. Controllers that are starting hold their ports, and say nothing.
     pub fn running_controllers_map(&self) -> Result<Map> {
         let maps = self.ask_all(&self.controllers(), AT_ONCE)?.into_iter().map(|(_, status)| status.map);
         let newest = maps.filter(|map| self.recognize(map).is_ok()).max_by_key(|map| map.rank());
-        newest.map(|map| Arc::unwrap_or_clone(map).without_guests()).context("no controller answers")
+        newest.map(Arc::unwrap_or_clone).context("no controller answers")
     }
 
     /// The map's [outline](Map::outline), from any one controller. The registry is read only if none of those known answers.
@@ -125,7 +133,8 @@ impl Cluster {
             answered = self.ask_all(&map.as_ref().map(controllers_in).unwrap_or_default(), STATUS_TIMEOUT)?;
         }
         // One that was cut off a moment ago may have the map already, and still think most nodes down.
-        let heard = |status: &Status| status.roles.iter().filter(|role| role.up).count();
+        let heard =
+            |status: &Status| status.roles.iter().filter(|role| role.up).count() + status.guests_roles;
         answered.sort_by_cached_key(|(_, status)| {
             std::cmp::Reverse((status.map.rank(), !status.is_provisional, heard(status)))
         });
@@ -145,7 +154,7 @@ impl Cluster {
         let refusal = Arc::new(OnceLock::new());
         for &controller in controllers {
             let (sender, refusal, mut client) = (sender.clone(), refusal.clone(), self.connect(controller)?);
-            std::thread::spawn(move || match ask(&mut client, Command::Status, timeout) {
+            std::thread::spawn(move || match ask(&mut client, Command::Glance, timeout) {
                 Ok(Reply::Status(status)) => _ = sender.send((client, status)),
                 Err(error)
                     if let Some(BadGreeting::OtherBuild(_)) =

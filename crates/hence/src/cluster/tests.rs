@@ -47,6 +47,7 @@ pub fn status_with_store(is_damaged: bool, missing: &[Span], rereads: u64) -> St
         Report { missing: Some(lacking), detail: Detail::Store(vec![copy]), ..Report::default() };
     Status {
         date: Some(Time(1)),
+        guests_roles: 0,
         map: map.into(),
         roles: roles.into(),
         executors: Vec::new(),

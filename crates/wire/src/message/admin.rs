@@ -29,6 +29,8 @@ pub enum Command {
         accept: Option<Time>,
     },
     Status,
+    /// The same, but it only counts the guests. A fleet's whole status keeps a controller from its leases for a good while.
+    Glance,
     /// A cheap question for a command that follows the map. It is answered with `Reply::Map`.
     Map {
         newer_than: u64,
@@ -268,6 +270,8 @@ pub struct Status {
     /// Every role of every node in the map.
     pub roles: Vec<RoleStatus>,
     pub executors: Vec<ExecutorStatus>,
+    /// How many roles of guests the controller knows, whether or not it lists them.
+    pub guests_roles: usize,
     pub backup: Box<crate::backup::BackupStatus>,
     pub frontier: Time,
     /// How long the frontier has stood still.
