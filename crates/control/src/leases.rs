@@ -14,7 +14,7 @@
 //! renewal, which nobody carries, makes a holder or extends a lease.
 //!
 //! In a large fleet the holders are **brokers**: relays that each renew for many gateways, and answer for their floors and maps.
-//! Their leases are half as long, so a barrier waits half as long for a gateway that has died.
+//! Their leases are shorter, so a barrier waits less for a gateway that has died.
 //!
 //! A gateway that leaves **gives its lease back**: it ends the lease for good, and only then says so. Nothing waits for it after that.
 //!

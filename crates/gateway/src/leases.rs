@@ -73,6 +73,7 @@ pub struct Leases {
     brokers: Brokers,
     /// How often a lease has ended before the next came.
     pub lapses: u64,
+    was_held: bool,
     council: u64,
     map_version: u64,
     era: u64,
@@ -174,10 +175,8 @@ impl Leases {
             granted.since = granted.since.max(start);
         }
         granted.cleared = granted.cleared.max(cleared);
-        let until = self.by_majority(from, |granted| granted.until);
-        let has_lapsed = self.until != End::default() && now >= self.until.moment;
-        self.lapses += u64::from(has_lapsed && now < until.moment && wall < until.wall);
-        self.until = self.until.max(until);
+        self.report_change(now);
+        self.until = self.until.max(self.by_majority(from, |granted| granted.until));
         self.since = self.since.max(self.by_majority(from, |granted| granted.since));
         self.cleared = self.cleared.max(self.by_majority(from, |granted| granted.cleared));
         self.heed_wall_clock(now, wall);
@@ -273,6 +272,7 @@ impl Leases {
             return Moment::NEVER;
         }
         let (now, first) = (io.now(), awaited.clone().min());
+        self.report_change(now);
         self.last_awaited = awaited.max();
         let has_brokers = uplink.has_brokers() && !self.is_given_back;
         if now >= self.brokers.due(has_brokers) {
@@ -294,6 +294,20 @@ impl Leases {
             self.next_renewal = self.renew(holder, uplink, io);
         }
         self.next_renewal.min(next)
+    }
+
+    fn report_change(&mut self, now: Moment) {
+        let is_held = now < self.until.moment;
+        match (std::mem::replace(&mut self.was_held, is_held), is_held) {
+            (false, true) => tracing::info!("it holds a lease"),
+            (true, false) if !self.is_given_back => {
+                self.lapses += 1;
+                tracing::warn!(
+                    "its lease has lapsed, so it starts no call until most controllers renew that"
+                );
+            }
+            _ => {}
+        }
     }
 
     /// Notes what both clocks show as it asks for a lease.

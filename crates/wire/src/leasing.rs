@@ -22,7 +22,7 @@ pub enum Leasing {
     Auto,
     /// With every controller. Barriers are hurried by rounds.
     Direct,
-    /// Through a relay, for half as long. Each renewal carries the gateway's floor.
+    /// Through a relay, for just under half as long. Each renewal carries the gateway's floor.
     Brokered,
     // Off by default. Barriers then take the same time whether or not machines die, but that is the time which
     // `Brokered` takes only after a death. Turn it on to test clients against that. See journal/brokered-leases.md.
@@ -33,12 +33,12 @@ pub enum Leasing {
 impl Settings {
     /// The length of a lease that comes through a broker. A barrier waits a quarter longer for a gateway that has died.
     pub fn brokered_lease(&self) -> Duration {
-        self.lease / 2
+        self.lease * 9 / 20
     }
 
     /// The time between a broker's renewals.
     pub fn broker_period(&self) -> Duration {
-        self.brokered_lease() / 10
+        self.lease / 20
     }
 }
 

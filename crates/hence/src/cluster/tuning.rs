@@ -55,7 +55,7 @@ enum LeasingFlag {
     Auto,
     /// With every controller. Barriers are quickest, until a gateway dies
     Direct,
-    /// Through a relay, for half as long
+    /// Through a relay, for just under half as long
     Brokered,
     /// The same, but every barrier waits as if a gateway had died
     Aged,

@@ -1,6 +1,6 @@
 //! A fleet of guests that grows tenfold, loses machines, has its controllers stall, and shrinks, all under barriers.
 //!
-//! The load is light, as this measures what membership costs. `scripts/evening` runs any size.
+//! The load is light, as this measures what membership costs. `scripts/simulate-evening` runs any size.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -14,7 +14,7 @@ use hence_wire::leasing::Leasing;
 use hence_wire::map::{Node, Role};
 use hence_wire::{Address, Message, Table, TableSet};
 
-use super::{Answers, Clients, Fleet, SMALL, Setup, TIERS, with_stack};
+use super::{Answers, Clients, Fleet, SMALL, Setup, TIERS, Timed, with_stack};
 
 /// 2,700 in a minute.
 const BETWEEN_JOINS: Duration = Duration::from_millis(22);
@@ -114,6 +114,13 @@ impl Evening {
         }
     }
 
+    /// The real time that the busiest controller has worked for since this was last asked, and the longest step of any.
+    fn controllers_work(&mut self) -> (Duration, Duration) {
+        let take = |timed: &mut Timed, _: &mut dyn hence_wire::Io| timed.take();
+        let all = self.controllers.iter().filter_map(|&at| self.fleet.world.drive(at, take));
+        all.fold(Default::default(), |most: (Duration, Duration), it| (most.0.max(it.0), most.1.max(it.1)))
+    }
+
     /// Runs one part, and prints what it measured.
     fn measure(&mut self, name: &str, part: impl FnOnce(&mut Evening)) -> Part {
         let (heard, controllers, mut last) =
@@ -135,11 +142,12 @@ impl Evening {
             Fate::Deliver
         });
         self.fleet.answers.replace(Answers { load: 100, ..Answers::default() });
+        self.controllers_work();
         let began = self.fleet.world.now();
         part(self);
         let (seconds, heard) = ((self.fleet.world.now() - began).as_secs_f64(), heard.take());
         let Answers { mut barrier_waits, failed, lapses, .. } =
-            self.fleet.answers.replace(Answers::default());
+            self.fleet.answers.replace(Answers { load: 100, ..Answers::default() });
         barrier_waits.sort_unstable();
         let [barriers_median, barriers_p99] =
             [50, 99].map(|percent| barrier_waits[barrier_waits.len() * percent / 100]);
@@ -155,6 +163,11 @@ impl Evening {
             (self.serving.len(), heard.about_leases as f64 / seconds / self.serving.len() as f64);
         println!(
             "{name}, {seconds:.1} s, to {machines} machines, {each:.0} packets a second each for barriers: {part:.0?}"
+        );
+        let (work, longest) = self.controllers_work();
+        println!(
+            "  a controller's own code: {:.1}% of a core, {longest:.0?} at once",
+            100.0 * work.as_secs_f64() / seconds
         );
         part
     }
@@ -208,7 +221,6 @@ fn pass_an_evening(peak: usize, storage: [usize; 3], leasing: Leasing) {
         }
         (0..20).for_each(|_| evening.run_for(SECOND / 10));
     });
-    evening.fleet.answers.borrow_mut().load = 100;
     evening.run_for(8 * SECOND);
     let after = evening.measure("At rest", rest);
 
@@ -234,7 +246,7 @@ fn a_fleet_grows_loses_machines_and_shrinks_with_no_lapse_and_no_long_barrier() 
 }
 
 #[test]
-#[ignore = "takes minutes; scripts/evening runs it"]
+#[ignore = "takes minutes; scripts/simulate-evening runs it"]
 fn an_evening_of_any_size() {
     let setting = |name| std::env::var(name).ok();
     let peak = setting("MACHINES").map_or(300, |text| text.parse().expect("a number"));

@@ -9,6 +9,7 @@
 
 mod carriers;
 mod evening;
+mod timed;
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -30,6 +31,7 @@ use hence_wire::message::control::Control;
 use hence_wire::message::invoke::Bundle;
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer, Routing, Settings, Table};
 use serde_json::json;
+use timed::Timed;
 
 /// The machines of one kind.
 struct Tier {
@@ -203,7 +205,7 @@ impl Machine for Clients {
             let load = self.answers.borrow().load;
             let rate = self.mix.iter().map(|&(_, rate)| rate).sum::<usize>() * load.max(TRICKLE) / 100;
             self.next_call =
-                io.now() + self.random.span(&(Duration::ZERO..Duration::from_secs(2) / rate as u32));
+                io.now() + self.random.span(&(Duration::ZERO..Duration::from_secs(2) / rate.max(1) as u32));
             let health = self.gateway.health(io.now());
             self.has_served |= health.is_ok();
             if load > 0 && (!self.is_balanced || self.has_served && !self.gateway.is_leaving()) {
@@ -229,7 +231,7 @@ impl Machine for Clients {
     }
 }
 
-/// Asks the fleet for executors. One that is asked for is ready at once, and never ends.
+/// Asks the fleet for executors. One that is asked for is ready at once. One that is drained only falls idle, and keeps its port.
 struct Starter {
     machine: (Host, Regions),
     orders: mpsc::Sender<((Host, Regions), Launch)>,
@@ -242,7 +244,9 @@ impl Launcher for Starter {
         self.events.push_back(Launched::Ready { id, pid: 1 });
     }
 
-    fn drain(&mut self, _: u64) {}
+    fn drain(&mut self, id: u64) {
+        self.events.push_back(Launched::Exited { id });
+    }
 
     fn kill(&mut self, _: u64) {}
 
@@ -342,7 +346,9 @@ impl Fleet {
                 controllers: controllers.to_vec(),
             };
             match role {
-                Role::Controller => world.start(host, at, Controller::new(me, self.registry.client())),
+                Role::Controller => {
+                    world.start(host, at, Timed::new(Controller::new(me, self.registry.client())))
+                }
                 Role::Ledger => {
                     let disk = hence_ledger::MemoryDisk::default();
                     world.start(
@@ -377,7 +383,11 @@ impl Fleet {
                     world.start(host, at, clients);
                 }
                 Role::Agent => {
-                    let config = AgentConfig { host: at.ip(), ports: vec![100], cores: 1 };
+                    let config = AgentConfig {
+                        host: at.ip(),
+                        ports: (100..if is_guest(node) { 200 } else { 101 }).collect(),
+                        cores: 1,
+                    };
                     let starter = Starter {
                         machine: (host, regions.clone()),
                         orders: self.order_sender.clone(),
@@ -438,6 +448,9 @@ impl Fleet {
                 self.steal();
             }
             for ((host, regions), Launch { app, listen: address, cache_server }) in self.orders.try_iter() {
+                if !self.world.is_up(host) {
+                    continue;
+                }
                 let region = regions.open(&app, || self.world.random().bits()).expect("there is memory");
                 let mut seed = [0; 32];
                 seed[..8].copy_from_slice(&self.world.random().bits().to_le_bytes());
