@@ -22,7 +22,10 @@ fn core(options: &str) -> (Fleet, Vec<Foreground>) {
 fn ask(fleet: &Fleet, command: Command) -> Option<Map> {
     let address = format!("{}:{}", host(0), fleet.cluster.ports.first + 1 + Role::Controller as u16);
     let tls = crate::builds::tls_of(&fleet.cluster);
-    let mut controller = hence_net::Client::new(address.parse().unwrap(), Some(tls)).ok()?;
+    let description = std::fs::read(fleet.cluster.dir().join("cluster.json")).unwrap();
+    let name = serde_json::from_slice::<Value>(&description).unwrap()["name"].take();
+    let membership = hence_net::Membership::named(name.as_str().unwrap(), Some(tls));
+    let mut controller = hence_net::Client::new(address.parse().unwrap(), membership).ok()?;
     controller.send(Admin::Ask { id: 1, command: Box::new(command) });
     match controller.receive(Duration::from_secs(10)).ok()? {
         Message::Admin(Admin::Answer {
