@@ -44,6 +44,8 @@ const PAUSE: Duration = Duration::from_millis(500);
 pub struct ControllerState {
     node: NodeId,
     pub map: Arc<Map>,
+    /// The controllers that it lists.
+    council: Vec<NodeId>,
     map_sender: MapSender,
     /// Whether most controllers have it on their disks, but for its ledgers and ranges.
     pub is_saved: bool,
@@ -94,6 +96,7 @@ impl ControllerState {
         let liveness = Liveness::new(&map, io.now());
         ControllerState {
             node,
+            council: map.with_role(Role::Controller).map(|(node, _)| node).collect(),
             map_sender: MapSender::new(map.clone()),
             is_saved: false,
             council_since: map.version,
@@ -147,6 +150,7 @@ impl ControllerState {
         self.liveness.adopt(&map, io.now());
         self.fleet.reconsider();
         self.retirements.adopt(&map, io.now());
+        self.council = map.with_role(Role::Controller).map(|(node, _)| node).collect();
         self.map = map;
     }
 
@@ -272,12 +276,12 @@ impl ControllerState {
     }
 
     fn controllers_up(&self, now: Moment) -> impl Iterator<Item = NodeId> {
-        let council = self.map.with_role(Role::Controller).map(|(node, _)| node);
+        let council = self.council.iter().copied();
         council.filter(move |&node| node == self.node || self.liveness.is_up(node, Role::Controller, now))
     }
 
     fn majority(&self) -> usize {
-        self.map.with_role(Role::Controller).count() / 2 + 1
+        self.council.len() / 2 + 1
     }
 
     pub fn poll(
@@ -484,13 +488,13 @@ impl ControllerState {
     /// The map as it is, under a version that every node will take. Some may have had later ones, if the controllers
     /// have all restarted and gone on without the newest map.
     pub fn raise_version(&self, now: Moment) -> Option<Map> {
-        let stores = self.liveness.present(Role::Store, now);
+        let stores = self.leads(now).then(|| self.liveness.present(Role::Store, now))?;
         let awaited = stores.filter_map(|store| match store.heartbeat.report.detail {
             Detail::AwaitsMap(version) => version.checked_sub(1),
             _ => None,
         });
         let version = awaited.fold(self.earlier_version, u64::max);
-        (version >= self.map.version && self.leads(now)).then(|| Map { version, ..Map::clone(&self.map) })
+        (version >= self.map.version).then(|| Map { version, ..Map::clone(&self.map) })
     }
 
     fn keep_fleet(&mut self, io: &mut dyn Io) {

@@ -58,6 +58,8 @@ pub struct Council {
     term: u64,
     newest: Option<Arc<Map>>,
     chosen: Option<Arc<Map>>,
+    /// The controllers of the chosen map, or else of the newest. Every turn counts them, and a fleet's map is long.
+    members: Vec<NodeId>,
     /// The newest map when it was admitted, until one of the present era is chosen.
     admitted_under: Option<Arc<Map>>,
     others: BTreeMap<NodeId, Heard>,
@@ -97,6 +99,7 @@ impl Council {
             self.own.newest = map.rank();
             self.own.address = map.address(self.own.node, Role::Controller);
             self.newest = Some(map);
+            self.list_members();
         }
     }
 
@@ -111,6 +114,7 @@ impl Council {
         if map.rank() > self.own.chosen {
             self.own.chosen = map.rank();
             self.chosen = Some(map.clone());
+            self.list_members();
             self.learn_offered(map, now);
         }
     }
@@ -190,12 +194,17 @@ impl Council {
         (is_of_this_term && word.newest <= self.own.newest && word.chosen <= self.own.chosen).then_some(word)
     }
 
+    fn list_members(&mut self) {
+        let listed =
+            self.chosen().or(self.newest()).into_iter().flat_map(|map| map.with_role(Role::Controller));
+        self.members = listed.map(|(node, _)| node).collect();
+    }
+
     /// Whether most controllers are admitted, and have said something that passes the test.
     fn most(&self, test: impl Fn(&Gossip) -> bool) -> bool {
-        let Some(map) = self.chosen().or(self.newest()) else { return false };
-        let words = Vec::from_iter(map.with_role(Role::Controller).map(|(node, _)| self.word_of(node)));
-        let count = words.iter().flatten().filter(|word| word.is_admitted && test(word)).count();
-        count > if rules::holds(510) { words.len() / 2 } else { 0 }
+        let words = self.members.iter().filter_map(|&node| self.word_of(node));
+        let count = words.filter(|word| word.is_admitted && test(word)).count();
+        count > if rules::holds(510) { self.members.len() / 2 } else { 0 }
     }
 
     /// Lets this process count. After a `cold_start`, promises may have been forgotten, so a new era begins. The wall

@@ -1,6 +1,7 @@
 //! Who is up, from heartbeats. All of it is hints: no answer's correctness rests on it.
 
 use std::cell::Cell;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -151,14 +152,22 @@ impl Liveness {
         heartbeat: Heartbeat,
         now: Moment,
     ) -> (&mut NodeRole, Option<Heartbeat>) {
-        let key = (heartbeat.role, heartbeat.node);
-        let before = self.node_roles.remove(&key).filter(|before| before.peer == Some(peer));
-        let sent_version = before.as_ref().map_or(0, |it| it.sent_version);
-        let behind = before
-            .as_ref()
-            .and_then(|it| it.behind.filter(|_| it.heartbeat.map_version == heartbeat.map_version));
-        let node_role = NodeRole { heartbeat, peer: Some(peer), sent_version, behind, heard: now };
-        (self.node_roles.entry(key).or_insert(node_role), before.map(|before| before.heartbeat))
+        let fresh =
+            |heartbeat| NodeRole { heartbeat, peer: Some(peer), sent_version: 0, behind: None, heard: now };
+        match self.node_roles.entry((heartbeat.role, heartbeat.node)) {
+            Entry::Vacant(entry) => (entry.insert(fresh(heartbeat)), None),
+            Entry::Occupied(entry) => {
+                let known = entry.into_mut();
+                let before =
+                    Some(std::mem::replace(known, fresh(heartbeat))).filter(|it| it.peer == Some(peer));
+                if let Some(before) = &before {
+                    known.sent_version = before.sent_version;
+                    known.behind =
+                        before.behind.filter(|_| before.heartbeat.map_version == known.heartbeat.map_version);
+                }
+                (known, before.map(|before| before.heartbeat))
+            }
+        }
     }
 
     pub fn lost(&mut self, peer: Peer) {
@@ -188,7 +197,12 @@ impl Liveness {
 
     /// The highest time that any store or controller has said that all ledgers have closed, even one that has gone down since.
     pub fn highest_closed(&self) -> Time {
-        self.node_roles.values().map(|it| it.heartbeat.report.closed).max().unwrap_or_default()
+        let of = |role| self.node_roles.range((role, 0)..=(role, NodeId::MAX));
+        of(Role::Store)
+            .chain(of(Role::Controller))
+            .map(|(_, it)| it.heartbeat.report.closed)
+            .max()
+            .unwrap_or_default()
     }
 
     /// Those with this role that have been heard from lately.

@@ -37,6 +37,7 @@ const ROUND: Duration = Duration::from_millis(250);
 /// A round takes time in proportion to the fleet, and may end in a message to every gateway. So a
 /// large fleet's news is gathered for longer.
 const GATHER_A_SLOT: Duration = Duration::from_micros(80);
+const GATHER_AN_AGENT: Duration = Duration::from_micros(330);
 /// A silent agent's executors may be well. They stay in the roster this long, unless replaced.
 const REMEMBERED: Duration = Duration::from_secs(5);
 /// Meanwhile other controllers are asked this often for its roll.
@@ -93,6 +94,8 @@ pub struct Fleet {
     called: BTreeMap<Text, Called>,
     /// The agent of each machine.
     hosts: BTreeMap<MachineId, NodeId>,
+    /// The agents whose rolls it asks other controllers for, as of the last round.
+    silent: Vec<NodeId>,
     listening_since: Moment,
     /// Until then it may be hearing some agents again and not yet others.
     recovered: Moment,
@@ -113,6 +116,7 @@ impl Fleet {
             load: ServingLoad::default(),
             called,
             hosts: BTreeMap::new(),
+            silent: Vec::new(),
             listening_since: now,
             recovered: now,
             due: now,
@@ -182,29 +186,23 @@ impl Fleet {
     }
 
     /// Asks a controller, which finds the nodes `down`, about the agents that are silent only here.
-    pub fn ask_for_missed_rolls(
-        &self,
-        controller: Peer,
-        down: &[NodeId],
-        map: &Map,
-        liveness: &Liveness,
-        io: &mut dyn Io,
-    ) {
-        let now = io.now();
-        let gone_at =
-            |node| self.agents.get(&node).map_or(self.listening_since + self.roll_call(), |it| it.gone_at);
-        let agents =
-            map.with_role(Role::Agent).chain(liveness.guests.with_role(Role::Agent)).map(|(node, _)| node);
-        // A guest that is forgotten here may still be heard there.
-        let agents = agents.chain(
-            self.agents.keys().copied().filter(|&it| is_guest(it) && liveness.guests.get(it).is_none()),
-        );
-        let missed = Vec::from_iter(
-            agents.filter(|&node| now >= gone_at(node) + ASK_FOR_ROLL && !down.contains(&node)),
-        );
+    pub fn ask_for_missed_rolls(&self, controller: Peer, down: &[NodeId], io: &mut dyn Io) {
+        let missed = Vec::from_iter(self.silent.iter().copied().filter(|node| !down.contains(node)));
         if !missed.is_empty() {
             io.send(controller, fleet::Fleet::AskRolls(missed).into());
         }
+    }
+
+    fn find_silent(&mut self, map: &Map, liveness: &Liveness, now: Moment) {
+        let listed = map.with_role(Role::Agent).chain(liveness.guests.with_role(Role::Agent));
+        let is_overdue = now >= self.listening_since + self.roll_call() + ASK_FOR_ROLL;
+        let unheard =
+            listed.map(|(node, _)| node).filter(|node| is_overdue && !self.agents.contains_key(node));
+        // A guest that is forgotten here may still be heard there.
+        let is_known = |node| is_guest(node) || map.address(node, Role::Agent).is_some();
+        let gone =
+            self.agents.iter().filter(|&(&node, it)| now >= it.gone_at + ASK_FOR_ROLL && is_known(node));
+        self.silent = unheard.chain(gone.map(|(&node, _)| node)).collect();
     }
 
     pub fn receive(&mut self, peer: Peer, message: fleet::Fleet, io: &mut dyn Io) {
@@ -263,7 +261,7 @@ impl Fleet {
         let gone_at = now + self.reconnection();
         for agent in self.agents.values_mut().filter(|agent| agent.peer == peer) {
             agent.gone_at = agent.gone_at.min(gone_at);
-            self.due = self.due.min(agent.gone_at);
+            self.due = self.due.min(agent.gone_at.max(self.rested));
         }
     }
 
@@ -316,7 +314,10 @@ impl Fleet {
     ) -> Vec<Invoke> {
         let now = io.now();
         let slots: usize = self.rosters().map(|roster| roster.slots.len()).sum();
-        (self.due, self.rested) = (now + ROUND, now + GATHER_A_SLOT * slots as u32);
+        let gathering = GATHER_AN_AGENT * self.agents.len().max(liveness.guests.census().gateways) as u32;
+        (self.due, self.rested) =
+            (now + ROUND.max(gathering), now + gathering.max(GATHER_A_SLOT * slots as u32));
+        self.find_silent(map, liveness, now);
         self.heartbeat = liveness.serving_period();
         let agents = liveness.nodes(map).filter(|(_, node)| node.roles.contains_key(&Role::Agent));
         self.hosts = agents.filter_map(|(id, node)| Some((node.home()?, id))).collect();
