@@ -11,6 +11,7 @@ Begin with the first two.
 | [one-number-snapshots](one-number-snapshots.md) | Why there are no vector clocks |
 | [leases-without-a-disk](leases-without-a-disk.md) | Barriers, from controllers that remember nothing |
 | [guests](guests.md) | Taking serving machines out of the map, and giving a lease back |
+| [brokered-leases](brokered-leases.md) | Barriers by rounds, by age, or by floors that relays gather |
 | [a-control-plane-for-a-fleet](a-control-plane-for-a-fleet.md) | Barriers through groups of gateways, patches of the map, and carried heartbeats |
 | [admitting-members-of-etcd](admitting-members-of-etcd.md) | When a member of etcd that has restarted may vote |
 | [lost-histories](lost-histories.md) | How tokens and nodes show that every disk has gone back |
