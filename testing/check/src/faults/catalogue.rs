@@ -28,9 +28,6 @@ use crate::history::{Bound, Micros, SECOND, Service};
 pub const HEALED: Micros = 10 * SECOND;
 pub const REFILLED: Micros = 30 * SECOND;
 
-/// A fault with this in its name may make `ctx.now()` wrong.
-pub const ALL_CLOCKS: &str = "all wall clocks";
-
 pub struct Kind {
     pub name: &'static str,
     pub inflict: fn(&mut Nemesis) -> Result<()>,

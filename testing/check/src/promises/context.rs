@@ -3,8 +3,7 @@
 
 use rustc_hash::FxHashSet;
 
-use crate::faults::catalogue::{ALL_CLOCKS, HEALED};
-use crate::history::{Fault, Micros, SECOND};
+use crate::history::{Micros, SECOND};
 use crate::judge::{Findings, Graph};
 
 /// The promise is "about a second".
@@ -15,11 +14,8 @@ pub fn check(graph: &Graph, findings: &mut Findings) {
     for observation in &graph.observations {
         let (attempt, now) = (observation.attempt, observation.before[0].now);
         let (history, began) = (graph.history, observation.began);
-        let excuses = |fault: &Fault| {
-            fault.name.contains(ALL_CLOCKS) && fault.began <= attempt.ended && began <= fault.healed + HEALED
-        };
-        // Where nobody said what the faults were, most clocks may have been wrong.
-        if !history.faults.is_empty() && history.unix_s > 0.0 && !history.faults.iter().any(excuses) {
+        // Where nobody said what the faults were, an operator may have accepted another date.
+        if !history.faults.is_empty() && history.unix_s > 0.0 {
             let start = (history.unix_s * 1e6) as Micros;
             let allowed = start + began - TOLERANCE..start + attempt.ended + TOLERANCE;
             findings.require(allowed.contains(&(now * 1000)), || {
