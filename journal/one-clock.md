@@ -21,19 +21,27 @@ and keeps that in `date.json` with the machine's boot id. The median of those co
 ## The lead after failovers
 
 We first looked for something that kept pushing the clock ahead. There was nothing: each failover added about 330 ms, that wore off by a sixteenth, and `ctx.now()` hid all of it above a second.
-These are single runs that kill and restart 12 storage nodes in turn, about 0.6 s apart, under one client's writes.
+These runs kill and restart a storage node 12 times, about 0.6 s apart, under one client's writes, on a busy machine. The last row is of a test build.
 
 | | Greatest lead of `ctx.now()` | Afterwards |
 |---|---|---|
-| 6e8331e6 | 1,001 ms, its cap | Still 1,000 ms after 24 s |
-| A lead of up to 30 s wears off at half speed | 1,992 ms | 990 ms after 2 s, and 0 after 4 s |
+| 6e8331e6 (2 runs) | 1,001 and 1,002 ms, its cap | Still 1,000 ms after 24 s |
+| A lead of up to 30 s wears off at half speed (1 run) | 1,992 ms | 990 ms after 2 s, and 0 after 4 s |
+| As it is now (4 runs) | 250 to 352 ms | At most 2 ms from 2 s on |
 
-A leader whose clock is at half speed now also reserves half as much. We did not time that by itself. It mended seed 104, whose `ctx.now()` had been 3.1 s ahead.
+Between the last two rows, a leader whose clock is at half speed came to reserve half as much. That probably makes the difference, though the runs were hours apart. It mended seed 104, whose `ctx.now()` had been 3.1 s ahead.
 
 Seed 105 was founded a day ahead, and later had its date put back. Failovers then added to cluster time faster than a sixteenth wore it off, and `ctx.now()` was a day and 2.6 s ahead.
 We first loosened the probe by 30 s, which was wrong. The clock now has a line for the lasting lead and another for what failovers add, and the probe is back at 2 s.
 
 Time now leaps at a cold start. `Lineage` took 10 s of closed time as proof that ledgers had run on, so it now ignores leaps. That was found by reading.
+
+## Under faults
+
+Its author ran `hence-check` once (seed 819241) with three kinds of jump, a dead leader, dead controllers and a loss of all power. It kept every promise in 13,767 operations. So did 300 simulated seeds.
+
+`a_token_from_just_after_the_images…` failed once in a whole run. Its nodes were frozen for about a second while the images were taken, which outlasts a reservation, and the session that it
+expects to be sound reads only after that. We took that from the logs, and did not repeat it.
 
 ## Tests that were replaced
 
@@ -51,4 +59,5 @@ No independent check has yet been made of these changes.
 | `a_date_that_a_downtime_leaves_in_doubt…` | A downtime leaves no doubt now, so that date must be restored, with just the writes before it |
 | The unit tests of `jobs/src/lead.rs` and of a timer's rewinding | They went with that code. `wrong_clocks` has a reboot with NTP, one without, a sleep and failovers on real processes |
 | `a_request_that_was_claimed_before_a_pause…` | It failed on 10 seeds of 30. The simulated operator had dialled a controller that does not run, so nobody had been asked to pause within the test's 200 ms. It now waits for the acknowledgement |
+| `hence-check`'s promise of context | It excused `ctx.now()` around a jump of all wall clocks, and no longer does |
 | Two expected failures in `overload/timed_jobs.rs` | They are ordinary tests |

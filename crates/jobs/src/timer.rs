@@ -188,6 +188,7 @@ mod tests {
         assert_eq!(&*crate::to_json(&State::parse(json).unwrap()), json);
         let with_lead =
             json.replace(r#""last":2"#, r#""last":2,"lead":{"ms":5,"date":6,"has_jumped":true},"agreed":1"#);
+        let with_lead = with_lead.replace(r#""tries":4"#, r#""tries":4,"has_repeats":false,"rewinds":1"#);
         assert_eq!(State::parse(&with_lead), State::parse(json));
     }
 }

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use hence_causal::{StartId, Time};
 use hence_lattice::{Json, Text};
-use serde::ser::SerializeStruct;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::auth::User;
@@ -67,7 +66,7 @@ pub struct Task {
 }
 
 /// What a job's earlier steps have left for the next. It is stored as JSON, under these names.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
     /// The guard that the step is taken under, whatever its function now declares. This type has 128 bits that JSON keeps.
     pub guard: Option<Uuid>,
@@ -75,24 +74,6 @@ pub struct Progress {
     pub moves: u8,
     /// How many times running the function has thrown.
     pub tries: u32,
-    /// How often a timer has been put back with the clocks, after which a period may come again.
-    #[serde(default)]
-    pub rewinds: u32,
-}
-
-/// Only JSON can leave out the rare fields.
-impl Serialize for Progress {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let is_whole = !serializer.is_human_readable() || self.rewinds > 0;
-        let mut fields = serializer.serialize_struct("Progress", if is_whole { 4 } else { 3 })?;
-        fields.serialize_field("guard", &self.guard)?;
-        fields.serialize_field("moves", &self.moves)?;
-        fields.serialize_field("tries", &self.tries)?;
-        if is_whole {
-            fields.serialize_field("rewinds", &self.rewinds)?;
-        }
-        fields.end()
-    }
 }
 
 /// One change of a job's or a timer's stored state, which is one record.
