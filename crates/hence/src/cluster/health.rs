@@ -136,7 +136,10 @@ pub fn obstacle_to_serving(status: &Status, since: Time) -> Option<String> {
         "the ledgers are not all closing time".into()
     } else if status.map.ranges.is_empty() || !status.map.ranges.iter().all(held) {
         "some keys have no store".into()
-    } else if status.date.is_none_or(|date| date > status.frontier + MAX_STEP) {
+    } else if status.date.is_none() {
+        let reason = ready(Role::Controller).find_map(|its| its.report.waiting_for.last());
+        return Some(format!("the controllers wait for {}", reason.map_or("the date", String::as_str)));
+    } else if status.date > Some(status.frontier + MAX_STEP) {
         "the ledgers do not have the date".into()
     } else {
         let mut needed = [Role::Relay, Role::Agent, Role::Gateway].into_iter();
