@@ -165,7 +165,7 @@ fn members_that_have_all_restarted_go_on_without_any_two_nodes_or_with_their_dis
         let mut script = Script::new(count, Tuning::default());
         let stamp = script.write(0);
         let members = script.members();
-        nodes(&script).for_each(|node| script.kill(node));
+        stop_with_notes_as_they_would_be(&mut script);
         if is_one_wiped {
             script.disk(members[0]).wipe();
         }
@@ -463,14 +463,13 @@ fn rule_103_an_emptied_node_is_no_witness_though_it_was_no_member() {
     script.expect_receipt(1, stamp);
 }
 
-/// A real node joins with a note on its disk, and keeps it until it has written an epoch. These have none unless given one.
+/// A real node joins with a note on its disk, and keeps it until its disk is no longer blank, when it would mean nothing.
+/// These have none unless given one.
 fn stop_with_notes_as_they_would_be(script: &mut Script) {
     for node in nodes(script) {
         script.kill(node);
-        if !files(script, node).contains(&"0.epoch".to_owned()) {
-            let (name, text) = hence_ledger::NEWCOMERS_NOTE;
-            script.disk(node).clone().commit(name, 0, text).unwrap();
-        }
+        let (name, text) = hence_ledger::NEWCOMERS_NOTE;
+        script.disk(node).clone().commit(name, 0, text).unwrap();
     }
 }
 
