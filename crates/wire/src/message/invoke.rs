@@ -1,6 +1,6 @@
 //! Running functions: a gateway sends a request to an executor, which may send calls to others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -371,6 +371,9 @@ pub struct Roster {
     pub named: BTreeMap<Address, MachineId>,
 }
 
+/// How many executors of a large fleet call each other.
+pub const CELL: usize = 64;
+
 /// How one roster differs from the one before. A fleet's is too long to send whole to every gateway.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Revision {
@@ -388,6 +391,27 @@ impl Roster {
     /// The machine that an executor is on.
     pub fn machine_of(&self, executor: Address) -> MachineId {
         self.named.get(&executor).copied().unwrap_or(MachineId::At(executor.ip()))
+    }
+
+    /// The executors among which one places its callees. Up to [`CELL`] machines those are all. Beyond that they are
+    /// its cell of neighbouring slots, or every executor of a large fleet would come to have a link to every other.
+    pub fn cell_of(self: &Arc<Roster>, executor: Address) -> Arc<Roster> {
+        let mut machines = BTreeSet::new();
+        let is_large = self
+            .slots
+            .iter()
+            .flatten()
+            .any(|&it| machines.insert(self.machine_of(it)) && machines.len() > CELL);
+        if !is_large {
+            return self.clone();
+        }
+        // One that is leaving has no slot.
+        let own = self.slots.iter().position(|&it| it == Some(executor));
+        let slot =
+            own.unwrap_or_else(|| jump(hence_lattice::Place::of(&executor.to_string()).0, self.slots.len()));
+        let first = (slot - slot % CELL).min(self.slots.len() - CELL);
+        let slots = self.slots[first..first + CELL].to_vec();
+        Arc::new(Roster { app: self.app.clone(), version: self.version, slots, named: Default::default() })
     }
 
     pub fn revision_to(&self, next: &Roster) -> Revision {
@@ -447,4 +471,32 @@ fn jump(mut hash: u64, buckets: usize) -> usize {
         next = ((bucket + 1) as f64 * ((1u64 << 31) as f64 / ((hash >> 33) + 1) as f64)) as usize;
     }
     bucket
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn roster(executors: u32, machines: u32) -> Arc<Roster> {
+        let address =
+            |slot| Some(Address::from((std::net::Ipv4Addr::from_bits(slot % machines), slot as u16)));
+        let slots = (0..executors).map(address).collect();
+        Arc::new(Roster { app: "app".into(), version: 1, slots, named: BTreeMap::new() })
+    }
+
+    fn callees(roster: &Arc<Roster>, caller: Address) -> BTreeSet<Address> {
+        let cell = roster.cell_of(caller);
+        (0..20_000).filter_map(|affinity| cell.choices(&affinity.to_string()).next()).collect()
+    }
+
+    #[test]
+    fn a_callers_callees_are_few_in_a_large_fleet_and_stay_as_it_grows() {
+        let (small, large, few_machines) = (roster(300, 3000), roster(3000, 3000), roster(500, 64));
+        let at = |roster: &Roster, slot: usize| roster.slots[slot].unwrap();
+        for caller in [at(&large, 0), at(&large, 2999), ([9, 9, 9, 9], 9).into()] {
+            assert_eq!(callees(&large, caller).len(), CELL);
+        }
+        assert_eq!(callees(&small, at(&small, 100)), callees(&large, at(&large, 127)));
+        assert_eq!(callees(&few_machines, at(&few_machines, 0)).len(), 500);
+    }
 }
