@@ -246,7 +246,7 @@ impl Pending {
             search.onward(&reach.all, (self.job.arrived.0 as u32).wrapping_add(self.failures))
         } else if let Some(guard) = self.job.request.busy_guard {
             search.home_of(guard, &reach.all)
-        } else if reach.has_home() {
+        } else if reach.has_home() || reach.keeps_to_neighbours() {
             search.nearby(reach)
         } else {
             search.anywhere(&reach.all)

@@ -22,6 +22,8 @@ use hence_wire::{Address, Moment, TableSet};
 
 /// Enough that losing a failure domain is unlikely to take them all.
 const NEIGHBOURS: usize = 6;
+/// An app with more executors than this runs on a fleet.
+const FLEET: usize = 64;
 /// The share of a core that each packed executor should use. Above it, requests begin to queue.
 const TARGET_UTILIZATION: f32 = 0.65;
 /// The packed executors stay as many as they had to be at any time in this long.
@@ -40,6 +42,8 @@ pub struct Reach {
     needed: Option<(usize, Moment)>,
     /// One executor on each of a few other machines.
     pub neighbours: Roster,
+    /// Whether its own node runs executors, so that one will start there if it has none.
+    pub expects_home: bool,
 }
 
 impl Reach {
@@ -115,6 +119,11 @@ impl Reach {
     /// Whether there is an executor on this machine, and routing is local.
     pub fn has_home(&self) -> bool {
         !self.home.slots.is_empty()
+    }
+
+    /// Whether to wait for an executor of its own among its neighbours. In a fleet, it would otherwise connect to another for each call.
+    pub fn keeps_to_neighbours(&self) -> bool {
+        self.expects_home && self.all.slots.len() > FLEET && self.neighbours.slots.len() == NEIGHBOURS
     }
 
     pub fn is_empty(&self) -> bool {

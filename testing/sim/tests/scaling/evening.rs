@@ -159,14 +159,18 @@ impl Evening {
             controller_packets: (heard.packets.into_values().max().unwrap_or(0) as f64 / seconds) as u64,
             gateway_peers: heard.peers.values().map(TableSet::len).max().unwrap_or(0),
         };
-        let (machines, each) =
-            (self.serving.len(), heard.about_leases as f64 / seconds / self.serving.len() as f64);
+        let (machines, (work, longest)) = (self.serving.len(), self.controllers_work());
+        let Part { controller_packets, gateway_peers, .. } = part;
+        println!("{name}, for {seconds:.1} s, ending with {machines} machines:");
         println!(
-            "{name}, {seconds:.1} s, to {machines} machines, {each:.0} packets a second each for barriers: {part:.0?}"
+            "  barriers: median {} ms, p99 {} ms, and {:.0} packets a second in all",
+            barriers_median.as_millis(),
+            barriers_p99.as_millis(),
+            heard.about_leases as f64 / seconds
         );
-        let (work, longest) = self.controllers_work();
+        println!("  gateways: {lapses} lapses, {failed} failed calls, up to {gateway_peers} peers");
         println!(
-            "  a controller's own code: {:.1}% of a core, {longest:.0?} at once",
+            "  a controller: {controller_packets} packets a second; its own code took {:.1}% of a core, {longest:.0?} at once",
             100.0 * work.as_secs_f64() / seconds
         );
         part
@@ -227,6 +231,7 @@ fn pass_an_evening(peak: usize, storage: [usize; 3], leasing: Leasing) {
     assert_eq!(long_stall.failed, 0, "calls wait out a short lapse");
     for part in [&before, &growth, &full, &deaths, &one_stalls, &most_stall, &shrink, &after] {
         assert_eq!((part.lapses, part.failed), (0, 0), "{part:?}");
+        assert!(part.gateway_peers <= 50, "{part:?}");
         assert!(part.controller_packets <= TIERS[0].budget.packets, "{part:?}");
     }
     assert!(
@@ -237,7 +242,6 @@ fn pass_an_evening(peak: usize, storage: [usize; 3], leasing: Leasing) {
         after.controller_packets <= before.controller_packets * 11 / 10,
         "those who have gone still cost"
     );
-    assert!(full.gateway_peers <= 50, "a gateway has too many connections");
 }
 
 #[test]
