@@ -178,8 +178,8 @@ impl Evening {
 }
 
 /// `storage` has the numbers of ledger nodes, stores and relays.
-fn pass_an_evening(peak: usize, storage: [usize; 3], leasing: Leasing) {
-    let (few, shards) = ((peak / 10).max(3), 3);
+fn pass_an_evening(few: usize, peak: usize, storage: [usize; 3], leasing: Leasing) {
+    let shards = 3;
     let fleet = Fleet::start(Setup {
         guests_of: Some(storage),
         leasing,
@@ -246,7 +246,7 @@ fn pass_an_evening(peak: usize, storage: [usize; 3], leasing: Leasing) {
 
 #[test]
 fn a_fleet_grows_loses_machines_and_shrinks_with_no_lapse_and_no_long_barrier() {
-    with_stack(|| pass_an_evening(40, [3, 3, 3], Leasing::Brokered));
+    with_stack(|| pass_an_evening(4, 40, [3, 3, 3], Leasing::Brokered));
 }
 
 #[test]
@@ -256,5 +256,6 @@ fn an_evening_of_any_size() {
     let peak = setting("MACHINES").map_or(300, |text| text.parse().expect("a number"));
     let leasing =
         setting("LEASING").map_or(Leasing::Auto, |it| serde_json::from_value(it.into()).expect("a way"));
-    with_stack(move || pass_an_evening(peak, [12, 12, 36], leasing));
+    let few = setting("FEWEST").map_or(usize::max(peak / 10, 3), |text| text.parse().expect("a number"));
+    with_stack(move || pass_an_evening(few, peak, [12, 12, 36], leasing));
 }
