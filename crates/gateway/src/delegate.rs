@@ -41,12 +41,16 @@ impl Delegate {
         others.iter().for_each(|&other| io.send(Peer::At(other), Floors::Raise { controller, round }.into()));
         let now = io.now();
         self.asked.extend(others.iter().map(|&other| (other, now)));
-        for (former, _) in self.asked.extract_if(.., |_, asked| now.since(*asked) > LINK_LASTS) {
-            io.close(Peer::At(former));
-        }
+        self.close_idle_links(now, io);
         let gathering = Gathering { reports: vec![own], expected: 1 + others.len(), due: io.now() + TIMEOUT };
         if let Some(last) = self.gatherings.insert(controller, gathering) {
             io.send(Peer::At(controller), Floors::Reports(last.reports).into());
+        }
+    }
+
+    pub fn close_idle_links(&mut self, now: Moment, io: &mut dyn Io) {
+        for (former, _) in self.asked.extract_if(.., |_, asked| now.since(*asked) > LINK_LASTS) {
+            io.close(Peer::At(former));
         }
     }
 

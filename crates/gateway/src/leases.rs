@@ -279,6 +279,7 @@ impl Leases {
             self.note_asking(now, io);
             let (floor, map, awaited) = (self.floor, (self.era, self.map_version), self.last_awaited);
             self.brokers.speak(Standing { holder, floor, map, awaited }, has_brokers, now, io);
+            self.delegate.close_idle_links(now, io);
         }
         let next = self.brokers.due(has_brokers).min(self.delegate.poll(now, io));
         if has_brokers && !self.brokers.have_failed(now) {
