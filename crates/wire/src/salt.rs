@@ -33,16 +33,21 @@ impl Salts {
         Salts(blake3::derive_key("hence receipt salt", cluster_secret))
     }
 
-    /// `None` for a random UUID, of version 4 or 7.
+    /// `None` for a key that [is random](is_random).
     pub fn of(&self, key: &str) -> Option<Salt> {
-        let fits = |(at, byte): (usize, u8)| match at {
-            8 | 13 | 18 | 23 => byte == b'-',
-            14 => byte == b'4' || byte == b'7',
-            _ => byte.is_ascii_hexdigit(),
-        };
-        let is_random = key.len() == 36 && key.bytes().enumerate().all(fits);
-        (!is_random).then(|| Salt(blake3::keyed_hash(&self.0, key.as_bytes()).as_bytes().as_chunks().0[0]))
+        (!is_random(key))
+            .then(|| Salt(blake3::keyed_hash(&self.0, key.as_bytes()).as_bytes().as_chunks().0[0]))
     }
+}
+
+/// Whether an idempotency key is a UUID of version 4 or 7, which nobody can guess.
+pub fn is_random(key: &str) -> bool {
+    let fits = |(at, byte): (usize, u8)| match at {
+        8 | 13 | 18 | 23 => byte == b'-',
+        14 => byte == b'4' || byte == b'7',
+        _ => byte.is_ascii_hexdigit(),
+    };
+    key.len() == 36 && key.bytes().enumerate().all(fits)
 }
 
 /// Names the first receipt of a request that computes its guard, given a hash of its `key` and a salted one of its `arguments`.

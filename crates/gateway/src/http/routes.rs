@@ -145,7 +145,7 @@ impl Found<'_> {
 /// The idempotency key of a request with no credential. All such callers share their keys, and a sender may well use one
 /// that others can guess, such as an order's number. That kind names only exact copies of its request, signature and all.
 pub fn key_of_stranger<'a>(key: &'a str, arguments: &str) -> Cow<'a, str> {
-    if key.parse::<uuid::fmt::Hyphenated>().is_ok() {
+    if hence_wire::salt::is_random(key) {
         return key.into();
     }
     let hash = *blake3::hash(arguments.as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes");

@@ -91,8 +91,18 @@ fn a_retry_applies_once_and_a_key_that_can_be_guessed_gives_nothing_away() {
     assert_eq!(["first", "second"].map(|signature| post("POST /names/ada", &key, signature)), [b"true"; 2]);
     assert_eq!(site.json("GET /counts/a", &[]), 1);
 
-    let [first, copy, guess] = ["true", "true", "forged"].map(|it| post("POST /counts/c", "order 7", it));
-    assert!(first == copy && first != guess);
+    for key in ["order 7", "00000000-0000-0000-0000-000000000000", "2ed6657d-e927-568b-95e1-2665a8aea6a2"] {
+        let signatures = ["true", "true", "forged"];
+        let [first, copy, guess] = signatures.map(|it| {
+            site.send(
+                "POST /counts/c",
+                &[("Idempotency-Key", key), ("Signature", &format!("{it} {key}"))],
+                b"",
+            )
+            .into_body()
+        });
+        assert!(first == copy && first != guess, "{key}");
+    }
 }
 
 #[test]
