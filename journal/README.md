@@ -16,6 +16,8 @@ Begin with the first two.
 | [admitting-members-of-etcd](admitting-members-of-etcd.md) | When a member of etcd that has restarted may vote |
 | [lost-histories](lost-histories.md) | How tokens and nodes show that every disk has gone back |
 | [erasing-and-sending](erasing-and-sending.md) | Clears, expiry, requests to the outside and migrations |
+| [expiry-in-values](expiry-in-values.md) | Dates as a part of values, judged at the request's time |
+| [fences-and-old-expiries](fences-and-old-expiries.md) | How late a run may be saved, and how earlier releases' expiries are converted |
 | [jobs](jobs.md) | Jobs that count once by receipts alone, and who starts them |
 | [http-routes](http-routes.md) | Routes as ordinary functions, and an origin for each app |
 | [unfinished](unfinished/README.md) | Six replacements that are not merged, and what each lacks |

@@ -6,6 +6,4 @@
 
 **Cause.** A clear first reads its key's dates and holds, which lie under three other ids.
 
-**Still open.** Without its dates a clear has no fence, so an expiry that is on its way could wipe what is written after it. To store them under the key's own id would change the disk format, and holds are shared by many keys.
-
-**Test.** `known_issue_a_clear_waits_if_its_keys_dates_are_lost`.
+**The fix.** A date is now [part of its value](../expiry-in-values.md), so a clear reads nothing.

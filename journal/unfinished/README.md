@@ -6,5 +6,4 @@ independent test. A patch's first line names the commit that it applies to: appl
 | Patch | What it does | Where it stands |
 |---|---|---|
 | [fixed-top-level](fixed-top-level.patch.gz) | Refuses a call that changes the top level, and deletes the trials | The suite and the survey of packages have not been run on it |
-| [expiry-in-the-value](expiry-in-the-value.patch.gz) | Judges a key's date as it is read | It builds on 799cf6be, which was taken back. It lacks the attempt's time and fence, the migration, imports and exports, and the old mechanism's deletion |
 | [unseen-pauses](unseen-pauses.patch.gz) | Confirms a lease by other machines' clocks | Three of the gateway's tests fail |

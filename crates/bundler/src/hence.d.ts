@@ -268,8 +268,8 @@ declare module "hence" {
      * Makes a key as if it had never been written, with one small write at any size. It wipes all that this request saw,
      * no write that saw it, and a concurrent write either for everyone or for nobody.
      *
-     * With `at`, in Unix milliseconds, a job does so at that date, and until then the key reads as before. To ask again for
-     * the same date adds nothing, another date replaces it, and a plain clear cancels it.
+     * With `at`, in Unix milliseconds, it gives the key a date instead: a request finds the key empty once its `ctx.now()`
+     * has reached that. Another date replaces it, and a plain clear cancels it.
      */
     clear(ctx: MutationContext, id: string, options?: { at: number }): void;
   }

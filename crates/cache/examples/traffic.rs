@@ -156,7 +156,7 @@ impl Traffic {
 
     fn write(&mut self, family: Family, op: Op, ids: impl IntoIterator<Item = Text>) {
         self.now += 1;
-        let origin = Origin { stamp: Stamp::new(Time(self.now), 0), view: View::default() };
+        let origin = Origin::new(Stamp::new(Time(self.now), 0), View::default());
         let writes = vec![Write { family, op, ids: ids.into_iter().collect() }];
         self.changes.add(&Record { origin, writes }, &mut self.watched);
     }

@@ -129,7 +129,7 @@ mod tests {
             let op = Op::Assign(Some("1".repeat(bytes).as_str().into()));
             expected.begin(tag);
             for time in 1..=count {
-                let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+                let origin = Origin::new(Stamp::new(Time(time), 0), View::default());
                 expected.collect(Changed { key, tag, change: &Change::new(&op, &origin) }, 2 << 20);
             }
             assert!(expected.by_tag[&tag].run.as_ref().unwrap().changes.len() < most);

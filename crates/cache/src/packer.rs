@@ -1,12 +1,12 @@
 //! Writes a key's next version, from a fill or from a change.
 
 use hence_causal::{Time, rules};
-use hence_lattice::{Change, Key, Kind, Op, Selector, Text, Value};
+use hence_lattice::{Change, Effect, Key, Kind, Op, Selector, Text, Value};
 
 use crate::allowance::Allowance;
 use crate::collection::{self, Collection};
 use crate::payload;
-use crate::row::{Head, Previous, Row};
+use crate::row::{Head, Previous, Row, pack_life};
 
 /// What is known of a large set or map starts again, from what is read next, once it is larger than this.
 const MAX_PARTIAL_BYTES: usize = 128 << 10;
@@ -65,9 +65,12 @@ fn cost_of_change(kind: Kind, bytes: usize) -> usize {
 }
 
 impl Packer {
-    pub fn pack(&mut self, value: &Value) {
+    /// Returns [`Head::is_dated`].
+    #[must_use]
+    pub fn pack(&mut self, value: &Value) -> bool {
         self.payload.clear();
         payload::pack(value, &mut self.payload);
+        pack_life(value.life(), &mut self.payload)
     }
 
     /// Counts one change to a value of this size, if it can be afforded.
@@ -80,22 +83,27 @@ impl Packer {
 
     /// Packs the version that a change makes of `row`, unless that would be too much work.
     pub fn change(&mut self, row: &Row, key: &Key, change: &Change) -> Option<Head> {
-        change.has_ops().then_some(())?;
+        let (mut life, mut restarts, mut drops) = (row.life(), false, false);
+        change.applies_to(&life).then_some(())?;
+        for (op, origin) in change.deltas() {
+            let effect = life.take(op, origin);
+            restarts |= effect == Effect::Restarts;
+            drops |= effect == Effect::None && op.changes_contents();
+        }
         let previous = Some(Previous { link: row.link(), until: change.first });
         let head = Head { since: change.last, previous, ..Head::default() };
-        if change.clears() && rules::holds(812) {
-            let mut value = Value::empty(key.family.kind());
+        if restarts && rules::holds(812) {
+            let mut value = Value::empty(key.family.kind()).with_life(row.life());
             change.apply_to(&mut value);
-            self.pack(&value);
-            return Some(head);
+            return Some(Head { is_dated: self.pack(&value), ..head });
         }
         self.payload.clear();
         let kind = key.family.kind();
         self.afford_change(kind, row.payload().len())?;
-        if kind == Kind::Feed {
+        if kind == Kind::Feed && !drops {
             payload::append(row, change, &mut self.payload, &mut self.buffer).expect(WHOLE);
             self.rewrites.owe(cost_of_change(kind, self.payload.len().saturating_sub(row.payload().len())));
-            return Some(head);
+            return Some(Head { is_dated: pack_life(life, &mut self.payload), ..head });
         }
         let changed = |selectors: Option<&[Selector]>, buffer: &mut _| {
             let mut value = payload::unpack(row, selectors, buffer).expect(WHOLE);
@@ -107,18 +115,21 @@ impl Packer {
         {
             let names = change.ops().filter_map(Op::element);
             let touched: Vec<_> = names.clone().cloned().map(Selector::Element).collect();
-            let part = changed(Some(&touched), &mut self.buffer);
+            let part = changed(Some(&touched), &mut self.buffer).into_contents();
             let (size, names) = (collection::size(&part), names.map(Text::as_str));
             if held.pack_patch(&part, size, names, &mut self.payload, &mut self.buffer) {
-                return Some(Head { base: row.head().base.or(Some(row.link())), ..head });
+                return Some(Head {
+                    base: row.head().base.or(Some(row.link())),
+                    is_dated: pack_life(life, &mut self.payload),
+                    ..head
+                });
             }
             if held.base_bytes() >= MIN_REWRITTEN_BYTES {
                 self.rewrites.spend(held.base_bytes())?;
             }
         }
         let value = changed(None, &mut self.buffer);
-        self.pack(&value);
-        Some(head)
+        Some(Head { is_dated: self.pack(&value), ..head })
     }
 
     /// Packs a version from `row` and a fill of the same key, which both hold from their `since` through
@@ -127,14 +138,15 @@ impl Packer {
         &mut self,
         row: &Row,
         key: &Key,
-        (mut value, since): (Value, Time),
+        (value, since): (Value, Time),
         frontier: Time,
     ) -> Option<Head> {
+        let (life, mut value) = (value.life(), value.into_contents());
         let merged_since = since.max(row.since());
         let mut head = Head { since, ..Head::default() };
         if !is_collection(key) && key.family.kind() != Kind::Feed {
             (since < row.since()).then_some(())?;
-        } else if merged_since <= frontier {
+        } else if merged_since <= frontier && life.until() == row.until() {
             // Two parts of one collection, both as they are at the frontier, make a larger part.
             let held = is_collection(key).then(|| Collection::of(row).expect(WHOLE));
             if held.as_ref().is_some_and(|held| !held.is_partial() && since >= row.since()) {
@@ -157,13 +169,14 @@ impl Packer {
                     head.base = is_patch.then(|| row.head().base.unwrap_or(row.link()));
                 }
                 if head.base.is_none() {
-                    value.absorb(payload::unpack(row, None, &mut self.buffer).expect(WHOLE));
+                    value.absorb(payload::unpack(row, None, &mut self.buffer).expect(WHOLE).into_contents());
                 }
             }
         }
-        if head.base.is_none() {
-            self.pack(&value);
-        }
+        head.is_dated = match head.base {
+            None => self.pack(&value.with_life(life)),
+            Some(_) => pack_life(life, &mut self.payload),
+        };
         // The row is vouched for as far as the frontier, and no further.
         let until = head.since.min(Time(frontier.0 + 1));
         head.previous = if head.since == row.since() {

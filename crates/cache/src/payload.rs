@@ -15,7 +15,7 @@ use hence_lattice::{Change, Count, Feed, Items, Kind, Op, Part, Selector, Value,
 use crate::collection::{self, Collection};
 use crate::row::{Bytes, Row};
 
-/// Appends a value's payload.
+/// Appends a value's payload, without its life.
 pub fn pack(value: &Value, payload: &mut Vec<u8>) {
     match value {
         Value::Register(json) => payload.extend_from_slice(json.as_deref().unwrap_or_default().as_bytes()),
@@ -27,6 +27,7 @@ pub fn pack(value: &Value, payload: &mut Vec<u8>) {
         Value::Versions(versions) => _ = postcard::to_io(versions, payload).expect("a Vec takes every write"),
         Value::Feed(feed) => pack_feed(feed.window(), feed.newest(u32::MAX), payload),
         Value::Set(_) | Value::Map(_) => collection::pack(value, payload),
+        Value::Dated(dated) => pack(&dated.0, payload),
     }
 }
 
@@ -73,7 +74,7 @@ fn max(payload: Bytes) -> Option<f64> {
 /// A row's value. Of a large set or map it takes only what `selectors` ask for, if they are given.
 pub fn unpack(row: &Row, selectors: Option<&[Selector]>, buffer: &mut Vec<u8>) -> Option<Value> {
     let payload = row.payload();
-    Some(match row.family().kind() {
+    let contents = match row.family().kind() {
         Kind::Register if payload.is_empty() => Value::Register(None),
         Kind::Register => Value::Register(Some(payload.text(buffer)?.into())),
         Kind::Counter => Value::Counter(count(payload)),
@@ -89,7 +90,8 @@ pub fn unpack(row: &Row, selectors: Option<&[Selector]>, buffer: &mut Vec<u8>) -
             Value::Feed(Box::new(Feed::with_window(window, &entries)))
         }
         Kind::Set | Kind::Map => Collection::of(row)?.unpack(selectors, buffer)?,
-    })
+    };
+    Some(contents.with_life(row.life()))
 }
 
 /// Packs a feed as it is after a change, without taking its older entries apart.

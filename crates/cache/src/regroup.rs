@@ -181,7 +181,7 @@ mod tests {
             op: Op::Assign(Some(json.into())),
             ids: ["id".into()].into(),
         };
-        let origin = Origin { stamp: Stamp::new(Time(1), 0), view: View::default() };
+        let origin = Origin::new(Stamp::new(Time(1), 0), View::default());
         let record = Record { origin, writes: families.into_iter().zip(["1", "2"]).map(put).collect() };
         let mut changes = Regrouper::new(Duration::from_millis(10), 0);
         changes.add(&record, &mut Tag::of(families[0], "id"));
@@ -213,7 +213,7 @@ mod tests {
         let write = Write { family, op, ids: (0..1000).map(|id| id.to_string().into()).collect() };
         let mut changes = Regrouper::new(Duration::from_millis(10), 0);
         for time in 2..30 {
-            let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+            let origin = Origin::new(Stamp::new(Time(time), 0), View::default());
             changes.add(&Record { origin, writes: vec![write.clone()] }, &mut ());
         }
         let sent = postcard::to_stdvec(&changes.finish().0).unwrap();
@@ -242,7 +242,7 @@ mod tests {
             for (time, ids) in (1..).zip(fan_outs) {
                 ids.iter().for_each(|&id| expected[id] += 1 << (4 * time));
                 let (op, ids) = (Op::Add(Count(1 << (4 * time))), ids.iter().map(|id| id.to_string().into()).collect());
-                let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+                let origin = Origin::new(Stamp::new(Time(time), 0), View::default());
                 changes.add(&Record { origin, writes: vec![Write { family: Family(2), op, ids }] }, &mut ());
             }
             let sent = postcard::to_stdvec(&changes.finish().0).unwrap();

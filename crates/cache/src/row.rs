@@ -1,8 +1,8 @@
 //! One version of one key, as it lies in the log. Once a row is published, only its second word may change.
 //!
 //! ```text
-//! │ family │ since, flags │ lengths │ id │ payload │ link to the version replaced │ link to a base │
-//!      8          8            6                              0 or 16                  0 or 16
+//! │ family │ since, flags │ lengths │ id │ [life] payload │ link to the version replaced │ link to a base │
+//!      8          8            6                                     0 or 16                  0 or 16
 //! ```
 //!
 //! The memory under a reader may be reused at any moment. So nothing here panics or runs for ever,
@@ -13,7 +13,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use hence_causal::{Time, rules};
-use hence_lattice::{Family, Items};
+use hence_lattice::{Family, Items, Life};
 
 use crate::region::{Region, SEGMENT_WORDS};
 
@@ -22,6 +22,9 @@ const HAS_PREVIOUS: u64 = 1 << 8;
 const HAS_BASE: u64 = 1 << 9;
 const IS_UNWATCHED: u64 = 1 << 10;
 const IS_RETIRED: u64 = 1 << 11;
+/// In the payload's length: the payload begins with the key's [`Life`], after a byte for the length of that.
+const IS_DATED: u32 = 1 << 31;
+const MAX_LIFE_BYTES: usize = 64;
 const FLAG_BITS: u32 = 12;
 /// How many versions back a reader looks for its snapshot.
 const MAX_VERSIONS: usize = 32;
@@ -174,6 +177,18 @@ pub struct Head {
     pub previous: Option<Previous>,
     /// If there is one, the payload is a patch to that row's collection.
     pub base: Option<Link>,
+    /// Whether [`pack_life`] has put a life before the payload.
+    pub is_dated: bool,
+}
+
+/// Puts a key's life before its payload, unless it is undated. Returns [`Head::is_dated`].
+pub fn pack_life(life: Life, payload: &mut Vec<u8>) -> bool {
+    if !life.is_undated() {
+        let buffer = &mut [0; MAX_LIFE_BYTES];
+        let packed = postcard::to_slice(&life, buffer).expect("a life is six numbers");
+        payload.splice(..0, [packed.len() as u8].iter().chain(&*packed).copied());
+    }
+    !life.is_undated()
 }
 
 impl Head {
@@ -189,7 +204,9 @@ impl Head {
         let mut head = [0; HEAD_BYTES];
         head[..8].copy_from_slice(&family.0.to_le_bytes());
         head[8..16].copy_from_slice(&since_and_flags.to_le_bytes());
-        head[16..20].copy_from_slice(&(payload.len() as u32).to_le_bytes());
+        head[16..20].copy_from_slice(
+            &(payload.len() as u32 | if self.is_dated { IS_DATED } else { 0 }).to_le_bytes(),
+        );
         head[20..].copy_from_slice(&(id.len() as u16).to_le_bytes());
         bytes.extend_from_slice(&head);
         bytes.extend_from_slice(id.as_bytes());
@@ -208,6 +225,7 @@ pub struct Row<'a> {
     pub address: u32,
     pub words: &'a [AtomicU64],
     since_and_flags: u64,
+    is_dated: bool,
     id_end: usize,
     payload_end: usize,
 }
@@ -219,11 +237,19 @@ impl<'a> Row<'a> {
         let [_, since_and_flags, lengths] = rest.first_chunk()?;
         let (since_and_flags, lengths) = (since_and_flags.load(Relaxed), lengths.load(Relaxed));
         let id_end = HEAD_BYTES + usize::from((lengths >> 32) as u16);
-        let payload_end = id_end + (lengths as u32 as usize).min(MAX_PAYLOAD);
+        let payload_end = id_end + ((lengths as u32 & !IS_DATED) as usize).min(MAX_PAYLOAD);
         let links =
             usize::from(since_and_flags & HAS_PREVIOUS != 0) + usize::from(since_and_flags & HAS_BASE != 0);
         let words = rest.get(..payload_end.div_ceil(8) + 2 * links)?;
-        Some(Row { region, address, words, since_and_flags, id_end, payload_end })
+        Some(Row {
+            region,
+            address,
+            words,
+            since_and_flags,
+            is_dated: lengths as u32 & IS_DATED != 0,
+            id_end,
+            payload_end,
+        })
     }
 
     #[inline]
@@ -262,7 +288,27 @@ impl<'a> Row<'a> {
 
     #[inline]
     pub fn payload(&self) -> Bytes<'a> {
-        Bytes { words: self.words, start: self.id_end, end: self.payload_end }
+        self.life_and_payload().1
+    }
+
+    #[inline(always)]
+    fn life_and_payload(&self) -> (Option<Bytes<'a>>, Bytes<'a>) {
+        let mut payload = Bytes { words: self.words, start: self.id_end, end: self.payload_end };
+        let life = if self.is_dated { payload.take(1 + usize::from(payload.word_at(0) as u8)) } else { None };
+        (life, payload)
+    }
+
+    pub fn life(&self) -> Life {
+        let Some(packed) = self.life_and_payload().0 else { return Life::default() };
+        let words: [_; MAX_LIFE_BYTES / 8] =
+            std::array::from_fn(|at| packed.word_at(1 + 8 * at).to_le_bytes());
+        postcard::from_bytes(words.as_flattened()).unwrap_or_default()
+    }
+
+    /// The key's date, if it has one.
+    #[inline]
+    pub fn until(&self) -> Option<Time> {
+        if self.is_dated { self.life().until() } else { None }
     }
 
     #[inline]
@@ -314,6 +360,7 @@ impl<'a> Row<'a> {
             since: self.since(),
             unread_changes: self.unread_changes(),
             is_unwatched: self.is_unwatched(),
+            is_dated: self.is_dated,
             previous: previous
                 .map(|(link, gap)| Previous { link, until: Time(self.since().0.saturating_sub(gap)) }),
             base: self.is_patch().then(|| link(self.words.len() - 2).0),

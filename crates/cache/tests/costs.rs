@@ -155,7 +155,7 @@ fn large_feeds_are_dropped_if_too_many_would_be_copied_in_each_tick() {
 #[test]
 fn a_large_element_is_not_copied_for_each_op_of_a_change() {
     let _turn = TURN.lock();
-    let origin = |time| Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+    let origin = |time| Origin::new(Stamp::new(Time(time), 0), View::default());
     for kind in [Kind::Map, Kind::Set] {
         let key = Key { family: Family::new("app", "catalogue", kind), id: "all".into() };
         let put = |name: &str, digits| match kind {
@@ -201,7 +201,7 @@ fn rule_400_a_feed_that_a_store_would_find_too_large_is_not_kept() {
 }
 
 fn origin(time: Time) -> Origin {
-    Origin { stamp: Stamp::new(time, 0), view: View::default() }
+    Origin::new(Stamp::new(time, 0), View::default())
 }
 
 #[test]

@@ -11,7 +11,7 @@ fn after_changes(key: &Key, op: Op, last: u64) -> Cache {
     let mut cache = Cache::new(1);
     cache.limits = Limits { bytes: 1 << 20, unread_changes: 1 };
     (0..2).for_each(|_| cache.expect(key));
-    let origin = |time| Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+    let origin = |time| Origin::new(Stamp::new(Time(time), 0), View::default());
     for time in 1..=last {
         cache
             .advance(Time(time), Changes::from_iter([(key.clone(), Change::new(&op, &origin(time)))]).iter());

@@ -17,6 +17,8 @@ struct Model {
     now: u64,
     /// How many names a collection draws from.
     names: u32,
+    /// Whether keys are given dates.
+    has_dates: bool,
     /// Each key's whole values, with the times from which they hold.
     keys: Vec<(Key, Vec<(u64, Value)>)>,
 }
@@ -40,7 +42,7 @@ impl Model {
             keys.push((Key { family, id: id.into() }, vec![(0, value)]));
         }
         let names = [5, 60, 400][rng.usize(..3)];
-        Model { rng, cache, reader: Reader::new(region), now: 1, names, keys }
+        Model { rng, cache, reader: Reader::new(region), now: 1, names, has_dates: false, keys }
     }
 
     fn name(&mut self) -> Text {
@@ -55,6 +57,9 @@ impl Model {
         let removes = self.rng.u8(..4) == 0;
         match kind {
             _ if self.rng.u16(..300) == 0 => Op::Clear,
+            _ if self.has_dates && self.rng.u8(..20) == 0 => {
+                Op::Expire(Time(self.now + self.rng.u64(..2000)))
+            }
             Kind::Register => Op::Assign((!removes).then_some(json)),
             Kind::Versions => Op::Revise(json),
             Kind::Counter => Op::Add(Count(self.rng.i128(..) >> self.rng.u32(20..128))),
@@ -87,8 +92,11 @@ impl Model {
         for _ in 0..[1, 1, 1, 3, 30][self.rng.usize(..5)] {
             self.now += 1;
             let view = View::at(Time(self.now.saturating_sub(self.rng.u64(1..60))));
-            let (op, origin) =
-                (self.op(key.family.kind()), Origin { stamp: Stamp::new(Time(self.now), 0), view });
+            let (op, mut origin) =
+                (self.op(key.family.kind()), Origin::new(Stamp::new(Time(self.now), 0), view));
+            if self.has_dates {
+                origin.now = Time(self.now.saturating_sub(self.rng.u64(..100)));
+            }
             value.apply(&op, &origin);
             self.keys[index].1.push((self.now, value.clone()));
             match &mut change {
@@ -112,9 +120,11 @@ impl Model {
         let hit = self.reader.find(name, Time(snapshot), &selector);
         assert_eq!(hit.is_some(), self.cache.answers(&want, Time(snapshot)));
         if let Some(hit) = hit {
+            assert_eq!(hit.until, truth.life().until());
             assert_eq!(describe(self.reader.part(hit, &selector)), expected, "{want:?} at {snapshot}");
             let shared = self.cache.share(&want, Time(snapshot)).unwrap();
             assert_eq!(describe(shared.value.part(&selector, &mut items)), expected);
+            assert_eq!(shared.value.life(), truth.life());
             assert!(since <= shared.since.0 && (shared.since..=shared.through).contains(&Time(snapshot)));
             return true;
         }
@@ -140,9 +150,18 @@ fn describe(part: Part) -> String {
 
 #[test]
 fn a_hit_is_what_the_whole_value_gives() {
+    check_hits(false);
+}
+
+#[test]
+fn so_is_one_of_a_key_with_a_date() {
+    check_hits(true);
+}
+
+fn check_hits(has_dates: bool) {
     let (mut reads, mut hits) = (0, 0);
     for seed in 0..40 {
-        let mut model = Model::new(seed);
+        let mut model = Model { has_dates, ..Model::new(seed) };
         for _ in 0..12_000 {
             let index = model.rng.usize(..model.keys.len());
             if model.rng.u8(..10) == 0 {
@@ -163,7 +182,7 @@ fn a_change_to_a_large_set_does_not_write_it_again() {
     model.cache.limits = Limits { bytes: 64 << 20, unread_changes: u8::MAX };
     let index = model.keys.iter().position(|(key, _)| key.family.kind() == Kind::Set).unwrap();
     let key = model.keys[index].0.clone();
-    let origin = |time| Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+    let origin = |time| Origin::new(Stamp::new(Time(time), 0), View::default());
     let mut value = Value::empty(Kind::Set);
     (0..10_000).for_each(|member| value.apply(&Op::Insert(member.to_string().into()), &origin(1)));
     model.cache.expect(&key);

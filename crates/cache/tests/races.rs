@@ -50,7 +50,7 @@ fn truth(k: u64, time: u64) -> Value {
 }
 
 fn change(k: u64, after: u64, through: u64) -> Option<(Key, Change)> {
-    let origin = |time| Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+    let origin = |time| Origin::new(Stamp::new(Time(time), 0), View::default());
     let mut times = (after + 1..=through).filter(|time| time % k == 0);
     let mut change = Change::new(&Op::Add(Count(1)), &origin(times.next()?));
     times.for_each(|time| change.push(&Op::Add(Count(1)), &origin(time)));

@@ -90,7 +90,7 @@ fn start_reader(region: &Region) -> Child {
 }
 
 fn tick(cache: &mut Cache, keys: &[Key], time: u64) {
-    let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+    let origin = Origin::new(Stamp::new(Time(time), 0), View::default());
     let changed = (0..).zip(keys).filter(|(k, key)| changed_at(*k, time) == time && cache.watches(key.tag()));
     let changes: Changes =
         changed.map(|(k, key)| (key.clone(), Change::new(&Op::Assign(json(k, time)), &origin))).collect();

@@ -270,6 +270,12 @@ impl Committer {
         tracing::info!(app = %import.app, ?phase, "the import moves on");
         let mut draft = map.clone();
         draft.import.as_mut()?.phase = phase;
+        if phase == Phase::Committing
+            && hence_jobs::imports::with_jobs(map).is_some()
+            && let Some(app) = draft.apps.get_mut(&import.app)
+        {
+            app.has_old_expiries = true;
+        }
         Some(draft)
     }
 }

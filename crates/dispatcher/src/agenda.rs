@@ -3,7 +3,7 @@
 //! It keeps no jobs, only a **cursor** for each key. So its size does not depend on how many are waiting.
 //!
 //! Invariant: each of a key's jobs is at or after its cursor, or is being read, or has been started from here or put off, unless the
-//! key is still **unread**. An expiry may also lie behind a batch that has been started, or be of a family that is being deleted.
+//! key is still **unread**.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -34,10 +34,6 @@ impl Source {
         }
     }
 
-    pub fn has_expiries(&self) -> bool {
-        matches!(self, Source::Bucket(bucket) if bucket.has_expiries())
-    }
-
     fn has_jobs(&self) -> bool {
         matches!(self.class(), Class::Timed | Class::Immediate)
     }
@@ -45,7 +41,6 @@ impl Source {
     fn class(&self) -> Class {
         match self {
             Source::Timer(_) => Class::Timers,
-            Source::Bucket(bucket) if bucket.has_expiries() => Class::Expiries,
             Source::Bucket(bucket) if bucket.is_timed() => Class::Timed,
             Source::Bucket(_) => Class::Immediate,
         }
@@ -56,8 +51,6 @@ impl Source {
 enum Class {
     /// They go before any backlog of jobs.
     Timers,
-    /// They take turns with older jobs, which may be waiting for the room that they make.
-    Expiries,
     Timed,
     Immediate,
 }
@@ -66,7 +59,7 @@ enum Class {
 struct Share {
     standby: Standby,
     /// Those that have a cursor, by class, and then by its date.
-    queues: [BTreeSet<(u64, Source)>; 4],
+    queues: [BTreeSet<(u64, Source)>; 3],
     /// The buckets that have yet to be read from their start. Most are empty, so known jobs do not wait for them.
     unread: Vec<Bucket>,
     /// Where to go back to, once nothing is due from `put_off_at` or before.
@@ -91,7 +84,6 @@ pub struct Agenda {
     cursors: Table<Source, Field>,
     /// Those of the layout come first.
     shares: Vec<Share>,
-    is_expiries_turn: bool,
 }
 
 impl Agenda {
@@ -200,24 +192,18 @@ impl Agenda {
             let is_due = share.firsts_due(date).next().is_some() || !share.unread.is_empty();
             share.standby.may_act(is_due, down, now)
         });
-        let is_urgent =
-            |class, expiries_too| class == Class::Timers || class == Class::Expiries && expiries_too;
         let take = || {
             let firsts = active
                 .iter()
                 .enumerate()
                 .flat_map(|(at, share)| share.firsts_due(date).map(move |it| (it, at)));
-            let ((_, source), at) = firsts
-                .min_by_key(|&(first, _)| (!is_urgent(first.1.class(), self.is_expiries_turn), first))?;
+            let ((_, source), at) = firsts.min_by_key(|&(first, _)| (first.1.has_jobs(), first))?;
             let class = source.class();
-            self.is_expiries_turn = class != Class::Expiries;
             let (_, source) = active[at].queues[class as usize].pop_first()?;
             let cursor = self.cursors.remove(&source);
             Some((source, cursor.expect("only a source with a cursor is queued")))
         };
         let mut taken = Vec::from_iter(std::iter::from_fn(take).take(count));
-        // The first may use up the window.
-        taken.sort_by_key(|(source, _)| !is_urgent(source.class(), true));
         active.sort_by_key(|share| share.standby.ahead.len());
         let unread = active.into_iter().flat_map(|share| std::iter::from_fn(|| share.unread.pop()));
         taken.extend(unread.take(UNREAD_A_READ).map(|it| (Source::Bucket(it), Field::default())));
@@ -275,16 +261,6 @@ mod tests {
         });
         assert_eq!(dates, [1, 2, 3, 1, 2, 3]);
         assert_eq!(read_all(&mut of_buckets_below(3, &agenda)), 3);
-    }
-
-    #[test]
-    fn expiries_take_turns_with_older_jobs() {
-        let mut agenda = of_buckets_below(Bucket::INDEXES, &Agenda::default());
-        read_all(&mut agenda);
-        for source in Bucket::all().map(Source::Bucket) {
-            agenda.rewind(&source, Field { at: 1 + u64::from(source.has_expiries()), ..Field::default() });
-        }
-        assert_eq!([(); 4].map(|()| take(&mut agenda)[0].0.has_expiries()), [false, true, false, true]);
     }
 
     #[test]

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_causal::{Stamp, StartId, Time};
+use hence_causal::{StartId, Time};
 use hence_jobs::outgoing::Exchange;
 use hence_jobs::queue::{Bucket, Field, Stored};
-use hence_jobs::{Hidden, Now, expiry, timer};
+use hence_jobs::{Hidden, timer};
 use hence_lattice::{Elements, Family, Json, Key, Op, Selector, Text, Value, Write};
 use hence_wire::flow::Flow;
 use hence_wire::map::{self, Map, NodeId, Role, Timer};
@@ -19,14 +19,11 @@ use crate::agenda::{Agenda, Source};
 use crate::gateways::Gateways;
 use crate::layout::Layout;
 use crate::lost_states::LostStates;
-use crate::unripe::Unripe;
 use crate::window::{StepId, Window};
 
 /// How many sources one read asks for, and how many fields of each. The last only shows where to go on.
 const SOURCES_A_READ: usize = 128;
 const PAGE: usize = 4;
-/// Pages of expiries grow with the backlog, and a read then has fewer sources, as it takes the store's own thread.
-const EXPIRIES_A_READ: usize = 4096;
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// After a read that the store could not answer, or that found jobs which had to be passed over.
 const READ_PAUSE: Duration = Duration::from_millis(50);
@@ -34,8 +31,6 @@ const READ_PAUSE: Duration = Duration::from_millis(50);
 pub const SWEEP_EVERY: Duration = Duration::from_millis(100);
 /// A step is prompt if it takes less than this part of the limit on a request.
 const PROMPT: u32 = 6;
-/// Snapshots move on no more often than this.
-const TICK: Duration = Duration::from_millis(10);
 const LOG_EVERY: Duration = Duration::from_secs(10);
 
 /// What an app needs of the dispatcher, for one event.
@@ -50,12 +45,6 @@ pub struct Context<'a> {
     pub down: &'a [NodeId],
     pub gateways: &'a mut Gateways<Started>,
     pub io: &'a mut dyn Io,
-}
-
-impl Context<'_> {
-    fn now(&self, reading: &Reading) -> Now {
-        Now { date: self.date, time: reading.snapshot, jumped: None, proven: 0 }
-    }
 }
 
 /// A step that a gateway has yet to answer for.
@@ -73,7 +62,6 @@ struct Reading {
     snapshot: Time,
     start: StartId,
     cursors: Vec<(Source, Field)>,
-    expiries_a_page: usize,
     /// The steps whose records have come since. The answer will still show them as due.
     taken: Vec<StepId>,
 }
@@ -94,13 +82,9 @@ pub struct App {
     timers: BTreeMap<Text, Timer>,
     crons: map::Crons,
     is_paused: bool,
-    /// The family that is being deleted. Its expiries are passed over, as ledgers would refuse any batch that had one.
-    deleted_family: Option<Text>,
     /// Whether a step of one of its jobs is known to be saved.
     has_run_job: bool,
-    expiries_a_page: usize,
     agenda: Agenda,
-    unripe: Unripe,
     lost_states: LostStates,
     window: Window,
     reading: Option<Reading>,
@@ -120,11 +104,8 @@ impl App {
             timers: BTreeMap::new(),
             crons: map::Crons::default(),
             is_paused: false,
-            deleted_family: None,
             has_run_job: false,
-            expiries_a_page: PAGE,
             agenda: Agenda::default(),
-            unripe: Unripe::default(),
             lost_states: LostStates::default(),
             window: Window::default(),
             reading: None,
@@ -161,19 +142,8 @@ impl App {
         self.lost_states = LostStates::default();
     }
 
-    /// Notes which of its families is being deleted. If that is news, it must be [followed](App::follow) again.
-    pub fn note_deletion(&mut self, family: Option<&Text>) -> bool {
-        let is_news = self.deleted_family.as_ref() != family;
-        if is_news {
-            self.deleted_family = family.cloned();
-            // A deletion may have ended before this store heard, so some that were passed over may be new.
-            self.forget_cursors();
-        }
-        is_news
-    }
-
     /// Takes a write to one of its two families, which the store now has.
-    pub fn note(&mut self, write: &Write, stamp: Stamp) -> Option<()> {
+    pub fn note(&mut self, write: &Write) -> Option<()> {
         let id = write.ids.first()?;
         self.due = Moment(0);
         match &write.op {
@@ -181,14 +151,7 @@ impl App {
                 let (source, field) = (Source::Bucket(Bucket::with_id(id)?), Field::parse(name)?);
                 match job {
                     Some(_) => self.agenda.rewind(&source, field),
-                    None if !source.has_expiries() => self.note_taken((source, field)),
-                    // A request has moved or cancelled it, which is no sign of any dispatcher.
-                    None if stamp.time().as_millis() < field.at
-                        && !self.window.holds(&(source.clone(), field)) => {}
-                    None => {
-                        self.agenda.rewind(&source, field);
-                        self.note_taken((source, field));
-                    }
+                    None => self.note_taken((source, field)),
                 }
             }
             Op::Assign(Some(state)) => {
@@ -221,7 +184,7 @@ impl App {
         }
         let result = result.map(|result| result.map(|taken| taken.starter));
         let (now, target) = (cx.io.now(), cx.map.settings.request_limit / PROMPT);
-        let is_saved = matches!(result, Some(Ok(starter)) if starter != expiry::OUTRUN);
+        let is_saved = matches!(result, Some(Ok(_)));
         self.window.end(&started.step, &started.function, is_saved, started.sent, target, now);
         self.has_run_job |= is_saved && matches!(started.step.0, Source::Bucket(_));
         self.due = now;
@@ -250,22 +213,19 @@ impl App {
             self.abandon_read();
         }
         self.window.sweep(now, |(source, field)| self.agenda.put_off(source, *field, cx.date));
-        let next_ripe = self.unripe.release(&mut self.agenda, cx.frontier);
         if !self.is_paused && self.reading.is_none() && now >= self.next_read && cx.gateways.is_any_usable() {
             self.read(cx);
         }
-        let has_more = self.agenda.has_more() || next_ripe.is_some();
+        let has_more = self.agenda.has_more();
         let is_idle = self.window.is_empty() && self.reading.is_none() && (self.is_paused || !has_more);
         let next_job =
             self.agenda.next_date(cx.date).map_or(SWEEP_EVERY, |at| Duration::from_millis(at - cx.date));
-        let next_job = next_ripe.map_or(next_job, |it| it.max(TICK).min(next_job));
         self.due = if is_idle { Moment::NEVER } else { now + next_job.min(SWEEP_EVERY) };
     }
 
     fn read(&mut self, cx: &mut Context) {
         let Some(store) = cx.map.address(cx.node, Role::Store) else { return };
-        let expiries_a_page = self.expiries_a_page;
-        let count = self.window.room().min(SOURCES_A_READ).min(EXPIRIES_A_READ / expiries_a_page);
+        let count = self.window.room().min(SOURCES_A_READ);
         let cursors = self.agenda.take_due(count, cx.date, cx.down, cx.io.now());
         if cursors.is_empty() {
             return;
@@ -275,8 +235,7 @@ impl App {
                 Want { key: Key { family: self.timer_states, id: id.clone() }, selector: Selector::Whole }
             }
             Source::Bucket(bucket) => {
-                let limit = if bucket.has_expiries() { expiries_a_page } else { PAGE } as u32;
-                let selector = Selector::Page { after: Some(cursor.just_before()), limit };
+                let selector = Selector::Page { after: Some(cursor.just_before()), limit: PAGE as u32 };
                 Want { key: bucket.key(self.jobs), selector }
             }
         };
@@ -289,7 +248,6 @@ impl App {
             snapshot,
             start: cx.map.starts.latest(),
             cursors,
-            expiries_a_page,
             taken: Vec::new(),
         });
     }
@@ -309,13 +267,9 @@ impl App {
     /// Takes the answer that it [awaits](App::awaits).
     pub fn got(&mut self, results: &[Result<Fill, Unable>], cx: &mut Context) {
         let Some(reading) = self.reading.take() else { return };
-        self.expiries_a_page = PAGE.max(self.expiries_a_page / 2);
         for (place, (source, cursor)) in reading.cursors.iter().enumerate() {
             let rest =
                 match results.get(place).and_then(|result| result.as_ref().ok()).map(|fill| &fill.value) {
-                    Some(Value::Map(fields)) if source.has_expiries() => {
-                        self.start_batch(source, *cursor, fields, &reading, cx)
-                    }
                     Some(Value::Map(fields)) => self.start_jobs(source, *cursor, fields, &reading, cx),
                     Some(Value::Register(state)) => self.start_timer(source, state.as_deref(), &reading, cx),
                     _ => Some(*cursor),
@@ -358,47 +312,6 @@ impl App {
             };
             self.start(Found { id: (source.clone(), field), action, progress, task }, reading, cx);
         }
-        None
-    }
-
-    /// Starts the expiries that are due in a page, or else returns the first. The rest of the bucket is read once that step's
-    /// record has come, or it has been refused.
-    fn start_batch(
-        &mut self,
-        source: &Source,
-        cursor: Field,
-        fields: &Elements<Json>,
-        reading: &Reading,
-        cx: &mut Context,
-    ) -> Option<Field> {
-        let Source::Bucket(bucket) = *source else { return None };
-        let page = Vec::from_iter(fields.page(Some(&cursor.just_before()), reading.expiries_a_page as u32));
-        let (mut due, mut unripe, mut first, mut rest) = (Vec::new(), Vec::new(), None, None);
-        for &(name, json) in &page {
-            let Some(field) = Field::parse(name) else { continue };
-            if field.at > cx.date {
-                rest = Some(field);
-                break;
-            }
-            rest = Some(field).filter(|_| page.len() == reading.expiries_a_page && field > cursor);
-            match expiry::ripe(field.at, json, cx.now(reading)) {
-                _ if self.deleted_family.as_ref().is_some_and(|it| expiry::is_of(it, json)) => {}
-                fence if fence > reading.snapshot => unripe.push((field, fence)),
-                _ => {
-                    first.get_or_insert(field);
-                    due.push((name, json));
-                }
-            }
-        }
-        self.expiries_a_page =
-            self.expiries_a_page.max(2 * (due.len() + unripe.len())).min(expiry::MAX_BATCH);
-        self.unripe.pass_over(source, &unripe, reading.snapshot);
-        let Some(first) = first else { return rest };
-        if !self.may_start(source, first.at, true, cx) {
-            return Some(first);
-        }
-        let (action, progress, task) = expiry::batch(bucket, due.into_iter(), reading.snapshot);
-        self.start(Found { id: (source.clone(), first), action, progress, task }, reading, cx);
         None
     }
 

@@ -94,10 +94,10 @@ impl<S: Tailed> Dispatcher<S> {
             self.follow_map(map, node);
         }
         let records = records.iter().flatten();
-        for (write, stamp) in records.flat_map(|it| it.writes.iter().map(|write| (write, it.stamp()))) {
+        for write in records.flat_map(|it| &it.writes) {
             if let Some(app) = self.app_of_family.get(&write.family).and_then(|name| self.apps.get_mut(name))
             {
-                app.note(write, stamp);
+                app.note(write);
             }
         }
         self.frontier = frontier;
@@ -117,10 +117,7 @@ impl<S: Tailed> Dispatcher<S> {
         for (name, declared) in map.apps.iter().filter(|(_, app)| hence_jobs::are_used_by(app)) {
             let app = self.apps.entry(name.clone()).or_insert_with(|| App::new(name, map.namespace(name)));
             self.app_of_family.extend([app.jobs, app.timer_states].map(|family| (family, name.clone())));
-            let deleted_family = map.deletions.unfinished.get(name).and_then(|it| it.family.as_ref());
-            if app.note_deletion(deleted_family)
-                || earlier.as_ref().is_none_or(|earlier| earlier.apps.get(name) != Some(declared))
-            {
+            if earlier.as_ref().is_none_or(|earlier| earlier.apps.get(name) != Some(declared)) {
                 let layout = self.layout.get_or_insert_with(|| Layout::new(|it| ahead(&it.id())).into());
                 app.follow(declared, layout, ahead);
             }

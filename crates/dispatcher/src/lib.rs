@@ -22,7 +22,6 @@ mod gateways;
 mod layout;
 mod lost_states;
 mod standby;
-mod unripe;
 mod window;
 
 pub use dispatcher::Dispatcher;

@@ -5,9 +5,9 @@
 
 use std::borrow::Cow;
 
-use hence_causal::{Time, View, rules};
+use hence_causal::{Time, rules};
 use hence_jobs::outgoing::Exchange;
-use hence_jobs::{MAX_JOBS_A_REQUEST, Now, each, expiry, steps};
+use hence_jobs::{MAX_JOBS_A_REQUEST, each, steps};
 use hence_lattice::{Json, Write};
 use hence_runtime::Host;
 use hence_wire::failure::Failure;
@@ -42,16 +42,6 @@ impl Work {
         let task = Task { function: function.into(), arguments, user: request.scope.caller.user.clone() };
         let write = request.schedule(&self.job_writer(job), id, task, at);
         self.write(call, write).map(|()| id.to_string())
-    }
-
-    pub(crate) fn add_expiry(
-        &mut self,
-        call: CallId,
-        expiry: &expiry::Expiry,
-        at: u64,
-    ) -> Result<(), String> {
-        let job = self.calls.get(&call).ok_or("the call is over")?.job;
-        self.write(call, self.job_writer(job).expire(expiry, at))
     }
 
     /// Fails a run that has scheduled too many jobs. They may come from calls on several executors.
@@ -106,10 +96,6 @@ impl Job {
         writer.schedule(id, task, guard, at, self.scope.now.as_millis())
     }
 
-    pub(crate) fn now(&self) -> Now {
-        Now { date: self.scope.now.as_millis(), time: self.scope.view.snapshot(), jumped: None, proven: 0 }
-    }
-
     /// The least that its `ctx.now()` may be.
     pub(crate) fn earliest(&self) -> Time {
         self.step.as_ref().filter(|_| rules::holds(685)).map_or(Time::ZERO, |step| step.action.earliest())
@@ -117,15 +103,11 @@ impl Job {
 
     /// Gives a request that takes a step its guard. Returns an outcome if its function is not to be run.
     pub(crate) fn begin_step(&mut self, manifest: &Manifest) -> Option<Outcome> {
-        let step = self.step.as_deref_mut()?;
+        let step = self.step.as_deref()?;
         self.scope.guard = step.progress.guard.map(|guard| guard.as_u128());
         self.moves = step.progress.moves.into();
         self.own_moves.values = step.progress.moves;
-        let is_rerun = std::mem::replace(&mut self.has_begun_step, true);
         match step.action {
-            Action::Expire { .. } if !rules::holds(813) => {}
-            Action::Expire { .. } if is_rerun => step.starter = expiry::OUTRUN,
-            Action::Expire { read_at } => self.scope.view = View::at(read_at),
             Action::Send { .. } => self.run.barrier = rules::holds(814),
             Action::Sent { .. }
                 if let Some(complaint) = Exchange::of(&self.root.function, &self.root.arguments)

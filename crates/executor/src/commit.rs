@@ -24,7 +24,7 @@ use crate::job::{Job, JobId, RootKind, Stage, Work};
 use crate::ledger_queues::LedgerQueues;
 use crate::programs::Programs;
 use crate::submission::Detours;
-use crate::{claim, old_tokens};
+use crate::{claim, fence, old_tokens};
 
 /// By then it is likelier that this executor is cut off than that the ledger is down.
 const GIVE_UP: Duration = Duration::from_secs(4);
@@ -68,7 +68,7 @@ pub enum Next {
     /// It runs again, on a view that holds this one.
     LostRace(View),
     /// See [`Verdict::PastFence`].
-    PastFence(Time, View),
+    PastFence(Time),
     Refuse(Refusal),
     /// Unless there is a [`question_after_move`] to ask first.
     RefuseIfNew(Refusal),
@@ -185,7 +185,7 @@ impl Commits {
                 Next::Earlier(Settled { outcome, token, barrier: barrier.filter(|_| rules::holds(14)) })
             }
             Verdict::Behind(token) => Next::LostRace(token),
-            Verdict::PastFence { time, view } => Next::PastFence(time, view),
+            Verdict::PastFence(time) => Next::PastFence(time),
             Verdict::Moved { cutover, .. } => Next::LostRace(View::at(cutover)),
             Verdict::KeepMore(keeps) => {
                 let mut attempt = Attempt::clone(attempt);
@@ -255,7 +255,7 @@ impl Commits {
 pub fn attempt(
     job: &Job,
     outcome: Outcome,
-    writes: Vec<Write>,
+    mut writes: Vec<Write>,
     programs: &Programs,
     now: Moment,
 ) -> Option<Attempt> {
@@ -272,6 +272,9 @@ pub fn attempt(
     let has_run_under_guard =
         job.scope.guard.is_some() && job.step.as_ref().is_none_or(|it| it.action.runs_function());
     let mut question = question(job, key, programs);
+    hence_lattice::put_dates_first(&mut writes);
+    question.terms.now = job.scope.now;
+    question.terms.fence = fence::of(&writes, &job.run.reads.dates, job.scope.now, job.fences_missed);
     Some(Attempt {
         barrier: job.run.barrier && matches!(outcome, Outcome::Returned(_)),
         only_asks: retired.is_some() || is_undecided,
@@ -385,7 +388,7 @@ pub fn question_after_move(job: &mut Job, refusal: Refusal, programs: &Programs)
 
 /// What an attempt that was saved at `stamp` has settled, and its record if any request can read that.
 pub fn saved(attempt: Attempt, stamp: Stamp) -> (Settled, Option<Record>) {
-    let Attempt { view, writes, outcome, barrier, link, .. } = attempt;
+    let Attempt { view, writes, outcome, barrier, link, terms, .. } = attempt;
     assert!(
         !rules::holds(12) || !view.contains(stamp),
         "rule 12: {stamp:?} is in the view that it was written on"
@@ -394,7 +397,7 @@ pub fn saved(attempt: Attempt, stamp: Stamp) -> (Settled, Option<Record>) {
     if writes.is_empty() && link.is_none() {
         return (Settled { outcome, token: view, barrier }, None);
     }
-    let origin = Origin { stamp, view };
+    let origin = Origin { stamp, view, now: terms.now };
     let token = if writes.is_empty() { origin.view.clone() } else { origin.token() };
     (Settled { outcome, token, barrier }, Some(Record { origin, writes }))
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use hence_lattice::{Op, Selector, Stretch, Text, Value};
+use hence_lattice::{Effect, Life, Op, Selector, Stretch, Text, Value};
 use smallvec::{SmallVec, smallvec};
 
 use crate::overlay::{Ops, Place};
@@ -30,9 +30,11 @@ impl<T: FnMut(Option<&[Selector]>) -> Option<Value>> Cached for T {}
 
 pub struct Folded {
     pub value: Value,
+    /// The key's life before the request's own writes. What the request finds holds only as long as that does.
+    pub inherited: Life,
     /// How far the call's writes have been folded.
     pub mark: u32,
-    /// How many more elements it holds for the ops that have been applied, if that has been counted.
+    /// How many more elements it holds for the ops that have been applied, if that has been counted and none was dropped.
     growth: Option<i64>,
     /// Made when it is first needed, which for most keys is never.
     names: Option<Box<Names>>,
@@ -53,6 +55,7 @@ struct Names {
     unknown: Vec<Text>,
     /// How many ops there are.
     places: usize,
+    /// The last clear or date, either of which may empty the key.
     last_clear: Option<Place>,
 }
 
@@ -60,7 +63,7 @@ impl Names {
     fn note(&mut self, places: impl Iterator<Item = Place>, ops: &Ops, value: &Value) {
         for place in places {
             let (op, _) = ops.get(place);
-            if let Op::Clear = op {
+            if !op.changes_contents() {
                 self.last_clear = Some(place);
             }
             let Some(name) = op.element() else { continue };
@@ -93,21 +96,31 @@ impl Folded {
         let cached =
             ops.cleared(mark).or_else(|| cached((!is_read_again).then_some(&needed)).filter(is_enough));
         let mut value = cached.or_else(|| fetched.filter(|base| is_enough(base)).cloned()).ok_or(needed)?;
-        if let (Value::Feed(feed), Selector::Newest(limit)) = (&mut value, selector) {
+        if let (Value::Feed(feed), Selector::Newest(limit)) = (value.contents_mut(), selector) {
             feed.widen(*limit);
         }
-        let growth = Some(apply(&mut value, ops.all(mark), ops));
-        Ok(Folded { growth, ..Folded::of(value, mark) })
+        let inherited = ops.inherited(&value);
+        let growth = apply(&mut value, ops.all(mark), ops);
+        Ok(Folded { growth, ..Folded::of(value, inherited, mark) })
     }
 
     /// Takes a value that has been folded already.
-    pub fn of(value: Value, mark: u32) -> Folded {
-        Folded { value, mark, growth: None, names: None, additions: 0, next_fresh_start: 0, added_bytes: 0 }
+    pub fn of(value: Value, inherited: Life, mark: u32) -> Folded {
+        Folded {
+            value,
+            inherited,
+            mark,
+            growth: None,
+            names: None,
+            additions: 0,
+            next_fresh_start: 0,
+            added_bytes: 0,
+        }
     }
 
     /// Whether it is only some stretches of a set or a map.
     pub fn is_partial(&self) -> bool {
-        match &self.value {
+        match self.value.contents() {
             Value::Set(set) => set.known().is_some(),
             Value::Map(map) => map.known().is_some(),
             _ => false,
@@ -117,7 +130,9 @@ impl Folded {
     /// Folds in the writes up to `mark`. False if it has later ones that may alter what `selector` finds.
     pub fn move_to(&mut self, mark: u32, selector: &Selector, ops: &Ops) -> bool {
         if mark < self.mark {
-            let Selector::Element(name) = selector else { return false };
+            let (Selector::Element(name), true) = (selector, self.value.life().is_undated()) else {
+                return false;
+            };
             let names = &*self.names(ops).0;
             let last = names.ops.get(name).and_then(|places| places.last());
             return last.into_iter().chain(&names.last_clear).all(|place| place.is_before(mark));
@@ -127,7 +142,7 @@ impl Folded {
             names.note(ops.own(marks.clone()), ops, &self.value);
         }
         let growth = apply(&mut self.value, ops.own(marks), ops);
-        self.growth = self.growth.map(|earlier| earlier + growth);
+        self.growth = self.growth.zip(growth).map(|(earlier, more)| earlier + more);
         true
     }
 
@@ -142,7 +157,7 @@ impl Folded {
         if self.value.answers(selector) {
             return Some(Ok(()));
         }
-        let is_collection = matches!(self.value, Value::Set(_) | Value::Map(_));
+        let is_collection = matches!(self.value.contents(), Value::Set(_) | Value::Map(_));
         if !is_collection || self.growth.is_none() || self.added_bytes > MAX_ADDED_BYTES {
             return None;
         }
@@ -176,7 +191,7 @@ impl Folded {
             if *selector == Selector::Size {
                 // Every name that has an op is now known.
                 let size = size?.checked_add_signed(self.growth?)?;
-                match &mut self.value {
+                match self.value.contents_mut() {
                     Value::Set(set) => Arc::make_mut(set).set_size(size),
                     Value::Map(map) => Arc::make_mut(map).set_size(size),
                     _ => return None,
@@ -202,7 +217,7 @@ impl Folded {
             names.note(ops.all(self.mark), ops, &self.value);
             names
         });
-        (names, &self.value)
+        (names, self.value.contents())
     }
 
     /// What to take from the snapshot next.
@@ -241,7 +256,7 @@ impl Folded {
     /// Adds some parts of the value at the snapshot, which `base` answers.
     fn add(&mut self, base: &Value, parts: &[Selector], ops: &Ops) {
         let (names, value) = self.names(ops);
-        let (stretches, mut news) = match (base, value) {
+        let (stretches, mut news) = match (base.contents(), value) {
             (Value::Set(base), Value::Set(own)) => {
                 let news = base.news_for(own, parts);
                 (news.known().unwrap_or_default().to_vec(), Value::Set(news.into()))
@@ -260,26 +275,29 @@ impl Folded {
         });
         let places = within.filter(|(name, _)| !knows(value, name)).flat_map(|(_, places)| places);
         let growth = apply(&mut news, places.copied(), ops);
-        self.growth = self.growth.map(|earlier| earlier + growth);
+        self.growth = self.growth.zip(growth).map(|(earlier, more)| earlier + more);
         self.added_bytes += news.weight();
-        self.value.absorb(news);
+        self.value.contents_mut().absorb(news);
     }
 }
 
-/// Applies ops, and returns how many more elements the value holds for that.
-fn apply(value: &mut Value, places: impl Iterator<Item = Place>, ops: &Ops) -> i64 {
-    let count = |value: &Value| match value {
+/// Applies ops, and returns how many more elements the value holds for that. It returns `None` if any came too late for
+/// the key's life, as the ops on the names that are not yet known can then not simply be applied later.
+fn apply(value: &mut Value, places: impl Iterator<Item = Place>, ops: &Ops) -> Option<i64> {
+    let count = |value: &Value| match value.contents() {
         Value::Set(set) => set.count_held() as i64,
         Value::Map(map) => map.count_held() as i64,
         _ => 0,
     };
-    let before = count(value);
-    value.apply_all(places.map(|place| ops.get(place)));
-    count(value) - before
+    let (before, mut life, mut drops) = (count(value), value.life(), false);
+    value.apply_all(places.map(|place| ops.get(place)).inspect(|(op, origin)| {
+        drops |= life.take(op, origin) == Effect::None && op.changes_contents();
+    }));
+    (!drops).then(|| count(value) - before)
 }
 
 fn knows(value: &Value, name: &str) -> bool {
-    match value {
+    match value.contents() {
         Value::Set(set) => set.knows(name),
         Value::Map(map) => map.knows(name),
         _ => true,
@@ -287,7 +305,7 @@ fn knows(value: &Value, name: &str) -> bool {
 }
 
 fn known_size(value: &Value) -> Option<u64> {
-    match value {
+    match value.contents() {
         Value::Set(set) => set.size(),
         Value::Map(map) => map.size(),
         _ => None,

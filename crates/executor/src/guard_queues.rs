@@ -79,7 +79,7 @@ struct Queue {
     running: Option<JobId>,
     /// Oldest first.
     links: VecDeque<Unsaved>,
-    /// One of them has failed, or is likely to.
+    /// One of them has failed.
     is_broken: bool,
     /// All that its requests have run on, and those of their records that are saved.
     view: View,
@@ -250,13 +250,6 @@ impl GuardQueues {
         }))
     }
 
-    /// Lets a request keep its turn under a new id.
-    pub fn rename(&mut self, id: JobId, renamed: JobId, job: &Job) {
-        if let Some(queue) = job.place.guard.and_then(|guard| self.by_guard.get_mut(&guard)) {
-            assert_eq!(queue.running.replace(renamed), Some(id), "a request has run out of its turn");
-        }
-    }
-
     /// Makes a link of the attempt of a request that has run in its turn, and is now called `id`.
     pub fn add_link(&mut self, id: JobId, job: &mut Job, attempt: &mut Attempt, run: u64) {
         let (follows, unsaved) = (job.follows(), std::mem::take(&mut job.scope.unsaved));
@@ -272,14 +265,14 @@ impl GuardQueues {
             return;
         }
         attempt.link = Some(Link { run, follows });
-        queue.is_broken |= job.run.at_fence.as_ref().is_some_and(|it| it.is_likely_missed);
         // A guard that was kept for it would hold up those that it must follow.
         attempt.rerun_within.take_if(|_| follows.is_some());
         // Some of those that it has read may have been saved while it ran.
         let mut view = queue.view.clone();
         view.extend(unsaved.iter().map(|record| record.stamp()));
         let stamp = unsaved.last().map_or(Stamp::FIRST_PROVISIONAL, |last| last.stamp().next());
-        let record = Record { origin: Origin { stamp, view }, writes: attempt.writes.clone() };
+        let record =
+            Record { origin: Origin { stamp, view, now: attempt.terms.now }, writes: attempt.writes.clone() };
         queue.links.push_back(Unsaved { job: id, run, bytes: record.weight(), record: Arc::new(record) });
     }
 

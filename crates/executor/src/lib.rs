@@ -27,7 +27,7 @@ mod cut_off;
 mod decoded;
 mod ending;
 mod executor;
-mod expiries;
+mod fence;
 mod folded;
 mod forecast;
 mod guard_queues;

@@ -20,8 +20,7 @@ use crate::admission::{self, NotStarted};
 use crate::commit::{self, Next, Settled};
 use crate::cut_off::PASS_OVER;
 use crate::ending::Ending;
-use crate::expiries;
-use crate::job::{Job, JobId, RootKind, Run, Stage, Wake};
+use crate::job::{Job, JobId, RootKind, Run, Stage};
 use crate::submission::Submission;
 
 /// After this many steps or this long the turn ends, so that answers leave and new messages are seen.
@@ -88,10 +87,6 @@ impl Executor {
             }
         }
         self.admission.choose_view(id, &directory, now, link, work, io)?;
-        if let Some(next) = work.take_up_attempt(id, &manifest, now) {
-            self.after_dates(id, next, io);
-            return Ok(());
-        }
         admission::start(id, manifest, now, &runner.remote, work)
     }
 
@@ -119,12 +114,6 @@ impl Executor {
             // What the turn has to send is not kept waiting for a long step.
             let time = if steps == 0 { Duration::MAX } else { MAX_TURN.saturating_sub(last.since(began)) };
             let Some((queue, wake)) = self.work.ready.pop(time) else { return };
-            if let Wake::Resume(call) = wake
-                && let Some((id, next)) = self.work.resume_attempt(call, last)
-            {
-                self.after_dates(id, next, io);
-                continue;
-            }
             let Some((id, step)) = self.runner.step(wake, last, &self.link.lag, &mut self.work, io) else {
                 continue;
             };
@@ -163,6 +152,12 @@ impl Executor {
     fn finish_job(&mut self, id: JobId, outcome: Outcome, mut writes: Vec<Write>, io: &mut dyn Io) {
         if self.work.jobs.get_mut(&id).is_some_and(|job| self.guard_queues.end_rehearsal(job, io)) {
             return;
+        }
+        if let Some(time) =
+            self.work.jobs.get(&id).filter(|job| job.is_behind_dates()).map(|job| job.scope.now)
+        {
+            self.restart(id, &View::at(time), io.now());
+            return self.work.jobs.get_mut(&id).into_iter().for_each(|job| job.run.catches_up = true);
         }
         let outcome = self.work.limit_jobs(id, outcome, &mut writes);
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
@@ -229,25 +224,8 @@ impl Executor {
     fn commit(&mut self, id: JobId, outcome: Outcome, writes: Vec<Write>, io: &mut dyn Io) {
         let Some(job) = self.work.jobs.get(&id) else { return };
         match commit::attempt(job, outcome, writes, &self.runner.programs, io.now()) {
-            Some(attempt) => {
-                let next = self.work.change_dates(id, attempt, io.now());
-                self.after_dates(id, next, io);
-            }
+            Some(attempt) => self.begin_attempt(id, attempt, io),
             None => self.refuse(id, Refusal::Unavailable, io),
-        }
-    }
-
-    fn after_dates(&mut self, id: JobId, next: expiries::Next, io: &mut dyn Io) {
-        match next {
-            expiries::Next::Wait => {}
-            expiries::Next::Submit(attempt) => self.begin_attempt(id, attempt, io),
-            expiries::Next::SubmitFirst(attempt, others) => {
-                for other in others {
-                    commit::send_once(self.work.new_id(), other, None, &self.link, io);
-                }
-                self.begin_attempt(id, attempt, io);
-            }
-            expiries::Next::Restart(token) => self.restart(id, &token, io.now()),
         }
     }
 
@@ -267,9 +245,7 @@ impl Executor {
         if let Some(trace) = &mut job.trace {
             trace.open(renamed, None, Activity::Append { writes: attempt.writes.len() }, now);
         }
-        if job.run.preliminaries.is_some() {
-            self.guard_queues.rename(id, renamed, &job);
-        } else if attempt.guard.is_some() {
+        if attempt.guard.is_some() {
             self.guard_queues.add_link(renamed, &mut job, &mut attempt, self.work.random.next_u64());
         }
         job.stage = Stage::Committing(Submission::new(attempt, now));
@@ -312,18 +288,13 @@ impl Executor {
             }
             Next::Earlier(settled) => self.settle(id, settled, false, io),
             Next::LostRace(token) => {
-                if let Some(next) = job.after_preliminary(&token) {
-                    return self.after_dates(id, next, io);
-                }
                 self.guard_queues.lost_race(job, io.now());
                 self.restart(id, &token, io.now());
             }
-            Next::PastFence(time, view) => {
-                let next = job.after_fence(time, view);
-                self.after_dates(id, next, io);
+            Next::PastFence(time) => {
+                job.fences_missed = job.fences_missed.saturating_add(1);
+                self.restart(id, &View::at(time), io.now());
             }
-            // That says nothing of the request's own key.
-            Next::Refuse(_) if job.run.preliminaries.is_some() => self.refuse(id, Refusal::Unavailable, io),
             Next::Refuse(refusal) => self.refuse(id, refusal, io),
             Next::RefuseIfNew(refusal) => {
                 match commit::question_after_move(job, refusal, &self.runner.programs) {
@@ -357,7 +328,7 @@ impl Executor {
         }
     }
 
-    /// Answers a request with its saved outcome, unless that sends it on to another guard, or is only a preliminary's.
+    /// Answers a request with its saved outcome, unless that sends it on to another guard.
     fn settle(
         &mut self,
         id: JobId,
@@ -366,9 +337,6 @@ impl Executor {
         io: &mut dyn Io,
     ) {
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
-        if let Some(next) = job.after_preliminary(&token) {
-            return self.after_dates(id, next, io);
-        }
         if let Some(Failure::Moved(guard)) = Failure::of(&outcome) {
             job.follow_move(guard, &outcome);
             let start = job.own_moves.give_way(is_own, io.now());
@@ -399,10 +367,7 @@ impl Executor {
     fn restart(&mut self, id: JobId, token: &View, now: Moment) {
         self.runner.stop_run(id, &mut self.work);
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
-        // An attempt that is set aside keeps its turn, or the next would make it run again.
-        if !(job.expiries.is_set_aside() && self.guard_queues.has_turn(id, job)) {
-            self.guard_queues.leave(id, job);
-        }
+        self.guard_queues.leave(id, job);
         // Each copy of an attempt gets a verdict, and so do questions, so it may be waiting already.
         if !(matches!(job.stage, Stage::Waiting) && self.admission.waiting.contains(&id)) {
             self.admission.waiting.push(id);

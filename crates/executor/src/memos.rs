@@ -5,7 +5,9 @@ use hence_causal::rules;
 use hence_lattice::Tag;
 use hence_memo::{Function, Memo, Memos, Offer, Visible};
 use hence_runtime::{MemoQuestion, Recalled};
+use hence_wire::dates_read::ALWAYS;
 use hence_wire::map::CodeId;
+use hence_wire::message::invoke::Scope;
 use hence_wire::message::wake::ReadSet;
 use rand::RngExt;
 
@@ -28,11 +30,18 @@ impl Work {
         arguments: &[&str],
         found: &mut Recalled,
     ) {
-        self.with_memos(question, salt, |memos, function, state, hits, mut reads| {
+        self.with_memos(question, salt, |memos, function, state, hits, reads, scope| {
             memos.recall(function, arguments, state, |at, memo| {
+                let (times, tags) =
+                    (memo.times.0..memo.times.1, || memo.keys().map(|(family, id)| Tag::of(family, id)));
+                if !times.contains(&scope.now) && rules::holds(920) {
+                    return;
+                } else if times != ALWAYS {
+                    tags().for_each(|tag| reads.dates.note(tag, times.clone()));
+                }
                 *hits = hits.saturating_add(memo.key_count);
-                if let Some(reads) = &mut reads {
-                    memo.keys().for_each(|(family, id)| reads.add(Tag::of(family, id)));
+                if scope.live.is_some() && rules::holds(790) {
+                    tags().for_each(|tag| reads.add(tag));
                 }
                 found(at, memo);
             });
@@ -43,6 +52,10 @@ impl Work {
     pub(crate) fn remember_memo(&mut self, question: MemoQuestion, mut memo: Memo) {
         let Some(job) = self.calls.get(&question.call).and_then(|call| self.jobs.get(&call.job)) else {
             return;
+        };
+        memo.times = {
+            let times = job.run.reads.dates.of(memo.keys().map(|(family, id)| Tag::of(family, id)));
+            (times.start, times.end)
         };
         let referenced = &job.run.referenced;
         let is_private = rules::holds(37)
@@ -60,7 +73,7 @@ impl Work {
 
     fn offer(&mut self, salt: Option<u128>, question: MemoQuestion, memo: Memo) -> Offer {
         let mut offer = Offer::Unfit;
-        self.with_memos(question, salt, |memos, function, state, _, _| {
+        self.with_memos(question, salt, |memos, function, state, _, _, _| {
             offer = memos.remember(function, memo, state)
         });
         if let Some(call) = self.calls.get_mut(&question.call) {
@@ -74,7 +87,7 @@ impl Work {
         &mut self,
         MemoQuestion { call, mark, function }: MemoQuestion,
         salt: Option<u128>,
-        work: impl FnOnce(&mut Memos, Function, Visible, &mut u32, Option<&mut ReadSet>),
+        work: impl FnOnce(&mut Memos, Function, Visible, &mut u32, &mut ReadSet, &Scope),
     ) {
         let Some(call) = self.calls.get_mut(&call) else { return };
         let Some(job) = self.jobs.get_mut(&call.job) else { return };
@@ -86,13 +99,13 @@ impl Work {
             snapshot: job.scope.view.snapshot(),
             overlay: (mark > 0 || !referenced.is_empty()).then_some(&mut is_written),
         };
-        let reads = job.scope.live.filter(|_| rules::holds(790)).map(|_| &mut job.run.reads);
         work(
             &mut self.memos,
             (CodeId(job.scope.code.0 ^ salt.unwrap_or(0)), function),
             state,
             &mut job.run.found,
-            reads,
+            &mut job.run.reads,
+            &job.scope,
         );
     }
 }

@@ -36,7 +36,7 @@ impl Inserts {
 
 /// The stamps that a write with `onlySeen` may overrule.
 fn inserts(value: &Value, selector: &Selector) -> Option<Adds> {
-    match (value, selector) {
+    match (value.contents(), selector) {
         (Value::Set(members), Selector::Element(member)) => members.element(member),
         (Value::Versions(versions), _) => Some(versions.stamps().collect()),
         _ => None,

@@ -101,7 +101,7 @@ mod tests {
             let op = Op::Assign(Some("1".repeat(1 << 20).as_str().into()));
             let write =
                 Write { family: Family::new("app", "pages", Kind::Register), op, ids: ["a".into()].into() };
-            let origin = Origin { stamp: stamp(time), view: Default::default() };
+            let origin = Origin::new(stamp(time), Default::default());
             references.keep(Arc::new(Record { origin, writes: vec![write] }));
         }
         assert!([1, 2].iter().all(|&time| references.records.contains_key(&stamp(time))));

@@ -215,7 +215,6 @@ impl Directory {
         let (Session { view: token, seen, maybe_seen }, reached) = self.signer.read_all(session)?;
         let request = Request {
             busy_guard: None,
-            has_had_jobs: hence_jobs::are_retired_in(app),
             id: 0,
             app: name.clone(),
             code: app.code,

@@ -73,7 +73,6 @@ impl Directory {
         let Order { app: name, task: Task { function, arguments, user }, step, .. } = order;
         Ok(Request {
             busy_guard: None,
-            has_had_jobs: hence_jobs::are_retired_in(app),
             id: 0,
             secrets: self.secrets_of(&name),
             app: name,

@@ -78,7 +78,7 @@ impl Job {
 
     /// Gives it the code and secrets that `map` has, and returns whether that is other code. `None` if it would have to be let in again.
     pub fn take_code_of(&mut self, map: &Map) -> Option<bool> {
-        let Request { app, function, code, has_had_jobs, secrets, caller, step, .. } = &mut self.request;
+        let Request { app, function, code, secrets, caller, step, .. } = &mut self.request;
         let (old, new) = (self.map.as_ref()?.apps.get(app)?, map.apps.get(app)?);
         let (was, is) = (old.manifest.functions.get(function)?, new.manifest.functions.get(function)?);
         let may_run = match step {
@@ -89,7 +89,6 @@ impl Job {
             return None;
         }
         *secrets = id_of(map, new);
-        *has_had_jobs = hence_jobs::are_retired_in(new);
         Some(std::mem::replace(code, new.code) != new.code)
     }
 

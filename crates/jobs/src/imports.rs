@@ -16,9 +16,8 @@ use hence_wire::map::{App, Declaration, Map};
 use serde::de::IgnoredAny;
 use uuid::Uuid;
 
-use crate::Hidden;
-use crate::expiry::Expiry;
 use crate::queue::{Bucket, Field, Stored};
+use crate::{Hidden, old_expiries};
 
 /// More than any job takes, and far from an overflow.
 const MAX_STEPS: u64 = u32::MAX as u64;
@@ -64,18 +63,13 @@ pub fn must_wait(writes: &[Write], map: &Map) -> bool {
 
 /// Refuses a field of `$jobs` that no request could have written. A step removes only the field that its job should have.
 pub fn check_waiting(id: &str, name: &str, json: &str) -> Result<(), String> {
-    // No step is taken from there.
-    let Some(bucket) = Bucket::with_id(id) else { return Ok(()) };
-    // An expiry has a date for its step.
-    let most = if bucket.has_expiries() { crate::MAX_DATE } else { MAX_STEPS };
-    let field = Field::parse(name).filter(|field| field.to_string() == name && field.step <= most);
+    if Bucket::with_id(id).is_none() {
+        return old_expiries::check(id, name, json);
+    }
+    let field = Field::parse(name).filter(|field| field.to_string() == name && field.step <= MAX_STEPS);
     let field = field.ok_or_else(|| {
         format!("{name:.80} is no job's name: that is a date of 16 digits, a lower-case UUID and a step, with / between")
     })?;
-    if id == Bucket::of_expiry(field.job).id() || id == Bucket::of_old_expiry(field.job).id() {
-        let expiry = serde_json::from_str::<Expiry>(json);
-        return expiry.map(drop).map_err(|error| format!("{name} is no expiry: {error}"));
-    }
     check_job(id, field.job, &[false, true], json).map(drop)
 }
 

@@ -19,14 +19,13 @@
 //!
 //! So an executor reads nothing of this, no cache holds it, and nobody owns a job.
 //!
-//! A request to the [outside](outgoing) is a job with steps of its own. So is an [expiry], but many of those share a step.
+//! A request to the [outside](outgoing) is a job with steps of its own.
 
 #![forbid(unsafe_code)]
 
 pub mod each;
-pub mod expiry;
 pub mod imports;
-mod lead;
+pub mod old_expiries;
 pub mod outgoing;
 pub mod queue;
 pub mod steps;
@@ -34,7 +33,6 @@ pub mod timer;
 
 use hence_lattice::{Family, Kind, Text};
 use hence_wire::map::{App, Declaration};
-pub use lead::{Lead, Now, SNAPSHOT_LAG};
 
 /// The most jobs that one request may schedule, and the most that each one's arguments may take, as JSON.
 pub const MAX_JOBS_A_REQUEST: usize = 1000;
@@ -87,11 +85,6 @@ impl Hidden {
 /// Whether an app may have jobs or timers. Nothing is done for one that has neither.
 pub fn are_used_by(app: &App) -> bool {
     Hidden::ALL.iter().any(|hidden| hidden.is_used_by(app))
-}
-
-/// Whether an app's earlier code may have left jobs, though its present code makes none.
-pub fn are_retired_in(app: &App) -> bool {
-    app.retired.families.contains_key(Hidden::Jobs.name())
 }
 
 /// Lets an app have jobs, as if some earlier code of its had scheduled them.

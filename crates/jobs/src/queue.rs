@@ -9,21 +9,17 @@ use uuid::Uuid;
 
 /// One id of a hidden map. Ids are placed by their hashes, so an app's jobs are spread over all stores.
 ///
-/// Jobs that wait for a date are in the odd buckets. All in the even ones are due, whatever the clocks say. Expiries have
-/// some further odd ones to themselves: first those from before keys had dates, and then the rest.
+/// Jobs that wait for a date are in the odd buckets. All in the even ones are due, whatever the clocks say.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Bucket(u16);
 
 impl Bucket {
     const COUNT: u16 = 1 << 14;
-    /// They are fewer, so that those which are due together mostly share a record.
-    const FOR_EXPIRIES: u16 = 1 << 10;
     /// Every [`Bucket::index`] is below this.
-    pub const INDEXES: usize = (Bucket::COUNT + 4 * Bucket::FOR_EXPIRIES) as usize;
+    pub const INDEXES: usize = Bucket::COUNT as usize;
 
     pub fn all() -> impl Iterator<Item = Bucket> {
-        let for_expiries = (Bucket::COUNT + 1..Bucket::INDEXES as u16).step_by(2);
-        (0..Bucket::COUNT).chain(for_expiries).map(Bucket)
+        (0..Bucket::COUNT).map(Bucket)
     }
 
     /// A failed job is not timed.
@@ -31,26 +27,9 @@ impl Bucket {
         Bucket((job.as_u128() as u16 % Bucket::COUNT) & !1 | u16::from(is_timed))
     }
 
-    pub fn of_expiry(job: Uuid) -> Bucket {
-        Bucket(Bucket::of_old_expiry(job).0 + 2 * Bucket::FOR_EXPIRIES)
-    }
-
-    pub fn of_old_expiry(job: Uuid) -> Bucket {
-        Bucket(Bucket::COUNT + 2 * (job.as_u128() as u16 % Bucket::FOR_EXPIRIES) + 1)
-    }
-
     #[inline]
     pub fn index(self) -> usize {
         self.0.into()
-    }
-
-    pub fn has_expiries(self) -> bool {
-        self.0 >= Bucket::COUNT
-    }
-
-    /// A key's two buckets of expiries have the same.
-    pub(crate) fn guard(self) -> Uuid {
-        Uuid::from_u128((Bucket::COUNT + self.0 % (2 * Bucket::FOR_EXPIRIES)).into())
     }
 
     pub fn is_timed(self) -> bool {
@@ -67,7 +46,7 @@ impl Bucket {
     }
 
     pub fn with_id(id: &str) -> Option<Bucket> {
-        u16::from_str_radix(id.strip_prefix('$')?, 16).ok().map(Bucket)
+        u16::from_str_radix(id.strip_prefix('$')?, 16).ok().filter(|&it| it < Bucket::COUNT).map(Bucket)
     }
 
     pub fn key(self, family: Family) -> Key {
@@ -81,7 +60,7 @@ impl Bucket {
     }
 }
 
-/// Names one step of one job, within its bucket. Only an expiry's name may be used twice, and they sort by date, as text too.
+/// Names one step of one job, within its bucket. They sort by date, as text too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Field {
     /// In milliseconds since 1970.

@@ -9,7 +9,6 @@ use hence_wire::message::invoke::{IdempotencyKey, Outcome};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::expiry::{self, Expiry};
 use crate::outgoing::{self, Exchange, Sequel};
 use crate::queue::{Bucket, Field, LastFailure, Stored};
 use crate::{Hidden, imports, timer};
@@ -26,9 +25,6 @@ pub fn key(order: &Order) -> IdempotencyKey {
         Action::Run { job, .. } | Action::Retry { job } | Action::Discard { job } => job,
         Action::Sent { job, .. } if !rules::holds(815) => Uuid::from_u128(!job.as_u128()),
         Action::Send { job, .. } | Action::Sent { job, .. } => job,
-        Action::Expire { read_at } => {
-            Uuid::from_u64_pair(read_at.0, step.progress.guard.unwrap_or_default().as_u64_pair().1)
-        }
         Action::Each { walk } => Uuid::from_u64_pair(walk, u64::MAX),
         Action::RunTimer { .. } | Action::SetTimer { .. } => Uuid::nil(),
     };
@@ -129,11 +125,6 @@ impl Writer {
         self.enqueue(field, at.is_some(), task, progress)
     }
 
-    /// The write that has a key cleared at a date.
-    pub fn expire(&self, expiry: &Expiry, at: u64) -> Write {
-        expiry.write(self.jobs, at)
-    }
-
     /// How many jobs a function's writes make.
     pub fn count_scheduled(&self, writes: &[Write]) -> usize {
         writes.iter().filter(|write| write.family == self.jobs).count()
@@ -198,9 +189,6 @@ impl Writer {
                 };
                 replace(job, at, true, successor)
             }
-            Action::Expire { .. } if step.starter == expiry::OUTRUN => Vec::new(),
-            // Its executor adds the rest, once it has read the keys' dates.
-            Action::Expire { .. } => Vec::from_iter(mark),
             // Its executor schedules the jobs, as a function would.
             Action::Each { .. } => crate::each::write_note(&self.app, &task),
             Action::Retry { job } => {

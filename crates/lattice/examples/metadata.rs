@@ -20,7 +20,7 @@ fn main() {
         for writer in 0..writers {
             // One a millisecond, each on a snapshot that has the one before.
             let view = View::at(Time(NOW + writer * 1000));
-            let origin = Origin { stamp: Stamp::new(Time(NOW + writer * 1000 + 500), 0), view };
+            let origin = Origin::new(Stamp::new(Time(NOW + writer * 1000 + 500), 0), view);
             values.iter_mut().zip(&ops).for_each(|(value, op)| value.apply(op, &origin));
             token.clear();
             Signer::new(&[0; 32]).sign(&origin.token(), &mut token);

@@ -7,7 +7,7 @@
 //! tombstones and nothing for each writer.
 //!
 //! A [`Value`] may be a part of a large collection. It knows which [`Selector`]s it can answer, and
-//! stays right about that as deltas are applied to it.
+//! stays right about that as deltas are applied to it. A value of any kind may have a [`Life`], which says when it expires.
 
 mod change;
 mod counter;
@@ -16,7 +16,9 @@ mod elements;
 mod feed;
 mod json;
 mod key;
+mod life;
 mod limits;
+mod origin;
 mod packed_map;
 mod part;
 mod prefetch;
@@ -33,11 +35,13 @@ pub use elements::{Element, Elements, Stretch};
 pub use feed::{Feed, Window};
 pub use json::Json;
 pub use key::{Family, Key, Kind, Place, Span, Tag};
+pub use life::{Effect, Life, MAX_LATENESS, put_dates_first};
 pub use limits::{MAX_JSON_DEPTH, MAX_NAME_BYTES, MAX_READ_BYTES, MAX_WRITE_BYTES, max_value_bytes};
+pub use origin::Origin;
 pub use packed_map::PackedMap;
 pub use part::{Items, Part};
 pub use prefetch::prefetch;
-pub use record::{Op, Origin, Record, Salvage, Write};
+pub use record::{Op, Record, Salvage, Write};
 pub use set::Adds;
 pub use value::{Selector, Value};
 pub use versions::Versions;

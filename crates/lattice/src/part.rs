@@ -1,6 +1,6 @@
 //! What a read returns: the part of a value that its selector asks for, borrowed and flat.
 
-use crate::{Selector, Value};
+use crate::{Kind, Selector, Value};
 
 /// The answer to one [`Selector`].
 #[derive(Clone, Debug, PartialEq)]
@@ -22,6 +22,14 @@ pub enum Part<'a> {
 }
 
 impl<'a> Part<'a> {
+    /// The answer for a key that holds nothing.
+    #[cold]
+    pub fn of_empty(kind: Kind, selector: &Selector, buffer: &'a mut String) -> Part<'a> {
+        static EMPTY: std::sync::LazyLock<[Value; 7]> =
+            std::sync::LazyLock::new(|| Kind::ALL.map(Value::empty));
+        EMPTY[kind as usize].part(selector, buffer)
+    }
+
     fn members<'b>(buffer: &'a mut String, page: impl Iterator<Item = (&'b str, &'b str)>) -> Part<'a> {
         Part::Members(Items::collect(buffer, page.flat_map(|(member, _)| [member, ""])))
     }
@@ -120,11 +128,12 @@ impl<'a> Iterator for Items<'a> {
 impl ExactSizeIterator for Items<'_> {}
 
 impl Value {
-    /// The answer to a selector that this value [answers](Value::answers). Lists are laid out in `buffer`.
+    /// The answer to a selector that this value [answers](Value::answers), whatever its date. Lists are laid out in `buffer`.
     pub fn part<'a>(&'a self, selector: &Selector, buffer: &'a mut String) -> Part<'a> {
         debug_assert!(self.answers(selector));
         let size = |size: Option<u64>| size.map_or(Part::Absent, |size| Part::Number(size as f64));
         match (self, selector) {
+            (Value::Dated(dated), _) => dated.0.part(selector, buffer),
             (Value::Register(json), _) => json.as_deref().map_or(Part::Absent, Part::Json),
             (Value::Counter(count), _) => Part::Number(count.to_number()),
             (Value::Max(number), _) => number.map_or(Part::Absent, Part::Number),

@@ -3,7 +3,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::spans::Spans;
-use crate::{Count, Family, Json, Span, Text};
+use crate::{Count, Family, Json, Origin, Span, Text};
 
 /// One change to one key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,6 +46,8 @@ pub enum Op {
     },
     /// Any kind: the key is as if no earlier op had come, whether or not the writer saw it.
     Clear,
+    /// Any kind: gives the key a date, from which it is empty. See [`Life`](crate::Life).
+    Expire(Time),
 }
 
 /// A part of the retired [`Op::Salvage`].
@@ -100,11 +102,21 @@ impl Op {
         matches!(self, Op::Append { .. } | Op::Insert(_) | Op::AssignField(_, Some(_)))
     }
 
+    /// Whether it is an op of one kind of value. The others concern only a key's [life](crate::Life).
+    pub fn changes_contents(&self) -> bool {
+        !matches!(self, Op::Clear | Op::Expire(_))
+    }
+
     /// Whether this only takes data away. Such ops are still saved when storage is full.
     pub fn deletes(&self) -> bool {
         matches!(
             self,
-            Op::Assign(None) | Op::Remove(_) | Op::RemoveSeen(..) | Op::AssignField(_, None) | Op::Clear
+            Op::Assign(None)
+                | Op::Remove(_)
+                | Op::RemoveSeen(..)
+                | Op::AssignField(_, None)
+                | Op::Clear
+                | Op::Expire(_)
         )
     }
 
@@ -160,27 +172,6 @@ impl Write {
     /// Roughly its size in bytes.
     pub fn weight(&self) -> usize {
         8 + self.op.weight() + self.ids.iter().map(|id| 1 + id.len()).sum::<usize>()
-    }
-}
-
-/// Which record an op is in, and what its request had seen.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Origin {
-    pub stamp: Stamp,
-    pub view: View,
-}
-
-impl Origin {
-    /// Whether an op from here had seen an op from `stamp` that is folded before it.
-    pub fn saw(&self, stamp: Stamp) -> bool {
-        stamp == self.stamp || self.view.contains(stamp)
-    }
-
-    /// The token of a session that has written this record.
-    pub fn token(&self) -> View {
-        let mut token = self.view.clone();
-        token.extend([self.stamp]);
-        token
     }
 }
 

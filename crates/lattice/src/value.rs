@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Adds, Count, Elements, Feed, Json, Kind, Op, Origin, Text, Versions};
+use crate::{Adds, Count, Effect, Elements, Feed, Json, Kind, Life, Op, Origin, Text, Versions};
 
 /// Which part of a key a read wants.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -82,6 +82,8 @@ pub enum Value {
     Set(Arc<Elements<Adds>>),
     Map(Arc<Elements<Json>>),
     Feed(Box<Feed>),
+    /// One of the others, with a life that is not [undated](Life::is_undated). It is kept past its date.
+    Dated(Box<(Value, Life)>),
 }
 
 static NO_MEMBERS: LazyLock<Arc<Elements<Adds>>> = LazyLock::new(|| Arc::new(Elements::all([])));
@@ -99,6 +101,40 @@ impl Value {
             Kind::Map => Value::Map(NO_FIELDS.clone()),
             Kind::Feed => Value::Feed(Box::default()),
         }
+    }
+
+    /// The same contents, with this life in place of any that they had.
+    pub fn with_life(self, life: Life) -> Value {
+        let contents = self.into_contents();
+        if life.is_undated() { contents } else { Value::Dated(Box::new((contents, life))) }
+    }
+
+    #[inline]
+    pub fn life(&self) -> Life {
+        if let Value::Dated(dated) = self { dated.1 } else { Life::default() }
+    }
+
+    /// What it holds, whatever its date.
+    #[inline]
+    pub fn contents(&self) -> &Value {
+        if let Value::Dated(dated) = self { &dated.0 } else { self }
+    }
+
+    pub fn contents_mut(&mut self) -> &mut Value {
+        if let Value::Dated(dated) = self { &mut dated.0 } else { self }
+    }
+
+    pub fn into_contents(self) -> Value {
+        if let Value::Dated(dated) = self { dated.0 } else { self }
+    }
+
+    /// What a reader finds in it at this time.
+    pub fn at(self, now: hence_causal::Time) -> Value {
+        let (is_over, mut contents) = (self.life().is_over(now), self.into_contents());
+        if is_over {
+            contents.clear();
+        }
+        contents
     }
 
     /// The same value, in less memory if it can be. Most collections that are read are empty, and
@@ -124,6 +160,7 @@ impl Value {
     /// Folds in the next op by stamp. One of another kind changes nothing, on every replica alike.
     pub fn apply(&mut self, op: &Op, origin: &Origin) {
         match (self, op) {
+            (value @ Value::Dated(_), _) | (value, Op::Expire(_)) => value.apply_dated(&[(op, origin)]),
             (value, Op::Clear) => value.clear(),
             (Value::Register(held), Op::Assign(value)) => held.clone_from(value),
             (Value::Versions(versions), Op::Revise(value) | Op::ReviseSeen(value, _)) => {
@@ -152,11 +189,41 @@ impl Value {
             Value::Set(set) => *set = NO_MEMBERS.clone(),
             Value::Map(map) => *map = NO_FIELDS.clone(),
             Value::Feed(feed) => **feed = Feed::new(0, feed.window().width, &[] as &[&str]),
+            Value::Dated(dated) => dated.0.clear(),
         }
     }
 
-    /// Folds in the next ops. A member may have any number of inserts, so it is unpacked once for all of its ops.
+    /// Folds in those of the next ops that its life lets through.
+    fn apply_dated(&mut self, ops: &[(&Op, &Origin)]) {
+        let (mut life, mut kept) = (self.life(), SmallVec::<[_; 2]>::new());
+        let mut contents = std::mem::replace(self, Value::Max(None)).into_contents();
+        for &(op, origin) in ops {
+            let effect = life.take(op, origin);
+            if effect == Effect::Restarts {
+                kept.clear();
+                contents.clear();
+            }
+            if effect != Effect::None && op.changes_contents() {
+                kept.push((op, origin));
+            }
+        }
+        contents.apply_undated(kept);
+        *self = contents.with_life(life);
+    }
+
+    /// Folds in the next ops.
     pub fn apply_all<'a>(&mut self, ops: impl IntoIterator<Item = (&'a Op, &'a Origin)>) {
+        let mut ops = ops.into_iter().peekable();
+        if !matches!(self, Value::Dated(_)) {
+            self.apply_undated(std::iter::from_fn(|| ops.next_if(|(op, _)| !matches!(op, Op::Expire(_)))));
+        }
+        if ops.peek().is_some() {
+            self.apply_dated(&SmallVec::<[_; 2]>::from_iter(ops));
+        }
+    }
+
+    /// A member may have any number of inserts, so it is unpacked once for all of its ops.
+    fn apply_undated<'a>(&mut self, ops: impl IntoIterator<Item = (&'a Op, &'a Origin)>) {
         let Value::Set(set) = self else {
             return ops.into_iter().for_each(|(op, origin)| self.apply(op, origin));
         };
@@ -194,7 +261,7 @@ impl Value {
                 _ => elements.size().is_some(),
             }
         }
-        match (self, selector) {
+        match (self.contents(), selector) {
             (Value::Set(set), _) => elements(set, selector),
             (Value::Map(map), _) => elements(map, selector),
             (Value::Feed(feed), Selector::Newest(limit)) => feed.knows_newest(*limit),
@@ -211,6 +278,7 @@ impl Value {
                 let width = if let Selector::Newest(limit) = selector { *limit } else { 0 };
                 Value::Feed(Feed::new(feed.size(), width, &Vec::from_iter(feed.newest(width))).into())
             }
+            Value::Dated(dated) => dated.0.least(selector).with_life(dated.1),
             _ => self.clone(),
         }
     }
@@ -218,7 +286,7 @@ impl Value {
     /// What to read next, if it does not answer `selector`. A page goes on from the end of what is known.
     pub fn rest_of(&self, selector: &Selector) -> Selector {
         if let Selector::PageDown { before, limit } = selector {
-            let start = match self {
+            let start = match self.contents() {
                 Value::Set(set) => set.known_down_to(before.as_deref()),
                 Value::Map(map) => map.known_down_to(before.as_deref()),
                 _ => None,
@@ -226,7 +294,7 @@ impl Value {
             return Selector::PageDown { before: start.or(before.as_ref()).cloned(), limit: *limit };
         }
         let Selector::Page { after, limit } = selector else { return selector.clone() };
-        let end = match self {
+        let end = match self.contents() {
             Value::Set(set) => set.first_unknown(after.as_deref()),
             Value::Map(map) => map.first_unknown(after.as_deref()),
             _ => None,
@@ -245,6 +313,12 @@ impl Value {
             (Value::Set(set), Value::Set(other)) => Arc::make_mut(set).absorb(Arc::unwrap_or_clone(other)),
             (Value::Map(map), Value::Map(other)) => Arc::make_mut(map).absorb(Arc::unwrap_or_clone(other)),
             (Value::Feed(feed), Value::Feed(other)) => feed.absorb(*other),
+            (Value::Dated(own), other) if own.1.until() == other.life().until() => {
+                own.0.absorb(other.into_contents())
+            }
+            (own, Value::Dated(other)) if own.life().until() == other.1.until() => own.absorb(other.0),
+            // One is from a store that has dropped the key, long after its date.
+            (own @ Value::Dated(_), other) | (own, other @ Value::Dated(_)) => *own = other,
             _ => {}
         }
     }
@@ -259,6 +333,7 @@ impl Value {
             Value::Set(set) => set.weight(),
             Value::Map(map) => map.weight(),
             Value::Feed(feed) => feed.weight(),
+            Value::Dated(dated) => size_of_val(&**dated) + dated.0.weight(),
         }
     }
 }

@@ -37,7 +37,7 @@ fn histories() -> impl Strategy<Value = (Kind, Vec<Arc<Record>>)> {
             if let Some(reference) = reference.filter(|_| serial > 0) {
                 view.join(&reference.get(&records).origin.token());
             }
-            let origin = Origin { stamp: Stamp::new(Time(serial as u64 + 1), choice.into()), view };
+            let origin = Origin::new(Stamp::new(Time(serial as u64 + 1), choice.into()), view);
             let write = Write {
                 family: Family::new("app", "f", kind),
                 op: if choice % 32 == 31 { Op::Clear } else { op(kind, choice, serial) },
@@ -79,6 +79,7 @@ fn answer(value: &Value, selector: &Selector) -> Vec<String> {
     }
     assert!(value.answers(selector), "{value:?} does not answer {selector:?}");
     match (value, selector) {
+        (Value::Dated(_), _) => unreachable!("no op here gives a date"),
         (Value::Register(value), _) => value.iter().map(|json| json.to_string()).collect(),
         (Value::Versions(versions), _) => versions.values().map(|json| json.to_string()).collect(),
         (Value::Counter(count), _) => vec![count.to_number().to_string()],
@@ -194,7 +195,7 @@ proptest! {
         let (mut change, mut inserts) = (None::<Change>, BTreeSet::new());
         for ((cut, ops), time) in records.into_iter().zip(1..) {
             let cut = cut.index(time);
-            let origin = Origin { stamp: Stamp::new(Time(time as u64), 0), view: View::at(Time(cut as u64)) };
+            let origin = Origin::new(Stamp::new(Time(time as u64), 0), View::at(Time(cut as u64)));
             for (choice, seen) in ops {
                 let (op, covered) = match (op(Kind::Set, choice, 0), seen.map(|seen| seen.index(cut + 1))) {
                     (Op::Remove(name), Some(seen)) => (Op::RemoveSeen(name, View::at(Time(seen as u64)).into()), seen),

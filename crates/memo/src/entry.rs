@@ -11,6 +11,7 @@ use bytemuck::{Pod, Zeroable};
 use hence_cache::{Name, Reader, RowHandle};
 use hence_causal::Time;
 use hence_lattice::Tag;
+use hence_wire::dates_read::ALWAYS;
 use smallvec::SmallVec;
 
 use crate::Function;
@@ -28,6 +29,8 @@ type PackedHandle = [u32; 3];
 struct Head {
     since: u64,
     through: u64,
+    /// See [`Memo::times`].
+    times: [u64; 2],
     code: [u8; 16],
     /// The query's place among the code's memos.
     place: u32,
@@ -83,6 +86,7 @@ impl<'a> Entry<'a> {
         *bytemuck::from_bytes_mut(&mut record[..size_of::<Head>()]) = Head {
             since: snapshot.0,
             through: snapshot.0,
+            times: [memo.times.0.0, memo.times.1.0],
             code: code.0.to_le_bytes(),
             place,
             argument_end: memo.argument.len() as u32,
@@ -129,6 +133,7 @@ impl<'a> Entry<'a> {
             changes_top_level: self.head.changes_top_level != 0,
             json,
             holes: &[],
+            times: self.head.times.map(Time).into(),
         }
     }
 
@@ -174,7 +179,9 @@ impl<'a> Entry<'a> {
         for ((key, name), handle) in (0..).zip(names(self.head, self.text)).zip(&mut *self.handles) {
             if is_settled(self.head, *handle, cache, snapshot) {
                 continue;
-            } else if self.holes.iter().any(|hole| hole.key == key) {
+            } else if self.holes.iter().any(|hole| hole.key == key)
+                && self.head.times == [ALWAYS.start.0, ALWAYS.end.0]
+            {
                 let (number, handle) = cache.number(name, snapshot)?;
                 numbers.push((key, Hole::integer(number)?, handle));
             } else {

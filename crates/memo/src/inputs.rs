@@ -7,7 +7,9 @@
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
+use hence_causal::Time;
 use hence_lattice::Family;
+use hence_wire::dates_read::ALWAYS;
 
 const FAMILY_BYTES: usize = 10;
 const HEAD_BYTES: usize = FAMILY_BYTES + 2;
@@ -40,6 +42,8 @@ pub struct Memo<'a> {
     pub json: &'a str,
     /// In the order that the result has them.
     pub holes: &'a [Hole],
+    /// Given the dates of its keys, it holds only for requests from the first of these times until the second.
+    pub times: (Time, Time),
 }
 
 /// A place in a result that has a key's number, where nothing but its holes depends on that key. The number is a
@@ -122,6 +126,7 @@ impl Inputs {
             changes_top_level: self.changes_top_level,
             json,
             holes,
+            times: (ALWAYS.start, ALWAYS.end),
         }
     }
 }

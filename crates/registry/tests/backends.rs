@@ -75,6 +75,7 @@ fn running(map: &Map, code: CodeId) -> Map {
         origins: Default::default(),
         hosts: Default::default(),
         jobs_paused: false,
+        has_old_expiries: false,
         crons: Default::default(),
     };
     Map { version: map.version + 1, apps: [("app".into(), app)].into(), ..map.clone() }

@@ -1,8 +1,8 @@
 //! The relay's own cache: what it has seen written, and what it pushes.
 
-use hence_cache::{Cache, Limits, Regrouper};
+use hence_cache::{Cache, Limits};
 use hence_causal::{Time, rules};
-use hence_lattice::{Json, Key, Kind, Op, Record, Value};
+use hence_lattice::{Key, Kind, Op, Record};
 use hence_wire::Settings;
 use hence_wire::message::read::{Fill, Want};
 use hence_wire::message::watch::Changes;
@@ -25,31 +25,14 @@ pub struct Began {
     resets: u64,
 }
 
-/// The small registers that a record puts. Unlike any other op, a put says all that there is to know.
-pub fn small_puts(record: &Record) -> impl Iterator<Item = (Key, &Json)> {
+/// The small registers that a record puts. Their rows must still be fetched, as a put does not say whether its key has a date.
+pub fn small_puts(record: &Record) -> impl Iterator<Item = Key> {
     let registers = record.writes.iter().filter(|write| write.family.kind() == Kind::Register);
     let puts = registers.filter_map(|write| match (&write.op, &write.ids[..]) {
         (Op::Assign(Some(json)), [id]) => Some((Key { family: write.family, id: id.clone() }, json)),
         _ => None,
     });
-    puts.filter(|(_, json)| json.len() <= SMALL_BYTES)
-}
-
-/// A register's value, as known from the records alone.
-pub fn written(
-    key: &Key,
-    first: (&Json, Time),
-    changes: &Regrouper<Audience>,
-    frontier: Time,
-) -> Option<Fill> {
-    let change = changes.get(key).filter(|change| change.has_ops())?;
-    let mut fill = Fill { value: Value::Register(Some(first.0.clone())), since: first.1, through: frontier };
-    // A later put, of this record or of another in the same tick, replaces that one.
-    if rules::holds(44) {
-        change.apply_to(&mut fill.value);
-        fill.since = change.last;
-    }
-    Some(fill).filter(is_small)
+    puts.filter(|(_, json)| json.len() <= SMALL_BYTES).map(|(key, _)| key)
 }
 
 pub fn is_small(fill: &Fill) -> bool {

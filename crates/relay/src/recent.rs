@@ -146,7 +146,7 @@ mod tests {
         let time = |second: u64| Time(second * 1_000_000);
         let mut recent = Recent::new(time(100));
         for second in 101..=160 {
-            let origin = Origin { stamp: Stamp::new(time(second), 0), view: Default::default() };
+            let origin = Origin::new(Stamp::new(time(second), 0), Default::default());
             let records = vec![Arc::new(Record { origin, writes: Vec::new() })];
             let advance = Advance { after: time(second - 1), frontier: time(second), records };
             recent.push(advance, Vec::new(), f64::from(shards).recip());

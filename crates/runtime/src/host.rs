@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::View;
-use hence_jobs::expiry::Expiry;
 use hence_lattice::{Family, Json, Kind, Part, Selector, Text, Write};
 use hence_wire::auth::{Environment, Secrets, User};
 use hence_wire::message::invoke::Outcome;
@@ -156,11 +155,6 @@ pub trait Host {
         _arguments: Json,
         _at: Option<u64>,
     ) -> Result<String, String> {
-        Err("this host keeps no jobs".into())
-    }
-
-    /// Adds a job to the call's writes that clears a key.
-    fn expire(&mut self, _call: CallId, _expiry: &Expiry, _at: u64) -> Result<(), String> {
         Err("this host keeps no jobs".into())
     }
 

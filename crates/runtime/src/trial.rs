@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::{Stamp, View};
-use hence_jobs::expiry::Expiry;
 use hence_lattice::{Family, Json, Op, Origin, Part, Selector, Text, Value, Write};
 use hence_wire::auth::{Environment, User};
 use hence_wire::message::invoke::Outcome;
@@ -447,7 +446,7 @@ impl Host for TrialHost<'_> {
             }
             let key = hash((family, id));
             if self.fresh.len() < MAX_FRESH_KEYS || self.fresh.contains_key(&key) {
-                let origin = Origin { stamp: Stamp::UNSAVED, view: View::default() };
+                let origin = Origin::new(Stamp::UNSAVED, View::default());
                 self.fresh.entry(key).or_insert_with(|| empty(family)).apply(&op, &origin);
             }
             if !removes {
@@ -487,10 +486,6 @@ impl Host for TrialHost<'_> {
         self.note_values(id_values::parts(hash(function), &arguments));
         self.note_write((function, &*arguments));
         Ok(self.random().to_string())
-    }
-
-    fn expire(&mut self, _: CallId, _: &Expiry, _: u64) -> Result<(), String> {
-        Ok(())
     }
 
     fn now(&self, call: CallId) -> u64 {

@@ -14,7 +14,7 @@
 //! - **Age.** Twice in `purge_after`, at times of its own, a store that has changed begins a **sweep**. It
 //!   audits all places at an even pace, and merges the spans in which anything at all has died. Then it
 //!   rewrites the tables that have been cut, and finishes emptying the files of blobs that hold a dead
-//!   value, at an even pace too. That is how deleted data leaves the disk.
+//!   value, at an even pace too. That is how deleted data leaves the disk. A key's expiry counts as a change.
 //! - **Waste.** A table that is damaged or largely cut away is rewritten, and so are blobs in files that
 //!   are largely dead. Files that rows which are set aside still need are left, as that would free nothing.
 //!
@@ -41,6 +41,7 @@ use crate::engine::{
     Cell, Engine, Fault, Merge, Mode, Reader, Result, RowKey, Rows, Run, RunCursor, Slice, Sweep, Version,
 };
 use crate::layout::Merger;
+use crate::layout::dates::Expired;
 use crate::workers::{Done, Lane, Workers};
 
 /// More would write each row less often, and give reads more runs to look in.
@@ -483,8 +484,9 @@ impl Planner<'_> {
         let earned = AUDITED_TABLES_A_FOLD * (MAX_GARBAGE / garbage).powf(2.5);
         let folds = self.version.folds - std::mem::replace(&mut collector.fold, self.version.folds);
         collector.credit = (collector.credit + earned * folds as f64).min(earned);
-        let may_have_garbage =
-            self.old_runs().len() > 1 && (purge.oldest_change.is_some() || purge.sweep.is_some());
+        let may_have_garbage = self.old_runs().len() > 1
+            && (purge.oldest_change.is_some() || purge.sweep.is_some())
+            || self.has_expired_keys();
         let first = match collector.next.take().filter(|_| may_have_garbage) {
             Some(next) => next,
             None if may_have_garbage && collector.credit > 0.0 => self.draw_place()?,
@@ -551,8 +553,8 @@ impl Planner<'_> {
         let span = Span { first, last: end.map_or(Place(u64::MAX), |slice| slice.span.last) };
         let alone = if let [run] = self.old_runs() { Some(run.id) } else { None };
         let Some(mut span) = self.first_part(span, alone) else { return Ok(Audit::of_nothing(span)) };
-        let inputs = Vec::from_iter(self.old_runs().iter().map(|run| run.within(&span.into())));
-        let (mut merger, mut pacer) = (Merger::new(inputs, true)?, Pacer::default());
+        let inputs = Vec::from_iter(self.old_runs());
+        let (mut merger, mut pacer) = (self.merger(&inputs, span, true)?, Pacer::default());
         let (mut kept, mut rewritten, mut blobs_kept) = (0, 0, BTreeMap::new());
         loop {
             if merger.passed.rows >= MAX_AUDITED_TABLES * sizes.table
@@ -585,6 +587,18 @@ impl Planner<'_> {
             has_deleted: merger.has_dropped,
             dead_in,
         })
+    }
+
+    /// Begins to merge a span of some runs, the newest first.
+    fn merger(&self, inputs: &[&Arc<Run>], span: Span, is_bottom: bool) -> Result<Merger> {
+        let mut merger = Merger::new(inputs.iter().map(|run| run.within(&span.into())).collect(), is_bottom)?;
+        if let Some(checkpoint) = self.version.checkpoint.as_ref().filter(|_| is_bottom) {
+            let others = self.version.runs.iter().rev().filter(|run| inputs.iter().all(|it| it.id != run.id));
+            let others = Vec::from_iter(others.map(|run| run.within(&span.into())));
+            let newer = Reader::new(Rows::uncommitted(&others, &self.version.imports), Mode::Waiting).into();
+            merger.expired = Expired::Purged { checkpoint: checkpoint.base, newer };
+        }
+        Ok(merger)
     }
 
     /// A step that merges a span of all the old runs into the oldest. There must be one.
@@ -648,7 +662,20 @@ impl Planner<'_> {
         Ok(true)
     }
 
+    /// Whether any table of the old runs may have a key that is due to be purged.
+    fn has_expired_keys(&self) -> bool {
+        let now = self.version.checkpoint.as_ref().map_or(Time::ZERO, |checkpoint| checkpoint.base);
+        let tables = self.old_runs().iter().flat_map(|run| &run.slices).map(|slice| &slice.table);
+        tables.flat_map(|table| table.footer.dated.values()).any(|&date| date < now - Expired::PURGED_AFTER)
+    }
+
     fn begin_sweep(&self, now: Time) -> Result<bool> {
+        if self.version.purge.oldest_change.is_none() && self.has_expired_keys() {
+            return self
+                .engine
+                .commit(|version| _ = version.purge.oldest_change.get_or_insert(now))
+                .map(|()| true);
+        }
         let start = self.version.purge.oldest_change.map(|time| self.limits.next_sweep(time));
         let Some(start) = start.filter(|&start| start <= now) else { return Ok(false) };
         tracing::info!("the store begins a sweep of its rows, to remove deleted data");
@@ -698,7 +725,7 @@ impl Planner<'_> {
         }
         let max_tables = (free / engine.sizes.table / 2).clamp(1, max_tables);
         let is_bottom = version.runs.last().is_some_and(|oldest| merge.inputs.contains(&oldest.id));
-        let mut merger = Merger::new(inputs.iter().map(|run| run.within(&span.into())).collect(), is_bottom)?;
+        let mut merger = self.merger(&inputs, span, is_bottom)?;
         let (mut writer, mut pacer) = (engine.writer(), Pacer::default());
         writer.saves_rosters = !is_bottom;
         writer.relocated = self.blob_files_to_move(&all);

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use hence_causal::{Time, View, rules};
 use hence_disk::budget::{self, Pacer};
 use hence_lattice::spans::Spans;
-use hence_lattice::{Adds, Json, Kind, Op, Origin, Place, Record, Write};
+use hence_lattice::{Adds, Effect, Json, Kind, Op, Origin, Place, Record, Write};
+use smallvec::SmallVec;
 
-use crate::engine::{Mode, Reader, Result, RowKey, Rows, Sink};
+use crate::engine::{Cell, Mode, Reader, Result, RowKey, Rows, Sink};
 use crate::history::{Change, Journal, Touch, UNSTAMPED};
-use crate::layout::{collection, feed, scalar, versions};
+use crate::layout::{collection, dates, feed, scalar, versions};
 
 /// Sets, maps and versions are read before they are written. This many go to the disk together.
 const KEYS_A_PREFETCH: usize = 64;
@@ -103,7 +104,7 @@ pub fn fold(rows: Rows, backlogs: &[Backlog], horizon: Time, sink: &mut Sink) ->
         folder.fold_place(place, &mut touches, sink).map_err(|fault| fault.at(place))?;
     }
     let Folder { due, visits, .. } = folder;
-    let origin = Origin { stamp: UNSTAMPED, view: View::default() };
+    let origin = Origin::new(UNSTAMPED, View::default());
     Ok((!visits.is_empty()).then(|| Contested { due, record: Arc::new(Record { origin, writes: visits }) }))
 }
 
@@ -183,32 +184,52 @@ impl Folder {
         touches.sort_by_key(|&(id, change)| (id, change.family));
         for touches in touches.chunk_by(|a, b| a.1.family == b.1.family && a.0 == b.0) {
             let (id, &Change { family, .. }) = touches[0];
-            let (mut head, mut touches, mut reader) =
-                (RowKey::head(place, family, id), touches, &mut self.reader);
-            if let Some(clear) =
-                touches.iter().rposition(|(_, change)| matches!(change.delta().op, Op::Clear))
-            {
-                head.resets = rules::holds(810);
-                touches = &touches[clear + 1..];
-                reader = &mut self.no_rows;
+            let mut head = RowKey::head(place, family, id);
+            let (mut life, mut restarts, mut kept) =
+                (self.reader.life(head)?, false, SmallVec::<[_; 4]>::new());
+            // A merge may drop an expired key at any moment, so a mere visit must not write rows that rest on its older ones.
+            if life.until().is_some() && touches.iter().all(|(_, it)| it.delta().origin.stamp == UNSTAMPED) {
+                continue;
             }
-            let deltas = touches.iter().map(|(_, change)| change.delta());
-            match family.kind() {
-                Kind::Register | Kind::Counter | Kind::Max => scalar::fold(head, deltas, sink)?,
-                Kind::Feed => self.feeds.fold(head, deltas, sink)?,
-                Kind::Versions => versions::fold(reader, head, deltas, sink)?,
-                Kind::Map => {
-                    _ = collection::fold::<Json>(reader, head, deltas.collect(), self.horizon, sink)?
+            for delta in touches.iter().map(|(_, change)| change.delta()) {
+                let effect = dates::take(&mut life, delta);
+                if effect == Effect::Restarts {
+                    restarts = true;
+                    kept.clear();
                 }
-                Kind::Set => {
-                    let contested =
-                        collection::fold::<Adds>(reader, head, deltas.collect(), self.horizon, sink)?;
-                    for (member, later) in contested {
-                        self.due = self.due.max(later);
-                        self.visits.push(Write { family, op: Op::Remove(member), ids: [id.into()].into() });
+                kept.extend((effect != Effect::None && delta.op.changes_contents()).then_some(delta));
+            }
+            let life = dates::pack(life);
+            (head.resets, head.life) = (restarts && rules::holds(810), &life);
+            let (reader, deltas) =
+                (if restarts { &mut self.no_rows } else { &mut self.reader }, kept.iter().copied());
+            dates::with_life(head, sink, |sink| {
+                match family.kind() {
+                    // Its new head replaces the old one, though only its date has changed.
+                    Kind::Register if kept.is_empty() && !restarts => {
+                        sink(head, reader.get(head)?.as_deref().map_or(Cell::Tombstone, Cell::Inline))?
+                    }
+                    Kind::Register | Kind::Counter | Kind::Max => scalar::fold(head, deltas, sink)?,
+                    Kind::Feed => self.feeds.fold(head, deltas, sink)?,
+                    Kind::Versions => versions::fold(reader, head, deltas, sink)?,
+                    Kind::Map => {
+                        _ = collection::fold::<Json>(reader, head, deltas.collect(), self.horizon, sink)?
+                    }
+                    Kind::Set => {
+                        let contested =
+                            collection::fold::<Adds>(reader, head, deltas.collect(), self.horizon, sink)?;
+                        for (member, later) in contested {
+                            self.due = self.due.max(later);
+                            self.visits.push(Write {
+                                family,
+                                op: Op::Remove(member),
+                                ids: [id.into()].into(),
+                            });
+                        }
                     }
                 }
-            }
+                Ok(())
+            })?;
         }
         Ok(())
     }

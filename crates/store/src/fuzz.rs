@@ -33,7 +33,7 @@ pub fn rows(choice: u8, values: &[&[u8]]) {
         _ => (Kind::Feed, Op::Append { entry: json(), keep: 3 }, vec![Selector::Newest(9), Selector::Size]),
     };
     let family = Family(kind as u64);
-    let origin = Origin { stamp: Stamp::new(Time(1), 0), view: View::default() };
+    let origin = Origin::new(Stamp::new(Time(1), 0), View::default());
     let records = &[Arc::new(Record { origin, writes: vec![Write { family, op, ids: [ID.into()].into() }] })];
     let backlog = || Backlog::new(Span::ALL.into(), records);
 

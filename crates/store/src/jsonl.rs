@@ -13,7 +13,7 @@ use hence_lattice::{Family, Json, Kind, Text};
 use crate::engine::pack::{Packed, text};
 use crate::engine::{Cell, Fault, Result, RowKey};
 use crate::layout::scalar::Number;
-use crate::layout::{collection, feed};
+use crate::layout::{self, collection, feed};
 
 /// A key goes on to another line before it passes this size.
 const LINE_BYTES: usize = 1 << 20;
@@ -56,17 +56,26 @@ impl<W: Write> Lines<W> {
 
     /// Takes the next row, which must be inline.
     pub(crate) fn push(&mut self, row: RowKey, cell: Cell) -> Result<()> {
-        let (kind, Cell::Inline(bytes)) = (row.family.kind(), cell) else { return Err(Fault::Malformed) };
+        let kind = row.family.kind();
         if row.part.is_none() {
             self.end_key()?;
             if let Some(family) = self.families.get(&row.family) {
-                let names = format!(r#""family":{},"id":{}"#, quoted(family), quoted(text(row.id)?));
+                let mut names = format!(r#""family":{},"id":{}"#, quoted(family), quoted(text(row.id)?));
+                let until = row.life()?.until();
+                names.extend(until.map(|until| format!(r#","expires":{}"#, until.as_millis())));
+                if !layout::is_key(row, cell) {
+                    // It holds nothing yet, but what it is given will expire.
+                    return Ok(until.map_or(Ok(()), |_| writeln!(self.out, "{{{names}}}"))?);
+                }
                 self.key = Some(Key { kind, names, written: 0 });
                 self.summary.keys += 1;
             }
         }
+        if self.key.is_none() {
+            return Ok(());
+        }
+        let Cell::Inline(bytes) = cell else { return Err(Fault::Malformed) };
         match (kind, row.part) {
-            _ if self.key.is_none() => Ok(()),
             (Kind::Versions, None) => Ok(()),
             (Kind::Register | Kind::Versions, _) => self.add(text(bytes)?.into()),
             (Kind::Counter | Kind::Max, _) => {

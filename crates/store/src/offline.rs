@@ -20,6 +20,7 @@ use crate::engine::{Cell, Checkpoint, Engine, Fault, Imports, RealDisk, Result, 
 use crate::export::Export;
 use crate::fold::Backlog;
 use crate::jsonl::Lines;
+use crate::layout::dates::Expired;
 use crate::replica::Replay;
 
 const INDEX_BYTES: u64 = 64 << 20;
@@ -106,7 +107,8 @@ impl Remains {
             }
             let mut updated = Updated::new(&engine, &spans);
             let unapplied = updated.apply(&records, *base)?;
-            let mut export = Export::of_runs(updated.rows().within(&spans))?;
+            let mut export =
+                Export::of_runs(updated.rows().within(&spans))?.without(Expired::At(self.newest()));
             while export
                 .step_inline(&mut |row, cell| outputs.iter_mut().try_for_each(|it| it.push(row, cell)))?
             {
@@ -256,7 +258,7 @@ mod tests {
     fn counted(deletion: Write) -> Value {
         let family = Family::new("test", "count", Kind::Counter);
         let record = |time, ledger, write| {
-            let origin = Origin { stamp: Stamp::new(Time(time), ledger), view: View::default() };
+            let origin = Origin::new(Stamp::new(Time(time), ledger), View::default());
             Arc::new(Record { origin, writes: vec![write] })
         };
         let add = Write { family, op: Op::Add(Count(1)), ids: ["id".into()].into() };

@@ -12,6 +12,7 @@ pub mod clock;
 mod closing;
 pub mod codec;
 mod dates;
+pub mod dates_read;
 pub mod deletion;
 pub mod failure;
 pub mod flow;

@@ -135,7 +135,7 @@ impl StandIns {
                     .for_each(|it| it.stamps.push(stamp));
                 cache == 0 || self.first_shard.contains(Place::of(id))
             });
-            let origin = Origin { stamp, view: View::at(self.snapshot()) };
+            let origin = Origin::new(stamp, View::at(self.snapshot()));
             logs[number % ledgers].push(Arc::new(Record { origin, writes }));
         }
         self.closed = through;

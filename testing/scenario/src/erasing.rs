@@ -1,6 +1,6 @@
-//! Pages of a very large set in both directions, clearing it, and a backlog of keys that expire.
+//! Pages of a very large set in both directions, clearing it, and many keys that expire.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -43,29 +43,18 @@ pub async fn run(options: &Options) -> Result<()> {
     }
     show_times(&format!("a barrier that clears {count} members, and a read"), &mut times);
 
-    cluster.hence(&format!("jobs {APP} --pause")).await?;
+    let began = Instant::now();
     let batches =
         Vec::from_iter((0..count).step_by(1000).map(|first| json!({"first": first, "count": 1000})));
     for batch in &batches {
         session.call::<()>("issue", batch.clone(), "").await?;
     }
-    let began = Instant::now();
-    cluster.hence(&format!("jobs {APP} --resume")).await?;
-    while session.call::<u64>("left", json!({"first": count - 10_000, "count": 10_000}), "").await? > 0 {
-        ensure!(began.elapsed().as_secs() < 120, "the last keys do not expire");
-        tokio::time::sleep(Duration::from_millis(200)).await;
-    }
     show(
-        &format!("a backlog of {count} expiries"),
+        &format!("giving {count} keys a date"),
         format!("{:.0} a second", count as f64 / began.elapsed().as_secs_f64()),
     );
-    while !cluster.hence(&format!("jobs {APP}")).await?.starts_with("0 due") {
-        ensure!(began.elapsed().as_secs() < 150, "some keys do not expire");
-    }
-    // Caches may be behind the stores, but not after a barrier.
-    session.call::<()>("clear", json!("a"), "").await?;
     for batch in batches {
-        ensure!(session.call::<u64>("left", batch, "").await? == 0, "a key has outlived its job");
+        ensure!(session.call::<u64>("left", batch, "").await? == 0, "a key has outlived its date");
     }
     Ok(())
 }

@@ -207,6 +207,16 @@ impl History {
         }
     }
 
+    /// The `ctx.now()` of a run that has returned.
+    pub fn time_of(&self, run: RunId) -> Option<Time> {
+        #[derive(serde::Deserialize)]
+        struct Dated {
+            now: u64,
+        }
+        let Outcome::Returned(result) = &self.runs.get(&run)?.outcome else { return None };
+        serde_json::from_str(result).ok().map(|Dated { now }| Time::from_millis(now))
+    }
+
     pub fn program(&self, run: RunId) -> &Program {
         &self.requests[run.request].program
     }

@@ -80,6 +80,8 @@ pub enum Focus {
     Watches,
     /// Clears of every kind of key, and pages in reverse, likewise.
     Clears,
+    /// The same, with dates on every kind of key.
+    Dates,
     /// Ledgers that are added under load, likewise.
     Growth,
     /// Requests to the outside and keys that expire, beside jobs and under the same faults.
@@ -92,7 +94,9 @@ impl Focus {
         use Focus::*;
         let series: &[Focus] = match self {
             Jobs | Sends => &[All, All, All, Restores, All, Images, All, Repairs, All, Caches, LedgerReads],
-            Clears => &[All, Caches, Callees, Guards, All, Restores, Caches, Repairs, All, Images, Deletions],
+            Clears | Dates => {
+                &[All, Caches, Callees, Guards, All, Restores, Caches, Repairs, All, Images, Deletions]
+            }
             Watches => &[All, Caches, All, Callees, All, Caches, Images],
             Growth => &[
                 All,

@@ -80,11 +80,20 @@ impl Simulation {
         plan.jobs = focus == Focus::Jobs || plan.sends;
         plan.grows |= plan.sends && seed % 11 == 6;
         plan.watches = focus == Focus::Watches || focus == Focus::Clears && seed % 11 < 2;
-        plan.habits.mix.clears_one_in = (focus == Focus::Clears).then(|| random.pick(&[4, 12, 50]));
+        plan.watches |= focus == Focus::Dates && [0, 1, 6].contains(&(seed % 11));
+        plan.habits.mix.dates_one_in = (focus == Focus::Dates).then(|| random.pick(&[2, 5, 20]));
+        plan.habits.mix.clears_one_in =
+            matches!(focus, Focus::Clears | Focus::Dates).then(|| random.pick(&[4, 12, 50]));
         let focus = focus.faults_of(seed);
         match focus {
             Focus::All if seed % 4 == 1 => plan.add_backup(&mut random),
-            Focus::All | Focus::Jobs | Focus::Watches | Focus::Clears | Focus::Growth | Focus::Sends => {}
+            Focus::All
+            | Focus::Jobs
+            | Focus::Watches
+            | Focus::Clears
+            | Focus::Dates
+            | Focus::Growth
+            | Focus::Sends => {}
             Focus::Backups => plan.focus_on_backups(&mut random),
             Focus::Restores | Focus::Repairs | Focus::LostLedgers => {
                 plan.focus_on_using_backups(focus, &mut random)

@@ -110,6 +110,11 @@ fn the_first_seeds_with_sends_and_expiries_keep_every_promise_and_replay() {
 }
 
 #[test]
+fn the_first_seeds_with_dates_keep_every_promise() {
+    (0..4).for_each(|seed| _ = hence_sim::run_focused(hence_sim::Focus::Dates, seed, false).unwrap());
+}
+
+#[test]
 fn the_first_seeds_with_clears_keep_every_promise() {
     (0..4).for_each(|seed| _ = hence_sim::run_focused(hence_sim::Focus::Clears, seed, false).unwrap());
 }

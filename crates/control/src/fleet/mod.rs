@@ -389,8 +389,8 @@ impl Fleet {
     /// Every controller does this, so that the next to lead knows the recent load.
     fn scale(&mut self, map: &Map, now: Moment) {
         for (name, app) in &mut self.apps {
-            let scale =
-                map.apps.get(name).map_or(Scale { min: 0, max: 0, idle: Duration::ZERO }, |it| it.scale);
+            let ready = map.apps.get(name).filter(|app| !hence_jobs::old_expiries::may_be_in(app));
+            let scale = ready.map_or(Scale { min: 0, max: 0, idle: Duration::ZERO }, |it| it.scale);
             let called = self.called.remove(name).unwrap_or_default();
             let load = |node, agent: &Agent| scaler::Load {
                 calls: called.machines.get(node).copied().unwrap_or_default(),

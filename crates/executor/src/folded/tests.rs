@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use crate::overlay::{OwnWrites, Referenced};
 
 const SNAPSHOT: Time = Time(10);
+const NOW: Time = Time(16);
 
 /// One call's reads of one key.
 struct Rig {
@@ -33,8 +34,13 @@ fn absorb(held: &mut Option<Value>, value: Value) {
     }
 }
 
+fn describe(value: &Value, selector: &Selector) -> String {
+    let date = value.life().until().map(|until| format!(" until {until:?}")).unwrap_or_default();
+    format!("{:?}{date}", value.part(selector, &mut String::new()))
+}
+
 fn origin(time: u64, seen: u64) -> Origin {
-    Origin { stamp: Stamp::new(Time(time), 0), view: View::at(Time(seen)) }
+    Origin { stamp: Stamp::new(Time(time), 0), view: View::at(Time(seen)), now: Time(time - time % 4) }
 }
 
 impl Rig {
@@ -53,7 +59,8 @@ impl Rig {
             Arc::new(Record { origin: origin(time, time - 6), writes })
         }));
         records.iter().for_each(|record| view.include(record.stamp()));
-        let (referenced, own) = (Referenced::new(&view, records.clone(), &[]), OwnWrites::default());
+        let (mut referenced, own) = (Referenced::new(&view, records.clone(), &[]), OwnWrites::default());
+        referenced.now = NOW;
         Rig {
             family,
             stored: value,
@@ -83,7 +90,8 @@ impl Rig {
         self.own.touches(name, mark, &self.referenced);
         let cached = |parts: Option<&[Selector]>| {
             let all = self.cached.as_ref()?;
-            let Some(parts) = parts.filter(|_| matches!(all, Value::Set(_) | Value::Map(_))) else {
+            let Some(parts) = parts.filter(|_| matches!(all.contents(), Value::Set(_) | Value::Map(_)))
+            else {
                 self.copies += 1;
                 return Some(all.clone());
             };
@@ -98,9 +106,9 @@ impl Rig {
             None => self.own.fold(name, mark, selector, above, cached, fetched),
         };
         match found {
-            Ok(value) => {
+            Ok(super::Folded { value, .. }) => {
                 assert!(value.answers(selector));
-                Ok(format!("{:?}", value.part(selector, &mut String::new())))
+                Ok(describe(value, selector))
             }
             Err(needed) => {
                 Err(needed.into_iter().filter(|it| fetched.is_none_or(|all| !all.answers(it))).collect())
@@ -128,12 +136,12 @@ impl Rig {
 
     fn plainly(&self, mark: u32, selector: &Selector) -> String {
         let (mut value, unsaved) =
-            (self.stored.clone(), Origin { stamp: Stamp::UNSAVED, view: self.view.clone() });
+            (self.stored.clone(), Origin { stamp: Stamp::UNSAVED, view: self.view.clone(), now: NOW });
         for record in &self.records {
             record.writes.iter().for_each(|write| value.apply(&write.op, &record.origin));
         }
         (0..mark).for_each(|at| value.apply(self.own.log.op(at), &unsaved));
-        format!("{:?}", value.part(selector, &mut String::new()))
+        describe(&value, selector)
     }
 }
 
@@ -143,6 +151,7 @@ struct Dice {
     names: u64,
     reverses: bool,
     clears: bool,
+    dates: bool,
 }
 
 impl Dice {
@@ -161,6 +170,7 @@ impl Dice {
         let (json, seen) = (number.to_string().as_str().into(), Box::new(View::at(Time(self.below(10)))));
         match self.kind {
             _ if self.clears && number < 8 => Op::Clear,
+            _ if self.dates && number >= 970 => Op::Expire(Time(number - 970)),
             Kind::Register => Op::Assign((choice > 0).then_some(json)),
             Kind::Versions if choice > 0 => Op::ReviseSeen(json, seen),
             Kind::Versions => Op::Revise(json),
@@ -198,14 +208,15 @@ impl Dice {
 #[test]
 fn reads_of_every_kind_under_an_overlay_are_those_of_the_whole_value() {
     let others = [Kind::Register, Kind::Versions, Kind::Counter, Kind::Max, Kind::Feed];
-    for seed in 0..3000 {
+    for seed in 0..5000 {
         let kind = [Kind::Set, Kind::Map, others[seed as usize % 5]][seed as usize % 3];
         let mut dice = Dice {
             random: StdRng::seed_from_u64(seed),
             kind,
             names: 4 << (seed % 7),
             reverses: seed >= 1500,
-            clears: seed >= 2200,
+            clears: (2200..3500).contains(&seed),
+            dates: seed >= 3000,
         };
         let referenced = (0..dice.below(4)).map(|_| dice.ops(30)).collect();
         let mut rig = Rig::new(kind, dice.ops(2 * dice.names), referenced);

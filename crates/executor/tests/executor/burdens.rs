@@ -38,7 +38,7 @@ fn end_of(
     let writes = (added > 0).then_some(Op::Clear).into_iter().chain(adds).map(write).collect();
     let (stamp, mut view) = (Stamp::new(Time(2), 0), View::at(FRONTIER));
     view.include(stamp);
-    let record = Record { origin: Origin { stamp, view: View::default() }, writes };
+    let record = Record { origin: Origin::new(stamp, View::default()), writes };
     executor.receive(Peer::At(address(20)), Append::Fetched(stamp, Some(Arc::new(record))).into(), io);
     call_at(view, &mut executor, 1, function, io);
     connect_cache(&mut executor, io);

@@ -241,7 +241,7 @@ fn a_query_after_a_long_chain_does_without_the_frontier() {
         let mut executor = start(APP, Limits::default(), io);
         let mut token = View::at(FRONTIER);
         for stamp in (10..10 + length).map(|time| Stamp::new(Time(time), 0)) {
-            let record = Record { origin: Origin { stamp, view: token.clone() }, writes: Vec::new() };
+            let record = Record { origin: Origin::new(stamp, token.clone()), writes: Vec::new() };
             executor.receive(Peer::At(address(20)), Append::Fetched(stamp, Some(record.into())).into(), io);
             token.extend([stamp]);
         }

@@ -293,7 +293,7 @@ fn attempt_with_a_full_token(io: &mut Outbox) -> (Executor, u64, Arc<Attempt>) {
     let mut executor = start(APP, Limits::default(), io);
     let mut token = View::default();
     for stamp in (1..=MAX_REFERENCES).map(stamp) {
-        let record = Record { origin: Origin { stamp, view: token.clone() }, writes: Vec::new() };
+        let record = Record { origin: Origin::new(stamp, token.clone()), writes: Vec::new() };
         executor.receive(Peer::At(address(20)), Append::Fetched(stamp, Some(Arc::new(record))).into(), io);
         token.include(stamp);
     }
@@ -312,7 +312,7 @@ fn attempt_with_a_full_token(io: &mut Outbox) -> (Executor, u64, Arc<Attempt>) {
 #[test]
 fn a_sessions_seventeenth_write_gives_a_token_of_only_what_it_could_read() {
     let (.., attempt) = attempt_with_a_full_token(&mut Outbox::default());
-    let origin = Origin { stamp: stamp(MAX_REFERENCES + 1), view: attempt.view.clone() };
+    let origin = Origin::new(stamp(MAX_REFERENCES + 1), attempt.view.clone());
     assert_eq!(origin.token().snapshot(), attempt.view.snapshot());
 }
 

@@ -7,7 +7,6 @@ mod cancelling;
 mod chains;
 mod crowds;
 mod evictions;
-mod expiries;
 mod guards;
 mod late_writes;
 mod misses;

@@ -484,7 +484,7 @@ fn a_merge_fails_only_for_what_it_needs_of_a_feed_that_is_too_large() {
 fn a_page_is_not_too_large_for_its_sessions_recent_writes() {
     let io = &mut Outbox::default();
     let (mut executor, mut page) = (start(APP, Limits::default(), io), query(0, "page"));
-    let origin = Origin { stamp: Stamp::new(Time(2), 0), view: page.token.clone() };
+    let origin = Origin::new(Stamp::new(Time(2), 0), page.token.clone());
     let (family, op) = (Family::new("app", "sets", Kind::Set), Op::Remove("a".into()));
     let record = Record { origin, writes: vec![Write { family, op, ids: ["0".into()].into() }] };
     page.token.include(record.stamp());
@@ -513,7 +513,7 @@ fn a_value_is_not_too_large_for_what_its_session_has_replaced() {
     for (is_small_later, expected) in [(true, "Returned"), (false, "Threw(\"a read was too large")] {
         let io = &mut Outbox::default();
         let (mut executor, mut read) = (start(APP, Limits::default(), io), query(0, "read"));
-        let origin = Origin { stamp: Stamp::new(Time(2), 0), view: read.token.clone() };
+        let origin = Origin::new(Stamp::new(Time(2), 0), read.token.clone());
         let (family, op) = (Family::new("app", "drafts", Kind::Versions), Op::Revise("1".into()));
         let record = Record { origin, writes: vec![Write { family, op, ids: ["0".into()].into() }] };
         read.token.include(record.stamp());

@@ -55,7 +55,7 @@ fn a_call_from_behind_the_frontier_keeps_one_record_while_it_waits_for_another()
     let io = &mut Outbox::default();
     let (mut executor, stamps) = called_from_behind(io);
     for stamp in stamps {
-        let record = Record { origin: Origin { stamp, view: View::default() }, writes: Vec::new() };
+        let record = Record { origin: Origin::new(stamp, View::default()), writes: Vec::new() };
         executor.receive(Peer::At(address(20)), Append::Fetched(stamp, Some(Arc::new(record))).into(), io);
         wait(20, &mut executor, io);
     }

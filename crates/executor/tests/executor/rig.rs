@@ -138,7 +138,6 @@ pub fn request(executor: &mut Executor, id: u64, function: &str, io: &mut Outbox
 pub fn query(id: u64, function: &str) -> Request {
     Request {
         busy_guard: None,
-        has_had_jobs: false,
         id,
         app: "app".into(),
         code: CODE,

@@ -134,9 +134,13 @@ impl Live {
     }
 
     fn run(&mut self, ticket: Ticket) {
+        let run = Run::new(self.wait(ticket).woken_for);
+        self.begin_run(ticket, run);
+    }
+
+    fn begin_run(&mut self, ticket: Ticket, run: Run) {
         self.set_timer(ticket, Moment::NEVER);
-        let wait = self.wait(ticket);
-        wait.state = State::Running(Box::new(Run::new(wait.woken_for)));
+        self.wait(ticket).state = State::Running(Box::new(run));
         self.start_queries(ticket);
     }
 
@@ -169,6 +173,10 @@ impl Live {
         wait.hold_results(self.quotas.get_mut(wait.question.app()).expect("it has begun"));
         let Some(run) = self.start_queries(ticket) else { return };
         let wait = self.waits.get_mut(&ticket).expect("it has just run");
+        if run.is_behind_dates {
+            let run = Run::catching_up(context.date.max(wait.woken_for));
+            return self.begin_run(ticket, run);
+        }
         wait.torn_runs = if run.is_torn { wait.torn_runs + 1 } else { 0 };
         if (1..MAX_TORN_RUNS).contains(&wait.torn_runs) {
             return self.run(ticket);
@@ -182,7 +190,12 @@ impl Live {
             true => context.directory.join_tokens(&wait.question.caller(), context.date),
             false => Ok(String::new()),
         };
-        let poll_at = run.lacks_reads.then(|| wait.rest.end.max(io.now() + POLL_GAP));
+        let to_expiry = run
+            .expires
+            .filter(|_| rules::holds(924))
+            .map(|at| at.since(context.date).min(2 * wait.question.wait));
+        let gap = run.lacks_reads.then_some(POLL_GAP).into_iter().chain(to_expiry).min();
+        let poll_at = gap.map(|gap| wait.rest.end.max(io.now() + gap));
         let verdict =
             if run.is_torn { Err(Problem::Unavailable) } else { run.conclude(&wait.question, session) };
         match verdict {
@@ -279,7 +292,7 @@ impl Live {
         let State::Asleep(due) = &mut wait.state else { return };
         if is_certain {
             *due = wait.rest.take_news();
-        } else if *due == Moment::NEVER {
+        } else if *due > self.next_doubt.max(now) + gap {
             self.next_doubt = self.next_doubt.max(now) + gap;
             *due = wait.rest.end.max(self.next_doubt);
         }

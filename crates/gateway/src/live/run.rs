@@ -31,6 +31,8 @@ pub struct Basis {
 pub struct Run {
     /// Its snapshot is at least this.
     at_least: Time,
+    /// Whether its later queries take their time from its view. They then find no key expired above its snapshot.
+    catches_up: bool,
     /// With its token.
     view: Option<(View, String)>,
     started: usize,
@@ -43,8 +45,12 @@ pub struct Run {
     failure: Option<Problem>,
     /// Its queries may have run on different views or code, so it does not count.
     pub is_torn: bool,
+    /// It is torn because one found a key expired above its snapshot, where a renewal may lie.
+    pub is_behind_dates: bool,
     /// One of its queries read too many keys, so no write will say when it no longer does.
     pub lacks_reads: bool,
+    /// When the first of the keys that it read expires. No write will say so.
+    pub expires: Option<Time>,
     /// If its client has hung up, when it is to start no more queries.
     unwanted_at: Option<Moment>,
 }
@@ -69,6 +75,11 @@ fn digest_of(reply: &Reply) -> String {
 impl Run {
     pub fn new(at_least: Time) -> Run {
         Run { at_least, ..Run::default() }
+    }
+
+    /// One to follow a run that [was behind](Run::is_behind_dates), on a snapshot that has reached this date.
+    pub fn catching_up(date: Time) -> Run {
+        Run { catches_up: true, ..Run::new(date) }
     }
 
     /// Takes the next query that may start.
@@ -118,7 +129,7 @@ impl Run {
     pub fn prepare(&self, request: &mut Request) {
         if let Some((view, _)) = self.view.as_ref().filter(|_| rules::holds(796)) {
             request.token = view.clone();
-            request.live = Some(LiveView::Exact);
+            request.live = Some(LiveView::Exact { sets_time: self.catches_up });
         } else {
             request.token.raise(self.at_least);
             request.live = Some(LiveView::Newest);
@@ -134,7 +145,10 @@ impl Run {
         if let (Ok(served), Some(Basis { view, reads })) = (&response, basis) {
             self.count(served.stats);
             let (first, _) = self.view.get_or_insert_with(|| (view.clone(), served.token.clone()));
-            self.is_torn |= *first != view && rules::holds(796);
+            self.is_behind_dates |=
+                !self.catches_up && reads.dates.last_end() > view.snapshot() && rules::holds(922);
+            self.is_torn |= *first != view && rules::holds(796) || self.is_behind_dates;
+            self.expires = self.expires.into_iter().chain(reads.dates.next_end()).min();
             match reads.into_tags() {
                 Some(tags) => self.add_tags(tags),
                 None => (response, self.lacks_reads) = (Err(Problem::TooManyKeys), true),

@@ -58,6 +58,7 @@ pub fn map(controllers: &[Address]) -> Map {
         origins: Default::default(),
         hosts: Default::default(),
         jobs_paused: false,
+        has_old_expiries: false,
         crons: Default::default(),
     };
     Map {

@@ -74,6 +74,10 @@ pub fn warnings(status: &Status) -> Vec<String> {
         warnings.extend(role.report.warnings.iter().map(|what| format!("{name}: {what}")));
     }
     warnings.extend(unfinished_import(&status.map));
+    let converting = status.map.apps.iter().filter(|(_, app)| hence_jobs::old_expiries::may_be_in(app));
+    warnings.extend(
+        converting.map(|(app, _)| format!("{app} gets no executor until its expiries have been converted")),
+    );
     warnings.extend(status.map.deletions.unfinished.iter().map(|(app, deletion)| deletion.advice(app)));
     warnings
         .extend(lost_keys(status, &Lost::of(status)).map(|lost| format!("{lost}; see `hence storage lost`")));

@@ -12,14 +12,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hence_causal::Time;
-use hence_jobs::{Hidden, each, expiry};
+use hence_jobs::{Hidden, each, old_expiries};
 use hence_lattice::{Family, Key, Kind, Op, Write};
 use hence_wire::deletion::{Deletion, DeletionEdit};
 use hence_wire::message::admin::Edit;
 use hence_wire::message::survey::Selection;
 
 use super::export_date::{LEDGERS_HEAR_WITHIN, await_ledgers};
-use super::jobs::Reader;
 use super::lost::{append_under, has_cleared};
 use super::scans::{self, status_after_all_writes};
 use crate::cluster::Cluster;
@@ -27,8 +26,6 @@ use crate::terminal::{print, spinner, wait};
 
 /// Few enough that no follower of the ledgers is held up for long.
 const KEYS_A_RECORD: usize = 2000;
-/// Their expiries are read at one snapshot, and held in memory.
-const BUCKETS_AT_ONCE: usize = 16;
 
 /// Deletes an app with its code, keys, secrets, jobs and data; or the data of a family that it no longer declares
 ///
@@ -84,10 +81,12 @@ impl Delete {
             drop(waiting);
             // Once the ledgers have this map they take no write that the scan could miss.
             await_ledgers("Deleting", map.version, cluster)?;
+            // A date that came after the scan would be given to what is written once the family is declared again.
+            wait("Converting expiries", Duration::MAX, || {
+                let is_due = cluster.status()?.map.apps.get(app).is_some_and(old_expiries::may_be_in);
+                Ok(is_due.then(|| "see `hence status`".into()))
+            })?;
             let keys = records.clear_all(deletion)?;
-            if let Some(family) = &deletion.family {
-                records.cancel_expiries(app, family)?;
-            }
             let cleared = records.conclude()?;
             let end = DeletionEdit::End { app: app.into(), command, cleared };
             anyhow::Ok((keys, cluster.edit(Edit::Deletion(end))?.version))
@@ -137,26 +136,9 @@ impl Records<'_> {
             keys.chunks(KEYS_A_RECORD).try_for_each(|keys| self.clear(keys))
         };
         scans::with_retries(|| {
-            scans::scan(cluster, &status_after_all_writes(cluster)?, selection, |page| clear(page.keys()?))
+            scans::scan(cluster, &status_after_all_writes(cluster)?, selection, |page| clear(page.heads()?))
         })?;
         Ok(count)
-    }
-
-    /// Removes a family's expiries, which would clear what is written once the family is declared again.
-    fn cancel_expiries(&self, app: &str, family: &str) -> Result<()> {
-        let reader = Reader { cluster: self.cluster, status: status_after_all_writes(self.cluster)?, app };
-        let (jobs, mut writes) = (Hidden::Jobs.family(reader.status.map.namespace(app)), Vec::new());
-        let mut buckets = reader.sizes(Hidden::Jobs)?;
-        buckets.retain(|(bucket, _)| bucket.has_expiries());
-        for some in buckets.chunks(BUCKETS_AT_ONCE) {
-            let reader = Reader { status: status_after_all_writes(self.cluster)?, ..reader };
-            reader.scan(Hidden::Jobs, some, |bucket, name, json| {
-                writes.extend(expiry::cancel_if_of(family, jobs, bucket, (name, json)));
-                true
-            })?;
-            std::mem::take(&mut writes).chunks(KEYS_A_RECORD).try_for_each(|it| self.append(it.to_vec()))?;
-        }
-        Ok(())
     }
 
     /// Saves the last record, and returns its time once every new request sees it.

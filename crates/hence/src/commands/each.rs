@@ -219,8 +219,7 @@ fn is_any_left(
     let pairs = match unsearched {
         Some(pairs) => pairs,
         None => {
-            let buckets =
-                reader.sizes(Hidden::Jobs)?.into_iter().filter(|(bucket, _)| !bucket.has_expiries());
+            let buckets = reader.sizes(Hidden::Jobs)?.into_iter();
             unsearched.insert(Vec::from_iter(BTreeSet::from_iter(buckets.map(|(bucket, _)| bucket.pair()))))
         }
     };

@@ -26,6 +26,7 @@ mod ledger_logs;
 mod logs;
 mod lost;
 mod machines;
+pub mod old_expiries;
 mod overview;
 mod rebuilt;
 mod repair;

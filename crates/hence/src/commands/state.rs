@@ -90,7 +90,7 @@ impl State {
             _ => Selector::Whole,
         };
         let want = Want { key: Key { family, id: id.into() }, selector };
-        let value = &look_up(cluster, &status, vec![want])?[0];
+        let value = &look_up(cluster, &status, vec![want])?.remove(0).at(status.frontier);
         let json = to_json(value, limit);
         Ok(Shown { has_more: json != to_json(value, one_more), json })
     }
@@ -121,6 +121,7 @@ pub fn status_after_calls(cluster: &Cluster) -> Result<Status> {
 fn to_json(value: &Value, limit: u32) -> String {
     let array = |items: Vec<&str>| format!("[{}]", items.join(","));
     match value {
+        Value::Dated(_) => unreachable!("its date has been judged"),
         Value::Register(held) => held.as_deref().unwrap_or("null").into(),
         Value::Versions(versions) => array(versions.values().map(|json| &**json).collect()),
         Value::Counter(count) => count.to_number().to_string(),

@@ -10,7 +10,7 @@ use crate::store_files::{BRISK, PURGING, find, store_folders, wait_until_committ
 
 const KINDS: [&str; 7] = ["register", "versions", "counter", "max", "set", "map", "feed"];
 
-fn writes(id: &str, text: &str) -> Value {
+pub fn writes(id: &str, text: &str) -> Value {
     json!([
         ["register.put", id, text],
         ["versions.put", id, text, {"onlySeen": true}],
@@ -22,25 +22,25 @@ fn writes(id: &str, text: &str) -> Value {
     ])
 }
 
-fn reads(id: &str) -> Value {
+pub fn reads(id: &str) -> Value {
     let methods = ["get", "get", "get", "get", "members", "entries", "newest"];
     KINDS.iter().zip(methods).map(|(kind, method)| json!([format!("{kind}.{method}"), id])).collect()
 }
 
-fn clears(id: &str, options: Value) -> Value {
+pub fn clears(id: &str, options: Value) -> Value {
     KINDS.iter().map(|kind| json!([format!("{kind}.clear"), id, options])).collect()
 }
 
 /// What [`reads`] gives after one of [`writes`].
-fn only(text: &str) -> Value {
+pub fn only(text: &str) -> Value {
     json!([text, [text], text.len(), text.len(), [text], [[text, 1]], [text]])
 }
 
-fn never_written() -> Value {
+pub fn never_written() -> Value {
     json!(["undefined", [], 0, "undefined", [], [], []])
 }
 
-fn in_turn<const N: usize>(scripts: [Value; N]) -> Value {
+pub fn in_turn<const N: usize>(scripts: [Value; N]) -> Value {
     scripts.iter().flat_map(|steps| steps.as_array().unwrap()).cloned().collect()
 }
 
@@ -115,39 +115,6 @@ fn a_full_cluster_takes_a_clear_and_then_has_room() {
     await_answer(507);
     client.write(json!([["map.clear", "large"]]));
     await_answer(200);
-}
-
-#[test]
-fn a_key_of_any_kind_expires_at_its_date_however_often_that_is_asked_for() {
-    const APP: &str = "import * as hence from 'hence';
-        const kinds = ['register', 'versions', 'counter', 'max', 'set', 'map', 'feed'];
-        const families = Object.fromEntries(kinds.map((kind) => [kind, hence[kind](kind)]));
-        const take = (ctx, [verb, id, ...rest], [kind, method] = verb.split('.')) =>
-          method === 'clear' ? families[kind].clear(ctx, id, { at: rest[0].at }) : families[kind][method](ctx, id, ...rest);
-        const play = (ctx, { steps }) => Promise.all(steps.map(async (step) => (await take(ctx, step)) ?? 'undefined'));
-        export const read = hence.query(play), write = hence.mutation(play);";
-    let cluster = Cluster::unstarted();
-    cluster.up("--storage 3");
-    let mut client = cluster.deploy(&cluster.write_app("expiring", APP));
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-    let [soon, tomorrow] = [500, 86_400_000].map(|delay| json!({"at": now + delay}));
-    cluster.run("jobs expiring --pause");
-    client.write(in_turn([writes("soon", "old"), writes("tomorrow", "old"), clears("tomorrow", tomorrow)]));
-    (0..3).for_each(|_| drop(client.write(clears("soon", soon.clone()))));
-    let undated = client.call("write", json!({"steps": clears("soon", json!({}))}));
-    assert!(undated.thrown().contains("give no options"));
-    let await_counts =
-        |text: &str| eventually(text, || cluster.run("jobs expiring --json").contains(text).then_some(()));
-    await_counts(r#""due":7,"later":7,"#);
-    assert_eq!(client.read(reads("soon")), only("old"));
-    cluster.run("jobs expiring --resume");
-    // The second time, its name is that of a job which is done.
-    for _ in 0..2 {
-        eventually("it has expired", || (client.read(reads("soon")) == never_written()).then_some(()));
-        client.write(in_turn([writes("soon", "new"), clears("soon", soon.clone())]));
-    }
-    await_counts(r#""due":0,"later":7,"#);
-    assert_eq!(client.read(reads("tomorrow")), only("old"));
 }
 
 #[test]

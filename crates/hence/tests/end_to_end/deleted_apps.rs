@@ -176,7 +176,7 @@ fn a_deletion_that_is_interrupted_outlasts_a_restore_and_goes_on_when_it_is_run_
 }
 
 #[test]
-fn rule_882_a_deleted_familys_expiries_clear_nothing_that_is_written_later() {
+fn a_deleted_familys_expiries_clear_nothing_that_is_written_later() {
     let cluster = Cluster::unstarted();
     cluster.up(BRISK);
     let mut client = deploy(&cluster);
@@ -236,7 +236,6 @@ fn an_unfinished_deletion_holds_up_no_other_familys_expiries() {
     cluster.up(BRISK);
     let mut client = deploy(&cluster);
     cluster.run("jobs app --pause");
-    // Many of the counts' expiries share a bucket with more than a page of earlier ones.
     for at in 1..=7 {
         client.call("expireAll", json!({"at": at, "counted": at == 7, "prefix": format!("{at}/")})).ok();
     }
@@ -247,8 +246,6 @@ fn an_unfinished_deletion_holds_up_no_other_familys_expiries() {
     first.kill().unwrap();
     first.wait().unwrap();
 
-    cluster.run("jobs app --resume");
-    await_output(&cluster, "jobs app", "3000 due");
     assert!(cluster.run("state app counts").lines().all(|id| id == "ticks"));
     cluster.run(delete);
     assert_says(cluster.run("jobs app"), "0 due, 0 later");

@@ -66,10 +66,6 @@ fn a_key_that_is_renewed_or_cleared_outlives_its_old_date() {
     client.call("issue", json!({"id": ids[3], "code": "old", "life": 1000})).ok();
     cluster.deploy(&cluster.write_app("codes", CODES));
     client.call("reuse", json!({"id": ids[2]})).ok();
-    cluster.run("jobs codes --resume");
-    eventually("one is left", || {
-        cluster.run("jobs codes --json").contains(r#""due":0,"later":1,"#).then_some(())
-    });
     let codes = eventually("the others have expired", || {
         Some(client.call("read", json!({"ids": ids})).ok()).filter(|it| it[3].is_null() && it[4].is_null())
     });

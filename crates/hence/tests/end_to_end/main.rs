@@ -22,6 +22,7 @@ mod clones;
 mod cold_calls;
 mod controller_restarts;
 mod copies;
+mod dates;
 mod deleted_apps;
 mod deploys;
 mod developing;

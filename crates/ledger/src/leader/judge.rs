@@ -183,10 +183,10 @@ impl PendingBatch {
 
     pub fn accept(&mut self, attempt: Attempt, stamp: Stamp) -> &Origin {
         assert!(!attempt.only_asks, "a question is saved");
-        let Attempt { claim, guard, view, writes, outcome, barrier, .. } = attempt;
+        let Attempt { claim, guard, view, writes, outcome, barrier, terms, .. } = attempt;
         self.claims.insert(claim.key, self.entries.len());
         self.guards.extend(guard.filter(|_| !writes.is_empty()).map(|guard| (guard, self.entries.len())));
-        let record = Arc::new(Record { origin: Origin { stamp, view }, writes });
+        let record = Arc::new(Record { origin: Origin { stamp, view, now: terms.now }, writes });
         let entry = Entry { record, claim, guard, outcome, barrier };
         self.bytes += entry.weight();
         self.entries.push(Arc::new(entry));

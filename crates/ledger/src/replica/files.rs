@@ -44,8 +44,9 @@ pub fn folder_format() -> hence_disk::Format {
     let shape = hence_wire::shape::fingerprint::<(Label, Batch, Vec<Receipt>, Summary)>();
     let version = format!("{LAYOUT}-{shape:016x}");
     match version.as_str() {
-        // It only added last variants to `Op` and to `Issued`, and files that may be missing.
-        "3-598e31130d526626" => hence_disk::Format::new(version)
+        // It only added last variants to `Op` and to `Issued`, a form of `Origin`, and files that may be missing.
+        "3-a619fe757c0420ac" => hence_disk::Format::new(version)
+            .extending("3-598e31130d526626")
             .extending("3-fefc7d62855463c1")
             .extending("3-9443fc1165872ba3")
             .extending("3-966c5c00e9a0df73")

@@ -1,9 +1,7 @@
 //! Requests that were held up while `hence delete` ran.
 
 use hence_causal::{Time, View};
-use hence_jobs::expiry::Expiry;
-use hence_jobs::steps::Writer;
-use hence_lattice::{Kind, Op};
+use hence_lattice::Op;
 use hence_ledger::Tuning;
 use hence_simnet::Fate;
 use hence_wire::Message;
@@ -55,13 +53,8 @@ fn rule_880_no_write_from_before_a_deletion_is_saved_during_it_or_after_it() {
     script.destroy(script.members()[0]);
     script.await_next_epoch();
     stamp_of(ask(&mut script, 4, put(), cleared));
-    for op in [put(), Op::Clear] {
+    for op in [put(), Op::Clear, Op::Expire(Time(1))] {
         assert!(matches!(ask(&mut script, 2, op, before.time()), Verdict::FamilyDeleted));
-    }
-    for (key, family) in [(5, "marks"), (6, "others")] {
-        let expiry = Expiry { family: family.into(), kind: Kind::Register, id: "4".into() };
-        let attempt = Attempt { writes: vec![Writer::new("app").expire(&expiry, 1)], ..script.attempt(key) };
-        assert_eq!(matches!(script.ask(attempt), Verdict::Saved(_)), family == "others");
     }
     script.expect_receipt(1, before);
 }

@@ -12,7 +12,7 @@ use crate::cluster::millis;
 use crate::script::Script;
 
 fn entry_at(time: Time, Attempt { claim, guard, writes, outcome, barrier, .. }: Attempt) -> Arc<Entry> {
-    let origin = Origin { stamp: Stamp::new(time, 0), view: View::default() };
+    let origin = Origin::new(Stamp::new(time, 0), View::default());
     Arc::new(Entry { record: Arc::new(Record { origin, writes }), claim, guard, outcome, barrier })
 }
 

@@ -150,7 +150,7 @@ fn rule_8_a_remove_that_saw_references_on_a_very_old_snapshot_runs_again() {
     script.edit(|map| (map.settings.request_limit, map.settings.history) = (seconds(1), seconds(3)));
     let snapshot = script.write(0).time();
     let insert = script.write(1);
-    let by_reference = Origin { stamp: insert, view: View::at(snapshot) }.token();
+    let by_reference = Origin::new(insert, View::at(snapshot)).token();
     let mut key = 1;
     let mut ask = |script: &mut Script, op: &Op, view: &View| {
         key += 1;
@@ -187,7 +187,7 @@ fn rule_66_a_longer_history_lets_no_older_remove_through() {
         map.settings.history = seconds(120);
     });
     let snapshot = script.write(0).time();
-    let view = Origin { stamp: script.write(1), view: View::at(snapshot) }.token();
+    let view = Origin::new(script.write(1), View::at(snapshot)).token();
     script.wait(seconds(3));
     let confined = Op::RemoveSeen("member".into(), Box::new(view.clone()));
     for (key, op) in [(2, Op::Remove("member".into())), (3, confined)] {

@@ -467,6 +467,7 @@ fn deploy_a_feed(script: &mut Script, keep: u64) {
         origins: Default::default(),
         hosts: Default::default(),
         jobs_paused: false,
+        has_old_expiries: false,
         crons: Default::default(),
     };
     script.edit(|map| drop(map.apps.insert("app".into(), app)));

@@ -1,6 +1,6 @@
 //! `ctx.schedule`, `ctx.send`, a `clear` with a date, and the options `every` and `cron`.
 
-use hence_jobs::expiry::Expiry;
+use hence_causal::Time;
 use hence_jobs::outgoing::{self, Exchange, Outgoing};
 use hence_jobs::{Hidden, MAX_ARGUMENT_BYTES, MAX_DATE};
 use hence_lattice::{Family, Json, Text};
@@ -101,11 +101,7 @@ pub(super) fn clear(engine: &Engine, call: CallId, family: Family, id: Ref, opti
     // A date that has gone missing must not erase the key now.
     let wanted = "a date in Unix milliseconds; to clear the key now, give no options";
     let at = date(vm, options)?.ok_or_else(|| must_be(vm, ErrorKind::Type, "at", wanted))?;
-    require_jobs(engine, "write", "family.clear(ctx, id, { at })")?;
-    let name = engine.declarations.borrow().family_name(family);
-    let expiry = Expiry { family: name, kind: family.kind(), id: check::name(vm, "an id", id)?.into() };
-    engine.with_host(|host| host.expire(call, &expiry, at).map_err(|why| vm.throw_error(&why)))?;
-    Ok(Js::UNDEFINED)
+    write::write(engine, call, family, write::Method::Expire(Time::from_millis(at)), id, [Ref::UNDEFINED; 2])
 }
 
 /// Throws unless stores look for the app's jobs, and the caller is no memo.
@@ -182,7 +178,7 @@ pub(super) fn timer(vm: &Vm, every: Ref, cron: Ref) -> Attempt<Option<Timer>> {
 /// Adds the families that jobs and timers are kept in, if the app can have any. Stores look for them only then.
 pub(super) fn with_hidden_families(app: &App, mut manifest: Manifest) -> Manifest {
     let has = |word| app.has_word(word);
-    if has("schedule") || has(".send") || has(".clear") && has("at") {
+    if has("schedule") || has(".send") {
         manifest.families.extend([Hidden::Jobs, Hidden::Failed].map(Hidden::declaration));
     }
     if manifest.functions.values().any(|function| function.timer.is_some()) {

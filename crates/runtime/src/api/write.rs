@@ -2,7 +2,7 @@
 //!
 //! The host limits the sum of a request's writes. The same limit here keeps one from growing without bound first.
 
-use hence_causal::View;
+use hence_causal::{Time, View};
 use hence_lattice::{Count, Family, Kind, MAX_WRITE_BYTES, Op, Text, Write};
 use smallvec::SmallVec;
 
@@ -26,6 +26,7 @@ pub enum Method {
     PutField,
     DeleteField,
     Clear,
+    Expire(Time),
     Append { keep: u64 },
     AppendMany { keep: u64 },
 }
@@ -101,6 +102,7 @@ fn op(engine: &Engine, call: CallId, method: Method, [first, second]: [Ref; 2]) 
         Method::PutField => Op::AssignField(name("a field")?, Some(json(second)?)),
         Method::DeleteField => Op::AssignField(name("a field")?, None),
         Method::Clear => Op::Clear,
+        Method::Expire(at) => Op::Expire(at),
         Method::Append { keep } | Method::AppendMany { keep } => Op::Append { entry: json(first)?, keep },
     })
 }

@@ -132,7 +132,7 @@ impl Rig {
     /// Publishes a record for each list of writes.
     pub fn tick(&mut self, requests: impl IntoIterator<Item = Vec<Write>>) {
         let after = self.closed;
-        let origin = |index| Origin { stamp: Stamp::new(Time(after.0 + index), 0), view: View::at(after) };
+        let origin = |index| Origin::new(Stamp::new(Time(after.0 + index), 0), View::at(after));
         let records =
             (1..).zip(requests).map(|(index, writes)| Arc::new(Record { origin: origin(index), writes }));
         let records: Vec<_> = records.collect();
@@ -169,7 +169,7 @@ impl Rig {
         let after = self.closed;
         let record = |writes| {
             self.closed = self.closed + Duration::from_millis(1);
-            let origin = Origin { stamp: Stamp::new(self.closed, 0), view: View::at(after) };
+            let origin = Origin::new(Stamp::new(self.closed, 0), View::at(after));
             Arc::new(Record { origin, writes })
         };
         let records = Vec::from_iter(requests.into_iter().map(record)).into();

@@ -18,9 +18,10 @@ use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use super::errand::Errand;
 use crate::engine::pack::text;
-use crate::engine::{FORMAT, Result, Sink};
+use crate::engine::{Cell, FORMAT, Result, RowKey, Sink};
 use crate::export::read_page;
 use crate::jsonl::Lines;
+use crate::layout;
 use crate::survey::add_to_digest;
 
 /// See the module's header.
@@ -184,11 +185,23 @@ impl Page {
         self.rows(&mut |row, cell| lines.push(row, cell))
     }
 
-    /// The keys that it has rows of.
+    /// The keys that begin in it and hold something.
     pub fn keys(&self) -> Result<BTreeSet<Key>> {
+        self.keys_where(layout::is_key)
+    }
+
+    /// Those, and the ones that have only a date.
+    pub fn heads(&self) -> Result<BTreeSet<Key>> {
+        self.keys_where(|row, _| row.part.is_none())
+    }
+
+    fn keys_where(&self, is_wanted: impl Fn(RowKey, Cell) -> bool) -> Result<BTreeSet<Key>> {
         let mut keys = BTreeSet::new();
-        self.rows(&mut |row, _| {
-            text(row.id).map(|id| _ = keys.insert(Key { family: row.family, id: id.into() }))
+        self.rows(&mut |row, cell| {
+            if is_wanted(row, cell) {
+                keys.insert(Key { family: row.family, id: text(row.id)?.into() });
+            }
+            Ok(())
         })?;
         Ok(keys)
     }

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::files::{Claim, DataFile, file_name, file_number};
-use super::pack::{put_twice, sound_copy, take_either};
+use super::pack::{put_twice, sound_copy};
 use super::retired::{Newest, Standing, ThirdAppendix};
 use super::roster::Roster;
 use super::set_aside::{ClosedRun, SetAside, TableAddress};
@@ -485,10 +485,10 @@ impl Opener<'_> {
     fn table(&mut self, address: TableAddress) -> Result<Option<Table>> {
         let Some(file) = self.file(address.number)? else { return Ok(None) };
         let extent = address.footer_offset..address.length;
-        let mut footer = take_either::<Footer>(file.handle.read(extent.clone())?);
+        let mut footer = Footer::take(file.handle.read(extent.clone())?);
         if footer.is_none() {
             // That read gives zeroes for an error, and this one reports it.
-            footer = take_either(self.shared.folder.read_exactly(&file.name(), extent)?);
+            footer = Footer::take(self.shared.folder.read_exactly(&file.name(), extent)?);
         }
         let Some((footer, is_sound)) = footer else { return Ok(None) };
         let mut blob_files = Vec::new();
@@ -545,7 +545,8 @@ mod tests {
             .unwrap();
         let folder = &engine.shared.folder;
         let file = folder.open(NAME).unwrap().unwrap();
-        let (start, _) = take_either::<(u8, Manifest)>(file.read(0..file.length()).unwrap()).unwrap();
+        let (start, _) =
+            crate::engine::pack::take_either::<(u8, Manifest)>(file.read(0..file.length()).unwrap()).unwrap();
         let lineage = vec![(3u64, vec![Branch { first: 1, run: 7 }]); 2];
         let (newest, rosters) =
             ((Time(1), BTreeMap::from([(0u16, Time(1))])), BTreeMap::<u64, Roster>::new());
@@ -586,7 +587,7 @@ mod tests {
     fn a_recovery_that_an_earlier_release_has_not_finished_is_refused() {
         let engine = Engine::open(&MemoryDisk::default(), 0).unwrap();
         let bytes = engine.shared.folder.read_exactly(NAME, 0..1 << 20).unwrap();
-        let (start, _) = take_either::<(u8, Manifest)>(bytes).unwrap();
+        let (start, _) = crate::engine::pack::take_either::<(u8, Manifest)>(bytes).unwrap();
         let is_refused = |given_up, standing| {
             let first = Appendix { given_up: vec![given_up], ..Appendix::default() };
             let second = SecondAppendix { standings: vec![standing], ..SecondAppendix::default() };

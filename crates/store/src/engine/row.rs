@@ -1,7 +1,7 @@
 //! Rows, and the blocks that hold them.
 //!
 //! ```text
-//! row = flags [place id] [family] [part] value
+//! row = flags [place id] [family] [part] [life] value
 //! ```
 //!
 //! A row leaves out the id and the family if they are those of the row before it in the block.
@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hence_lattice::{Family, Place};
+use hence_lattice::{Family, Life, Place};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
@@ -26,6 +26,7 @@ const HAS_PART: u8 = 4;
 const IS_TOMBSTONE: u8 = 8;
 const IS_BLOB: u8 = 16;
 const RESETS: u8 = 32;
+const HAS_LIFE: u8 = 64;
 
 /// Names a row. Rows are sorted by the first four fields in turn, so all the rows of an id lie together.
 #[derive(Clone, Copy, Debug, Eq)]
@@ -37,6 +38,8 @@ pub struct RowKey<'a> {
     pub part: Option<&'a [u8]>,
     /// Whether this is a head that hides all the rows that older runs have of its key.
     pub resets: bool,
+    /// In the head of a dated key, its packed [`Life`].
+    pub life: &'a [u8],
 }
 
 impl Ord for RowKey<'_> {
@@ -68,7 +71,15 @@ impl<'a> RowKey<'a> {
 
     /// The head of a key whose id is at hand as bytes.
     pub fn new(place: Place, id: &'a [u8], family: Family) -> RowKey<'a> {
-        RowKey { place, id, family, part: None, resets: false }
+        RowKey { place, id, family, part: None, resets: false, life: &[] }
+    }
+
+    /// The life that this head gives its key.
+    pub fn life(self) -> Result<Life> {
+        if self.life.is_empty() {
+            return Ok(Life::default());
+        }
+        postcard::from_bytes(self.life).map_err(|_| Fault::Malformed)
     }
 
     /// The same head, as one that hides the key's older rows.
@@ -83,7 +94,7 @@ impl<'a> RowKey<'a> {
 
     /// A part of the same key.
     pub fn with_part(self, part: &'a [u8]) -> RowKey<'a> {
-        RowKey { part: Some(part), resets: false, ..self }
+        RowKey { part: Some(part), resets: false, life: &[], ..self }
     }
 
     /// About the bytes that its row takes in a block, apart from the value.
@@ -128,6 +139,7 @@ impl RowKeyBuf {
             family: Family(self.family),
             part: self.part.as_deref(),
             resets: false,
+            life: &[],
         }
     }
 
@@ -239,7 +251,7 @@ impl BlockEncoder {
         let has_id = !self.is_begun || last.place != key.place || last.id != key.id;
         let has_family = !self.is_begun || last.family != key.family;
         let flag = |flag: u8, is_set: bool| if is_set { flag } else { 0 };
-        let form = form | flag(RESETS, key.resets);
+        let form = form | flag(RESETS, key.resets) | flag(HAS_LIFE, !key.life.is_empty());
         out.push(
             form | flag(HAS_ID, has_id) | flag(HAS_FAMILY, has_family) | flag(HAS_PART, key.part.is_some()),
         );
@@ -252,6 +264,9 @@ impl BlockEncoder {
         }
         if let Some(part) = key.part {
             put_chunk(out, part);
+        }
+        if !key.life.is_empty() {
+            put_chunk(out, key.life);
         }
         put_chunk(out, value);
         self.last.set(key);
@@ -268,6 +283,7 @@ pub struct BlockDecoder {
     family: u64,
     id: Range<usize>,
     part: Range<usize>,
+    life: Range<usize>,
     /// The next row begins where this ends.
     value: Range<usize>,
 }
@@ -304,6 +320,7 @@ impl BlockDecoder {
         if flags & HAS_PART != 0 {
             self.part = extent(&mut packed)?;
         }
+        self.life = if flags & HAS_LIFE != 0 { extent(&mut packed)? } else { 0..0 };
         self.value = extent(&mut packed)?;
         Ok(true)
     }
@@ -329,6 +346,7 @@ impl BlockDecoder {
             family: Family(self.family),
             part: (self.flags & HAS_PART != 0).then(|| &self.body[self.part.clone()]),
             resets: self.resets(),
+            life: &self.body[self.life.clone()],
         }
     }
 

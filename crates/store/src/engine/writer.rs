@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use hence_causal::Time;
 use hence_lattice::Span;
 use hence_lattice::spans::Spans;
 use xxhash_rust::xxh3::xxh3_64;
@@ -134,6 +135,10 @@ impl RunWriter {
             table.roster.push(key.place);
         }
         table.footer.has_resets |= key.resets;
+        if !key.life.is_empty() {
+            let earliest = table.footer.dated.entry(key.family).or_insert(Time::MAX);
+            *earliest = key.life()?.last_date().min(*earliest);
+        }
 
         let moved;
         let cell = match cell {
@@ -177,7 +182,7 @@ impl RunWriter {
         }
         table.footer.blobs = table.referred.iter().map(|(&number, (_, bytes))| (number, *bytes)).collect();
         let offset = table.file.end();
-        put_twice(&mut table.file.buffer, &table.footer, offset, self.sizes.sector);
+        put_twice(&mut table.file.buffer, &(&table.footer, &table.footer.dated), offset, self.sizes.sector);
         let blob_files = table.referred.into_values().map(|(file, _)| file).collect();
         let save = || table.roster.save(&*self.folder, table.file.file.number());
         let checksum = self.saves_rosters.then(save).transpose()?;

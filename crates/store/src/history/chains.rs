@@ -144,7 +144,7 @@ mod tests {
         /// Adds a record that touches these keys. Returns the number of its first touch.
         fn touch(&mut self, family: Family, ids: impl IntoIterator<Item = u64>) -> u64 {
             let (first, ids) = (self.journal.end(), ids.into_iter().map(|id| id.to_string().into()));
-            let origin = Origin { stamp: Stamp::new(Time(1 + first), 0), view: View::default() };
+            let origin = Origin::new(Stamp::new(Time(1 + first), 0), View::default());
             let writes = vec![Write { family, op: Op::Add(Count(1)), ids: ids.collect() }];
             self.journal.extend_with([&Arc::new(Record { origin, writes })], |first, touches, changes| {
                 self.chains.link(first, touches, changes, &mut self.sampled)

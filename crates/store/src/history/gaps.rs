@@ -68,7 +68,9 @@ impl Gaps {
         let is_removal =
             |op: &Op| matches!(op, Op::Remove(_) | Op::RemoveSeen(..) | Op::AssignField(_, None));
         let between = changes.between(time.min(self.time), time.max(self.time));
-        if time < self.time && between.clone().any(|op| matches!(op, Op::Clear)) {
+        // Once a key has a date, any write may have emptied it.
+        let is_dated = || changes.between(Time::ZERO, self.time).any(|op| matches!(op, Op::Expire(_)));
+        if time < self.time && (between.clone().any(|op| matches!(op, Op::Clear)) || is_dated()) {
             return Gaps::none_at(time);
         }
         // An element that was added since is there now, and one that was removed since was there before.

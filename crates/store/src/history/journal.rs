@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::{AddAssign, Sub};
 use std::sync::Arc;
 
-use hence_causal::{Stamp, Time, View, assert_rule};
+use hence_causal::{Stamp, Time, assert_rule};
 use hence_lattice::{Family, Kind, Op, Origin, Record, Text};
 
 use crate::layout::{self, Delta};
@@ -66,10 +66,12 @@ enum SharedIfLong {
 }
 
 impl SharedIfLong {
-    /// As much of a record's origin as its writes need. Only sets and versions ask what a writer had seen.
+    /// As much of a record's origin as its writes need. Only sets, versions and dates ask what a writer had seen.
     fn of(Record { origin, writes }: &Record) -> SharedIfLong {
-        if !writes.iter().any(|write| matches!(write.family.kind(), Kind::Set | Kind::Versions)) {
-            SharedIfLong::Short(Origin { stamp: origin.stamp, view: View::default() })
+        if !writes.iter().any(|write| {
+            matches!(write.family.kind(), Kind::Set | Kind::Versions) || matches!(write.op, Op::Expire(_))
+        }) {
+            SharedIfLong::Short(origin.without_view())
         } else if origin.view.references().len() <= MAX_SHORT_REFERENCES {
             SharedIfLong::Short(origin.clone())
         } else {
@@ -309,6 +311,7 @@ impl Journal {
 
 #[cfg(test)]
 mod tests {
+    use hence_causal::View;
     use hence_lattice::Write;
     use hence_simnet::Random;
 
@@ -332,7 +335,7 @@ mod tests {
             all.extend(
                 writes.iter().flat_map(|it| it.ids.iter().map(|id| (time, id.clone(), it.op.weight()))),
             );
-            let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+            let origin = Origin::new(Stamp::new(Time(time), 0), View::default());
             let (record, before) = (Arc::new(Record { origin, writes }), journal.total);
             journal.extend([&record]);
             let size = journal.size_from(journal.first_after(Time(time - 1)));

@@ -210,6 +210,10 @@ impl History {
         // Only this generation's changes are at hand to bring them to the snapshot.
         let known = is_page.then(|| self.gaps.lock().get(key).cloned()).flatten();
         let known = known.filter(|gaps| (base..=end).contains(&gaps.time));
+        // Any write may have emptied a dated key, so its later gaps say nothing of this snapshot.
+        let known = known.filter(|gaps| {
+            gaps.time <= snapshot || !reader.may_be_dated(RowKey::head(place, key.family, &key.id))
+        });
         let (Changes { journal, own }, memo) = self.find(key, snapshot, unlogged);
         let time = |number: &u64| journal.get(*number).1.time();
         // Most reads see every change.

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use hence_causal::Time;
 use hence_lattice::spans::Spans;
 use hence_lattice::{Family, Place, Span};
 use hence_wire::import::Position;
@@ -20,8 +21,10 @@ pub struct Line<'a> {
     pub family: Family,
     /// Counts from the start of its batch.
     pub number: u32,
+    /// The date that it gives its key.
+    pub until: Option<Time>,
     /// A register's JSON, a counter's or a maximum's bytes, or a chunk for each version, member or entry.
-    /// A map has two for each field, and a feed begins with the number of entries that it keeps.
+    /// A map has two for each field, and a feed begins with the number of entries that it keeps. A line may have none.
     pub items: &'a [u8],
 }
 
@@ -30,6 +33,7 @@ impl<'a> Line<'a> {
         out.extend_from_slice(&self.place.0.to_le_bytes());
         out.extend_from_slice(&self.family.0.to_le_bytes());
         put_number(out, self.number.into());
+        put_number(out, self.until.map_or(0, |until| until.as_millis() + 1));
         put_chunk(out, self.id);
         put_chunk(out, self.items);
     }
@@ -40,6 +44,7 @@ impl<'a> Line<'a> {
             place: Place(packed.word()?),
             family: Family(packed.word()?),
             number: packed.number()? as u32,
+            until: packed.number()?.checked_sub(1).map(Time::from_millis),
             id: packed.chunk()?,
             items: packed.chunk()?,
         })
@@ -85,14 +90,14 @@ impl Batch {
                 continue;
             }
             items.clear();
-            let (family, id) =
+            let (family, id, until) =
                 schema.parse(line, &mut items).map_err(|why| BadLine { index: number.into(), why })?;
             if schema.kept.iter().any(|key| key.family == family && key.id == id) {
                 continue;
             }
             families.insert(family);
             let (place, begins) = (Place::of(&id), unsorted.len());
-            Line { place, id: id.as_bytes(), family, number, items: &items }.write(&mut unsorted);
+            Line { place, id: id.as_bytes(), family, number, until, items: &items }.write(&mut unsorted);
             extents.push((place, begins, unsorted.len()));
         }
         extents.sort_unstable();

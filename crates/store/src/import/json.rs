@@ -17,6 +17,9 @@ use crate::engine::pack::{MAX_NUMBER, put_chunk, put_number};
 /// There is room for the largest value and its names. A larger set, map or feed goes on several lines.
 pub const MAX_LINE_BYTES: usize = MAX_WRITE_BYTES + (1 << 20);
 
+/// The last that JavaScript has.
+const MAX_DATE: u64 = 8_640_000_000_000_000;
+
 /// Comes before the versions of a line that adds to the one before it. No JSON is empty.
 pub(super) const GOES_ON: &[u8] = b"";
 
@@ -51,11 +54,18 @@ struct Fields<'a> {
     family: Name<'a>,
     #[serde(borrow)]
     id: Name<'a>,
-    #[serde(borrow)]
-    value: &'a RawValue,
+    /// Only a line with a date may lack it.
+    #[serde(borrow, default, deserialize_with = "even_if_null")]
+    value: Option<&'a RawValue>,
+    /// The key's date, in Unix milliseconds.
+    expires: Option<u64>,
     /// How many of its key's versions are on the lines before it.
     #[serde(default)]
     after: u32,
+}
+
+fn even_if_null<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Option<&'a RawValue>, D::Error> {
+    Deserialize::deserialize(deserializer).map(Some)
 }
 
 /// An object's fields as they come, with any repeats.
@@ -104,12 +114,12 @@ impl Schema {
         }
     }
 
-    /// Returns the key of a line, and appends its value to `items` as [`Line`](super::batch::Line) has it.
+    /// Returns the key and the date of a line, and appends its value to `items` as [`Line`](super::batch::Line) has it.
     pub(super) fn parse<'a>(
         &self,
         line: &'a [u8],
         items: &mut Vec<u8>,
-    ) -> Result<(Family, Cow<'a, str>), String> {
+    ) -> Result<(Family, Cow<'a, str>, Option<Time>), String> {
         if line.len() > MAX_LINE_BYTES {
             let limit = MAX_LINE_BYTES >> 20;
             return Err(format!(
@@ -120,14 +130,26 @@ impl Schema {
         if !line.trim_start().starts_with('{') {
             return Err("it must be a JSON object with a family, an id and a value".into());
         }
-        let Fields { family: Name(name), id, value, after } = serde_json::from_str(line).map_err(explain)?;
+        let Fields { family: Name(name), id, value, after, expires } =
+            serde_json::from_str(line).map_err(explain)?;
         let Declared { family, keep, check } = self
             .families
             .get(&*name)
             .copied()
             .ok_or_else(|| format!("the app declares no family named {name:?}"))??;
         id.checked()?;
-        let (kind, raw, value, mut json) = (family.kind(), value, value.get(), Vec::new());
+        if expires.is_some_and(|at| at > MAX_DATE) {
+            return Err("`expires` must be a date in Unix milliseconds".into());
+        }
+        let (kind, until) = (family.kind(), expires.map(Time::from_millis));
+        let Some(raw) = value else {
+            until.ok_or("missing field `value`")?;
+            if kind == Kind::Feed {
+                put_number(items, keep.min(MAX_NUMBER));
+            }
+            return Ok((family, id.0, until));
+        };
+        let (value, mut json) = (raw.get(), Vec::new());
         let mut put_value = |items: &mut Vec<u8>, field: &str, value| {
             json.clear();
             write_value(value, &id.0, field, &mut json).map(|()| put_chunk(items, &json))
@@ -192,7 +214,7 @@ impl Schema {
                 }
             }
         }
-        Ok((family, id.0))
+        Ok((family, id.0, until))
     }
 }
 

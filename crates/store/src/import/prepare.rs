@@ -49,10 +49,19 @@ impl<'a> Preparer<'a> {
         let first = union.row().ok_or(Fault::Malformed)?;
         let mut key = RowKeyBuf::default();
         key.set(RowKey::new(first.place(), first.key().id, first.key().family));
-        let head = key.get().resetting();
+        let life = first.key().life.to_vec();
+        let key = RowKey { life: &life, ..key.get() };
+        let (head, kind) = (key.resetting(), key.family.kind());
+        if first.key().part.is_none() && !matches!(kind, Kind::Set | Kind::Map | Kind::Feed) {
+            union.advance()?;
+        }
+        let first = union.row().ok_or(Fault::Malformed)?;
         let value = || first.value(&union.reader)?.ok_or(Fault::Malformed);
-        match head.family.kind() {
-            Kind::Register => sink(key.get(), first.cell()?)?,
+        match kind {
+            Kind::Register | Kind::Counter | Kind::Max if first.cell()?.length() == 0 => {
+                sink(head, Cell::Tombstone)?
+            }
+            Kind::Register => sink(key, first.cell()?)?,
             Kind::Counter => {
                 let sum = i128::from_le_bytes(value()?[..].try_into().map_err(|_| Fault::Malformed)?);
                 Number::Sum(Count(sum)).write(head, sink)?;
@@ -62,7 +71,7 @@ impl<'a> Preparer<'a> {
             Kind::Set | Kind::Map => return self.collection(union, head, sink),
             Kind::Feed => {
                 let keep = Packed(&value()?).number()?;
-                return self.feed(union, key.get(), keep, sink);
+                return self.feed(union, key, keep, sink);
             }
         }
         while union.row().is_some_and(|row| row.key().is_same_key(head)) {

@@ -7,7 +7,8 @@
 //! | map | nothing | field of each line | the field, then the line's age |
 //! | feed | how many it keeps | few entries of a line, newest first | the line's age, then the part's number |
 //!
-//! An **age** sorts later lines first. Two rows with one name are always the same row.
+//! An **age** sorts later lines first. A head has the latest date that its lines give, and a key with a date has a head
+//! whatever its kind. Two rows with one name differ in nothing else, and the one with the later date counts.
 
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
@@ -19,13 +20,14 @@ use bytes::Bytes;
 use hence_causal::Stamp;
 use hence_disk::budget::Pacer;
 use hence_lattice::spans::Spans;
-use hence_lattice::{Kind, Place};
+use hence_lattice::{Kind, Life, Place};
 use hence_wire::message::import::Piece;
 use smallvec::SmallVec;
 
 use super::batch::Line;
 use crate::engine::pack::{Packed, put_chunk, put_number};
 use crate::engine::{Cell, Cursor, Fault, Mode, Reader, Result, RowKey, Rows, Run, RunCursor, Sink};
+use crate::layout::dates;
 use crate::layout::feed::{CHUNK_BYTES, put_entry};
 
 const AGE_BYTES: usize = 10;
@@ -62,7 +64,12 @@ pub fn write(pieces: &[Checked], share: &Spans, stamp: Stamp, sink: &mut Sink) -
     for lines in lines.chunk_by(|(a, _), (b, _)| (a.place, a.family, a.id) == (b.place, b.family, b.id)) {
         pacer.tick();
         let Line { place, id, family, items, .. } = lines[0].0;
-        let head = RowKey::new(place, id, family);
+        let until = lines.iter().filter_map(|(line, _)| line.until).max();
+        let life = until.map_or_else(Vec::new, |until| dates::pack(Life::imported(until)));
+        let head = RowKey { life: &life, ..RowKey::new(place, id, family) };
+        if until.is_some() && !matches!(family.kind(), Kind::Set | Kind::Map | Kind::Feed) {
+            sink(head, Cell::Inline(&[]))?;
+        }
         match family.kind() {
             Kind::Set | Kind::Map => sink(head, Cell::Inline(&[]))?,
             Kind::Feed => {
@@ -193,6 +200,11 @@ impl Lowest {
         self.cursor.current.as_ref().expect("a run that has ended leaves the heap")
     }
 
+    #[inline]
+    fn cmp_names(&self, other: &Lowest) -> Ordering {
+        other.place.cmp(&self.place).then_with(|| other.row().key().cmp(&self.row().key()))
+    }
+
     /// Returns the same run at its next row, unless it has ended.
     #[inline]
     fn next(mut self, reader: &Reader) -> Result<Option<Lowest>> {
@@ -204,7 +216,8 @@ impl Lowest {
 impl Ord for Lowest {
     #[inline]
     fn cmp(&self, other: &Lowest) -> Ordering {
-        other.place.cmp(&self.place).then_with(|| other.row().key().cmp(&self.row().key()))
+        let until = |run: &Lowest| run.row().key().life().ok().and_then(|life| life.until());
+        self.cmp_names(other).then_with(|| until(self).cmp(&until(other)))
     }
 }
 
@@ -242,7 +255,9 @@ impl Union {
     pub fn advance(&mut self) -> Result<()> {
         let first = self.first.take().ok_or(Fault::Malformed)?;
         // A run leaves the heap before it is read, as one whose read fails has no row to be ordered by.
-        while let Some(copy) = self.others.peek_mut().filter(|next| **next == first).map(PeekMut::pop) {
+        while let Some(copy) =
+            self.others.peek_mut().filter(|next| next.cmp_names(&first).is_eq()).map(PeekMut::pop)
+        {
             self.others.extend(copy.next(&self.reader)?);
         }
         self.first = match first.next(&self.reader)? {

@@ -82,6 +82,7 @@ pub fn take_entry<'a>(entries: &mut &'a [u8]) -> Result<(&'a [u8], &'a [u8])> {
 #[derive(Default)]
 pub struct FragmentWriter {
     head: RowKeyBuf,
+    life: Vec<u8>,
     rows: u64,
     buffer: Vec<u8>,
 }
@@ -90,6 +91,7 @@ impl FragmentWriter {
     /// Begins the fragment of another key. It hides older ones only by its growth, whether or not `head` resets.
     pub fn begin(&mut self, head: RowKey, growth: Growth) {
         self.head.set(head);
+        head.life.clone_into(&mut self.life);
         self.rows = 0;
         self.buffer.clear();
         put_number(&mut self.buffer, growth.count);
@@ -103,7 +105,7 @@ impl FragmentWriter {
 
     /// The key that it was begun with.
     pub fn head(&self) -> RowKey<'_> {
-        self.head.get()
+        RowKey { life: &self.life, ..self.head.get() }
     }
 
     /// Adds an entry that is older than all so far.

@@ -7,9 +7,12 @@ use std::collections::BTreeMap;
 use hence_lattice::{Kind, Place};
 
 use super::collection;
+use super::dates::{self, Expired};
 use super::feed::{FragmentWriter, Growth, take_entry};
 use super::scalar::Number;
-use crate::engine::{Cell, Cursor, Fault, Mode, Reader, Result, RowKey, Rows, RunCursor, Sink, Slice};
+use crate::engine::{
+    Cell, Cursor, Fault, Mode, Reader, Result, RowKey, RowKeyBuf, Rows, RunCursor, Sink, Slice,
+};
 
 /// Turns the rows of adjacent runs into those of one. It can be put down between any two steps.
 pub struct Merger {
@@ -18,6 +21,8 @@ pub struct Merger {
     reader: Reader,
     /// Whether there is no older run, so that what only hides older rows can go.
     is_bottom: bool,
+    /// It counts only if there is no older run.
+    pub expired: Expired,
     /// The place of the last step.
     place: Option<Place>,
     /// The runs that have the current key and have not been passed, oldest first.
@@ -73,8 +78,19 @@ impl Merger {
     pub fn in_mode(mode: Mode, runs: Vec<Vec<Slice>>, is_bottom: bool) -> Result<Merger> {
         let reader = Reader::new(Rows::default(), mode);
         let runs = runs.into_iter().map(|slices| RunCursor::new(slices, &reader)).collect::<Result<_>>()?;
-        let (place, sources, entries_left, feed, passed, has_dropped) = Default::default();
-        Ok(Merger { runs, reader, is_bottom, place, sources, entries_left, feed, passed, has_dropped })
+        let (place, sources, entries_left, feed, passed, has_dropped, expired) = Default::default();
+        Ok(Merger {
+            runs,
+            reader,
+            is_bottom,
+            expired,
+            place,
+            sources,
+            entries_left,
+            feed,
+            passed,
+            has_dropped,
+        })
     }
 
     /// The place of the next step, if it has done all that is below and nothing else.
@@ -124,13 +140,7 @@ impl Merger {
         self.sources.drain(..at);
         let (newer, older) = self.runs.split_at_mut(self.sources[0] + 1);
         let head = newer.last().and_then(|run| run.current.as_ref()).expect("it is a source").key();
-        for run in older {
-            while let Some(row) = run.current.as_ref().filter(|row| row.key().is_same_key(head)) {
-                self.passed.add(row)?;
-                self.has_dropped = true;
-                run.advance(&self.reader)?;
-            }
-        }
+        self.has_dropped |= pass_key(older, head, &self.reader, &mut self.passed)?;
         Ok(true)
     }
 
@@ -138,7 +148,18 @@ impl Merger {
         let resets = self.skip_hidden()? && !self.is_bottom;
         let mut rows = self.sources.iter().rev().filter_map(|&index| self.runs[index].current.as_ref());
         let newest = rows.clone().next().expect("there is a source");
-        let key = RowKey { resets, ..newest.key() };
+        let (mut key, settled) = (RowKey { resets, ..newest.key() }, &mut Vec::new());
+        if self.is_bottom && !key.life.is_empty() {
+            let Some(life) = self.expired.life_of(key)? else {
+                let mut head = RowKeyBuf::default();
+                head.set(key);
+                self.has_dropped |= pass_key(&mut self.runs, head.get(), &self.reader, &mut self.passed)?;
+                return Ok(());
+            };
+            *settled = dates::pack(life);
+            self.has_dropped |= settled.is_empty();
+            key.life = settled;
+        }
         for older in rows.clone().skip(1) {
             self.has_dropped = self.has_dropped
                 || match (key.family.kind(), key.part) {
@@ -157,7 +178,7 @@ impl Merger {
                 let growth = if self.is_bottom { growth?.settled() } else { growth? };
                 self.feed.begin(key, growth);
                 self.entries_left = Some(growth.count);
-                if self.is_bottom && growth.count == 0 {
+                if self.is_bottom && growth.count == 0 && key.life.is_empty() {
                     self.feed.abandon();
                     self.has_dropped = true;
                 }
@@ -167,10 +188,10 @@ impl Merger {
                 let mut number = Number::new(kind);
                 rows.try_for_each(|row| number.add_older(row.cell()?))?;
                 self.has_dropped |= self.is_bottom && number.is_empty();
-                number.write(key, sink)?;
+                dates::with_life(key, sink, |sink| number.write(key, sink))?;
             }
             _ => match newest.cell()? {
-                Cell::Tombstone if self.is_bottom => self.has_dropped = true,
+                Cell::Tombstone if self.is_bottom && key.life.is_empty() => self.has_dropped = true,
                 cell => sink(key, cell)?,
             },
         }
@@ -219,4 +240,17 @@ impl Merger {
         }
         if self.entries_left.take() == Some(0) { self.feed.flush(sink) } else { Err(Fault::Malformed) }
     }
+}
+
+/// Moves some runs past all their rows of a key, and returns whether they had any.
+fn pass_key(runs: &mut [RunCursor], head: RowKey, reader: &Reader, passed: &mut Passed) -> Result<bool> {
+    let mut had_rows = false;
+    for run in runs {
+        while let Some(row) = run.current.as_ref().filter(|row| row.key().is_same_key(head)) {
+            passed.add(row)?;
+            had_rows = true;
+            run.advance(reader)?;
+        }
+    }
+    Ok(had_rows)
 }

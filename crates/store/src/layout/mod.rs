@@ -10,6 +10,7 @@
 //! | set, map | a size, all of a small one | one for each element of a large one | replaces | the head and the element |
 //!
 //! A clear, like an import, gives its key a head that **resets** it: that hides every row of it in older runs, however many.
+//! A head also has its key's date, if there is one. So a fold reads the head of any kind, in a family that has [`dates`].
 //!
 //! No row is much larger than one value, so a key of any size can be merged, copied and compared in
 //! bounded memory. Once all runs are merged, a key that holds nothing has no rows, and the rows are a
@@ -17,6 +18,7 @@
 //! inserts a set member keeps, which [`hash`] leaves out.
 
 pub mod collection;
+pub mod dates;
 pub mod feed;
 mod merge;
 pub mod scalar;
@@ -45,7 +47,7 @@ pub fn counts(write: &Write) -> bool {
         Op::Raise(_) => Kind::Max,
         Op::Insert(_) | Op::Remove(_) | Op::RemoveSeen(..) => Kind::Set,
         Op::AssignField(..) => Kind::Map,
-        Op::Clear => write.family.kind(),
+        Op::Clear | Op::Expire(_) => write.family.kind(),
         // The write of a bulk record has no ids.
         Op::Append { .. }
         | Op::Import(_)
@@ -63,9 +65,14 @@ pub fn fits(name: &str) -> bool {
     name.len() <= MAX_NAME_BYTES
 }
 
-/// Whether a fully merged row is the first of a key.
-pub fn is_key(key: RowKey) -> bool {
-    key.part.is_none()
+/// Whether a fully merged row is the first of a key that holds something. A dated key has a head even if it does not.
+pub fn is_key(key: RowKey, cell: Cell) -> bool {
+    let is_empty = || match (key.family.kind(), cell) {
+        (_, Cell::Tombstone) => true,
+        (Kind::Feed, _) => feed::Growth::of_head(cell).is_ok_and(|(growth, _)| growth.count == 0),
+        _ => false,
+    };
+    key.part.is_none() && (key.life.is_empty() || !is_empty())
 }
 
 /// A hash of a fully merged row, which is the same on every replica that has folded the same records.
@@ -76,6 +83,10 @@ pub fn hash(key: RowKey, cell: Cell) -> u128 {
         (Kind::Set, Some(_), _) => 0,
         _ => cell.checksum(),
     };
-    let part = key.part.map_or(0, |part| xxh3_64_with_seed(part, 1));
+    let part = match key.part {
+        Some(part) => xxh3_64_with_seed(part, 1),
+        None if key.life.is_empty() => 0,
+        None => xxh3_64_with_seed(key.life, 2),
+    };
     xxh3_128([xxh3_64(key.id), key.family.0, part, value].map(u64::to_le_bytes).as_flattened())
 }

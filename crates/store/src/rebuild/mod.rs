@@ -33,6 +33,7 @@ use crate::export::{Export, read_page};
 use crate::fold::Backlog;
 use crate::history::weigh;
 pub use crate::import::Parallelism;
+use crate::layout::dates::Expired;
 use crate::replica::Replay;
 use crate::survey::add_to_digest;
 
@@ -272,10 +273,13 @@ impl Rebuild {
         self.parallelism.map(&mut self.shares, fold_share).map(drop)
     }
 
-    /// What all the rows add up to, as a store would answer a comparison.
-    pub fn digest(&self) -> Result<Digest> {
+    /// What all the rows add up to, as a store would answer a comparison at their `snapshot`.
+    pub fn digest(&self, snapshot: Time) -> Result<Digest> {
         let nothing = Backlog::new(self.whole.clone(), &[]);
-        let (mut export, mut digest) = (Export::new(&self.engine, self.rows(), nothing)?, Digest::default());
+        let (mut export, mut digest) = (
+            Export::new(&self.engine, self.rows(), nothing)?.without(Expired::At(snapshot)),
+            Digest::default(),
+        );
         while export.step_inline(&mut |key, cell| {
             add_to_digest(&mut digest, key, cell);
             Ok(())

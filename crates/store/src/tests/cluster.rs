@@ -94,7 +94,7 @@ impl Machine for Ledger {
                 self.records.extend((!self.is_idle).then(|| self.model.record(time)));
                 self.closed = self.closed + TICK;
                 self.records.extend(self.extra_writes.pop().map(|write| {
-                    let origin = Origin { stamp: Stamp::new(self.closed, 0), view: View::default() };
+                    let origin = Origin::new(Stamp::new(self.closed, 0), View::default());
                     let record = Record { origin, writes: vec![write] };
                     let deleted = record.deleted_spans().unwrap_or_default();
                     self.model

@@ -44,7 +44,7 @@ fn record(time: Time, changes: &[(Text, Option<Json>)]) -> Arc<Record> {
         let write = |(kind, op)| Write { family: family(kind), op, ids: ["id".into()].into() };
         [(Kind::Set, in_set), (Kind::Map, Op::AssignField(name, value))].map(write)
     });
-    let origin = Origin { stamp: Stamp::new(time, 0), view: View::at(seen_at(time)) };
+    let origin = Origin::new(Stamp::new(time, 0), View::at(seen_at(time)));
     Arc::new(Record { origin, writes: writes.collect() })
 }
 

@@ -264,6 +264,7 @@ fn with_an_import_begun() -> Cluster {
         origins: Default::default(),
         hosts: Default::default(),
         jobs_paused: false,
+        has_old_expiries: false,
         crons: Default::default(),
     };
     let apps = [("test".into(), app)].into();

@@ -7,6 +7,7 @@ mod cluster;
 mod collections;
 mod crashes;
 mod damage;
+mod dates;
 mod deadlines;
 mod deletions;
 mod disk;

@@ -1,5 +1,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hence_causal::{Stamp, Time, View};
 use hence_lattice::{
@@ -18,6 +19,8 @@ pub struct Model {
     stamps: Vec<Stamp>,
     /// The spans that an operator has deleted, each after the time of that and the last time that it erases.
     pub deletions: Vec<(Time, Time, Span)>,
+    /// One write in this many comes with a date.
+    dates_one_in: Option<usize>,
 }
 
 /// Some are empty, hold a NUL or begin with another; enough are long to overflow a head.
@@ -35,7 +38,18 @@ pub fn family(kind: Kind) -> Family {
 
 impl Model {
     pub fn new(random: Random, ids: usize) -> Model {
-        Model { random, ids, ops: BTreeMap::new(), stamps: Vec::new(), deletions: Vec::new() }
+        Model {
+            random,
+            ids,
+            ops: BTreeMap::new(),
+            stamps: Vec::new(),
+            deletions: Vec::new(),
+            dates_one_in: None,
+        }
+    }
+
+    pub fn with_dates(self, one_in: usize) -> Model {
+        Model { dates_one_in: Some(one_in), ..self }
     }
 
     fn id(&mut self) -> Text {
@@ -75,17 +89,29 @@ impl Model {
             view.raise(self.random.pick(recent).time());
             view.include(self.random.pick(recent));
         }
-        let origin = Origin { stamp: Stamp::new(time, 0), view };
+        let mut origin = Origin::new(Stamp::new(time, 0), view);
         let mut writes = Vec::new();
         for _ in 0..self.random.within(1..6) {
             let kind = self.random.pick(&Kind::ALL);
             let misfit = self.random.pick(&Kind::ALL);
-            let op = if self.random.one_in(50) { self.op(misfit) } else { self.op(kind) };
+            let op = if self.random.one_in(50) && self.dates_one_in.is_none() {
+                self.op(misfit)
+            } else {
+                self.op(kind)
+            };
             let ids = (0..self.random.within(1..4)).map(|_| self.id()).collect();
             writes.push(Write { family: family(kind), op, ids });
         }
         if self.stamps.len() % 53 == 11 {
             writes.insert(1, Write { op: Op::Clear, ..writes[0].clone() });
+        }
+        if let Some(one_in) = self.dates_one_in {
+            origin.now = time - Duration::from_secs(self.random.pick(&[0, 0, 0, 1, 5, 29, 45]));
+            for write in writes.clone() {
+                let at = origin.now + Duration::from_secs(self.random.pick(&[0, 1, 4, 20, 100]));
+                writes.extend(self.random.one_in(one_in).then_some(Write { op: Op::Expire(at), ..write }));
+            }
+            hence_lattice::put_dates_first(&mut writes);
         }
         for Write { family, op, ids } in &writes {
             for id in ids {
@@ -140,7 +166,15 @@ impl Model {
         assert!(fill.since <= snapshot && snapshot <= fill.through, "{want:?} at {snapshot:?}: {fill:?}");
         assert!(fill.value.answers(&want.selector), "{want:?}: {fill:?}");
         for time in [fill.since, snapshot, fill.through] {
-            let same = match (&fill.value, &self.value(&want.key, time)) {
+            // What has lapsed may have been purged.
+            let (expected, settled) =
+                (self.value(&want.key, time), |it: &Value| it.life().settled(fill.through));
+            assert_eq!(settled(&fill.value), settled(&expected), "{want:?} at {time:?}");
+            let judged = |it: &Value| match it.life().has_lapsed(fill.through) {
+                true => it.clone().at(fill.through),
+                false => it.contents().clone(),
+            };
+            let same = match (&judged(&fill.value), &judged(&expected)) {
                 // Inserts that no remove can tell apart may have been collapsed, but never the newest.
                 (Value::Set(part), Value::Set(all)) => is_part_of(part, all, |adds| {
                     let mut adds = adds.clone();

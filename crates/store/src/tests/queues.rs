@@ -33,7 +33,7 @@ impl Queue {
 
     fn record(&self, ops: impl IntoIterator<Item = Op>) -> Arc<Record> {
         let before = self.history.frontier();
-        let origin = Origin { stamp: Stamp::new(Time(before.0 + 1), 0), view: View::at(before) };
+        let origin = Origin::new(Stamp::new(Time(before.0 + 1), 0), View::at(before));
         let write = |op| Write { family: family(Kind::Set), op, ids: ["id".into()].into() };
         Arc::new(Record { origin, writes: ops.into_iter().map(write).collect() })
     }

@@ -105,7 +105,7 @@ fn concurrent_inserts_shrink_to_the_size_of_one() {
     let insert = |time| {
         let write =
             Write { family: family(Kind::Set), op: Op::Insert("member".into()), ids: ["id".into()].into() };
-        let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+        let origin = Origin::new(Stamp::new(Time(time), 0), View::default());
         Arc::new(Record { origin, writes: vec![write] })
     };
     let [crowded, alone] = [(); 2].map(|()| open(&MemoryDisk::default()));
@@ -126,7 +126,7 @@ fn repeat_in_one_record(kind: Kind, earlier: u64, selector: Selector, op: fn(u64
         let key = Key { family: family(kind), id: "id".into() };
         let record = |time, ops| {
             let write = |index| Write { family: key.family, op: op(index), ids: [key.id.clone()].into() };
-            let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+            let origin = Origin::new(Stamp::new(Time(time), 0), View::default());
             Arc::new(Record { origin, writes: (0..ops).map(write).collect() })
         };
         let (engine, end) = (open(&MemoryDisk::default()), Time(earlier + 1));
@@ -196,7 +196,7 @@ fn a_page_that_begins_with_very_many_unfolded_removes_is_left_to_a_worker() {
     let (family, member) =
         (hence_lattice::Family(Kind::Set as u64), |index: u32| format!("{index:05}").into());
     let record = |time, ops: Vec<Op>| {
-        let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::at(Time(time - 1)) };
+        let origin = Origin::new(Stamp::new(Time(time), 0), View::at(Time(time - 1)));
         let write = |op| Write { family, op, ids: ["id".into()].into() };
         Arc::new(Record { origin, writes: ops.into_iter().map(write).collect() })
     };

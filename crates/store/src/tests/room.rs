@@ -467,8 +467,7 @@ fn a_fan_out_that_has_yet_to_be_folded_counts_as_the_rows_that_it_will_be() {
 
 #[test]
 fn an_export_does_not_hold_the_rows_of_a_fan_out_in_memory() {
-    let (disk, origin) =
-        (MemoryDisk::default(), Origin { stamp: Stamp::new(Time(1), 0), view: View::default() });
+    let (disk, origin) = (MemoryDisk::default(), Origin::new(Stamp::new(Time(1), 0), View::default()));
     let (engine, write) = (open(&disk), Write { family: family(Kind::Feed), ..fan_out() });
     let backlog = Backlog::new(Span::ALL.into(), &[Arc::new(Record { origin, writes: vec![write; 10] })]);
     let export = Export::new(&engine, engine.version().rows(), backlog).unwrap();

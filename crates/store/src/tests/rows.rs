@@ -56,7 +56,7 @@ pub fn write(engine: &Engine, kind: Kind, ops: impl IntoIterator<Item = (String,
     let time =
         engine.version().checkpoint.as_ref().map_or(Time::ZERO, |saved| saved.base) + Duration::from_secs(1);
     let write = |(id, op): (String, Op)| Write { family: Family(kind as u64), op, ids: [id.into()].into() };
-    let origin = Origin { stamp: Stamp::new(time, 0), view: View::at(Time(time.0 - 1)) };
+    let origin = Origin::new(Stamp::new(time, 0), View::at(Time(time.0 - 1)));
     fold_into(engine, &[Arc::new(Record { origin, writes: ops.into_iter().map(write).collect() })]);
 }
 

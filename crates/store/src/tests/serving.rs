@@ -106,7 +106,7 @@ impl Rig {
         let after = self.closed;
         let record = |write| {
             self.closed = self.closed + MILLISECOND;
-            let origin = Origin { stamp: Stamp::new(self.closed, 0), view: View::at(after) };
+            let origin = Origin::new(Stamp::new(self.closed, 0), View::at(after));
             Arc::new(Record { origin, writes: vec![write] })
         };
         let records = Vec::from_iter(writes.into_iter().map(record)).into();

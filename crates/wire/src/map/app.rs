@@ -38,6 +38,13 @@ pub struct App {
     pub jobs_paused: bool,
     #[serde(default)]
     pub crons: Crons,
+    /// Whether its jobs may include expiries of an earlier release. Every app that such a release stored may.
+    #[serde(default = "yes")]
+    pub has_old_expiries: bool,
+}
+
+fn yes() -> bool {
+    true
 }
 
 /// When an app's `cron` timers were set.
@@ -84,6 +91,7 @@ impl App {
             hosts: BTreeSet::new(),
             jobs_paused: false,
             crons: Default::default(),
+            has_old_expiries: false,
         }
     }
 }

@@ -122,6 +122,11 @@ pub enum Edit {
     UseJobs {
         app: Text,
     },
+    /// Says that these apps have no expiries of an earlier release, unless an import has begun since this one.
+    EndOldExpiries {
+        apps: Vec<Text>,
+        import: Option<Time>,
+    },
     /// Lets an app send requests to an origin, or no longer.
     Allow {
         app: Text,

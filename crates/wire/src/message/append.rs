@@ -71,10 +71,10 @@ pub struct Attempt {
 /// What jobs, expiries, guards and imports ask of an attempt's ledger.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Terms {
+    /// Its run's `ctx.now()`, which its record carries and is stamped above.
+    pub now: Time,
     /// It must not be stamped above this time.
     pub fence: Option<Time>,
-    /// It must be stamped above this one, up to which it has read beyond its view.
-    pub after: Time,
     /// These of its writes only replace what the platform has stored, and so need no room.
     pub upkeep: Range<usize>,
     /// Its outcome is a move that its key has a receipt for already, and is to be saved again.
@@ -227,9 +227,6 @@ pub enum Verdict {
     },
     /// The stores of its keys cannot keep up. This copy was not judged, and should not be sent again at once.
     StoresBehind,
-    /// It would have counted, on this `view`, but the ledger's `time` is past its fence. Nothing was saved.
-    PastFence {
-        time: Time,
-        view: View,
-    },
+    /// It would have counted, but the ledger has reached this time, which is past its fence. Nothing was saved.
+    PastFence(Time),
 }

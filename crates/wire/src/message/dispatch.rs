@@ -111,10 +111,6 @@ pub enum Action {
         job: Uuid,
         at: u64,
     },
-    /// Clears some keys whose time has come, unless any of their bucket's has been since it was read.
-    Expire {
-        read_at: Time,
-    },
     /// Schedules the task's function for each of the ids that are its arguments.
     Each {
         walk: u64,
@@ -154,6 +150,6 @@ impl Action {
 
     /// Whether it waits while an operator has paused the app's jobs.
     pub fn can_be_paused(self) -> bool {
-        self.runs_function() || matches!(self, Action::Send { .. } | Action::Expire { .. })
+        self.runs_function() || matches!(self, Action::Send { .. })
     }
 }

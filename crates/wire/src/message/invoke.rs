@@ -89,8 +89,6 @@ pub struct Request {
     pub key: Option<IdempotencyKey>,
     /// The code no longer exports this mutation. Nothing is run, and the answer is the key's receipt.
     pub retired: Option<RetiredMutation>,
-    /// Whether earlier code may have left expiries, though this code has no jobs.
-    pub has_had_jobs: bool,
     /// The step of a job or a timer that it takes. No client waits for such a request.
     pub step: Option<Box<Step>>,
     /// What [`Refusal::BusyGuard`] has said. If present, the executor was chosen by it.
@@ -112,7 +110,10 @@ pub enum LiveView {
     /// The newest that holds its token, as for any request.
     Newest,
     /// Its token and no more, as other queries of its batch have read that.
-    Exact,
+    Exact {
+        /// Whether `ctx.now()` is that view's time, rather than the clock's.
+        sets_time: bool,
+    },
 }
 
 /// Names a mutation, in all its attempts.

@@ -184,7 +184,7 @@ mod tests {
             writes in prop::collection::vec(writes(), 0..8),
             wanted in prop::collection::vec(wanted(), 1..9),
         ) {
-            let origin = |time| Origin { stamp: Stamp::new(Time(time), 0), view: View::at(Time(time - 1)) };
+            let origin = |time| Origin::new(Stamp::new(Time(time), 0), View::at(Time(time - 1)));
             let records = (1..).zip(writes).map(|(time, writes)| Arc::new(Record { origin: origin(time), writes }));
             let records = Vec::from_iter(records);
             for (bytes, Wanted { after, spans }) in scatter(&records, &Vec::from_iter(&wanted)).iter().zip(&wanted) {

@@ -148,7 +148,7 @@ mod tests {
 
     fn record(time: u64, id: &str) -> Arc<Record> {
         let (family, op) = (Family::new("app", "texts", Kind::Register), Op::Assign(Some("1".into())));
-        let origin = Origin { stamp: Stamp::new(Time(time), 0), view: View::default() };
+        let origin = Origin::new(Stamp::new(Time(time), 0), View::default());
         Arc::new(Record { origin, writes: vec![Write { family, op, ids: [id.into()].into() }] })
     }
 

@@ -7,6 +7,7 @@ use hence_causal::Time;
 use hence_lattice::{Tag, Text};
 use serde::{Deserialize, Serialize};
 
+use crate::dates_read::DatesRead;
 use crate::map::Map;
 
 /// Between a gateway and a cache server. A connection's waits end with it.
@@ -60,7 +61,11 @@ pub fn gateway_secret(map: &Map) -> u128 {
 
 /// The keys that a run has read. It stops growing soon after it has too many.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ReadSet(Vec<Tag>);
+pub struct ReadSet {
+    /// Only a live query notes these.
+    tags: Vec<Tag>,
+    pub dates: DatesRead,
+}
 
 impl ReadSet {
     /// The most keys that one live query may read.
@@ -69,27 +74,28 @@ impl ReadSet {
     /// Adds a key, which it may have already.
     #[cold]
     pub fn add(&mut self, tag: Tag) {
-        if self.0.len() >= 2 * ReadSet::MAX_KEYS {
+        if self.tags.len() >= 2 * ReadSet::MAX_KEYS {
             self.compact();
         }
-        self.0.push(tag);
+        self.tags.push(tag);
     }
 
     /// Adds a callee's keys.
     pub fn include(&mut self, other: ReadSet) {
-        other.0.into_iter().for_each(|tag| self.add(tag));
+        other.tags.into_iter().for_each(|tag| self.add(tag));
+        self.dates.include(other.dates);
     }
 
     fn compact(&mut self) {
-        self.0.sort_unstable();
-        self.0.dedup();
-        self.0.truncate(ReadSet::MAX_KEYS + 1);
+        self.tags.sort_unstable();
+        self.tags.dedup();
+        self.tags.truncate(ReadSet::MAX_KEYS + 1);
     }
 
     /// Each tag once. `None` if there are too many.
     pub fn into_tags(mut self) -> Option<Vec<Tag>> {
         self.compact();
-        Some(self.0).filter(|tags| tags.len() <= ReadSet::MAX_KEYS)
+        Some(self.tags).filter(|tags| tags.len() <= ReadSet::MAX_KEYS)
     }
 }
 

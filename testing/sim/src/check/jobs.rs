@@ -32,7 +32,7 @@ pub fn check(model: &Model) -> Verdict {
         return Err(format!("{function} never throws, so a fault of the platform has counted as a try"));
     }
     // Each request has a chain of two jobs, and may have a request to send. Until each has ended, exactly one is stored.
-    let stored = jobs.stored().into_iter().filter(|(bucket, _)| !bucket.has_expiries());
+    let stored = jobs.stored().into_iter();
     let (sends, chains): (Vec<_>, Vec<_>) =
         stored.partition(|(_, field)| jobs.requests.contains(&field.job.as_u128()));
     let are_stored = |count: usize, last: fn(RunId) -> Work| {

@@ -10,10 +10,10 @@ mod closed_times;
 mod convergence;
 mod durability;
 mod exactly_once;
-mod expiries;
 mod guards;
 mod imports;
 mod jobs;
+mod lives;
 mod model;
 mod records;
 mod sends;
@@ -41,7 +41,6 @@ const CHECKERS: &[(&str, Checker)] = &[
     ("imports", imports::check),
     ("jobs", jobs::check),
     ("sends", sends::check),
-    ("expiries", expiries::check),
     ("values", values::check),
     ("watches", watches::check),
     ("convergence", convergence::check),

@@ -4,18 +4,23 @@
 //! folding, windows or caching.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use hence_causal::{Stamp, Time, View};
 use hence_lattice::{Place, Text};
 use hence_wire::Table;
 use serde_json::{Value, json};
 
+use super::lives::{self, Act, Event, Giver};
 use super::records::Records;
 use crate::history::{History, RunId};
 use crate::workload::program::{Change, FEED_KEEPS, Family, Function, Part, Step};
 
 /// Stands for a read that may be anything: a refused run's, of a key to which it has written with `onlySeen`.
 pub const UNDECIDED: &str = "(undecided)";
+
+/// A request counts as made no longer than this before it was saved.
+const LONGEST_REQUEST: Duration = Duration::from_secs(30);
 
 pub struct Model<'a> {
     pub history: &'a History,
@@ -33,6 +38,13 @@ pub struct Saved {
     pub barrier: bool,
 }
 
+/// What a read goes by: the records in its view, and its request's time.
+#[derive(Clone, Copy)]
+pub struct Sight<'m> {
+    pub seen: &'m Records,
+    pub now: Time,
+}
+
 #[derive(Clone, Copy)]
 struct Edit<'a> {
     family: Family,
@@ -42,13 +54,16 @@ struct Edit<'a> {
     run: RunId,
     /// `None` for a write of the run that is reading.
     record: Option<usize>,
+    /// Its request's time.
+    now: Time,
 }
 
 /// A run, done again.
 struct Replay<'a, 'm> {
     run: RunId,
     /// `None` if only the writes are wanted.
-    reading: Option<(&'m Model<'a>, &'m Records)>,
+    reading: Option<(&'m Model<'a>, Sight<'m>)>,
+    now: Time,
     writes: Vec<Edit<'a>>,
     barrier: bool,
 }
@@ -60,7 +75,13 @@ impl<'a> Model<'a> {
         for (record, (&stamp, &run)) in history.records.iter().enumerate() {
             let program = history.program(run);
             let barrier = program.function == Function::Barrier;
-            let mut replay = Replay { run, reading: None, writes: Vec::new(), barrier };
+            let mut replay = Replay {
+                run,
+                reading: None,
+                now: history.time_of(run).unwrap_or(stamp.time()),
+                writes: Vec::new(),
+                barrier,
+            };
             replay.steps(&program.steps).ok_or(format!("{run:?} threw, yet its writes are at {stamp:?}"))?;
             for edit in replay.writes {
                 let edits = model.edits.entry((edit.family, edit.id)).or_default();
@@ -112,24 +133,33 @@ impl<'a> Model<'a> {
     }
 
     /// What a run should report having read. `None` if it should throw.
-    pub fn reads_of(&self, run: RunId, seen: &Records) -> Option<Value> {
-        let mut replay = Replay { run, reading: Some((self, seen)), writes: Vec::new(), barrier: false };
+    pub fn reads_of(&self, run: RunId, sight: Sight) -> Option<Value> {
+        let now = self.history.time_of(run).unwrap_or_default();
+        let mut replay =
+            Replay { run, reading: Some((self, sight)), now, writes: Vec::new(), barrier: false };
         replay.steps(&self.history.program(run).steps)
     }
 
     /// The same for a live query, which never throws.
-    pub fn reads_of_watch(&self, steps: &'a [Step], seen: &Records) -> Value {
+    pub fn reads_of_watch(&self, steps: &'a [Step], sight: Sight) -> Value {
         let run = RunId { request: 0, nonce: 0 };
-        Replay { run, reading: Some((self, seen)), writes: Vec::new(), barrier: false }
+        Replay { run, reading: Some((self, sight)), now: sight.now, writes: Vec::new(), barrier: false }
             .steps(steps)
             .unwrap_or_default()
     }
 
-    pub fn stored(&self, family: Family, id: &str, seen: &Records) -> Value {
-        self.read(family, id, &family.everything(), seen, &[])
+    pub fn stored(&self, family: Family, id: &str, sight: Sight) -> Value {
+        self.read(family, id, &family.everything(), sight, &[])
     }
 
-    fn read(&self, family: Family, id: &str, part: &Part, seen: &Records, own: &[Edit<'a>]) -> Value {
+    fn read(
+        &self,
+        family: Family,
+        id: &str,
+        part: &Part,
+        Sight { seen, now }: Sight,
+        own: &[Edit<'a>],
+    ) -> Value {
         let saved = self.edits.get(&(family, id)).into_iter().flatten();
         let edits: Vec<&Edit> = saved
             .filter(|edit| {
@@ -137,8 +167,7 @@ impl<'a> Model<'a> {
             })
             .chain(own.iter().filter(|edit| (edit.family, edit.id) == (family, id)))
             .collect();
-        let cleared = edits.iter().rposition(|edit| matches!(edit.change, Change::Clear));
-        let edits = &edits[cleared.map_or(0, |at| at + 1)..];
+        let edits = &Vec::from_iter(self.found(&edits, now).into_iter().map(|index| edits[index]))[..];
         if edits.iter().any(|edit| edit.is_only_seen() && edit.record.is_none() && self.was_refused(edit.run))
         {
             return json!(UNDECIDED);
@@ -182,6 +211,31 @@ impl<'a> Model<'a> {
         }
     }
 
+    /// The indexes of the edits that no clear or date has erased.
+    fn found(&self, edits: &[&Edit], now: Time) -> Vec<usize> {
+        let events = edits.iter().map(|edit| {
+            let act = match *edit.change {
+                Change::Clear => Act::Clear,
+                Change::Expire { period, ahead } => {
+                    Act::Date((edit.now.as_millis() / period + ahead) * period)
+                }
+                _ => Act::Write,
+            };
+            let stamped = edit.record.map_or(Time::ZERO, |record| self.saved[record].stamp.time());
+            Event { act, record: edit.record, time: edit.now.max(stamped - LONGEST_REQUEST).as_millis() }
+        });
+        let reader = edits.last().map(|edit| edit.run);
+        lives::found(&Vec::from_iter(events), now, |event, giver| {
+            let run = event.record.map(|record| self.saved[record].run).or(reader).expect("it has an edit");
+            let view = &self.history.runs[&run].view;
+            match giver {
+                Giver::Through(record) => self.saved[record].stamp.time() <= view.snapshot(),
+                Giver::Record(record) => view.contains(self.saved[record].stamp),
+                Giver::Reader => true,
+            }
+        })
+    }
+
     /// Whether a run was undecided, and no client got its outcome.
     fn was_refused(&self, run: RunId) -> bool {
         self.history.runs[&run].seen.is_undecided
@@ -189,8 +243,8 @@ impl<'a> Model<'a> {
     }
 
     /// Each feed is read until an entry is lower than `limit` of the feeds' newest.
-    fn merge(&self, ids: &[Text], limit: u32, seen: &Records, own: &[Edit<'a>]) -> Value {
-        let feeds = ids.iter().map(|id| self.read(Family::Feed, id, &Part::Newest { limit }, seen, own));
+    fn merge(&self, ids: &[Text], limit: u32, sight: Sight, own: &[Edit<'a>]) -> Value {
+        let feeds = ids.iter().map(|id| self.read(Family::Feed, id, &Part::Newest { limit }, sight, own));
         let feeds: Vec<Vec<String>> =
             feeds.map(|feed| serde_json::from_value(feed).expect("it has strings")).collect();
         let newest: BTreeSet<_> = feeds.iter().filter_map(|feed| feed.first()).collect();
@@ -278,17 +332,17 @@ impl<'a> Replay<'a, '_> {
         for step in steps {
             match step {
                 Step::Read { family, ids, part } | Step::Memo { family, ids, part, .. } => {
-                    reads.extend(self.reading.map(|(model, seen)| {
-                        ids.iter().map(|id| model.read(*family, id, part, seen, &self.writes)).collect()
+                    reads.extend(self.reading.map(|(model, sight)| {
+                        ids.iter().map(|id| model.read(*family, id, part, sight, &self.writes)).collect()
                     }))
                 }
                 Step::Merge { ids, limit } => {
                     reads.extend(
-                        self.reading.map(|(model, seen)| model.merge(ids, *limit, seen, &self.writes)),
+                        self.reading.map(|(model, sight)| model.merge(ids, *limit, sight, &self.writes)),
                     );
                 }
                 &Step::Write { family, ref ids, ref change, tag } => {
-                    let run = self.run;
+                    let Replay { run, now, .. } = *self;
                     self.writes.extend(ids.iter().map(|id| Edit {
                         family,
                         id,
@@ -296,6 +350,7 @@ impl<'a> Replay<'a, '_> {
                         tag,
                         run,
                         record: None,
+                        now,
                     }));
                 }
                 Step::Calls { calls } => {

@@ -3,17 +3,25 @@
 //! Every value that any run read, on however many executors, must be what the model makes of the
 //! whole records in that run's one view. So a record seen in part, two snapshots in one request, a
 //! delta counted twice, a stale cache entry and a wrong merge all fail here. Attempts that lost the
-//! race to their ledger are held to it too.
+//! race to their ledger are held to it too. Dates are judged at the run's time, and its snapshot must have reached
+//! that of each key that it finds expired.
 
 use hence_wire::message::invoke::Outcome;
 use serde_json::Value;
 
-use super::model::UNDECIDED;
+use super::model::{Sight, UNDECIDED};
 use super::{Model, Verdict};
+use crate::workload::program::Function;
 
 pub fn check(model: &Model) -> Verdict {
     for (&id, run) in model.history.runs.iter().filter(|(_, run)| model.is_judged(run.view.snapshot())) {
-        let expected = model.reads_of(id, &model.in_view(&run.view));
+        let (seen, now) = (&model.in_view(&run.view), model.history.time_of(id).unwrap_or_default());
+        let expected = model.reads_of(id, Sight { seen, now });
+        let is_plain_query =
+            model.history.program(id).function == Function::Query && run.view.references().is_empty();
+        if is_plain_query && expected != model.reads_of(id, Sight { seen, now: run.view.snapshot() }) {
+            return Err(format!("{id:?} found at {now:?} a key that had expired above its {:?}", run.view));
+        }
         let got = match &run.outcome {
             Outcome::Returned(result) => {
                 serde_json::from_str(&expand(result)).ok().map(|mut all: Value| all["reads"].take())

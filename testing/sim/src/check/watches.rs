@@ -4,6 +4,7 @@
 use hence_causal::{Time, View};
 use serde_json::Value;
 
+use super::model::Sight;
 use super::{Model, Verdict};
 use crate::history::History;
 
@@ -36,8 +37,12 @@ pub fn check(model: &Model) -> Verdict {
 fn compare(model: &Model, watch: usize, results: &[Value], view: &View) -> Verdict {
     let seen = model.in_view(view);
     for (steps, result) in model.history.watches[watch].queries.iter().zip(results) {
-        let expected = model.reads_of_watch(steps, &seen);
-        if result["reads"] != expected || result["version"] != results[0]["version"] {
+        // By rule 921, a result is also true of its view's own time.
+        let [expected, later] = [view.snapshot(), view.ceiling()]
+            .map(|now| model.reads_of_watch(steps, Sight { seen: &seen, now }));
+        if result["reads"] != expected && result["reads"] != later
+            || result["version"] != results[0]["version"]
+        {
             let steps = serde_json::to_string(steps).expect("steps serialize");
             return Err(format!(
                 "watch {watch} is not true of {view:?}\n  steps    {steps}\n  shows    {result}\n  expected {expected}"

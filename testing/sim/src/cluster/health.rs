@@ -125,7 +125,8 @@ impl Cluster {
                         continue;
                     };
                     let (holder, family, id) = (Holder::Cache(node), *family, id.clone());
-                    let inspection = Inspection { holder, snapshot, family, id, value: as_read(&value) };
+                    let inspection =
+                        Inspection { holder, snapshot, family, id, value: as_read(&value, snapshot) };
                     self.history.borrow_mut().inspections.push(inspection);
                 }
             }
@@ -166,7 +167,7 @@ impl Cluster {
                 snapshot,
                 family,
                 id: id.clone(),
-                value: as_read(&fill.value),
+                value: as_read(&fill.value, snapshot),
             };
             self.history.borrow_mut().inspections.push(inspection);
             answered += 1;
@@ -187,7 +188,7 @@ pub(super) fn inspect_pushes(relay: Address, message: &Message, history: &mut Hi
         let Some(family) = family.filter(|&family| row.fill.value.answers(&everything(family))) else {
             continue;
         };
-        let (id, value) = (row.key.id.clone(), as_read(&row.fill.value));
+        let (id, value) = (row.key.id.clone(), as_read(&row.fill.value, row.fill.through));
         history.inspections.push(Inspection {
             holder: Holder::Relay(relay),
             snapshot: row.fill.through,
@@ -212,9 +213,10 @@ fn everything(family: Family) -> Selector {
 }
 
 /// The value as a function would read it.
-fn as_read(value: &Value) -> serde_json::Value {
+fn as_read(value: &Value, now: Time) -> serde_json::Value {
     let parse = |json: &str| serde_json::from_str(json).unwrap_or(json!("not JSON"));
-    match value {
+    match value.clone().at(now) {
+        Value::Dated(_) => unreachable!("its date has been judged"),
         Value::Register(held) => json!(held.as_deref().map(parse)),
         Value::Versions(versions) => versions.values().map(|json| parse(json)).collect(),
         Value::Counter(count) => json!(count.to_number() as i64),

@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hence_causal::{Stamp, Time};
-use hence_jobs::expiry::{self, Expiry};
 use hence_jobs::queue::{Bucket, Field, Stored};
-use hence_jobs::{Hidden, Now, outgoing, timer};
+use hence_jobs::{Hidden, outgoing, timer};
 use hence_lattice::{Family, Kind, Op, Record, Text};
 use hence_wire::map::Timer;
 use hence_wire::message::dispatch::Order;
@@ -53,17 +52,11 @@ pub struct Jobs {
     pub received: Vec<Received>,
     /// The jobs that are requests, or were.
     pub requests: BTreeSet<u128>,
-    /// The keys that each record has cleared, by the ids that their expiries have as jobs.
-    pub clears: BTreeSet<(Stamp, u128)>,
     pub reports: BTreeMap<Stamp, Report>,
     /// The functions whose jobs have had a try counted against them.
     pub throwers: BTreeSet<Text>,
     /// Whether each record put or removed a field.
     pub fields: BTreeSet<(Stamp, Bucket, Field, bool)>,
-    /// The records that hold keys back from expiring.
-    holds: BTreeSet<Stamp>,
-    /// Each field's value, which says what cluster time it waits for beside its date.
-    values: BTreeMap<Field, Text>,
     timer_states: BTreeMap<Stamp, timer::State>,
     /// That of the last request to be sent to an executor.
     pub date: Time,
@@ -80,12 +73,9 @@ impl Jobs {
             has_sends,
             received: Vec::new(),
             requests: BTreeSet::new(),
-            clears: BTreeSet::new(),
             reports: BTreeMap::new(),
             throwers: BTreeSet::new(),
             fields: BTreeSet::new(),
-            holds: BTreeSet::new(),
-            values: BTreeMap::new(),
             timer_states: BTreeMap::new(),
             date: Time::ZERO,
             orders: Vec::new(),
@@ -109,11 +99,6 @@ impl Jobs {
         let writes = &whole.as_deref().unwrap_or(record).writes;
         for write in writes {
             match &write.op {
-                Op::Clear if write.family != jobs => {
-                    let key =
-                        Expiry { family: "Expiring".into(), kind: Kind::Counter, id: write.ids[0].clone() };
-                    self.clears.insert((stamp, key.job().as_u128()));
-                }
                 Op::Assign(Some(json)) if write.family == reports => {
                     self.reports
                         .entry(stamp)
@@ -121,9 +106,6 @@ impl Jobs {
                 }
                 Op::Assign(Some(json)) if write.family == timers => {
                     self.timer_states.extend(timer::State::parse(json).map(|state| (stamp, state)));
-                }
-                Op::AssignField(..) if write.family == jobs && write.ids[0].starts_with("@$") => {
-                    _ = self.holds.insert(stamp)
                 }
                 Op::AssignField(name, job) if write.family == jobs => {
                     let place = Bucket::with_id(&write.ids[0]).zip(Field::parse(name));
@@ -134,9 +116,6 @@ impl Jobs {
                         Some(job) if job.progress.tries > 0 => _ = self.throwers.insert(job.task.function),
                         _ => {}
                     }
-                    if let Some(((_, field), json)) = place.zip(job.as_deref()) {
-                        self.values.insert(field, json.into());
-                    }
                     self.fields.extend(place.map(|(bucket, field)| (stamp, bucket, field, job.is_some())));
                 }
                 _ => {}
@@ -144,12 +123,9 @@ impl Jobs {
         }
     }
 
-    /// Of every record that makes a job, takes a step or holds a key.
+    /// Of every record that makes a job or takes a step.
     pub fn stamps(&self) -> impl Iterator<Item = Stamp> {
-        self.fields
-            .iter()
-            .map(|&(stamp, ..)| stamp)
-            .chain(self.timer_states.keys().chain(&self.holds).copied())
+        self.fields.iter().map(|&(stamp, ..)| stamp).chain(self.timer_states.keys().copied())
     }
 
     pub fn stored(&self) -> BTreeSet<(Bucket, Field)> {
@@ -161,14 +137,10 @@ impl Jobs {
     }
 
     /// The date from which each job that is stored is due, in milliseconds, if it has waited long enough by `now`.
-    pub fn waiting(&self, now: Now) -> Vec<u64> {
-        let ripe = |field: &Field| match Stored::parse(&self.values[field]) {
-            Some(_) => Time::from_millis(field.at),
-            None => expiry::ripe(field.at, &self.values[field], now),
-        };
+    pub fn waiting(&self, now: Time) -> Vec<u64> {
         self.stored()
             .into_iter()
-            .filter(|(bucket, field)| !bucket.is_timed() || ripe(field) <= now.time)
+            .filter(|(bucket, field)| !bucket.is_timed() || Time::from_millis(field.at) <= now)
             .map(|(bucket, field)| if bucket.is_timed() { field.at } else { 0 })
             .collect()
     }
@@ -181,8 +153,6 @@ impl Jobs {
     pub fn go_back_to(&mut self, cut: Time) {
         self.stamped.clear();
         self.orders.clear();
-        self.clears.retain(|(stamp, _)| stamp.time() <= cut);
-        self.holds.retain(|stamp| stamp.time() <= cut);
         self.reports.retain(|stamp, _| stamp.time() <= cut);
         self.fields.retain(|(stamp, ..)| stamp.time() <= cut);
         self.timer_states.retain(|stamp, _| stamp.time() <= cut);

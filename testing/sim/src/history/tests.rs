@@ -50,7 +50,6 @@ fn sent(sends: &[(View, u16)]) -> History {
         history.sends.push(Send { request: 0, at, answers_before: send, tokens: vec![send] });
         let request = invoke::Request {
             busy_guard: None,
-            has_had_jobs: false,
             maybe_seen: Default::default(),
             id: send as u64,
             app: "steps".into(),

@@ -64,7 +64,7 @@ impl Simulation {
         let backup = self.open_backup().map_err(failure)?;
         let cut = backup.window().map_err(failure)?.latest.time;
         let rows = rebuild(&backup.plan(cut, &Span::ALL.into()).map_err(failure)?).map_err(failure)?;
-        let (rebuilt, ranges) = (rows.digest().map_err(failure)?, status.map.ranges.len());
+        let (rebuilt, ranges) = (rows.digest(cut).map_err(failure)?, status.map.ranges.len());
         let found = self
             .consult(Verify::new(Status { frontier: cut, ..status }), Verify::outcome)
             .map_err(failure)?;

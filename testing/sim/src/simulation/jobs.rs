@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use hence_causal::{Stamp, Time};
-use hence_jobs::Now;
 use hence_wire::map::Role;
 use hence_wire::message::admin::Edit;
 use hence_wire::message::dispatch::{Dispatch, Order};
@@ -74,8 +73,8 @@ impl Simulation {
             let jobs = history.jobs.as_ref().expect("it had them before");
             // Clocks that were wrong may have been put back since.
             let date = date.min(jobs.date).as_millis();
-            let now = Now { date, time, jumped: None, proven: 0 };
-            match (jobs.waiting(now).into_iter().filter(|&at| at <= date).count(), jobs.timer_due() <= date) {
+            match (jobs.waiting(time).into_iter().filter(|&at| at <= date).count(), jobs.timer_due() <= date)
+            {
                 (0, false) => Ok(()),
                 (count, timer) => {
                     Err(format!("{count} jobs are overdue, and whether the timer is is {timer}"))

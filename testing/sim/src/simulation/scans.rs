@@ -33,7 +33,7 @@ impl Simulation {
         // A scan may fail, as when a range has just moved, and its snapshot may have left the backup's window.
         let plan = self.copy_backup()?.plan(status.frontier, &Span::ALL.into());
         if let (Some(scanned), Ok(plan)) = (scanned, plan) {
-            let rebuilt = rebuild(&plan).map_err(failure)?.digest().map_err(failure)?;
+            let rebuilt = rebuild(&plan).map_err(failure)?.digest(status.frontier).map_err(failure)?;
             if scanned != rebuilt {
                 return Err(failure(format!("a scan gives {scanned:?}, and the backup {rebuilt:?}")));
             }

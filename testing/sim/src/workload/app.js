@@ -46,7 +46,7 @@ async function readThroughMemos(ctx, { family, ids, part, nested, looksAtClock }
   return list.all.map((one) => (list.version === VERSION && isOurs(one) ? one.value : "another version or time"));
 }
 
-function write(ctx, family, id, { kind, name, amount }, value, nonce) {
+function write(ctx, family, id, { kind, name, amount, period, ahead }, value, nonce) {
   switch (kind) {
     case "Put": return family.put(ctx, id, value);
     case "Delete": return family.delete(ctx, id);
@@ -60,6 +60,7 @@ function write(ctx, family, id, { kind, name, amount }, value, nonce) {
     case "DeleteField": return family.delete(ctx, id, name);
     case "Append": return family.append(ctx, id, value);
     case "Clear": return family.clear(ctx, id);
+    case "Expire": return family.clear(ctx, id, { at: (Math.floor(ctx.now() / period) + ahead) * period });
   }
 }
 

@@ -28,6 +28,8 @@ pub struct Mix {
     pub memos_in_four: usize,
     /// One write in this many is a clear. Half of all pages then go in reverse.
     pub clears_one_in: Option<usize>,
+    /// One of a mutation's reads and writes in this many is followed by a date for its keys.
+    pub dates_one_in: Option<usize>,
 }
 
 impl Mix {
@@ -56,6 +58,7 @@ impl Mix {
             large_values: random.one_in(6),
             memos_in_four: random.pick(&[0, 1, 3]),
             clears_one_in: None,
+            dates_one_in: None,
         }
     }
 
@@ -137,7 +140,16 @@ impl Generator<'_> {
             } else {
                 let (family, ids) = (self.family(), self.ids());
                 let write = writes && !self.random.one_in(3);
-                steps.push(if write { self.write_or_clear(family, ids) } else { self.read(family, ids) });
+                steps.push(if write {
+                    self.write_or_clear(family, ids.clone())
+                } else {
+                    self.read(family, ids.clone())
+                });
+                if writes && self.mix.dates_one_in.is_some_and(|count| self.random.one_in(count)) {
+                    let (period, ahead) =
+                        (self.random.pick(&[1, 20, 100, 400]), self.random.pick(&[0, 1, 1, 1, 3]));
+                    steps.push(Step::Write { family, ids, change: Change::Expire { period, ahead }, tag: 0 });
+                }
             }
         }
         steps

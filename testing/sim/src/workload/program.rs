@@ -176,4 +176,9 @@ pub enum Change {
     Append,
     /// Forgets all that came before. An import begins so too.
     Clear,
+    /// Gives the date at which a period of so many milliseconds begins: the request's own, or one so far `ahead`.
+    Expire {
+        period: u64,
+        ahead: u64,
+    },
 }

@@ -99,7 +99,7 @@ fn a_change_from_another_shards_relay_is_ignored() {
     cluster.world.run_for(Duration::from_secs(1));
 
     let frontier = cluster.reader.frontier();
-    let origin = Origin { stamp: Stamp::new(frontier + Duration::from_secs(1), 0), view: View::default() };
+    let origin = Origin::new(Stamp::new(frontier + Duration::from_secs(1), 0), View::default());
     let changes = Changes::from_iter([(likes.clone(), Change::new(&Op::Add(Count(1)), &origin))]);
     let (Peer::At(server), relay) = (cluster.server, Peer::At(cluster.relay)) else { unreachable!() };
     let stray = Watch::Changes { frontier, newest: Default::default(), changes };

@@ -50,7 +50,7 @@ impl Verify {
         let backup = location.open()?;
         let plan = backup.plan(cut, &Span::ALL.into())?;
         let scratch = if dir.is_dir() { dir.into() } else { std::env::temp_dir() };
-        let rebuilt = self.scratch.rebuild(&scratch, &plan)?.rows.digest()?;
+        let rebuilt = self.scratch.rebuild(&scratch, &plan)?.rows.digest(cut)?;
         if let Some(live) = live {
             ensure!(
                 live == rebuilt,

@@ -91,12 +91,7 @@ pub fn write_round(client: &mut Client, round: &str, soon_ms: u64) {
 }
 
 #[track_caller]
-pub fn assert_dates_are_kept(cluster: &Cluster, app: &str, client: &mut Client) {
-    cluster.run(&format!("jobs {app} --resume"));
-    eventually("nothing is due", || {
-        let jobs = cluster.run_until_it_succeeds(&format!("jobs {app} --json"));
-        (serde_json::from_str::<Value>(&jobs).unwrap()["due"] == 0).then_some(())
-    });
+pub fn assert_dates_are_kept(app: &str, client: &mut Client) {
     client.call("step", json!({"id": "since", "n": 1})).ok();
     for round in ROUNDS {
         for (id, _, numbers) in HISTORIES {

@@ -32,12 +32,12 @@ fn receiver_for(test: &str) -> Option<Mock> {
     })
 }
 
-/// Waits until only the job and the expiry of the next century are left.
+/// Waits until only the job of the next century is left.
 #[track_caller]
 fn assert_all_happens_once(cluster: &Cluster, client: &mut Client, receiver: &Mock) {
     eventually("all that is due has run", || {
         let jobs: Value = serde_json::from_str(&cluster.run_until_it_succeeds("jobs waiting --json")).ok()?;
-        (json!([jobs["due"], jobs["later"], jobs["failed"]]) == json!([0, 2, 0])).then_some(())
+        (json!([jobs["due"], jobs["later"], jobs["failed"]]) == json!([0, 1, 0])).then_some(())
     });
     let ticks = client.call("ticks", json!({})).ok().as_f64().unwrap();
     eventually("the timer runs", || {
@@ -60,14 +60,13 @@ fn retry_and_resume(cluster: &Cluster, facts: &Facts) -> Client {
 
 /// The apps with expiries of every form, if the archive has them.
 fn expiring_apps(facts: &Facts) -> impl Iterator<Item = &'static str> {
-    // The keys of the second never expire, which is a known issue.
-    expiring::APPS.into_iter().take(1).filter(|app| facts.other_app_keys.contains_key(*app))
+    expiring::APPS.into_iter().filter(|app| facts.other_app_keys.contains_key(*app))
 }
 
 #[track_caller]
 fn assert_dates_are_kept(cluster: &Cluster, facts: &Facts) {
     for app in expiring_apps(facts) {
-        expiring::assert_dates_are_kept(cluster, app, &mut facts.client_of(app, cluster));
+        expiring::assert_dates_are_kept(app, &mut facts.client_of(app, cluster));
     }
 }
 
@@ -112,7 +111,7 @@ fn import(archive: &str, test: &str) {
     for app in expiring_apps(&facts) {
         let mut client = expiring::deploy(&new, app);
         import_with_jobs(app);
-        expiring::assert_dates_are_kept(&new, app, &mut client);
+        expiring::assert_dates_are_kept(app, &mut client);
     }
     let mut client = deploy(&new);
     import_with_jobs("waiting");

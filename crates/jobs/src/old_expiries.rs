@@ -1,0 +1,136 @@
+//! Reads the expiries that earlier releases kept as jobs, and makes the writes that put each date into its key.
+//!
+//! They lie in an app's `$jobs`, under ids that are no [bucket](crate::queue::Bucket)'s. Each has a field that names its key,
+//! in one of the two **queues** of that key's **slot**:
+//!
+//! - In the first queue, which 929ce747 wrote, the field's name has the date.
+//! - For the second, which 6e8331e6 wrote, the key has a map of its dates. A field may have outlived its date.
+//!
+//! Of all a key's dates the latest counts.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use hence_causal::Time;
+use hence_lattice::{Family, Kind, Op, Text, Write};
+use hence_wire::map::App;
+use serde::Deserialize;
+use uuid::Uuid;
+
+use crate::queue::Field;
+use crate::{Hidden, MAX_DATE};
+
+pub const SLOTS: Range<u16> = 0..1024;
+
+/// Whether an app must wait for its expiries to be converted. Its calls could otherwise read keys past their dates.
+pub fn may_be_in(app: &App) -> bool {
+    app.has_old_expiries && Hidden::Jobs.is_used_by(app)
+}
+
+/// The ids of a slot's two queues.
+pub fn queues(slot: u16) -> [Text; 2] {
+    [0x4001, 0x4801].map(|first| format!("${:04x}", first + 2 * slot).into())
+}
+
+/// A field's value.
+#[derive(Deserialize)]
+struct Target {
+    family: Text,
+    kind: Kind,
+    id: Text,
+}
+
+/// Refuses an imported field of a queue that no release could have written.
+pub(crate) fn check(id: &str, name: &str, json: &str) -> Result<(), String> {
+    if !id.starts_with("$4") || id.len() != 5 {
+        return Ok(());
+    }
+    Field::parse(name).ok_or_else(|| format!("{name:.80} is no expiry's name"))?;
+    serde_json::from_str::<Target>(json).map(drop).map_err(|error| format!("{name} is no expiry: {error}"))
+}
+
+/// One key's expiry.
+pub struct Expiry {
+    job: Uuid,
+    target: Target,
+    /// In milliseconds since 1970. `None` if it was cancelled.
+    at: Option<u64>,
+    /// Each of its fields, after the id of its queue.
+    fields: Vec<(Text, Text)>,
+}
+
+/// The expiries of some slots.
+#[derive(Default)]
+pub struct Expiries(pub BTreeMap<Uuid, Expiry>);
+
+impl Expiries {
+    /// Takes a field of a queue.
+    pub fn add(&mut self, queue: &Text, name: &str, json: &str) {
+        let (Some(Field { at, job, .. }), Ok(target)) = (Field::parse(name), serde_json::from_str(json))
+        else {
+            return;
+        };
+        let expiry = self.0.entry(job).or_insert(Expiry { job, target, at: None, fields: Vec::new() });
+        expiry.fields.push((queue.clone(), name.into()));
+        if *queue == queues(job.as_u128() as u16 % SLOTS.end)[0] {
+            expiry.at = expiry.at.max(Some(at));
+        }
+    }
+}
+
+impl Expiry {
+    /// The id of the map of its key's dates.
+    pub fn dates(&self) -> Text {
+        format!("@{}", self.job.simple()).into()
+    }
+
+    /// Takes the name of a field of that map.
+    pub fn add_date(&mut self, name: &str) {
+        self.at = self.at.max(name.parse().ok().filter(|&at| at <= MAX_DATE));
+    }
+
+    /// The writes that give the key its date and remove the expiry. They must be saved in one record.
+    pub fn conversion(self, namespace: &str) -> impl Iterator<Item = Write> {
+        let write = |family, op, id| Write { family, op, ids: [id].into() };
+        let (jobs, dates, Target { family, kind, id }) =
+            (Hidden::Jobs.family(namespace), self.dates(), self.target);
+        let date = self
+            .at
+            .map(|at| write(Family::new(namespace, &family, kind), Op::Expire(Time::from_millis(at)), id));
+        let fields =
+            self.fields.into_iter().map(move |(queue, name)| write(jobs, Op::AssignField(name, None), queue));
+        date.into_iter().chain(fields).chain([write(jobs, Op::Clear, dates)])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The date that a key gets for these dates in the two queues and in its map.
+    fn date(queued: [&[u64]; 2], dates: &[&str]) -> Option<u64> {
+        let (job, mut expiries) = (Uuid::from_u128(1024 + 7), Expiries::default());
+        for (queue, dates) in queues(7).iter().zip(queued) {
+            for &at in dates {
+                let name = Field { at, job, step: 0 }.to_string();
+                expiries.add(queue, &name, r#"{"family":"codes","kind":"Register","id":"a","entry":null}"#);
+            }
+        }
+        let mut expiry = expiries.0.remove(&job).unwrap();
+        dates.iter().for_each(|name| expiry.add_date(name));
+        let writes = Vec::from_iter(expiry.conversion("app"));
+        assert_eq!(
+            writes.iter().filter(|it| matches!(it.op, Op::AssignField(_, None))).count(),
+            queued.concat().len()
+        );
+        if let Op::Expire(at) = writes[0].op { Some(at.as_millis()) } else { None }
+    }
+
+    #[test]
+    fn the_latest_date_counts_unless_only_its_field_is_left() {
+        assert_eq!(date([&[5, 9, 7], &[]], &[]), Some(9));
+        assert_eq!(date([&[9], &[5]], &["5", "settles"]), Some(9));
+        assert_eq!(date([&[], &[5, 20]], &["5", "12"]), Some(12));
+        assert_eq!(date([&[], &[5]], &["settles"]), None);
+    }
+}
