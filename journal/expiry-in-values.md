@@ -28,9 +28,16 @@ Only the first row was measured.
 - A relay joins a tick's adds into one, and those may lie on both sides of a date. A cache must then drop its row.
 - The rules alone let a slow renewal write what it read from an expired cart into the next cart. So a request is also fenced at the date of a key that it read.
 - That fence first used the date that the read found, after the request's own writes. A request that gave a life of 1 ms and then read the key could never be saved (seed 0 of `--focus dates`), and one that renewed a cart before reading it was not fenced at all. It now uses the date from before its own writes.
+- A guarded mutation runs on the unsaved writes of those before it, which no view names, and took its time from its own gateway. An independent check by a model found `ctx.now()` going back in a guard's order in 304 of 12,517 calls, with no fault. About one blind write in 400 was then acknowledged and dropped as late. The simulation's model had dropped it too, by the same rule. It now checks the order of times (rule 925).
 - A store's own visit to a set, which collapses concurrent inserts, writes a head that rests on older rows. A merge may drop those at the same moment, so keys with dates are not visited.
 - Before `ctx.now()` was cluster time, 10 of 33 seeds failed. In eight, requests were never answered. They passed once it was, but for the fence's.
 - An unreadable log was thought to come from the new form of a record's origin. It did not recur: all 26 tests of old formats and stored data passed on the same commit. Its cause was not found.
+
+## What it gains
+
+2,500 calls a second added to one counter and slid its date, for 12 s, with slow syncs for 3 s of them. A store's memory reached 36 MB, against 38 MB when
+each call had a key of its own, and 330 to 410 MB with the old mechanism. These were single runs of a debug build on a busy machine, so their latencies say little.
+The run on one key fell behind its offered load in the first 6 s and then caught up, and a pair of runs on a busier machine could not serve the load at all.
 
 ## What remains
 

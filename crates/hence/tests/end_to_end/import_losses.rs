@@ -213,7 +213,7 @@ fn a_renewed_expiry_is_exported_and_imported() {
     client.call("pay", json!({})).ok();
     client.call("end", json!(3_600_000)).ok();
     client.call("end", json!(3000)).ok();
-    assert!(export(&cluster).contains(r#""id":"@"#));
+    assert!(export(&cluster).contains(r#""id":"all","expires":"#));
     let mut copy = cluster.deploy(&cluster.write_app("copy", &app));
     cluster.run("scale copy --max 0");
     cluster.run("import copy lines");

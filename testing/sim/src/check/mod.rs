@@ -18,6 +18,7 @@ mod model;
 mod records;
 mod sends;
 mod sessions;
+mod times;
 mod values;
 mod watches;
 
@@ -37,6 +38,7 @@ const CHECKERS: &[(&str, Checker)] = &[
     ("causality", causality::check),
     ("sessions", sessions::check),
     ("guards", guards::check),
+    ("times", times::check),
     ("barriers", barriers::check),
     ("imports", imports::check),
     ("jobs", jobs::check),
