@@ -22,7 +22,20 @@ All three members have restarted and answered. "Old" means that a disk's reserva
 | **Wait if one is empty, and another is empty or old** | Two disks that agree, or the longest of three | Both are images of the same moment, to within about 0.4 s, or all three are images | Taken (rule 945) |
 
 What is left is that every disk of the ledger goes back together, one of them to nothing. Two such images are bit for bit what a power failure leaves. Stores, the backup and gateways that have run on still refuse them (rule 542).
-**One case has become worse.** If the two were copies of files, and not images, their dates used to give them away. Now they pass like images, if they are of the same moment and everything else has restarted too.
+**One case has become worse.** If the two were copies of files, and not images, their dates used to give them away. They then passed like images, if they were of the same moment and everything else had restarted too.
+An independent check by a model showed that as a silent loss: 1 of 21 acknowledged writes was served, though all three controllers' disks were current.
+
+So **controllers now keep each ledger's last saved entry on their own disks** (rule 913). They already follow every ledger, so it costs no message. A ledger whose logs all end before that entry waits, and
+`hence ledger recover` lets it go on. That also catches three images, which the table accepts. What is left is that the controllers go back too, or that the copies are from the file's last moments.
+
+The first form failed its own test once, with three copies. We saw two ways for that, did not find out which it was, and closed both. A ledger can propose its next epoch before any pulse has reached it, so controllers
+now ignore such a proposal too. And a slow sync of the file held back the next write, so it is no longer synced.
+Then `old_copies.rs` failed twice, as `hence down` killed everything within milliseconds of the only write. It now gives the controllers up to a second to catch up. A crash that soon after a write still hides that write from them.
+
+| Also considered | |
+|---|---|
+| Keep the frontier, and count it in rule 542 | That rule refuses even an operator, so one who meant to go back would have to edit files. A frontier would also stop a ledger that had lost no write, miss a loss within a reservation, and keep an idle disk busy |
+| Wait whenever any disk is empty | `hence down`, emptying one node and `hence up` would need an operator |
 
 The price is one command after a restart of all three members with two of their disks harmed. A ledger with a member that kept running never waits for this, so losing any two machines or a zone needs nobody.
 With `--recover-after-s`, an empty disk beside an old one still goes on unaided, as an absent one does.
@@ -61,6 +74,6 @@ These tests expected the earlier behaviour, and were replaced:
 | Seven scripted tests of the ledger that went on from a last disk | They assert the wait and its message, give the order, and then check what they did before |
 | `the_last_copy_never_passes…`, `the_last_copy_does_not_pass…` | A wait would have satisfied them, so they give the order too |
 | The ledger's seeded tests, and the simulation | An operator recovers a ledger that asks, but only if two disks were really harmed. The seeds and faults are the same |
-| `old_copies.rs` | Its copies of two folders are now made a second apart, as copies of one moment are the case that has become worse. Three tests of the deleted signs of a founding became one |
+| `old_copies.rs` | Its copies of two folders were for a while made a second apart, which hid the loss above. They are of one moment again. Three tests of the deleted signs of a founding became one |
 | `two_disks_are_lost_and_the_third_has_a_bad_bit…`, `emptied_machines_with_every_role…`, `a_write_whose_sync_failed…`, and the outside cases `blank_etcd_members_vote` and `more_faults` | They run the command when the ledger asks for it |
 | Every harness and outside case that sets up many machines | One more line, which runs `hence found` |

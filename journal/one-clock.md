@@ -40,12 +40,13 @@ Time now leaps at a cold start. `Lineage` took 10 s of closed time as proof that
 
 Its author ran `hence-check` once (seed 819241) with three kinds of jump, a dead leader, dead controllers and a loss of all power. It kept every promise in 13,767 operations. So did 300 simulated seeds.
 
-`a_token_from_just_after_the_images…` failed once in a whole run. Its nodes were frozen for about a second while the images were taken, which outlasts a reservation, and the session that it
-expects to be sound reads only after that. We took that from the logs, and did not repeat it.
+`a_token_from_just_after_the_images…` failed twice on a busy machine. Its nodes were frozen for about a second while the images were taken, which outlasts a reservation, and the session that it
+expects to be sound reads only after that. We took that from the logs, and left the test as it is.
 
 ## Tests that were replaced
 
-No independent check has yet been made of these changes.
+An independent check by a model found these as strict as before, or allowed by the new promise, but for one. The probe accepts anything between the least and the greatest date that the cluster may have followed,
+so after an accepted jump it says little. On real processes, 19 of its 20 checks passed. In the other, machines booted with NTP an hour slow, and NTP was then mended. Cluster time went on falling behind, with a warning, until `hence clock accept`.
 
 | Test | Change |
 |---|---|

@@ -16,7 +16,7 @@ use hence_wire::message::admin::{Reply, Status};
 use hence_wire::message::archive::{Archive, WriterReport};
 use hence_wire::message::control::{Control, Detail, Heartbeat, Pulse, Report};
 use hence_wire::message::invoke::Invoke;
-use hence_wire::message::publish::LastSaved;
+use hence_wire::message::publish::{KeptEnds, LastSaved};
 use hence_wire::{Io, Moment, Peer, Room};
 
 use crate::backups::Backups;
@@ -63,6 +63,8 @@ pub struct ControllerState {
     is_cut_off: bool,
     /// Rule 542. A ledger whose disks end before this has lost writes.
     pub saved: LastSaved,
+    /// Rule 913. What its disk held when it started. Emptied once all ledgers have gone on.
+    kept_ends: KeptEnds,
     /// Until then the pulse may rest on heartbeats that lay in its sockets during a pause.
     doubts_until: Moment,
     pub follower: Follower,
@@ -90,7 +92,7 @@ pub struct ControllerState {
 }
 
 impl ControllerState {
-    pub fn new(node: NodeId, map: Arc<Map>, io: &mut dyn Io) -> ControllerState {
+    pub fn new(node: NodeId, map: Arc<Map>, kept_ends: KeptEnds, io: &mut dyn Io) -> ControllerState {
         let mut retirements = Retirements::default();
         retirements.adopt(&map, io.now());
         let liveness = Liveness::new(&map, io.now());
@@ -108,6 +110,7 @@ impl ControllerState {
             timekeeper: Timekeeper::default(),
             is_cut_off: false,
             saved: LastSaved::default(),
+            kept_ends,
             doubts_until: io.now(),
             follower: Follower::new(None, Vec::new()),
             advanced: io.now(),
@@ -230,7 +233,7 @@ impl ControllerState {
         }
         let mut pulse = Pulse { asked: sent, sent: now, ..self.pulse.clone() };
         if role == Role::Ledger {
-            pulse.saved = self.saved.clone();
+            (pulse.saved, pulse.kept_ends) = (self.saved.clone(), self.kept_ends.clone());
         }
         pulse.guests = Some(self.liveness.guests.sample(node, role, &self.map));
         pulse.is_slow = role == Role::Gateway && self.gateways.is_slow(node, now);
@@ -298,7 +301,7 @@ impl ControllerState {
             self.doubts_until = now + PAUSE + placement::FRESH;
         }
         if let Some(advance) = self.follower.advance() {
-            self.advanced = now;
+            (self.advanced, self.kept_ends) = (now, KeptEnds::default());
             self.leases.advance(advance.frontier, now);
         }
         if self.follower.trimmed() {
@@ -332,6 +335,14 @@ impl ControllerState {
     /// Zero if it is not known. A controller that is cut off may have missed an operator's word.
     fn date(&self, now: Moment) -> Time {
         self.timekeeper.date(now).filter(|_| !self.is_cut_off).unwrap_or_default()
+    }
+
+    /// Rule 913. A ledger may propose its `next` epoch before any pulse has told it what this controller kept.
+    pub fn drops_a_kept_entry(&self, ledger: hence_causal::LedgerId, next: &hence_wire::map::Epoch) -> bool {
+        let ended = next.number.saturating_sub(1);
+        next.ends.first().is_some_and(|end| end.last < self.kept_ends.of(ledger, ended))
+            && next.forced.iter().all(|&(epoch, _)| epoch != ended)
+            && hence_causal::rules::holds(913)
     }
 
     fn has_been_paused(&self, now: Moment) -> bool {

@@ -38,6 +38,7 @@ mod sizing;
 mod starts;
 mod tally;
 mod timekeeper;
+mod witness;
 
 pub use admission::outlasts_an_old_disk;
 pub use agent::{Agent, AgentConfig, Equip, Launch, Launched, Launcher, Processes, Processors};
@@ -47,3 +48,4 @@ pub use edits::{NO_GROWTH_YET, SETTINGS_CHANGED, change_folder, code_id, found, 
 pub use history_check::HistoryCheck;
 pub use map_copy::{MapCopy, keeper_of};
 pub use map_keeper::MapKeeper;
+pub use witness::Witness;

@@ -175,6 +175,7 @@ impl Simulation {
             Focus::Repairs => self.lose_rows_and_repair()?,
             Focus::LostLedgers => {
                 self.leave_an_old_last_disk()?;
+                self.take_storage_back()?;
                 self.return_to_before_the_founding(first_images)?;
                 self.lose_a_ledger()?
             }

@@ -73,8 +73,6 @@ fn a_ledger_with_only_copies_left_waits_for_a_members_own_folder() {
             node.freeze();
             set_aside(node.dir.as_ref().unwrap());
             node.signal(libc::SIGCONT);
-            // Copies of one moment would be images of every disk that is left, which nothing can tell from a loss of power.
-            std::thread::sleep(std::time::Duration::from_secs(1));
         }
         client.write(add());
         cluster.run("down");
@@ -96,6 +94,29 @@ fn a_ledger_with_only_copies_left_waits_for_a_members_own_folder() {
             cluster.up("");
         }
         assert_eq!(client.write(add()), json!([2]));
+    }
+}
+
+/// The controllers' folders are the latest, and nothing else is.
+#[test]
+fn rule_913_storage_that_goes_back_to_one_moment_waits_for_an_operator() {
+    for copies in [2, 3] {
+        let (cluster, mut client) = Cluster::serving_with("--storage 3 --serving 1 --ledgers 1");
+        let folders = ledger_folders(&cluster);
+        client.write(add());
+        cluster.run("down");
+        folders.iter().for_each(|folder| set_aside(folder));
+        cluster.up("");
+        client.write(add());
+        cluster.wait_until_whole();
+        cluster.run("down");
+        folders[..copies].iter().for_each(|folder| replace(folder));
+        folders[copies..].iter().for_each(|folder| std::fs::remove_dir_all(folder).unwrap());
+        go_on_from_the_last_disk(&cluster);
+        // The operator has accepted the loss, and is not asked again.
+        cluster.run("down");
+        cluster.up("");
+        assert_eq!(client.stranger().write(add()), json!([2]));
     }
 }
 

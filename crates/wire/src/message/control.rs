@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::council::{CopyState, Gossip};
 use super::patch::Patch;
-use super::publish::LastSaved;
+use super::publish::{KeptEnds, LastSaved};
 use crate::ballot::{Edition, Rank};
 use crate::clock::{DateBounds, Proof};
 use crate::guest::{GuestSample, Introduction};
@@ -355,6 +355,8 @@ pub struct Pulse {
     pub history: hence_causal::StartId,
     /// What the controller has heard from leaders, stores and gateways. Only a ledger node is told.
     pub saved: LastSaved,
+    /// What its disk held of the same when it started, until it has heard from every ledger. Only a ledger node is told.
+    pub kept_ends: KeptEnds,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

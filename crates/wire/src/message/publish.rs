@@ -35,6 +35,35 @@ impl LastSaved {
     }
 }
 
+/// For each ledger in turn, the number of an epoch, and the time of an entry that was on three disks by then. This is part of the
+/// disk format. An end says nothing of later epochs, as an operator may have let one begin without that entry.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeptEnds(Vec<(u64, Time)>);
+
+impl KeptEnds {
+    /// Zero if nothing is known of that epoch.
+    pub fn of(&self, ledger: LedgerId, epoch: u64) -> Time {
+        self.0.get(usize::from(ledger)).filter(|it| it.0 == epoch).map_or(Time::ZERO, |it| it.1)
+    }
+
+    /// Takes the entries that are `saved`, now that the ledgers are in these `epochs`. Returns whether anything has changed.
+    pub fn note(&mut self, saved: &LastSaved, epochs: &[crate::map::Epoch]) -> bool {
+        self.0.resize(self.0.len().max(epochs.len()), Default::default());
+        let mut has_changed = false;
+        for ((own, &time), epoch) in self.0.iter_mut().zip(&saved.0).zip(epochs) {
+            if time > Time::ZERO && (epoch.number != own.0 || time > own.1) {
+                (*own, has_changed) = ((epoch.number, time), true);
+            }
+        }
+        has_changed
+    }
+
+    pub fn join(&mut self, other: &KeptEnds) {
+        self.0.resize(self.0.len().max(other.0.len()), Default::default());
+        self.0.iter_mut().zip(&other.0).for_each(|(own, other)| *own = *other.max(own));
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Publish {
     /// Replaces this connection's stream of the ledger. `after: None` starts at the closed time.

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use hence_registry::{Memory, Registry, Request, Response};
 use hence_wire::Moment;
+use hence_wire::message::publish::KeptEnds;
 
 use super::{Cluster, Disks, DisksImage};
 
@@ -13,7 +14,7 @@ use super::{Cluster, Disks, DisksImage};
 pub struct Image {
     pub computer: usize,
     /// For each of its nodes, the controller's disk and those of storage.
-    nodes: Vec<(Memory, Option<DisksImage>)>,
+    nodes: Vec<(Memory, KeptEnds, Option<DisksImage>)>,
     /// What a member of the registry on that computer would have held.
     pub registry: Memory,
 }
@@ -21,8 +22,13 @@ pub struct Image {
 impl Cluster {
     pub fn image(&self, computer: usize) -> Image {
         let nodes = self.nodes.iter().filter(|node| node.computer == computer);
-        let nodes =
-            nodes.map(|node| (node.controllers_disk.snapshot(), node.disks.as_ref().map(Disks::image)));
+        let nodes = nodes.map(|node| {
+            (
+                node.controllers_disk.snapshot(),
+                node.kept_ends.borrow().clone(),
+                node.disks.as_ref().map(Disks::image),
+            )
+        });
         Image { computer, nodes: nodes.collect(), registry: self.registry.snapshot() }
     }
 
@@ -34,9 +40,12 @@ impl Cluster {
 
     /// Leaves the computer without power.
     pub fn return_to(&mut self, image: Image) {
-        for (node, (controllers, storage)) in self.nodes_on(&[image.computer]).into_iter().zip(image.nodes) {
+        for (node, (controllers, ends, storage)) in
+            self.nodes_on(&[image.computer]).into_iter().zip(image.nodes)
+        {
             self.cut_power(node);
             self.nodes[node].controllers_disk.restore(&controllers);
+            self.nodes[node].kept_ends.replace(ends);
             self.nodes[node].disks.iter().zip(storage).for_each(|(disks, image)| disks.restore(image));
         }
     }

@@ -26,13 +26,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use hence_control::{HistoryCheck, MapCopy, MapKeeper};
+use hence_control::{HistoryCheck, MapCopy, MapKeeper, Witness};
 use hence_follow::Identity;
 use hence_simnet::{Fate, Host, Random, World};
 use hence_wire::flow::Overloaded;
 use hence_wire::guest::{guest_id, is_guest};
 use hence_wire::map::{self, Map, NodeId, Role};
 use hence_wire::message::control::{Control, Heartbeat};
+use hence_wire::message::publish::KeptEnds;
 use hence_wire::{Address, Message};
 
 use crate::Focus;
@@ -68,6 +69,8 @@ pub struct Node {
     pub disks: Option<Disks>,
     /// A controller's copy of the map.
     pub controllers_disk: hence_registry::Memory,
+    /// The rest of that disk.
+    pub kept_ends: Rc<RefCell<KeptEnds>>,
     pub registry_lag: Lag,
     registry_fork: Fork,
     /// How long its copy of the map takes to reach the disk.
@@ -264,7 +267,8 @@ impl Cluster {
                         identity,
                         node.registry_lag.before(node.registry_fork.or(&self.registry)),
                     )
-                    .keeping(node.open_copy(&node.controllers_disk)),
+                    .keeping(node.open_copy(&node.controllers_disk))
+                    .witnessing(node.witness()),
                 ),
                 Role::Agent => world.start(host, address, self.executors.agent(index, identity, address)),
             }
@@ -398,6 +402,11 @@ impl Cluster {
 }
 
 impl Node {
+    fn witness(&self) -> Witness {
+        let disk = self.kept_ends.clone();
+        Witness::new(self.kept_ends.borrow().clone(), move |ends| disk.borrow_mut().clone_from(ends))
+    }
+
     fn open_copy(&self, disk: &hence_registry::Memory) -> MapCopy {
         MapCopy::open(Box::new(disk.clone()), |_| self.copy_lag.before(disk.client()))
             .expect("memory can be read")
@@ -449,6 +458,7 @@ fn lay_out(plan: &Plan, world: &mut World) -> Vec<Node> {
                 roles,
                 disks,
                 controllers_disk: Default::default(),
+                kept_ends: Default::default(),
                 registry_lag,
                 registry_fork: Fork::default(),
                 copy_lag: Lag::default(),

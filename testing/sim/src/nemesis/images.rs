@@ -74,6 +74,7 @@ impl Nemesis {
         self.black_out(&[computer], cluster);
         for node in cluster.nodes.iter().filter(|node| node.computer == computer) {
             node.controllers_disk.restore(&Memory::default());
+            node.kept_ends.take();
             node.disks.iter().for_each(|disks| disks.wipe());
         }
         Some(())

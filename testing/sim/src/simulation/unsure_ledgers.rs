@@ -27,6 +27,33 @@ impl Simulation {
         })
     }
 
+    /// Rule 913. The power fails. All storage returns on images of one moment, or one member on an empty disk. The controllers' disks stay.
+    pub(super) fn take_storage_back(&mut self) -> Result<(), Failure> {
+        self.prepare_trial()?;
+        let disks = Vec::from_iter(self.cluster.nodes.iter().filter_map(|it| it.disks.clone()));
+        let images = Vec::from_iter(disks.iter().map(|it| it.image()));
+        let saved = |this: &Self| {
+            let epoch = this.cluster.map().ledgers[0].number;
+            this.cluster.nodes.iter().map(|it| it.kept_ends.borrow().of(0, epoch)).max()
+        };
+        // By then the controllers have heard of every entry in the images, so the next is a later one.
+        self.pass(Duration::from_secs(1));
+        let before = saved(self);
+        for _ in 0..100 {
+            if saved(self) > before {
+                let member = self.cluster.node_with_id(self.cluster.map().ledgers[0].members[0].node);
+                let emptied = member.filter(|_| self.random.bits().is_multiple_of(2));
+                return self.go_back_for_a_while("a ledger goes on from old disks unasked", |this| {
+                    disks.iter().zip(images).for_each(|(disks, image)| disks.restore(image));
+                    emptied.iter().flat_map(|&it| &this.cluster.nodes[it].disks).for_each(|it| it.wipe());
+                });
+            }
+            self.pass(Duration::from_millis(50));
+        }
+        // The workload has nothing left to write to that ledger.
+        Ok(())
+    }
+
     /// Rule 946. The registry and all disks return to the images that were made before the `first` process ran.
     pub(super) fn return_to_before_the_founding(&mut self, first: Vec<Image>) -> Result<(), Failure> {
         self.prepare_trial()?;
