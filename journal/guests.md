@@ -13,3 +13,9 @@ shrink is 70 ms, against about 790. The median gateway of 144 has 21 connections
 **What failed.** Of two guests at one address the younger stayed at first. The simulation showed a dead one's late introduction stopping its
 successor. Two shards for six relays doubled a busy cache's requests for watches, so sharding begins at nine.
 An outline of the map with no ledgers made a guest note, in a shared folder, that all had been founded, which kept storage nodes out.
+An agent's last roll could arrive after its gateway had left, and put its executors back in the roster. A test showed it once, in a crowded run of the suite.
+A controller that had just started took the map's gateways for all of them when it noted where ledgers had ended. Where guests can join, it now waits a lease.
+
+**Naming machines.** `--machine` travels in rolls and rosters as a hash, only for nodes that give it. Votes on the date still go by address, as nodes at one address share a real clock.
+
+[Leases through brokers](brokered-leases.md) has the measurements at 3,000.

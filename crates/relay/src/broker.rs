@@ -192,3 +192,6 @@ impl Broker {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -111,7 +111,7 @@ pub struct Renewal {
 /// It counts only while `council` is that of the gateway's map. It ends a lapse only if that map is
 /// at `map_version`, the last to change apps or settings (rule 86), and of this `era`.
 /// Grants make a majority only if they have one `term`, which names the controllers' processes.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Grant {
     pub council: u64,
     pub term: u64,

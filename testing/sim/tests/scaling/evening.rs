@@ -251,7 +251,7 @@ fn a_fleet_grows_loses_machines_and_shrinks_with_no_lapse_and_no_long_barrier() 
 
 #[test]
 #[ignore = "takes minutes; scripts/simulate-evening runs it"]
-fn an_evening_of_any_size() {
+fn an_evening_as_large_as_asked() {
     let setting = |name| std::env::var(name).ok();
     let peak = setting("MACHINES").map_or(300, |text| text.parse().expect("a number"));
     let leasing =
