@@ -29,6 +29,9 @@ They lie in `$jobs`, apart from their keys and mostly on other stores, so no sto
 
 The conversion is no state machine, so the simulation does not run it. `stored::waiting` does, on data of 929ce747 and 6e8331e6.
 
+A debug build on a busy machine converted 120,000 expiries of 6e8331e6, half of them past. The app answered 7.5 s after `hence up` began, of which the start took 1.9 s, and every key was right.
+So was every key when the cluster was stopped during the conversion and started again. Each was run once.
+
 ## Tests replaced
 
 - `stored::waiting` now covers the app whose code sets no more dates, and reads its keys while jobs are still paused. `hence jobs` counts one job fewer, as a date is no job.

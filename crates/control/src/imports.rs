@@ -16,13 +16,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::{Time, View, rules};
-use hence_lattice::{Json, Place, Span, Text, Write};
+use hence_lattice::{Place, Span, Text, Write};
 use hence_wire::deletion::Deletions;
 use hence_wire::import::{Import, ImportEdit, MAX_PARTS, Phase};
 use hence_wire::map::{App, Map, NodeId, Range, Role};
-use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
+use hence_wire::message::append::{Append, Attempt, Claim, Issued, Purpose, Verdict};
 use hence_wire::message::control::{Detail, Report};
-use hence_wire::message::invoke::Outcome;
 use hence_wire::{Io, Moment, Peer, Table};
 
 use crate::fence::Fence;
@@ -204,18 +203,11 @@ impl Committer {
         let voters = liveness.present(Role::Store, io.now()).map(|store| &store.heartbeat.report);
         let voters = voters.filter(|it| it.prepared.as_ref().is_some_and(|vote| vote.import == import.id));
         let after = voters.filter_map(|it| it.unrecorded_until(import.id)).fold(import.id, Time::max);
-        let attempt = Arc::new(Attempt {
-            claim: Claim { key, fingerprint: 0, issued: Issued::After(after) },
-            guard: None,
-            view: View::at(import.id),
-            writes: vec![Write::import(import.id)],
-            outcome: Outcome::Returned(Json::from("null")),
-            barrier: true,
-            only_asks: false,
-            terms: Default::default(),
-            rerun_within: None,
-            link: None,
-        });
+        let attempt = Arc::new(Attempt::new(
+            Claim { key, fingerprint: 0, issued: Issued::After(after) },
+            View::at(import.id),
+            Purpose::barrier(vec![Write::import(import.id)]),
+        ));
         io.send(Peer::At(leader), Append::Submit { id: import.id.0, ledger: 0, attempt }.into());
         self.due = io.now() + SUBMIT_AGAIN;
     }

@@ -39,15 +39,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::{LedgerId, Time, View};
-use hence_lattice::Json;
 use hence_wire::ballot::Edition;
 use hence_wire::cadence::{HEARTBEAT, MISSED};
 use hence_wire::leasing::outlasting;
 use hence_wire::map::Map;
-use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
+use hence_wire::message::append::{Append, Attempt, Claim, Issued, Purpose, Verdict};
 use hence_wire::message::control::{Control, Grant, Renewal};
 use hence_wire::message::floors::{FloorReport, Round};
-use hence_wire::message::invoke::Outcome;
 use hence_wire::{Io, Moment, Peer};
 
 use crate::holders::{Holder, Holders};
@@ -413,18 +411,11 @@ impl Leases {
             // A ledger that has just been added may stamp below a frontier.
             let ledger = (io.random() % u64::from(map.founding_ledgers())) as LedgerId;
             let key = u128::from(io.random()) << 64 | u128::from(io.random());
-            let attempt = Arc::new(Attempt {
-                claim: Claim { key, fingerprint: 0, issued: Issued::Unknown },
-                guard: None,
-                view: View::at(self.frontier),
-                writes: Vec::new(),
-                outcome: Outcome::Returned(Json::from("null")),
-                barrier: false,
-                only_asks: false,
-                terms: Default::default(),
-                rerun_within: None,
-                link: None,
-            });
+            let attempt = Arc::new(Attempt::new(
+                Claim { key, fingerprint: 0, issued: Issued::Unknown },
+                View::at(self.frontier),
+                Purpose::commit(Vec::new()),
+            ));
             if let Some(leader) = map.leader(ledger) {
                 io.send(Peer::At(leader), Append::Submit { id: *id, ledger, attempt }.into());
             }

@@ -93,7 +93,7 @@ fn fingerprint(secret: &[u8], Job { root, .. }: &Job) -> u64 {
     hash(&[b"", root.function.as_bytes(), &canonical::form(&root.lasting_arguments()), secret]) as u64
 }
 
-/// See [`Terms::marks`](hence_wire::message::append::Terms::marks).
+/// See [`Attempt::marks`](hence_wire::message::append::Attempt::marks).
 pub fn marks(namespace: &str, key: &IdempotencyKey, job: &Job) -> Vec<u128> {
     let IdempotencyKey::Client { key, former, salt, .. } = key else { return Vec::new() };
     let has_salted_name = salt.is_some() && is_named_by_arguments(job);

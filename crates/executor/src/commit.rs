@@ -13,7 +13,7 @@ use hence_lattice::{Family, Op, Origin, Record, Write};
 use hence_wire::failure::Failure;
 use hence_wire::flow::{Overloaded, Resource, Wait};
 use hence_wire::message::append::{
-    Append, Attempt, Claim, CommitTime, Follows, Issued, Link, Terms, Verdict,
+    Append, Attempt, Claim, Commit, CommitTime, Follows, GuardedCode, Issued, Link, Purpose, Verdict,
 };
 use hence_wire::message::invoke::{IdempotencyKey, Outcome, Refusal};
 use hence_wire::{Io, Moment, Peer};
@@ -23,6 +23,7 @@ use crate::ending::Ending;
 use crate::job::{Job, JobId, RootKind, Stage, Work};
 use crate::ledger_queues::LedgerQueues;
 use crate::programs::Programs;
+use crate::restarts::Cause;
 use crate::submission::Detours;
 use crate::{claim, fence, old_tokens};
 
@@ -66,9 +67,7 @@ pub enum Next {
     /// Another attempt's outcome stands.
     Earlier(Settled),
     /// It runs again, on a view that holds this one.
-    LostRace(View),
-    /// See [`Verdict::PastFence`].
-    PastFence(Time),
+    Restart(Cause, View),
     Refuse(Refusal),
     /// Unless there is a [`question_after_move`] to ask first.
     RefuseIfNew(Refusal),
@@ -173,8 +172,7 @@ impl Commits {
                 ) && !is_retired
                     && rules::holds(672) =>
             {
-                let terms = Terms { renews: true, ..Terms::default() };
-                Next::Replace(Attempt { outcome, terms, only_asks: false, ..without_writes(attempt) })
+                Next::Replace(Attempt { outcome, ..in_place_of(attempt, Purpose::Renew) })
             }
             Verdict::Earlier { outcome, mut token, barrier } => {
                 let covers_first_attempt = barrier.is_none_or(|time| time >= token.ceiling());
@@ -184,12 +182,12 @@ impl Commits {
                 // The first attempt's gateway may have died before the barrier held.
                 Next::Earlier(Settled { outcome, token, barrier: barrier.filter(|_| rules::holds(14)) })
             }
-            Verdict::Behind(token) => Next::LostRace(token),
-            Verdict::PastFence(time) => Next::PastFence(time),
-            Verdict::Moved { cutover, .. } => Next::LostRace(View::at(cutover)),
+            Verdict::Behind(token) => Next::Restart(Cause::LostRace, token),
+            Verdict::PastFence(time) => Next::Restart(Cause::PastFence, View::at(time)),
+            Verdict::Moved { cutover, .. } => Next::Restart(Cause::LostRace, View::at(cutover)),
             Verdict::KeepMore(keeps) => {
                 let mut attempt = Attempt::clone(attempt);
-                keep_more(&mut attempt.writes, &keeps);
+                keep_more(attempt.writes_mut(), &keeps);
                 Next::Replace(attempt)
             }
             Verdict::StoresBehind
@@ -218,9 +216,8 @@ impl Commits {
                 };
                 Next::Replace(Attempt {
                     claim: Claim { fingerprint, ..attempt.claim },
-                    only_asks: true,
-                    terms: Terms { marks: attempt.terms.marks.clone(), ..Terms::default() },
-                    ..without_writes(attempt)
+                    marks: attempt.marks.clone(),
+                    ..in_place_of(attempt, Purpose::Ask)
                 })
             }
             Verdict::NoReceipt => Next::Refuse(match job.run.refusal_of_move {
@@ -255,7 +252,7 @@ impl Commits {
 pub fn attempt(
     job: &Job,
     outcome: Outcome,
-    mut writes: Vec<Write>,
+    writes: Vec<Write>,
     programs: &Programs,
     now: Moment,
 ) -> Option<Attempt> {
@@ -269,28 +266,31 @@ pub fn attempt(
     );
     // An earlier attempt's outcome stands even so.
     let is_undecided = writes.iter().any(old_tokens::is_undecided);
+    let purpose = match retired.is_some() || is_undecided {
+        true => Purpose::Ask,
+        false => Purpose::Commit(commit(job, &outcome, writes, programs)),
+    };
+    let rerun_within = Attempt::time_to_rerun(now.since(job.since), job.deadline.since(now))
+        .filter(|_| job.scope.guard.is_some());
+    Some(Attempt { outcome, purpose, rerun_within, ..question(job, key, programs) })
+}
+
+fn commit(job: &Job, outcome: &Outcome, mut writes: Vec<Write>, programs: &Programs) -> Commit {
+    hence_lattice::put_dates_first(&mut writes);
     let has_run_under_guard =
         job.scope.guard.is_some() && job.step.as_ref().is_none_or(|it| it.action.runs_function());
-    let mut question = question(job, key, programs);
-    hence_lattice::put_dates_first(&mut writes);
-    question.terms.now = job.scope.now;
-    question.terms.fence = fence::of(&writes, &job.run.reads.dates, job.scope.now, job.fences_missed);
-    Some(Attempt {
+    Commit {
         barrier: job.run.barrier && matches!(outcome, Outcome::Returned(_)),
-        only_asks: retired.is_some() || is_undecided,
-        rerun_within: Attempt::time_to_rerun(now.since(job.since), job.deadline.since(now))
-            .filter(|_| job.scope.guard.is_some()),
-        writes: if is_undecided { Vec::new() } else { writes },
-        outcome,
-        terms: Terms {
-            upkeep: job.run.upkeep.clone(),
-            code: has_run_under_guard.then(|| (programs.app.clone(), job.scope.code)),
-            computes_guards: has_run_under_guard
-                && job.run.manifest.as_ref().is_some_and(|it| it.computes_guards()),
-            ..std::mem::take(&mut question.terms)
-        },
-        ..question
-    })
+        now: job.scope.now,
+        fence: fence::of(&writes, &job.run.reads.dates, job.scope.now, job.restarts.is_punctual()),
+        upkeep: job.run.upkeep.clone(),
+        code: has_run_under_guard.then(|| GuardedCode {
+            app: programs.app.clone(),
+            id: job.scope.code,
+            computes_guards: job.run.manifest.as_ref().is_some_and(|it| it.computes_guards()),
+        }),
+        writes,
+    }
 }
 
 /// Asks whether a request that has yet to run has an outcome: that ledger, or else the first that may have it. An attempt
@@ -321,14 +321,15 @@ pub fn reserve_guard(
     let attempt = Attempt {
         rerun_within: Some(RESERVATION.min(job.deadline.since(io.now()))),
         link: Some(Link { run: 0, follows }),
-        terms: Terms { reserves: true, ..Terms::default() },
+        purpose: Purpose::Reserve,
+        marks: Vec::new(),
         ..question(job, key, programs)
     };
     send_once(id, attempt, None, link, io)
 }
 
 /// Sends an attempt whose loss costs only time to that ledger, or else to the first that may have its receipt.
-pub fn send_once(
+fn send_once(
     id: u64,
     attempt: Attempt,
     ledger: Option<LedgerId>,
@@ -344,34 +345,18 @@ pub fn send_once(
 
 /// An attempt that saves nothing.
 fn question(job: &Job, key: &IdempotencyKey, programs: &Programs) -> Attempt {
+    let namespace = programs.namespace(job.scope.code);
     Attempt {
-        claim: claim::claim(programs.namespace(job.scope.code), key, job),
-        guard: job.scope.guard.map(|guard| claim::app_guard(programs.namespace(job.scope.code), guard)),
-        view: job.scope.view.clone(),
-        barrier: false,
-        only_asks: true,
-        terms: Terms {
-            marks: claim::marks(programs.namespace(job.scope.code), key, job),
-            ..Terms::default()
-        },
-        rerun_within: None,
-        link: None,
-        writes: Vec::new(),
-        outcome: Outcome::Returned("null".into()),
+        guard: job.scope.guard.map(|guard| claim::app_guard(namespace, guard)),
+        marks: claim::marks(namespace, key, job),
+        ..Attempt::new(claim::claim(namespace, key, job), job.scope.view.clone(), Purpose::Ask)
     }
 }
 
-/// What is left of an attempt whose run will not count.
-fn without_writes(attempt: &Attempt) -> Attempt {
-    Attempt {
-        view: attempt.view.clone(),
-        writes: Vec::new(),
-        outcome: Outcome::Returned("null".into()),
-        barrier: false,
-        link: None,
-        terms: Terms::default(),
-        ..*attempt
-    }
+/// The attempt that replaces one whose run will not count.
+fn in_place_of(attempt: &Attempt, purpose: Purpose) -> Attempt {
+    let Attempt { claim, guard, rerun_within, .. } = *attempt;
+    Attempt { guard, rerun_within, ..Attempt::new(claim, attempt.view.clone(), purpose) }
 }
 
 /// A key that has a receipt gets it, whatever its date, and with no room too. So if it is a move that has been refused, this first asks for one
@@ -388,7 +373,8 @@ pub fn question_after_move(job: &mut Job, refusal: Refusal, programs: &Programs)
 
 /// What an attempt that was saved at `stamp` has settled, and its record if any request can read that.
 pub fn saved(attempt: Attempt, stamp: Stamp) -> (Settled, Option<Record>) {
-    let Attempt { view, writes, outcome, barrier, link, terms, .. } = attempt;
+    let Attempt { view, outcome, link, purpose, .. } = attempt;
+    let Commit { writes, barrier, now, .. } = purpose.into_commit().unwrap_or_default();
     assert!(
         !rules::holds(12) || !view.contains(stamp),
         "rule 12: {stamp:?} is in the view that it was written on"
@@ -397,7 +383,7 @@ pub fn saved(attempt: Attempt, stamp: Stamp) -> (Settled, Option<Record>) {
     if writes.is_empty() && link.is_none() {
         return (Settled { outcome, token: view, barrier }, None);
     }
-    let origin = Origin { stamp, view, now: terms.now };
+    let origin = Origin { stamp, view, now };
     let token = if writes.is_empty() { origin.view.clone() } else { origin.token() };
     (Settled { outcome, token, barrier }, Some(Record { origin, writes }))
 }

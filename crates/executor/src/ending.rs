@@ -5,6 +5,7 @@ use hence_lattice::Write;
 use hence_wire::message::invoke::{Outcome, Refusal};
 
 use crate::job::JobId;
+use crate::restarts::Cause;
 
 /// How a run of a job ends.
 #[must_use]
@@ -20,5 +21,5 @@ pub enum Ending {
     /// It has waited in vain for storage, so this machine may be [cut off](crate::cut_off).
     NoStorage(JobId),
     /// It is to run again, on a view that holds this one.
-    Restart(JobId, View),
+    Restart(JobId, Cause, View),
 }

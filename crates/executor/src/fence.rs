@@ -15,18 +15,15 @@ use hence_causal::Time;
 use hence_lattice::{MAX_LATENESS, Op, Tag, Write};
 use hence_wire::dates_read::{ALWAYS, DatesRead};
 
-/// So many runs must be saved before the dates that they give or replace. Then a count is seldom added to a window that is
-/// over, and a renewed key seldom seems absent for a moment. Later runs need not be, as each may outlast some date.
-const PUNCTUAL_RUNS: u8 = 2;
-
-/// The fence of a run at `now` which has read keys with these dates, after so many of its request's runs have `missed` theirs.
-pub fn of(writes: &[Write], read: &DatesRead, now: Time, missed: u8) -> Option<Time> {
+/// The fence of a run at `now` which has read keys with these dates. A [punctual](crate::restarts::Restarts::is_punctual)
+/// one must also be saved before the dates that it gives or replaces.
+pub fn of(writes: &[Write], read: &DatesRead, now: Time, is_punctual: bool) -> Option<Time> {
     let is_date = |write: &&Write| matches!(write.op, Op::Expire(_));
     if read.next_end().is_none() && !writes.iter().any(|write| is_date(&write)) {
         return None;
     }
     let changed = BTreeSet::from_iter(writes.iter().filter(|write| !is_date(write)).flat_map(tags));
-    let grace = if missed < PUNCTUAL_RUNS { Duration::ZERO } else { MAX_LATENESS };
+    let grace = if is_punctual { Duration::ZERO } else { MAX_LATENESS };
     let fences = |write: &Write, tag: Tag| {
         let until = Some(read.of([tag].into_iter()).end).filter(|&end| end < ALWAYS.end);
         let for_read = until.map(|until| match write.op {
@@ -56,12 +53,12 @@ mod tests {
     use super::*;
 
     /// In seconds, for a run at 100 that has read a key which lasts until 110.
-    fn fence(id: &str, ops: &[Op], missed: u8) -> Option<u64> {
+    fn fence(id: &str, ops: &[Op], is_punctual: bool) -> Option<u64> {
         let (family, mut read) = (Family::new("app", "carts", Kind::Register), DatesRead::default());
         read.judge(Tag::of(family, "read"), Some(second(110)), second(100));
         let writes =
             Vec::from_iter(ops.iter().cloned().map(|op| Write { family, op, ids: [id.into()].into() }));
-        of(&writes, &read, second(100), missed).map(|it| it.as_millis() / 1000)
+        of(&writes, &read, second(100), is_punctual).map(|it| it.as_millis() / 1000)
     }
 
     fn second(seconds: u64) -> Time {
@@ -72,21 +69,21 @@ mod tests {
 
     #[test]
     fn nothing_that_was_read_from_one_life_is_written_into_the_next() {
-        assert_eq!(fence("read", &[Op::Expire(second(200)), PUT], u8::MAX), Some(110));
-        assert_eq!(fence("read", &[Op::Clear, PUT], u8::MAX), Some(110));
+        assert_eq!(fence("read", &[Op::Expire(second(200)), PUT], false), Some(110));
+        assert_eq!(fence("read", &[Op::Clear, PUT], false), Some(110));
     }
 
     #[test]
     fn only_the_first_runs_must_be_in_time_for_a_window_or_a_bare_renewal() {
         for ops in [&[Op::Expire(second(110)), PUT][..], &[Op::Expire(second(200))]] {
-            assert_eq!([0, 1, 2].map(|missed| fence("read", ops, missed)), [110, 110, 140].map(Some));
+            assert_eq!([true, false].map(|it| fence("read", ops, it)), [110, 140].map(Some));
         }
     }
 
     #[test]
     fn other_runs_may_be_late_unless_they_would_be_judged_after_a_date() {
-        assert_eq!(fence("read", &[PUT], 0), Some(140));
-        assert_eq!(fence("unread", &[Op::Expire(second(1))], 0), Some(130));
-        assert_eq!(fence("unread", &[Op::Clear, PUT], 0), None);
+        assert_eq!(fence("read", &[PUT], true), Some(140));
+        assert_eq!(fence("unread", &[Op::Expire(second(1))], true), Some(130));
+        assert_eq!(fence("unread", &[Op::Clear, PUT], true), None);
     }
 }

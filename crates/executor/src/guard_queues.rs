@@ -261,7 +261,7 @@ impl GuardQueues {
         self.due.push(guard);
         queue.view.unite(&attempt.view);
         // Within a chain even one that writes nothing is a link, so that the chain's stamps have no gaps.
-        if follows.is_none() && attempt.writes.is_empty() {
+        if follows.is_none() && attempt.writes().is_empty() {
             return;
         }
         attempt.link = Some(Link { run, follows });
@@ -272,7 +272,7 @@ impl GuardQueues {
         view.extend(unsaved.iter().map(|record| record.stamp()));
         let stamp = unsaved.last().map_or(Stamp::FIRST_PROVISIONAL, |last| last.stamp().next());
         let record =
-            Record { origin: Origin { stamp, view, now: attempt.terms.now }, writes: attempt.writes.clone() };
+            Record { origin: Origin { stamp, view, now: attempt.now() }, writes: attempt.writes().to_vec() };
         queue.links.push_back(Unsaved { job: id, run, bytes: record.weight(), record: Arc::new(record) });
     }
 

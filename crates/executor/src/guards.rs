@@ -131,11 +131,11 @@ impl Job {
 }
 
 impl OwnMoves {
-    /// Returns when it may run again after a move: after a pause if it has a live rival.
-    pub(crate) fn give_way(&mut self, is_own: bool, now: Moment) -> Moment {
+    /// Notes a move. It pauses before its next run if it has a live rival.
+    pub(crate) fn give_way(&mut self, is_own: bool, now: Moment) {
         let earlier = std::mem::replace(&mut self.saved, is_own.then_some(now));
-        let Some(saved) = earlier.filter(|_| !is_own) else { return now };
+        let Some(saved) = earlier.filter(|_| !is_own) else { return };
         self.pause = (2 * self.pause).clamp(FIRST_PAUSE, MAX_PAUSE);
-        *self.paused_until.insert(now + self.pause.max(now.since(saved)))
+        self.paused_until = Some(now + self.pause.max(now.since(saved)));
     }
 }

@@ -47,6 +47,7 @@ mod programs;
 mod references;
 mod remote;
 mod reruns;
+mod restarts;
 mod run_queue;
 mod secrets;
 mod slow_callees;

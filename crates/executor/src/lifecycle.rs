@@ -9,7 +9,7 @@ use std::time::Duration;
 use hence_causal::{View, rules};
 use hence_lattice::Write;
 use hence_wire::failure::Failure;
-use hence_wire::message::append::{Attempt, CommitTime, Verdict};
+use hence_wire::message::append::{Attempt, CommitTime, Purpose, Verdict};
 use hence_wire::message::invoke::{Answer, Invoke, Outcome, Refusal, Returned};
 use hence_wire::message::span::Activity;
 use hence_wire::{Io, Moment, Peer};
@@ -21,6 +21,7 @@ use crate::commit::{self, Next, Settled};
 use crate::cut_off::PASS_OVER;
 use crate::ending::Ending;
 use crate::job::{Job, JobId, RootKind, Run, Stage};
+use crate::restarts::Cause;
 use crate::submission::Submission;
 
 /// After this many steps or this long the turn ends, so that answers leave and new messages are seen.
@@ -138,7 +139,7 @@ impl Executor {
                 }
                 self.refuse(id, Refusal::Unavailable, io);
             }
-            Ending::Restart(id, token) => self.restart(id, &token, io.now()),
+            Ending::Restart(id, cause, token) => self.restart(id, cause, &token, io),
         }
     }
 
@@ -156,8 +157,7 @@ impl Executor {
         if let Some(time) =
             self.work.jobs.get(&id).filter(|job| job.is_behind_dates()).map(|job| job.scope.now)
         {
-            self.restart(id, &View::at(time), io.now());
-            return self.work.jobs.get_mut(&id).into_iter().for_each(|job| job.run.catches_up = true);
+            return self.restart(id, Cause::BehindDates, &View::at(time), io);
         }
         let outcome = self.work.limit_jobs(id, outcome, &mut writes);
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
@@ -243,7 +243,7 @@ impl Executor {
         let renamed = self.work.new_id();
         let Some(mut job) = self.work.jobs.remove(&id) else { return };
         if let Some(trace) = &mut job.trace {
-            trace.open(renamed, None, Activity::Append { writes: attempt.writes.len() }, now);
+            trace.open(renamed, None, Activity::Append { writes: attempt.writes().len() }, now);
         }
         if attempt.guard.is_some() {
             self.guard_queues.add_link(renamed, &mut job, &mut attempt, self.work.random.next_u64());
@@ -277,7 +277,7 @@ impl Executor {
             Next::Submit => self.submit(id, io),
             Next::Replace(attempt) => self.replace_attempt(id, attempt, io),
             Next::Saved(attempt, stamp) => {
-                let is_own = !attempt.terms.renews;
+                let is_own = !matches!(attempt.purpose, Purpose::Renew);
                 let (settled, record) = commit::saved(attempt, stamp);
                 if let Some(record) = record {
                     self.guard_queues.link_saved(id, job, &record.origin);
@@ -287,13 +287,11 @@ impl Executor {
                 self.settle(id, settled, is_own, io);
             }
             Next::Earlier(settled) => self.settle(id, settled, false, io),
-            Next::LostRace(token) => {
-                self.guard_queues.lost_race(job, io.now());
-                self.restart(id, &token, io.now());
-            }
-            Next::PastFence(time) => {
-                job.fences_missed = job.fences_missed.saturating_add(1);
-                self.restart(id, &View::at(time), io.now());
+            Next::Restart(cause, token) => {
+                if cause == Cause::LostRace {
+                    self.guard_queues.lost_race(job, io.now());
+                }
+                self.restart(id, cause, &token, io);
             }
             Next::Refuse(refusal) => self.refuse(id, refusal, io),
             Next::RefuseIfNew(refusal) => {
@@ -311,7 +309,7 @@ impl Executor {
             Verdict::Earlier { .. }
                 if self.work.jobs.get(&id).is_some_and(|job| self.guard_queues.is_waiting(job)) =>
             {
-                self.restart(id, &View::default(), io.now());
+                self.restart(id, Cause::HasReceipt, &View::default(), io);
                 self.work.jobs.entry(id).and_modify(|job| job.place.has_receipt = true);
             }
             Verdict::Behind(token)
@@ -319,7 +317,7 @@ impl Executor {
                     self.work.jobs.get(&id).filter(|job| self.guard_queues.has_turn(id, job))
                     && !(job.scope.unsaved.is_empty() && job.scope.view.holds_all_of(&token)) =>
             {
-                self.restart(id, &token, io.now());
+                self.restart(id, Cause::LostRace, &token, io);
             }
             Verdict::Moved { to, .. } => {
                 commit::ask_for_receipt(id, Some(to), &self.runner.programs, &self.link, &self.work, io);
@@ -339,8 +337,8 @@ impl Executor {
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
         if let Some(Failure::Moved(guard)) = Failure::of(&outcome) {
             job.follow_move(guard, &outcome);
-            let start = job.own_moves.give_way(is_own, io.now());
-            return self.restart(id, &token, start);
+            job.own_moves.give_way(is_own, io.now());
+            return self.restart(id, Cause::Moved, &token, io);
         }
         let Some(mut job) = self.remove_job(id) else { return };
         assert!(
@@ -364,7 +362,10 @@ impl Executor {
     }
 
     /// Drops what a request has done, and runs it again on a view that holds `token`.
-    fn restart(&mut self, id: JobId, token: &View, now: Moment) {
+    fn restart(&mut self, id: JobId, cause: Cause, token: &View, io: &mut dyn Io) {
+        if self.work.jobs.get_mut(&id).is_some_and(|job| !job.restarts.spend(cause)) {
+            return self.refuse(id, Refusal::Unavailable, io);
+        }
         self.runner.stop_run(id, &mut self.work);
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
         self.guard_queues.leave(id, job);
@@ -374,7 +375,7 @@ impl Executor {
         }
         job.scope.view.unite(token);
         job.stage = Stage::Waiting;
-        job.since = now;
+        job.since = job.own_moves.paused_until.map_or(io.now(), |until| until.max(io.now()));
         job.run = Run::default();
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::{LedgerId, rules};
-use hence_wire::message::append::{Attempt, Expiry};
+use hence_wire::message::append::{Attempt, Expiry, Purpose};
 use hence_wire::message::watch::Directory;
 use hence_wire::{Address, Moment, Peer, Table, codec};
 
@@ -69,7 +69,7 @@ impl Submission {
     pub fn move_on(&mut self, to: LedgerId, expiry: Option<Expiry>, now: Moment) {
         if expiry.is_some() && rules::holds(745) {
             self.expiry = self.expiry.or(expiry);
-            Arc::make_mut(&mut self.attempt).only_asks = true;
+            Arc::make_mut(&mut self.attempt).purpose = Purpose::Ask;
         }
         self.ledger = Some(to);
         self.state = State::Unsent;

@@ -60,7 +60,7 @@ impl FanOuts {
 
     /// What to tell an attempt if the stores may have no room for its writes (rule 26). Otherwise they are counted.
     pub fn objection(&mut self, attempt: &Attempt, cx: &Context) -> Option<Verdict> {
-        let bytes = spread(&attempt.writes);
+        let bytes = spread(attempt.writes());
         if bytes == 0 {
             return None;
         }

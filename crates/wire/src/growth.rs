@@ -84,7 +84,7 @@ impl Attempt {
 
     /// Whether it has seen enough for its key's next owner, if the last one's cutover was at `time`.
     pub fn may_go_on_after(&self, time: Time) -> bool {
-        self.only_asks || self.view.snapshot() >= time || !rules::holds(742)
+        self.only_asks() || self.view.snapshot() >= time || !rules::holds(742)
     }
 
     /// The first of its key's owners that must hear of it, among so many `ledgers`.
@@ -219,7 +219,7 @@ mod tests {
 
     use super::*;
     use crate::message::append::Claim;
-    use crate::message::invoke::Outcome;
+    use crate::message::append::Purpose;
     use crate::message::replicate::Stretch;
 
     fn grown(counts: &[LedgerId]) -> Map {
@@ -252,18 +252,11 @@ mod tests {
         let mut map = grown(&[1, 2]);
         let key = (0..).find(|&key| new_owner(key, 1, 2).is_some()).unwrap();
         let first = |map: &Map, issued, snapshot| {
-            let attempt = Attempt {
-                claim: Claim { key, fingerprint: 1, issued },
-                guard: None,
-                view: View::at(Time(snapshot)),
-                writes: Vec::new(),
-                outcome: Outcome::Returned("null".into()),
-                barrier: false,
-                only_asks: false,
-                terms: Default::default(),
-                rerun_within: None,
-                link: None,
-            };
+            let attempt = Attempt::new(
+                Claim { key, fingerprint: 1, issued },
+                View::at(Time(snapshot)),
+                Purpose::commit(Vec::new()),
+            );
             attempt.first_ledger(map.ledgers.len(), &map.growths)
         };
         let kinds = |time| [Issued::After(time), Issued::Dated(time), Issued::Undated { sent: time }];

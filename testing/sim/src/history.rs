@@ -235,8 +235,8 @@ impl History {
         match message {
             Message::Append(Append::Submit { attempt, .. } | Append::Detour { attempt, .. }) => {
                 if let Some(id) = RunId::of(&attempt.outcome) {
-                    let is_undecided = attempt.only_asks && attempt.writes.is_empty();
-                    let seen = Seen { is_undecided, ..self.note_seen(id, from, &attempt.writes) };
+                    let is_undecided = attempt.only_asks() && attempt.writes().is_empty();
+                    let seen = Seen { is_undecided, ..self.note_seen(id, from, attempt.writes()) };
                     if attempt.follows().is_some() {
                         return self.chained.submitted(id, seen);
                     }

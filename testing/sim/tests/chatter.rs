@@ -15,7 +15,7 @@ use hence_follow::Identity;
 use hence_simnet::{Fate, Host, World};
 use hence_wire::map::{Manifest, Map, Node, Role};
 use hence_wire::message::admin::{Admin, Command, Edit};
-use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
+use hence_wire::message::append::{Append, Attempt, Claim, Issued, Purpose, Verdict};
 use hence_wire::message::control::{Control, Grant};
 use hence_wire::message::invoke::{Bundle, Outcome};
 use hence_wire::{Address, Message, Peer, Settings};
@@ -240,16 +240,12 @@ fn a_misdated_key_is_refused_within_four_seconds_at_the_slowest_heartbeats() {
     fleet.world.run_for(seconds(3));
     let date = hence_simnet::GENESIS + seconds(86_400);
     let attempt = Arc::new(Attempt {
-        claim: Claim { key: 1, fingerprint: 1, issued: Issued::Dated(date) },
-        guard: None,
-        view: Default::default(),
-        writes: Vec::new(),
         outcome: Outcome::Returned("1".into()),
-        barrier: false,
-        only_asks: false,
-        terms: Default::default(),
-        rerun_within: None,
-        link: None,
+        ..Attempt::new(
+            Claim { key: 1, fingerprint: 1, issued: Issued::Dated(date) },
+            Default::default(),
+            Purpose::commit(Vec::new()),
+        )
     });
     let (executor, ledgers) = (fleet.world.add_probe("executor"), &fleet.hosts[5..17]);
     let is_refused = (0..16).any(|_| {

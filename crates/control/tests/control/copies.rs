@@ -246,7 +246,7 @@ fn an_import_gets_no_record_until_most_controllers_have_saved_the_decision() {
     machines.all[..2].iter().for_each(|it| it.controllers_copy.set_down(true));
     machines.world.set_filter(|sent| {
         let Message::Append(Append::Submit { attempt, .. }) = &sent.message else { return Fate::Deliver };
-        assert!(attempt.writes.is_empty(), "the record is sent");
+        assert!(attempt.writes().is_empty(), "the record is sent");
         Fate::Deliver
     });
     rewrite(&machines.registry, |import| import.phase = Phase::Committing);

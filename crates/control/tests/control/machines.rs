@@ -5,15 +5,13 @@ use std::sync::{Arc, Mutex};
 use hence_causal::{Time, View};
 use hence_control::{Controller, MapCopy, MapKeeper};
 use hence_follow::Identity;
-use hence_lattice::Json;
 use hence_ledger::{LedgerNode, MemoryDisk, Tuning};
 use hence_registry::{Backend, Memory, Registry, Request, Response};
 use hence_simnet::{Fate, Host, World};
 use hence_wire::map::{Map, NodeId, Role};
 use hence_wire::message::admin::{Admin, Command, Declined, Edit, Reply};
-use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
+use hence_wire::message::append::{Append, Attempt, Claim, Issued, Purpose, Verdict};
 use hence_wire::message::control::{Control, Renewal};
-use hence_wire::message::invoke::Outcome;
 use hence_wire::{Address, Message, Moment, Peer, Settings};
 
 use crate::cluster::{CONTROLLER, deploy, exchange, ms, node};
@@ -238,18 +236,11 @@ impl Machines {
 
     /// Sends a request with this key to the leader in a machine's map.
     pub fn write(&mut self, index: usize, key: u128) -> Option<Verdict> {
-        let attempt = Arc::new(Attempt {
-            claim: Claim { key, fingerprint: 0, issued: Issued::Unknown },
-            guard: None,
-            view: View::at(Time::ZERO),
-            writes: Vec::new(),
-            outcome: Outcome::Returned(Json::from("null")),
-            barrier: false,
-            only_asks: false,
-            terms: Default::default(),
-            rerun_within: None,
-            link: None,
-        });
+        let attempt = Arc::new(Attempt::new(
+            Claim { key, fingerprint: 0, issued: Issued::Unknown },
+            View::at(Time::ZERO),
+            Purpose::commit(Vec::new()),
+        ));
         match self.ask(self.map(index)?.leader(0)?, Append::Submit { id: 0, ledger: 0, attempt }, 2000)? {
             Message::Append(Append::Verdict { verdict, .. }) => Some(verdict),
             other => panic!("not a verdict: {other:?}"),

@@ -11,7 +11,7 @@ use hence_runtime::Limits;
 use hence_wire::auth::Caller;
 use hence_wire::failure::Failure;
 use hence_wire::growth::Growth;
-use hence_wire::message::append::{Append, Attempt, Verdict};
+use hence_wire::message::append::{Append, Attempt, Purpose, Verdict};
 use hence_wire::message::invoke::{IdempotencyKey, Invoke, Outcome, Refusal, Request};
 use hence_wire::message::miss::Miss;
 use hence_wire::message::watch::Directory;
@@ -80,7 +80,7 @@ fn writing_attempt(function: &str, arguments: &str, earlier: Option<Failure>) ->
         );
     }
     let mut saved = std::iter::repeat_with(|| judge(executor, Verdict::Saved(Stamp::new(Time(9), 0)), io));
-    saved.find(|attempt| !attempt.writes.is_empty()).unwrap()
+    saved.find(|attempt| !attempt.writes().is_empty()).unwrap()
 }
 
 fn guard_of_writes(function: &str, arguments: &str, earlier: Option<Failure>) -> Option<u128> {
@@ -113,7 +113,7 @@ fn a_misdated_key_is_refused_only_if_it_has_no_receipt_under_its_computed_guard(
         judge(executor, on_move, io);
         for verdict in verdicts {
             let question = judge(executor, verdict, io);
-            assert!(question.only_asks && question.guard == guard);
+            assert!(question.only_asks() && question.guard == guard);
         }
         let Some((_, Invoke::Reply { reply, .. })) = io.sent.pop() else { panic!("it has no answer") };
         assert_eq!(reply.err(), Some(expected));
@@ -140,7 +140,7 @@ fn a_retry_follows_any_number_of_others_moves_and_then_writes() {
     assert_eq!(receipts.len(), 300);
     let [moved, wrote] = [9, 10].map(|time| judge(executor, Verdict::Saved(Stamp::new(Time(time), 0)), io));
     assert!(matches!(Failure::of(&moved.outcome), Some(Failure::Moved(_))));
-    assert_eq!((wrote.writes.len(), wrote.guard), (1, guard_of_writes("computed", "{}", None)));
+    assert_eq!((wrote.writes().len(), wrote.guard), (1, guard_of_writes("computed", "{}", None)));
 }
 
 #[test]
@@ -149,13 +149,13 @@ fn an_attempt_gives_way_to_a_rival_that_moves_it_on_from_its_own_guard() {
     let executor = &mut with_call("computed", "{}", io);
     for pause in [50, 100, 200] {
         judge(executor, Verdict::Saved(Stamp::new(Time(pause), 0)), io);
-        assert!(!judge(executor, rivals_move(), io).writes.is_empty());
+        assert!(!judge(executor, rivals_move(), io).writes().is_empty());
         io.now = io.now + Duration::from_millis(pause - 1);
         (0..5).for_each(|_| _ = executor.poll(io));
         assert!(io.appends.is_empty(), "it has not given way");
         io.now = io.now + Duration::from_millis(25);
     }
-    assert!(judge(executor, rivals_move(), io).writes.is_empty());
+    assert!(judge(executor, rivals_move(), io).writes().is_empty());
 }
 
 #[test]
@@ -219,10 +219,11 @@ fn a_retry_that_has_a_receipt_does_not_wait_for_a_turn() {
     assert!([2, 3].into_iter().all(|id| deliver(CALLER, request(id, "byName"), io).is_empty()));
     io.now = io.now + Duration::from_millis(1100);
     let sent = deliver(CALLER, request(4, "byName"), io);
-    let (reservations, questions): (Vec<_>, Vec<_>) = sent.into_iter().partition(|it| it.1.terms.reserves);
-    assert!(matches!(&reservations[..], [(_, slow)] if slow.only_asks));
+    let (reservations, questions): (Vec<_>, Vec<_>) =
+        sent.into_iter().partition(|it| matches!(it.1.purpose, Purpose::Reserve));
+    assert!(matches!(&reservations[..], [(_, slow)] if slow.only_asks()));
     let [(new, _), (retry, question)] = questions.try_into().unwrap();
-    assert!(question.only_asks);
+    assert!(question.only_asks());
     assert!(deliver(ledger, verdict(new, Verdict::NoReceipt), io).is_empty());
     let [(id, attempt)] = deliver(ledger, verdict(retry, earlier()), io).try_into().unwrap();
     assert!(attempt.claim == question.claim && attempt.link.is_none());
@@ -281,7 +282,7 @@ fn ledgers_after_a_move(cutover: Time) -> Vec<u16> {
     io.appends
         .iter()
         .filter_map(|it| match it {
-            Append::Submit { ledger, attempt, .. } if !attempt.only_asks => Some(*ledger),
+            Append::Submit { ledger, attempt, .. } if !attempt.only_asks() => Some(*ledger),
             _ => None,
         })
         .collect()

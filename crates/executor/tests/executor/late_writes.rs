@@ -226,7 +226,7 @@ fn a_token_that_cannot_tell_whether_it_saw_a_write_is_refused_unless_its_key_has
         for has_receipt in [false, true] {
             let io = &mut Outbox::default();
             let (mut executor, id, attempt) = attempt_with(header, function, &adds(&[1100]), io);
-            assert!(attempt.only_asks && attempt.writes.is_empty());
+            assert!(attempt.only_asks() && attempt.writes().is_empty());
             let earlier =
                 Verdict::Earlier { outcome: attempt.outcome.clone(), token: token(), barrier: None };
             let verdict = if has_receipt { earlier } else { Verdict::NoReceipt };
@@ -242,7 +242,7 @@ fn a_token_that_cannot_tell_whether_it_saw_a_write_is_refused_unless_its_key_has
 fn nor_is_an_error_saved_that_follows_from_such_a_write() {
     for function in ["keepOne", "tryToKeepOne", "readIfNoneLeft"] {
         let (.., attempt) = attempt_with(OLD_TOKEN, function, &adds(&[1100, 1200]), &mut Outbox::default());
-        assert!(attempt.only_asks, "{function} saves {:?}, though the add at 1200 stays", attempt.outcome);
+        assert!(attempt.only_asks(), "{function} saves {:?}, though the add at 1200 stays", attempt.outcome);
     }
 }
 
@@ -250,7 +250,7 @@ fn nor_is_an_error_saved_that_follows_from_such_a_write() {
 fn such_a_token_serves_for_writes_that_it_can_tell_about() {
     for function in ["unhide", "revise"] {
         let (.., attempt) = attempt_with(OLD_TOKEN, function, &adds(&[900, 1200]), &mut Outbox::default());
-        assert_eq!(attempt.writes[0].op.seen(), Some(&View::at(token().snapshot())));
+        assert_eq!(attempt.writes()[0].op.seen(), Some(&View::at(token().snapshot())));
     }
 }
 

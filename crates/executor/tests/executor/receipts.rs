@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hence_causal::{Stamp, Time, View};
 use hence_jobs::hash;
 use hence_wire::failure::Failure;
-use hence_wire::message::append::{Attempt, Verdict};
+use hence_wire::message::append::{Attempt, Purpose, Verdict};
 use hence_wire::message::invoke::{Invoke, Outcome};
 use hence_wire::salt::Salts;
 
@@ -27,7 +27,7 @@ fn rule_672_a_retry_with_no_date_saves_a_move_again_before_it_follows_it() {
     let verdicts = [earlier(Failure::Moved(7).into()), saved(), saved()];
     let [first, renewal, next] = verdicts.map(|verdict| judge(executor, verdict, io));
     assert_eq!((renewal.claim, &renewal.outcome), (first.claim, &Failure::Moved(7).into()));
-    assert!(renewal.terms.renews && !renewal.only_asks && next.guard != first.guard);
+    assert!(matches!(renewal.purpose, Purpose::Renew) && next.guard != first.guard);
 }
 
 #[test]
@@ -74,7 +74,7 @@ fn nor_does_the_name_of_a_computed_guards_first_receipt() {
         [(1, "a"), (2, "a"), (1, "b")].map(|(secret, password)| first_attempt(secret, "computed", password));
     assert!(saved.claim.key != guessed.claim.key && saved.claim.key != other.claim.key);
     assert_eq!(saved.claim.without_secret(), other.claim.without_secret());
-    assert!(guessed.terms.marks.contains(&saved.claim.without_secret()));
+    assert!(guessed.marks.contains(&saved.claim.without_secret()));
 }
 
 #[test]
@@ -86,8 +86,8 @@ fn a_retry_with_a_salt_finds_what_an_earlier_release_saved_without() {
         let executor = &mut with_salt(("order 7", Salts::new(&[1; 32]).of("order 7")), function, "{}", io);
         judge(executor, Verdict::KeyReused, io);
         let again = judge(executor, earlier(Outcome::Returned("7".into())), io);
-        assert!(again.only_asks && again.claim.fingerprint == old.fingerprint);
-        assert!(again.claim.key == old.key || again.terms.marks.contains(&old.key));
+        assert!(again.only_asks() && again.claim.fingerprint == old.fingerprint);
+        assert!(again.claim.key == old.key || again.marks.contains(&old.key));
     }
 }
 

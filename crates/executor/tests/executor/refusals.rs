@@ -151,7 +151,7 @@ fn rule_260_a_request_is_saved_with_the_keep_that_its_ledger_asks_for() {
         let Some(Append::Submit { id, attempt, .. }) = io.appends.pop() else {
             panic!("nothing was submitted")
         };
-        let ops = BTreeMap::from_iter(attempt.writes.iter().map(|write| (write.family, write.op.clone())));
+        let ops = BTreeMap::from_iter(attempt.writes().iter().map(|write| (write.family, write.op.clone())));
         let append = |keep| Op::Append { entry: "1".into(), keep };
         assert_eq!(ops, [(posts, append(keep)), (likes, append(5))].into());
         claims.push(attempt.claim.key);

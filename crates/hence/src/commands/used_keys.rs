@@ -14,7 +14,7 @@ use hence_executor::owner;
 use hence_lattice::Text;
 use hence_wire::Message;
 use hence_wire::message::admin::{Edit, Status};
-use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
+use hence_wire::message::append::{Append, Attempt, Claim, Issued, Purpose, Verdict};
 use hence_wire::message::invoke::Outcome;
 use hence_wire::message::replicate::Receipt;
 use itertools::Itertools;
@@ -134,16 +134,12 @@ impl UsedKey {
             .date
             .map_or(Issued::Undated { sent: frontier }, |date| Issued::Dated(Time::from_millis(date)));
         Attempt {
-            terms: Default::default(),
-            claim: Claim { key: Claim::mark(namespace, self.key.as_u128()), fingerprint: 0, issued },
-            guard: None,
-            view: View::at(frontier),
-            writes: Vec::new(),
             outcome: mark_of(namespace),
-            barrier: false,
-            only_asks: false,
-            rerun_within: None,
-            link: None,
+            ..Attempt::new(
+                Claim { key: Claim::mark(namespace, self.key.as_u128()), fingerprint: 0, issued },
+                View::at(frontier),
+                Purpose::commit(Vec::new()),
+            )
         }
     }
 }

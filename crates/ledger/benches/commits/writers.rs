@@ -5,8 +5,7 @@ use std::time::{Duration, Instant};
 
 use hence_causal::{Time, View};
 use hence_lattice::{Count, Family, Op, Text, Write};
-use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
-use hence_wire::message::invoke::Outcome;
+use hence_wire::message::append::{Append, Attempt, Claim, Issued, Purpose, Verdict};
 use hence_wire::{Io, Machine, Message, Moment, Peer, Table};
 
 use crate::{Keys, Shared};
@@ -55,18 +54,11 @@ impl Mix {
 /// Real keys are hashes, and take all of their 16 bytes.
 pub fn attempt(issued: Issued, writes: Vec<Write>, io: &mut dyn Io) -> Arc<Attempt> {
     let key = u128::from(io.random()) << 64 | u128::from(io.random());
-    Arc::new(Attempt {
-        claim: Claim { key, fingerprint: io.random(), issued },
-        guard: None,
-        view: View::at(Time(io.wall().0 / 2)),
-        writes,
-        outcome: Outcome::Returned("null".into()),
-        barrier: false,
-        only_asks: false,
-        terms: Default::default(),
-        rerun_within: None,
-        link: None,
-    })
+    Arc::new(Attempt::new(
+        Claim { key, fingerprint: io.random(), issued },
+        View::at(Time(io.wall().0 / 2)),
+        Purpose::commit(writes),
+    ))
 }
 
 pub struct Writer {

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use hence_wire::message::append::{Attempt, Verdict};
+use hence_wire::message::append::{Attempt, Purpose, Verdict};
 use hence_wire::{Moment, SecretTable};
 
 use super::judge::Decision;
@@ -57,7 +57,7 @@ impl Contention {
             Decision::Accept
             | Decision::Now(Verdict::Behind(_))
             | Decision::OnceSaved(Verdict::Behind(_))
-                if attempt.terms.reserves =>
+                if matches!(attempt.purpose, Purpose::Reserve) =>
             {
                 // If it is behind, those that it follows may be waiting still, and its turn would hold them up.
                 let is_current = matches!(decision, Decision::Accept);
@@ -67,7 +67,7 @@ impl Contention {
                     return Decision::OnceSaved(Verdict::NoReceipt);
                 }
             }
-            _ if attempt.terms.renews => {}
+            _ if matches!(attempt.purpose, Purpose::Renew) => {}
             Decision::Now(Verdict::Behind(_)) | Decision::OnceSaved(Verdict::Behind(_)) => {
                 self.lost(guard, key, back_by, now)
             }

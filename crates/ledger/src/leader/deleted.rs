@@ -25,7 +25,7 @@ impl DeletedFamilies {
             let cleared = self.cleared.get(&write.family).copied().unwrap_or_default();
             attempt.view.snapshot() < cleared.max(map.deletions.forgotten)
         };
-        attempt.writes.iter().any(is_late) && attempt.claim.is_a_request() && rules::holds(880)
+        attempt.writes().iter().any(is_late) && attempt.claim.is_a_request() && rules::holds(880)
     }
 
     fn follow(&mut self, map: &Map) {

@@ -3,21 +3,20 @@
 
 use hence_causal::{View, rules};
 use hence_wire::map::GuardChange;
-use hence_wire::message::append::{Attempt, Verdict};
+use hence_wire::message::append::{Attempt, GuardedCode, Verdict};
 
 use crate::context::Context;
 
 /// Why a guarded attempt cannot count, if a deploy is in its way.
 pub fn objection(attempt: &Attempt, cx: &Context) -> Option<Verdict> {
-    let (app, code) = attempt.terms.code.as_ref().filter(|_| rules::holds(671))?;
+    let GuardedCode { app, id: code, computes_guards } =
+        attempt.commit()?.code.as_ref().filter(|_| rules::holds(671))?;
     let Some(app) = cx.map.apps.get(app) else {
-        return attempt.terms.computes_guards.then_some(Verdict::OtherCode);
+        return computes_guards.then_some(Verdict::OtherCode);
     };
     let change = app.retired.guard_change;
     // This map may be from before the first change.
-    if app.code != *code
-        && (change.is_some() || attempt.terms.computes_guards || app.manifest.computes_guards())
-    {
+    if app.code != *code && (change.is_some() || *computes_guards || app.manifest.computes_guards()) {
         return Some(Verdict::OtherCode);
     }
     let done = match change? {

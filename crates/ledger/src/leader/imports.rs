@@ -11,7 +11,7 @@ use hence_wire::message::append::{Attempt, Verdict};
 
 /// Why a guarded attempt cannot count yet, if an import is in its way.
 pub fn objection(attempt: &Attempt, map: &Map) -> Option<Verdict> {
-    let is_at_stake = attempt.claim.is_a_request() && !attempt.writes.is_empty() && rules::holds(363);
+    let is_at_stake = attempt.claim.is_a_request() && !attempt.writes().is_empty() && rules::holds(363);
     let import = map.import.as_ref().filter(|_| is_at_stake)?;
     let missed = |phase| time_of(phase).filter(|&time| attempt.view.snapshot() < time);
     let behind = |time| Verdict::Behind(View::at(time));
@@ -33,5 +33,5 @@ fn time_of(phase: Phase) -> Option<Time> {
 fn writes_beside(attempt: &Attempt, import: &Import, map: &Map) -> bool {
     let namespace = map.namespace(&import.app);
     let mut families = import.families.iter().map(|(name, it)| Family::new(namespace, name, it.kind));
-    families.any(|family| attempt.writes.iter().any(|write| write.family == family))
+    families.any(|family| attempt.writes().iter().any(|write| write.family == family))
 }

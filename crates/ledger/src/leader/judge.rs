@@ -10,7 +10,7 @@ use hence_causal::{Stamp, View, assert_rule, rules};
 use hence_lattice::{Op, Origin, Record};
 use hence_wire::SecretTable;
 use hence_wire::failure::Failure;
-use hence_wire::message::append::{Attempt, Claim, Expiry, Issued, Verdict};
+use hence_wire::message::append::{Attempt, Claim, Commit, Expiry, Issued, Purpose, Verdict};
 use hence_wire::message::invoke::Outcome;
 use hence_wire::message::replicate::{Entry, Receipt};
 
@@ -71,7 +71,8 @@ impl PendingBatch {
         cx: &mut Context,
     ) -> io::Result<Decision> {
         let Attempt { claim, guard, view, .. } = attempt;
-        let is_renewed = |outcome: &Outcome| attempt.terms.renews && *outcome == attempt.outcome;
+        let renews = matches!(attempt.purpose, Purpose::Renew);
+        let is_renewed = |outcome: &Outcome| renews && *outcome == attempt.outcome;
         if let Some(&index) = self.claims.get(&claim.key)
             && !is_renewed(&self.entries[index].outcome)
         {
@@ -83,7 +84,7 @@ impl PendingBatch {
             assert_rule!(3, receipt.time <= replica.marks().saved, "a receipt's attempt is not saved");
             return Ok(Decision::Now(repeat(claim, receipt)));
         }
-        for &key in &attempt.terms.marks {
+        for &key in &attempt.marks {
             if let Some(receipt) = replica.receipts.of_claim(&Claim { key, ..*claim }, cx.files)? {
                 return Ok(Decision::Now(repeat(claim, receipt)));
             }
@@ -100,7 +101,7 @@ impl PendingBatch {
         if !is_attached {
             return Ok(Decision::Now(Verdict::Behind(View::default())));
         }
-        if attempt.only_asks && !(attempt.terms.reserves && guard.is_some()) {
+        if attempt.only_asks() && !(matches!(attempt.purpose, Purpose::Reserve) && guard.is_some()) {
             // Rule 265: a leader that has been replaced lacks its successor's receipts.
             return Ok(Decision::OnceSaved(Verdict::NoReceipt));
         }
@@ -110,7 +111,7 @@ impl PendingBatch {
         {
             return Ok(Decision::Now(verdict));
         }
-        if hence_jobs::imports::must_wait(&attempt.writes, cx.map) {
+        if hence_jobs::imports::must_wait(attempt.writes(), cx.map) {
             return Ok(Decision::Now(Verdict::NotNow));
         }
 
@@ -121,7 +122,7 @@ impl PendingBatch {
         if rules::holds(8)
             && view.snapshot() < oldest
             && !view.references().is_empty()
-            && attempt.writes.iter().any(|write| matches!(write.op, Op::Remove(_)))
+            && attempt.writes().iter().any(|write| matches!(write.op, Op::Remove(_)))
         {
             return Ok(Decision::Now(Verdict::Behind(View::at(oldest))));
         }
@@ -131,14 +132,14 @@ impl PendingBatch {
         let is_stale = |seen: &View| seen.snapshot() < oldest && !seen.references().is_empty();
         if rules::holds(8)
             && attempt
-                .writes
+                .writes()
                 .iter()
                 .any(|write| matches!(&write.op, Op::RemoveSeen(_, seen) if is_stale(seen)))
         {
             return Ok(Decision::Now(Verdict::Behind(View::at(oldest + age / 2))));
         }
 
-        let Some(guard) = guard.filter(|_| !attempt.terms.renews) else { return Ok(Decision::Accept) };
+        let Some(guard) = guard.filter(|_| !renews) else { return Ok(Decision::Accept) };
         if let Some(verdict) = deploys::objection(attempt, cx).or_else(|| imports::objection(attempt, cx.map))
         {
             return Ok(Decision::Now(verdict));
@@ -166,27 +167,20 @@ impl PendingBatch {
     /// Adds an entry that is nobody's request, and writes nothing.
     pub fn add_blank(&mut self, stamp: Stamp, cx: &mut Context) {
         let key = u128::from(cx.io.random()) << 64 | u128::from(cx.io.random());
-        let attempt = Attempt {
-            claim: Claim { key, fingerprint: 0, issued: Issued::Unknown },
-            guard: None,
-            view: View::default(),
-            writes: Vec::new(),
-            outcome: Outcome::Returned("null".into()),
-            barrier: false,
-            only_asks: false,
-            terms: Default::default(),
-            rerun_within: None,
-            link: None,
-        };
+        let attempt = Attempt::new(
+            Claim { key, fingerprint: 0, issued: Issued::Unknown },
+            View::default(),
+            Purpose::commit(Vec::new()),
+        );
         self.accept(attempt, stamp);
     }
 
     pub fn accept(&mut self, attempt: Attempt, stamp: Stamp) -> &Origin {
-        assert!(!attempt.only_asks, "a question is saved");
-        let Attempt { claim, guard, view, writes, outcome, barrier, terms, .. } = attempt;
+        let Attempt { claim, guard, view, outcome, purpose, .. } = attempt;
+        let Commit { writes, barrier, now, .. } = purpose.into_commit().expect("a question is not saved");
         self.claims.insert(claim.key, self.entries.len());
         self.guards.extend(guard.filter(|_| !writes.is_empty()).map(|guard| (guard, self.entries.len())));
-        let record = Arc::new(Record { origin: Origin { stamp, view, now: terms.now }, writes });
+        let record = Arc::new(Record { origin: Origin { stamp, view, now }, writes });
         let entry = Entry { record, claim, guard, outcome, barrier };
         self.bytes += entry.weight();
         self.entries.push(Arc::new(entry));

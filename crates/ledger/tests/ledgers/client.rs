@@ -9,7 +9,7 @@ use hence_causal::{LedgerId, Stamp, Time, View};
 use hence_follow::{Follower, Uplink};
 use hence_lattice::{Family, Kind, Op, Record, Span, Write};
 use hence_wire::map::{NodeId, Role};
-use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
+use hence_wire::message::append::{Append, Attempt, Claim, Issued, Purpose, Verdict};
 use hence_wire::message::invoke::Outcome;
 use hence_wire::{Io, Machine, Message, Moment, Peer};
 
@@ -23,16 +23,13 @@ pub fn attempt(key: u64, mark: u64, guard: Option<u128>, view: View) -> Attempt 
     let op = Op::Assign(Some(mark.as_str().into()));
     let family = Family::new("app", "marks", Kind::Register);
     Attempt {
-        claim: Claim { key: key.into(), fingerprint: key, issued: Issued::Unknown },
         guard,
-        view,
-        writes: vec![Write { family, op, ids: [key.to_string().into()].into() }],
         outcome: Outcome::Returned(mark.as_str().into()),
-        barrier: false,
-        only_asks: false,
-        terms: Default::default(),
-        rerun_within: None,
-        link: None,
+        ..Attempt::new(
+            Claim { key: key.into(), fingerprint: key, issued: Issued::Unknown },
+            view,
+            Purpose::commit(vec![Write { family, op, ids: [key.to_string().into()].into() }]),
+        )
     }
 }
 

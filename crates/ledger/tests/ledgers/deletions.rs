@@ -14,7 +14,7 @@ use crate::script::{Script, stamp_of};
 
 fn ask(script: &mut Script, key: u64, op: Op, snapshot: Time) -> Verdict {
     let mut attempt = Attempt { view: View::at(snapshot), ..script.attempt(key) };
-    attempt.writes[0].op = op;
+    attempt.writes_mut()[0].op = op;
     script.ask(attempt)
 }
 
@@ -33,7 +33,7 @@ fn begin_deletion(script: &mut Script) {
 fn end_deletion(script: &mut Script) -> Time {
     let mut clear = script.attempt(3);
     clear.claim.fingerprint = 0;
-    clear.writes[0].op = Op::Clear;
+    clear.writes_mut()[0].op = Op::Clear;
     let cleared = stamp_of(script.ask(clear)).time();
     script.edit(|map| {
         let (app, deletion) = map.deletions.unfinished.pop_first().unwrap();

@@ -2,7 +2,7 @@
 
 use hence_ledger::Tuning;
 use hence_wire::map::{App, CodeId, Deploy, Function, Manifest, Scale};
-use hence_wire::message::append::{Attempt, Terms, Verdict};
+use hence_wire::message::append::{Attempt, Commit, GuardedCode, Purpose, Verdict};
 
 use crate::cluster::seconds;
 use crate::script::Script;
@@ -24,8 +24,13 @@ fn a_ledger_that_missed_a_first_redeploy_refuses_its_code_if_either_computes_a_g
             script.edit(|map| map.apps.extend([("app".into(), app.clone())]));
             script.wait(seconds(1));
         }
-        let terms = Terms { code: Some(("app".into(), CodeId(2))), computes_guards: new, ..Terms::default() };
-        let attempt = Attempt { guard: Some(7), terms, ..script.attempt(1) };
+        let code = Some(GuardedCode { app: "app".into(), id: CodeId(2), computes_guards: new });
+        let writes = script.attempt(1).writes().to_vec();
+        let attempt = Attempt {
+            guard: Some(7),
+            purpose: Purpose::Commit(Commit { writes, code, ..Commit::default() }),
+            ..script.attempt(1)
+        };
         let verdict = script.ask(attempt);
         assert_eq!(
             matches!(verdict, Verdict::OtherCode),

@@ -2,15 +2,14 @@
 
 use hence_ledger::Tuning;
 use hence_wire::failure::Failure;
-use hence_wire::message::append::{Attempt, Verdict};
+use hence_wire::message::append::{Attempt, Purpose, Verdict};
 
 use crate::cluster::seconds;
 use crate::script::{Script, stamp_of};
 
 fn forward(script: &mut Script, guard: u128, renews: bool) -> Verdict {
-    let mut attempt =
-        Attempt { outcome: Failure::Moved(guard).into(), writes: Vec::new(), ..script.attempt(1) };
-    attempt.terms.renews = renews;
+    let purpose = if renews { Purpose::Renew } else { Purpose::commit(Vec::new()) };
+    let attempt = Attempt { outcome: Failure::Moved(guard).into(), purpose, ..script.attempt(1) };
     script.ask(attempt)
 }
 

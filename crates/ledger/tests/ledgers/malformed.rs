@@ -5,13 +5,14 @@ use std::sync::Arc;
 use hence_causal::{Stamp, Time, View};
 use hence_lattice::{Origin, Record};
 use hence_ledger::Tuning;
-use hence_wire::message::append::Attempt;
+use hence_wire::message::append::{Attempt, Commit};
 use hence_wire::message::replicate::{Batch, Entry, Marks, Replicate, Step};
 
 use crate::cluster::millis;
 use crate::script::Script;
 
-fn entry_at(time: Time, Attempt { claim, guard, writes, outcome, barrier, .. }: Attempt) -> Arc<Entry> {
+fn entry_at(time: Time, Attempt { claim, guard, outcome, purpose, .. }: Attempt) -> Arc<Entry> {
+    let Commit { writes, barrier, .. } = purpose.into_commit().unwrap();
     let origin = Origin::new(Stamp::new(time, 0), View::default());
     Arc::new(Entry { record: Arc::new(Record { origin, writes }), claim, guard, outcome, barrier })
 }

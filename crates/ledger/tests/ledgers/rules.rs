@@ -155,8 +155,8 @@ fn rule_8_a_remove_that_saw_references_on_a_very_old_snapshot_runs_again() {
     let mut ask = |script: &mut Script, op: &Op, view: &View| {
         key += 1;
         let mut attempt = Attempt { view: view.clone(), ..script.attempt(key) };
-        attempt.writes[0].family = Family::new("app", "members", Kind::Set);
-        attempt.writes[0].op = op.clone();
+        attempt.writes_mut()[0].family = Family::new("app", "members", Kind::Set);
+        attempt.writes_mut()[0].op = op.clone();
         script.ask(attempt)
     };
     let remove = Op::Remove("member".into());
@@ -192,8 +192,8 @@ fn rule_66_a_longer_history_lets_no_older_remove_through() {
     let confined = Op::RemoveSeen("member".into(), Box::new(view.clone()));
     for (key, op) in [(2, Op::Remove("member".into())), (3, confined)] {
         let mut attempt = Attempt { view: view.clone(), ..script.attempt(key) };
-        attempt.writes[0].family = Family::new("app", "members", Kind::Set);
-        attempt.writes[0].op = op;
+        attempt.writes_mut()[0].family = Family::new("app", "members", Kind::Set);
+        attempt.writes_mut()[0].op = op;
         assert!(matches!(script.ask(attempt), Verdict::Behind(_)));
     }
 }

@@ -9,7 +9,7 @@ use hence_ledger::Tuning;
 use hence_simnet::Fate;
 use hence_wire::Message;
 use hence_wire::map::{App, CodeId, Declaration, Manifest, Scale};
-use hence_wire::message::append::{Attempt, Claim, Follows, Issued, Link, Verdict};
+use hence_wire::message::append::{Attempt, Claim, Follows, Issued, Link, Purpose, Verdict};
 use hence_wire::message::control::Control;
 use hence_wire::message::invoke::Outcome;
 use hence_wire::message::publish::{Publish, WINDOW_BYTES};
@@ -31,7 +31,8 @@ pub fn guarded(script: &mut Script, key: u64, view: View) -> Verdict {
 fn a_throw_is_remembered_and_not_published() {
     let mut script = Script::new(3, Tuning::default());
     let thrown = Outcome::Threw("no".into());
-    let attempt = Attempt { writes: Vec::new(), outcome: thrown.clone(), ..script.attempt(1) };
+    let attempt =
+        Attempt { purpose: Purpose::commit(Vec::new()), outcome: thrown.clone(), ..script.attempt(1) };
     assert!(matches!(script.ask(attempt.clone()), Verdict::Saved(_)));
     assert!(matches!(script.request(1), Verdict::Earlier { outcome, .. } if outcome == thrown));
     let other = Attempt { claim: Claim { fingerprint: 2, ..attempt.claim }, ..attempt };
@@ -109,7 +110,7 @@ fn a_guarded_run_of_over_half_its_time_reserves_its_turn() {
         }
         let mut slow = Attempt { guard: Some(7), view: view.clone(), ..script.attempt(1) };
         if script.wall().since(began) < seconds(16) {
-            (slow.only_asks, slow.terms.reserves, slow.rerun_within) = (true, true, Some(millis(1500)));
+            (slow.purpose, slow.rerun_within) = (Purpose::Reserve, Some(millis(1500)));
         }
         match script.ask(slow) {
             Verdict::Saved(_) => return assert_ne!(view, View::default(), "it has had no rival"),
@@ -123,8 +124,7 @@ fn a_guarded_run_of_over_half_its_time_reserves_its_turn() {
 fn a_reservation_does_not_hold_up_the_attempts_that_it_follows() {
     let mut script = Script::new(3, Tuning::default());
     for _ in 0..4 {
-        let mut slow = Attempt { guard: Some(7), only_asks: true, ..script.attempt(1) };
-        slow.terms.reserves = true;
+        let mut slow = Attempt { guard: Some(7), purpose: Purpose::Reserve, ..script.attempt(1) };
         slow.rerun_within = Some(millis(1500));
         slow.link = Some(Link { run: 0, follows: Some(Follows { run: 5, unsaved: 1 }) });
         assert!(matches!(script.ask(slow), Verdict::Behind(_)));
@@ -269,7 +269,7 @@ fn a_follower_that_takes_nothing_is_sent_one_window() {
     script.follow(vec![Span::ALL]);
     for key in 0..12 {
         let mut attempt = script.attempt(key);
-        attempt.writes[0].op = Op::Assign(Some("7".repeat(WINDOW_BYTES / 8).as_str().into()));
+        attempt.writes_mut()[0].op = Op::Assign(Some("7".repeat(WINDOW_BYTES / 8).as_str().into()));
         stamp_of(script.ask(attempt));
         // Records that share a tick share a message.
         script.wait(millis(20));
@@ -291,7 +291,7 @@ fn a_cluster_that_has_no_room_still_saves_a_controllers_probe() {
     script.registry.borrow_mut().room = hence_wire::Room::Exhausted;
     script.wait(seconds(1));
     assert!(matches!(script.request(1), Verdict::StorageFull));
-    let mut empty = Attempt { writes: Vec::new(), ..script.attempt(2) };
+    let mut empty = Attempt { purpose: Purpose::commit(Vec::new()), ..script.attempt(2) };
     let probe = empty.clone();
     empty.claim.issued = Issued::Dated(script.wall());
     assert!(matches!(script.ask(empty), Verdict::StorageFull));
@@ -339,8 +339,9 @@ fn copies_do_not_begin_a_receipts_life_again() {
 /// An attempt that takes about 100,000 bytes in rows.
 fn fan_out(script: &mut Script, key: u64) -> Attempt {
     let mut attempt = script.attempt(key);
-    attempt.writes[0].op = hence_lattice::Op::Append { entry: "1".repeat(1000).as_str().into(), keep: 9 };
-    attempt.writes[0].ids.extend((0..100).map(|id| id.to_string().into()));
+    attempt.writes_mut()[0].op =
+        hence_lattice::Op::Append { entry: "1".repeat(1000).as_str().into(), keep: 9 };
+    attempt.writes_mut()[0].ids.extend((0..100).map(|id| id.to_string().into()));
     attempt
 }
 
@@ -477,7 +478,7 @@ fn deploy_a_feed(script: &mut Script, keep: u64) {
 fn appending(script: &mut Script, key: u64, keep: u64) -> Attempt {
     let (family, op) = (Family::new("app", "feed", Kind::Feed), Op::Append { entry: "1".into(), keep });
     let writes = vec![Write { family, op, ids: [key.to_string().into()].into() }];
-    Attempt { writes, ..script.attempt(key) }
+    Attempt { purpose: Purpose::commit(writes), ..script.attempt(key) }
 }
 
 fn append(script: &mut Script, key: u64, keep: u64) -> Verdict {
@@ -533,7 +534,7 @@ fn rule_312_a_leader_that_has_missed_a_keep_is_not_unsealed() {
 fn rule_265_a_leader_that_has_been_replaced_does_not_say_that_a_key_has_no_receipt() {
     let mut script = Script::new(4, Tuning::default());
     script.write(0);
-    let question = Attempt { only_asks: true, ..script.attempt(1) };
+    let question = Attempt { purpose: Purpose::Ask, ..script.attempt(1) };
     assert!(matches!(script.ask(question.clone()), Verdict::NoReceipt));
     let old = script.members()[0];
     let (host, address) = (script.host(old), script.address(old));
@@ -564,11 +565,11 @@ fn flood(script: &mut Script, first_key: u64, lag: fn(u64) -> Duration) -> [usiz
         let (mut heavy, light) =
             (script.attempt(first_key + 2 * step), script.attempt(first_key + 2 * step + 1));
         let (family, ids) = (Family::new("other", "followers", Kind::Set), 0..1000);
-        heavy.writes = vec![Write {
+        heavy.purpose = Purpose::commit(vec![Write {
             family,
             op: Op::Insert("a".into()),
             ids: ids.map(|id| id.to_string().into()).collect(),
-        }];
+        }]);
         for (attempt, saved) in [heavy, light].into_iter().zip(&mut saved) {
             *saved += usize::from(matches!(script.ask(attempt), Verdict::Saved(_)) && step >= 20);
         }

@@ -98,7 +98,7 @@ fn stores_that_take_nothing_hold_back_neither_floors_nor_writes() {
     let (mut controller, mut stores) = (Listener::new(&mut script, "floors", &[]), stores(&mut script, 2));
     for key in 0..12 {
         let mut attempt = script.attempt(key);
-        attempt.writes[0].op = Op::Assign(Some("7".repeat(WINDOW_BYTES / 8).as_str().into()));
+        attempt.writes_mut()[0].op = Op::Assign(Some("7".repeat(WINDOW_BYTES / 8).as_str().into()));
         let stamp = stamp_of(script.ask(attempt));
         script.wait(millis(30));
         assert!(controller.listen(&mut script) >= stamp.time());
@@ -112,7 +112,7 @@ fn a_store_that_comes_back_takes_little_of_each_turn() {
     let _current = stores(&mut script, 2);
     for key in 0..100 {
         let mut attempt = script.attempt(key);
-        attempt.writes[0].op = Op::Assign(Some("7".repeat(4000).as_str().into()));
+        attempt.writes_mut()[0].op = Op::Assign(Some("7".repeat(4000).as_str().into()));
         stamp_of(script.ask(attempt));
     }
     script.wait(millis(100));
@@ -152,7 +152,7 @@ fn a_follower_that_is_a_second_behind_a_busy_ledger_is_served_from_memory() {
     let mut script = Script::new(3, Tuning::default());
     for key in 0..40 {
         let mut attempt = script.attempt(key);
-        attempt.writes[0].op = Op::Assign(Some("7".repeat(100_000).as_str().into()));
+        attempt.writes_mut()[0].op = Op::Assign(Some("7".repeat(100_000).as_str().into()));
         stamp_of(script.ask(attempt));
     }
     let reads_after = |script: &mut Script, wait, name| {

@@ -70,7 +70,7 @@ impl Machine for Ledger {
                 let verdict = match attempt.claim.issued {
                     Issued::After(time) if time < forgotten => Verdict::KeyExpired,
                     _ => {
-                        self.extra_writes.clone_from(&attempt.writes);
+                        self.extra_writes = attempt.writes().to_vec();
                         Verdict::Saved(Stamp::new(self.closed + TICK, 0))
                     }
                 };

@@ -53,40 +53,75 @@ pub struct CommitTime {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Attempt {
     pub claim: Claim,
+    /// Other names that its receipt may have: an import's [marks](Claim::mark), and those without a [salt](crate::salt).
+    pub marks: Vec<u128>,
     /// A hash of the app and the guarded argument's name and value.
     pub guard: Option<u128>,
     pub view: View,
-    pub writes: Vec<Write>,
-    pub outcome: Outcome,
-    pub barrier: bool,
-    /// Nothing was run, and nothing is to be saved. It only asks for an earlier attempt's outcome.
-    pub only_asks: bool,
-    /// If it is behind its guard, how soon its request's next attempt will come, if one will.
-    pub rerun_within: Option<Duration>,
     /// Present if the next request with its guard may run on its writes before they are saved.
     pub link: Option<Link>,
-    pub terms: Terms,
+    /// If it is behind its guard, how soon its request's next attempt will come, if one will.
+    pub rerun_within: Option<Duration>,
+    /// Its run's, or `null` if there was none.
+    pub outcome: Outcome,
+    pub purpose: Purpose,
 }
 
-/// What jobs, expiries, guards and imports ask of an attempt's ledger.
+/// What an attempt asks of its ledger, if its claim has no receipt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Purpose {
+    /// To save its outcome and these writes.
+    Commit(Commit),
+    /// Nothing: it only wants an earlier attempt's outcome.
+    Ask,
+    /// To keep its guard for its run, which is still going on, or for the next if it is behind already.
+    Reserve,
+    /// To save its outcome again. That is a move, which has a receipt already.
+    Renew,
+}
+
+/// A run's writes, and the conditions on which they count.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Terms {
+pub struct Commit {
+    pub writes: Vec<Write>,
+    pub barrier: bool,
     /// Its run's `ctx.now()`, which its record carries and is stamped above.
     pub now: Time,
     /// It must not be stamped above this time.
     pub fence: Option<Time>,
     /// These of its writes only replace what the platform has stored, and so need no room.
     pub upkeep: Range<usize>,
-    /// Its outcome is a move that its key has a receipt for already, and is to be saved again.
-    pub renews: bool,
-    /// It only asks, and its run is still going on. The guard is to be kept for that, or for the next if it is behind already.
-    pub reserves: bool,
-    /// The app and the code that have run under its guard.
-    pub code: Option<(Text, CodeId)>,
-    /// Whether that code computes any guard.
+    /// Present if a function has run under its guard.
+    pub code: Option<GuardedCode>,
+}
+
+/// The code that has run under a guard. After a deploy, other code may give the same thing another guard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GuardedCode {
+    pub app: Text,
+    pub id: CodeId,
     pub computes_guards: bool,
-    /// Other names that its receipt may have: an import's [marks](Claim::mark), and those without a [salt](crate::salt).
-    pub marks: Vec<u128>,
+}
+
+impl Purpose {
+    /// To save these writes, on no condition.
+    pub fn commit(writes: Vec<Write>) -> Purpose {
+        Purpose::Commit(Commit { writes, ..Commit::default() })
+    }
+
+    /// The same, as a barrier. Its receipt then has its time.
+    pub fn barrier(writes: Vec<Write>) -> Purpose {
+        Purpose::Commit(Commit { writes, barrier: true, ..Commit::default() })
+    }
+
+    /// What is saved beside the outcome. `None` if the attempt only asks.
+    pub fn into_commit(self) -> Option<Commit> {
+        match self {
+            Purpose::Commit(commit) => Some(commit),
+            Purpose::Renew => Some(Commit::default()),
+            Purpose::Ask | Purpose::Reserve => None,
+        }
+    }
 }
 
 /// An attempt's place in a chain of them.
@@ -107,6 +142,43 @@ pub struct Follows {
 }
 
 impl Attempt {
+    /// One that has no guard, and `null` for an outcome.
+    pub fn new(claim: Claim, view: View, purpose: Purpose) -> Attempt {
+        let outcome = Outcome::Returned("null".into());
+        Attempt {
+            claim,
+            marks: Vec::new(),
+            guard: None,
+            view,
+            link: None,
+            rerun_within: None,
+            outcome,
+            purpose,
+        }
+    }
+
+    /// Whether nothing of it is to be saved.
+    pub fn only_asks(&self) -> bool {
+        matches!(self.purpose, Purpose::Ask | Purpose::Reserve)
+    }
+
+    pub fn commit(&self) -> Option<&Commit> {
+        if let Purpose::Commit(commit) = &self.purpose { Some(commit) } else { None }
+    }
+
+    pub fn writes(&self) -> &[Write] {
+        self.commit().map_or(&[], |commit| &commit.writes)
+    }
+
+    pub fn writes_mut(&mut self) -> &mut [Write] {
+        if let Purpose::Commit(commit) = &mut self.purpose { &mut commit.writes } else { &mut [] }
+    }
+
+    /// The time that its record carries.
+    pub fn now(&self) -> Time {
+        self.commit().map_or(Time::ZERO, |commit| commit.now)
+    }
+
     pub fn follows(&self) -> Option<Follows> {
         self.link?.follows
     }
@@ -120,7 +192,7 @@ impl Attempt {
 
     /// Whether it is a controller's, which grants no lease until it is saved. No client's key is `Unknown`.
     pub fn is_probe(&self) -> bool {
-        self.writes.is_empty() && self.claim.issued == Issued::Unknown
+        self.writes().is_empty() && self.claim.issued == Issued::Unknown
     }
 }
 

@@ -8,8 +8,7 @@ use hence_lattice::Write;
 use hence_simnet::{GENESIS, Random};
 use hence_wire::map::{self, AppKey, Epoch, Manifest, Role};
 use hence_wire::message::admin::Edit;
-use hence_wire::message::append::{Append, Attempt, Claim, Issued};
-use hence_wire::message::invoke::Outcome;
+use hence_wire::message::append::{Append, Attempt, Claim, Issued, Purpose};
 use hence_wire::message::oversee::Oversee;
 use hence_wire::{Address, Message, Peer, Settings};
 
@@ -178,18 +177,11 @@ impl Cluster {
 
     /// Appends an import's record once more, as a controller would whose receipt had been forgotten.
     pub fn repeat_import_record(&mut self, id: Time) {
-        let attempt = Arc::new(Attempt {
-            claim: Claim { key: self.world.random().bits().into(), fingerprint: 0, issued: Issued::Unknown },
-            guard: None,
-            view: View::at(id),
-            writes: vec![Write::import(id)],
-            outcome: Outcome::Returned("null".into()),
-            barrier: true,
-            only_asks: false,
-            terms: Default::default(),
-            rerun_within: None,
-            link: None,
-        });
+        let attempt = Arc::new(Attempt::new(
+            Claim { key: self.world.random().bits().into(), fingerprint: 0, issued: Issued::Unknown },
+            View::at(id),
+            Purpose::barrier(vec![Write::import(id)]),
+        ));
         if let Some(leader) = self.map().leader(0) {
             self.world.send(self.inspector, Peer::At(leader), Append::Submit { id: 0, ledger: 0, attempt });
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hence_wire::map::CodeId;
-use hence_wire::message::append::{Attempt, Claim, Issued};
+use hence_wire::message::append::{Attempt, Claim, Issued, Purpose};
 use hence_wire::message::invoke::{self, Refusal};
 
 use super::*;
@@ -89,18 +89,9 @@ fn held_to(history: &mut History, covers: View) -> View {
 
 /// With no writes, it only asks for a receipt.
 fn submit(history: &mut History, writes: Vec<Write>, outcome: Outcome) {
-    let attempt = Attempt {
-        terms: Default::default(),
-        claim: Claim { key: 0, fingerprint: 0, issued: Issued::Unknown },
-        guard: None,
-        view: View::at(Time(20)),
-        only_asks: writes.is_empty(),
-        writes,
-        outcome,
-        barrier: false,
-        rerun_within: None,
-        link: None,
-    };
+    let claim = Claim { key: 0, fingerprint: 0, issued: Issued::Unknown };
+    let purpose = if writes.is_empty() { Purpose::Ask } else { Purpose::commit(writes) };
+    let attempt = Attempt { outcome, ..Attempt::new(claim, View::at(Time(20)), purpose) };
     let submit = Append::Submit { id: 0, ledger: 0, attempt: Arc::new(attempt) };
     overhear(history, EXECUTOR, LEDGER, Message::Append(submit));
 }

@@ -10,9 +10,8 @@ use hence_lattice::Write;
 use hence_store::Lost;
 use hence_wire::Message;
 use hence_wire::map::Role;
-use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
+use hence_wire::message::append::{Append, Attempt, Claim, Issued, Purpose, Verdict};
 use hence_wire::message::archive::{Archive, Held};
-use hence_wire::message::invoke::Outcome;
 use hence_wire::message::replicate::{Part, Stretch};
 
 use super::{AFTERMATH, LOOK_EVERY, Simulation, TO_CONVERGE, TO_REPAIR};
@@ -162,18 +161,11 @@ impl Simulation {
     fn append(&mut self, write: Write, after: Time) -> Result<Time, String> {
         self.cluster.world.note(format_args!("the operator saves {:?}", write.op));
         let (id, key) = (self.random.bits(), self.random.bits().into());
-        let attempt = Arc::new(Attempt {
-            claim: Claim { key, fingerprint: 0, issued: Issued::After(after) },
-            guard: None,
-            view: View::at(after),
-            writes: vec![write],
-            outcome: Outcome::Returned("null".into()),
-            barrier: true,
-            only_asks: false,
-            terms: Default::default(),
-            rerun_within: None,
-            link: None,
-        });
+        let attempt = Arc::new(Attempt::new(
+            Claim { key, fingerprint: 0, issued: Issued::After(after) },
+            View::at(after),
+            Purpose::barrier(vec![write]),
+        ));
         let time = |answer| match answer {
             Message::Append(Append::Verdict { id: its, verdict, .. }) if its == id => match verdict {
                 Verdict::Saved(stamp) => Some(stamp.time()),

@@ -12,8 +12,7 @@ use hence_follow::Identity;
 use hence_lattice::{Family, Key, Kind, Op, Selector, Value, Write};
 use hence_simnet::{Fate, Host, World};
 use hence_wire::map::{Map, Node, Role};
-use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
-use hence_wire::message::invoke::Outcome;
+use hence_wire::message::append::{Append, Attempt, Claim, Issued, Purpose, Verdict};
 use hence_wire::message::miss::Miss;
 use hence_wire::message::read::{Query, Unable, Want};
 use hence_wire::message::watch::Watch;
@@ -148,18 +147,11 @@ impl Cluster {
 
     pub fn submit(&mut self, writes: Vec<Write>) -> Time {
         self.writes += 1;
-        let attempt = Arc::new(Attempt {
-            claim: Claim { key: self.writes.into(), fingerprint: 0, issued: Issued::Unknown },
-            guard: None,
-            view: View::default(),
-            writes,
-            outcome: Outcome::Returned("null".into()),
-            barrier: false,
-            only_asks: false,
-            terms: Default::default(),
-            rerun_within: None,
-            link: None,
-        });
+        let attempt = Arc::new(Attempt::new(
+            Claim { key: self.writes.into(), fingerprint: 0, issued: Issued::Unknown },
+            View::default(),
+            Purpose::commit(writes),
+        ));
         self.world.send(self.executor, self.leader, Append::Submit { id: 0, ledger: 0, attempt });
         self.answer(|message| match message {
             Message::Append(Append::Verdict { verdict: Verdict::Saved(saved), .. }) => Some(saved.time()),

@@ -13,8 +13,7 @@ use hence_lattice::{Count, Family, Key, Kind, Op, Selector, Value, Write};
 use hence_simnet::{Fate, Host, World};
 use hence_wire::codec::MAX_FRAME;
 use hence_wire::map::{Node, Role};
-use hence_wire::message::append::{Append, Attempt, Claim, Issued, Verdict};
-use hence_wire::message::invoke::Outcome;
+use hence_wire::message::append::{Append, Attempt, Claim, Issued, Purpose, Verdict};
 use hence_wire::message::miss::Miss;
 use hence_wire::message::read::{Query, Want};
 use hence_wire::message::watch::Watch;
@@ -142,18 +141,11 @@ impl Cluster {
                 ids: ["id".into()].into(),
             });
             self.writes += 1;
-            let attempt = Arc::new(Attempt {
-                claim: Claim { key: self.writes.into(), fingerprint: 0, issued: Issued::Unknown },
-                guard: None,
-                view: View::default(),
-                writes: numbers.iter().map(write).chain(uncached).collect(),
-                outcome: Outcome::Returned("null".into()),
-                barrier: false,
-                only_asks: false,
-                terms: Default::default(),
-                rerun_within: None,
-                link: None,
-            });
+            let attempt = Arc::new(Attempt::new(
+                Claim { key: self.writes.into(), fingerprint: 0, issued: Issued::Unknown },
+                View::default(),
+                Purpose::commit(numbers.iter().map(write).chain(uncached).collect()),
+            ));
             self.world.send(
                 self.executor,
                 Peer::At(self.leader),
