@@ -94,6 +94,8 @@ impl Restore {
         await_machines(&cluster)?;
         // The cluster must be restoring this very cut, as it would take rows of another date like any others.
         begun_in(&cluster, &backup, Some(plan.cut))?.context("no restore has begun there")?;
+        // The first part may have stopped before it founded them, and stores take no rows without them.
+        super::found::found_ledgers(&cluster, "Founding", std::time::Duration::MAX, || Ok(()))?;
         let map = cluster.status()?.map;
         rows.supply(&cluster, |donor| Supply::repair(map, donor), || Ok(())).map(drop)
     }
