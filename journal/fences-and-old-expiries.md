@@ -13,7 +13,7 @@ A run reads at its `ctx.now()`, and is saved later. Without a fence, a slow rene
 | Hold the keys for the next run | The old design: 1,131 lines |
 | **Fence at the date only what can carry data into the next life** | Chosen (`executor/src/fence.rs`). That is a clear, or a later date beside another write, of a key that the run has read |
 
-Other runs that give a date are fenced at it for their first two runs, and then 30 s after it. A run with no dates has no fence.
+Other runs that read a key's date and give it one are fenced at that for their first two runs, and then 30 s after it. A run that only writes is given the 30 s at once: at first it ran again too, for nothing, and a case that needs a late write to a window could not be set up. A run with no dates has no fence.
 
 **What it costs.** A call that reads, changes and renews keys runs again whenever one of them expires under it. If one always does, it gets 504. A function that outlasts the date that it gives runs three times.
 

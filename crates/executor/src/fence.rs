@@ -16,7 +16,8 @@ use hence_lattice::{MAX_LATENESS, Op, Tag, Write};
 use hence_wire::dates_read::{ALWAYS, DatesRead};
 
 /// The fence of a run at `now` which has read keys with these dates. A [punctual](crate::restarts::Restarts::is_punctual)
-/// one must also be saved before the dates that it gives or replaces.
+/// one must also be saved before the dates that it gives or replaces, of the keys whose dates it has read. Its answer
+/// does not depend on the others.
 pub fn of(writes: &[Write], read: &DatesRead, now: Time, is_punctual: bool) -> Option<Time> {
     let is_date = |write: &&Write| matches!(write.op, Op::Expire(_));
     if read.next_end().is_none() && !writes.iter().any(|write| is_date(&write)) {
@@ -25,7 +26,8 @@ pub fn of(writes: &[Write], read: &DatesRead, now: Time, is_punctual: bool) -> O
     let changed = BTreeSet::from_iter(writes.iter().filter(|write| !is_date(write)).flat_map(tags));
     let grace = if is_punctual { Duration::ZERO } else { MAX_LATENESS };
     let fences = |write: &Write, tag: Tag| {
-        let until = Some(read.of([tag].into_iter()).end).filter(|&end| end < ALWAYS.end);
+        let times = read.of([tag].into_iter());
+        let until = Some(times.end).filter(|&end| end < ALWAYS.end);
         let for_read = until.map(|until| match write.op {
             Op::Clear => until,
             Op::Expire(at) if at > until && changed.contains(&tag) => until,
@@ -33,8 +35,8 @@ pub fn of(writes: &[Write], read: &DatesRead, now: Time, is_punctual: bool) -> O
             _ => until + MAX_LATENESS,
         });
         let for_date = match write.op {
-            Op::Expire(at) if at > now => Some(at + grace),
-            Op::Expire(_) => Some(now + MAX_LATENESS),
+            Op::Expire(at) if at > now && times != ALWAYS => Some(at + grace),
+            Op::Expire(at) => Some(at.max(now) + MAX_LATENESS),
             _ => None,
         };
         for_read.into_iter().chain(for_date)
@@ -84,6 +86,7 @@ mod tests {
     fn other_runs_may_be_late_unless_they_would_be_judged_after_a_date() {
         assert_eq!(fence("read", &[PUT], true), Some(140));
         assert_eq!(fence("unread", &[Op::Expire(second(1))], true), Some(130));
+        assert_eq!(fence("unread", &[Op::Expire(second(110)), PUT], true), Some(140));
         assert_eq!(fence("unread", &[Op::Clear, PUT], true), None);
     }
 }
