@@ -52,6 +52,7 @@ so after an accepted jump it says little. On real processes, 19 of its 20 checks
 |---|---|
 | `wrong_clocks` (end to end) | They waited for `ctx.now()` to follow a jump. A start under fast clocks must now keep its key until the clocks are accepted |
 | The simulation's probe of `ctx.now()` | It must be within 2 s of a date that the cluster may have followed. It used to be within 2 s of most wall clocks |
+| The same probe, on seed 214 of `barriers` | It took a cluster for new only at time zero. That seed restarted everything so often that no time had been closed after 3 s, and the cluster then believed clocks that were 2 h slow. A cluster is now new until most of its machines have heard a date. This change has had no independent check |
 | The simulation's operator | It sets or accepts the clocks if no machine has a count and they are wrong |
 | `cluster_time_catches_up_with_a_date_that_has_lasted` | It must not, until the controllers do |
 | `machines_that_are_off_hold_the_date_back…` | Serving machines have no vote, so the date must come at once |

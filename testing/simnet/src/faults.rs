@@ -127,6 +127,10 @@ impl World {
         self.retry_stalled(RETRANSMISSION);
     }
 
+    pub fn has_known_the_date(&self, host: Host) -> bool {
+        self.hosts[host.index()].kept_date.is_some()
+    }
+
     /// Whether the host has kept a date, and has not lost power since.
     pub fn counts_the_date(&self, host: Host) -> bool {
         matches!(self.hosts[host.index()].kept_date, Some((_, Some(_))))

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hence_causal::Time;
-use hence_simnet::GENESIS;
+use hence_simnet::{GENESIS, Host};
 use hence_wire::Peer;
 use hence_wire::clock::MAX_STEP;
 use hence_wire::map::{NodeId, Role};
@@ -64,8 +64,11 @@ fn date(error: i64, now: Duration) -> Time {
 impl Cluster {
     /// Sets one computer's wall clock.
     pub fn set_clock(&mut self, computer: usize, error: i64) {
-        // A new cluster takes whatever date its clocks show.
-        if error.unsigned_abs() <= MAX_STEP.as_secs() || self.world.now().is_zero() {
+        // A cluster takes whatever date its clocks show until most of its machines have heard one.
+        let keepers = self.date_keepers();
+        let is_new =
+            2 * keepers.iter().filter(|&&it| self.world.has_known_the_date(it)).count() <= keepers.len();
+        if error.unsigned_abs() <= MAX_STEP.as_secs() || is_new {
             self.clocks.may_follow(error);
         }
         self.hosts_on(&[computer]).into_iter().for_each(|host| self.world.set_wall_error(host, error));
@@ -110,10 +113,11 @@ impl Cluster {
             return;
         }
         let map = self.map();
-        let keepers =
-            map.nodes.iter().filter(|(_, node)| node.roles.keys().any(|role| role.keeps_the_date()));
-        let mut hosts = keepers.filter_map(|(&id, _)| Some(self.nodes[self.node_with_id(id)?].host));
-        if hosts.any(|host| self.world.is_up(host) && self.world.counts_the_date(host)) {
+        if self
+            .date_keepers()
+            .into_iter()
+            .any(|host| self.world.is_up(host) && self.world.counts_the_date(host))
+        {
             return;
         }
         let Some(error) = self.clocks.common_error.filter(|error| (0..=WEEK).contains(error)) else {
@@ -126,6 +130,13 @@ impl Cluster {
             self.world.hang_up(self.inspector, Peer::At(controller));
             self.world.send(self.inspector, Peer::At(controller), Admin::Ask { id: 0, command });
         }
+    }
+
+    fn date_keepers(&self) -> Vec<Host> {
+        let map = self.map();
+        let keepers =
+            map.nodes.iter().filter(|(_, node)| node.roles.keys().any(|role| role.keeps_the_date()));
+        keepers.filter_map(|(&id, _)| Some(self.nodes[self.node_with_id(id)?].host)).collect()
     }
 
     pub(super) fn let_clocks_catch_up(&mut self) {
