@@ -11,3 +11,13 @@ These calls have no callees and break no limit, so they should not reach what ha
 **What was tried.** 652 more such pairs on the same build, some beside the same load, kept every order. So did two pairs of 3,000.
 
 **Test.** None, as it did not repeat.
+
+**Settled by removal.** A call that moves such a generator on is [now refused](../fixed-top-level.md), and no call gets a seed of its own. The script was not kept, so its generator is unknown.
+In a model of that run in Node, where each of 200 calls takes the first value after a new seed:
+
+| Generator | Runs that lose an order |
+|---|---|
+| `seed * 16807 % 2147483647`, which the scripts that were kept use | 6 of 400,000 |
+| `(seed * 1103515245 + 12345) % 2 ** 31`, whose product overflows a double | 239 of 400,000, and 87 of 100,000 with the second value |
+
+An overflowing generator would explain one run in 650, and the first would not. That is a guess, and no trace.

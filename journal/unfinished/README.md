@@ -5,5 +5,4 @@ independent test. A patch's first line names the commit that it applies to: appl
 
 | Patch | What it does | Where it stands |
 |---|---|---|
-| [fixed-top-level](fixed-top-level.patch.gz) | Refuses a call that changes the top level, and deletes the trials | The suite and the survey of packages have not been run on it |
 | [unseen-pauses](unseen-pauses.patch.gz) | Confirms a lease by other machines' clocks | Three of the gateway's tests fail |

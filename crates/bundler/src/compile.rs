@@ -41,7 +41,7 @@ pub struct Source<'a> {
 }
 
 impl<'a> Source<'a> {
-    fn new(name: &'a str, text: &'a str) -> Source<'a> {
+    pub fn new(name: &'a str, text: &'a str) -> Source<'a> {
         let line_starts = [0].into_iter().chain(text.match_indices('\n').map(|(at, _)| at + 1)).collect();
         Source { name, text, line_starts }
     }
@@ -77,6 +77,7 @@ pub fn compile(
         _ => std::fs::read_to_string(resolver.path(name))
             .map_err(|error| Error(format!("cannot read {name}: {error}")))?,
     };
+    let text = crate::mends::mend(name, &text);
     let source = Source::new(name, text.trim_start_matches('\u{feff}'));
     let source_type = match name.rsplit('.').next() {
         Some("json") => return json(&source),

@@ -121,8 +121,6 @@ declare module "hence" {
     access?: Who;
     /** The body gets what this makes of the arguments. If it refuses them, that is an `AppError` with its `issues`. */
     args?: StandardSchema<Input, A>;
-    /** It means to use ids from a counter at the top level, though that begins anew in each call. Without this, such a call fails. */
-    repeatsIds?: boolean;
   }
 
   export interface MutationOptions<A, Input = A, Who extends Access = Access> extends QueryOptions<A, Input, Who> {

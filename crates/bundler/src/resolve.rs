@@ -137,6 +137,25 @@ impl Resolver {
         self.packages_above(name).next().is_some_and(|package| package["type"] == "module")
     }
 
+    /// The folders of the packages that the app's `package.json` lets change the top level in a call.
+    pub fn allowed_packages(&self, entry: &str) -> Result<Vec<String>, Error> {
+        let wrong = |problem: &str| Error(format!("package.json: hence.mayChangeTopLevel {problem}"));
+        let list = self.packages_above(entry).find_map(|it| it.pointer("/hence/mayChangeTopLevel").cloned());
+        let names: Vec<String> = list
+            .map_or(Ok(Vec::new()), serde_json::from_value)
+            .map_err(|_| wrong("must be a list of packages' names"))?;
+        let folder = |name: String| match name {
+            _ if name.is_empty() || name.contains(char::is_whitespace) => {
+                Err(wrong(&format!("has {name:?}, which is no package's name")))
+            }
+            _ if hence_runtime::makes_ids(&name) => {
+                Err(wrong(&format!("cannot have {name}, whose ids would repeat")))
+            }
+            _ => Ok(format!("node_modules/{name}/")),
+        };
+        names.into_iter().map(folder).collect()
+    }
+
     /// Each `package.json` above a file, the nearest first, up to the folder that it is installed in.
     fn packages_above(&self, name: &str) -> impl Iterator<Item = serde_json::Value> + use<'_> {
         let file = self.real_path(name);

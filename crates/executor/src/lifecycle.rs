@@ -205,7 +205,6 @@ impl Executor {
                     outcome,
                     writes,
                     barrier,
-                    has_repeats: job.run.has_repeats,
                     is_guarded,
                     calls_made,
                     descendants,

@@ -41,7 +41,7 @@ struct Head {
     key_count: u32,
     hole_count: u16,
     height: u8,
-    changes_top_level: u8,
+    padding: u8,
 }
 
 pub struct Entry<'a> {
@@ -95,7 +95,7 @@ impl<'a> Entry<'a> {
             key_count: memo.key_count,
             hole_count: memo.holes.len() as u16,
             height: memo.height,
-            changes_top_level: memo.changes_top_level.into(),
+            padding: 0,
         };
         let Entry { handles, holes, mut text, .. } = Entry::of(record);
         handles.fill(RowHandle::default().into());
@@ -130,7 +130,6 @@ impl<'a> Entry<'a> {
             packed_keys,
             key_count,
             height,
-            changes_top_level: self.head.changes_top_level != 0,
             json,
             holes: &[],
             times: self.head.times.map(Time).into(),

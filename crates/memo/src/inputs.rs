@@ -23,7 +23,6 @@ pub struct Inputs {
     last_id: Range<usize>,
     key_count: u32,
     height: u8,
-    pub changes_top_level: bool,
 }
 
 /// A result, with what it was computed from.
@@ -36,8 +35,6 @@ pub struct Memo<'a> {
     pub key_count: u32,
     /// How deeply memos nested in computing it, itself included.
     pub height: u8,
-    /// Whether its run, or one inside that, changed what the app's top level made.
-    pub changes_top_level: bool,
     /// The result.
     pub json: &'a str,
     /// In the order that the result has them.
@@ -73,14 +70,7 @@ impl Inputs {
     pub fn new(argument: &str) -> Inputs {
         let mut text = String::with_capacity(argument.len() + 8 * HEAD_BYTES);
         text.push_str(argument);
-        Inputs {
-            text,
-            argument_end: argument.len(),
-            last_id: 0..argument.len(),
-            key_count: 0,
-            height: 1,
-            changes_top_level: false,
-        }
+        Inputs { text, argument_end: argument.len(), last_id: 0..argument.len(), key_count: 0, height: 1 }
     }
 
     /// Adds a key to the read set.
@@ -102,7 +92,6 @@ impl Inputs {
     pub fn include(&mut self, nested: Memo) {
         nested.keys().for_each(|(family, id)| self.read(family, id));
         self.height = self.height.max(nested.height + 1);
-        self.changes_top_level |= nested.changes_top_level;
     }
 
     /// The place in the read set that the next key will have.
@@ -123,7 +112,6 @@ impl Inputs {
             packed_keys,
             key_count: self.key_count,
             height: self.height,
-            changes_top_level: self.changes_top_level,
             json,
             holes,
             times: (ALWAYS.start, ALWAYS.end),

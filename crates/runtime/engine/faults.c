@@ -66,6 +66,40 @@ static bool may_leave_its_block(JSContext *ctx, JSFunctionDef *function, JSAtom 
     }
 }
 
+/* A block's function was given a `var` too, but `name` is now declared in a block around it, which rules that out. */
+static void keep_in_its_block(JSContext *ctx, JSFunctionDef *function, JSAtom name) {
+    for (int at = 0; at < function->var_count; at++) {
+        JSVarDef *inner = &function->vars[at];
+        if (inner->var_name != name || inner->var_kind != JS_VAR_FUNCTION_DECL || inner->scope_level <= function->scope_level)
+            continue;
+        uint8_t store[13] = {OP_fclosure, [5] = OP_dup, OP_scope_put_var}, *code = function->byte_code.buf;
+        put_u32(store + 1, inner->func_pool_idx), put_u32(store + 7, name);
+        if (!(code = memmem(code, function->byte_code.size, store, sizeof(store))))
+            continue;
+        memset(code + 5, OP_nop, sizeof(store) - 5);
+        JS_FreeAtom(ctx, name);
+        /* A `var` that this function brought about comes straight after it. */
+        if (at + 1 < function->var_count && inner[1].var_name == name && !inner[1].scope_level)
+            JS_FreeAtom(ctx, name), inner[1].var_name = JS_ATOM__ret_;
+        for (int global = function->global_var_count; global--;) {
+            JSGlobalVar *found = &function->global_vars[global];
+            if (found->var_name == name && !found->scope_level) {
+                JS_FreeAtom(ctx, name);
+                memmove(found, found + 1, (--function->global_var_count - global) * sizeof(*found));
+                break;
+            }
+        }
+    }
+}
+
+static bool has_accessor(JSObject *object) {
+    for (int at = 0; at < object->shape->prop_count; at++) {
+        if ((get_shape_prop(object->shape)[at].flags & JS_PROP_TMASK) == JS_PROP_GETSET)
+            return true;
+    }
+    return false;
+}
+
 static const char *escape_line_end(int unit) {
     return unit == '\n' ? "\\n" : unit == '\r' ? "\\r" : unit == 0x2028 ? "\\u2028" : unit == 0x2029 ? "\\u2029" : NULL;
 }

@@ -59,10 +59,6 @@ impl Call {
         }
     }
 
-    pub fn has_changes(&self) -> bool {
-        !self.draft.is_empty()
-    }
-
     /// Does `work`, which may return the call's promise, and all that follows from it.
     pub fn step(
         mut self,
@@ -127,10 +123,7 @@ impl Call {
             let outer_parked = vm.parked().replace(self.parked);
             std::mem::swap(&mut *engine.waits.borrow_mut(), &mut self.waits);
             let advance = || self.completion.advance(engine, work);
-            let result = match engine.changes.shares_draft(engine.memo.is_running()) {
-                true => vm.in_isolation(advance),
-                false => vm.in_draft(&mut self.draft, || vm.in_isolation(advance)),
-            };
+            let result = vm.in_draft(&mut self.draft, || vm.in_isolation(advance));
             std::mem::swap(&mut *engine.waits.borrow_mut(), &mut self.waits);
             self.parked = vm.parked().replace(outer_parked);
             result
@@ -155,11 +148,8 @@ impl Completion {
             // Making a report may have run getters, which may have queued more.
             engine.vm.drain_jobs();
         }
-        if engine.vm.count_changes() > 0 && !engine.changes.is_trial() {
-            engine.changes.note(engine, !matches!(result, Ok(None)));
-            if matches!(result, Ok(Some(_))) {
-                drop(engine.warnings.warn_of_changes(engine).map_err(|thrown| engine.vm.catch(thrown)));
-            }
+        if !matches!(result, Ok(None)) {
+            engine.vm.judge_end();
         }
         result
     }

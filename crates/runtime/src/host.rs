@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::View;
-use hence_lattice::{Family, Json, Kind, Part, Selector, Text, Write};
+use hence_lattice::{Family, Json, Kind, Part, Selector, Write};
 use hence_wire::auth::{Environment, Secrets, User};
 use hence_wire::message::invoke::Outcome;
 
@@ -49,21 +49,6 @@ pub trait Host {
     /// The answer to the question's selector. `None` is a miss: the host fetches the key and
     /// calls [`crate::Runtime::resume`].
     fn read(&mut self, question: &Question, id: &str) -> Option<(Part<'_>, Option<&DecodedSlot>)>;
-
-    /// As [`Host::read`], but a key that is not at hand is not fetched.
-    fn peek(&mut self, question: &Question, id: &str) -> Option<Part<'_>> {
-        self.read(question, id).map(|(part, _)| part)
-    }
-
-    /// The function and the arguments that a call was [started](crate::Runtime::start) with. They are needed to check its ids.
-    fn invocation(&self, _call: CallId) -> Option<(Text, Json)> {
-        None
-    }
-
-    /// Whether any callee of its request, here or elsewhere, may have given a value that every call gets from a top-level counter.
-    fn repeats(&mut self, _call: CallId) -> Option<&mut bool> {
-        None
-    }
 
     /// A quicker way to [`Host::read`] up to [`BATCH`] keys. It hands `found` those that are at hand, each
     /// with its place among `ids`. The others are then asked for one at a time.

@@ -1,14 +1,13 @@
 //! Makes an engine: runs the app's top level, and seals it.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::Cell;
 use std::hash::{BuildHasher, RandomState};
 use std::rc::Rc;
-use std::time::Duration;
 
 use crate::api;
 use crate::app::App;
 use crate::engine::Engine;
-use crate::quickjs::{Attempt, Breach, Embedder, Promise, Usage, Vm};
+use crate::quickjs::{Attempt, Breach, Embedder, Promise, Usage};
 use crate::report::{missing_global, report_of};
 
 /// What is known of an engine's top level.
@@ -16,9 +15,7 @@ use crate::report::{missing_global, report_of};
 pub struct TopLevel {
     salt: Cell<u64>,
     bytes: Cell<usize>,
-    seeded_file: OnceCell<String>,
-    date: Cell<i64>,
-    cpu: Cell<Duration>,
+    has_drawn: Cell<bool>,
 }
 
 impl TopLevel {
@@ -27,26 +24,15 @@ impl TopLevel {
         self.salt.get()
     }
 
-    pub fn cpu(&self) -> Duration {
-        self.cpu.get()
-    }
-
     /// What the engine held once it was loaded.
     pub fn bytes(&self) -> usize {
         self.bytes.get()
     }
 
-    /// The first file that drew a random number, if any did. Whatever the top level made may then hold a seed.
-    pub fn seeded_file(&self) -> Option<&str> {
-        self.seeded_file.get().map(String::as_str)
-    }
-
     /// A random number for the top level, which has no host.
-    pub fn draw(&self, vm: &Vm) -> Attempt<u64> {
-        if self.seeded_file().is_none() {
-            _ = self.seeded_file.set(vm.running_file()?);
-        }
-        vm.note_draw().map(|()| random())
+    pub fn draw(&self) -> u64 {
+        self.has_drawn.set(true);
+        random()
     }
 }
 
@@ -57,20 +43,9 @@ fn random() -> u64 {
 /// The error is for the app's developer.
 pub fn load(app: Rc<App>) -> Result<Rc<Engine>, String> {
     let engine = Engine::new(app)?;
-    let date = engine.vm.date();
-    load_at(engine, date)
-}
-
-/// One such as another executor may have loaded in the same millisecond. It differs only by its random numbers.
-pub fn twin(engine: &Engine) -> Result<Rc<Engine>, String> {
-    load_at(Engine::new(engine.app.clone())?, engine.top_level.date.get())
-}
-
-fn load_at(engine: Rc<Engine>, date: i64) -> Result<Rc<Engine>, String> {
     let before = engine.vm.clock_reads();
-    engine.top_level.date.set(date);
-    engine.vm.at_date(date, || at_top_level(&engine, run_top_level))?;
-    let is_repeatable = engine.vm.clock_reads() == before && engine.top_level.seeded_file().is_none();
+    at_top_level(&engine, run_top_level)?;
+    let is_repeatable = engine.vm.clock_reads() == before && !engine.top_level.has_drawn.get();
     let salt = if is_repeatable { 0 } else { random() };
     engine.vm.take_overflow();
     engine.top_level.salt.set(salt);
@@ -84,7 +59,6 @@ pub fn at_top_level<T>(engine: &Engine, work: impl FnOnce(&Engine) -> Attempt<T>
     let work = || work(engine).map_err(|thrown| report_of(engine, engine.vm.catch(thrown).get()).to_string());
     let mut used = Usage::default();
     let ran = engine.vm.run(engine, &mut used, limits.allowance(), None, work);
-    engine.top_level.cpu.update(|cpu| cpu + used.cpu);
     match ran {
         (Some(result), None) => result,
         (_, breach) => {
@@ -111,6 +85,7 @@ fn run_top_level(engine: &Engine) -> Attempt<()> {
             api::name_functions(engine, vm.exports(&entry)?.get())?;
             compile_the_rest(engine)?;
             vm.link_all();
+            vm.allow(&crate::fixed::allowed_files(&engine.app.bundle));
             vm.seal()
         }
     }

@@ -322,22 +322,49 @@ fn a_pattern_is_printed_as_a_sound_literal() {
 }
 
 #[test]
-#[should_panic(expected = "unlike Node")]
-fn known_issue_some_corners_give_other_values_than_in_node() {
-    let code = "return [
-        Object.keys({ ...{ get a() { delete this.b }, b: 2 } }).length,
-        Function('function f() { return typeof f.caller } return f()')(),
-        Function('{ { function f() {} } let f } return typeof f')(),
-    ]";
-    assert_eq!(evaluate(code), r#"[1,"function","undefined"]"#, "unlike Node");
+fn a_copy_of_an_object_has_what_its_getters_leave_enumerable() {
+    let code = "const source = () => Object.defineProperty({
+            get a() { delete this.b; Object.defineProperty(this, 'c', { enumerable: true }) }, b: 2,
+        }, 'c', { value: 3, configurable: true });
+        const { ...rest } = source(), plain = { a: 1, b: 2 }, target = { set a(_) { delete plain.b } };
+        return [{ ...source() }, rest, Object.assign({}, source()), Object.assign(target, plain)].map((it) => Object.keys(it).join(''))";
+    assert_eq!(evaluate(code), r#"["ac","ac","ac","a"]"#);
 }
 
 #[test]
-#[should_panic(expected = "unlike Node")]
-fn known_issue_some_programs_that_node_runs_fail() {
-    for code in
-        ["return Math.max(...Array(70000).fill(1))", "const all = [1]; all.push(all); return parseInt(all)"]
-    {
-        assert_eq!(evaluate(code), "1", "unlike Node");
+fn a_sloppy_function_stays_in_its_block_if_a_later_declaration_has_its_name() {
+    for (code, expected) in [
+        ("{ { function f() {} } let f } typeof f", "undefined"),
+        (
+            "{ { function f() {} } { function f() {} } class f {} } try { f } catch (error) { error.name }",
+            "ReferenceError",
+        ),
+        ("var f = `kept`; { { function f() {} } const f = 1 } f", "kept"),
+        ("{ { function f() { return `inner` } } function f() { return `outer` } } f()", "outer"),
+        ("{ function f() {} } { let f } typeof f", "function"),
+        ("{ function f() {} } let f = `own`; f", "own"),
+    ] {
+        let expected = format!("{expected:?}");
+        assert_eq!(evaluate(&format!("return (0, eval)('{code}')")), expected, "{code}");
+        assert_eq!(evaluate(&format!("return Function('return eval(\"{code}\")')()")), expected, "{code}");
+        let (start, last) = code.rsplit_once("} ").unwrap();
+        let body = if code.contains("catch") {
+            code.replace("error.name", "return error.name")
+        } else {
+            let (middle, last) = last.rsplit_once("; ").unwrap_or(("", last));
+            format!("{start}}} {middle}; return {last}")
+        };
+        assert_eq!(evaluate(&format!("return Function('{body}')()")), expected, "{body}");
+    }
+}
+
+/// The standard leaves these to the engine, and the guide states them.
+#[test]
+fn what_only_v8_allows_throws() {
+    for code in ["Math.max(...Array(70000).fill(1))", "const all = [1]; all.push(all); all.join()"] {
+        assert_eq!(
+            evaluate(&format!("try {{ {code} }} catch (error) {{ return error.name }}")),
+            r#""RangeError""#
+        );
     }
 }

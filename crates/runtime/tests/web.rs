@@ -30,16 +30,16 @@ fn count_answers(code: &str, calls: usize) -> usize {
 }
 
 #[test]
-fn a_pool_of_random_bytes_never_repeats_between_calls() {
+fn a_pool_of_random_bytes_is_refused_unless_it_is_allowed_and_each_call_fills_it() {
     let take = with_main(
         "if (used >= pool.length) { crypto.getRandomValues(pool); used = 0 } return pool.slice(used, used += 16).toHex()",
     );
-    for pool in [
-        "const pool = new Uint8Array(1024); let used = 1024;",
-        "const pool = crypto.getRandomValues(new Uint8Array(1024)); let used = 0;",
-        "import { draw } from 'node_modules/it.js'; const pool = draw(1024); let used = 0;",
-    ] {
-        assert_eq!(count_answers(&format!("{pool} {take}"), 5), 5, "{pool}");
+    let empty = "const pool = new Uint8Array(1024); let used = 1024;";
+    assert_eq!(count_answers(&format!("{empty} {take}"), 5), 5);
+    for pool in [empty, "const pool = crypto.getRandomValues(new Uint8Array(1024)); let used = 0;"] {
+        let answer =
+            App::as_deployed(&bundle(&format!("{pool} {take}")), Limits::default()).call("main", "{}");
+        assert!(answer.contains("which is fixed"), "{pool}: {answer}");
     }
 }
 

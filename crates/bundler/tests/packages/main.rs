@@ -28,7 +28,8 @@ const ANSWERS: [(&str, &str); 10] = [
 #[test]
 fn no_call_sees_what_another_left_in_a_package() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/packages");
-    let (bundle, manifest) = hence_bundler::bundle(&folder).unwrap();
+    let (mut bundle, manifest) = hence_bundler::bundle(&folder).unwrap();
+    bundle.modules.push(hence_runtime::allowing([String::new()]));
     assert_eq!(manifest.functions.len(), ANSWERS.len());
     let mut app = App::load(&bundle, Limits { cpu: Duration::from_secs(60), ..Limits::default() });
     for (function, answer) in ANSWERS {

@@ -156,7 +156,6 @@ pub fn wrote(id: usize) -> Returned {
         outcome: Outcome::Returned("0".into()),
         writes: vec![Write { family: Family(1), op: Op::Assign(None), ids: [id.to_string().into()].into() }],
         barrier: false,
-        has_repeats: false,
         is_guarded: false,
         calls_made: 0,
         descendants: 0,

@@ -96,7 +96,9 @@ pub fn start_at(
     log: Log,
     io: &mut Outbox,
 ) -> Executor {
-    let (cache_server, bundle) = (address(1), Bundle::of(app.to_owned()));
+    let (cache_server, mut bundle) = (address(1), Bundle::of(app.to_owned()));
+    // It may change the top level as an allowed package may, so that tests reach the drafts.
+    bundle.modules.push(hence_runtime::allowing([String::new()]));
     let (region, mut cache) =
         (Arc::new(hence_cache::Region::create(0, 0).unwrap()), hence_cache::Cache::default());
     cache.add_region(0, region.clone());

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use hence_registry::Backend;
 use hence_runtime::{Limits, Runtime};
 use hence_wire::map::{CodeId, Map, Node, Role};
+use hence_wire::message::invoke::Bundle;
 
 use super::apps::short;
 use super::up::{Up, check_upgrade};
@@ -89,8 +90,9 @@ fn check_nodes_and_apps(cluster: &Cluster, nodes: &[Node]) -> Result<Map> {
 
     sources.extend(nodes.iter().flat_map(maps::copies_in));
     for (name, app) in &map.apps {
-        load(name, app.code, &sources)
+        let bundle = load(name, app.code, &sources)
             .with_context(|| format!("{name} does not load, so mend and deploy it first"))?;
+        warn_of_changes(name, &bundle);
         for earlier in &app.earlier {
             if let Err(error) = load(name, earlier.code, &sources) {
                 eprintln!(
@@ -120,8 +122,26 @@ fn check_takes_writes(folder: &Path) -> Result<()> {
 }
 
 /// Runs the code's top level, as an executor will.
-fn load(app: &str, code: CodeId, sources: &[Box<dyn Backend>]) -> Result<()> {
+fn load(app: &str, code: CodeId, sources: &[Box<dyn Backend>]) -> Result<Bundle> {
     let bundle = sources.iter().find_map(|source| source.code(code).ok().flatten());
     let bundle = bundle.context("its code cannot be read from the registry")?;
-    Runtime::load(app, &bundle, Limits::default()).map(drop).map_err(|error| anyhow!(error))
+    Runtime::load(app, &bundle, Limits::default()).map_err(|error| anyhow!(error))?;
+    Ok(bundle)
+}
+
+fn warn_of_changes(app: &str, bundle: &Bundle) {
+    let hence_bundler::Changes { places, packages } = hence_bundler::changes(bundle);
+    for (file, places) in places {
+        for (line, variable) in places {
+            eprintln!(
+                "{app}: {file}:{line} changes `{variable}` of the top level. A call that gets there will fail"
+            );
+        }
+    }
+    if !packages.is_empty() {
+        let packages = Vec::from_iter(packages).join(", ");
+        eprintln!(
+            "{app}: these packages can change their top level, so try the calls that use them under this build's `hence dev`: {packages}"
+        );
+    }
 }

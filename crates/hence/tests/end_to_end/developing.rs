@@ -103,21 +103,26 @@ fn dev_deploys_a_save_of_a_file_that_is_imported_from_outside_the_folder() {
 }
 
 #[test]
-fn a_memo_never_sees_its_callers_variable_and_dev_warns_of_the_change() {
+fn a_memo_never_sees_its_callers_change_to_a_package() {
     let cluster = Cluster::unstarted();
     let folder = cluster.write_app(
         "leaky",
         "import { memo, query } from 'hence';
-        const state = { asker: 'anyone' };
+        import { state, setAsker } from 'asker';
         const greeting = memo<string, string>(async (ctx, page) => {
           console.log(`ran for ${page}`);
           return `${page} for ${state.asker}`;
         });
         export const view = query(async (ctx, { user, page }) => {
-          state.asker = user;
+          setAsker(user);
           return `${await greeting.get(ctx, page)}, to ${state.asker}`;
         });",
     );
+    let package = "export const state = { asker: 'anyone' }, setAsker = (user) => state.asker = user";
+    std::fs::create_dir_all(folder.join("node_modules/asker")).unwrap();
+    std::fs::write(folder.join("node_modules/asker/index.js"), package).unwrap();
+    std::fs::write(folder.join("package.json"), r#"{ "hence": { "mayChangeTopLevel": ["asker"] } }"#)
+        .unwrap();
     let log = cluster.scratch.path().join("log");
     let mut command = cluster.command(&format!("dev --port {}", cluster.ports.first));
     let mut dev = Foreground::start(command.arg(&folder), &log);
@@ -142,11 +147,9 @@ fn a_memo_never_sees_its_callers_variable_and_dev_warns_of_the_change() {
     cluster.run("scale leaky --min 1 --max 1");
     assert_eq!(runs_of("home"), 1);
     shows("ran for home");
-    shows("warn view: it changed `state` (index.ts)");
 
     cluster.deploy(&folder);
     assert_eq!(runs_of("help"), 1);
-    assert_eq!(cluster.run("logs leaky").matches("it changed").count(), 1);
     dev.interrupt();
 }
 

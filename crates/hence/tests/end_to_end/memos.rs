@@ -80,11 +80,15 @@ fn an_id_from_a_counter_on_another_executor_is_refused() {
         export const byMemo = mutation(async (ctx) => all.add(ctx, 'a', `${await kept.get(ctx)}`));";
     let (cluster, _) = one_machine();
     let mut client = cluster.deploy(&cluster.write_app("cards", source));
-    assert_eq!(client.call("warm", json!({})).ok(), 1);
+    assert_eq!(client.call("warm", json!({})).status, 422);
     for function in ["byCallee", "byMemo"] {
         for affinity in 0..12 {
             let answer = client.call(function, json!(affinity.to_string()));
-            assert!(answer.body.to_string().contains("writes under an id"), "{function}: {}", answer.body);
+            assert!(
+                answer.body.to_string().contains("changed `count` of the top level"),
+                "{function}: {}",
+                answer.body
+            );
         }
     }
 }
@@ -108,34 +112,5 @@ fn an_id_from_a_counter_is_refused_behind_reads_of_the_requests_own_writes() {
     let mut client = cluster.deploy(&cluster.write_app("orders", source));
     let answers =
         ["afterCallee", "beforeWrite"].map(|function| client.call(function, json!({})).body.to_string());
-    assert!(answers.iter().all(|it| it.contains("writes under an id")), "{answers:?}");
-}
-
-#[test]
-fn a_stored_sequence_behind_a_modules_cache_is_no_counter() {
-    let source = "import { mutation, register, set } from 'hence';
-        const last = register('last'), all = set('all');
-        let cached;
-        export const issue = mutation(async (ctx) => {
-          last.put(ctx, 'a', cached = (cached ?? await last.get(ctx, 'a') ?? 0) + 1);
-          all.add(ctx, 'a', `${cached}`);
-          return { id: cached };
-        });";
-    let (cluster, _) = Cluster::serving();
-    let mut client = cluster.deploy(&cluster.write_app("invoices", source));
-    (1..=3).for_each(|id| assert_eq!(client.call("issue", json!({})).ok()["id"], id));
-}
-
-#[test]
-#[should_panic(expected = "writes under an id")]
-fn known_issue_numbered_lines_under_a_stored_counters_sum_are_refused() {
-    let source = "import { counter, map, mutation } from 'hence';
-        let line = 0;
-        const orders = counter('orders'), lines = map('lines');
-        export const next = mutation((ctx) => (orders.add(ctx, 'all', 1), orders.get(ctx, 'all')));
-        export const place = mutation({ guard: 'shop' }, async (ctx) => lines.put(ctx, `${await ctx.call(next)}`, `${++line}`, 1));";
-    let (cluster, _) = one_machine();
-    let mut client = cluster.deploy(&cluster.write_app("orders", source));
-    let answer = client.call("place", json!({ "shop": "a" }));
-    assert_eq!(answer.status, 200, "{}", answer.body);
+    assert!(answers.iter().all(|it| it.contains("changed `count` of the top level")), "{answers:?}");
 }

@@ -40,8 +40,13 @@ pub(super) fn apply(engine: &Engine, mutation: bool, options: Ref, body: Ref) ->
     };
     let is_plain = !has_schema && computed.is_none();
     let handler = if is_plain { vm.keep(body) } else { with_checks(engine, body, schema.get(), computed)? };
-    let repeats_ids = check::flag(vm, "repeatsIds", repeats_ids.get())?;
-    Ok(Declared { handler, traits: function, repeats_ids, name: None, route: None })
+    // What is already deployed still loads.
+    if !repeats_ids.get().is_nullish() && engine.app.bundle.manifest.is_none() {
+        return Err(
+            vm.throw_error("`repeatsIds` is gone: remove it, and declare the counter inside the function")
+        );
+    }
+    Ok(Declared { handler, traits: function, name: None, route: None })
 }
 
 pub(super) fn access_from(vm: &Vm, access: Ref, default: Access) -> Attempt<Access> {

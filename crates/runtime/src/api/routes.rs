@@ -77,7 +77,7 @@ fn with_options(engine: &Engine, method: &str, pattern: &str, options: Ref, body
     };
     let handler = call_script(engine, "wrap", body.get())?;
     let route = Some(format!("{method} {pattern}").into());
-    Ok(Declared { handler, traits, repeats_ids: false, name: None, route })
+    Ok(Declared { handler, traits, name: None, route })
 }
 
 /// Calls a function of `routes.js`, which is loaded only for an app with routes.

@@ -3,9 +3,9 @@
 //! Pages agree on the order within a tie only if each has read all of it. A long one is not read to its end. A page may end
 //! there, but none may begin there, as it could skip entries.
 
-use hence_wire::{SecretSet, SecretTable};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use crate::trial::hash;
+use hence_wire::{SecretSet, SecretTable};
 
 pub const MAX_TIE_BYTES: usize = 8 << 20;
 /// What each copy of an entry counts for, so that many small ones make a long tie too.
@@ -58,4 +58,8 @@ impl Ties {
         deeper.extend(feeds.iter().filter(|it| it.0 == field).map(|it| it.1));
         ((MAX_TIE_BYTES + MAX_TIE_BYTES / 4) * depth as usize).div_ceil(bytes).try_into().unwrap_or(u32::MAX)
     }
+}
+
+fn hash(text: &str) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(text)
 }

@@ -5,26 +5,20 @@ use std::ptr;
 
 use rquickjs_sys as sys;
 
-use super::{Attempt, Js, Vm, ask};
+use super::{Attempt, Vm, ask};
 
 unsafe extern "C" {
     fn hence_take_refusal(runtime: *mut sys::JSRuntime) -> *const c_char;
-    fn hence_running_file(context: *mut sys::JSContext) -> sys::JSValue;
     fn hence_seal(context: *mut sys::JSContext) -> c_int;
     fn hence_unseal(context: *mut sys::JSContext);
-    fn hence_changed_variables(context: *mut sys::JSContext) -> sys::JSValue;
-    fn hence_changing_files(context: *mut sys::JSContext, only_counting: bool) -> sys::JSValue;
-    fn hence_count_changes(context: *mut sys::JSContext) -> u32;
-    fn hence_has_counted(context: *mut sys::JSContext) -> bool;
-    fn hence_has_only_searched(context: *mut sys::JSContext) -> bool;
-    fn hence_may_use_seed(context: *mut sys::JSContext) -> bool;
-    fn hence_note_draw(context: *mut sys::JSContext) -> c_int;
-    fn hence_keep_counters(context: *mut sys::JSContext, draft: *mut Draft);
+    fn hence_allow(runtime: *mut sys::JSRuntime, files: *const c_char);
+    fn hence_judge_end(context: *mut sys::JSContext);
+    fn hence_take_refused_change(runtime: *mut sys::JSRuntime) -> *const [[u8; 1024]; 2];
     fn hence_switch_drafts(context: *mut sys::JSContext, other: *mut Draft);
     fn hence_free_draft(context: *mut sys::JSContext, draft: *mut Draft);
 }
 
-/// What one call has changed of the top level. See `engine/drafts.c`. Like a [`Js`], it is dropped before its `Vm`.
+/// What one call has changed of the top level. See `engine/drafts.c`. Like a [`Js`](super::Js), it is dropped before its `Vm`.
 #[repr(C)]
 pub struct Draft {
     changes: *mut c_void,
@@ -39,13 +33,6 @@ struct LastMatch {
     pattern: *mut c_void,
     input: *mut c_void,
     from: u32,
-}
-
-impl Draft {
-    /// It must not be in place.
-    pub fn is_empty(&self) -> bool {
-        self.count == 0
-    }
 }
 
 impl Drop for Draft {
@@ -68,16 +55,6 @@ impl Vm {
         unsafe { hence_take_refusal(self.runtime).as_ref().and_then(|it| CStr::from_ptr(it).to_str().ok()) }
     }
 
-    /// That of the innermost function which is no built-in.
-    pub fn running_file(&self) -> Attempt<String> {
-        // SAFETY: the context is alive.
-        self.file_name(&self.own(unsafe { hence_running_file(self.context) })?)
-    }
-
-    fn file_name(&self, name: &Js) -> Attempt<String> {
-        Ok(self.display(name.get())?.trim_end_matches("?script").into())
-    }
-
     /// Ends the top level. From now on, what it made is changed only in drafts.
     pub fn seal(&self) -> Attempt<()> {
         // SAFETY: the context is alive.
@@ -90,55 +67,31 @@ impl Vm {
         unsafe { hence_unseal(self.context) }
     }
 
-    /// An array with the name, and then the module, of each of the app's variables that the draft in place has changed.
-    pub fn changed_variables(&self) -> Attempt<Js> {
-        // SAFETY: the context is alive.
-        self.own(unsafe { hence_changed_variables(self.context) })
-    }
-
-    /// The files whose code made the changes in the draft in place, or only those that changed a number into another.
-    pub fn changing_files(&self, only_counting: bool) -> Attempt<Vec<String>> {
-        // SAFETY: the context is alive.
-        let found = self.own(unsafe { hence_changing_files(self.context, only_counting) })?;
-        (0..self.length(found.get())?).map(|at| self.file_name(&self.element(found.get(), at)?)).collect()
-    }
-
-    /// How many objects and variables the draft in place has copied.
-    pub fn count_changes(&self) -> u32 {
-        // SAFETY: the context is alive.
-        unsafe { hence_count_changes(self.context) }
-    }
-
-    /// Whether the draft in place has changed a number into another.
-    pub fn has_counted(&self) -> bool {
-        // SAFETY: the context is alive.
-        unsafe { hence_has_counted(self.context) }
-    }
-
-    /// Whether it has changed nothing but regular expressions.
-    pub fn has_only_searched(&self) -> bool {
-        // SAFETY: the context is alive.
-        unsafe { hence_has_only_searched(self.context) }
-    }
-
-    /// Whether it has a change by a file that [drew](Vm::note_draw).
-    pub fn may_use_seed(&self) -> bool {
-        // SAFETY: the context is alive.
-        unsafe { hence_may_use_seed(self.context) }
-    }
-
-    /// Notes that the running files of the top level draw a random number.
-    pub fn note_draw(&self) -> Attempt<()> {
-        // SAFETY: the context is alive.
-        ask::check(unsafe { hence_note_draw(self.context) }).map(drop)
-    }
-
-    /// Undoes a draft's changes, except where they moved a number on.
-    pub fn keep_counters(&self, draft: &mut Draft) {
-        if !self.is_wrecked() {
-            // SAFETY: the context is alive, and made the draft.
-            unsafe { hence_keep_counters(self.context, draft) }
+    /// Lets calls change the top level from the files whose names begin with one of these lines.
+    pub fn allow(&self, files: &str) {
+        // SAFETY: the context is alive, and the copy is freed with it.
+        unsafe {
+            hence_allow(self.runtime, sys::js_strndup(self.context, files.as_ptr().cast(), files.len() as _))
         }
+    }
+
+    /// Refuses the changes that show only once a call is over. Its draft must be in place.
+    #[inline]
+    pub fn judge_end(&self) {
+        // SAFETY: the context is alive.
+        unsafe { hence_judge_end(self.context) }
+    }
+
+    /// The file and the variable of the first change that was refused since this was last asked. Either may be empty.
+    #[inline]
+    pub fn take_refused_change(&self) -> Option<[String; 2]> {
+        // SAFETY: the runtime's memory is still there, and the names are this thread's until it asks again.
+        let names = unsafe { hence_take_refused_change(self.runtime).as_ref() }?;
+        Some(
+            names
+                .each_ref()
+                .map(|it| CStr::from_bytes_until_nul(it).unwrap_or_default().to_string_lossy().into()),
+        )
     }
 
     pub fn draft(&self) -> Draft {

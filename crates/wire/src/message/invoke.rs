@@ -304,8 +304,6 @@ pub struct Returned {
     /// The callee's own writes; none if it threw.
     pub writes: Vec<Write>,
     pub barrier: bool,
-    /// Whether an outcome beneath it, or its own, may have a value from a top-level counter, which every call gets.
-    pub has_repeats: bool,
     /// Whether a guarded function ran beneath it, so that it must have had a turn (rule 65).
     pub is_guarded: bool,
     /// The calls that count towards its limit on them.

@@ -1,0 +1,53 @@
+//! Gives fresh random numbers to the packages that would take them from a generator or a counter at their top level.
+//!
+//! A mend applies to a file only if all its places are found. Any other version is left as it is, so its calls are refused.
+
+use std::borrow::Cow;
+
+/// A package's folder, and the texts that are replaced in its files.
+const MENDS: &[(&str, &[(&str, &str)])] = &[
+    (
+        "node_modules/chance/",
+        &[(
+            "return this.mt.random(this.seed);",
+            "return this.seed === undefined ? Math.random() : this.mt.random();",
+        )],
+    ),
+    (
+        "node_modules/@faker-js/faker/",
+        &[
+            (
+                ";return{next(){return ",
+                ";let $seeded=arguments[0]!==void 0;return{next(){return!$seeded?Math.random():",
+            ),
+            (".nextF32()},seed(e){", ".nextF32()},seed(e){$seeded=!0;"),
+            (".nextF53()},seed(e){", ".nextF53()},seed(e){$seeded=!0;"),
+        ],
+    ),
+    // Versions 7, and then 5 and 6. All 64 bits after an id's time become random.
+    (
+        "node_modules/bson/",
+        &[
+            ("ObjectId.index = (ObjectId.index + 1) % 0x1000000", RANDOM_INDEX),
+            ("ObjectId.PROCESS_UNIQUE ??= ", ""),
+            ("this.PROCESS_UNIQUE ??= ", ""),
+        ],
+    ),
+    (
+        "node_modules/bson/",
+        &[
+            ("ObjectId.index = (ObjectId.index + 1) % 0xffffff", RANDOM_INDEX),
+            ("if (PROCESS_UNIQUE === null) {", "let PROCESS_UNIQUE; {"),
+        ],
+    ),
+];
+
+const RANDOM_INDEX: &str = "Math.floor(Math.random() * 0x1000000)";
+
+pub fn mend<'a>(name: &str, text: &'a str) -> Cow<'a, str> {
+    let fits = |(folder, places): &&(&str, &[(&str, &str)])| {
+        name.contains(folder) && places.iter().all(|(old, _)| text.contains(old))
+    };
+    let places = MENDS.iter().find(fits).map_or(&[][..], |(_, places)| places);
+    places.iter().fold(text.into(), |text, (old, new)| text.replace(old, new).into())
+}

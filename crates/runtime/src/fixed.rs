@@ -1,0 +1,110 @@
+//! Which packages may change the top level in a call, and what a developer is told when other code does.
+//!
+//! A change ends with its call, so a counter or a seeded generator would give every call the same id. `engine/fixed.c` therefore
+//! fails the call, unless the code that wrote is listed in `reviewed.txt`, or is in a package that the app's `package.json` allows.
+
+use std::ffi::{CStr, c_char};
+use std::sync::LazyLock;
+
+use hence_wire::Table;
+use hence_wire::message::invoke::{Bundle, Module};
+
+/// The module that carries the list in a bundle. Each line is a comment with the beginning of a file's name.
+const ALLOWED: &str = "hence?allowed";
+
+/// Their state is a counter or a seeded generator.
+const ID_MAKERS: [&str; 4] = ["bson-objectid", "lodash.uniqueid", "cuid", "flake-idgen"];
+
+/// Whether no app may allow this package.
+pub fn makes_ids(package: &str) -> bool {
+    ID_MAKERS.contains(&package) || way_out(package).is_some()
+}
+
+/// What to do in place of allowing a package that has generators among its functions.
+fn way_out(package: &str) -> Option<&'static str> {
+    match package {
+        "chance" | "@faker-js/faker" => Some(
+            "Make a seeded generator inside the function. For one with no seed, deploy the package's latest version",
+        ),
+        "bson" => Some("Deploy the package's latest version, or use ctx.uuid() for an id"),
+        "lodash" | "lodash-es" | "underscore" => Some(OWN_WAY_OUT),
+        _ => None,
+    }
+}
+
+const OWN_WAY_OUT: &str = "Make that value inside the function, or finish it at the top level. Use ctx.uuid() for an id, \
+                           a memo for a cache, and a family for what must last";
+
+/// The module by which a bundle lets calls change the top level from the files whose names begin with one of `prefixes`.
+pub fn allowing(prefixes: impl IntoIterator<Item = String>) -> Module {
+    let code = prefixes.into_iter().flat_map(|prefix| ["//".into(), prefix, "\n".into()]).collect();
+    Module { name: ALLOWED.into(), code, mappings: Vec::new() }
+}
+
+/// One prefix on each line.
+pub fn allowed_files(bundle: &Bundle) -> String {
+    bundle
+        .modules
+        .iter()
+        .filter(|module| module.name == ALLOWED)
+        .map(|module| module.code.replace("//", ""))
+        .collect()
+}
+
+fn package_of(path: &str) -> &str {
+    path.match_indices('/').nth(path.starts_with('@').into()).map_or(path, |(end, _)| &path[..end])
+}
+
+/// The package that a file of a bundle is in, unless it is the app's own.
+pub fn package_of_file(file: &str) -> Option<&str> {
+    file.rsplit_once("node_modules/").map(|(_, path)| package_of(path))
+}
+
+/// Whether all of a file's code may change the top level.
+pub fn is_trusted(bundle: &Bundle, file: &str) -> bool {
+    let Some(file) = file.rfind("node_modules/").map(|at| &file[at..]) else { return false };
+    is_reviewed(file, "") || allowed_files(bundle).lines().any(|prefix| file.starts_with(prefix))
+}
+
+fn is_reviewed(file: &str, function: &str) -> bool {
+    /// By package: the words of each of its lines.
+    static REVIEWED: LazyLock<Table<&str, Vec<Vec<&str>>>> = LazyLock::new(|| {
+        let mut all = Table::<_, Vec<_>>::default();
+        for line in
+            include_str!("reviewed.txt").lines().filter(|line| !line.is_empty() && !line.starts_with('#'))
+        {
+            let words: Vec<_> = line.split(' ').collect();
+            all.entry(package_of(words[0])).or_default().push(words);
+        }
+        all
+    });
+    let path = file.strip_prefix("node_modules/").unwrap_or(file);
+    let covers =
+        |line: &Vec<&str>| path.starts_with(line[0]) && (line.len() == 1 || line[1..].contains(&function));
+    REVIEWED.get(package_of(path)).is_some_and(|lines| lines.iter().any(covers))
+}
+
+/// # Safety
+///
+/// Both are C strings.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn hence_is_reviewed(file: *const c_char, function: *const c_char) -> bool {
+    // SAFETY: as above.
+    let [file, function] =
+        [file, function].map(|text| unsafe { CStr::from_ptr(text) }.to_str().unwrap_or_default());
+    is_reviewed(file, function)
+}
+
+#[cold]
+pub fn complaint(file: &str, variable: &str) -> String {
+    let file = file.split('?').next().filter(|it| !it.is_empty()).unwrap_or("the function");
+    let what = if variable.is_empty() { "a value".into() } else { format!("`{variable}`") };
+    let way_out = match package_of_file(file) {
+        Some(package) if makes_ids(package) => way_out(package).unwrap_or("Use ctx.uuid() for an id").into(),
+        Some(package) => format!(
+            r#"If you get no ids or random values from {package}, add this to package.json: "hence": {{ "mayChangeTopLevel": ["{package}"] }}"#
+        ),
+        None => OWN_WAY_OUT.into(),
+    };
+    format!("{file} changed {what} of the top level, which is fixed once the app has loaded. {way_out}")
+}

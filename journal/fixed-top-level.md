@@ -1,0 +1,56 @@
+# A fixed top level
+
+**The problem.** Since [isolating-calls](isolating-calls.md), a call's changes to the top level ended with it. So a counter there gave every call the same id, and acknowledged writes replaced each other.
+[Trials](bugs/repeated-ids-overwrite-writes.md) ran a call again to guess whether a value was an id, and each mend added a case. Independent tests of 6e8331e6 found two more:
+
+- With `ids[name] ??= ++count`, 1 of 20 acknowledged writes was kept, as two equal runs were taken for proof of a cache.
+- A new seed for each call left an id no more bits than its seed. A 31-bit generator lost an order after 17,530 calls, and faker and chance keep only 32 bits.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Mend the trials again | Nothing that a call does tells an id from a count. Rejected |
+| Refuse every change | Sound, but zod, lodash's `get`, uuid and many more keep caches |
+| Trust all packages, and refuse only the app's own files | Any unknown package with a generator would lose writes in silence. Rejected |
+| Tell a package's cache from its counter by the shape of the write | `n = (n ?? 0) + 1` looks like a lazy table, and `ids.size` like a cache. It would be one more guess |
+| **Refuse, unless the code that writes is on a list, or the app names its package** | Chosen. It is as sound as the list |
+
+The judgement is made at a call's first write to each sealed thing, where the draft already copies it. A call that changes nothing pays only for a look at its empty draft.
+
+## What the list needed
+
+- **Trust by function.** Lodash is trusted only within `castPath`, `toPath` and `template`. That refuses `uniqueId`, and also a top-level `memoize`, whose `cache.size` would be a counter.
+- **The app's data stays the app's.** A listed package may not change an object that the app's variables lead to. At first that took in `const Prism = require("prismjs")`, so a package's own exports are now left out.
+- **Compilers' helpers.** `__assign` and `_typeof` replace themselves on first use, in any package that was compiled for ES5. They are trusted by the variable's name.
+- **Generators are mended by the bundler.** bson, chance and faker take new random numbers for each value, unless they were given a seed. The plan was to load the app anew for each call that used bson. The mend is less code, but ids of one second lose their order. A version that it does not match is refused.
+- **Late modules** run in each call, and are fixed once they have run. Running them before the seal would have changed the order of their effects.
+
+## Packages
+
+A model chose three samples of popular packages, and wrote a typical call for each. Those that did not run on 6e8331e6 are left out. The list is model-labelled, and was not checked by reading each package whole.
+
+| Sample | Ran on 6e8331e6 | Needed no set-up, before the list was fitted to it |
+|---|---|---|
+| First | 96 of 100 | The list was made from it. bson, chance and faker were refused until they were mended |
+| Second | 57 of 60 | 29 |
+| Third | 59 of 64 | 42 |
+
+The second and third were both tried against the list of the first. **The wrong guess was that such a list would carry over:** of packages that it has not seen, two in five need the line in `package.json`.
+The list has since been fitted to all three, which `scripts/survey-packages` runs.
+
+## Finding affected code
+
+`hence upgrade --check` already loads each deployed app, so it also reads its code for writes to a module's variables from within functions. It only warns, as it cannot tell a helper that only the top level calls.
+
+## The engine
+
+Two breaches of the standard were known, and both are mended: a spread copied a property that a getter had deleted, and a sloppy block's function left its block despite a later `let`.
+A function's `caller`, a spread of over 65,535 arguments and joining a cyclic array are not the standard's, and are stated as limits. The other scripts of test262 that [fail](bugs/later-engine-faults.md), on the order of traps and getters among others, were not gone through again.
+
+## Tests and cases that were replaced
+
+- The trials' tests in `runtime/tests/ids.rs` became tests that 14 forms of generator are refused. Those of the warnings and of a seed for each call went, and so did two tests of what the trials let through in `end_to_end/memos.rs`.
+- The runtime's, the bundler's and the executor's tests of drafts run with all their code allowed, so they check what they did.
+- Six outside cases changed the top level and expected a 200. Their state moved into an allowed package, with the same loads and limits: `module_state_is_shared`, `memo_leaks_module_variable`, `scratch_buffer_is_billed_for_each_memo`,
+  `seeded_callees_double_at_each_depth`, `emptying_a_top_level_map_is_quadratic` and `weak_map_copies_kill_executors`. The first also checks that the app's own file is refused.
