@@ -102,6 +102,10 @@ fn add(dir: &Path, count: u16) -> Result<()> {
 pub(super) fn drain(cluster: &Cluster, names: &[String]) -> Result<()> {
     let map = cluster.status()?.map;
     let leaving = names.iter().map(|name| node_named(&map, name)).collect::<Result<Vec<_>>>()?;
+    if let Some((name, _)) = names.iter().zip(&leaving).find(|&(_, &node)| hence_wire::guest::is_guest(node))
+    {
+        anyhow::bail!("{name} only serves, and holds no data: send it SIGTERM to retire it");
+    }
     for (done, &node) in leaving.iter().enumerate() {
         cluster.edit(Edit::Drain { node, draining: true }).map_err(|error| match &names[..done] {
             [] => error,

@@ -118,6 +118,7 @@ fn of_two_guests_with_one_name_the_older_exits_and_says_why() {
     assert!(log_of(&fleet, 3).contains("another process has joined as twin"), "{}", log_of(&fleet, 3));
     fleet.wait_until_serving(4);
     assert!(younger.is_running());
+    assert!(fleet.cluster.refuses("storage drain twin").contains("SIGTERM"));
 
     let name = format!("{}:{}", host(0), fleet.cluster.ports.first);
     let mut usurper = fleet.join(5, &format!("gateway,executor --cores 1 --name {name}"));
