@@ -66,3 +66,4 @@ On a local cluster, barriers' median was 14.1 ms with 6e8331e6 and 14.0 with thi
 - Every command asked every controller for the whole status, which would have stalled them all at once. A new map made the whole fleet answer at once too. Both were found by reading.
 - Without rule 966, the first seed of `--focus brokers` fails. About 20 seeds each did not notice the lack of rules 965 and 967, so those have scripted tests.
 - Not done: heartbeats still go from each machine to each controller, and are half of a controller's packets at 3,000. Brokers could carry them too.
+- Not done: the budgets of `scripts/scaling` at 3,000, which was stopped after six minutes with no result. At 1,000 all hold. Controllers fell from 7,800 packets to 6,100, and the busiest relay rose from 6,100 to 8,800, by brokering and by 12 shards in place of 10.
