@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU8, AtomicU64, fence};
 use std::sync::{Arc, Mutex, Weak};
 
-use hence_causal::{Stamp, Time};
+use hence_causal::{LISTED_LEDGERS, Reached, Time};
 use hence_lattice::Text;
 use rustix::net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
@@ -32,8 +32,10 @@ const LAST_SEGMENT: usize = 2;
 const MEMO_BYTES: usize = 3;
 const EPOCH: usize = 8;
 const FRONTIER: usize = 16;
-const NEWEST: usize = 17;
+/// Its frontier, and then a word for each listed ledger.
+const REACHED: usize = 17;
 const LEVELS: usize = 24;
+const _: () = assert!(REACHED + (LISTED_LEDGERS as usize) < LEVELS);
 const SEGMENT_TABLE: usize = 512;
 const INDEX: usize = (2 << 20) / 8;
 const LOG: usize = INDEX + index::WORDS;
@@ -140,14 +142,17 @@ impl Region {
         Time(acquire(&self.rows.words()[FRONTIER]))
     }
 
-    /// The frontier, and a saved record that is at least as new as any up to it.
-    pub fn reached(&self) -> hence_causal::Reached {
-        let frontier = self.frontier();
-        hence_causal::Reached { frontier, newest: Stamp(acquire(&self.rows.words()[NEWEST])) }
+    /// It covers every value that has been read from this cache, or through its server.
+    pub fn reached(&self) -> Reached {
+        let word = |index| Time(acquire(&self.rows.words()[REACHED + index]));
+        Reached { frontier: word(0), saved: std::array::from_fn(|ledger| word(1 + ledger)) }
     }
 
-    pub(crate) fn set_newest(&self, newest: Stamp) {
-        self.rows.words()[NEWEST].store(newest.0, Release);
+    /// The frontier comes last, so that a reader never has it without the entries up to it.
+    pub(crate) fn set_reached(&self, Reached { frontier, saved }: Reached) {
+        let words = &self.rows.words()[REACHED..];
+        words[1..].iter().zip(saved).for_each(|(word, time)| word.store(time.0, Release));
+        words[0].store(frontier.0, Release);
     }
 
     pub(crate) fn set_frontier(&self, frontier: Time) {

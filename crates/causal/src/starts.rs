@@ -9,7 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LedgerId, Reached, Stamp, Time, View};
+use crate::{LISTED_LEDGERS, LedgerId, Reached, Stamp, Time, View};
 
 /// Whatever names a start from before these is taken for a lost history's.
 const MAX_STARTS: usize = 1024;
@@ -33,6 +33,9 @@ struct Start {
     /// No frontier was higher before this start, going by the disks that have reserved the least.
     #[serde(default)]
     frontier: Option<Time>,
+    /// Every ledger that tokens do not [list](Reached) had an entry at or after this time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    entries_through: Option<Time>,
 }
 
 /// What a ledger's members found on their disks, when they had all restarted.
@@ -77,7 +80,7 @@ impl Starts {
     }
 
     pub fn push(&mut self, id: StartId) {
-        self.0.push(Start { id, ends: Vec::new(), ceiling: None, frontier: None });
+        self.0.push(Start { id, ends: Vec::new(), ceiling: None, frontier: None, entries_through: None });
         self.0.drain(..self.0.len().saturating_sub(MAX_STARTS));
         let mut later_ends = 0;
         for start in self.0.iter_mut().rev() {
@@ -102,10 +105,14 @@ impl Starts {
         cut_short.chain([latest]).for_each(|start| start.note_end(end, ledgers));
     }
 
-    /// Notes that some ledger's disks have let no frontier pass `time` before the latest start.
-    pub fn bound_frontiers(&mut self, time: Time) {
+    /// Notes that a ledger's disks have let no frontier pass `reserved` before the latest start, nor `last` if it is not listed.
+    pub fn bound_frontiers(&mut self, ledger: LedgerId, last: Time, reserved: Time) {
+        let lower = |bound: &mut Option<Time>, time| *bound = Some(bound.map_or(time, |held| held.min(time)));
         if let Some(latest) = self.0.last_mut() {
-            latest.frontier = Some(latest.frontier.map_or(time, |held| held.min(time)));
+            lower(&mut latest.frontier, reserved);
+            if ledger >= LISTED_LEDGERS {
+                lower(&mut latest.entries_through, last);
+            }
         }
     }
 
@@ -129,11 +136,24 @@ impl Starts {
     }
 
     /// The same for how far the ledgers had come by then.
-    pub fn has_reached(&self, id: StartId, Reached { newest, frontier }: Reached) -> bool {
-        let is_short = |start: &Start| start.frontier.is_some_and(|it| it < frontier);
+    pub fn has_reached(&self, id: StartId, Reached { frontier, saved }: Reached) -> bool {
+        let is_past = |end: &LedgerEnd| saved.get(usize::from(end.ledger)).is_some_and(|&it| it > end.last);
         // A ceiling leaves out a ledger that was being added.
-        self.has(id, Time::ZERO, |end| end.lacks(newest))
-            && !self.after(id).into_iter().flatten().any(is_short)
+        self.has(id, Time::ZERO, is_past) && self.is_within(id, frontier, |start| start.frontier)
+    }
+
+    /// The same for a frontier that was closed behind an entry of every ledger that is not listed.
+    pub fn has_entries_through(&self, id: StartId, frontier: Time) -> bool {
+        self.is_within(id, frontier, |start| start.entries_through)
+    }
+
+    /// The same for one record.
+    pub fn has_record(&self, id: StartId, stamp: Stamp) -> bool {
+        self.has(id, Time::ZERO, |end| end.lacks(stamp))
+    }
+
+    fn is_within(&self, id: StartId, time: Time, bound: impl Fn(&Start) -> Option<Time>) -> bool {
+        self.after(id).into_iter().flatten().filter_map(bound).all(|bound| time <= bound)
     }
 
     /// Whether this history has what came about while `id` was the latest start, reached `time`, and `is_past` those ends.
@@ -202,16 +222,6 @@ mod tests {
             assert_eq!([30, 31].map(|time| starts.has_view(1, &View::at(Time(time)))), [true, false]);
             assert!(starts.has_view(2, &write(800, 0)));
         }
-    }
-
-    /// The reader has seen a lost record of the first ledger's, from 12. The newest is the second's, whose images are a moment later.
-    #[test]
-    #[should_panic(expected = "it passes")]
-    fn known_issue_a_view_from_between_two_ledgers_images_passes() {
-        let mut starts = restarted(2);
-        starts.bound_frontiers(Time(15));
-        let reached = Reached { newest: Stamp::new(Time(13), 1), frontier: Time(14) };
-        assert!(!(starts.has_view(1, &View::at(Time(14))) && starts.has_reached(1, reached)), "it passes");
     }
 
     #[test]

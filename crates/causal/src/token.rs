@@ -3,14 +3,13 @@
 //! A view with too many references has its oldest traded for a higher snapshot. That holds records which the client has
 //! not seen, so such a token has another version, and begins with the snapshot that it was traded from (rule 68).
 //!
-//! A snapshot just past the end of a log may hold a record that has been lost, or none at all. So a token also names the
-//! **newest** record that was known to be saved when it was made, and is good only in a history that has that. One ledger may
-//! have gone back further than that record's, so it names a frontier too, which every ledger must have reached.
+//! A snapshot just past the end of a log may hold a record that has been lost, or none at all. So a token also says how far the
+//! ledgers had [come](Reached), and is good only in a history that has come as far.
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 
-use crate::{MAX_REFERENCES, Stamp, StartId, Starts, Time, View};
+use crate::{LISTED_LEDGERS, MAX_REFERENCES, Reached, Stamp, StartId, Starts, Time, View};
 
 /// Plain, from a build whose stores did not mark the stamps that stand in for several inserts. A reference to one would
 /// pass for having seen them all, so all its references are traded as it is read (rule 161).
@@ -19,12 +18,16 @@ const TRADED: u8 = 2;
 const PLAIN: u8 = 3;
 /// Is added to the version of a token that names a start.
 const WITH_START: u8 = 4;
-/// Likewise for one that names the newest record.
+/// An earlier release added this, and named the newest record of any ledger.
 const WITH_NEWEST: u8 = 8;
-/// And for one that names a frontier.
+/// Is added if it names a frontier that is below its snapshot.
 const WITH_FRONTIER: u8 = 16;
+/// Is added if it ends with the ages of some ledgers' last entries, and a byte with a bit for each of those ledgers. Its frontier
+/// is then its snapshot, unless it names another.
+const WITH_AGES: u8 = 32;
+const AGE_BYTES: usize = 3;
 const MAC_BYTES: usize = 12;
-const MAX_BYTES: usize = 1 + 8 * (5 + MAX_REFERENCES) + MAC_BYTES;
+const MAX_BYTES: usize = 1 + 8 * (4 + MAX_REFERENCES) + AGE_BYTES * LISTED_LEDGERS as usize + 1 + MAC_BYTES;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadToken {
@@ -48,21 +51,6 @@ pub struct Session {
     pub maybe_seen: Time,
 }
 
-/// How far the ledgers were known to have come when a token was made. It tells which history the token is of.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Reached {
-    /// The latest record that was saved.
-    pub newest: Stamp,
-    /// A time that all had closed. A snapshot may be higher.
-    pub frontier: Time,
-}
-
-impl Reached {
-    pub fn join(self, other: Reached) -> Reached {
-        Reached { newest: self.newest.max(other.newest), frontier: self.frontier.max(other.frontier) }
-    }
-}
-
 /// Signs and checks tokens. A forged one could name a time that never comes.
 #[derive(Clone)]
 pub struct Signer {
@@ -81,13 +69,14 @@ impl Signer {
         Signer { starts: Some(starts), ..self }
     }
 
-    /// Appends a token for `view` that names no newest record or frontier.
+    /// Appends a token for `view` that says nothing of how far the ledgers had come.
     pub fn sign(&self, view: &View, token: &mut String) {
         self.sign_after(Reached::default(), view, token);
     }
 
-    /// Appends the token for `view`: 60 characters, and 11 for each reference.
-    pub fn sign_after(&self, reached: Reached, view: &View, token: &mut String) {
+    /// Appends the token for `view`: 40 characters, 4 for each listed ledger that has lately written, and 11 for each reference.
+    pub fn sign_after(&self, mut reached: Reached, view: &View, token: &mut String) {
+        view.references().iter().for_each(|&stamp| reached.include(stamp));
         let mut view = view.clone();
         let seen_through = view.snapshot();
         view.fit(MAX_REFERENCES);
@@ -102,21 +91,16 @@ impl Signer {
     }
 
     fn write(&self, view: &View, seen_through: Time, reached: Reached, token: &mut String) {
-        let (newest, frontier) = (reached.newest, reached.frontier.min(view.snapshot()));
         let mut bytes = smallvec::SmallVec::<[u8; 256]>::new();
         let is_traded = seen_through != view.snapshot();
-        bytes.push(if is_traded { TRADED } else { PLAIN });
+        bytes.push(WITH_AGES | if is_traded { TRADED } else { PLAIN });
         if let Some(start @ 1..) = self.starts.as_ref().map(Starts::latest) {
             bytes[0] |= WITH_START;
             bytes.extend_from_slice(&start.to_be_bytes());
         }
-        if newest != Stamp::default() {
-            bytes[0] |= WITH_NEWEST;
-            bytes.extend_from_slice(&newest.0.to_be_bytes());
-        }
-        if frontier != Time::ZERO {
+        if reached.frontier < view.snapshot() {
             bytes[0] |= WITH_FRONTIER;
-            bytes.extend_from_slice(&frontier.0.to_be_bytes());
+            bytes.extend_from_slice(&reached.frontier.0.to_be_bytes());
         }
         if is_traded {
             bytes.extend_from_slice(&seen_through.0.to_be_bytes());
@@ -125,6 +109,14 @@ impl Signer {
         for number in view.numbers() {
             bytes.extend_from_slice(&number.to_be_bytes());
         }
+        let mut listed = 0;
+        for (ledger, age) in reached.ages(view.snapshot()).into_iter().enumerate() {
+            if let Some(age) = age {
+                listed |= 1 << ledger;
+                bytes.extend_from_slice(&age.to_le_bytes()[..AGE_BYTES]);
+            }
+        }
+        bytes.push(listed);
         let mac = blake3::keyed_hash(&self.key, &bytes);
         bytes.extend_from_slice(&mac.as_bytes()[..MAC_BYTES]);
         BASE64.encode_string(&bytes, token);
@@ -135,7 +127,7 @@ impl Signer {
         Ok(self.read_all(header)?.0)
     }
 
-    /// The same, with the newest record and the highest frontier that any of them names.
+    /// The same, with how far any of them says that the ledgers had come.
     pub fn read_all(&self, header: &[u8]) -> Result<(Session, Reached), BadToken> {
         let (mut session, mut reached) = (Session::default(), Reached::default());
         // Of parallel requests, the last to be answered need not have seen the most.
@@ -159,22 +151,28 @@ impl Signer {
         let (signed, mac) = buffer[..length].split_last_chunk::<MAC_BYTES>().ok_or(BadToken::Foreign)?;
         let expected = blake3::keyed_hash(&self.key, signed);
         let difference = mac.iter().zip(expected.as_bytes()).fold(0, |bits, (a, b)| bits | (a ^ b));
-        let (0, [version @ 1..=31, numbers @ ..]) = (difference, signed) else {
+        let (0, [version @ 1..=63, rest @ ..]) = (difference, signed) else {
             return Err(BadToken::Foreign);
         };
+        let (numbers, listed) = match rest {
+            [rest @ .., listed] if version & WITH_AGES != 0 => (rest, *listed),
+            _ => (rest, 0),
+        };
+        let length = numbers.len().checked_sub(AGE_BYTES * listed.count_ones() as usize);
+        let (numbers, ages) = numbers.split_at(length.ok_or(BadToken::Foreign)?);
+        let mut ages = ages.as_chunks().0.iter().map(|&[a, b, c]| u32::from_le_bytes([a, b, c, 0]));
+        let ages = std::array::from_fn(|ledger| (listed >> ledger & 1 == 1).then(|| ages.next()).flatten());
 
         let mut numbers = numbers.as_chunks().0.iter().map(|&bytes| u64::from_be_bytes(bytes));
         let mut next = || numbers.next().ok_or(BadToken::Foreign);
         let start = if version & WITH_START == 0 { 0 } else { next()? };
         let newest = Stamp(if version & WITH_NEWEST == 0 { 0 } else { next()? });
-        let frontier = Time(if version & WITH_FRONTIER == 0 { 0 } else { next()? });
-        let reached = Reached { newest, frontier };
+        let frontier = if version & WITH_FRONTIER == 0 { None } else { Some(Time(next()?)) };
         let first = Time(next()?);
-        let snapshot = if version & !(WITH_START | WITH_NEWEST | WITH_FRONTIER) == TRADED {
-            Time(next()?)
-        } else {
-            first
-        };
+        let snapshot = if version % WITH_START == TRADED { Time(next()?) } else { first };
+        let has_ages = version & WITH_AGES != 0;
+        let frontier = frontier.unwrap_or(if has_ages { snapshot } else { Time::ZERO });
+        let mut reached = Reached::from_ages(frontier, snapshot, ages);
         let mut seen = View::from_numbers(first, numbers);
         let mut view = seen.clone();
         view.raise(snapshot);
@@ -182,8 +180,19 @@ impl Signer {
             view.keep_references(0);
             seen = View::at(first);
         }
+        // The next token may trade these references.
+        view.references().iter().chain([&newest]).for_each(|&stamp| reached.include(stamp));
+        let is_sound = |starts: &Starts| {
+            starts.has_view(start, &view)
+                && starts.has_reached(start, reached)
+                && if has_ages {
+                    starts.has_entries_through(start, frontier)
+                } else {
+                    starts.has_record(start, newest)
+                }
+        };
         match &self.starts {
-            Some(starts) if !(starts.has_view(start, &view) && starts.has_reached(start, reached)) => {
+            Some(starts) if !is_sound(starts) => {
                 Err(if starts.knows(start) { BadToken::Lost } else { BadToken::UnknownStart(start) })
             }
             _ => Ok((Session { maybe_seen: view.snapshot(), view, seen }, reached)),
@@ -206,57 +215,95 @@ mod tests {
         token
     }
 
-    /// The ledger's images end with a record from 20, and have reserved 25.
-    #[test]
-    fn a_snapshot_within_a_reservation_of_the_images_is_lost_just_if_it_has_a_later_record() {
+    /// Whether tokens made of these are lost, alone and joined, after a start that found these last entries. Each ledger has
+    /// reserved five more.
+    fn are_lost(tokens: &[(Reached, View)], lasts: &[u64]) -> Vec<bool> {
         let mut starts = Starts::default();
         starts.push(1);
         let before = Signer::new(&[1; 32]).within(starts.clone());
-        let [sound, lost] = [20, 22].map(|newest| {
-            let mut token = String::new();
-            let reached = Reached { newest: Stamp::new(Time(newest), 0), frontier: Time(23) };
-            before.sign_after(reached, &View::at(Time(23)), &mut token);
-            token
-        });
-        let joined = before.join(format!("{sound},{lost},{sound}").as_bytes()).unwrap();
+        let mut texts = vec![String::new(); tokens.len()];
+        texts
+            .iter_mut()
+            .zip(tokens)
+            .for_each(|(text, (reached, view))| before.sign_after(*reached, view, text));
+        texts.push(before.join(texts.join(",").as_bytes()).unwrap());
         starts.push(2);
-        starts.note_end(crate::LedgerEnd { ledger: 0, epoch: 1, last: Time(20), reserved: Time(25) }, 1);
+        for (ledger, &last) in (0..).zip(lasts) {
+            let end = crate::LedgerEnd { ledger, epoch: 1, last: Time(last), reserved: Time(last + 5) };
+            starts.note_end(end, lasts.len());
+            starts.bound_frontiers(ledger, end.last, end.reserved);
+        }
         let after = Signer::new(&[1; 32]).within(starts);
-        let refusals = [sound, lost, joined].map(|token| after.read(token.as_bytes()).err());
-        assert_eq!(refusals, [None, Some(BadToken::Lost), Some(BadToken::Lost)]);
+        texts.iter().map(|text| after.read(text.as_bytes()) == Err(BadToken::Lost)).collect()
     }
 
-    /// The first ledger's images have reserved 15, and the second's, which have the newest record, 25.
+    fn reader(frontier: u64, saved: &[u64]) -> (Reached, View) {
+        let mut reached = Reached { frontier: Time(frontier), ..Reached::default() };
+        (0..).zip(saved).for_each(|(ledger, &time)| reached.include(Stamp::new(Time(time), ledger)));
+        (reached, View::at(Time(frontier)))
+    }
+
+    #[test]
+    fn a_snapshot_within_a_reservation_of_the_images_is_lost_just_if_it_has_a_later_record() {
+        assert_eq!(are_lost(&[reader(23, &[20]), reader(23, &[22])], &[20]), [false, true, true]);
+    }
+
+    /// The second reader has seen a lost record of the first ledger's. The newest is the second's, whose images are a moment later.
+    #[test]
+    fn a_view_from_between_two_ledgers_images_is_lost() {
+        assert_eq!(are_lost(&[reader(14, &[10, 13]), reader(14, &[12, 13])], &[10, 20]), [false, true, true]);
+    }
+
     #[test]
     fn a_token_whose_frontier_is_past_any_ledgers_images_is_lost() {
-        let mut starts = Starts::default();
-        starts.push(1);
-        let before = Signer::new(&[1; 32]).within(starts.clone());
-        let [sound, lost] = [15, 16].map(|frontier| {
-            let reached = Reached { newest: Stamp::new(Time(20), 1), frontier: Time(frontier) };
-            let mut token = String::new();
-            before.sign_after(reached, &View::at(Time(23)), &mut token);
-            token
+        let tokens = [15, 16].map(|frontier| (reader(frontier, &[10, 20]).0, View::at(Time(23))));
+        assert_eq!(are_lost(&tokens, &[10, 20]), [false, true, true]);
+    }
+
+    #[test]
+    fn a_frontier_past_the_last_entry_of_a_ledger_that_is_not_listed_is_lost() {
+        let lasts = [20, 20, 20, 20, 20, 20, 20, 12];
+        assert_eq!(are_lost(&[reader(12, &[]), reader(13, &[])], &lasts), [false, true, true]);
+    }
+
+    #[test]
+    fn a_lost_reference_is_still_told_once_it_has_been_traded() {
+        let writer = |first| {
+            let (reached, mut view) = reader(8, &[]);
+            view.extend([Stamp::new(Time(first), 0)]);
+            view.extend((1..20).map(|index| Stamp::new(Time(20 + 2 * index), 1)));
+            (reached, view)
+        };
+        assert_eq!(are_lost(&[writer(10), writer(11)], &[10, 90]), [false, true, true]);
+    }
+
+    /// These are as 6e8331e6 signed them: start 1, the newest record, a frontier of 23 and a snapshot of 23.
+    #[test]
+    fn an_earlier_releases_token_is_judged_by_its_newest_record() {
+        let (mut starts, ledger) = (Starts::default(), LISTED_LEDGERS);
+        [1, 2].into_iter().for_each(|id| starts.push(id));
+        starts.note_end(crate::LedgerEnd { ledger, epoch: 1, last: Time(20), reserved: Time(25) }, 9);
+        starts.bound_frontiers(ledger, Time(20), Time(25));
+        let signer = Signer::new(&[1; 32]).within(starts);
+        let [sound, lost] = [20, 22].map(|newest| {
+            let mut bytes = vec![PLAIN | WITH_START | WITH_NEWEST | WITH_FRONTIER];
+            bytes.extend(
+                [1, Stamp::new(Time(newest), ledger).0, 23, 23].into_iter().flat_map(u64::to_be_bytes),
+            );
+            bytes.extend(&blake3::keyed_hash(&signer.key, &bytes).as_bytes()[..MAC_BYTES]);
+            signer.read(BASE64.encode(bytes).as_bytes()).map(|session| session.view)
         });
-        let joined = before.join(format!("{sound},{lost},{sound}").as_bytes()).unwrap();
-        starts.push(2);
-        [15, 25].into_iter().for_each(|time| starts.bound_frontiers(Time(time)));
-        let after = Signer::new(&[1; 32]).within(starts);
-        let refusals = [sound, lost, joined].map(|token| after.read(token.as_bytes()).err());
-        assert_eq!(refusals, [None, Some(BadToken::Lost), Some(BadToken::Lost)]);
+        assert_eq!((sound, lost), (Ok(View::at(Time(23))), Err(BadToken::Lost)));
     }
 
     #[test]
     fn the_longest_token_fits_and_is_read() {
         let (mut starts, mut view, mut token) = (Starts::default(), View::at(Time(5)), String::new());
         starts.push(1);
-        for time in 1..100 {
-            view.unite(&View::from_numbers(Time(5), [Stamp::new(Time(100 * time), 0).0].into_iter()));
-        }
-        let signer = Signer::new(&[1; 32]).within(starts);
-        let reached = Reached { newest: Stamp::new(Time(3), 0), frontier: Time(4) };
+        view.extend((1..100).map(|time| Stamp::new(Time(100 * time), LISTED_LEDGERS)));
+        let (signer, (reached, _)) = (Signer::new(&[1; 32]).within(starts), reader(4, &[1, 2, 3, 1, 2, 3]));
         signer.sign_after(reached, &view, &mut token);
-        assert_eq!((token.len(), signer.read_all(token.as_bytes()).unwrap().1), (242, reached));
+        assert_eq!((token.len(), signer.read_all(token.as_bytes()).unwrap().1), (256, reached));
     }
 
     proptest! {

@@ -26,7 +26,8 @@ pub fn note_end(map: &mut Map, ledger: LedgerId, next: &Epoch) {
     );
     // Unlike its reservation, this allows for the time before an added ledger was followed.
     if let Some(&(_, ceiling)) = next.ceilings.last().filter(|(ended, _)| ended + 1 == next.number) {
-        map.starts.bound_frontiers(ceiling);
+        let unfollowed = map.unfollowed_through(ledger).unwrap_or(Time::MAX);
+        map.starts.bound_frontiers(ledger, last.max(unfollowed), ceiling);
     }
 }
 

@@ -187,7 +187,7 @@ impl Executor {
                 reply: Ok(Answer {
                     outcome,
                     token: job.scope.view,
-                    reached: self.work.cache.region().reached(),
+                    reached: self.work.reached(),
                     barrier: None,
                     time_left,
                     stats,
@@ -201,6 +201,7 @@ impl Executor {
                 executors.push(self.runner.remote.address);
                 let Run { barrier, is_guarded, calls_made, descendants, .. } = job.run;
                 let returned = Returned {
+                    reached: self.work.reached(),
                     knows_secret: job.scope.knows_secret,
                     outcome,
                     writes,
@@ -347,7 +348,7 @@ impl Executor {
         let answer = Answer {
             outcome,
             token,
-            reached: self.work.cache.region().reached(),
+            reached: self.work.reached(),
             barrier,
             time_left: job.deadline.since(io.now()),
             stats: job.run.stats(),

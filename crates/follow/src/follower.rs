@@ -12,7 +12,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_causal::{LedgerId, Stamp, Time};
+use hence_causal::{LedgerId, Reached, Time};
 use hence_lattice::{Deltas, Record, Span};
 use hence_wire::map::{Map, Role};
 use hence_wire::message::publish::{LastSaved, Publish, WINDOW_BYTES};
@@ -179,10 +179,10 @@ impl Follower {
         LastSaved(self.streams.iter().map(|stream| stream.saved).collect())
     }
 
-    /// The latest of those.
-    pub fn newest(&self) -> Stamp {
-        let stamps = (0..).zip(&self.streams).map(|(ledger, it)| Stamp::new(it.saved.min(Time::MAX), ledger));
-        stamps.max().unwrap_or_default()
+    /// How far the ledgers have come, for tokens. It covers every record that has been handed out.
+    pub fn reached(&self) -> Reached {
+        let saved = std::array::from_fn(|ledger| self.streams.get(ledger).map_or(Time::ZERO, |it| it.saved));
+        Reached { frontier: self.complete().unwrap_or_default().max(self.taken), saved }
     }
 
     /// How far the complete records reach beyond those that have been handed out.

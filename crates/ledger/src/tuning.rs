@@ -1,5 +1,7 @@
 use std::time::Duration;
 
+use hence_causal::{LISTED_LEDGERS, LedgerId};
+
 /// Sizes and delays that affect cost and never correctness. Simulations shrink them, so that what
 /// is rare in production happens all the time.
 #[derive(Clone, Debug)]
@@ -24,6 +26,8 @@ pub struct Tuning {
     pub linger: Duration,
     /// With this many writes a second a ledger is **loaded**: two such leaders may fill one machine's network, and its copy is large.
     pub loaded_writes: u32,
+    /// Ledgers from this one up are anchored. Fewer may be listed than tokens have room for, but never more.
+    pub listed_ledgers: LedgerId,
 }
 
 impl Default for Tuning {
@@ -39,6 +43,7 @@ impl Default for Tuning {
             calm: Duration::from_secs(2),
             linger: Duration::from_secs(20),
             loaded_writes: 4000,
+            listed_ledgers: LISTED_LEDGERS,
         }
     }
 }
@@ -58,6 +63,7 @@ impl Tuning {
             calm: Duration::from_millis(500 << pick(7)),
             linger: Duration::from_millis(500 << pick(8)),
             loaded_writes: 1 << (4 * pick(9)),
+            listed_ledgers: if pick(10) == 0 { 1 } else { LISTED_LEDGERS },
         }
     }
 }

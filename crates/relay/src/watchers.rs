@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_cache::Interest;
-use hence_causal::{Stamp, Time, rules};
+use hence_causal::{Reached, Stamp, Time, rules};
 use hence_lattice::{Family, Place, Record, Span, Tag, Write};
 use hence_wire::message::publish::Shipment;
 use hence_wire::message::watch::{Changes, Row, Watch};
@@ -149,7 +149,7 @@ pub struct Watchers {
     spans: Vec<Span>,
     seed: u64,
     /// It is sent with every frontier.
-    pub newest: Stamp,
+    pub reached: Reached,
 }
 
 impl Watchers {
@@ -161,7 +161,7 @@ impl Watchers {
             groups: Vec::new(),
             spans: Vec::new(),
             seed,
-            newest: Stamp::default(),
+            reached: Reached::default(),
         };
         watchers.take_slot();
         watchers
@@ -265,7 +265,7 @@ impl Watchers {
                 let stretch = Vec::from_iter(records.iter().map(Arc::as_ptr));
                 let records = shipments.entry(stretch).or_insert_with(|| Shipment::shared(records)).clone();
                 watcher.frontier = frontier;
-                io.send(watcher.peer, Watch::Records { frontier, newest: self.newest, records }.into());
+                io.send(watcher.peer, Watch::Records { frontier, reached: self.reached, records }.into());
             }
             are_left |= unsent.bytes() > 0;
         }
@@ -401,8 +401,8 @@ impl Watchers {
                 continue;
             }
             let message = match unsent {
-                None => Watch::Changes { frontier, newest: self.newest, changes },
-                Some(0) => Watch::Records { frontier, newest: self.newest, records: Shipment::default() },
+                None => Watch::Changes { frontier, reached: self.reached, changes },
+                Some(0) => Watch::Records { frontier, reached: self.reached, records: Shipment::default() },
                 Some(_) => continue,
             };
             watcher.frontier = watcher.frontier.max(frontier);

@@ -65,7 +65,7 @@ fn relays_left(turn: Duration) -> usize {
         for relay in links.feeding.clone() {
             let tick = Watch::Changes {
                 frontier: links.wall(),
-                newest: Default::default(),
+                reached: Default::default(),
                 changes: Changes::default(),
             };
             subscriptions.receive(relay, tick, cache, links);

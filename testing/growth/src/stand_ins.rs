@@ -187,7 +187,8 @@ impl StandIns {
                 self.outbox.push((
                     to,
                     from,
-                    Read::Got { id: *id, results, timing: Timing::default() }.into(),
+                    Read::Got { id: *id, results, timing: Timing::default(), reached: Default::default() }
+                        .into(),
                 ));
             }
             Message::Watch(Watch::Changes { frontier, .. } | Watch::Records { frontier, .. }) => {

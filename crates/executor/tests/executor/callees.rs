@@ -152,6 +152,7 @@ fn cut_off(machine: IpAddr) -> Invoke {
 /// An answer with one write, of this id.
 pub fn wrote(id: usize) -> Returned {
     Returned {
+        reached: Default::default(),
         knows_secret: false,
         outcome: Outcome::Returned("0".into()),
         writes: vec![Write { family: Family(1), op: Op::Assign(None), ids: [id.to_string().into()].into() }],

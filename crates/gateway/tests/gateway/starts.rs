@@ -96,11 +96,11 @@ fn controllers_that_do_not_hear_a_ledger_are_told_of_its_writes_until_the_next_s
 
 /// The stand-in executor's cache knows of no record.
 #[test]
-fn a_token_names_the_newest_record_of_the_one_that_it_replaces() {
+fn a_token_has_reached_as_far_as_the_one_that_it_replaces() {
     let (mut rig, mut sent) = (Rig::new(1, Duration::ZERO), String::new());
-    let (signer, newest) = (Signer::new(&[7; 32]), hence_causal::Stamp::new(BARRIER, 0));
-    let reached = hence_causal::Reached { newest, ..Default::default() };
-    signer.sign_after(reached, &View::default(), &mut sent);
+    let (signer, time) = (Signer::new(&[7; 32]), hence_causal::Time(9));
+    let reached = hence_causal::Reached { frontier: time, saved: [time; _] };
+    signer.sign_after(reached, &View::at(time), &mut sent);
     rig.send(Call { session: Some(&sent), ..call("echo", None) });
     rig.world.run_for(Duration::from_millis(10));
     let response = rig.world.drive(rig.gateway, |it: &mut hence_gateway::Gateway, _| it.next_response());

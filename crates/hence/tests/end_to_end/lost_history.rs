@@ -122,15 +122,63 @@ fn tokens_from_after_images_of_a_stopped_cluster_are_refused() {
 #[test]
 fn a_token_from_just_after_the_images_is_refused_just_if_it_has_read_a_lost_write() {
     let (cluster, mut writer) = Cluster::serving_with("--storage 3 --serving 1");
-    write_and_read(&mut writer);
-    let (images, mut sound) = (Images::of_running(&cluster, &["ledger", "controller"]), writer.stranger());
+    let mut sound = write_and_read(&mut writer);
+    // Its snapshot is well past the last record. After the images it could be past their reservation too, which no token survives.
+    std::thread::sleep(std::time::Duration::from_millis(200));
     sound.read(get());
+    let images = Images::of_running(&cluster, &["ledger", "controller"]);
     let reader = write_and_read_at_once(&mut writer);
     cluster.run("down");
     images.go_back();
     cluster.up("");
     assert_is_lost(&reader);
     assert_eq!(sound.read(get()), json!([1]));
+}
+
+/// The last ledger goes back by a moment, and the others lose nothing. Most readers have seen a later record of another's.
+fn assert_no_reader_of_one_ledgers_lost_writes_is_served(ledgers: usize) {
+    let (cluster, mut writer) = Cluster::serving_with(&format!(
+        "--storage 3 --serving 1 --ledgers {ledgers} --suspect-after-ms 10000"
+    ));
+    let images = Images::of_running(&cluster, &["ledger", "controller"]);
+    let update_images = |test: &str| {
+        let script = r#"for it; do rm "$it.image"/ledger/$0[!0-9]*; cp "$it"/ledger/$0[!0-9]* "$it.image"/ledger; done"#;
+        let mut shell = std::process::Command::new("sh");
+        crate::harness::succeeds(shell.args(["-ec", script, test]).args(&images.0[..3]));
+    };
+    let (mut sound, storage) = (write_and_read(&mut writer), cluster.nodes("ledger"));
+    storage.iter().for_each(|node| node.signal(libc::SIGSTOP));
+    update_images(&(ledgers - 1).to_string());
+    storage.iter().for_each(|node| node.signal(libc::SIGCONT));
+    let members = |client: &mut Client| -> Vec<String> {
+        serde_json::from_value(client.read(json!([["set.members", "all"]]))[0].clone()).unwrap()
+    };
+    let readers = crate::harness::together(8, |session| {
+        let read = |round| {
+            writer.stranger().write(json!([["set.add", "all", format!("{session}-{round}")]]));
+            let mut reader = writer.stranger();
+            (members(&mut reader), reader)
+        };
+        Vec::from_iter((0..12).map(read))
+    });
+    cluster.run("down");
+    (0..ledgers - 1).for_each(|ledger| update_images(&ledger.to_string()));
+    images.go_back();
+    cluster.up("");
+    let kept = members(&mut writer.stranger());
+    let lost = readers.iter().flatten().filter(|(seen, _)| !seen.iter().all(|it| kept.contains(it)));
+    assert!(lost.inspect(|(_, reader)| assert_is_lost(reader)).count() > 0);
+    assert_eq!(sound.read(get()), json!([1]));
+}
+
+#[test]
+fn no_reader_of_a_listed_ledgers_lost_writes_is_served() {
+    assert_no_reader_of_one_ledgers_lost_writes_is_served(3);
+}
+
+#[test]
+fn no_reader_of_an_anchored_ledgers_lost_writes_is_served() {
+    assert_no_reader_of_one_ledgers_lost_writes_is_served(usize::from(hence_causal::LISTED_LEDGERS) + 1);
 }
 
 /// The second ledger's images have the newest record of about half the readers.

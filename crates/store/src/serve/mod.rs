@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_causal::Time;
+use hence_causal::{Reached, Time};
 use hence_follow::Uplink;
 use hence_lattice::{Place, Span};
 use hence_wire::flow::{FairQueue, Flow, Resource, Timing, Wait};
@@ -67,6 +67,8 @@ pub struct Get {
     has_overflowed: bool,
     /// Whether a batch has given it back.
     is_read_alone: bool,
+    /// How far the ledgers had come when it was last taken up.
+    reached: Reached,
 }
 
 impl Get {
@@ -84,6 +86,7 @@ impl Get {
             allowance: INLINE_BYTES,
             has_overflowed: false,
             is_read_alone: false,
+            reached: Reached::default(),
         }
     }
 
@@ -97,7 +100,10 @@ impl Get {
     fn answer(self, store: Option<Address>, io: &mut dyn Io) {
         let wait = store.map(|node| Wait { node, resource: Resource::Reads, time: self.queued });
         let timing = Timing { held: io.now().since(self.arrived), wait };
-        io.send(self.from, Read::Got { id: self.id, results: self.results, timing }.into());
+        io.send(
+            self.from,
+            Read::Got { id: self.id, results: self.results, timing, reached: self.reached }.into(),
+        );
     }
 
     fn dequeue(&mut self, now: Moment) {
@@ -207,6 +213,7 @@ impl Server {
         {
             let (flow, keys) = (get.query.flow, get.query.wants.len() as u64);
             get.dequeue(began);
+            get.reached = replica.reached;
             if began > get.deadline {
                 get.refuse(Unable::Behind, io);
                 continue;

@@ -299,6 +299,8 @@ pub struct Scope {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Returned {
     pub outcome: Outcome,
+    /// Covers what it has read, which may be beyond its caller's cache.
+    pub reached: Reached,
     /// See [`Scope::knows_secret`].
     pub knows_secret: bool,
     /// The callee's own writes; none if it threw.

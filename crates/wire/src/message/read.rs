@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_causal::Time;
+use hence_causal::{Reached, Time};
 use hence_lattice::{Key, Selector, Value};
 use serde::{Deserialize, Serialize};
 
@@ -13,8 +13,8 @@ use crate::flow::{Flow, Overloaded, Timing};
 pub enum Read {
     /// A store that has not reached the snapshot holds this for a while, then says `Behind`.
     Get { id: u64, query: Query, time_left: Duration },
-    /// One result for each want, in order.
-    Got { id: u64, results: Vec<Result<Fill, Unable>>, timing: Timing },
+    /// One result for each want, in order. `reached` covers them all, for the tokens of requests that bypass their cache.
+    Got { id: u64, results: Vec<Result<Fill, Unable>>, timing: Timing, reached: Reached },
     /// The `Get` with this id is no longer waited for.
     Cancel(u64),
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hence_causal::{Stamp, Time};
+use hence_causal::{Reached, Stamp, Time};
 use hence_lattice::{Key, Span, Tag, Text};
 use serde::{Deserialize, Serialize};
 
@@ -36,15 +36,15 @@ pub enum Watch {
     /// not the frontier has moved.
     Changes {
         frontier: Time,
-        /// The latest record that the relay knows any ledger to have saved, for tokens.
-        newest: Stamp,
+        /// How far the relay knows the ledgers to have come, for tokens.
+        reached: Reached,
         changes: Changes,
     },
     /// Takes the place of `Changes` until the relay has the last piece of the cache's list, and the cache
     /// has caught up. It has every record since the last of these, and the cache picks out the changes to its own keys.
     Records {
         frontier: Time,
-        newest: Stamp,
+        reached: Reached,
         records: Shipment,
     },
     /// An import changes any of this app's keys at that time, and no changes will say which. It comes before any

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use hence_causal::{Signer, Time};
+use hence_causal::{Signer, Stamp, Time};
 use hence_gateway::Problem;
 use hence_simnet::Random;
 use hence_wire::message::invoke::{Bundle, Outcome};
@@ -197,6 +197,17 @@ impl Workload {
         self.open.remove(&request);
     }
 
+    /// A recent record in a query's snapshot, on a listed ledger, whose loss its token would not show.
+    fn unlisted_record(&self, token: &str, is_query: bool, history: &History) -> Option<Stamp> {
+        let (session, reached) = self.signer.read_all(token.as_bytes()).ok().filter(|_| is_query)?;
+        let snapshot = session.seen.snapshot();
+        let [from, to] = [snapshot - Duration::from_secs(5), snapshot].map(|time| Stamp::new(time, 0));
+        let is_unlisted = |stamp: &Stamp| {
+            reached.saved.get(usize::from(stamp.ledger())).is_some_and(|&saved| saved < stamp.time())
+        };
+        history.records.range(from..to).map(|(&stamp, _)| stamp).find(is_unlisted)
+    }
+
     fn answered(&mut self, send: usize, outcome: Outcome, text: String, at: Duration, history: &mut History) {
         let request = history.sends[send].request;
         let open = self.open.remove(&request);
@@ -206,6 +217,11 @@ impl Workload {
         else {
             return history.complaints.push(format!("request {request} got {outcome:?}, {text:?} at {at:?}"));
         };
+        if let Some(stamp) =
+            self.unlisted_record(&text, history.program(run).function == Function::Query, history)
+        {
+            history.complaints.push(format!("request {request}'s token would outlive the loss of {stamp:?}"));
+        }
         if history.program(run).function == Function::Query {
             history
                 .runs

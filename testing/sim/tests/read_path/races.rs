@@ -102,7 +102,7 @@ fn a_change_from_another_shards_relay_is_ignored() {
     let origin = Origin::new(Stamp::new(frontier + Duration::from_secs(1), 0), View::default());
     let changes = Changes::from_iter([(likes.clone(), Change::new(&Op::Add(Count(1)), &origin))]);
     let (Peer::At(server), relay) = (cluster.server, Peer::At(cluster.relay)) else { unreachable!() };
-    let stray = Watch::Changes { frontier, newest: Default::default(), changes };
+    let stray = Watch::Changes { frontier, reached: Default::default(), changes };
     cluster.world.drive(server, |server: &mut CacheServer, io| server.receive(relay, stray.into(), io));
     cluster.world.run_for(Duration::from_secs(2));
     assert_eq!(cluster.read(&[(&likes, Selector::Whole)]), Ok(vec![Some(Value::Counter(Count(0)))]));

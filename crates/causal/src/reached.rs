@@ -1,0 +1,71 @@
+//! How far the ledgers were known to have come when a token was made, which tells what history it is of.
+//!
+//! Disks that come back from images end at a ledger's last record, but the ledger may have closed later times: either idly, so that
+//! a token with such a snapshot is sound, or behind a record that is now lost. **A token can tell the two apart for every ledger:**
+//!
+//! - For each of the first [`LISTED_LEDGERS`] it lists the time of the last saved entry. Those ledgers close time freely.
+//! - There is no room to list more, so every other ledger closes only times up to a saved entry, and saves a blank one when it has no
+//!   other. A frontier past the end of its log is therefore from a lost history.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LedgerId, Stamp, Time};
+
+/// As many as fit in the longest token.
+pub const LISTED_LEDGERS: LedgerId = 6;
+const LISTED: usize = LISTED_LEDGERS as usize;
+/// An entry that is this many microseconds old, about 17 s, needs no listing. No ledger reserves nearly so far ahead, so the images
+/// that lack it have not reserved the frontier either.
+pub(crate) const MAX_AGE: u32 = (1 << 24) - 1;
+
+/// What was known at some moment. It may say more than a token has seen, but never less.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Packed", into = "Packed")]
+pub struct Reached {
+    /// A time that all ledgers had closed. A snapshot may be higher.
+    pub frontier: Time,
+    /// Each listed ledger had saved an entry at or after this time. Up to the frontier, it has none later.
+    pub saved: [Time; LISTED],
+}
+
+impl Reached {
+    pub fn join(self, other: Reached) -> Reached {
+        let saved = std::array::from_fn(|ledger| self.saved[ledger].max(other.saved[ledger]));
+        Reached { frontier: self.frontier.max(other.frontier), saved }
+    }
+
+    /// Takes word of a saved entry.
+    pub fn include(&mut self, stamp: Stamp) {
+        if let Some(saved) = self.saved.get_mut(usize::from(stamp.ledger())) {
+            *saved = stamp.time().max(*saved);
+        }
+    }
+
+    /// How long before `base` each listed ledger saved an entry, unless that is too long to matter.
+    pub(crate) fn ages(&self, base: Time) -> [Option<u32>; LISTED] {
+        let age =
+            |saved: Time| u32::try_from(base.0.saturating_sub(saved.0)).ok().filter(|&age| age < MAX_AGE);
+        self.saved.map(|saved| age(saved).filter(|_| saved > Time::ZERO))
+    }
+
+    pub(crate) fn from_ages(frontier: Time, base: Time, ages: [Option<u32>; LISTED]) -> Reached {
+        let saved = ages.map(|age| age.map_or(Time::ZERO, |age| Time(base.0.saturating_sub(age.into()))));
+        Reached { frontier, saved }
+    }
+}
+
+/// In messages: the frontier, and each age plus one, or else zero.
+#[derive(Serialize, Deserialize)]
+struct Packed(Time, [u32; LISTED]);
+
+impl From<Reached> for Packed {
+    fn from(reached: Reached) -> Packed {
+        Packed(reached.frontier, reached.ages(reached.frontier).map(|age| age.map_or(0, |age| age + 1)))
+    }
+}
+
+impl From<Packed> for Reached {
+    fn from(Packed(frontier, ages): Packed) -> Reached {
+        Reached::from_ages(frontier, frontier, ages.map(|age| age.checked_sub(1)))
+    }
+}
