@@ -16,11 +16,41 @@ If it promised further ahead, the next write would be stamped in the future, and
 reserved least, as a session that trades references passes a ledger that has stopped. A frontier can. So a token names its cache's frontier too, and each start notes the lowest ceiling of any ledger
 (`tokens_from_between_one_ledgers_images_and_anothers_are_refused`).
 
-**What is left.** A token passes if it is from within the first images' reservation, about 0.4 s, and the newest record by then is on a later image. So does one whose snapshot alone is later, as when its relay has stalled, or one of an earlier release.
+**What that left.** A token passed if it is from within the first images' reservation, about 0.4 s, and the newest record by then is on a later image. So does one whose snapshot alone is later, as when its relay has stalled, or one of an earlier release.
 Only each ledger's last record would tell. For 256 ledgers that does not fit in 256 characters, and a digest could be checked only against a history of every ledger. For a few it would fit, at the price of a time for each in every
 message from a relay to a cache, in every answer and in every token. That was not built.
-`known_issue_a_view_from_between_two_ledgers_images_passes` shows it.
 
 **Tests.** `a_token_from_just_after_the_images_is_refused_just_if_it_has_read_a_lost_write`, and `a_snapshot_within_a_reservation_of_the_images…`.
 
 **Cost.** A token is 22 characters longer, and earlier releases do not read it. Each tick's messages have up to ten more bytes.
+
+## Listing six ledgers, and anchoring the rest
+
+An image ends at a ledger's last entry, and the ledger may have closed 0.4 s more. A power cut leaves the same disk, and must refuse no token. So either the token says what each ledger had saved, or the disk says what was closed.
+
+| Option | |
+|---|---|
+| Every ledger closes only times that its three members have synced | It is exact, and tokens get shorter. But every idle ledger, on a laptop too, would sync 100 times a second where it syncs 10. A lone write would wait behind those syncs, and one slow disk would hold back all snapshots with no write in flight |
+| Promise further ahead | The next write is stamped in the future, and pulls cluster time along |
+| A sum or a hash of all ledgers' last entries | A later image of one ledger makes up for an earlier one of another. It is exact only if taken at the frontier, which needs each ledger's recent history in relays, in stores and in the map |
+| A few bits for each ledger | That guesses, and 256 ledgers leave under one bit each |
+| **List the last entries of six ledgers, and anchor the rest** | Chosen. Three bytes each make the longest token exactly 256 characters. Clusters of up to six ledgers, which is every default one of under 42 storage nodes, do no more work than before. A larger one is meant for over 60,000 writes a second, and has an entry in each ledger's every tick at a fiftieth of that |
+
+A blank entry serves as the anchor because it needs no new format on disk. A mark in each batch would keep idle ledgers' backups from growing, and is the better form once that format next changes.
+A paced batch leaves 1.5 ms before its tick, and ends with a blank at the tick itself, so that pacing costs no freshness. Doing that for every batch would make cluster time run fast.
+
+**A stalled relay.** A request that bypasses its cache reads beyond that cache's frontier. Stores and remote callees now say how far they have come with each answer, in 14 to 26 bytes.
+
+**Traded references** count among the listed entries. Before, a lost write was forgotten once its session had 16 newer references.
+
+**Tests.** `no_reader_of_a_listed_ledgers_lost_writes_is_served` and `no_reader_of_an_anchored…` on real processes, and the tokens' own. The simulation checks each query's token against the records in its snapshot, and anchors all ledgers but the first in one seed of four.
+It still never sends a token to a cluster whose disks have all gone back.
+
+**The sound token that was once refused** was a race in its test. That token was made after the images, whose copying can take longer than the reservation. It is now made just before them.
+
+### What is left
+
+- A reference to an anchored ledger that is traded before the frontier reaches it leaves no trace but the snapshot. To refuse snapshots past any anchored ledger's end would refuse sound tokens after a power cut that took machines one by one.
+- The map keeps 512 ledger ends. An older start keeps only its bounds, so a token from within its reservation passes.
+- A store that has just restarted knows no ledger's last entry until it hears from that ledger, so a request that bypasses its cache just then may list too little.
+- A token of an earlier release is judged as before, until its session's next call.

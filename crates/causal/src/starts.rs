@@ -34,7 +34,7 @@ struct Start {
     #[serde(default)]
     frontier: Option<Time>,
     /// Every ledger that tokens do not [list](Reached) had an entry at or after this time.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     entries_through: Option<Time>,
 }
 

@@ -267,6 +267,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it passes")]
+    fn known_issue_a_traded_reference_to_an_anchored_ledger_is_forgotten() {
+        let (reached, mut view) = reader(8, &[]);
+        view.extend([Stamp::new(Time(11), LISTED_LEDGERS)]);
+        view.extend((1..20).map(|index| Stamp::new(Time(20 + 2 * index), 1)));
+        assert!(are_lost(&[(reached, view)], &[90, 90, 90, 90, 90, 90, 10])[0], "it passes");
+    }
+
+    #[test]
     fn a_lost_reference_is_still_told_once_it_has_been_traded() {
         let writer = |first| {
             let (reached, mut view) = reader(8, &[]);
