@@ -44,7 +44,7 @@ A paced batch leaves 1.5 ms before its tick, and ends with a blank at the tick i
 **Traded references** count among the listed entries. Before, a lost write was forgotten once its session had 16 newer references.
 
 **Tests.** `no_reader_of_a_listed_ledgers_lost_writes_is_served` and `no_reader_of_an_anchored…` on real processes, and the tokens' own. The simulation checks each query's token against the records in its snapshot, and anchors all ledgers but the first in one seed of four.
-It still never sends a token to a cluster whose disks have all gone back.
+That check found that a cache which had just subscribed gave tokens that listed nothing, as a store's word was taken only above the cache's frontier. It still never sends a token to a cluster whose disks have all gone back.
 
 **The sound token that was once refused** was a race in its test. That token was made after the images, whose copying can take longer than the reservation. It is now made just before them.
 

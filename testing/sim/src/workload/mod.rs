@@ -21,7 +21,7 @@ use crate::cluster::Clocks;
 use crate::history::{Answer, History, Request, Run, RunId, Send};
 use crate::plan::Plan;
 pub use generate::Mix;
-use program::{Function, Program};
+use program::{Function, Program, Step};
 
 pub const APP: &str = "steps";
 
@@ -198,8 +198,11 @@ impl Workload {
     }
 
     /// A recent record in a query's snapshot, on a listed ledger, whose loss its token would not show.
-    fn unlisted_record(&self, token: &str, is_query: bool, history: &History) -> Option<Stamp> {
-        let (session, reached) = self.signer.read_all(token.as_bytes()).ok().filter(|_| is_query)?;
+    fn unlisted_record(&self, token: &str, program: &Program, history: &History) -> Option<Stamp> {
+        // One that reads nothing may be answered before its snapshot has been closed.
+        let has_read =
+            program.function == Function::Query && matches!(program.steps.first(), Some(Step::Read { .. }));
+        let (session, reached) = self.signer.read_all(token.as_bytes()).ok().filter(|_| has_read)?;
         let snapshot = session.seen.snapshot();
         let [from, to] = [snapshot - Duration::from_secs(5), snapshot].map(|time| Stamp::new(time, 0));
         let is_unlisted = |stamp: &Stamp| {
@@ -217,9 +220,7 @@ impl Workload {
         else {
             return history.complaints.push(format!("request {request} got {outcome:?}, {text:?} at {at:?}"));
         };
-        if let Some(stamp) =
-            self.unlisted_record(&text, history.program(run).function == Function::Query, history)
-        {
+        if let Some(stamp) = self.unlisted_record(&text, history.program(run), history) {
             history.complaints.push(format!("request {request}'s token would outlive the loss of {stamp:?}"));
         }
         if history.program(run).function == Function::Query {
