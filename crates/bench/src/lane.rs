@@ -132,6 +132,7 @@ impl Lane {
             in_flight: Cell::new(0),
             population,
         };
+        let _checks = lane.client.check_health();
         lane.post_viral(run).await?;
         lane.reserve_absent(run, &schedule).await?;
         if args.drivers.driver.count > 1 {
@@ -184,7 +185,8 @@ impl Lane {
         let (key, token) = (&format!("{id}-{}", self.part.index), &posted.token);
         let arguments = &json!({"user": user, "post": id}).to_string();
         let request = Request { function: "thread", arguments, token, ..Request::default() };
-        sleep_until((self.start - RENDEZVOUS).into()).await;
+        // The more drivers there are, the slower is the slowest.
+        sleep_until((self.start - RENDEZVOUS * (1 + self.args.drivers.driver.count / 8)).into()).await;
         self.client.insist(Request { function: "react", key, ..request }).await?;
         loop {
             sleep(RENDEZVOUS / 10).await;
