@@ -22,6 +22,9 @@ The judgement is made at a call's first write to each sealed thing, where the dr
 
 - **Trust by function.** Lodash is trusted only within `castPath`, `toPath` and `template`. That refuses `uniqueId`, and also a top-level `memoize`, whose `cache.size` would be a counter.
 - **The app's data stays the app's.** A listed package may not change an object that the app's variables lead to. At first that took in `const Prism = require("prismjs")`, so a package's own exports are now left out.
+- **So do its instances.** An independent check by a model got repeated ids, with a 200, from objects that listed packages had made for the top level: noble's `keccakprg()`, an iterator of immutable's, `moment(0).add(1)` and `SemVer.inc`.
+  What only the app holds is now fixed too, unless the package's line says `+instances`, as zod's does. uuidv7 left the list, as one use at the top level would leave a pool of random numbers for every call.
+- **A package's pattern may stop anywhere.** A `lastIndex` that a call leaves changed fails it only if the pattern is the app's.
 - **Compilers' helpers.** `__assign` and `_typeof` replace themselves on first use, in any package that was compiled for ES5. They are trusted by the variable's name.
 - **Generators are mended by the bundler.** bson, chance and faker take new random numbers for each value, unless they were given a seed. The plan was to load the app anew for each call that used bson. The mend is less code, but ids of one second lose their order. A version that it does not match is refused.
 - **Late modules** run in each call, and are fixed once they have run. Running them before the seal would have changed the order of their effects.
@@ -37,7 +40,12 @@ A model chose three samples of popular packages, and wrote a typical call for ea
 | Third | 59 of 64 | 42 |
 
 The second and third were both tried against the list of the first. **The wrong guess was that such a list would carry over:** of packages that it has not seen, two in five need the line in `package.json`.
-The list has since been fitted to all three, which `scripts/survey-packages` runs.
+With the list fitted to all three, less one package whose sample called nothing, `scripts/survey-packages` finds that 205 of 211 need no set-up, and all 96 of the first sample.
+The others are xstate, effect, mobx, reselect, uuidv7 and preact, and each runs with the line that its error gives.
+The survey takes `mathjs/number`, as loading all of mathjs once passed the limit of 1 s on a busy machine. The search for the app's data did not show in a profile of that load.
+
+**What the list cannot rule out.** An app can still count in a listed package's own settings, such as decimal.js's precision. The same check did so in i18next's resources, so that line was narrowed.
+It also got repeats in 4 of 80 other forms, all through a package that the app had named.
 
 ## Finding affected code
 
@@ -53,4 +61,4 @@ A function's `caller`, a spread of over 65,535 arguments and joining a cyclic ar
 - The trials' tests in `runtime/tests/ids.rs` became tests that 14 forms of generator are refused. Those of the warnings and of a seed for each call went, and so did two tests of what the trials let through in `end_to_end/memos.rs`.
 - The runtime's, the bundler's and the executor's tests of drafts run with all their code allowed, so they check what they did.
 - Six outside cases changed the top level and expected a 200. Their state moved into an allowed package, with the same loads and limits: `module_state_is_shared`, `memo_leaks_module_variable`, `scratch_buffer_is_billed_for_each_memo`,
-  `seeded_callees_double_at_each_depth`, `emptying_a_top_level_map_is_quadratic` and `weak_map_copies_kill_executors`. The first also checks that the app's own file is refused.
+  `seeded_callees_double_at_each_depth`, `emptying_a_top_level_map_is_quadratic` and `weak_map_copies_kill_executors`. The first also checks that the app's own file is refused. An independent check by a model found all six as strict.

@@ -7,6 +7,8 @@
 struct Owned {
     void *thing;
     JSAtom variable;
+    /* A package made it, or what leads to it, and only the app holds it: a schema, a date or a generator, say. */
+    bool is_instance;
 };
 
 static int compare_owned(const void *a, const void *b) {
@@ -32,7 +34,7 @@ static bool is_apps_function(JSContext *ctx, JSValueConst value) {
     return !is_neutral(file) && strncmp(file, "node_modules/", 13);
 }
 
-/* An instance of a package's class is the package's to look after. */
+/* Plain data, or an instance of one of the app's classes. */
 static bool is_apps_data(JSContext *ctx, JSObject *object) {
     int class = object->class_id;
     JSObject *prototype = object->shape->proto;
@@ -44,25 +46,43 @@ static bool is_apps_data(JSContext *ctx, JSObject *object) {
            is_apps_function(ctx, JS_MKPTR(JS_TAG_OBJECT, object));
 }
 
-/* Until the seal sets it on everything, `IS_GUARDED` marks what this search has seen. */
-static void own(JSContext *ctx, void *thing, JSAtom variable) {
+/* Until the seal sets it on everything, `IS_GUARDED` marks what the searches have seen. */
+static _Thread_local struct Search {
+    DynBuf *found;
+    JSAtom variable;
+    bool takes_all;
+} search;
+
+static void note_found(void *thing) {
     if (!IS_GUARDED(thing))
-        dbuf_put(&ctx->rt->extras.owned, (void *)&(struct Owned){thing, variable}, sizeof(struct Owned));
+        dbuf_put(search.found, (void *)&(struct Owned){thing, search.variable, search.takes_all}, sizeof(struct Owned));
     IS_GUARDED(thing) = true;
 }
 
-static _Thread_local JSAtom searched_variable;
+static void search_child(JSRuntime *rt, JSGCObjectHeader *child) {
+    if (JS_GC_TYPE(child) == JS_GC_OBJ_TYPE_JS_OBJECT ? !IS_GUARDED(child) && (search.takes_all || is_apps_data(drafting, (JSObject *)child))
+                                                      : JS_GC_TYPE(child) == JS_GC_OBJ_TYPE_VAR_REF && search.takes_all)
+        note_found(child);
+}
 
-static void own_child(JSRuntime *rt, JSGCObjectHeader *child) {
-    if (JS_GC_TYPE(child) == JS_GC_OBJ_TYPE_JS_OBJECT && !IS_GUARDED(child) && is_apps_data(drafting, (JSObject *)child))
-        own(drafting, child, searched_variable);
+/* Adds what the things in `found` lead to: all of it, or only the app's data. */
+static void search_from(JSContext *ctx, DynBuf *found, bool takes_all) {
+    for (size_t at = 0; at < found->size; at += sizeof(struct Owned)) {
+        struct Owned next = *(struct Owned *)(found->buf + at);
+        search = (struct Search){found, next.variable, takes_all};
+        mark_children(ctx->rt, next.thing, search_child);
+        if (takes_all && JS_GC_TYPE(next.thing) == JS_GC_OBJ_TYPE_JS_OBJECT && ((JSObject *)next.thing)->shape->proto)
+            note_found(((JSObject *)next.thing)->shape->proto);
+    }
 }
 
 static int find_owned(JSContext *ctx) {
-    DynBuf *owned = &ctx->rt->extras.owned;
-    js_dbuf_init(ctx, owned);
+    DynBuf *owned = &ctx->rt->extras.owned, of_packages;
+    js_dbuf_init(ctx, owned), js_dbuf_init(ctx, &of_packages);
     struct list_head *link;
     /* What the app imports from a package is the package's. */
+    search = (struct Search){&of_packages};
+    note_found(JS_VALUE_GET_OBJ(ctx->global_obj));
     list_for_each(link, &ctx->loaded_modules) {
         JSValue function = list_entry(link, JSModuleDef, link)->func_obj;
         JSFunctionBytecode *code = is_apps_function(ctx, function) ? NULL : JS_GetFunctionBytecode(function);
@@ -70,9 +90,9 @@ static int find_owned(JSContext *ctx) {
             if (code->closure_var[index].closure_type != JS_CLOSURE_MODULE_DECL)
                 continue;
             JSVarRef *variable = JS_VALUE_GET_OBJ(function)->u.func.var_refs[index];
-            IS_GUARDED(variable) = true;
+            note_found(variable);
             if (JS_IsObject(*variable->pvalue))
-                IS_GUARDED(JS_VALUE_GET_OBJ(*variable->pvalue)) = true;
+                note_found(JS_VALUE_GET_OBJ(*variable->pvalue));
         }
     }
     list_for_each(link, &ctx->rt->extras.sealed) {
@@ -81,34 +101,41 @@ static int find_owned(JSContext *ctx) {
             continue;
         JSFunctionBytecode *code = function->u.func.function_bytecode;
         for (int index = 0; index < code->closure_var_count; index++) {
+            search = (struct Search){owned, code->closure_var[index].var_name};
             if (function->u.func.var_refs[index])
-                own(ctx, function->u.func.var_refs[index], code->closure_var[index].var_name);
+                note_found(function->u.func.var_refs[index]);
         }
     }
-    for (size_t at = 0; at < owned->size; at += sizeof(struct Owned)) {
-        struct Owned next = *(struct Owned *)(owned->buf + at);
-        searched_variable = next.variable;
-        mark_children(ctx->rt, next.thing, own_child);
-    }
+    search_from(ctx, owned, false);
+    search_from(ctx, &of_packages, true);
+    /* What is left, packages made for the app. */
+    search_from(ctx, owned, true);
     if (owned->size)
         qsort(owned->buf, owned->size / sizeof(struct Owned), sizeof(struct Owned), compare_owned);
-    return owned->error ? (JS_ThrowOutOfMemory(ctx), -1) : 0;
+    bool has_failed = owned->error || of_packages.error;
+    dbuf_free(&of_packages);
+    return has_failed ? (JS_ThrowOutOfMemory(ctx), -1) : 0;
 }
 
-static JSAtom variable_of(JSRuntime *rt, struct Change *change) {
+/* Its variable is null if the change is to what a package keeps for itself. */
+static struct Owned owner_of(JSRuntime *rt, struct Change *change) {
     DynBuf *owned = &rt->extras.owned;
     void *thing = change->kind == OF_BYTES ? change->owner : change->target;
     struct Owned *found = owned->size ? bsearch(&thing, owned->buf, owned->size / sizeof(*found), sizeof(*found), compare_owned) : NULL;
-    return found ? found->variable : JS_ATOM_NULL;
+    return found ? *found : (struct Owned){0};
+}
+
+static bool is_apps(struct Owned owner) {
+    return owner.variable && !owner.is_instance;
 }
 
 /* In `fixed.rs`. */
-bool hence_is_reviewed(const char *file, const char *function);
+bool hence_is_reviewed(const char *file, const char *function, bool is_instance);
 
-static bool is_reviewed(JSContext *ctx, const char *file, JSObject *function) {
+static bool is_reviewed(JSContext *ctx, const char *file, JSObject *function, bool is_instance) {
     JSValue name = peek(function, JS_ATOM_name);
     const char *text = JS_IsString(name) ? JS_ToCString(ctx, name) : NULL;
-    bool is_listed = hence_is_reviewed(file, text ?: "");
+    bool is_listed = hence_is_reviewed(file, text ?: "", is_instance);
     JS_FreeCString(ctx, text);
     return is_listed;
 }
@@ -128,7 +155,7 @@ static bool is_allowed(JSRuntime *rt, const char *file) {
 
 static void note_refused(JSRuntime *rt, struct Change *change) {
     if (!rt->extras.refused.file)
-        rt->extras.refused = (struct Refused){JS_DupAtomRT(rt, change->file ?: JS_ATOM_empty_string), variable_of(rt, change)};
+        rt->extras.refused = (struct Refused){JS_DupAtomRT(rt, change->file ?: JS_ATOM_empty_string), owner_of(rt, change).variable};
 }
 
 static bool is_of_pattern(struct Change *change) {
@@ -142,7 +169,7 @@ static bool is_compilers_helper(JSContext *ctx, JSStackFrame *frame, struct Chan
     for (int index = 0; index < code->closure_var_count; index++) {
         JSVarRef *variable = JS_VALUE_GET_OBJ(frame->cur_func)->u.func.var_refs[index];
         if (variable == change->target && JS_IsFunction(ctx, *variable->pvalue))
-            return hence_is_reviewed("*", JS_AtomGetStr(ctx, buffer, sizeof(buffer), code->closure_var[index].var_name));
+            return hence_is_reviewed("*", JS_AtomGetStr(ctx, buffer, sizeof(buffer), code->closure_var[index].var_name), false);
     }
     return false;
 }
@@ -151,6 +178,7 @@ static bool is_compilers_helper(JSContext *ctx, JSStackFrame *frame, struct Chan
 static bool is_writer_trusted(JSContext *ctx, struct Change *change) {
     char buffer[1024], package[1024];
     size_t length = 0;
+    struct Owned owner = owner_of(ctx->rt, change);
     for (JSStackFrame *frame = ctx->rt->current_stack_frame; frame; frame = frame->prev_frame) {
         JSFunctionBytecode *code = code_of(frame);
         const char *file = file_of(ctx, code, buffer);
@@ -164,8 +192,8 @@ static bool is_writer_trusted(JSContext *ctx, struct Change *change) {
         }
         if (!is_neutral(file) && strncmp(file, package, length))
             return false;
-        if (!is_neutral(file) && is_reviewed(ctx, file, JS_VALUE_GET_OBJ(frame->cur_func)))
-            return !variable_of(ctx->rt, change);
+        if (!is_neutral(file) && is_reviewed(ctx, file, JS_VALUE_GET_OBJ(frame->cur_func), owner.is_instance))
+            return !is_apps(owner);
     }
     return !change->file && is_allowed(ctx->rt, "");
 }
@@ -221,7 +249,7 @@ void hence_judge_end(JSContext *ctx) {
         if (before->verdict != UNTRUSTED || !is_of_pattern(before))
             continue;
         bool is_same = now->shape->prop_count == before->shape->prop_count && now->u.regexp.pattern == before->body.regexp.pattern;
-        for (int index = !variable_of(ctx->rt, before); is_same && index < now->shape->prop_count; index++) {
+        for (int index = !is_apps(owner_of(ctx->rt, before)); is_same && index < now->shape->prop_count; index++) {
             bool are_values = !((get_shape_prop(now->shape)[index].flags | get_shape_prop(before->shape)[index].flags) & JS_PROP_TMASK);
             is_same = !are_values || JS_IsSameValue(ctx, now->prop[index].u.value, before->properties[index].u.value);
         }

@@ -63,10 +63,10 @@ pub fn package_of_file(file: &str) -> Option<&str> {
 /// Whether all of a file's code may change the top level.
 pub fn is_trusted(bundle: &Bundle, file: &str) -> bool {
     let Some(file) = file.rfind("node_modules/").map(|at| &file[at..]) else { return false };
-    is_reviewed(file, "") || allowed_files(bundle).lines().any(|prefix| file.starts_with(prefix))
+    is_reviewed(file, "", false) || allowed_files(bundle).lines().any(|prefix| file.starts_with(prefix))
 }
 
-fn is_reviewed(file: &str, function: &str) -> bool {
+fn is_reviewed(file: &str, function: &str, is_instance: bool) -> bool {
     /// By package: the words of each of its lines.
     static REVIEWED: LazyLock<Table<&str, Vec<Vec<&str>>>> = LazyLock::new(|| {
         let mut all = Table::<_, Vec<_>>::default();
@@ -79,8 +79,10 @@ fn is_reviewed(file: &str, function: &str) -> bool {
         all
     });
     let path = file.strip_prefix("node_modules/").unwrap_or(file);
-    let covers =
-        |line: &Vec<&str>| path.starts_with(line[0]) && (line.len() == 1 || line[1..].contains(&function));
+    let covers = |line: &Vec<&str>| {
+        let named = line[1..].strip_prefix(&["+instances"]).or((!is_instance).then_some(&line[1..]));
+        path.starts_with(line[0]) && named.is_some_and(|it| it.is_empty() || it.contains(&function))
+    };
     REVIEWED.get(package_of(path)).is_some_and(|lines| lines.iter().any(covers))
 }
 
@@ -88,11 +90,15 @@ fn is_reviewed(file: &str, function: &str) -> bool {
 ///
 /// Both are C strings.
 #[unsafe(no_mangle)]
-unsafe extern "C" fn hence_is_reviewed(file: *const c_char, function: *const c_char) -> bool {
+unsafe extern "C" fn hence_is_reviewed(
+    file: *const c_char,
+    function: *const c_char,
+    is_instance: bool,
+) -> bool {
     // SAFETY: as above.
     let [file, function] =
         [file, function].map(|text| unsafe { CStr::from_ptr(text) }.to_str().unwrap_or_default());
-    is_reviewed(file, function)
+    is_reviewed(file, function, is_instance)
 }
 
 #[cold]

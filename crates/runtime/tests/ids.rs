@@ -74,3 +74,20 @@ fn a_reviewed_package_changes_only_its_own_data_and_only_in_reviewed_functions()
         assert_refused(&answer(file, package, &top_level, body), body);
     }
 }
+
+#[test]
+fn a_reviewed_package_changes_what_it_made_for_the_app_only_if_its_line_says_so() {
+    let package = "const shared = { uses: 0 };
+        export class Counter { state = { n: 0, shared }; next() { return ++this.state.n } use() { this.state.shared.uses++ } }
+        export const make = (n) => () => n++";
+    let call = |file: &str, body| {
+        let top_level =
+            format!("import {{ Counter, make }} from '{file}'; const it = new Counter(), next = make(0)");
+        answer(file, package, &top_level, body)
+    };
+    for body in ["it.next()", "next()"] {
+        assert_refused(&call("node_modules/moment/a.js", body), body);
+        assert_eq!(call("node_modules/zod/a.js", body), "null");
+    }
+    assert_eq!(call("node_modules/moment/a.js", "it.use()"), "null");
+}
