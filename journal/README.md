@@ -18,9 +18,9 @@ Begin with the first two.
 | [erasing-and-sending](erasing-and-sending.md) | Clears, expiry, requests to the outside and migrations |
 | [expiry-in-values](expiry-in-values.md) | Dates as a part of values, judged at the request's time |
 | [fences-and-old-expiries](fences-and-old-expiries.md) | How late a run may be saved, and how earlier releases' expiries are converted |
+| [unseen-pauses](unseen-pauses.md) | Confirming a lease by other machines' clocks |
 | [jobs](jobs.md) | Jobs that count once by receipts alone, and who starts them |
 | [http-routes](http-routes.md) | Routes as ordinary functions, and an origin for each app |
-| [unfinished](unfinished/README.md) | Six replacements that are not merged, and what each lacks |
 | [live-queries](live-queries.md) | Calls that wait for a change, and who wakes them |
 
 | Storage | |

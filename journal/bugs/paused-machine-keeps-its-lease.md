@@ -7,8 +7,8 @@
 **Fix.** A lease also has an end by the wall clock, counted from the same renewal, and ends at whichever comes first.
 The first try still took the key: the next grant found the lease running by the monotonic clock, and so did not insist on the map. A grant now also names the map that its controller counts on.
 
-**What is left.** If no clock shows the pause, the machine's state is just what it was an instant before, when it had to answer. Only a round trip that begins after the request has come can tell the two apart,
-and it would have to reach most controllers, for every read of the fleet. The other way is for barriers to wait for ever for a silent gateway. Neither was built. `known_issue_a_pause_that_no_clock_shows_leaves_the_lease_running` shows it.
+**What was left,** until [other machines' clocks were asked](../unseen-pauses.md). If no clock shows the pause, the machine's state is just what it was an instant before, when it had to answer. Only a round trip that begins after the request has come can tell the two apart,
+and it would have to reach most controllers, for every read of the fleet. The other way is for barriers to wait for ever for a silent gateway. Neither was built.
 
 The first is coordination on every call, which the design exists to avoid. It is a price, and a setting could offer to pay it. With the second, one dead gateway would stop all barriers.
 

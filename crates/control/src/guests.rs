@@ -4,11 +4,13 @@
 //! Each controller makes its own list from introductions alone, so one that restarts has it again within a heartbeat.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{self, Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
 
 use hence_wire::guest::{Census, FIRST_GUEST, GuestSample, Introduction};
 use hence_wire::map::{MachineId, Map, Node, NodeId, Role};
+use hence_wire::message::probe::Neighbour;
 use hence_wire::{Address, Moment};
 
 /// A silent guest is shown as down for this long. That outlasts the time for which its executors may stay in a roster.
@@ -18,6 +20,10 @@ const SWEEP_EVERY: Duration = Duration::from_secs(1);
 const PACE_LASTS: Duration = Duration::from_secs(6);
 /// How many other gateways, or cache servers, a gateway is told of. A store is told of no fewer gateways.
 const NEIGHBOURS: usize = 4;
+/// How many gateways one may probe. Enough are left after the loss of a zone, or of any two machines.
+const PEERS: usize = 6;
+/// They are chosen from this many, which nearly always include every zone.
+const CANDIDATES: usize = 24;
 
 struct Guest {
     node: Arc<Node>,
@@ -163,6 +169,7 @@ impl Guests {
             }
             Role::Gateway => {
                 sample.gateways = self.following(id, Role::Gateway, NEIGHBOURS);
+                sample.peers = node.map_or(Vec::new(), |node| self.peers(id, node, map));
                 if lacking(Role::Cache).is_some() {
                     sample.caches = self.following(id, Role::Cache, NEIGHBOURS);
                 }
@@ -174,6 +181,32 @@ impl Guests {
             _ => {}
         }
         sample
+    }
+
+    /// Chooses a gateway's peers, each on a machine of its own, and evenly from the zones. They are in the order of the ring
+    /// of ids. A gateway prefers the first ones, so each is probed by about as many as it probes.
+    fn peers(&self, id: NodeId, own: &Node, map: &Map) -> Vec<Neighbour> {
+        let within = |ids: (Bound<NodeId>, Bound<NodeId>)| {
+            let guests = self.listed.range(ids).map(|(_, guest)| &*guest.node);
+            map.nodes.range(ids).map(|(_, node)| node).chain(guests)
+        };
+        let ring = within((Excluded(id), Unbounded)).chain(within((Unbounded, Excluded(id))));
+        let gateways = ring.filter_map(|node| Some((*node.roles.get(&Role::Gateway)?, node)));
+        // Each with its rank in its zone.
+        let mut near: Vec<(usize, Address, &Node)> = Vec::with_capacity(CANDIDATES);
+        for (address, node) in gateways.take(CANDIDATES) {
+            if node.home() != own.home() && near.iter().all(|it| it.2.home() != node.home()) {
+                near.push((near.iter().filter(|it| it.2.zone == node.zone).count(), address, node));
+            }
+        }
+        while near.len() > PEERS {
+            near.remove((0..near.len()).max_by_key(|&place| near[place].0).expect("there are too many"));
+        }
+        let has_one_zone =
+            near.iter().map(|it| it.2).chain(map.nodes.values()).all(|node| node.zone == own.zone);
+        Vec::from_iter(
+            near.iter().map(|it| Neighbour { address: it.1, is_far: has_one_zone || it.2.zone != own.zone }),
+        )
     }
 
     /// The guests with a role that are on a node's machine.

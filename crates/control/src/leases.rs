@@ -46,6 +46,7 @@ use hence_wire::map::Map;
 use hence_wire::message::append::{Append, Attempt, Claim, Issued, Purpose, Verdict};
 use hence_wire::message::control::{Control, Grant, Renewal};
 use hence_wire::message::floors::{FloorReport, Round};
+use hence_wire::message::probe::Reading;
 use hence_wire::{Io, Moment, Peer};
 
 use crate::holders::{Holder, Holders};
@@ -83,6 +84,8 @@ pub struct Leases {
     /// How long it waits for the longest to run out.
     lease: Duration,
     started: Moment,
+    /// Names this process's clock in its grants.
+    clock: u64,
     probe: Probe,
     /// Frontiers that are too fresh to be the floor, and when each came.
     fresh: VecDeque<(Moment, Time)>,
@@ -123,6 +126,7 @@ impl Leases {
             lengths: (map.settings.lease, map.settings.brokered_lease()),
             lease: wait_for(map.settings.lease),
             started: io.now(),
+            clock: io.random(),
             probe: Probe::Sending { id: io.random(), due: io.now() },
             fresh: VecDeque::new(),
             frontier: Time::ZERO,
@@ -258,6 +262,8 @@ impl Leases {
             least,
             asked,
             length,
+            reading: Reading { clock: self.clock, shows: now },
+            at_broker: Duration::ZERO,
             floor: granted,
             cleared: self.clear(now),
         }))

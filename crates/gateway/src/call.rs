@@ -46,6 +46,8 @@ pub struct Call<Part> {
     pub timeout: Option<Duration>,
     /// Since when it may have been waiting, in a socket or a queue. `None` if it has only just come.
     pub waiting_since: Option<Moment>,
+    /// What a load balancer says that its clock showed after the call came, and the address that says so.
+    pub dated: Option<(std::net::IpAddr, hence_wire::message::probe::Reading)>,
     /// For how many milliseconds it may wait for another outcome than the one whose digest is `unless`.
     pub wait: Option<Part>,
     pub unless: Option<Part>,
@@ -71,6 +73,7 @@ impl<Part> Call<Part> {
             traceparent: self.traceparent.as_ref().map(&mut convert),
             timeout: self.timeout,
             waiting_since: self.waiting_since,
+            dated: self.dated,
             wait: self.wait.as_ref().map(&mut convert),
             unless: self.unless.as_ref().map(&mut convert),
             is_batch: self.is_batch,

@@ -17,7 +17,8 @@
 //! its clone could be the shared member of two majorities that do not meet.
 //!
 //! Nothing here trusts two clocks to agree, only that they run at about the same rate. A hypervisor may stop the monotonic
-//! clock along with its machine, so **a lease ends as soon as either that or the wall clock says so**.
+//! clock along with its machine, so **a lease ends as soon as either that or the wall clock says so**. It may stop both,
+//! which is why [other clocks must confirm](crate::probes) the lease of each request.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -28,13 +29,32 @@ use hence_wire::map::{Map, Role};
 use hence_wire::message::brokerage::Standing;
 use hence_wire::message::control::{Control, Grant, Renewal};
 use hence_wire::message::floors::{FloorReport, Floors, Round};
+use hence_wire::message::probe::Reading;
 use hence_wire::{Address, Io, Moment, Peer};
 
 use crate::brokers::Brokers;
 use crate::delegate::Delegate;
 
 /// This part of a lease goes unused, in case this clock runs slower than the controller's.
-const SLACK: u32 = 16;
+pub const SLACK: u32 = 16;
+
+/// How long other clocks may show a lease to have run. Whoever granted it waits a quarter longer than it said. Half of that is
+/// used here, so that the margins of an estimate do not fail a call that came just before the lease's end.
+fn with_grace(length: Duration) -> Duration {
+    length + length / 5
+}
+
+/// The latest lease that a majority has granted, as other machines' clocks can time it.
+#[derive(Clone, Default)]
+pub struct Lease {
+    /// No grant that it rests on was asked for earlier.
+    pub asked: Moment,
+    pub length: Duration,
+    /// When each controller's grant ends, by that controller's clock.
+    pub ends: Vec<(Address, Reading)>,
+    /// How many controllers there are.
+    pub controllers: usize,
+}
 
 /// The end of a lease, by each of this machine's clocks.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,6 +70,8 @@ struct Granted {
     /// That of its last word. It has granted the other two in this term.
     term: u64,
     until: End,
+    /// When the grant that lasts so long was asked for, and its end by the controller's own clock.
+    longest: Option<(Moment, Reading)>,
     /// When the latest renewal that it has granted was sent.
     since: Moment,
     cleared: Time,
@@ -88,6 +110,7 @@ pub struct Leases {
     last_awaited: Option<Time>,
     next_renewal: Moment,
     floor: Time,
+    lease: Lease,
     /// The three of these that a majority has granted.
     until: End,
     since: Moment,
@@ -153,7 +176,19 @@ impl Leases {
     }
 
     pub fn grant(&mut self, from: Address, grant: Grant, now: Moment, wall: Time) {
-        let Grant { council, term, map_version, era, least, asked, length, floor, cleared } = grant;
+        let Grant {
+            council,
+            term,
+            map_version,
+            era,
+            least,
+            asked,
+            length,
+            reading,
+            at_broker,
+            floor,
+            cleared,
+        } = grant;
         let length = length - length / SLACK;
         let Some(granted) = self.controllers.get_mut(&from).filter(|_| council == self.council) else {
             return;
@@ -162,7 +197,8 @@ impl Leases {
             self.floor = self.floor.max(floor);
         }
         // A grant may have been long on its way, and the controller's count began before it left.
-        let renewal = self.renewals.iter().find(|(sent, _)| *sent == asked).copied();
+        let renewal = self.renewals.get(self.renewals.partition_point(|&(sent, _)| sent < asked));
+        let renewal = renewal.filter(|&&(sent, _)| sent == asked).copied();
         let (start, start_by_wall) =
             if hence_causal::rules::holds(16) { renewal.unwrap_or((asked, Time::ZERO)) } else { (now, wall) };
         // Rule 86: operators' commands do not wait for a gateway that is cut off, so it may have missed some.
@@ -171,12 +207,25 @@ impl Leases {
         let is_running = now < granted.until.moment && wall < granted.until.wall;
         // Rule 501. Each era has a start, without which no token may be judged or signed.
         if (is_running && era <= self.era && least <= (self.era, self.map_version)) || has_its_map {
+            if start + length >= granted.until.moment {
+                granted.longest = Some((
+                    start,
+                    Reading {
+                        shows: reading.shows + with_grace(length).saturating_sub(at_broker),
+                        ..reading
+                    },
+                ));
+            }
             granted.until = granted.until.max(End { moment: start + length, wall: start_by_wall + length });
             granted.since = granted.since.max(start);
         }
         granted.cleared = granted.cleared.max(cleared);
         self.report_change(now);
-        self.until = self.until.max(self.by_majority(from, |granted| granted.until));
+        let until = self.by_majority(from, |granted| granted.until);
+        if until >= self.until {
+            self.until = until;
+            self.lease = self.lease_in(term);
+        }
         self.since = self.since.max(self.by_majority(from, |granted| granted.since));
         self.cleared = self.cleared.max(self.by_majority(from, |granted| granted.cleared));
         self.heed_wall_clock(now, wall);
@@ -186,6 +235,19 @@ impl Leases {
         let last_asked = self.renewals.back().map(|&(sent, _)| sent);
         let runs_from_asking = Some(start) <= last_asked || !hence_causal::rules::holds(16);
         assert!(runs_from_asking, "rule 16: a lease starts later than it was asked for");
+    }
+
+    /// Describes the lease that a majority has just granted in this term.
+    fn lease_in(&self, term: u64) -> Lease {
+        let in_term = self.controllers.iter().filter(|(_, granted)| granted.term == term);
+        let majority = in_term.clone().filter(|(_, granted)| granted.until >= self.until);
+        let asked = majority.filter_map(|(_, granted)| Some(granted.longest?.0)).min().unwrap_or_default();
+        Lease {
+            asked,
+            length: with_grace(self.until.moment.since(asked)),
+            ends: in_term.filter_map(|(&address, granted)| Some((address, granted.longest?.1))).collect(),
+            controllers: self.controllers.len(),
+        }
     }
 
     /// Takes its part in a controller's round.
@@ -244,6 +306,10 @@ impl Leases {
     pub fn floor(&self, now: Moment) -> Option<Time> {
         (now < self.until.moment || !hence_causal::rules::holds(hence_causal::rules::CAUSALITY))
             .then_some(self.floor)
+    }
+
+    pub fn latest(&self) -> &Lease {
+        &self.lease
     }
 
     /// Whether a majority has granted leases that were asked for after a moment.

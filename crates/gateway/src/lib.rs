@@ -29,6 +29,7 @@ mod meter;
 mod orders;
 mod outcomes;
 mod pending;
+mod probes;
 mod problem;
 mod queue;
 mod reach;

@@ -1,5 +1,6 @@
 //! One request that no executor has answered yet, and where its next attempt goes.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use crate::copies::{self, Copies, Fingerprint, Sender};
 use crate::credentials::is_open_to;
 use crate::executors::{Executors, Search};
 use crate::lane::Lane;
+use crate::probes::CheckId;
 use crate::reach::Reach;
 use crate::refusals::Seniority;
 use crate::secrets::id_of;
@@ -34,6 +36,8 @@ pub struct Job {
     pub start: StartId,
     /// What its tokens named. The one that replaces them names no less.
     pub reached: hence_causal::Reached,
+    /// The network address of a caller with no credential.
+    pub source: Option<IpAddr>,
     pub affinity: Option<Text>,
     pub parent: Option<Parent>,
     /// When it came to its lane, and for how long it had waited behind its user's other calls.
@@ -46,6 +50,8 @@ pub struct Job {
     /// Present if this gateway has refused the call before.
     pub seniority: Option<Seniority>,
     pub deadline: Moment,
+    /// Its answer is held until this is confirmed.
+    pub check: CheckId,
     /// For a mutation, the map by which it was let in.
     pub map: Option<Arc<Map>>,
 }
@@ -58,6 +64,7 @@ impl Job {
             start,
             reached: Default::default(),
             sender: None,
+            source: None,
             affinity: None,
             parent: None,
             dated: arrived,
@@ -65,6 +72,7 @@ impl Job {
             held_back: Duration::ZERO,
             waiting_since: arrived,
             seniority: None,
+            check: CheckId::default(),
             map: None,
         }
     }

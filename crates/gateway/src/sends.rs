@@ -161,14 +161,19 @@ impl Sends {
         self.claimed.push((ticket, attempt));
     }
 
-    /// Sends what has been claimed. The gateway must hold a lease, or a pause may have returned that its `map` lacks.
-    pub fn send_claimed(&mut self, map: &Map, now: Moment) {
-        for (ticket, attempt) in std::mem::take(&mut self.claimed) {
-            self.send(ticket, attempt, map, now);
-        }
+    /// Takes out what has been claimed, except what is to wait for its app's jobs to be resumed.
+    pub fn take_claimed(&mut self, map: &Map, now: Moment) -> Vec<(Ticket, Try)> {
+        let waits =
+            |it: &Try| now < it.deadline && map.apps.get(&it.order.app).is_some_and(|app| app.jobs_paused);
+        self.claimed.extract_if(.., |(_, attempt)| !waits(attempt)).collect()
     }
 
-    fn send(&mut self, ticket: Ticket, attempt: Try, map: &Map, now: Moment) {
+    pub fn put_back(&mut self, ticket: Ticket, attempt: Try) {
+        self.claimed.push((ticket, attempt));
+    }
+
+    /// The gateway's lease must have been confirmed since the claim, or a pause may have returned that its `map` lacks.
+    pub fn send(&mut self, ticket: Ticket, attempt: Try, map: &Map, now: Moment) {
         let Order { app, namespace, step, .. } = &attempt.order;
         let app = map.apps.get(app).filter(|it| it.manifest.namespace(app) == namespace.as_str());
         let (Action::Sent { job, .. }, Some(app), true) = (step.action, app, now < attempt.deadline) else {

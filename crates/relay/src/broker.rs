@@ -42,7 +42,8 @@ struct Client {
 }
 
 /// Each gateway's connection, and when it asked by its own clock.
-type Requests = BTreeMap<u64, (Peer, Moment)>;
+/// The second moment is when the request came.
+type Requests = BTreeMap<u64, (Peer, Moment, Moment)>;
 
 struct Cycle {
     began: Moment,
@@ -89,9 +90,9 @@ impl Broker {
                 if client.map >= self.required || now <= *client.behind.get_or_insert(now) + self.grace {
                     let lease = map.settings.brokered_lease();
                     client.expires = now + if rules::holds(966) { outlasting(lease) } else { lease / 8 };
-                    self.requests.insert(standing.holder, (from, asked));
+                    self.requests.insert(standing.holder, (from, asked, now));
                     if let Some(earlier) = self.cycles.front_mut().filter(|_| !rules::holds(965)) {
-                        earlier.requests.insert(standing.holder, (from, asked));
+                        earlier.requests.insert(standing.holder, (from, asked, now));
                     }
                 }
             }
@@ -178,8 +179,10 @@ impl Broker {
             (grant.floor, grant.least) = (self.floor, grant.least.max(self.reported_map));
             (grant.era, grant.map_version) = (grant.era, grant.map_version).max(self.reported_map);
         }
-        for (peer, asked) in requests.into_values().filter(|_| !grants.is_empty()) {
-            let grants = grants.iter().map(|&(controller, grant)| (controller, Grant { asked, ..grant }));
+        for (peer, asked, came) in requests.into_values().filter(|_| !grants.is_empty()) {
+            let grants = grants.iter().map(|&(controller, grant)| {
+                (controller, Grant { asked, at_broker: io.now().since(came), ..grant })
+            });
             io.send(peer, Brokerage::Grants(grants.collect()).into());
         }
     }

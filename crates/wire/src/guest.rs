@@ -51,6 +51,8 @@ pub struct GuestSample {
     pub gateways: Vec<Address>,
     /// For a gateway that has no cache server of its own.
     pub caches: Vec<Address>,
+    /// The gateways whose clocks a gateway asks for, guests or not, in order of preference.
+    pub peers: Vec<crate::message::probe::Neighbour>,
 }
 
 impl Node {

@@ -46,6 +46,9 @@ pub struct History {
     pub records: BTreeMap<Stamp, RunId>,
     /// Each time that a gateway sent a request to an executor, and with what token.
     pub placements: Vec<(usize, View)>,
+    /// When gateways may have believed in leases that had ended. A query that is sent to one then may run, but gets no answer,
+    /// so it is left out of the `placements`.
+    pub unseen_pauses: Vec<(std::net::IpAddr, std::ops::Range<Duration>)>,
     /// The code that gateways have asked each request to be run with.
     pub code_of_requests: BTreeMap<usize, Vec<hence_wire::map::CodeId>>,
     /// By the id of a stream that is of all keys.
@@ -191,6 +194,7 @@ impl History {
             runs: BTreeMap::new(),
             records: BTreeMap::new(),
             placements: Vec::new(),
+            unseen_pauses: Vec::new(),
             code_of_requests: BTreeMap::new(),
             stretches: BTreeMap::new(),
             inspections: Vec::new(),
@@ -277,7 +281,13 @@ impl History {
                 self.jobs.iter_mut().for_each(|jobs| jobs.date = request.date);
                 let number = request.arguments.split([':', ',']).nth(1).and_then(|first| first.parse().ok());
                 let number = number.expect("a program begins with its request");
-                self.placements.push((number, request.token.clone()));
+                let mut pauses = self.unseen_pauses.iter().filter(|(gateway, _)| *gateway == from.ip());
+                let was_sent_in = |span: &std::ops::Range<_>| {
+                    self.sends.iter().any(|it| it.request == number && span.contains(&it.at))
+                };
+                if request.key.is_some() || !pauses.any(|(_, span)| was_sent_in(span)) {
+                    self.placements.push((number, request.token.clone()));
+                }
                 self.code_of_requests.entry(number).or_default().push(request.code);
                 self.unanswered
                     .entry(to)

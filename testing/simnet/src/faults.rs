@@ -53,6 +53,18 @@ impl World {
         if self.is_up(host) {
             self.note(format_args!("{} is paused", self.name(host)));
             self.hosts[host.index()].life = Life::Paused;
+            self.hosts[host.index()].paused_at = self.schedule.now;
+        }
+    }
+
+    /// Resumes a host with both its clocks where they were when it was paused, as some hypervisors do.
+    pub fn resume_unaware(&mut self, host: Host) {
+        if self.is_paused(host) {
+            let state = &mut self.hosts[host.index()];
+            let missed = self.schedule.now - state.paused_at;
+            state.clock.miss(missed, self.schedule.now);
+            state.wall_error -= missed as i64;
+            self.resume(host);
         }
     }
 

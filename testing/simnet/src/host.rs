@@ -43,6 +43,8 @@ pub struct HostState {
     pub wall_error: i64,
     /// The last date that it kept, and the true time at which it did. Nothing counts on from that once it has lost power.
     pub kept_date: Option<(Time, Option<Duration>)>,
+    /// The true time at which it was last paused.
+    pub paused_at: u64,
     /// Called at the next `flush`, which is the last thing that the host does.
     pub at_fatal_flush: Option<Box<dyn FnOnce()>>,
 }
@@ -57,6 +59,7 @@ impl HostState {
             clock,
             wall_error: 0,
             kept_date: None,
+            paused_at: 0,
             at_fatal_flush: None,
         }
     }
@@ -75,6 +78,11 @@ pub struct Clock {
 impl Clock {
     pub fn read(&self, now: u64) -> Moment {
         Moment(self.origin + (now - self.started) * self.rate / MILLION)
+    }
+
+    /// Has it read now what it did `missed` microseconds ago.
+    pub fn miss(&mut self, missed: u64, now: u64) {
+        (self.origin, self.started) = (self.read(now - missed).0, now);
     }
 
     /// The first true time at which it reads `moment` or more.

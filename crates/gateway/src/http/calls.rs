@@ -9,7 +9,7 @@ use super::queues::{Inbox, Outbox, Stranger};
 use super::request::{Request, unescape};
 use super::response::Reply;
 use super::routes::{Found, key_of_stranger};
-use super::source::source;
+use super::source::{reading, source};
 use crate::credentials::{self, Credential, Keys};
 use crate::{Call, Problem, Ticket};
 
@@ -151,6 +151,9 @@ impl Calls<'_> {
             affinity: request.affinity.as_deref(),
             traceparent: request.traceparent,
             timeout: request.timeout,
+            dated: request
+                .balancer_clock
+                .and_then(|header| Some((self.peer?.to_canonical(), reading(header)?))),
             source: self.peer.filter(|_| bearer.is_empty()).map(|peer| source(peer, request.forwarded_for)),
             waiting_since: Some(waiting_since.min(self.waiting_since)),
             ..Call::default()

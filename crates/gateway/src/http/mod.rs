@@ -50,6 +50,10 @@ pub struct Http {
     pub window: Duration,
     /// What each of them does first.
     pub prepare_thread: fn(),
+    /// How many its machine has.
+    pub cores: u32,
+    /// The addresses whose `Hence-Balancer-Clock` is believed.
+    pub trusted_balancers: Vec<std::net::IpAddr>,
 }
 
 pub struct Server {
@@ -63,12 +67,14 @@ pub struct Server {
     machine_busy: Box<dyn FnMut() -> f32 + Send>,
     /// A moving average of that, and when it is next measured.
     load: f32,
+    cores: u32,
     load_due: Moment,
 }
 
 impl Server {
     /// `poller` and `waker` are those of the driver and the endpoint that will run it.
-    pub fn new(gateway: Gateway, http: Http, poller: &Poller, waker: Waker) -> io::Result<Server> {
+    pub fn new(mut gateway: Gateway, http: Http, poller: &Poller, waker: Waker) -> io::Result<Server> {
+        gateway.trust_balancers(&http.trusted_balancers);
         let mut drivers = Vec::new();
         for _ in 0..http.threads.min(MAX_WORKERS) {
             drivers.push_mut(Driver::coalescing(http.window)?.coalesce_answers()).add(None, None)?;
@@ -87,6 +93,7 @@ impl Server {
             inboxes: inboxes.into(),
             machine_busy: Box::new(|| 0.0),
             load: 0.0,
+            cores: http.cores,
             load_due: Moment(0),
         };
         let (mut drivers, mut listener) = (drivers.into_iter(), Some(http.listener));
@@ -116,10 +123,7 @@ impl Server {
             for (ticket, request) in batch.requests() {
                 match request {
                     Request::Call(call) => self.gateway.call(ticket, call, io),
-                    Request::JoinTokens(call) => {
-                        let joined = Answer::Call(self.gateway.join_tokens(call, io.now()));
-                        self.answers[worker_of(ticket)].push((ticket, joined));
-                    }
+                    Request::JoinTokens(call) => self.gateway.join_tokens(ticket, call, io.now()),
                     Request::Stranger(Stranger { map_version, problem }) => {
                         self.gateway.refuse_stranger(ticket, map_version, problem, io.now())
                     }
@@ -140,6 +144,7 @@ impl Server {
         if now >= self.load_due {
             self.load_due = now + MEASURE_LOAD_EVERY;
             self.load = (self.load + (self.machine_busy)()) / 2.0;
+            self.gateway.set_load(self.load, self.cores);
         }
         let load = self.gateway.routes_locally().then_some((self.load * 100.0) as u8);
         for (inbox, answers) in self.inboxes.iter().zip(&mut self.answers).filter(|(_, it)| !it.is_empty()) {
@@ -215,7 +220,15 @@ mod tests {
             pid: 0,
             controllers: Vec::new(),
         });
-        let http = Http { listener, https: None, threads: 3, window: Duration::ZERO, prepare_thread: || {} };
+        let http = Http {
+            listener,
+            https: None,
+            threads: 3,
+            window: Duration::ZERO,
+            prepare_thread: || {},
+            cores: 1,
+            trusted_balancers: Vec::new(),
+        };
         let server = Server::new(gateway, http, driver.poller(), driver.waker()).unwrap();
         let counts = || Vec::from_iter(server.inboxes.iter().map(|it| it.http2_connections.load(Relaxed)));
         // Every third is HTTP/2, so they are all dealt to one worker.

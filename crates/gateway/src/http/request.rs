@@ -49,6 +49,7 @@ pub struct Request<'a> {
     pub affinity: Option<Cow<'a, str>>,
     pub traceparent: Option<&'a str>,
     pub forwarded_for: Option<&'a str>,
+    pub balancer_clock: Option<&'a str>,
     pub timeout: Option<Duration>,
     pub wait: Option<&'a str>,
     pub unless: Option<&'a str>,
@@ -117,6 +118,8 @@ impl<'a> Request<'a> {
             self.traceparent = str::from_utf8(value).ok();
         } else if is("x-forwarded-for") {
             self.forwarded_for = str::from_utf8(value).ok();
+        } else if is("hence-balancer-clock") {
+            self.balancer_clock = str::from_utf8(value).ok();
         } else if is("hence-wait") {
             self.wait = Some(str::from_utf8(value).unwrap_or_default());
         } else if is("hence-unless") {

@@ -2,6 +2,9 @@
 
 use std::net::{IpAddr, Ipv6Addr};
 
+use hence_wire::Moment;
+use hence_wire::message::probe::Reading;
+
 /// One customer of a network commonly has all the addresses that differ only in so many bits.
 const OWN_IPV6_BITS: u32 = 72;
 
@@ -14,6 +17,12 @@ pub fn source(peer: IpAddr, forwarded_for: Option<&str>) -> IpAddr {
         IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() & (u128::MAX << OWN_IPV6_BITS)).into(),
         ip => ip,
     }
+}
+
+/// Reads `Hence-Balancer-Clock`: a number that names the balancer's process, a space, and its clock in microseconds.
+pub fn reading(header: &str) -> Option<Reading> {
+    let (clock, shows) = header.split_once(' ')?;
+    Some(Reading { clock: clock.parse().ok()?, shows: Moment(shows.parse().ok()?) })
 }
 
 #[cfg(test)]

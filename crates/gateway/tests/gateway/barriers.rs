@@ -47,7 +47,8 @@ fn one_controller_can_raise_the_floor_between_renewals() {
 
 #[test]
 fn nothing_starts_without_a_majority() {
-    let mut rig = Rig::new(1, Duration::ZERO);
+    // Peers confirm the calls that are under way when the majority is lost.
+    let (mut rig, _) = crate::probes::rig_with_peers(&[true, true]);
     rig.world.kill(rig.world.host_of(rig.controllers[0]));
     let served = rig.offer(1, 2000);
     rig.world.isolate(&[rig.world.host_of(rig.controllers[1])]);
@@ -106,9 +107,19 @@ fn a_lease_that_has_lapsed_in_a_missed_pause_returns_only_with_the_new_map() {
 }
 
 #[test]
-#[should_panic(expected = "a barrier is missed")]
-fn known_issue_a_pause_that_no_clock_shows_leaves_the_lease_running() {
-    assert_eq!(read_after_a_missed_pause(Duration::ZERO), BARRIER, "a barrier is missed");
+fn after_a_pause_that_no_clock_shows_nothing_is_answered_or_written_under_the_old_lease() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    let host = rig.world.host_of(rig.gateway);
+    rig.world.pause(host);
+    rig.world.run_for(3000 * MILLISECOND);
+    rig.set(&[0, 1, 2], |controller| {
+        (controller.map.version, controller.least, controller.withholds_map) = (2, (0, 2), true)
+    });
+    rig.world.resume_unaware(host);
+    let calls = ["echo", "key", "new"].map(|function| rig.send(call(function, None)));
+    rig.run(4000);
+    assert_eq!(calls.map(|ticket| rig.calls[ticket].status), [Some(503); 3]);
+    assert!(rig.seen(0).iter().all(|request| request.key.is_none()));
 }
 
 #[test]
@@ -138,23 +149,32 @@ fn a_gateway_without_a_lease_refuses_nothing_for_good_on_the_word_of_its_map() {
 
 /// Only commands that revoke something wait for the leases of gateways that are cut off.
 #[test]
+fn a_gateway_that_is_cut_off_from_all_does_not_refuse_a_new_key() {
+    call_with_a_new_key_after_a_cut(Rig::new(1, Duration::ZERO));
+}
+
+/// Its peers confirm that its lease is running, which says nothing of new keys.
+#[test]
 #[should_panic(expected = "a key of the present map is refused")]
-fn known_issue_a_gateway_that_has_just_been_cut_off_refuses_a_new_key() {
-    let mut rig = Rig::new(1, Duration::ZERO);
+fn known_issue_a_gateway_that_has_just_been_cut_off_from_controllers_alone_refuses_a_new_key() {
+    call_with_a_new_key_after_a_cut(crate::probes::rig_with_peers(&[true, true]).0);
+}
+
+fn call_with_a_new_key_after_a_cut(mut rig: Rig) {
     let keys = std::cell::RefCell::new(Default::default());
     rig.set(&[0, 1, 2], |controller| {
         keys.replace(std::mem::take(&mut controller.map.apps.get_mut("app").unwrap().keys));
         controller.map.version += 1;
     });
     rig.run(1000);
-    rig.world.isolate(&[rig.world.host_of(rig.gateway)]);
+    rig.world.isolate(&Vec::from_iter(rig.controllers.iter().map(|&it| rig.world.host_of(it))));
     rig.set(&[0, 1, 2], |controller| {
         controller.map.apps.get_mut("app").unwrap().keys.clone_from(&keys.borrow());
         controller.map.version += 1;
     });
     let ticket = rig.send(call("echo", None));
-    rig.run(1600);
-    assert_ne!(rig.calls[ticket].status, Some(401), "a key of the present map is refused");
+    rig.run(2100);
+    assert_eq!(rig.calls[ticket].status, Some(503), "a key of the present map is refused");
 }
 
 #[test]

@@ -372,11 +372,11 @@ fn large_calls_wait_in_their_queue_and_leave_the_link_to_small_ones() {
     rig.run(100);
     let (first, seen) = (rig.calls.len(), rig.seen(0).len());
     (0..50).for_each(|_| _ = rig.send(Call { arguments: &large, ..call("echo", None) }));
-    let small = rig.send(call("key", None));
+    let small = rig.send(call("open", None));
     rig.run(5000);
     rig.slowest(first..small + 1);
     assert_eq!(rig.seen(0).len() - seen, 51);
-    assert!(rig.seen(0)[seen..seen + 10].iter().any(|request| request.function == "key"));
+    assert!(rig.seen(0)[seen..seen + 10].iter().any(|request| request.function == "open"));
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod http2;
 mod jobs;
 mod local;
 mod pauses;
+mod probes;
 mod reruns;
 mod rig;
 mod rounds;

@@ -5,12 +5,14 @@ use std::time::Duration;
 use hence_causal::Time;
 use hence_wire::auth::Access;
 use hence_wire::flow::{Overloaded, Resource, Wait};
+use hence_wire::guest::GuestSample;
 use hence_wire::map::{App, AppKey, CodeId, Function, Manifest, Map, Node, Role, Scale};
 use hence_wire::message::control::{Control, Demand, Grant, Pulse, Renewal};
 use hence_wire::message::floors::{FloorReport, Floors};
 use hence_wire::message::invoke::{
     Answer, Bundle, IdempotencyKey, Invoke, Load, Outcome, Refusal, Request, Roster, Stats,
 };
+use hence_wire::message::probe::{Neighbour, Reading};
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 
 pub const BARRIER: Time = Time(1000);
@@ -85,6 +87,7 @@ pub struct Controller {
     pub map: Map,
     pub withholds_map: bool,
     pub withholds_date: bool,
+    pub peers: Vec<Neighbour>,
     pub term: u64,
     pub least: hence_wire::ballot::Edition,
     pub rosters: BTreeMap<&'static str, Vec<Address>>,
@@ -107,6 +110,7 @@ impl Controller {
             map,
             withholds_map: false,
             withholds_date: false,
+            peers: Vec::new(),
             term: 0,
             least: Default::default(),
             rosters,
@@ -132,7 +136,8 @@ impl Machine for Controller {
                     io.send(from, Control::Map(Arc::new(self.map.clone())).into());
                 }
                 let wall = if self.withholds_date { Time::ZERO } else { io.wall() };
-                let pulse = Pulse { date: wall, asked: heartbeat.sent, ..Pulse::default() };
+                let guests = Some(GuestSample { peers: self.peers.clone(), ..GuestSample::default() });
+                let pulse = Pulse { date: wall, guests, asked: heartbeat.sent, ..Pulse::default() };
                 io.send(from, Control::Pulse(pulse).into());
                 for (&app, executors) in &self.rosters {
                     let roster = Roster {
@@ -154,6 +159,8 @@ impl Machine for Controller {
                     from,
                     Control::Grant(Grant {
                         length: self.map.settings.lease,
+                        reading: Reading { clock: 0, shows: io.now() },
+                        at_broker: Duration::ZERO,
                         council,
                         term,
                         map_version,

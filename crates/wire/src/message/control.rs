@@ -122,6 +122,10 @@ pub struct Grant {
     pub asked: Moment,
     /// How long the lease runs from then.
     pub length: Duration,
+    /// The controller's clock as it granted this, which was after the gateway had asked.
+    pub reading: super::probe::Reading,
+    /// For how long a broker has already been counting this lease, which may have begun so much before that reading.
+    pub at_broker: Duration,
     pub floor: Time,
     pub cleared: Time,
 }

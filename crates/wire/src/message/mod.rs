@@ -15,6 +15,7 @@ pub mod invoke;
 pub mod miss;
 pub mod oversee;
 pub mod patch;
+pub mod probe;
 pub mod publish;
 pub mod read;
 pub mod replicate;
@@ -68,6 +69,8 @@ conversations! {
     Floors(floors::Floors),
     /// Gateway and relay, about leases.
     Brokerage(brokerage::Brokerage),
+    /// Two gateways.
+    Probe(probe::Probe),
     /// Controller and agent.
     Fleet(fleet::Fleet),
     /// An operator and a controller or agent.

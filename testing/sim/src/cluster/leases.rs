@@ -17,6 +17,9 @@ impl Cluster {
         let fronts = gateways.iter().filter_map(|&address| self.world.inspect::<Front>(address));
         let cleared = fronts.map(|front| front.gateway.cleared()).max().unwrap_or(Time::ZERO);
         for address in gateways {
+            if self.unaware == Some(self.world.host_of(address)) {
+                continue;
+            }
             self.world.drive(address, |front: &mut Front, io: &mut dyn Io| {
                 let Some((floor, map)) = front.gateway.terms_of_lease(io) else { return };
                 assert!(floor >= cleared, "{address} would start a request at {floor:?}, below {cleared:?}");

@@ -109,6 +109,8 @@ pub struct Cluster {
     pub backup_folder: std::sync::Arc<BackupFolder>,
     /// The hosts whose wall clocks missed the last jump. They catch up when the faults end.
     lagging: Vec<Host>,
+    /// The gateway whose clocks have lately missed a pause, so that it may believe in a lease that has ended.
+    pub unaware: Option<Host>,
     plan: Plan,
     registry: hence_registry::Memory,
     registry_has_gone_back: bool,
@@ -162,6 +164,7 @@ impl Cluster {
             clocks: Clocks::RIGHT,
             backup_folder: Default::default(),
             lagging: Vec::new(),
+            unaware: None,
             plan,
             registry,
             registry_has_gone_back: false,

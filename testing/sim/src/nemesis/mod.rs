@@ -39,12 +39,13 @@ const CLOCK_JUMP: &str = "clock jump";
 const REMOVE: &str = "remove a node";
 const OLD_DISK: &str = "old disk";
 
-const KINDS: [(&str, Fault); 40] = [
+const KINDS: [(&str, Fault); 41] = [
     ("kill an executor", Nemesis::kill_executor),
     ("pause an executor", Nemesis::pause_executor),
     ("kill", Nemesis::kill),
     ("kill the controllers", Nemesis::kill_controllers),
     ("pause", Nemesis::pause),
+    ("stop a gateway and its clocks", Nemesis::pause_unseen),
     ("slow", Nemesis::slow),
     ("power loss", Nemesis::cut_power),
     ("power loss in a commit", Nemesis::cut_power_in_commit),
@@ -87,6 +88,8 @@ enum Action {
     Start(usize),
     ReplaceByGuest(usize),
     Resume(Host),
+    ResumeUnaware(Host),
+    SetWallClock(Host),
     Recover(usize),
     AddRoom(usize),
     MendReads(usize),
@@ -258,6 +261,11 @@ impl Nemesis {
                 Action::Start(node) => cluster.start(node),
                 Action::ReplaceByGuest(node) => cluster.replace_by_guest(node),
                 Action::Resume(host) => cluster.world.resume(host),
+                Action::ResumeUnaware(host) => cluster.world.resume_unaware(host),
+                Action::SetWallClock(host) => {
+                    cluster.unaware = None;
+                    cluster.world.set_wall_error(host, cluster.clocks.common_error.unwrap_or(0))
+                }
                 Action::Recover(node) => cluster.set_pace(node, None),
                 Action::AddRoom(node) => cluster.nodes[node].disks.iter().for_each(Disks::add_room),
                 Action::MendReads(node) => cluster.nodes[node].disks.iter().for_each(Disks::mend_reads),

@@ -43,6 +43,34 @@ impl Nemesis {
         Some(())
     }
 
+    /// Pauses a gateway for longer than its lease, and so that neither of its clocks shows it. It then takes calls for a while
+    /// before it hears a controller. Only one is paused so at a time.
+    pub(super) fn pause_unseen(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let only_serves = |&node: &usize| cluster.nodes[node].roles.keys().all(|role| role.is_numerous());
+        let node =
+            self.choose(cluster.nodes_with(Role::Gateway).into_iter().filter(only_serves).collect())?;
+        if cluster.unaware.is_some() {
+            return None;
+        }
+        let (host, lease) = (cluster.nodes[node].host, cluster.map().settings.lease);
+        let controllers =
+            Vec::from_iter(cluster.nodes_with(Role::Controller).iter().map(|&node| cluster.nodes[node].host));
+        cluster.unaware = Some(host);
+        cluster.world.cut_one_way(&controllers, &[host]);
+        cluster.world.pause(host);
+        let length = lease + self.length();
+        let now = cluster.world.now();
+        cluster
+            .history
+            .borrow_mut()
+            .unseen_pauses
+            .push((cluster.nodes[node].roles[&Role::Gateway].ip(), now..now + length + lease));
+        self.plan(cluster, length, Action::ResumeUnaware(host));
+        self.plan(cluster, length + lease / 2, Action::Heal);
+        self.plan(cluster, length + 2 * lease, Action::SetWallClock(host));
+        Some(())
+    }
+
     /// For a ledger or a store, this is a slow disk. A store's sender thread is slow too, and half the time a ledger's.
     pub(super) fn slow(&mut self, cluster: &mut Cluster) -> Option<()> {
         let node = self.any_node(cluster);

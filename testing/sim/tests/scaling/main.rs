@@ -363,8 +363,11 @@ impl Fleet {
                     world.start(host, at, hence_cache_server::CacheServer::new(me, regions.clone()))
                 }
                 Role::Gateway => {
+                    // Its requests, of which most are not simulated, keep its one core busy.
+                    let mut gateway = Gateway::new(me);
+                    gateway.set_load(0.8, 1);
                     let clients = Clients {
-                        gateway: Gateway::new(me),
+                        gateway,
                         mix: match is_guest(node) {
                             true => vec![("timeline", 1), ("hide", 1)],
                             false => [&MIX[..], &[("hide", self.setup.barriers)]].concat(),
