@@ -209,10 +209,9 @@ fn a_renewed_expiry_is_exported_and_imported() {
         "{APP} export const end = mutation((ctx, ms) => paid.clear(ctx, 'all', {{ at: ctx.now() + ms }}));"
     );
     let mut client = cluster.deploy(&cluster.write_app("app", &app));
-    cluster.run("jobs app --pause");
     client.call("pay", json!({})).ok();
     client.call("end", json!(3_600_000)).ok();
-    client.call("end", json!(3000)).ok();
+    client.call("end", json!(15_000)).ok();
     assert!(export(&cluster).contains(r#""id":"all","expires":"#));
     let mut copy = cluster.deploy(&cluster.write_app("copy", &app));
     cluster.run("scale copy --max 0");
