@@ -26,7 +26,7 @@ The judgement is made at a call's first write to each sealed thing, where the dr
   What only the app holds is now fixed too, unless the package's line says `+instances`, as zod's does. uuidv7 left the list, as one use at the top level would leave a pool of random numbers for every call.
 - **A package's pattern may stop anywhere.** A `lastIndex` that a call leaves changed fails it only if the pattern is the app's.
 - **Compilers' helpers.** `__assign` and `_typeof` replace themselves on first use, in any package that was compiled for ES5. They are trusted by the variable's name.
-- **Generators are mended by the bundler.** bson, chance and faker take new random numbers for each value, unless they were given a seed. The plan was to load the app anew for each call that used bson. The mend is less code, but ids of one second lose their order. A version that it does not match is refused.
+- **Generators are mended by the bundler.** bson, chance, faker and uuid's `v1` take new random numbers for each value, unless they were given a seed. The plan was to load the app anew for each call that used bson. The mend is less code, but ids of one second lose their order. A version that it does not match is refused.
 - **Late modules** run in each call, and are fixed once they have run. Running them before the seal would have changed the order of their effects.
 
 ## Packages

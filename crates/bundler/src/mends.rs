@@ -24,6 +24,11 @@ const MENDS: &[(&str, &[(&str, &str)])] = &[
             (".nextF53()},seed(e){", ".nextF53()},seed(e){$seeded=!0;"),
         ],
     ),
+    // Each v1 or v6 takes a new random node and clock sequence.
+    (
+        "node_modules/uuid/",
+        &[("updateV1State(_state, now, rnds);", "const _state = updateV1State({}, now, rnds);")],
+    ),
     // Versions 7, and then 5 and 6. All 64 bits after an id's time become random.
     (
         "node_modules/bson/",
