@@ -30,7 +30,7 @@ for (let from = 0; from < Number(seconds); from += WINDOW) {
   const joins = [...joined].filter(([, time]) => within(time)).map(([name, time]) => time - (started.get(name) ?? NaN));
   const busy = (/** @type {string} */ role) => {
     const shares = threads.filter((it) => within(it.second) && role in it.busiest).map((it) => Math.round(it.busiest[role] / 1e4));
-    return `${rank(shares, 0.5)}; ${rank(shares, 1)}`;
+    return shares.length === 0 ? "" : `${rank(shares, 0.5)}; ${rank(shares, 1)}`;
   };
   rows.push({
     second: from,
