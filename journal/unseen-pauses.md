@@ -55,6 +55,15 @@ Controllers choose the peers, as a guest knows few gateways and no zones. They g
 | The simulation's check of the tokens that requests start with | It leaves out queries sent to a gateway in its unseen pause, or within a lease after | Those run while their check is pending, which failed 3 seeds of 50. Mutations and all answers are still checked |
 | `…just_been_cut_off_refuses_a_new_key` | An ordinary test if the gateway reaches nobody. Still a known issue if it reaches its peers | Peers confirm a lease, and know nothing of new keys |
 
+No independent check has looked at these changes yet.
+
+## Checks
+
+With rule 955 turned off, 1 seed of 40 fails under `--focus barriers`. With it on, 128 passed, and 138 under `--focus brokers`. On real processes with two gateways, 0 of 4 unseen pauses showed the hidden post.
+A debug build on a less crowded host served 13,000 to 14,800 calls a second by probes and 13,800 to 20,400 by the balancer, over 64 connections.
+
 ## What is left
+
+The cost on an idle machine has not been measured, nor the packets of 1,000 or 3,000 gateways. A client that waits for each answer gets only about 250 calls a second from a busy machine of two cores.
 
 A send or a job that has been confirmed can still be paused just before it leaves, and so leave after `hence jobs --pause` has returned. No check can close that gap, whether clocks show the pause or not.
