@@ -206,6 +206,7 @@ Begin with the first two.
 | [cold-pages-that-are-cold](cold-pages-that-are-cold.md) | Absent users that runs share out, and drivers that speak HTTP/2 |
 | [second-readings](second-readings.md) | Reprieves, the engine's short cuts and three late changes, checked by another |
 | [runs/changed-fault-tests](runs/changed-fault-tests.md) | An independent review of every fault test and promise that was changed |
+| [runs/replaced-mechanisms-checked](runs/replaced-mechanisms-checked.md) | An independent check of the clock, expiry, the top level, disks, sends and routes, with what it left open |
 | [runs/known-wrong-answers-settled](runs/known-wrong-answers-settled.md) | A held-up clear, jobs imported twice, id packages, and four failures traced |
 | [runs/the-last-changes-read](runs/the-last-changes-read.md) | An independent reading of the packet budget, stalled ledgers, and the fixes to growth and deleting |
 | [runs/final-checks](runs/final-checks.md) | The last checks of the fixes, each failure, and what the fixes cost |
