@@ -21,6 +21,7 @@ Begin with the first two.
 | [unseen-pauses](unseen-pauses.md) | Confirming a lease by other machines' clocks |
 | [jobs](jobs.md) | Jobs that count once by receipts alone, and who starts them |
 | [http-routes](http-routes.md) | Routes as ordinary functions, and an origin for each app |
+| [indexes](indexes.md) | Entries that are a superset, pages that are exact, and knowing when an index is whole |
 | [live-queries](live-queries.md) | Calls that wait for a change, and who wakes them |
 
 | Storage | |

@@ -337,6 +337,52 @@ declare module "hence" {
     delete(ctx: MutationContext, id: string, field: string): void;
   }
 
+  /** These sort in this order: `null`, `false`, `true`, numbers, and strings by their UTF-8 bytes. */
+  export type IndexPart = null | boolean | number | string;
+
+  /** One place where an index lists a record. With the record's id and field, it must be under 1,000 bytes. */
+  export interface IndexEntry {
+    /** The list that it is in, such as a tag. */
+    in: string;
+    /** Its place in that list, compared part by part. Records that tie come in the order of their ids. */
+    by?: IndexPart | readonly IndexPart[];
+  }
+
+  export interface IndexPage {
+    /** The `next` of the previous page. */
+    after?: string | null;
+    /** Default: all the rest. */
+    limit?: number;
+    /** Goes from the last to the first. The bounds below mean the same in both directions. */
+    reverse?: boolean;
+    /** A string that the first part of `by` must begin with, or an array that its first parts must equal. */
+    prefix?: string | readonly IndexPart[];
+    /** Leaves out the entries whose `by` is lower. */
+    from?: IndexPart | readonly IndexPart[];
+    /** Leaves out the entries whose `by` is this or higher. */
+    to?: IndexPart | readonly IndexPart[];
+  }
+
+  export interface Index<Item> {
+    /** Just what a scan of this request's view would give. `next` is `null` at the end. It throws while the index is being built. */
+    page(ctx: ReadContext, list: string, options?: IndexPage): Promise<{ items: Item[]; next: string | null }>;
+  }
+
+  /**
+   * Lists a family's records by what is in them. Make it at the top level of a module. The function gives up to 256 entries for a record,
+   * and must depend only on its arguments and on constants. If it throws, so does the put. A deploy builds an index that is new or has changed.
+   */
+  export function index<T>(
+    name: string,
+    records: RegisterFamily<T>,
+    entries: (value: T, id: string) => readonly IndexEntry[],
+  ): Index<{ id: string; value: T }>;
+  export function index<T>(
+    name: string,
+    records: MapFamily<T>,
+    entries: (value: T, id: string, field: string) => readonly IndexEntry[],
+  ): Index<{ id: string; field: string; value: T }>;
+
   export interface MergeOptions<T> {
     /** The field that entries are compared by. Default: they are compared themselves, as numbers or as strings. */
     by?: T extends object ? keyof T & string : never;

@@ -29,9 +29,8 @@ pub fn check_declared(files: &BTreeMap<String, Compiled>, manifest: &Manifest) -
     let modules =
         required.into_iter().filter(|it| files.get(*it).is_some_and(|it| it.format == Format::Module));
     for name in modules.flat_map(|name| graph(name, files)) {
-        if let Some(family) =
-            files[name].links.families.iter().find(|it| !manifest.families.contains_key(it.as_str()))
-        {
+        let is_declared = |it: &str| manifest.families.contains_key(it) || manifest.indexes.contains_key(it);
+        if let Some(family) = files[name].links.families.iter().find(|it| !is_declared(it)) {
             return Err(Error(format!(
                 "{name} declares {family:?}, but the app's top level does not run that file: import it there"
             )));

@@ -16,6 +16,7 @@ pub fn dropped_families(app: &App) -> impl Iterator<Item = &Text> {
         .families
         .keys()
         .filter(|name| !app.manifest.families.contains_key(*name) && !Hidden::has_name(name))
+        .filter(|name| *name != hence_wire::index::MARKS)
 }
 
 pub fn apply(edit: &DeletionEdit, map: &mut Map) -> Result<(), String> {

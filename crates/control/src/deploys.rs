@@ -92,6 +92,7 @@ pub fn announce(app: &mut App, new: &Manifest) -> bool {
 
 /// Returns the deploy that was replaced.
 fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Result<Deploy, String> {
+    crate::indexes::switch(app, &new.manifest)?;
     // Everything is retired, and then what the new code declares is brought back.
     let retired = &mut app.retired;
     for (name, function) in app.manifest.functions.iter().filter(|(_, function)| function.mutation) {

@@ -63,6 +63,7 @@ pub fn apply(edit: &ImportEdit, map: &mut Map) -> Result<(), String> {
                     "an import has up to {MAX_PARTS} parts, and a name of {MAX_NAME_BYTES} bytes"
                 ));
             }
+            crate::indexes::check_import(known)?;
             if map.deletions.untracked_imports.is_none() {
                 begin_tracking(map.import.as_mut(), &mut map.deletions);
             }

@@ -26,6 +26,12 @@ impl Work {
         namespace.map_or(Cow::Borrowed(&self.usual_job_writer), |it| Cow::Owned(steps::Writer::new(it)))
     }
 
+    pub(crate) fn new_job_id(&mut self) -> uuid::Uuid {
+        let mut random = [0; 16];
+        self.random.fill_bytes(&mut random);
+        uuid::Builder::from_random_bytes(random).into_uuid()
+    }
+
     /// Adds a job to a call's writes, and returns its id.
     pub(crate) fn add_job(
         &mut self,
@@ -35,9 +41,7 @@ impl Work {
         at: Option<u64>,
     ) -> Result<String, String> {
         let job = self.calls.get(&call).ok_or("the call is over")?.job;
-        let mut random = [0; 16];
-        self.random.fill_bytes(&mut random);
-        let id = uuid::Builder::from_random_bytes(random).into_uuid();
+        let id = self.new_job_id();
         let request = self.jobs.get(&job).ok_or("the request is over")?;
         let task = Task { function: function.into(), arguments, user: request.scope.caller.user.clone() };
         let write = request.schedule(&self.job_writer(job), id, task, at);
@@ -122,6 +126,9 @@ impl Job {
         }
         let function = &self.root.function;
         let is_gone = manifest.functions.get(function).is_none_or(|it| !it.mutation);
+        if is_gone && function == hence_wire::index::SWEEP {
+            return Some(Outcome::Returned("null".into()));
+        }
         is_gone.then(|| Outcome::Threw(format!("the app no longer has a mutation named {function}")))
     }
 }

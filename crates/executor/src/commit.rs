@@ -289,6 +289,7 @@ fn commit(job: &Job, outcome: &Outcome, mut writes: Vec<Write>, programs: &Progr
             id: job.scope.code,
             computes_guards: job.run.manifest.as_ref().is_some_and(|it| it.computes_guards()),
         }),
+        index_digest: job.run.manifest.as_ref().map(|it| it.index_digest()),
         writes,
     }
 }

@@ -55,6 +55,7 @@ mod slow_lane;
 mod step_clock;
 mod steps;
 mod submission;
+mod sweeps;
 mod trace;
 mod turns;
 mod write_log;

@@ -169,11 +169,13 @@ impl Executor {
         }
         if job.step.is_some() {
             let outcome = self.work.conclude_step(id, &outcome, &mut writes).expect("it takes a step");
+            self.work.add_sweeps(id, &mut writes);
             return self.commit(id, outcome, writes, io);
         }
         let declared =
             job.run.manifest.as_ref().and_then(|manifest| manifest.functions.get(&job.root.function));
         if job.is_request() && declared.is_some_and(|function| function.mutation) {
+            self.work.add_sweeps(id, &mut writes);
             return self.commit(id, outcome, writes, io);
         }
         let has_key = matches!(job.root.kind, RootKind::Request { key: Some(_), .. });

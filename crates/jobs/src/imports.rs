@@ -40,7 +40,7 @@ pub(crate) fn write_mark(app: &str) -> Write {
 /// The families that an import may name. The hidden ones are left out unless the app is stopped, so that its jobs go on.
 pub fn families_of(app: &App) -> BTreeMap<Text, Declaration> {
     let mut families = app.manifest.families.clone();
-    families.retain(|name, _| !Hidden::has_name(name));
+    families.retain(|name, _| !Hidden::has_name(name) && !hence_wire::index::is_reserved(name));
     if app.scale.max == 0 {
         families.extend(Hidden::ALL.map(Hidden::declaration));
     }

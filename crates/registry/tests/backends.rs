@@ -76,6 +76,7 @@ fn running(map: &Map, code: CodeId) -> Map {
         hosts: Default::default(),
         jobs_paused: false,
         has_old_expiries: false,
+        index_phases: Default::default(),
         crons: Default::default(),
     };
     Map { version: map.version + 1, apps: [("app".into(), app)].into(), ..map.clone() }

@@ -88,6 +88,11 @@ pub trait Host {
         None
     }
 
+    /// The date of a key that the request has read, unless that is so long past that nothing can renew the key.
+    fn date_read(&self, _call: CallId, _key: hence_lattice::Tag) -> Option<hence_causal::Time> {
+        None
+    }
+
     /// What the request's client had seen, for a write to a family of this kind that covers only that.
     fn seen(&self, _call: CallId, _kind: Kind) -> View {
         View::default()

@@ -68,7 +68,8 @@ pub fn at_top_level<T>(engine: &Engine, work: impl FnOnce(&Engine) -> Attempt<T>
 }
 
 fn run_top_level(engine: &Engine) -> Attempt<()> {
-    let vm = &engine.vm;
+    let (vm, clock_reads, is_deployed) =
+        (&engine.vm, engine.vm.clock_reads(), engine.app.manifest.get().is_some());
     api::install_globals(engine)?;
     let entry = engine.module(engine.app.bundle.modules.first().map_or("index.js", |module| &module.name))?;
     let evaluated = vm.evaluate(&entry)?;
@@ -83,6 +84,9 @@ fn run_top_level(engine: &Engine) -> Attempt<()> {
             check_globals(engine)?;
             check_rejections(engine)?;
             api::name_functions(engine, vm.exports(&entry)?.get())?;
+            if is_deployed && (vm.clock_reads() != clock_reads || engine.top_level.has_drawn.get()) {
+                api::compare_with_deploy(engine)?;
+            }
             compile_the_rest(engine)?;
             vm.link_all();
             vm.allow(&crate::fixed::allowed_files(&engine.app.bundle));

@@ -19,6 +19,7 @@ pub mod flow;
 pub mod growth;
 pub mod guest;
 pub mod import;
+pub mod index;
 pub mod keeps;
 pub mod leasing;
 pub mod logs;

@@ -60,6 +60,11 @@ pub enum Errand {
         age_ms: i64,
         counts: JobCounts,
     },
+    /// What a function of `app/witness/indexed.ts` answered or threw, once it had compared pages with a scan.
+    Indexes {
+        sent: Micros,
+        body: String,
+    },
     Watch(WatchAnswer),
     User(UserEvent),
     /// What a stranger read of a request of `app/witness/erasing.ts`. If it `is_settled`, all its jobs have had their time.

@@ -61,6 +61,7 @@ pub fn map(controllers: &[Address]) -> Map {
         hosts: Default::default(),
         jobs_paused: false,
         has_old_expiries: false,
+        index_phases: Default::default(),
         crons: Default::default(),
     };
     Map {

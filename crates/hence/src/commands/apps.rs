@@ -10,8 +10,10 @@ use hence_wire::map::{CodeId, Manifest};
 use hence_wire::message::admin::{Declined, Edit};
 use hence_wire::message::invoke::Bundle;
 
+use super::indexes;
 use crate::cluster::{Cluster, Tuning, app_named};
 use crate::terminal::{print, spinner, table};
+use hence_wire::index;
 
 /// Deploys FOLDER/index.ts and what it imports, as the app named after the folder
 #[derive(clap::Args)]
@@ -79,16 +81,18 @@ pub enum Purpose {
 pub fn deploy(cluster: &Cluster, app: &str, code: (Bundle, Manifest), purpose: Purpose) -> Result<String> {
     let _spinner = spinner(format!("Deploying {app}"));
     let (mut bundle, mut manifest) = code;
-    manifest.namespace = cluster.controllers_map()?.deletions.namespace_for(app);
+    let before = cluster.controllers_map()?;
+    manifest.namespace = before.deletions.namespace_for(app);
     bundle.manifest = Some(manifest.clone());
     bundle.is_for_dev = matches!(purpose, Purpose::Developing);
     let allow_loss = match purpose {
         Purpose::Serving { allow_loss } => allow_loss,
         Purpose::Developing => Vec::new(),
     };
-    let functions = manifest.functions.keys().map(|name| name.as_str()).collect::<Vec<_>>().join(", ");
-    let map =
-        cluster.edit(Edit::Deploy { app: app.into(), bundle: Arc::new(bundle), manifest, allow_loss })?;
+    let functions = manifest.functions.keys().map(|name| name.as_str()).filter(|it| !index::is_reserved(it));
+    let (functions, next) = (functions.collect::<Vec<_>>().join(", "), manifest.clone());
+    let edit = Edit::Deploy { app: app.into(), bundle: Arc::new(bundle), manifest, allow_loss };
+    let (map, built) = indexes::switch_code(cluster, &before, app, &next, edit)?;
     let deployed = app_named(&map, app)?;
     let mut report = format!("Deployed {app} {}: {functions}", short(deployed.code));
     if deployed.routes().next().is_some()
@@ -99,9 +103,11 @@ pub fn deploy(cluster: &Cluster, app: &str, code: (Bundle, Manifest), purpose: P
             None => format!("\nTo serve its routes, run `hence routes {app} --add-host HOST`"),
         };
     }
+    report.extend(built.iter().map(|line| format!("\n{line}")));
     for name in hence_control::dropped_families(deployed) {
         report += &format!(
-            "\nIt no longer declares {name}, whose data stays until `hence delete {app} --family {name}`"
+            "\nIt no longer declares {name}, whose data stays until `hence delete {app} --family {}`",
+            if index::is_reserved(name) { format!("'{name}'") } else { name.to_string() }
         );
     }
     Ok(report)
@@ -124,11 +130,10 @@ impl Rollback {
         let before = cluster.status()?.map;
         let app = app_named(&before, &self.app)?;
         let (from, to) = (app.code, app.earlier.last().map(|deploy| deploy.code));
-        let map = cluster.edit(Edit::Rollback {
-            app: self.app.as_str().into(),
-            from,
-            allow_loss: self.consent.families(),
-        })?;
+        let edit =
+            Edit::Rollback { app: self.app.as_str().into(), from, allow_loss: self.consent.families() };
+        let next = app.earlier.last().map_or(&app.manifest, |deploy| &deploy.manifest);
+        let (map, built) = indexes::switch_code(cluster, &before, &self.app, next, edit)?;
         let now = app_named(&map, &self.app)?.code;
         ensure!(
             Some(now) == to,
@@ -137,6 +142,7 @@ impl Rollback {
             short(now)
         );
         print(format!("{} went back from {} to {}", self.app, short(from), short(now)));
+        built.into_iter().for_each(print);
         Ok(())
     }
 }

@@ -63,7 +63,27 @@ fn header_for(what: &str, text: &str) -> Result<HeaderValue> {
     HeaderValue::from_bytes(text.as_bytes()).with_context(|| format!("no header can hold {what}"))
 }
 
+/// A function has thrown, or broken a limit.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Threw(String);
+
 impl Call {
+    /// One of the platform's own functions.
+    pub fn internal(app: &str, function: &str, arguments: String) -> Call {
+        let (app, function) = (app.into(), function.into());
+        Call {
+            app,
+            function,
+            arguments,
+            idempotency_key: None,
+            user: None,
+            internal: true,
+            gateway: std::env::var("HENCE_GATEWAY").ok(),
+            authority: std::env::var_os("HENCE_AUTHORITY").map(Into::into),
+        }
+    }
+
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         self.send(cluster).map(print)
     }
@@ -109,6 +129,9 @@ impl Call {
         };
 
         let (spinner, began) = (spinner(format!("Calling {function}")), hence_net::now());
+        if function == hence_wire::index::BUILD {
+            spinner.finish_and_clear();
+        }
         let (mut attempts, mut problem) = (Attempts::new(gateways), String::new());
         let mut is_in_doubt = false;
         loop {
@@ -163,7 +186,8 @@ impl Call {
                     }
                     match answer.status().as_u16() {
                         408 | 429 | 500.. => detail,
-                        status if status == 422 || !is_in_doubt => bail!(detail),
+                        422 => bail!(Threw(detail)),
+                        _ if !is_in_doubt => bail!(detail),
                         _ => bail!(unknown(&detail, &idempotency_key)),
                     }
                 }

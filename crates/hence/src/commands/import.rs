@@ -18,12 +18,14 @@ use hence_wire::import::{ImportEdit, Position};
 use hence_wire::message::admin::Edit;
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 
-use super::export_date::ExportDate;
+use super::export_date::{ExportDate, LEDGERS_HEAR_WITHIN};
 use super::import_repeats::{REPEAT, Refusal, Repeats, keep_earlier};
 use super::imported_jobs::JobsCheck;
+use super::indexes;
 use super::lost::has_cleared;
 use crate::cluster::{Cluster, app_named};
 use crate::terminal::{print, spinner, wait};
+use hence_wire::map::Map;
 
 /// A batch ends with the line that brings it to this size. Changing it makes a resumed input look like another.
 const BATCH_BYTES: usize = 4 << 20;
@@ -71,6 +73,41 @@ pub fn part(text: &str) -> Result<(u32, u32), &'static str> {
 
 impl Import {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
+        let (app, is_first) = (self.app.clone(), self.part.is_none_or(|(part, _)| part == 0));
+        // The parts of one import begin together, and may get in one another's way here.
+        let close = || {
+            let map = cluster.controllers_map()?;
+            let is_known = |last: &hence_wire::import::Import| {
+                !last.is_over()
+                    || last.phase.done().is_some()
+                        && last.app == app
+                        && self.name.as_deref() == Some(&last.name)
+            };
+            match self.abort || map.import.as_ref().is_some_and(is_known) || indexes::are_closed(&map, &app) {
+                true => Ok(()),
+                false => indexes::close(cluster, &map, &app, None),
+            }
+        };
+        if !app_named(&cluster.status()?.map, &app)?.manifest.indexes.is_empty() {
+            wait("Closing the indexes", LEDGERS_HEAR_WITHIN, || {
+                Ok(close().err().map(|why| why.to_string()))
+            })?;
+        }
+        let imported = self.import(cluster);
+        let is_due = |map: Map| {
+            map.apps.get(app.as_str()).is_some_and(|it| !it.manifest.indexes.is_empty())
+                && map.import.is_none_or(|it| it.is_over() || it.app != app)
+        };
+        let builds = (is_first || imported.is_err()) && cluster.controllers_map().is_ok_and(is_due);
+        let built = if builds {
+            indexes::build(cluster, &app).context("the lines are imported")
+        } else {
+            Ok(Vec::new())
+        };
+        imported.and(built).map(|report| report.into_iter().for_each(print))
+    }
+
+    fn import(self, cluster: &Cluster) -> Result<()> {
         let status = cluster.status()?;
         let (map, app) = (status.map.clone(), self.app);
         app_named(&map, &app)?;
@@ -196,8 +233,8 @@ fn abort_repeat(cluster: &Cluster, id: Time, verdict: Result<bool>) -> Result<()
     }
 }
 
-/// Returns once no request can miss an import that is done.
-fn await_barrier(cluster: &Cluster) -> Result<()> {
+/// Returns once no request can miss what is below the frontier, such as an import that is done.
+pub fn await_barrier(cluster: &Cluster) -> Result<()> {
     let done = cluster.status()?.frontier;
     wait("Waiting for the gateways", Duration::MAX, || {
         Ok((!has_cleared(cluster, &cluster.status()?, done)).then(|| "they may still miss the import".into()))

@@ -19,6 +19,7 @@ mod found;
 mod import;
 mod import_repeats;
 mod imported_jobs;
+mod indexes;
 mod jobs;
 mod keys;
 mod ledger;
@@ -85,6 +86,7 @@ enum Command {
     State(state::State),
     Jobs(jobs::Jobs),
     Each(each::Each),
+    Indexes(indexes::Indexes),
     Import(import::Import),
     Export(export::Export),
     Delete(delete::Delete),
@@ -142,6 +144,7 @@ impl Hence {
             Command::Top(top) => top.run(&cluster()?),
             Command::Logs(logs) => logs.run(&cluster()?),
             Command::State(state) => state.run(&cluster()?),
+            Command::Indexes(indexes) => indexes.run(&cluster()?),
             Command::Each(each) => each.run(&cluster()?),
             Command::Jobs(jobs) => jobs.run(&cluster()?),
             Command::Import(import) => import.run(&cluster()?),

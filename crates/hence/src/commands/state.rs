@@ -66,7 +66,9 @@ impl State {
         let Some(name) = family else {
             let kinds = families
                 .iter()
-                .filter(|(name, _)| !hence_jobs::Hidden::has_name(name))
+                .filter(|(name, _)| {
+                    !hence_jobs::Hidden::has_name(name) && !hence_wire::index::is_reserved(name)
+                })
                 .map(|(name, family)| (name.as_str(), format!("{:?}", family.kind).to_lowercase()));
             return Ok(Shown { json: serde_json::Value::from_iter(kinds).to_string(), has_more: false });
         };

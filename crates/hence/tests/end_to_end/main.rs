@@ -41,6 +41,7 @@ mod hostile;
 mod identity;
 mod import_losses;
 mod imports;
+mod indexes;
 mod job_progress;
 mod jobs;
 mod ledger_disks;

@@ -1,7 +1,9 @@
-//! Guarded attempts of code that a ledger has not heard of.
+//! Attempts of other code than a ledger's map has.
 
+use hence_lattice::{Family, Kind, Op, Write};
 use hence_ledger::Tuning;
-use hence_wire::map::{App, CodeId, Deploy, Function, Manifest, Scale};
+use hence_wire::index::Index;
+use hence_wire::map::{App, CodeId, Declaration, Deploy, Function, Manifest, Scale};
 use hence_wire::message::append::{Attempt, Commit, GuardedCode, Purpose, Verdict};
 
 use crate::cluster::seconds;
@@ -37,5 +39,37 @@ fn a_ledger_that_missed_a_first_redeploy_refuses_its_code_if_either_computes_a_g
             old == Some(true) || new,
             "{old:?}, {new}: {verdict:?}"
         );
+    }
+}
+
+#[test]
+fn only_code_with_the_maps_indexes_writes_to_an_indexed_family_or_to_an_index() {
+    let mut script = Script::new(3, Tuning::default());
+    let manifest = Manifest {
+        families: [("posts".into(), Declaration { kind: Kind::Register, keep: u64::MAX })].into(),
+        indexes: [("byTag".into(), Index { family: "posts".into(), definition: 1 })].into(),
+        ..Manifest::default()
+    };
+    let (own, deploy) = (manifest.index_digest(), Deploy { code: CodeId(1), code_bytes: 0, manifest });
+    let app = App::new(deploy, Scale { min: 0, max: 1, idle: seconds(1) });
+    script.edit(|map| map.apps.extend([("app".into(), app.clone())]));
+    script.wait(seconds(1));
+    let cases = [
+        ("posts", Kind::Register, Some(0), false),
+        ("$index/byTag/entries", Kind::Set, Some(own + 1), false),
+        ("posts", Kind::Register, Some(own), true),
+        ("posts", Kind::Register, None, true),
+        ("others", Kind::Register, Some(0), true),
+    ];
+    for (key, (name, kind, index_digest, is_taken)) in (1..).zip(cases) {
+        let writes =
+            vec![Write { family: Family::new("app", name, kind), op: Op::Clear, ids: ["id".into()].into() }];
+        let purpose = Purpose::Commit(Commit { writes, index_digest, ..Commit::default() });
+        let attempt = Attempt { purpose, ..script.attempt(key) };
+        match script.ask(attempt) {
+            Verdict::Saved(_) if is_taken => {}
+            Verdict::OtherCode if !is_taken => {}
+            verdict => panic!("{name}, {index_digest:?}: {verdict:?}"),
+        }
     }
 }

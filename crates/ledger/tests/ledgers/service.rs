@@ -469,6 +469,7 @@ fn deploy_a_feed(script: &mut Script, keep: u64) {
         hosts: Default::default(),
         jobs_paused: false,
         has_old_expiries: false,
+        index_phases: Default::default(),
         crons: Default::default(),
     };
     script.edit(|map| drop(map.apps.insert("app".into(), app)));

@@ -4,7 +4,7 @@
 //! that it reads are [traced](Trace). One that reaches the result without having been inspected leaves a
 //! [hole](hence_memo::Hole) there. None can leave its run in any other way, since arguments and errors pass as text.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use hence_causal::rules;
 use hence_lattice::Family;
@@ -50,7 +50,7 @@ impl Dependencies {
 
 /// Holds the dependencies of the run that has its turn. While none has, it notes nothing.
 #[derive(Default)]
-pub struct RunningMemo(RefCell<Option<Dependencies>>);
+pub struct RunningMemo(RefCell<Option<Dependencies>>, Cell<u64>);
 
 impl RunningMemo {
     /// Does `work` as the turn of the run that has these dependencies, and adds to them.
@@ -122,9 +122,15 @@ impl RunningMemo {
 
     /// A result that may depend on the time or on a random number is good for its own call only.
     pub fn depend_on_chance(&self) {
+        self.1.update(|count| count + 1);
         if let Some(dependencies) = &mut *self.0.borrow_mut() {
             dependencies.is_complete &= !rules::holds(39);
         }
+    }
+
+    /// How often any code, in a memo or not, has come to depend on chance.
+    pub fn chances(&self) -> u64 {
+        self.1.get()
     }
 
     /// Lets `encode` list the holes of the running call's result, if that is a memo's.

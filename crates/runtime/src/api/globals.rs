@@ -82,6 +82,7 @@ pub fn hence_module(engine: &Engine) -> Attempt<Js> {
             ("query", Native::Query),
             ("mutation", Native::Mutation),
             ("memo", Native::Memo),
+            ("index", Native::Index),
             ("__literal", Native::DeclareLiteral),
             ("__script", Native::Script),
             ("__require", Native::Require),

@@ -134,6 +134,9 @@ fn add_job(engine: &Engine, call: CallId, function: &str, arguments: Json, at: O
 
 /// Fails a deploy that declares one of those.
 pub(super) fn check_family_name(engine: &Engine, name: &str) -> Attempt<()> {
+    if hence_wire::index::is_reserved(name) && engine.app.manifest.get().is_none() {
+        return Err(engine.vm.throw_error(&format!("indexes use the name {name:?}: choose another")));
+    }
     match Hidden::has_name(name) && engine.app.manifest.get().is_none() {
         true => {
             Err(engine.vm.throw_error(&format!("jobs are kept in the family {name:?}: choose another name")))

@@ -6,8 +6,8 @@ use std::cell::RefCell;
 use hence_lattice::{Family, Kind};
 
 use super::{
-    caller, check, collation, context, declare, function_options, globals, jobs, memo, merge, read, routes,
-    web, write,
+    caller, check, collation, context, declare, function_options, globals, index, jobs, memo, merge, read,
+    routes, web, write,
 };
 use crate::engine::Engine;
 use crate::quickjs::{Attempt, Js, Ref, Template, Vm};
@@ -24,6 +24,7 @@ pub(super) enum Native {
         is_many: bool,
     },
     Declare(Kind),
+    Index,
     /// Each method of a family that the deploy did not see.
     Refuse {
         complaint: usize,
@@ -68,7 +69,7 @@ impl Native {
             Native::Read(_, Read::Get | Read::GetMany | Read::Size) | Native::Write(_, Write::Delete) => 2,
             Native::Merge(_) | Native::Write(_, Write::Revise | Write::Remove | Write::PutField) => 4,
             Native::Read(..) | Native::Write(..) | Native::Call | Native::Schedule => 3,
-            Native::Clear(_) | Native::Send => 3,
+            Native::Clear(_) | Native::Send | Native::Index => 3,
             _ => usize::MAX,
         }
     }
@@ -158,6 +159,7 @@ pub fn dispatch(engine: &Engine, number: u16, this: Ref, arguments: &[Ref]) -> A
         Native::Route(method) => routes::declare(engine, method, arguments),
         Native::Memo => declare::memo(engine, argument(0)),
         Native::Declare(kind) => declare::family(engine, kind, argument(0), argument(1)),
+        Native::Index => index::declare(engine, argument(0), argument(1), argument(2)),
         Native::Refuse { complaint } => {
             Err(vm.throw_error(engine.declarations.borrow().complaint(complaint)))
         }

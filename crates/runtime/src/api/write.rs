@@ -59,6 +59,7 @@ pub(super) fn write(
     }
     let write = Write { family, op: op(engine, call, method, operands)?, ids };
     if !write.ids.is_empty() {
+        super::index::before_write(engine, call, &write)?;
         engine.with_host(|host| host.write(call, write).map_err(|refusal| vm.throw_error(&refusal)))?;
     }
     Ok(Js::UNDEFINED)

@@ -265,6 +265,7 @@ fn with_an_import_begun() -> Cluster {
         hosts: Default::default(),
         jobs_paused: false,
         has_old_expiries: false,
+        index_phases: Default::default(),
         crons: Default::default(),
     };
     let apps = [("test".into(), app)].into();

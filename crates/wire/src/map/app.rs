@@ -41,6 +41,9 @@ pub struct App {
     /// Whether its jobs may include expiries of an earlier release. Every app that such a release stored may.
     #[serde(default = "yes")]
     pub has_old_expiries: bool,
+    /// An index that has none has not been built for this code.
+    #[serde(default)]
+    pub index_phases: BTreeMap<Text, crate::index::Phase>,
 }
 
 fn yes() -> bool {
@@ -92,6 +95,7 @@ impl App {
             jobs_paused: false,
             crons: Default::default(),
             has_old_expiries: false,
+            index_phases: BTreeMap::new(),
         }
     }
 }
@@ -151,6 +155,8 @@ pub struct Manifest {
     /// Its app's [namespace](crate::deletion), if that is not the app's name.
     #[serde(default)]
     pub namespace: Option<Text>,
+    #[serde(default)]
+    pub indexes: BTreeMap<Text, crate::index::Index>,
 }
 
 impl Manifest {

@@ -122,6 +122,10 @@ pub enum Edit {
     UseJobs {
         app: Text,
     },
+    Indexes {
+        app: Text,
+        changes: Vec<crate::index::Change>,
+    },
     /// Says that these apps have no expiries of an earlier release, unless an import has begun since this one.
     EndOldExpiries {
         apps: Vec<Text>,

@@ -93,6 +93,8 @@ pub struct Commit {
     pub upkeep: Range<usize>,
     /// Present if a function has run under its guard.
     pub code: Option<GuardedCode>,
+    /// [That](crate::map::Manifest::index_digest) of the code that has run, if any has.
+    pub index_digest: Option<u64>,
 }
 
 /// The code that has run under a guard. After a deploy, other code may give the same thing another guard.
@@ -286,7 +288,7 @@ pub enum Verdict {
     StorageFull,
     /// This node does not lead the ledger, or not yet, or has too much in flight. Send it again.
     NotNow,
-    /// Its guard was computed by other code than the ledger's map has. Nothing was saved.
+    /// Its guard was computed, or its indexes kept, by other code than the ledger's map has. Nothing was saved.
     OtherCode,
     /// The guard is kept for another request or for earlier code, which may take long. Nothing was saved. Send it again.
     GuardKept,

@@ -31,6 +31,9 @@ const JOBS: &str = include_str!("../../app/witness/jobs.ts");
 const CATALOG: &str = include_str!("../../app/witness/catalog.ts");
 const LOPSIDED: &str = include_str!("../../app/witness/lopsided.ts");
 const FLOODS: &str = include_str!("../../app/witness/floods.ts");
+const INDEXED: &str = include_str!("../../app/witness/indexed.ts");
+const INDEXED_EXPORTS: &str =
+    r#"export { writeAndCompare as indexedWriteAndCompare, check as indexedCheck } from "./indexed";"#;
 const TOOLS: &str = "hardware";
 const PATIENCE: Duration = Duration::from_secs(90);
 
@@ -251,6 +254,7 @@ impl Cluster {
             neighbour_key: Some(self.hence(&["key", NEIGHBOUR])?),
             revoked_key: Some(key),
             takes_jwts: true,
+            has_indexes: true,
         })
     }
 
@@ -280,7 +284,9 @@ impl Cluster {
     pub fn deploy(&self, app: &str, edition: u64) -> Result<String> {
         let folder = self.folder.join(app);
         fs::create_dir_all(&folder)?;
-        fs::write(folder.join("index.ts"), SOURCE.replace("EDITION = 0", &format!("EDITION = {edition}")))?;
+        let source = SOURCE.replace("EDITION = 0", &format!("EDITION = {edition}"));
+        fs::write(folder.join("index.ts"), source + if app == NEIGHBOUR { INDEXED_EXPORTS } else { "" })?;
+        fs::write(folder.join("indexed.ts"), INDEXED)?;
         fs::write(folder.join("errands.ts"), ERRANDS)?;
         fs::write(folder.join("erasing.ts"), ERASING)?;
         fs::write(folder.join("jobs.ts"), JOBS)?;

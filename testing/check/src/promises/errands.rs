@@ -41,6 +41,14 @@ pub fn apps(graph: &Graph, findings: &mut Findings) {
     }
 }
 
+pub fn indexes(graph: &Graph, findings: &mut Findings) {
+    for errand in &graph.history.errands {
+        if let Errand::Indexes { body, .. } = errand {
+            findings.require(body.starts_with(r#"{"wrong":[],"#), || format!("{errand:?}"));
+        }
+    }
+}
+
 /// The late client takes away its own tag and draft, and leaves all that came after its token.
 pub fn late_writes(graph: &Graph, findings: &mut Findings) {
     for errand in &graph.history.errands {

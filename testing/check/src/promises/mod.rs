@@ -56,6 +56,7 @@ pub const PROMISES: &[Promise] = &[
     promise("late writes", errands::late_writes, "With `onlySeen`, a remove or a put overrules just what its token had seen."),
     promise("large values", merge::crowd::check, "Sets and maps of thousands of elements are as exact as small ones."),
     promise("feed", merge::feed::check, "All entries are kept, in one order that respects causes."),
+    promise("indexes", errands::indexes, "A page of an index is what a scan of the same view gives."),
     promise("jobs", jobs::check, "A job exists just if its request's writes do, sees them, and counts exactly once."),
     promise("timers", erasures::timers, "A timer's writes apply at most once in each period."),
     promise("sends", erasures::sends, "A request is sent once no caller can miss its cause, and one response counts."),

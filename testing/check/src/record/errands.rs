@@ -152,6 +152,11 @@ impl Errands {
         &self.home[fastrand::usize(..self.home.len())]
     }
 
+    /// One attempt, at any gateway.
+    pub async fn ask_neighbour(&self, request: Request<'_>) -> Option<Response> {
+        send(self.next_door.as_ref()?, request).await
+    }
+
     pub fn phase(&self) -> Phase {
         self.caller.phase()
     }

@@ -7,6 +7,7 @@ mod errands;
 pub mod floods;
 mod generate;
 mod http;
+mod indexes;
 mod jobs;
 mod restored;
 mod room;
@@ -60,6 +61,9 @@ pub struct OtherKeys {
     /// Whether the app trusts the keys in [`crate::users`]. Anyone can sign with those, so only a cluster of the check's own does
     #[arg(skip)]
     pub takes_jwts: bool,
+    /// Whether the neighbour has the functions of `app/witness/indexed.ts`.
+    #[arg(skip)]
+    pub has_indexes: bool,
     /// Where the app is allowed to send requests.
     #[arg(skip)]
     pub outside: Option<Arc<std::net::TcpListener>>,
@@ -144,6 +148,9 @@ impl Clients {
                 let erasures =
                     keys.outside.map(|it| erasures::Erasures::open(&errands, &it, &mut tasks)).transpose()?;
                 let jobs = jobs::Jobs::open(&errands, &mut tasks);
+                if keys.has_indexes {
+                    indexes::open(&errands, &mut tasks, &mut rng);
+                }
                 loop {
                     std::mem::take(&mut tasks).join_all().await;
                     while caller.is_waiting() {

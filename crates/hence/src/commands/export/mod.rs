@@ -105,7 +105,10 @@ impl Draft {
         // Jobs run whether or not the present code schedules any.
         let is_of_jobs = |name: &str| [Hidden::Jobs, Hidden::Failed].map(Hidden::name).contains(&name);
         let jobs = app.retired.families.iter().filter(|(name, _)| is_of_jobs(name));
-        let declared = BTreeMap::from_iter(app.manifest.families.iter().chain(jobs).map(named));
+        // An import builds indexes anew.
+        let is_data = |(name, _): &(&Text, &Declaration)| !hence_wire::index::is_reserved(name);
+        let declared =
+            BTreeMap::from_iter(app.manifest.families.iter().filter(is_data).chain(jobs).map(named));
         // Only a deploy that allows a loss can change a kind, and the map does not say from which.
         let of_any_kind = app.retired.losses.keys().flat_map(|name| {
             Kind::ALL.map(|kind| {
@@ -113,7 +116,7 @@ impl Draft {
                 (Family::new(namespace, name, kind), format!("{name}-as-{kind_name}").into())
             })
         });
-        let retired = of_any_kind.chain(app.retired.families.iter().map(named));
+        let retired = of_any_kind.chain(app.retired.families.iter().filter(is_data).map(named));
         let retired = retired.filter(|(family, _)| !declared.contains_key(family));
         let retired = Some((folder.path().join(RETIRED), BTreeMap::from_iter(retired)));
         let mut outputs = vec![(folder.path().into(), declared)];

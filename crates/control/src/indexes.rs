@@ -1,0 +1,75 @@
+//! Rule 992: an index is closed before its code is replaced by code without it, and throughout an import.
+//!
+//! Commands write the marks that [`hence_wire::index`] describes. The map only puts their steps in one order.
+
+use hence_lattice::Text;
+use hence_wire::index::{Change, Phase};
+use hence_wire::map::{App, Manifest, Map};
+
+const OVERTAKEN: &str = "another command is changing the app's indexes: try again";
+
+/// Applying it twice is the same as applying it once.
+pub fn apply(name: &Text, changes: &[Change], map: &mut Map) -> Result<(), String> {
+    let is_importing = map.import.as_ref().is_some_and(|import| import.app == *name && !import.is_over());
+    let app = map.apps.get_mut(name).ok_or_else(|| format!("there is no app named {name}"))?;
+    for Change { name: index_name, index, from, to } in changes {
+        if is_importing && matches!(to, Phase::Open(_)) {
+            return Err(format!(
+                "an import into {name} is under way, and its indexes are built once that ends"
+            ));
+        }
+        let phase = app.index_phases.get(index_name).copied();
+        if app.manifest.indexes.get(index_name) != Some(index) || ![*from, Some(*to)].contains(&phase) {
+            return Err(OVERTAKEN.into());
+        }
+        app.index_phases.insert(index_name.clone(), *to);
+    }
+    Ok(())
+}
+
+/// Refuses to go on to code with the manifest `new` if that would leave an open index behind.
+pub fn switch(app: &mut App, new: &Manifest) -> Result<(), String> {
+    let stays = |name: &Text| app.manifest.indexes.get(name) == new.indexes.get(name);
+    let left = app.index_phases.extract_if(.., |name, _| !stays(name));
+    require_closed(Vec::from_iter(left.map(|(_, phase)| phase)))
+}
+
+/// Refuses to begin an import into an app with an open index.
+pub fn check_import(app: &App) -> Result<(), String> {
+    require_closed(app.index_phases.values().copied())
+}
+
+fn require_closed(phases: impl IntoIterator<Item = Phase>) -> Result<(), String> {
+    let are_closed = phases.into_iter().all(|phase| matches!(phase, Phase::Closed(_)));
+    if are_closed { Ok(()) } else { Err(OVERTAKEN.into()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use hence_wire::index::Index;
+    use hence_wire::map::{CodeId, Deploy, Scale};
+
+    use super::*;
+
+    #[test]
+    fn a_build_that_overtakes_a_closing_keeps_other_code_and_imports_out() {
+        let index = Index { family: "posts".into(), definition: 1 };
+        let manifest = Manifest { indexes: [("byTag".into(), index.clone())].into(), ..Manifest::default() };
+        let (name, mut map) = (Text::from("app"), Map::new([0; 32], Default::default()));
+        let deploy = Deploy { code: CodeId(1), code_bytes: 0, manifest: manifest.clone() };
+        map.apps.insert(name.clone(), App::new(deploy, Scale { min: 0, max: 1, idle: Default::default() }));
+        let mut step = |from, to| {
+            let is_taken =
+                apply(&name, &[Change { name: "byTag".into(), index: index.clone(), from, to }], &mut map)
+                    .is_ok();
+            let app = &map.apps[&name];
+            assert!(switch(&mut app.clone(), &manifest).is_ok());
+            [is_taken, switch(&mut app.clone(), &Manifest::default()).is_ok(), check_import(app).is_ok()]
+        };
+        assert_eq!(step(None, Phase::Closing(1)), [true, false, false]);
+        assert_eq!(step(Some(Phase::Closing(1)), Phase::Open(2)), [true, false, false]);
+        assert_eq!(step(Some(Phase::Closing(1)), Phase::Closed(1)), [false; 3]);
+        assert_eq!(step(Some(Phase::Open(2)), Phase::Closing(3)), [true, false, false]);
+        assert_eq!(step(Some(Phase::Closing(3)), Phase::Closed(3)), [true; 3]);
+    }
+}

@@ -1,0 +1,153 @@
+//! A record's entries: what its index's function gives, and the writes that add them.
+//!
+//! Each entry is a member of the set for its `in`, and a **line** of the set under its record's id, by which a sweep finds it.
+
+use hence_lattice::{MAX_NAME_BYTES, Op, Write};
+
+use super::Index;
+use super::order::{self, Part};
+use crate::CallId;
+use crate::api::check::{self, must_be};
+use crate::engine::Engine;
+use crate::quickjs::{Attempt, ErrorKind, Js, Ref, Type, Vm};
+use crate::report::report_of;
+
+const MAX_ENTRIES: u32 = 256;
+/// For an entry's `in`, `by`, id and field, as they are spelt.
+const MAX_ENTRY_BYTES: usize = MAX_NAME_BYTES - 8;
+
+pub struct Record<'a> {
+    pub id: &'a str,
+    /// It is empty in a register.
+    pub field: &'a str,
+    /// As a read would give it.
+    pub value: Ref<'a>,
+}
+
+pub struct Entry {
+    pub group: String,
+    /// Its `by`.
+    parts: String,
+}
+
+impl Entry {
+    pub fn member(&self, id: &str, field: &str) -> String {
+        let mut member = self.parts.clone();
+        order::push_record(&mut member, id, field);
+        member
+    }
+
+    fn line(&self, field: &str) -> String {
+        let mut line = String::new();
+        order::push_text(&mut line, field);
+        order::push_text(&mut line, &self.group);
+        line + &self.parts
+    }
+
+    /// A line's field and entry.
+    pub fn of_line(line: &str) -> Option<(String, Entry)> {
+        let (field, rest) = order::take_text(line)?;
+        let (group, parts) = order::take_text(rest)?;
+        Some((field, Entry { group, parts: parts.into() }))
+    }
+
+    /// The line comes first, so that a request which runs out of room between the two leaves nothing that a sweep misses.
+    pub fn add(&self, engine: &Engine, call: CallId, index: &Index, record: &Record) -> Attempt<()> {
+        let (line, member) = (self.line(record.field), self.member(record.id, record.field));
+        for (family, id, member) in [(index.records, record.id, line), (index.entries, &self.group, member)] {
+            let write = Write { family, op: Op::Insert(member.into()), ids: [id.into()].into() };
+            engine.with_host(|host| host.write(call, write).map_err(|why| engine.vm.throw_error(&why)))?;
+        }
+        Ok(())
+    }
+}
+
+/// Throws an error that names the index and the record, if the function throws or gives anything but entries.
+pub fn of(engine: &Engine, index: &Index, record: &Record) -> Attempt<Vec<Entry>> {
+    let vm = &engine.vm;
+    if record.value.type_of() == Type::Undefined {
+        return Ok(Vec::new());
+    }
+    run(engine, index, record).map_err(|thrown| {
+        if vm.has_broken_limit() {
+            return thrown;
+        }
+        let why = report_of(engine, vm.catch(thrown).get()).to_string();
+        let field = if index.is_map() { format!(", field {:?}", record.field) } else { String::new() };
+        vm.throw_error(&format!(
+            "the index {:?} cannot take the id {:?}{field}: {why}",
+            index.name, record.id
+        ))
+    })
+}
+
+fn run(engine: &Engine, index: &Index, &Record { id, field, value }: &Record) -> Attempt<Vec<Entry>> {
+    let (vm, chances) = (&engine.vm, || (engine.vm.clock_reads(), engine.memo.chances()));
+    let (before, names) =
+        (chances(), [vm.string(id)?, if index.is_map() { vm.string(field)? } else { Js::UNDEFINED }]);
+    let given = vm.call(index.function.get(), Ref::UNDEFINED, &[value, names[0].get(), names[1].get()])?;
+    let misshapen = || must_be(vm, ErrorKind::Type, "what its function returns", "an array of { in, by }");
+    let count = if given.get().is_array() { vm.length(given.get())? } else { return Err(misshapen()) };
+    if count > MAX_ENTRIES {
+        return Err(vm.throw_error(&format!("a record may have {MAX_ENTRIES} entries, and this has {count}")));
+    }
+    let entry = |at| {
+        let entry = vm.element(given.get(), at)?;
+        if entry.get().type_of() != Type::Object {
+            return Err(misshapen());
+        }
+        let [group, by] = check::options(vm, entry.get(), ["in", "by"])?;
+        let group = check::name(vm, "`in`", group.get())?.into_owned();
+        let parts = if by.get().type_of() == Type::Undefined {
+            String::new()
+        } else {
+            spell_parts(vm, "`by`", by.get())?
+        };
+        let entry = Entry { group, parts };
+        match (entry.member(id, field).len() + entry.group.len()).max(entry.line(field).len())
+            > MAX_ENTRY_BYTES
+        {
+            true => Err(must_be(
+                vm,
+                ErrorKind::Range,
+                "`in`, `by`, the id and the field",
+                "under 1,000 bytes in all",
+            )),
+            false => Ok(entry),
+        }
+    };
+    let entries = (0..count).map(entry).collect::<Attempt<_>>()?;
+    match chances() == before {
+        true => Ok(entries),
+        false => Err(vm.throw_error("its function used the time or a random number: put that in the record")),
+    }
+}
+
+/// Takes an array of parts, or one part.
+pub fn spell_parts(vm: &Vm, what: &str, parts: Ref) -> Attempt<String> {
+    let mut spelt = String::new();
+    for at in 0..if parts.is_array() { vm.length(parts)? } else { 1 } {
+        let given = if parts.is_array() { vm.element(parts, at)? } else { vm.keep(parts) };
+        let text = vm.text(given.get())?;
+        let part = match (given.get().type_of(), given.get().as_number(), &text) {
+            (_, _, Some(text)) => Part::Text(text),
+            (_, Some(number), _) if !number.is_nan() => Part::Number(number),
+            (Type::Boolean(flag), ..) => Part::Boolean(flag),
+            (Type::Null, ..) => Part::Null,
+            _ => {
+                return Err(must_be(
+                    vm,
+                    ErrorKind::Type,
+                    what,
+                    "made of strings, numbers, booleans and null",
+                ));
+            }
+        };
+        order::push_part(&mut spelt, part);
+        // Its caller refuses it.
+        if spelt.len() > MAX_NAME_BYTES {
+            break;
+        }
+    }
+    Ok(spelt)
+}

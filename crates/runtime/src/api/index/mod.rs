@@ -1,0 +1,285 @@
+//! `index`, and what it adds to a put. [`hence_wire::index`] has the design, and `index.js` the parts that wait for reads.
+
+mod entries;
+mod order;
+mod page;
+
+use std::rc::Rc;
+
+use hence_jobs::{Hidden, MAX_ARGUMENT_BYTES};
+use hence_lattice::{Family, Kind, MAX_LATENESS, Op, Tag, Text, Write};
+use hence_wire::auth::Access;
+use hence_wire::index::{self as names, BUILD, MARKS, SWEEP};
+use hence_wire::map::{Declaration, Function, Manifest};
+
+use super::check::{self, must_be};
+use super::declare::{self, Declared};
+use super::web::{Arguments, Method};
+use super::{Native, context};
+use crate::CallId;
+use crate::engine::Engine;
+use crate::quickjs::{Attempt, ErrorKind, Js, Ref};
+use entries::{Entry, Record};
+
+const MAX_INDEXES_A_FAMILY: usize = 32;
+const MAX_NAME_BYTES: usize = 200;
+
+const NATIVES: [(&str, Method); 11] = [
+    ("markOf", mark_of),
+    ("plan", page::plan),
+    ("within", page::within),
+    ("cursor", page::cursor),
+    ("gives", |it| gives(it).map(Js::boolean)),
+    // A record that the function refuses keeps its entries until it is mended. An index with one is not built.
+    ("isLive", |it| Ok(Js::boolean(gives(it).map_err(|thrown| it.engine.vm.catch(thrown)).unwrap_or(true)))),
+    ("file", file),
+    ("listed", listed),
+    ("startOf", start_of),
+    ("dateRead", date_read),
+    ("sweepLater", sweep_later),
+];
+
+pub struct Index {
+    name: Text,
+    source_name: Text,
+    source: Family,
+    entries: Family,
+    records: Family,
+    function: Js,
+}
+
+impl Index {
+    fn is_map(&self) -> bool {
+        self.source.kind() == Kind::Map
+    }
+}
+
+/// Those that the top level has declared.
+#[derive(Default)]
+pub struct Indexes {
+    all: Vec<Rc<Index>>,
+    /// What `index.js` gives.
+    script: Option<Js>,
+    /// The deploy's indexes that this run of the top level has made otherwise, or not at all, with their families.
+    astray: Vec<(Text, Family)>,
+}
+
+pub(super) fn declare(engine: &Engine, name: Ref, source: Ref, function: Ref) -> Attempt<Js> {
+    let (vm, declarations) = (&engine.vm, || engine.declarations.borrow());
+    if declarations().is_complete() {
+        return Err(vm.throw_error("indexes must be made at the top level of a module"));
+    }
+    let name = Text::from(check::name(vm, "an index's name", name)?);
+    let found =
+        declarations().family_of(vm, source).filter(|(_, kind)| matches!(kind, Kind::Register | Kind::Map));
+    let (source_name, kind) =
+        found.ok_or_else(|| must_be(vm, ErrorKind::Type, "what an index lists", "a register or a map"))?;
+    let siblings = declarations().indexes.all.iter().filter(|it| it.source_name == source_name).count();
+    if name.len() > MAX_NAME_BYTES {
+        return Err(must_be(
+            vm,
+            ErrorKind::Range,
+            "an index's name",
+            &format!("at most {MAX_NAME_BYTES} bytes long"),
+        ));
+    } else if !vm.is_function(function) {
+        return Err(must_be(vm, ErrorKind::Type, "an index's last argument", "a function"));
+    } else if declarations().indexes.all.iter().any(|it| it.name == name) {
+        return Err(vm.throw_error(&format!("there are two indexes named {name:?}")));
+    } else if siblings == MAX_INDEXES_A_FAMILY {
+        return Err(vm.throw_error(&format!("a family may have at most {MAX_INDEXES_A_FAMILY} indexes")));
+    }
+
+    let ([entries, records], parts) = (names::families_of(&name), vm.object()?);
+    let hidden = |name: &str, kind| declare::hidden_family(engine, name, kind);
+    for (key, value) in [
+        ("name", vm.string(&name)?),
+        ("family", vm.string(&source_name)?),
+        ("isMap", Js::boolean(kind == Kind::Map)),
+        ("source", vm.keep(source)),
+        ("entries", hidden(&entries, Kind::Set)?),
+        ("records", hidden(&records, Kind::Set)?),
+        ("marks", hidden(MARKS, Kind::Max)?),
+    ] {
+        vm.define(parts.get(), &vm.atom(key)?, value, false)?;
+    }
+    let [entries, records] = [entries, records].map(|name| Family::new(&engine.app.name, &name, Kind::Set));
+    let source = Family::new(&engine.app.name, &source_name, kind);
+    let add = vm.property(script(engine)?.get(), "add")?;
+    let index = Index { name, source_name, source, entries, records, function: vm.keep(function) };
+    engine.declarations.borrow_mut().indexes.all.push(Rc::new(index));
+    vm.call(add.get(), Ref::UNDEFINED, &[parts.get()])
+}
+
+/// Loads `index.js`, and gives the app its two mutations.
+fn script(engine: &Engine) -> Attempt<Js> {
+    if let Some(script) = &engine.declarations.borrow().indexes.script {
+        return Ok(script.clone());
+    }
+    let script = load(engine, include_str!("index.js"), &NATIVES)?;
+    for (name, key) in [(SWEEP, "sweep"), (BUILD, "build")] {
+        let traits = Function { mutation: true, access: Access::Internal, ..Function::default() };
+        let declared =
+            Declared { handler: engine.vm.property(script.get(), key)?, traits, name: None, route: None };
+        engine.declarations.borrow_mut().add_hidden(name, declared);
+    }
+    engine.declarations.borrow_mut().indexes.script = Some(script.clone());
+    Ok(script)
+}
+
+fn load(engine: &Engine, source: &str, natives: &[(&'static str, Method)]) -> Attempt<Js> {
+    let vm = &engine.vm;
+    let natives =
+        engine.natives.object_with(vm, natives.iter().map(|&(name, it)| (name, Native::Web(it))))?;
+    vm.call(vm.run_script("hence?index", source)?.get(), Ref::UNDEFINED, &[natives.get()])
+}
+
+fn define(engine: &Engine, index: &Index) -> Attempt<names::Index> {
+    let vm = &engine.vm;
+    let describe =
+        load(engine, include_str!("definition.js"), &[("captured", |it| it.engine.vm.captured(it.get(0)))])?;
+    let text = vm.display(vm.call(describe.get(), Ref::UNDEFINED, &[index.function.get()])?.get())?;
+    let hash = hence_jobs::hash(&[index.source_name.as_bytes(), &[index.is_map().into()], text.as_bytes()]);
+    // JSON keeps so many bits exactly.
+    Ok(names::Index { family: index.source_name.clone(), definition: hash as u64 >> 11 })
+}
+
+/// Adds the indexes to a deploy's manifest, once the top level has run.
+pub(super) fn add_to(engine: &Engine, manifest: &mut Manifest) -> Attempt<()> {
+    let all = engine.declarations.borrow().indexes.all.clone();
+    for index in all {
+        manifest.indexes.insert(index.name.clone(), define(engine, &index)?);
+        manifest.families.extend([Hidden::Jobs, Hidden::Failed].map(Hidden::declaration));
+    }
+    Ok(())
+}
+
+/// Notes the deployed indexes that this engine cannot keep. Only a top level that has used chance can have any.
+pub fn compare_with_deploy(engine: &Engine) -> Attempt<()> {
+    let Some(manifest) = engine.app.manifest.get() else { return Ok(()) };
+    let all = engine.declarations.borrow().indexes.all.clone();
+    for (name, deployed) in &manifest.indexes {
+        let own = all.iter().find(|it| it.name == name).map(|it| define(engine, it)).transpose()?;
+        if own.as_ref() != Some(deployed) {
+            let Declaration { kind, .. } = manifest.families[&deployed.family];
+            let family = Family::new(&engine.app.name, &deployed.family, kind);
+            engine.declarations.borrow_mut().indexes.astray.push((name.clone(), family));
+        }
+    }
+    Ok(())
+}
+
+/// Those on a family, unless this engine cannot keep them all.
+fn indexes_of(engine: &Engine, family: Family) -> Attempt<Vec<Rc<Index>>> {
+    let Indexes { all, astray, .. } = &engine.declarations.borrow().indexes;
+    let is_deployed =
+        |index: &&Rc<Index>| engine.app.manifest.get().is_some_and(|it| it.indexes.contains_key(&index.name));
+    match astray.iter().find(|(_, source)| *source == family) {
+        Some((name, _)) => Err(astray_error(engine, name)),
+        None => Ok(all.iter().filter(|it| it.source == family).filter(is_deployed).cloned().collect()),
+    }
+}
+
+fn astray_error(engine: &Engine, name: &str) -> crate::quickjs::Thrown {
+    engine.vm.throw_error(&format!(
+        "the index {name:?} is not as it was when the app was deployed: it must not depend on a time or a random number of the top level"
+    ))
+}
+
+/// Adds a put's entries. They go before it, so that it is not saved without them, whatever is thrown and caught.
+#[inline]
+pub(super) fn before_write(engine: &Engine, call: CallId, write: &Write) -> Attempt<()> {
+    let (field, json) = match &write.op {
+        _ if engine.app.manifest.get().is_none_or(|it| it.indexes.is_empty()) => return Ok(()),
+        Op::Assign(Some(json)) => ("", json),
+        Op::AssignField(field, Some(json)) => (field.as_str(), json),
+        _ => return Ok(()),
+    };
+    let indexes = indexes_of(engine, write.family)?;
+    if indexes.is_empty() {
+        return Ok(());
+    }
+    let value = engine.codec.decode_frozen(&engine.vm, json)?;
+    let record = Record { id: &write.ids[0], field, value: value.get() };
+    let found =
+        indexes.iter().map(|index| entries::of(engine, index, &record)).collect::<Attempt<Vec<_>>>()?;
+    let mut all =
+        indexes.iter().zip(&found).flat_map(|(index, found)| found.iter().map(move |it| (index, it)));
+    all.try_for_each(|(index, entry)| entry.add(engine, call, index, &record))
+}
+
+/// The index whose number is this argument.
+fn index_at(arguments: &Arguments, at: usize) -> Attempt<Rc<Index>> {
+    let (engine, number) = (arguments.engine, arguments.get(at).as_number().unwrap_or_default());
+    let Indexes { all, astray, .. } = &engine.declarations.borrow().indexes;
+    let index = all[number as usize].clone();
+    if astray.iter().any(|(name, _)| *name == index.name) {
+        Err(astray_error(engine, &index.name))
+    } else {
+        Ok(index)
+    }
+}
+
+fn mark_of(arguments: &Arguments) -> Attempt<Js> {
+    let (engine, index) = (arguments.engine, index_at(arguments, 0)?);
+    let deployed = engine.app.manifest.get().and_then(|it| it.indexes.get(&index.name));
+    engine.vm.string(&names::mark_id(&index.name, deployed.ok_or_else(|| astray_error(engine, &index.name))?))
+}
+
+/// Takes an index, an id, a field, their value, an `in` and a member.
+fn gives(arguments: &Arguments) -> Attempt<bool> {
+    let (engine, index) = (arguments.engine, index_at(arguments, 0)?);
+    let text = |at| check::name(&engine.vm, "a part of an entry", arguments.get(at));
+    let (id, field, group, member) = (text(1)?, text(2)?, text(4)?, text(5)?);
+    let found = entries::of(engine, &index, &Record { id: &id, field: &field, value: arguments.get(3) })?;
+    Ok(found.iter().any(|entry| entry.group == group && entry.member(&id, &field) == member))
+}
+
+/// Takes a `ctx`, an index, an id, a field and their value, and adds its entries.
+fn file(arguments: &Arguments) -> Attempt<Js> {
+    let (engine, index) = (arguments.engine, index_at(arguments, 1)?);
+    let (call, id, field) = (engine.call_of(arguments.get(0))?, arguments.text(2)?, arguments.text(3)?);
+    let record = Record { id: &id, field: &field, value: arguments.get(4) };
+    entries::of(engine, &index, &record)?
+        .iter()
+        .try_for_each(|entry| entry.add(engine, call, &index, &record))?;
+    Ok(Js::UNDEFINED)
+}
+
+/// Takes a line and its id. Gives `[field, in, member]`.
+fn listed(arguments: &Arguments) -> Attempt<Js> {
+    let vm = &arguments.engine.vm;
+    let (field, entry) =
+        Entry::of_line(&arguments.text(0)?).ok_or_else(|| vm.throw_error("an index has a bad line"))?;
+    vm.array_of([&field, &entry.group, &entry.member(&arguments.text(1)?, &field)].map(|it| vm.string(it)))
+}
+
+/// What the lines of a field begin with. One that is too long to have any gives as much as a name can hold.
+fn start_of(arguments: &Arguments) -> Attempt<Js> {
+    let mut start = String::new();
+    order::push_text(&mut start, &arguments.text(0)?);
+    arguments.engine.vm.string(&start[..start.floor_char_boundary(hence_lattice::MAX_NAME_BYTES)])
+}
+
+/// Takes a `ctx`, an index and an id that has been read. If its date can still be changed, gives whether that has come,
+/// and when it will be final.
+fn date_read(arguments: &Arguments) -> Attempt<Js> {
+    let (engine, key) = (arguments.engine, Tag::of(index_at(arguments, 1)?.source, &arguments.text(2)?));
+    let call = engine.call_of(arguments.get(0))?;
+    let (date, now) = engine.with_host(|host| Ok((host.date_read(call, key), host.now(call))))?;
+    let Some(date) = date else { return Ok(Js::UNDEFINED) };
+    let lapse = (date + MAX_LATENESS).as_millis().max(now) + 1000;
+    engine.vm.array_of([Js::boolean(date.as_millis() <= now), Js::number(lapse as f64)].map(Ok))
+}
+
+/// Takes a `ctx`, a family's name, keys, and perhaps a date.
+fn sweep_later(arguments: &Arguments) -> Attempt<Js> {
+    let (engine, vm) = (arguments.engine, &arguments.engine.vm);
+    let (call, at) = (engine.call_of(arguments.get(0))?, arguments.get(3).as_number().map(|it| it as u64));
+    let keys = context::encode_arguments(engine, "a sweep", arguments.get(2), 4 * MAX_ARGUMENT_BYTES)?;
+    let task = format!(r#"{{"family":{},"keys":{}}}"#, serde_json::Value::from(arguments.text(1)?), &*keys);
+    engine.with_host(|host| {
+        host.schedule(call, SWEEP, task.as_str().into(), at).map_err(|why| vm.throw_error(&why))
+    })?;
+    Ok(Js::UNDEFINED)
+}

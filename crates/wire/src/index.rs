@@ -1,0 +1,101 @@
+//! Indexes: what a manifest and the map say of them, and the families that they are kept in.
+//!
+//! Of two concurrent puts neither knows which wins, so an index's entries cannot be kept exact. They are kept a superset,
+//! and a page drops each entry that its record does not give in the reader's view.
+//!
+//! Invariant: **in any view in which an index's [mark](mark) is even, it has every entry of every record** (rule 990).
+//!
+//! - A put adds all its value's entries to add-wins sets, in its own record, even those that are there already.
+//! - Only a **sweep** removes an entry, once it has seen a value that does not give it. That cancels just the adds that
+//!   it saw, whose puts have lost for good. Each request that writes to an indexed family schedules a sweep.
+//! - A ledger takes no such write from code with other indexes than its map has. A **build** waits for every ledger to
+//!   have the map, adds the entries of all that was written until then, and makes the mark even.
+//! - Whatever will write records without their entries, as an import or other code does, first **closes** the index,
+//!   which makes the mark odd. Marks only rise, and each [`Phase`] has a higher one than the last, so a build that has been
+//!   overtaken cannot undo that.
+
+use std::collections::BTreeMap;
+
+use hence_lattice::{Family, Key, Kind, Text};
+use serde::{Deserialize, Serialize};
+
+use crate::map::Manifest;
+
+/// The mutations that an app with indexes is given.
+pub const SWEEP: &str = "$sweep";
+pub const BUILD: &str = "$build";
+/// A max for each index.
+pub const MARKS: &str = "$index";
+
+/// How a bundle declares an index.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Index {
+    /// The register or map whose records it lists.
+    pub family: Text,
+    /// A hash of that family's name and kind, of the index's function, and of all that the function can reach.
+    pub definition: u64,
+}
+
+/// What commands may do with an index. Each number is a value for its mark.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Phase {
+    /// A build may raise the mark to this, which is even.
+    Open(u64),
+    /// A command is raising it to this, which is odd.
+    Closing(u64),
+    /// No request can miss that it has.
+    Closed(u64),
+}
+
+impl Phase {
+    pub fn mark(self) -> u64 {
+        let (Phase::Open(mark) | Phase::Closing(mark) | Phase::Closed(mark)) = self;
+        mark
+    }
+}
+
+/// Moves some of an app's indexes on, if the app still has them and each is in the phase that the command saw.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Change {
+    pub name: Text,
+    pub index: Index,
+    pub from: Option<Phase>,
+    pub to: Phase,
+}
+
+/// The sets with an index's entries, by their `in`, and those which list each record's, by its id.
+pub fn families_of(index: &str) -> [Text; 2] {
+    ["entries", "records"].map(|part| format!("{MARKS}/{index}/{part}").into())
+}
+
+/// Whether indexes keep this name for a family or a function of theirs.
+pub fn is_reserved(name: &str) -> bool {
+    [SWEEP, BUILD, MARKS].contains(&name) || name.strip_prefix(MARKS).is_some_and(|it| it.starts_with('/'))
+}
+
+/// The id of an index's mark. Another definition has another.
+pub fn mark_id(name: &str, index: &Index) -> Text {
+    format!("{name}/{:016x}", index.definition).into()
+}
+
+pub fn mark(namespace: &str, name: &str, index: &Index) -> Key {
+    Key { family: Family::new(namespace, MARKS, Kind::Max), id: mark_id(name, index) }
+}
+
+impl Manifest {
+    /// Stands for all its indexes. It is zero if there are none.
+    pub fn index_digest(&self) -> u64 {
+        let hash = |(name, index): (&Text, &Index)| {
+            xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), index.definition)
+        };
+        self.indexes.iter().map(hash).fold(0, u64::wrapping_add)
+    }
+
+    /// The families that have indexes, with their names.
+    pub fn indexed_families(&self, app: &str) -> BTreeMap<Family, Text> {
+        let family = |Index { family: name, .. }: &Index| {
+            Some((Family::new(self.namespace(app), name, self.families.get(name)?.kind), name.clone()))
+        };
+        self.indexes.values().filter_map(family).collect()
+    }
+}
