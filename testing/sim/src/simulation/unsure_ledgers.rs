@@ -69,6 +69,8 @@ impl Simulation {
         (0..self.cluster.nodes.len()).for_each(|node| self.cluster.cut_power(node));
         let latest = self.cluster.images();
         let true_maps = self.cluster.exchange_sent_maps(Default::default());
+        // Other ledgers may go on meanwhile, and close times that they will use again once their disks have been put back.
+        let true_stretches = std::mem::take(&mut self.cluster.history.borrow_mut().stretches);
         go_back(self);
         let started = [Role::Controller, Role::Ledger].map(|role| self.cluster.nodes_with(role)).concat();
         let map = self.cluster.map();
@@ -86,6 +88,7 @@ impl Simulation {
         self.cluster.take_registry_back(&latest[0].registry);
         latest.into_iter().for_each(|image| self.cluster.return_to(image));
         self.cluster.exchange_sent_maps(true_maps);
+        self.cluster.history.borrow_mut().stretches = true_stretches;
         self.expect_nothing_lost()
     }
 }
