@@ -28,6 +28,7 @@ impl Cluster {
         let without =
             Vec::from_iter((0..self.nodes.len()).filter(is_away).map(|it| self.nodes[it].name.clone()));
         self.world.note(format_args!("an operator releases the controllers, without {without:?}"));
+        self.released_at = Some(self.world.now());
         for node in present {
             let controller = Peer::At(self.nodes[node].roles[&Role::Controller]);
             let command = Box::new(Command::Release { without: without.clone() });

@@ -124,6 +124,10 @@ impl Cluster {
             self.world.note(format_args!("an operator sets the clocks"));
             return self.set_all_clocks(0, true);
         };
+        // Hanging up would lose the release. This is tried again.
+        if self.released_at == Some(self.world.now()) {
+            return;
+        }
         self.clocks.may_follow(error);
         for (_, controller) in map.with_role(Role::Controller) {
             let command = Box::new(Command::Clock { accept: Some(date(error, self.world.now())) });

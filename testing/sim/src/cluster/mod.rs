@@ -119,6 +119,8 @@ pub struct Cluster {
     /// These two are outside the cluster, and no fault touches them.
     operator: Address,
     inspector: Address,
+    /// When the inspector last told controllers to go on without absent ones.
+    released_at: Option<std::time::Duration>,
     deploys: u32,
     key_edits: usize,
     last_pid: u32,
@@ -172,6 +174,7 @@ impl Cluster {
             mailbox,
             operator,
             inspector,
+            released_at: None,
             deploys: 0,
             key_edits: 0,
             last_pid: 0,
