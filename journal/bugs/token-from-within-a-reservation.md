@@ -46,6 +46,8 @@ A paced batch leaves 1.5 ms before its tick, and ends with a blank at the tick i
 **Tests.** `no_reader_of_a_listed_ledgers_lost_writes_is_served` and `no_reader_of_an_anchored…` on real processes, and the tokens' own. The simulation checks each query's token against the records in its snapshot, and anchors all ledgers but the first in one seed of four.
 That check found that a cache which had just subscribed gave tokens that listed nothing, as a store's word was taken only above the cache's frontier. It still never sends a token to a cluster whose disks have all gone back.
 
+Seed 96 then found that messages left out an entry that was over 17 s below their frontier. When cluster time leapt 22 s under a running query, its token kept the old snapshot and listed nothing. Messages now carry every age, at about four bytes for each idle ledger.
+
 **The sound token that was once refused** was a race in its test. That token was made after the images, whose copying can take longer than the reservation. It is now made just before them.
 
 ### What is left

@@ -54,18 +54,33 @@ impl Reached {
     }
 }
 
-/// In messages: the frontier, and each age plus one, or else zero.
+/// In messages: the frontier, and each age plus one, or else zero. No age is too great to send, as a token's snapshot may be far
+/// below this frontier, such as when cluster time has just leapt.
 #[derive(Serialize, Deserialize)]
-struct Packed(Time, [u32; LISTED]);
+struct Packed(Time, [u64; LISTED]);
 
 impl From<Reached> for Packed {
-    fn from(reached: Reached) -> Packed {
-        Packed(reached.frontier, reached.ages(reached.frontier).map(|age| age.map_or(0, |age| age + 1)))
+    fn from(Reached { frontier, saved }: Reached) -> Packed {
+        let age = |saved: Time| frontier.0.saturating_sub(saved.0);
+        Packed(frontier, saved.map(|saved| if saved == Time::ZERO { 0 } else { age(saved) + 1 }))
     }
 }
 
 impl From<Packed> for Reached {
     fn from(Packed(frontier, ages): Packed) -> Reached {
-        Reached::from_ages(frontier, frontier, ages.map(|age| age.checked_sub(1)))
+        let saved = |age: u64| Time(frontier.0.saturating_sub(age));
+        Reached { frontier, saved: ages.map(|age| age.checked_sub(1).map_or(Time::ZERO, saved)) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_message_keeps_entries_that_are_far_below_its_frontier() {
+        let saved = [0, 1, 3_520, 26_000, 26_400, 0].map(Time::from_millis);
+        let reached = Reached { frontier: Time::from_millis(26_400), saved };
+        assert_eq!(Reached::from(Packed::from(reached)), reached);
     }
 }
