@@ -36,6 +36,12 @@ impl Clock {
         self.read(now + span).since(self.read(now))
     }
 
+    /// How far ahead to reserve, at `most`. A failover moves cluster time to the reservation's end. So less is reserved
+    /// while cluster time leads the date, or failovers in quick succession would add up to seconds.
+    pub fn reservation(&self, most: Duration, now: Moment) -> Duration {
+        most.saturating_sub(self.time.brief_lead(now)).max(most / 8)
+    }
+
     pub fn hear(&mut self, now: Moment, time: Time) {
         self.note_any_jump(now, time);
         self.time.hear(now, time);

@@ -121,6 +121,12 @@ impl ClusterClock {
         others.into_iter().flatten().fold(self.brief.when(time), Moment::min)
     }
 
+    /// How far it is ahead of the date, or of a lasting lead. That part wears off at half speed.
+    pub fn brief_lead(&self, now: Moment) -> Duration {
+        let base = self.date.map(|it| it.at(now)).max(self.lasting.map(|it| it.at(now)));
+        base.map_or(Duration::ZERO, |base| self.read(now).since(base))
+    }
+
     /// Takes a time that another node's clock has reached.
     pub fn hear(&mut self, now: Moment, time: Time) {
         if time > self.read(now) && time < Time::MAX {
