@@ -213,7 +213,7 @@ impl Simulation {
         self.pass(length);
         let nemesis = self.nemesis.take().expect("it has just been at work");
         self.faults += nemesis.strikes;
-        self.unsound = nemesis.unsound.clone();
+        self.unsound = [&nemesis.unsound[..], &nemesis.taken_back].concat();
         self.cluster.end_registry_fork(nemesis.strikes.is_multiple_of(2));
         self.cluster.heal();
         let mut healed = self.now();

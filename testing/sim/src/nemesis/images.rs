@@ -62,9 +62,15 @@ impl Nemesis {
         cluster.is_operator_idle().then(|| cluster.edit_keys())
     }
 
+    fn take_back(&mut self, image: Image, cluster: &mut Cluster) {
+        self.taken_back.extend(cluster.nodes_on(&[image.computer]));
+        cluster.return_to(image);
+    }
+
     fn return_from_image(&mut self, cluster: &mut Cluster) -> Option<()> {
         let computer = self.choose(self.victims.clone())?;
-        cluster.return_to(self.old_image(computer)?);
+        let image = self.old_image(computer)?;
+        self.take_back(image, cluster);
         self.black_out(&[computer], cluster);
         Some(())
     }
@@ -108,7 +114,7 @@ impl Nemesis {
     pub(super) fn return_on(&mut self, side: &[usize], image: Image, cluster: &mut Cluster) {
         let computer = image.computer;
         cluster.fork_registry(side, &image.registry);
-        cluster.return_to(image);
+        self.take_back(image, cluster);
         split(side, cluster);
         cluster.nodes_on(&[computer]).into_iter().for_each(|node| cluster.start(node));
     }
@@ -135,7 +141,8 @@ impl Nemesis {
     fn restart_from_images(&mut self, cluster: &mut Cluster) -> Option<()> {
         self.cut_power_everywhere(cluster)?;
         for computer in self.victims.clone() {
-            cluster.return_to(self.old_image(computer)?);
+            let image = self.old_image(computer)?;
+            self.take_back(image, cluster);
         }
         Some(())
     }

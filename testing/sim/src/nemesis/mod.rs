@@ -119,6 +119,8 @@ pub struct Nemesis {
     /// The nodes whose disks may be rolled back, or damaged without a trace. They are the victims, or only one of them
     /// where `recover_after` is set, as that setting assumes that two disks do not both lose their end.
     pub unsound: Vec<usize>,
+    /// The nodes that have returned from an image.
+    pub taken_back: Vec<usize>,
     /// A ledger whose members have all restarted waits to hear from each, so if one of them is gone
     /// for good it needs an operator. Where there is one, most rounds that destroy restart no other
     /// ledger nodes, and get no such help.
@@ -185,6 +187,7 @@ impl Nemesis {
         }
         let mut nemesis = Nemesis {
             unsound: cluster.nodes_on(&unsound),
+            taken_back: Vec::new(),
             spares_other_ledgers: names.contains(&DESTROY) && !plan.unattended && !random.one_in(4),
             mean_gap: Duration::from_millis(random.pick(&[100, 300, 800])) * slow_motion,
             slow_motion,
