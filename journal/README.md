@@ -10,6 +10,7 @@ Begin with the first two.
 | [named-sends](named-sends.md) | Why the app gives each request its idempotency key |
 | [one-number-snapshots](one-number-snapshots.md) | Why there are no vector clocks |
 | [leases-without-a-disk](leases-without-a-disk.md) | Barriers, from controllers that remember nothing |
+| [wanted-machines](wanted-machines.md) | How many machines the load wants, and who starts them |
 | [guests](guests.md) | Taking serving machines out of the map, and giving a lease back |
 | [brokered-leases](brokered-leases.md) | Barriers by rounds, by age, or by floors that relays gather |
 | [a-control-plane-for-a-fleet](a-control-plane-for-a-fleet.md) | Barriers through groups of gateways, patches of the map, and carried heartbeats |
@@ -207,6 +208,7 @@ Begin with the first two.
 | [cold-pages-that-are-cold](cold-pages-that-are-cold.md) | Absent users that runs share out, and drivers that speak HTTP/2 |
 | [second-readings](second-readings.md) | Reprieves, the engine's short cuts and three late changes, checked by another |
 | [runs/changed-fault-tests](runs/changed-fault-tests.md) | An independent review of every fault test and promise that was changed |
+| [runs/a-thousand-machines](runs/a-thousand-machines.md) | 3,000 serving nodes on 500 machines: no wrong answer, and a collapse that began with cold caches |
 | [runs/replaced-mechanisms-checked](runs/replaced-mechanisms-checked.md) | An independent check of the clock, expiry, the top level, disks, sends and routes, with what it left open |
 | [runs/known-wrong-answers-settled](runs/known-wrong-answers-settled.md) | A held-up clear, jobs imported twice, id packages, and four failures traced |
 | [runs/the-last-changes-read](runs/the-last-changes-read.md) | An independent reading of the packet budget, stalled ledgers, and the fixes to growth and deleting |

@@ -63,3 +63,9 @@ so after an accepted jump it says little. On real processes, 19 of its 20 checks
 | `a_request_that_was_claimed_before_a_pause…` | It failed on 10 seeds of 30. The simulated operator had dialled a controller that does not run, so nobody had been asked to pause within the test's 200 ms. It now waits for the acknowledgement |
 | `hence-check`'s promise of context | It excused `ctx.now()` around a jump of all wall clocks, and no longer does |
 | Two expected failures in `overload/timed_jobs.rs` | They are ordinary tests |
+
+## Failovers in quick succession
+
+A failover moves cluster time to the end of the last reservation. Wearing that lead off at half speed was not enough: in five of about 3,000 simulated seeds, a dozen epochs took `ctx.now()` up to 6 s ahead, and an independent check
+on real processes saw 2.4 s. A leader now reserves less while cluster time leads the date, down to an eighth. Waiting for the date was not chosen, as a wall clock that steps back by 30 s would stop writes for that long.
+This narrows the lead and sets no hard bound on it. It has been tried in the simulation only.
