@@ -8,6 +8,8 @@ use hence_wire::clock::{ClusterClock, Mark};
 
 /// No failover moves cluster time on by this much at once.
 const JUMP: Duration = Duration::from_secs(5);
+/// One failover gives cluster time no more of a lead than this, and needs no shorter reservations.
+const ORDINARY_LEAD: Duration = Duration::from_millis(500);
 
 /// Cluster time, which stamps are taken from, and the wall clocks, by which clients may date their keys.
 #[derive(Default)]
@@ -37,9 +39,10 @@ impl Clock {
     }
 
     /// How far ahead to reserve, at `most`. A failover moves cluster time to the reservation's end. So less is reserved
-    /// while cluster time leads the date, or failovers in quick succession would add up to seconds.
+    /// while cluster time is well ahead of the date, or failovers in quick succession would add up to seconds.
     pub fn reservation(&self, most: Duration, now: Moment) -> Duration {
-        most.saturating_sub(self.time.brief_lead(now)).max(most / 8)
+        let excess = self.time.brief_lead(now).saturating_sub(ORDINARY_LEAD);
+        most.saturating_sub(2 * excess).max(most / 8)
     }
 
     pub fn hear(&mut self, now: Moment, time: Time) {
