@@ -66,7 +66,7 @@ so after an accepted jump it says little. On real processes, 19 of its 20 checks
 
 ## Failovers in quick succession
 
-A failover moves cluster time to the end of the last reservation. Wearing that lead off at half speed was not enough: in five of about 3,000 simulated seeds, a dozen epochs took `ctx.now()` up to 6 s ahead, and an independent check
+A failover moves cluster time to the end of the last reservation. Wearing that lead off at half speed was not enough: in six of about 3,000 simulated seeds, a dozen epochs took `ctx.now()` up to 6 s ahead, and an independent check
 on real processes saw 2.4 s. A leader now reserves less while cluster time leads the date by over half a second, down to an eighth. The first form did so at any lead, and two ledgers that
 shared nodes then took five moves to settle on one seed, against a limit of four. Why was not traced. Waiting for the date was not chosen, as a wall clock that steps back by 30 s would stop writes for that long.
 This narrows the lead and sets no hard bound on it. It has been tried in the simulation only.

@@ -36,6 +36,8 @@ pub use newcomers::Described;
 pub const IMPORTS: LedgerId = (Stamp::MAX_LEDGERS - 1) as LedgerId;
 
 pub struct History {
+    /// How often a ledger has said that a key has expired.
+    pub expired_verdicts: usize,
     pub requests: Vec<Request>,
     pub sends: Vec<Send>,
     /// In the order that clients got them.
@@ -195,6 +197,7 @@ impl History {
             records: BTreeMap::new(),
             placements: Vec::new(),
             unseen_pauses: Vec::new(),
+            expired_verdicts: 0,
             code_of_requests: BTreeMap::new(),
             stretches: BTreeMap::new(),
             inspections: Vec::new(),
@@ -306,6 +309,10 @@ impl History {
                 let (after, through) = (Time::MAX, Time::ZERO);
                 self.stretches.insert(stream, Stretch { ledger, after, through, stamps: Vec::new() });
             }
+            Message::Append(Append::Verdict {
+                verdict: hence_wire::message::append::Verdict::KeyExpired,
+                ..
+            }) => self.expired_verdicts += 1,
             Message::Publish(Publish::Records { stream, after, through, records, .. }) => {
                 records.iter().for_each(|record| self.note_record(record));
                 if let Some(stretch) = self.stretches.get_mut(stream) {
