@@ -110,6 +110,7 @@ Begin with the first two.
 | [purging-off-the-serving-threads](purging-off-the-serving-threads.md) | The pauses that broke windows near the top rate |
 | [routing-and-overload](routing-and-overload.md) | What load means, and when to refuse |
 | [retry-storm](retry-storm.md) | Retries that multiplied with depth |
+| [renewing-certificates](renewing-certificates.md) | Following a file, and what replacing the authority still needs |
 | [tls-handshakes](tls-handshakes.md) | A storm that never ended, and two defaults |
 | [overload-on-a-fleet](overload-on-a-fleet.md) | Timeouts that fed an overload on 200 machines |
 | [hubs](hubs.md) | Making a machine, not a process, the unit that the network sees |

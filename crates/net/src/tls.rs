@@ -5,7 +5,7 @@
 //!
 //! The curves are named, as both libraries default to P-384, whose handshakes cost milliseconds.
 
-use std::sync::Arc;
+use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use rcgen::{
@@ -15,7 +15,7 @@ use rcgen::{
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
 
@@ -44,6 +44,7 @@ pub struct Authority {
 /// What one member holds, in PEM.
 #[derive(Clone)]
 pub struct Credentials {
+    /// Every authority whose members it trusts.
     pub authority: String,
     pub certificate: String,
     pub key: String,
@@ -104,8 +105,9 @@ pub struct Tls {
 impl Tls {
     pub fn new(credentials: &Credentials) -> Result<Tls, BadCredentials> {
         let mut roots = RootCertStore::empty();
-        let authority = CertificateDer::from_pem_slice(credentials.authority.as_bytes())?;
-        roots.add(authority)?;
+        for authority in CertificateDer::pem_slice_iter(credentials.authority.as_bytes()) {
+            roots.add(authority?)?;
+        }
         let (roots, provider) = (Arc::new(roots), provider());
         let (chain, key) = parse(&credentials.certificate, &credentials.key)?;
 
@@ -120,7 +122,7 @@ impl Tls {
             .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
             .with_single_cert(chain, key)?;
         server.send_tls13_tickets = 0;
-        Ok(Tls { client: Arc::new(client), server: Acceptor(Arc::new(server)) })
+        Ok(Tls { client: Arc::new(client), server: Acceptor::new(server) })
     }
 
     /// Returns the dialling end of a new connection.
@@ -137,7 +139,7 @@ impl Tls {
 
 /// The serving side of TLS.
 #[derive(Clone)]
-pub struct Acceptor(Arc<ServerConfig>);
+pub struct Acceptor(Arc<RwLock<Arc<ServerConfig>>>);
 
 impl Acceptor {
     /// For HTTPS: it asks clients for no certificate. Both arguments are PEM.
@@ -148,11 +150,47 @@ impl Acceptor {
             .with_no_client_auth()
             .with_single_cert(chain, key)?;
         server.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec(), b"http/1.0".to_vec()];
-        Ok(Acceptor(Arc::new(server)))
+        Ok(Acceptor::new(server))
+    }
+
+    /// Has it and its clones answer new connections with the chain and key in `pem`. Open connections go on, and a
+    /// failure changes nothing.
+    pub fn renew(&self, pem: &str) -> Result<(), BadCredentials> {
+        let renewed = Acceptor::https(pem, pem)?.config();
+        check_dates(&CertificateDer::from_pem_slice(pem.as_bytes())?)?;
+        *self.0.write().expect("no holder panics") = renewed;
+        Ok(())
+    }
+
+    fn new(config: ServerConfig) -> Acceptor {
+        Acceptor(Arc::new(RwLock::new(Arc::new(config))))
+    }
+
+    fn config(&self) -> Arc<ServerConfig> {
+        self.0.read().expect("no holder panics").clone()
     }
 
     pub fn accept(&self) -> Connection {
-        ServerConnection::new(self.0.clone()).expect("a valid configuration").into()
+        ServerConnection::new(self.config()).expect("a valid configuration").into()
+    }
+}
+
+/// Fails if a certificate has expired or is not valid yet. Whom to trust is for clients to say.
+fn check_dates(certificate: &CertificateDer) -> Result<(), rustls::Error> {
+    use rustls::CertificateError::{ExpiredContext, NotValidYetContext};
+    // Dates are checked before the issuer, which is never found here.
+    let (parsed, nobody) = (ParsedCertificate::try_from(certificate)?, RootCertStore::empty());
+    match rustls::client::verify_server_cert_signed_by_trust_anchor(
+        &parsed,
+        &nobody,
+        &[],
+        UnixTime::now(),
+        &[],
+    ) {
+        Err(error @ rustls::Error::InvalidCertificate(ExpiredContext { .. } | NotValidYetContext { .. })) => {
+            Err(error)
+        }
+        _ => Ok(()),
     }
 }
 

@@ -14,6 +14,7 @@ use hence_wire::map::CodeId;
 use hence_wire::message::invoke::{Bundle, Invoke};
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
+mod certificates;
 mod offload;
 
 const PATIENCE: Duration = Duration::from_secs(30);
