@@ -12,7 +12,7 @@ use hence_wire::map::{App, Manifest, Role};
 use hence_wire::message::admin::Status;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use ureq::http::HeaderValue;
-use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 
 use crate::cluster::{Cluster, app_named, lock, read_file, write_file};
 use crate::terminal::{print, spinner};
@@ -279,8 +279,14 @@ fn http(authority: Option<PathBuf>) -> Result<ureq::Agent> {
     if let Some(path) = authority {
         let unreadable = || format!("cannot read a certificate from {}", path.display());
         let pem = std::fs::read(&path).with_context(unreadable)?;
-        let authority = Certificate::from_pem(&pem).with_context(unreadable)?;
-        tls = tls.root_certs(RootCerts::new_with_certs(&[authority]));
+        let mut authorities = Vec::new();
+        for item in parse_pem(&pem) {
+            if let PemItem::Certificate(authority) = item.with_context(unreadable)? {
+                authorities.push(authority);
+            }
+        }
+        anyhow::ensure!(!authorities.is_empty(), unreadable());
+        tls = tls.root_certs(RootCerts::new_with_certs(&authorities));
     }
     let config =
         ureq::Agent::config_builder().http_status_as_error(false).proxy(None).tls_config(tls.build());
