@@ -1,6 +1,7 @@
 //! Retries, as the reference asks of a client: the same key again, at any gateway.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -17,6 +18,10 @@ const MAX_PAUSE: Duration = Duration::from_millis(500);
 /// As in `deploy/haproxy.cfg`.
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 const CHECK_TIMEOUT: Duration = Duration::from_millis(700);
+/// Each call earns a unit of [`Budget`], and to give a slow attempt up costs this many.
+const PRICE: u32 = 20;
+/// Enough for the calls that one silent gateway holds until its health check fails.
+const MOST_SAVED: u32 = 1000 * PRICE;
 
 /// Why a request has no final answer. Whether it was applied is unknown.
 #[derive(Debug)]
@@ -27,7 +32,38 @@ pub enum Miss {
     Unanswered(String),
 }
 
+/// Limits the attempts that are given up for being slow to one in [`PRICE`] calls. A driver that fell behind would
+/// otherwise send everything twice, and never catch up.
+struct Budget(Cell<u32>);
+
+impl Budget {
+    fn earn(&self) {
+        self.0.update(|saved| MOST_SAVED.min(saved + 1));
+    }
+
+    /// Waits for `patience`, which then doubles. Without the budget to give up it waits on, until `deadline`.
+    async fn wait<T>(
+        &self,
+        attempt: impl Future<Output = T>,
+        patience: &mut Duration,
+        deadline: Instant,
+    ) -> Option<T> {
+        let mut attempt = pin!(attempt);
+        loop {
+            if let Ok(result) = tokio::time::timeout(*patience, &mut attempt).await {
+                return Some(result);
+            }
+            *patience *= 2;
+            if self.0.get() >= PRICE || Instant::now() >= deadline {
+                self.0.update(|saved| saved.saturating_sub(PRICE));
+                return None;
+            }
+        }
+    }
+}
+
 pub struct Client {
+    budget: Budget,
     gateways: Vec<Gateway>,
     pub balancer: Balancer,
     pub retries: Cell<u64>,
@@ -39,6 +75,7 @@ impl Client {
     pub fn new(target: &Target, connections: usize) -> Result<Client> {
         let gateways = Gateway::all(target, connections)?;
         Ok(Client {
+            budget: Budget(Cell::new(MOST_SAVED)),
             gateways,
             balancer: Balancer::new(&target.urls),
             retries: Cell::new(0),
@@ -64,7 +101,7 @@ impl Client {
         checks
     }
 
-    /// An attempt is abandoned after `patience`, which then doubles.
+    /// An attempt is given up after `patience`, if the [`Budget`] allows.
     pub async fn call(
         &self,
         request: Request<'_>,
@@ -73,24 +110,24 @@ impl Client {
     ) -> Result<Response, Miss> {
         let deadline = Instant::now() + GIVE_UP;
         let mut pause = Duration::ZERO;
+        self.budget.earn();
         loop {
             let attempt = self.balancer.choose(&mut route, Instant::now());
             let gateway = &self.gateways[attempt.gateway];
             self.held_back.update(|count| count + u64::from(gateway.is_full()));
-            let result = tokio::time::timeout(patience, gateway.send(request)).await;
+            let result = self.budget.wait(gateway.send(request), &mut patience, deadline).await;
             match &result {
-                Ok(Ok(response)) if response.status < 500 => attempt.answered(response.load, Instant::now()),
+                Some(Ok(response)) if response.status < 500 => {
+                    attempt.answered(response.load, Instant::now())
+                }
                 _ => attempt.failed(Instant::now()),
             }
             let trouble = match result {
-                Ok(Ok(response)) if response.status == 429 => return Err(Miss::Refused),
-                Ok(Ok(response)) if response.status < 500 => return Ok(response),
-                Ok(Ok(response)) => format!("{} {}", response.status, response.text()),
-                Ok(Err(error)) => error.to_string(),
-                Err(_) => {
-                    patience *= 2;
-                    "timed out".to_owned()
-                }
+                Some(Ok(response)) if response.status == 429 => return Err(Miss::Refused),
+                Some(Ok(response)) if response.status < 500 => return Ok(response),
+                Some(Ok(response)) => format!("{} {}", response.status, response.text()),
+                Some(Err(error)) => error.to_string(),
+                None => "timed out".to_owned(),
             };
             if Instant::now() >= deadline {
                 return Err(Miss::Unanswered(trouble));
@@ -124,4 +161,25 @@ impl Client {
 
 pub fn new_key() -> String {
     uuid::Uuid::now_v7().to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_slow_attempt_is_given_up_only_while_the_budget_lasts() {
+        let budget = Budget(Cell::new(PRICE));
+        let try_slowly = async || {
+            let slow = async {
+                tokio::time::sleep(Duration::from_millis(300)).await;
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            };
+            budget.wait(slow, &mut Duration::from_millis(1), Instant::now() + GIVE_UP).await
+        };
+        assert_eq!(try_slowly().await, None);
+        assert_eq!(try_slowly().await, Some(()));
+        (0..PRICE).for_each(|_| budget.earn());
+        assert_eq!(try_slowly().await, None);
+    }
 }
