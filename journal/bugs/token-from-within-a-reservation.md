@@ -50,9 +50,14 @@ Seed 96 then found that messages left out an entry that was over 17 s below thei
 
 **The sound token that was once refused** was a race in its test. That token was made after the images, whose copying can take longer than the reservation. It is now made just before them.
 
+### Old starts
+
+The map keeps 512 ledger ends, and an older start kept only its ceiling, so a token from within its reservation passed. It now keeps its frontier and the last record of each listed ledger, which judge those ledgers exactly.
+A reference to an anchored ledger must lie at or below the earliest end of any of them. One number for all ledgers would have been smaller, but an idle ledger's last record can be days old, and every token since would be refused.
+Test: `a_start_whose_ends_are_dropped…`.
+
 ### What is left
 
 - A reference to an anchored ledger that is traded before the frontier reaches it leaves no trace but the snapshot. To refuse snapshots past any anchored ledger's end would refuse sound tokens after a power cut that took machines one by one.
-- The map keeps 512 ledger ends. An older start keeps only its bounds, so a token from within its reservation passes.
 - A store that has just restarted knows no ledger's last entry until it hears from that ledger, so a request that bypasses its cache just then may list too little.
 - A token of an earlier release is judged as before, until its session's next call.

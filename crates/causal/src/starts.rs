@@ -13,7 +13,7 @@ use crate::{LISTED_LEDGERS, LedgerId, Reached, Stamp, Time, View};
 
 /// Whatever names a start from before these is taken for a lost history's.
 const MAX_STARTS: usize = 1024;
-/// Once later starts have this many ends between them, one keeps only its ceiling.
+/// Once later starts have this many ends between them, one keeps only its bounds and its [`lasts`](Start::lasts).
 const MAX_ENDS: usize = 512;
 
 /// Zero stands for the time before the first start was listed.
@@ -23,7 +23,7 @@ pub type StartId = u64;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Starts(Vec<Start>);
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Start {
     id: StartId,
     /// One for each ledger that has since gone on from its disks alone: the first time that it did.
@@ -36,6 +36,9 @@ struct Start {
     /// Every ledger that tokens do not [list](Reached) had an entry at or after this time.
     #[serde(default)]
     entries_through: Option<Time>,
+    /// Once `ends` is dropped: the last record of each listed ledger that had one there. `entries_through` stands for the others.
+    #[serde(default)]
+    lasts: Vec<Option<Time>>,
 }
 
 /// What a ledger's members found on their disks, when they had all restarted.
@@ -57,6 +60,18 @@ impl LedgerEnd {
 }
 
 impl Start {
+    fn drop_ends(&mut self) {
+        let ends = std::mem::take(&mut self.ends);
+        let last = |ledger| ends.iter().find(|end| end.ledger == ledger).map(|end| end.last);
+        self.lasts = (0..LISTED_LEDGERS).map(last).collect();
+    }
+
+    /// Whether the ends are dropped, and what stands for them does not show that this record was found.
+    fn may_have_lacked(&self, stamp: Stamp) -> bool {
+        let last = self.lasts.get(usize::from(stamp.ledger())).unwrap_or(&self.entries_through);
+        !self.lasts.is_empty() && last.is_some_and(|last| stamp.time() > last)
+    }
+
     fn lacks_end(&self, ledger: LedgerId) -> bool {
         self.ends.iter().all(|end| end.ledger != ledger)
     }
@@ -80,13 +95,12 @@ impl Starts {
     }
 
     pub fn push(&mut self, id: StartId) {
-        self.0.push(Start { id, ends: Vec::new(), ceiling: None, frontier: None, entries_through: None });
+        self.0.push(Start { id, ..Start::default() });
         self.0.drain(..self.0.len().saturating_sub(MAX_STARTS));
         let mut later_ends = 0;
         for start in self.0.iter_mut().rev() {
-            if later_ends >= MAX_ENDS {
-                start.ends.clear();
-                start.frontier = None;
+            if later_ends >= MAX_ENDS && !start.ends.is_empty() {
+                start.drop_ends();
             }
             later_ends += start.ends.len();
         }
@@ -132,14 +146,16 @@ impl Starts {
 
     /// Whether this history has all of a view that was made while `id` was the latest start.
     pub fn has_view(&self, id: StartId, view: &View) -> bool {
-        self.has(id, view.ceiling(), |end| view.references().iter().any(|&it| end.lacks(it)))
+        self.has_records(id, view.ceiling(), view.references())
     }
 
     /// The same for how far the ledgers had come by then.
     pub fn has_reached(&self, id: StartId, Reached { frontier, saved }: Reached) -> bool {
-        let is_past = |end: &LedgerEnd| saved.get(usize::from(end.ledger)).is_some_and(|&it| it > end.last);
+        let saved = std::array::from_fn::<_, { LISTED_LEDGERS as usize }, _>(|at| {
+            Stamp::new(saved[at], at as LedgerId)
+        });
         // A ceiling leaves out a ledger that was being added.
-        self.has(id, Time::ZERO, is_past) && self.is_within(id, frontier, |start| start.frontier)
+        self.has_records(id, Time::ZERO, &saved) && self.is_within(id, frontier, |start| start.frontier)
     }
 
     /// The same for a frontier that was closed behind an entry of every ledger that is not listed.
@@ -149,7 +165,13 @@ impl Starts {
 
     /// The same for one record.
     pub fn has_record(&self, id: StartId, stamp: Stamp) -> bool {
-        self.has(id, Time::ZERO, |end| end.lacks(stamp))
+        self.has_records(id, Time::ZERO, &[stamp])
+    }
+
+    fn has_records(&self, id: StartId, time: Time, stamps: &[Stamp]) -> bool {
+        let is_in_doubt = |start: &Start| stamps.iter().any(|&it| start.may_have_lacked(it));
+        self.has(id, time, |end| stamps.iter().any(|&it| end.lacks(it)))
+            && !self.after(id).into_iter().flatten().any(is_in_doubt)
     }
 
     fn is_within(&self, id: StartId, time: Time, bound: impl Fn(&Start) -> Option<Time>) -> bool {
@@ -230,6 +252,38 @@ mod tests {
         let mut starts = restarted(2);
         (3..3 + MAX_STARTS as u64).for_each(|id| starts.push(id));
         assert!(starts.has_view(1, &write(10, 0)), "it is refused");
+    }
+
+    #[test]
+    fn a_start_whose_ends_are_dropped_still_tells_lost_records_from_sound_ones() {
+        let mut starts = Starts::default();
+        starts.push(1);
+        for id in 2..200 {
+            starts.push(id);
+            for ledger in 0..8 {
+                let last = Time(100 * (id - 2) + 10 + u64::from(ledger));
+                starts.note_end(
+                    LedgerEnd {
+                        ledger,
+                        epoch: id,
+                        last,
+                        reserved: last + std::time::Duration::from_micros(20),
+                    },
+                    8,
+                );
+                starts.bound_frontiers(ledger, last, Time(last.0 + 20));
+            }
+            for ledger in 0..=LISTED_LEDGERS {
+                let last = 10 + u64::from(ledger);
+                assert_eq!([last, last + 1].map(|it| starts.has_view(1, &write(it, ledger))), [true, false]);
+            }
+            assert!(!starts.has_view(1, &write(18, 7)));
+            let has = |frontier, saved| {
+                starts.has_reached(1, Reached { frontier: Time(frontier), saved: [Time(saved); _] })
+            };
+            assert_eq!([has(30, 10), has(30, 11), has(31, 10)], [true, false, false]);
+        }
+        assert!(starts.0[1].ends.is_empty());
     }
 
     #[test]
