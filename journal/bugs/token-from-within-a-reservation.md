@@ -56,8 +56,21 @@ The map keeps 512 ledger ends, and an older start kept only its ceiling, so a to
 A reference to an anchored ledger must lie at or below the earliest end of any of them. One number for all ledgers would have been smaller, but an idle ledger's last record can be days old, and every token since would be refused.
 Test: `a_start_whose_ends_are_dropped…`.
 
+### Traded references to anchored ledgers
+
+Such a reference leaves no trace but the snapshot, so a token's snapshot must now lie at or below every anchored ledger's end, as its frontier must. Only a traded snapshot can be higher.
+This refuses a sound token whose session made over 16 writes after an anchored ledger had stopped for a full restart. That is the price of not guessing, and is a known issue.
+
+| Not taken | |
+|---|---|
+| Name the traded references | The longest token is full, and there can be one for each of 250 ledgers |
+| A bit that says whether any was to an anchored ledger | It spares only sessions that wrote to listed ledgers alone, and executors trade too, so every view would carry it |
+| Hold the answer until the frontier passes the traded reference | Writes would wait for the slowest ledger |
+
+Both changes have unit tests only. Neither has been tried on real processes.
+
 ### What is left
 
-- A reference to an anchored ledger that is traded before the frontier reaches it leaves no trace but the snapshot. To refuse snapshots past any anchored ledger's end would refuse sound tokens after a power cut that took machines one by one.
-- A store that has just restarted knows no ledger's last entry until it hears from that ledger, so a request that bypasses its cache just then may list too little.
-- A token of an earlier release is judged as before, until its session's next call.
+- A store that has just restarted knows no ledger's last entry until it hears from that ledger, so a request that bypasses its cache just then may list too little. To list the store's frontier in its place would refuse sound tokens at the next restart, if a ledger stayed idle. To wait would stop reads while a ledger is down. The exact way is to save the last entries in the store's checkpoint.
+- A token of an earlier release is judged as before, until its session's next call. It does not say what each ledger had saved, and the upgrade's own restart looks like a return from images. To refuse those in doubt would sign out every session that was active as the cluster stopped.
+- A start whose ends an earlier release dropped has only its ceiling.

@@ -186,7 +186,8 @@ impl Signer {
             starts.has_view(start, &view)
                 && starts.has_reached(start, reached)
                 && if has_ages {
-                    starts.has_entries_through(start, frontier)
+                    // A snapshot above the frontier may stand for a traded reference to any anchored ledger.
+                    starts.has_entries_through(start, frontier.max(snapshot))
                 } else {
                     starts.has_record(start, newest)
                 }
@@ -267,12 +268,21 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it passes")]
-    fn known_issue_a_traded_reference_to_an_anchored_ledger_is_forgotten() {
+    fn a_traded_reference_to_an_anchored_ledger_is_not_forgotten() {
         let (reached, mut view) = reader(8, &[]);
         view.extend([Stamp::new(Time(11), LISTED_LEDGERS)]);
         view.extend((1..20).map(|index| Stamp::new(Time(20 + 2 * index), 1)));
-        assert!(are_lost(&[(reached, view)], &[90, 90, 90, 90, 90, 90, 10])[0], "it passes");
+        let tokens = [(reached, view)];
+        assert_eq!(are_lost(&tokens, &[90, 90, 90, 90, 90, 90, 10]), [true, true]);
+        assert_eq!(are_lost(&tokens, &[90, 90, 90, 90, 90, 90, 30]), [false, false]);
+    }
+
+    #[test]
+    #[should_panic(expected = "it is refused")]
+    fn known_issue_a_sound_token_that_traded_past_a_stopped_anchored_ledger_is_refused() {
+        let (reached, mut view) = reader(8, &[]);
+        view.extend((1..20).map(|index| Stamp::new(Time(20 + 2 * index), 1)));
+        assert!(!are_lost(&[(reached, view)], &[90, 90, 90, 90, 90, 90, 10])[0], "it is refused");
     }
 
     #[test]
