@@ -67,10 +67,14 @@ This refuses a sound token whose session made over 16 writes after an anchored l
 | A bit that says whether any was to an anchored ledger | It spares only sessions that wrote to listed ledgers alone, and executors trade too, so every view would carry it |
 | Hold the answer until the frontier passes the traded reference | Writes would wait for the slowest ledger |
 
-Both changes have unit tests only. Neither has been tried on real processes.
+### A store that has just restarted
+
+It knew no ledger's last entry until it heard from that ledger, so a request that bypassed its cache just then could list too little. Its checkpoint now keeps them, in about 30 bytes.
+To list the store's frontier in their place would refuse sound tokens at the next restart, if a ledger stayed idle. To wait would stop reads while a ledger is down. Test: `a_store_that_has_restarted_says…`.
+
+These last three forms have unit tests only. None has been brought about on real processes.
 
 ### What is left
 
-- A store that has just restarted knows no ledger's last entry until it hears from that ledger, so a request that bypasses its cache just then may list too little. To list the store's frontier in its place would refuse sound tokens at the next restart, if a ledger stayed idle. To wait would stop reads while a ledger is down. The exact way is to save the last entries in the store's checkpoint.
 - A token of an earlier release is judged as before, until its session's next call. It does not say what each ledger had saved, and the upgrade's own restart looks like a return from images. To refuse those in doubt would sign out every session that was active as the cluster stopped.
-- A start whose ends an earlier release dropped has only its ceiling.
+- A start whose ends an earlier release dropped has only its ceiling, and a checkpoint that one wrote lists no entries.

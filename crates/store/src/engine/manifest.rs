@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hence_causal::Time;
+use hence_causal::{Reached, Time};
 use hence_lattice::Span;
 use hence_lattice::spans::Spans;
 use hence_wire::map::Branch;
@@ -82,6 +82,13 @@ struct FourthAppendix {
     deletions: Vec<Option<Time>>,
     /// Those of `staging`.
     missing: Vec<ListedSetAside>,
+}
+
+/// The same holds for this one.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct FifthAppendix {
+    /// That of `checkpoint`.
+    reached: Reached,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -167,7 +174,12 @@ pub fn save(version: &Version, shared: &Shared) -> Result<()> {
     let deletions = Vec::from_iter(manifest.set_aside.iter().map(|kept| kept.deletion));
     let body = (FORMAT, manifest, appendix, second);
     let missing = Vec::from_iter(version.staging.iter().flat_map(|it| &it.missing).map(set_aside));
-    if deletions.iter().any(Option::is_some) || !missing.is_empty() {
+    let fifth =
+        FifthAppendix { reached: version.checkpoint.as_ref().map(|it| it.reached).unwrap_or_default() };
+    if fifth != FifthAppendix::default() {
+        let body = (body, ThirdAppendix::default(), FourthAppendix { deletions, missing }, fifth);
+        put_twice(&mut bytes, &body, 0, shared.sector);
+    } else if deletions.iter().any(Option::is_some) || !missing.is_empty() {
         put_twice(
             &mut bytes,
             &(body, ThirdAppendix::default(), FourthAppendix { deletions, missing }),
@@ -346,6 +358,8 @@ fn decode(body: &[u8]) -> Option<(Manifest, Appendix, SecondAppendix, ThirdAppen
     let (second, rest) = appendix(rest)?;
     let (third, rest) = appendix(rest)?;
     let (FourthAppendix { deletions, missing }, rest) = appendix(rest)?;
+    let (FifthAppendix { reached }, rest) = appendix(rest)?;
+    manifest.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.reached = reached);
     if let Some(staging) = &mut manifest.staging {
         staging.missing = missing;
     }
@@ -539,6 +553,7 @@ mod tests {
                         base: Time(1),
                         whole: all,
                         lineage: Lineage::default(),
+                        reached: Reached::default(),
                     },
                 )
             })

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hence_causal::Time;
+use hence_causal::{Reached, Time};
 use hence_lattice::spans::{Spans, overlap};
 use hence_lattice::{Place, Span};
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,9 @@ pub struct Checkpoint {
     /// The manifest has this in its appendix.
     #[serde(skip)]
     pub lineage: Lineage,
+    /// How far the ledgers had come, by `base` or later. A store says this until it hears from them. It is in the fifth appendix.
+    #[serde(skip)]
+    pub reached: Reached,
 }
 
 impl Checkpoint {

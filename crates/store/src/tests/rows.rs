@@ -46,7 +46,14 @@ pub fn add_run<T>(engine: &Engine, base: Time, write: impl FnOnce(&mut Sink) -> 
     let (whole, mut writer) = (Spans::from(Span::ALL), engine.writer());
     let outcome = write(&mut |key, cell| writer.push(key, cell));
     let slices = writer.finish(&whole).unwrap();
-    let checkpoint = Checkpoint { cluster: 0, map_version: 0, base, whole, lineage: Default::default() };
+    let checkpoint = Checkpoint {
+        cluster: 0,
+        map_version: 0,
+        base,
+        whole,
+        lineage: Default::default(),
+        reached: Default::default(),
+    };
     engine.commit(|version| version.add_fold(slices, checkpoint)).unwrap();
     outcome.unwrap()
 }

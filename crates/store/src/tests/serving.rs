@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_causal::{Stamp, Time, View};
+use hence_causal::{Reached, Stamp, Time, View};
 use hence_follow::Identity;
 use hence_lattice::{Key, Kind, Op, Origin, Place, Record, Selector, Span, Value, Write};
 use hence_wire::flow::Flow;
@@ -33,6 +33,8 @@ pub struct Outbox {
     stream: u64,
     /// The id and the results of each read that has been answered, in that order.
     answers: Vec<(u64, Results)>,
+    /// What came with the last of those.
+    reached: Reached,
 }
 
 impl Io for Outbox {
@@ -49,7 +51,10 @@ impl Io for Outbox {
     fn send(&mut self, _: Peer, message: Message) {
         match message {
             Message::Publish(Publish::Follow { stream, .. }) => self.stream = stream,
-            Message::Read(Read::Got { id, results, .. }) => self.answers.push((id, results)),
+            Message::Read(Read::Got { id, results, reached, .. }) => {
+                self.answers.push((id, results));
+                self.reached = reached;
+            }
             _ => {}
         }
     }
@@ -75,6 +80,10 @@ struct Rig {
 impl Rig {
     /// The store's thread takes `key_cost` for each key that it reads.
     fn new(key_cost: Duration) -> Rig {
+        Rig::on(MemoryDisk::default(), key_cost)
+    }
+
+    fn on(disk: MemoryDisk, key_cost: Duration) -> Rig {
         let at = Address::from(([127, 0, 0, 1], 1));
         let roles = [(Role::Ledger, at), (Role::Controller, at), (Role::Store, at)].into();
         let (name, zone, dir) = Default::default();
@@ -83,7 +92,7 @@ impl Rig {
         map.ledgers[0] =
             Epoch { number: 1, members: vec![Member { node: 1, disk: 0, run: 0 }], ..Epoch::default() };
         map.ranges.push(hence_wire::map::Range::new(Span::ALL, vec![1]));
-        let (mut io, disk) = (Outbox::default(), MemoryDisk::default());
+        let mut io = Outbox::default();
         let (identity, now) = (
             Identity { node: 1, tenure: 0, guest: None, joins_again: false, pid: 0, controllers: vec![at] },
             io.now.clone(),
@@ -110,13 +119,14 @@ impl Rig {
             Arc::new(Record { origin, writes: vec![write] })
         };
         let records = Vec::from_iter(writes.into_iter().map(record)).into();
+        let saved = self.closed;
         self.closed = self.closed + Duration::from_secs(1);
         let message = Publish::Records {
             ledger: 0,
             stream: self.io.stream,
             after,
             through: self.closed,
-            saved: Time::ZERO,
+            saved,
             records,
         };
         self.store.receive(PEER, message.into(), &mut self.io);
@@ -181,6 +191,21 @@ fn with_rows(key_cost: Duration) -> Rig {
     rig.publish([assign(0..1000, "old")]);
     rig.fold();
     rig
+}
+
+#[test]
+fn a_store_that_has_restarted_says_what_the_ledgers_had_saved_before_it_hears_from_them() {
+    let mut rig = Rig::new(Duration::ZERO);
+    rig.publish([assign(0..1, "a")]);
+    rig.turn();
+    rig.fold();
+    let disk = rig.disk.clone();
+    drop(rig);
+    let base = crate::engine::Engine::open(&disk, 0).unwrap().version().checkpoint.as_ref().unwrap().base;
+    let mut rig = Rig::on(disk, Duration::ZERO);
+    let id = rig.ask("read", base, 0..1);
+    assert!(holds(&rig.answer(id)[0], "a"));
+    assert_eq!(rig.io.reached.saved[0], Time::from_millis(1));
 }
 
 #[test]
