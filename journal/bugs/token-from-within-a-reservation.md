@@ -78,3 +78,4 @@ These last three forms have unit tests only. None has been brought about on real
 
 - A token of an earlier release is judged as before, until its session's next call. It does not say what each ledger had saved, and the upgrade's own restart looks like a return from images. To refuse those in doubt would sign out every session that was active as the cluster stopped.
 - A start whose ends an earlier release dropped has only its ceiling, and a checkpoint that one wrote lists no entries.
+- By reading alone, and not shown: a token omits an entry that is over 17 s below its snapshot. If that snapshot was traded across a leap of cluster time, the frontier may still be close to the entry, and images of different moments could then let the token pass.
