@@ -72,10 +72,30 @@ This refuses a sound token whose session made over 16 writes after an anchored l
 It knew no ledger's last entry until it heard from that ledger, so a request that bypassed its cache just then could list too little. Its checkpoint now keeps them, in about 30 bytes.
 To list the store's frontier in their place would refuse sound tokens at the next restart, if a ledger stayed idle. To wait would stop reads while a ledger is down. Test: `a_store_that_has_restarted_says…`.
 
-These last three forms have unit tests only. None has been brought about on real processes.
+### A leap of cluster time
+
+A token omits an entry that is over 17 s below its snapshot. If that snapshot was traded across a leap, the frontier may still be close to the entry, and images of different moments let the token pass.
+Such an entry is now listed at the greatest age. That can refuse a sound token at the next restart, until its session's next call. Test: `a_snapshot_that_was_traded_across_a_leap…`.
+
+### Tokens of earlier releases
+
+They name at most the newest record of any ledger. A ledger's disks surely have every record up to its last one, and up to 5 s below its reservation, which is the furthest that any release reserves. A token that may have seen anything later is in doubt.
+Every session that is active as a cluster stops is in doubt, and earlier releases stop by being killed, so their disks after `hence down` are the same as images.
+
+| Option | |
+|---|---|
+| Refuse all that are in doubt | Every upgrade under load signs out its active sessions |
+| Have `hence upgrade` vouch for the restart, as it saw the cluster running | The earlier program's `hence down` and this one's `hence up` must work too, and so must restarts by systemd |
+| Doubt the restart if the machine has booted or the files have been copied | That guesses: a machine may be rebooted for its upgrade, and volumes go back without either |
+| **Refuse them at every restart but the upgrade from their release** | Chosen. A start shows which release made it. An operator who goes back to an earlier release's images can start that release first, and then no lost token passes |
+
+A start whose ends an earlier release dropped has only its ceiling, which says nothing of the ledger with the oldest images. All tokens from before it are refused.
+A checkpoint that an earlier release wrote lists no entries. That is harmless, as its rows precede the upgrade's start, which every later token names.
+Test: `an_earlier_releases_token_that_may_have_seen…`.
+
+The forms from "Old starts" on have unit tests only. None has been brought about on real processes.
 
 ### What is left
 
-- A token of an earlier release is judged as before, until its session's next call. It does not say what each ledger had saved, and the upgrade's own restart looks like a return from images. To refuse those in doubt would sign out every session that was active as the cluster stopped.
-- A start whose ends an earlier release dropped has only its ceiling, and a checkpoint that one wrote lists no entries.
-- By reading alone, and not shown: a token omits an entry that is over 17 s below its snapshot. If that snapshot was traded across a leap of cluster time, the frontier may still be close to the entry, and images of different moments could then let the token pass.
+If this release is started directly on images of an earlier release's running cluster, that release's tokens from within the reservation are judged as it judged them. The disks and the token can be the same, byte for byte, as in a plain upgrade,
+so no design could serve one and refuse the other. It is listed among the things that rest on an operator's word.

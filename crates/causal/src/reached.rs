@@ -9,6 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::starts::LONGEST_RESERVATION;
 use crate::{LedgerId, Stamp, Time};
 
 /// As many as fit in the longest token.
@@ -41,10 +42,13 @@ impl Reached {
         }
     }
 
-    /// How long before `base` each listed ledger saved an entry, unless that is too long to matter.
+    /// How long before `base` each listed ledger saved an entry, unless that is too long to matter. If `base` has leapt far above the
+    /// frontier, an entry can matter and be too old to list. It is then given the greatest age, which errs towards a refusal.
     pub(crate) fn ages(&self, base: Time) -> [Option<u32>; LISTED] {
-        let age =
-            |saved: Time| u32::try_from(base.0.saturating_sub(saved.0)).ok().filter(|&age| age < MAX_AGE);
+        let age = |saved: Time| match u32::try_from(base.0.saturating_sub(saved.0)) {
+            Ok(age) if age < MAX_AGE => Some(age),
+            _ => (self.frontier <= saved + LONGEST_RESERVATION).then_some(MAX_AGE - 1),
+        };
         self.saved.map(|saved| age(saved).filter(|_| saved > Time::ZERO))
     }
 

@@ -7,6 +7,8 @@
 //! names the latest start that its maker knew of. **If it is of this history, that start is listed, and it has seen nothing past
 //! the ends that later starts found.** Gateways and controllers keep the second half true, by way of leases.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{LISTED_LEDGERS, LedgerId, Reached, Stamp, Time, View};
@@ -15,9 +17,20 @@ use crate::{LISTED_LEDGERS, LedgerId, Reached, Stamp, Time, View};
 const MAX_STARTS: usize = 1024;
 /// Once later starts have this many ends between them, one keeps only its bounds and its [`lasts`](Start::lasts).
 const MAX_ENDS: usize = 512;
+/// No release reserves further than this ahead of the batch that it is writing.
+pub(crate) const LONGEST_RESERVATION: Duration = Duration::from_secs(5);
 
 /// Zero stands for the time before the first start was listed.
 pub type StartId = u64;
+
+/// What a release's tokens say of their history. Each says more than the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Evidence {
+    Nothing,
+    Start,
+    NewestRecord,
+    LastEntries,
+}
 
 /// The oldest comes first.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -39,6 +52,12 @@ struct Start {
     /// Once `ends` is dropped: the last record of each listed ledger that had one there. `entries_through` stands for the others.
     #[serde(default)]
     lasts: Vec<Option<Time>>,
+    /// Once `ends` is dropped: the lowest that any was [whole through](LedgerEnd::whole_through).
+    #[serde(default)]
+    whole_through: Option<Time>,
+    /// It is of a release whose tokens [list](Reached) the ledgers' last entries.
+    #[serde(default)]
+    lists_entries: bool,
 }
 
 /// What a ledger's members found on their disks, when they had all restarted.
@@ -57,10 +76,35 @@ impl LedgerEnd {
     fn lacks(&self, stamp: Stamp) -> bool {
         stamp.ledger() == self.ledger && stamp.time() > self.last
     }
+
+    /// The disks have every record up to here, even if they are images: any other was stamped after their last batch.
+    fn whole_through(&self) -> Time {
+        self.last.max(self.reserved - LONGEST_RESERVATION)
+    }
 }
 
 impl Start {
+    /// What the tokens of the release that made this start say.
+    fn evidence(&self) -> Evidence {
+        match (self.lists_entries, self.frontier) {
+            (true, _) => Evidence::LastEntries,
+            (false, Some(_)) => Evidence::NewestRecord,
+            (false, None) => Evidence::Start,
+        }
+    }
+
+    /// No ledger that has gone on from its disks has lost a record up to here.
+    fn whole_through(&self) -> Option<Time> {
+        self.whole_through.or_else(|| self.ends.iter().map(LedgerEnd::whole_through).min())
+    }
+
+    /// An earlier release has dropped its ends, and kept nothing in their place.
+    fn is_forgotten(&self) -> bool {
+        self.ceiling.is_some() && self.ends.is_empty() && self.lasts.is_empty()
+    }
+
     fn drop_ends(&mut self) {
+        self.whole_through = self.whole_through();
         let ends = std::mem::take(&mut self.ends);
         let last = |ledger| ends.iter().find(|end| end.ledger == ledger).map(|end| end.last);
         self.lasts = (0..LISTED_LEDGERS).map(last).collect();
@@ -68,7 +112,8 @@ impl Start {
 
     /// Whether the ends are dropped, and what stands for them does not show that this record was found.
     fn may_have_lacked(&self, stamp: Stamp) -> bool {
-        let last = self.lasts.get(usize::from(stamp.ledger())).unwrap_or(&self.entries_through);
+        let of_the_others = self.entries_through.max(self.whole_through);
+        let last = self.lasts.get(usize::from(stamp.ledger())).unwrap_or(&of_the_others);
         !self.lasts.is_empty() && last.is_some_and(|last| stamp.time() > last)
     }
 
@@ -95,7 +140,7 @@ impl Starts {
     }
 
     pub fn push(&mut self, id: StartId) {
-        self.0.push(Start { id, ..Start::default() });
+        self.0.push(Start { id, lists_entries: true, ..Start::default() });
         self.0.drain(..self.0.len().saturating_sub(MAX_STARTS));
         let mut later_ends = 0;
         for start in self.0.iter_mut().rev() {
@@ -168,6 +213,22 @@ impl Starts {
         self.has_records(id, Time::ZERO, &[stamp])
     }
 
+    /// Whether this history surely has every ledger's records up to `time`, for a token that gives too little `evidence` to say which
+    /// of them it has seen. The restart that upgrades from the token's release is taken to have found the latest disks. It looks just
+    /// like a return to images, and to doubt it would refuse every session that was active as the cluster stopped.
+    pub(crate) fn has_all_through(&self, id: StartId, time: Time, evidence: Evidence) -> bool {
+        for start in self.after(id).into_iter().flatten() {
+            let is_whole = start.whole_through().is_none_or(|whole| time <= whole);
+            if start.is_forgotten() || !(is_whole || start.evidence() > evidence) {
+                return false;
+            }
+            if start.ceiling.is_some() {
+                break;
+            }
+        }
+        true
+    }
+
     fn has_records(&self, id: StartId, time: Time, stamps: &[Stamp]) -> bool {
         let is_in_doubt = |start: &Start| stamps.iter().any(|&it| start.may_have_lacked(it));
         self.has(id, time, |end| stamps.iter().any(|&it| end.lacks(it)))
@@ -192,8 +253,38 @@ impl Starts {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
+
+    /// Adds a start of the release whose tokens give this evidence. It finds these last records and reservations, in seconds.
+    pub(crate) fn restart(starts: &mut Starts, evidence: Evidence, ends: &[(u64, u64)]) {
+        starts.push(starts.latest() + 1);
+        for (ledger, &(last, reserved)) in (0..).zip(ends) {
+            let [last, reserved] = [last, reserved].map(|seconds| Time::from_millis(1000 * seconds));
+            starts.note_end(LedgerEnd { ledger, epoch: 1, last, reserved }, ends.len());
+            if evidence >= Evidence::NewestRecord {
+                starts.bound_frontiers(ledger, last, reserved);
+            }
+        }
+        starts.0.last_mut().unwrap().lists_entries = evidence == Evidence::LastEntries;
+    }
+
+    #[test]
+    fn an_earlier_releases_start_is_judged_alike_once_its_ends_are_dropped_here_but_not_there() {
+        let mut starts = Starts::default();
+        restart(&mut starts, Evidence::NewestRecord, &[]);
+        restart(&mut starts, Evidence::NewestRecord, &[(10, 100); 8]);
+        let has = |starts: &Starts| {
+            [95, 96].map(|it| starts.has_all_through(1, Time::from_millis(1000 * it), Evidence::NewestRecord))
+        };
+        let mut forgotten = starts.clone();
+        forgotten.0[1].ends.clear();
+        assert_eq!([has(&starts), has(&forgotten)], [[true, false], [false, false]]);
+        starts.0[1].entries_through = None;
+        starts.0[1].drop_ends();
+        assert_eq!(has(&starts), [true, false]);
+        assert!(!starts.has_view(1, &write(96_000_000, 7)));
+    }
 
     /// Start 2 has found that the ledgers' last records were at 10 and 20, and their reservations 15 and 25.
     fn restarted(ledgers: usize) -> Starts {
@@ -263,12 +354,7 @@ mod tests {
             for ledger in 0..8 {
                 let last = Time(100 * (id - 2) + 10 + u64::from(ledger));
                 starts.note_end(
-                    LedgerEnd {
-                        ledger,
-                        epoch: id,
-                        last,
-                        reserved: last + std::time::Duration::from_micros(20),
-                    },
+                    LedgerEnd { ledger, epoch: id, last, reserved: last + Duration::from_micros(20) },
                     8,
                 );
                 starts.bound_frontiers(ledger, last, Time(last.0 + 20));

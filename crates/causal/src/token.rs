@@ -9,6 +9,7 @@
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 
+use crate::starts::Evidence;
 use crate::{LISTED_LEDGERS, MAX_REFERENCES, Reached, Stamp, StartId, Starts, Time, View};
 
 /// Plain, from a build whose stores did not mark the stamps that stand in for several inserts. A reference to one would
@@ -189,7 +190,14 @@ impl Signer {
                     // A snapshot above the frontier may stand for a traded reference to any anchored ledger.
                     starts.has_entries_through(start, frontier.max(snapshot))
                 } else {
-                    starts.has_record(start, newest)
+                    let (evidence, seen_through) = match version {
+                        _ if version & WITH_START == 0 => (Evidence::Nothing, snapshot),
+                        _ if version & (WITH_NEWEST | WITH_FRONTIER) == 0 => (Evidence::Start, snapshot),
+                        // The newest record is the newest up to the frontier.
+                        _ if snapshot > frontier => (Evidence::NewestRecord, snapshot),
+                        _ => (Evidence::NewestRecord, newest.time().min(snapshot)),
+                    };
+                    starts.has_record(start, newest) && starts.has_all_through(start, seen_through, evidence)
                 }
         };
         match &self.starts {
@@ -206,6 +214,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::starts::tests::restart;
     use crate::view::tests::views;
 
     fn signed(secret: u8, view: &View) -> String {
@@ -296,6 +305,48 @@ mod tests {
         assert_eq!(are_lost(&[writer(10), writer(11)], &[10, 90]), [false, true, true]);
     }
 
+    const WITH_ALL_EARLIER: u8 = WITH_START | WITH_NEWEST | WITH_FRONTIER;
+
+    fn read_earlier(signer: &Signer, with: u8, numbers: &[u64]) -> Result<View, BadToken> {
+        let mut bytes = vec![PLAIN | with];
+        bytes.extend(numbers.iter().copied().flat_map(u64::to_be_bytes));
+        bytes.extend(&blake3::keyed_hash(&signer.key, &bytes).as_bytes()[..MAC_BYTES]);
+        signer.read(BASE64.encode(bytes).as_bytes()).map(|session| session.view)
+    }
+
+    /// The first ledger's disks may be images from any moment after 95 s, and the second has saved a record at 98 s.
+    #[test]
+    fn an_earlier_releases_token_that_may_have_seen_a_lost_record_outlasts_only_the_upgrade() {
+        let seconds = |it: u64| Time::from_millis(1000 * it);
+        let are_served = |release| {
+            let mut starts = Starts::default();
+            restart(&mut starts, Evidence::Start, &[]);
+            restart(&mut starts, release, &[(10, 100), (98, 100)]);
+            restart(&mut starts, Evidence::LastEntries, &[(10, 101), (98, 101)]);
+            let signer = Signer::new(&[1; 32]).within(starts);
+            let (early, late, newest) = (seconds(95).0, seconds(99).0, |it| Stamp::new(seconds(it), 1).0);
+            let tokens: [(u8, &[u64]); _] = [
+                (0, &[late]),
+                (WITH_START, &[1, early]),
+                (WITH_START, &[1, late]),
+                (WITH_ALL_EARLIER, &[1, newest(95), late, late]),
+                (WITH_ALL_EARLIER, &[1, newest(98), late, late]),
+                (WITH_ALL_EARLIER, &[1, newest(95), early, late]),
+            ];
+            tokens.map(|(with, numbers)| read_earlier(&signer, with, numbers).is_ok())
+        };
+        assert_eq!(are_served(Evidence::Start), [true, true, false, true, false, false]);
+        assert_eq!(are_served(Evidence::NewestRecord), [true, true, true, true, false, false]);
+        assert_eq!(are_served(Evidence::LastEntries), [true; 6]);
+    }
+
+    #[test]
+    fn a_snapshot_that_was_traded_across_a_leap_of_time_hides_no_lost_entry() {
+        let leap = 60_000_000;
+        let tokens = [(reader(14, &[12]).0, View::at(Time(leap)))];
+        assert_eq!(are_lost(&tokens, &[10, leap]), [true, true]);
+    }
+
     /// These are as 6e8331e6 signed them: start 1, the newest record, a frontier of 23 and a snapshot of 23.
     #[test]
     fn an_earlier_releases_token_is_judged_by_its_newest_record() {
@@ -305,12 +356,7 @@ mod tests {
         starts.bound_frontiers(ledger, Time(20), Time(25));
         let signer = Signer::new(&[1; 32]).within(starts);
         let [sound, lost] = [20, 22].map(|newest| {
-            let mut bytes = vec![PLAIN | WITH_START | WITH_NEWEST | WITH_FRONTIER];
-            bytes.extend(
-                [1, Stamp::new(Time(newest), ledger).0, 23, 23].into_iter().flat_map(u64::to_be_bytes),
-            );
-            bytes.extend(&blake3::keyed_hash(&signer.key, &bytes).as_bytes()[..MAC_BYTES]);
-            signer.read(BASE64.encode(bytes).as_bytes()).map(|session| session.view)
+            read_earlier(&signer, WITH_ALL_EARLIER, &[1, Stamp::new(Time(newest), ledger).0, 23, 23])
         });
         assert_eq!((sound, lost), (Ok(View::at(Time(23))), Err(BadToken::Lost)));
     }
