@@ -38,6 +38,12 @@ The price is that an import closes all its app's indexes for as long as it runs,
 A hash of the function's text misses a changed helper, and pages then lack records with no error. A hash of the whole bundle would rebuild on every deploy.
 So the deploy walks all that the function can reach in the engine: closures, tables, patterns, private fields. The bundler could not do that through a wrapper round `index`.
 
+## Ordered ids
+
+An ordered id begins with its request's time in microseconds, which is above that of every request that it sees. A guard's chain could share one time, so each link is now a microsecond later than the last.
+Within a request, the length of its log of writes gives the order. That log already goes to callees and comes back, so no message changed.
+No simulated seed has been run with that change to chains, and no checker covers these ids under faults.
+
 ## Figures
 
 These are of a development build on three cores of a machine with a load of 300 to 800, in one run each. They are rough, and every goal is missed or unmeasured.
@@ -57,6 +63,7 @@ One run of `hence-check run --short` made 3,521 comparisons, and none differed. 
 ## What is left
 
 - Speed. A page calls the function again for each item, and runs its loop in JavaScript. A put to an id from its own request's `ctx.uuid()` needs no sweep, nor does a record that no request touched during a build.
+- A delete that no later write undoes, which indexes did not need. A `Life` that has ended for ever would drop later writes, but `clear`, exports, imports and `hence delete` must each learn of it.
 - Spreading one list over several ranges.
 - The command line drives a build and holds its ids in memory. If it is interrupted, pages throw until someone runs it again, and it starts from the beginning.
 - An import could close only the indexes of the families that it names.

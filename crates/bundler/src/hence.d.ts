@@ -37,6 +37,11 @@ declare module "hence" {
     /** The writes of a call that throws are dropped. */
     call<A, R>(fn: Query<A, R> | Mutation<A, R>, args: A, options?: CallOptions): Promise<R>;
     /**
+     * A new unique id that cannot be guessed. As a string, it sorts after those of every request whose writes this one sees,
+     * and after this request's earlier ones, whatever the clocks say.
+     */
+    orderedId(): string;
+    /**
      * Has an exported mutation run later, as a request of its own, and gives that job's id. The job is saved with this
      * request's writes or not at all. It sees all that this request saw and wrote, has its `user`, and its own writes apply
      * exactly once. If it throws it is tried again, ten times in all. A request may schedule 1,000, with 64 KiB of arguments each.

@@ -159,6 +159,10 @@ impl Executor {
         {
             return self.restart(id, Cause::BehindDates, &View::at(time), io);
         }
+        if self.work.jobs.get(&id).is_some_and(|job| job.is_request()) {
+            // These have only counted its ordered ids.
+            writes.retain(|write| !write.ids.is_empty());
+        }
         let outcome = self.work.limit_jobs(id, outcome, &mut writes);
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
         self.work.crowding.finished(job, || io.now());

@@ -148,6 +148,11 @@ pub trait Host {
         Err("this host keeps no jobs".into())
     }
 
+    /// A place above all that were given to the requests which this call sees, and to its own request before now.
+    fn next_place(&mut self, _call: CallId) -> Result<(hence_causal::Time, u32), String> {
+        Err("this host keeps no order".into())
+    }
+
     /// The request's time, in Unix milliseconds.
     fn now(&self, call: CallId) -> u64;
 

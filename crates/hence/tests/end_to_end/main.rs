@@ -59,6 +59,7 @@ mod old_copies;
 mod old_images;
 mod online_export;
 mod operating;
+mod ordered_ids;
 mod power_cuts;
 mod registry;
 mod repairs;

@@ -41,6 +41,7 @@ pub(super) enum Native {
     Schedule,
     Send,
     Uuid,
+    OrderedId,
     Now,
     Random,
     Log(&'static str),
@@ -173,6 +174,7 @@ pub fn dispatch(engine: &Engine, number: u16, this: Ref, arguments: &[Ref]) -> A
             jobs::clear(engine, engine.call_of(argument(0))?, family, argument(1), argument(2))
         }
         Native::Uuid => context::uuid(engine, this),
+        Native::OrderedId => context::ordered_id(engine, this),
         Native::Now => context::now(engine, this).map(|now| Js::number(now as f64)),
         Native::Random => context::random(engine),
         Native::Log(level) => context::log(engine, level, arguments),
