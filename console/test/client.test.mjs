@@ -69,3 +69,17 @@ test("eight watching clients leave the browser a connection for calls, and all g
   });
   assert.deepEqual(results, Array(8).fill(true));
 });
+
+test("a watch that waits on a dead connection asks again when the browser is back online", async (t) => {
+  let [result, onWait] = ["before"];
+  const isWaiting = new Promise((resolve) => (onWait = resolve));
+  const page = await open(t, ({ headers }, response) => {
+    if (headers["hence-wait"] !== "0") return onWait();
+    response.setHeader("Hence-Session", "t").end(JSON.stringify([{ digest: result, result }]));
+  });
+  await page.evaluate(() => void window.client.watch("word", {}, (word) => (document.body.textContent = word)));
+  await isWaiting;
+  result = "after";
+  await page.evaluate(() => dispatchEvent(new Event("online")));
+  await page.getByText("after").waitFor();
+});

@@ -27,3 +27,28 @@ export async function sparingConnections<T>(
   await sleep(POLL_GAP_MS, signal);
   return ask(0);
 }
+
+/**
+ * Calls `listener` whenever a browser's connections may have died without a word: the device has changed networks, or
+ * the page has woken. It returns the function that stops that.
+ */
+export function onNetworkChange(listener: () => void): () => void {
+  const stopped = new AbortController();
+  const [{ signal }, { document, navigator }] = [stopped, globalThis];
+  globalThis.addEventListener?.("online", listener, { signal });
+  document?.addEventListener?.("visibilitychange", () => document.hidden || listener(), { signal });
+  (navigator as { connection?: EventTarget } | undefined)?.connection?.addEventListener?.("change", listener, { signal });
+  return () => stopped.abort();
+}
+
+/** Reads a response's body, and calls `onProgress` as its head and each part of it arrive. */
+export async function textOf(response: Response, onProgress: () => void): Promise<string> {
+  onProgress();
+  if (!response.body?.getReader) return response.text();
+  const [reader, decoder] = [response.body.getReader(), new TextDecoder()];
+  for (let text = ""; ; onProgress()) {
+    const { done, value } = await reader.read();
+    text += decoder.decode(value, { stream: !done });
+    if (done) return text;
+  }
+}

@@ -17,3 +17,14 @@ export class HenceError extends Error {
     super(message);
   }
 }
+
+/** Runs the app's own code. What that throws is reported as an event listener's error is, and stops nothing else. */
+export function report(listener: () => void): void {
+  try {
+    listener();
+  } catch (error) {
+    queueMicrotask(() => {
+      throw error;
+    });
+  }
+}

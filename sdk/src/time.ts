@@ -12,3 +12,25 @@ export function sleep(ms: number, signal: AbortSignal | undefined): Promise<unkn
   let timer: ReturnType<typeof setTimeout>;
   return unlessAborted(new Promise((wake) => (timer = setTimeout(wake, ms))), signal).finally(() => clearTimeout(timer));
 }
+
+/** A longer timer fires at once, or throws. */
+export const LONGEST_TIMER_MS = 2 ** 31 - 1;
+
+/** Aborts its signal once nothing has arrived for too long. */
+export class Silence {
+  readonly #controller = new AbortController();
+  readonly signal = this.#controller.signal;
+  #timer?: ReturnType<typeof setTimeout>;
+
+  /** Counts from now. */
+  allow(ms: number): void {
+    this.stop();
+    const abort = () => this.#controller.abort(new DOMException("nothing arrived in time", "TimeoutError"));
+    if (ms <= 0) abort();
+    else this.#timer = setTimeout(abort, Math.min(ms, LONGEST_TIMER_MS));
+  }
+
+  stop(): void {
+    clearTimeout(this.#timer);
+  }
+}

@@ -1,4 +1,5 @@
-import { HenceError } from "./error.js";
+import { onNetworkChange } from "./connections.js";
+import { HenceError, report } from "./error.js";
 import { sleep, unlessAborted } from "./time.js";
 
 const MAX_WATCHES = 256;
@@ -18,12 +19,21 @@ export interface Watch {
   /** As JSON. */
   args: string;
   onResult(result: unknown): void;
+  /** The query threw or was refused. */
   onError(error: HenceError): void;
+  /** The whole batch got no answer, or was refused. */
+  onTrouble(error: HenceError): void;
   /** Of the outcome that it was last given. */
   digest?: string;
   /** That outcome as JSON, if it is large. After an error it is given again from here: all of them might not fit in one answer. */
   kept?: string;
   hasFailed?: boolean;
+}
+
+export interface Observer {
+  /** The watches have been told of all that an answer held, which may be nothing. */
+  answered(): void;
+  userChanged(): void;
 }
 
 /** One for each query that was asked. It is `null` if the outcome is still the same. */
@@ -42,6 +52,9 @@ type Ask = (body: string, waitMs: number, signal: AbortSignal) => Promise<Outcom
  */
 export class Watches {
   readonly #all = new Set<Watch>();
+  readonly #observers: Observer[] = [];
+  /** They wait for the next answer or failure, or until nothing is watched. */
+  readonly #waiting: (() => void)[] = [];
   readonly #ask: Ask;
   readonly #joins: () => number;
   readonly #giveUpAfterMs: number;
@@ -72,6 +85,17 @@ export class Watches {
     };
   }
 
+  observe(observer: Observer): void {
+    this.#observers.push(observer);
+  }
+
+  /** Asks again at once, even if nothing has changed. It resolves when that has been answered or has failed. */
+  async refresh(): Promise<void> {
+    if (!this.#turn) return;
+    this.#askAgain();
+    await new Promise<void>((wake) => this.#waiting.push(wake));
+  }
+
   /** Takes word of a mutation whose token is in the session. Once this resolves, no result lacks it. */
   async wrote(): Promise<void> {
     // Writes in quick succession would have every answer dropped, so now and then one lets an answer arrive first.
@@ -90,6 +114,11 @@ export class Watches {
     this.#user = { id };
     for (const watch of this.#all) watch.digest = undefined;
     if (this.#turn) this.#askAgain();
+    for (const observer of this.#observers) observer.userChanged();
+  }
+
+  #wakeWaiting(): void {
+    for (const wake of this.#waiting.splice(0)) wake();
   }
 
   #askAgain(): void {
@@ -99,6 +128,8 @@ export class Watches {
 
   async #run(): Promise<void> {
     let [failures, nextAt] = [0, 0];
+    // An answer that is on its way needs no help, as its silence is soon noticed.
+    const stopListening = onNetworkChange(() => this.#refresh || this.#askAgain());
     while (this.#all.size > 0) {
       const { signal } = (this.#turn = new AbortController());
       try {
@@ -123,7 +154,9 @@ export class Watches {
         this.#refresh = undefined;
       }
     }
+    stopListening();
     this.#turn = this.#staleSince = undefined;
+    this.#wakeWaiting();
   }
 
   async #exchange(watches: Watch[], waitMs: number, signal: AbortSignal): Promise<void> {
@@ -143,6 +176,8 @@ export class Watches {
       if (!error) this.#tell(watch, () => watch.onResult(result));
       else this.#tell(watch, () => watch.onError(new HenceError(error.detail, error.code, error.status, "no", "", error.data)));
     });
+    for (const observer of this.#observers) observer.answered();
+    this.#wakeWaiting();
   }
 
   #reportStarvation(): void {
@@ -156,18 +191,12 @@ export class Watches {
     for (const watch of Array.from(this.#all)) {
       watch.hasFailed = true;
       if (!watch.kept) watch.digest = undefined;
-      this.#tell(watch, () => watch.onError(error));
+      this.#tell(watch, () => watch.onTrouble(error));
     }
+    this.#wakeWaiting();
   }
 
-  /** What a listener throws is reported as an event listener's is, and keeps nothing from the others. */
   #tell(watch: Watch, listener: () => void): void {
-    try {
-      if (this.#all.has(watch)) listener();
-    } catch (error) {
-      queueMicrotask(() => {
-        throw error;
-      });
-    }
+    if (this.#all.has(watch)) report(listener);
   }
 }

@@ -306,3 +306,25 @@ test("a call that is between attempts when another ends its session is refused t
   const hence = client([one], { session: new Session("old") });
   await Promise.all([1, 2].map(() => assert.rejects(hence.call("f"), { code: "lost_history" })));
 });
+
+test("an answer that keeps arriving is read to its end, and one that stops is asked for again", async (t) => {
+  const bytes = Buffer.from(JSON.stringify("é".repeat(30)));
+  const slow = await gateway(t, async (response, count) => {
+    response.writeHead(200, { "Hence-Session": "t" });
+    for (const byte of bytes.subarray(0, count === 1 ? 5 : undefined)) {
+      response.write(Buffer.of(byte));
+      await new Promise((wake) => setTimeout(wake, 50));
+    }
+    if (count > 1) response.end();
+  });
+  assert.equal(await client([slow], { patienceMs: 1000 }).call("f"), "é".repeat(30));
+  assert.equal(slow.seen.length, 2);
+});
+
+test("an answer that trickles for ever is given up", async (t) => {
+  const endless = await gateway(t, (response) => {
+    const timer = setInterval(() => response.write(" "), 20);
+    response.writeHead(200, { "Hence-Session": "t" }).on("close", () => clearInterval(timer));
+  });
+  await assert.rejects(client([endless], { giveUpAfterMs: 500 }).call("f"), { code: "unreachable", applied: "unknown" });
+});

@@ -23,6 +23,9 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 pub struct New {
     /// The app is named after it
     folder: PathBuf,
+    /// Makes a chat room with a React page, in its folder `web`
+    #[arg(long)]
+    react: bool,
 }
 
 impl New {
@@ -30,17 +33,39 @@ impl New {
         let shown = self.folder.display();
         ensure!(!self.folder.exists(), "{shown} exists already; choose another name");
         let app = named_after(&self.folder, "choose another name")?;
-        let files = [
-            ("index.ts", include_str!("../../template/index.ts")),
+        let common = [
             ("tsconfig.json", include_str!("../../template/tsconfig.json")),
             ("hence.d.ts", hence_bundler::DECLARATIONS),
-            (".gitignore", ".hence\nnode_modules\n"),
+            (".gitignore", ".hence\nnode_modules\nweb/dist\n"),
         ];
-        std::fs::create_dir_all(&self.folder).with_context(|| format!("cannot make {shown}"))?;
-        files.iter().try_for_each(|(name, text)| std::fs::write(self.folder.join(name), text))?;
+        let own: &[_] = if self.react {
+            &[
+                ("index.ts", include_str!("../../template/react/index.ts")),
+                ("web/index.html", include_str!("../../template/react/web/index.html")),
+                ("web/main.tsx", include_str!("../../template/react/web/main.tsx")),
+                ("web/tsconfig.json", include_str!("../../template/react/web/tsconfig.json")),
+            ]
+        } else {
+            &[("index.ts", include_str!("../../template/index.ts"))]
+        };
+        for (name, text) in common.iter().chain(own) {
+            let path = self.folder.join(name);
+            path.parent()
+                .map_or(Ok(()), std::fs::create_dir_all)
+                .with_context(|| format!("cannot make {shown}"))?;
+            std::fs::write(path, text.replace("APP_NAME", &app))?;
+        }
         let folder = shell_word(&self.folder);
         print(format!("Made {shown}. Run it with `hence dev {folder}`, then from another terminal:"));
-        print(format!("  hence call {app} visit '{{\"name\": \"Ada\"}}'"));
+        if self.react {
+            print("  npm install react react-dom vite @types/react @types/react-dom");
+            print(format!("  npx vite {}", shell_word(&self.folder.join("web"))));
+            print(
+                "The page imports Hence's npm package, which this project must have installed from its file.",
+            );
+        } else {
+            print(format!("  hence call {app} visit '{{\"name\": \"Ada\"}}'"));
+        }
         Ok(())
     }
 }
