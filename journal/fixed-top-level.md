@@ -47,6 +47,20 @@ The survey takes `mathjs/number`, as loading all of mathjs once passed the limit
 **What the list cannot rule out.** An app can still count in a listed package's own settings, such as decimal.js's precision. The same check did so in i18next's resources, so that line was narrowed.
 It also got repeats in 4 of 80 other forms, all through a package that the app had named.
 
+## Named packages and the app's objects
+
+Naming a package at first trusted its code with everything, so `bump(counter)` gave every call the same id. The judgement now takes the thing's owner for named packages too (`engine/owners.c`).
+
+| Option | Outcome |
+|---|---|
+| Treat a named package as a listed one | A factory that returns a plain object, such as `{ cache: new Map() }`, would count as the app's data, with no way out |
+| An entry for each variable | It would let `bump(counter)` back in, and an app with 30 selectors would need 30 entries |
+| **Note whether a package made each object, as the top level runs** | Chosen. What the app's code made and holds is never changed. What a package made for the app needs `+instances` |
+
+The same work found two more ways in: an object that the app put on `globalThis`, and the objects of a module that a call imports, had both counted as a package's own.
+Its test then showed that a CommonJS file which a call required was never fixed at all, as the caller's `require` was taken for a load that was still under way. Nor was what one late module added to an earlier one's objects.
+In a late module the maker is not noted, so all plain data that it holds is the app's. What is left is the stated meaning of an entry: a counter that the named package itself keeps, or makes under `+instances`.
+
 ## Finding affected code
 
 `hence upgrade --check` already loads each deployed app, so it also reads its code for writes to a module's variables from within functions. It only warns, as it cannot tell a helper that only the top level calls.

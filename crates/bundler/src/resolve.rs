@@ -144,14 +144,18 @@ impl Resolver {
         let names: Vec<String> = list
             .map_or(Ok(Vec::new()), serde_json::from_value)
             .map_err(|_| wrong("must be a list of packages' names"))?;
-        let folder = |name: String| match name {
-            _ if name.is_empty() || name.contains(char::is_whitespace) => {
+        let folder = |entry: String| {
+            let name = entry
+                .strip_suffix(hence_runtime::INSTANCES)
+                .and_then(|it| it.strip_suffix(' '))
+                .unwrap_or(&entry);
+            if name.is_empty() || name.contains(char::is_whitespace) {
                 Err(wrong(&format!("has {name:?}, which is no package's name")))
-            }
-            _ if hence_runtime::makes_ids(&name) => {
+            } else if hence_runtime::makes_ids(name) {
                 Err(wrong(&format!("cannot have {name}, whose ids would repeat")))
+            } else {
+                Ok(format!("node_modules/{name}/{}", &entry[name.len()..]))
             }
-            _ => Ok(format!("node_modules/{name}/")),
         };
         names.into_iter().map(folder).collect()
     }

@@ -33,9 +33,83 @@ fn the_line_that_the_error_gives_lets_a_package_change_its_top_level() {
     assert_eq!(call(allowed), "3");
 }
 
+const TOOLS: &str = "const seen = new Map();
+    export const bump = (it) => ++it.n, push = (list) => list.push(1), call = (f) => f(), own = () => seen.set({}, 1).size;
+    export const keep = (it) => seen.set('kept', it), make = (n) => () => ++n, plain = () => ({ n: 0 });
+    export class Counter { n = 0; next() { return ++this.n } }";
+
+/// Runs `step` in a file that begins with `top_level`, which the app imports, imports in the call, and requires in the call.
+fn with_tools(entry: &str, top_level: &str, step: &str) -> [String; 3] {
+    let config = format!(r#"{{ "hence": {{ "mayChangeTopLevel": ["{entry}"] }} }}"#);
+    let names = "{ bump, push, call, own, keep, make, plain, Counter }";
+    let module = format!("import {names} from 'tools'; {top_level}; export const step = () => {step}");
+    let script = format!("const {names} = require('tools'); {top_level}; exports.step = () => {step}");
+    [
+        "import { step } from './a.js'; export const main = query(() => step())",
+        "export const main = query(async () => (await import('./a.js')).step())",
+        "import late from './late.cjs'; export const main = query(() => late())",
+    ]
+    .map(|main| {
+        let index = format!("import {{ query }} from 'hence'; {main}");
+        let files = [("index.ts", &*index), ("a.js", &module), ("a.cjs", &script), ("package.json", &config)];
+        let bundle = bundle(
+            &[
+                &files[..],
+                &[
+                    ("node_modules/tools/index.js", TOOLS),
+                    ("late.cjs", "module.exports = () => require('./a.cjs').step()"),
+                ],
+            ]
+            .concat(),
+        )
+        .unwrap();
+        App::load(&bundle, Default::default()).call("main", "{}")
+    })
+}
+
+#[test]
+fn no_entry_lets_a_package_change_the_apps_own_data() {
+    for entry in ["tools", "tools +instances"] {
+        for (top_level, step) in [
+            ("const it = { n: 0 }", "bump(it)"),
+            ("const it = { n: 0 }; keep(it)", "bump(it)"),
+            ("const it = JSON.parse('[{\"n\":0}]')", "bump(it[0])"),
+            ("const it = new (class { n = 0 })", "bump(it)"),
+            ("const get = ((it) => () => it)({ n: 0 })", "bump(get())"),
+            ("globalThis.it = { n: 0 }", "bump(globalThis.it)"),
+            ("const it = []", "push(it)"),
+            ("const it = [], add = it.push.bind(it, 1)", "call(add)"),
+            ("let n = 0", "call(() => ++n)"),
+            ("let n = 0", "++n"),
+            ("const it = [1].values(), next = it.next.bind(it)", "call(next)"),
+        ] {
+            let answers = with_tools(entry, top_level, step);
+            let is_refused = |it: &String| it.contains("which is fixed") && !it.contains("mayChange");
+            assert!(answers.iter().all(is_refused), "{top_level}: {answers:#?}");
+        }
+        assert_eq!(with_tools(entry, "", "own() + bump({ n: 0 })"), ["2"; 3]);
+    }
+}
+
+#[test]
+fn a_package_changes_what_it_made_for_the_app_only_if_its_entry_says_so() {
+    for (top_level, step) in [("const next = make(0)", "next()"), ("const it = new Counter()", "it.next()")] {
+        for answer in with_tools("tools", top_level, step) {
+            assert!(answer.contains(r#"["tools +instances"]"#), "{top_level}: {answer}");
+        }
+        assert_eq!(with_tools("tools +instances", top_level, step), ["1"; 3]);
+    }
+    assert!(
+        with_tools("tools", "const it = plain()", "bump(it)").iter().all(|it| it.contains("which is fixed"))
+    );
+    assert_eq!(with_tools("tools +instances", "const it = plain()", "bump(it)")[0], "1");
+}
+
 #[test]
 fn a_list_that_is_malformed_or_would_repeat_ids_fails_the_deploy() {
-    for list in [r#""sums""#, r#"[""]"#, r#"["lodash"]"#, r#"["bson"]"#] {
+    for list in
+        [r#""sums""#, r#"[""]"#, r#"["lodash"]"#, r#"["bson"]"#, r#"["bson +instances"]"#, r#"["sums +all"]"#]
+    {
         let config = format!(r#"{{ "hence": {{ "mayChangeTopLevel": {list} }} }}"#);
         let error = bundle(&[INDEX, PACKAGE, ("package.json", &config)]).unwrap_err();
         assert!(error.contains("mayChangeTopLevel"), "{list}: {error}");
@@ -103,12 +177,19 @@ fn popular_packages_need_no_set_up_or_the_line_that_the_error_gives() {
     let mut set_up = 0;
     for line in &lines {
         let parts: [&str; 3] = Vec::from_iter(line.splitn(3, '|')).try_into().unwrap();
-        let answers = sample_calls(parts, &[]).unwrap_or_else(|error| {
-            println!("{} needs a line: {error}", parts[0]);
-            set_up += 1;
-            let named = error.split_once("[\"").and_then(|(_, rest)| rest.split('"').next());
-            sample_calls(parts, &[named.expect(&error).into()]).unwrap()
-        });
+        // The error asks for the package, and then perhaps for its instances.
+        let mut allowed = Vec::new();
+        let answers = loop {
+            let error = match sample_calls(parts, &allowed) {
+                Ok(answers) => break answers,
+                Err(error) => error,
+            };
+            let named = error.split_once("[\"").and_then(|(_, rest)| rest.split('"').next()).expect(&error);
+            println!("{} needs {named:?}", parts[0]);
+            assert!(allowed.iter().all(|it| it != named), "{error}");
+            allowed.push(named.into());
+        };
+        set_up += usize::from(!allowed.is_empty());
         let distinct = std::collections::BTreeSet::from_iter(&answers).len();
         assert!(!ID_MAKERS.contains(&parts[0]) || distinct == answers.len(), "{line}");
     }

@@ -3,10 +3,16 @@
    What it made is guarded but not sealed, so a write there is judged and needs no copy. Its own variables are in the draft already,
    so they are compared when the call ends. */
 
+/* The bundler's function that runs a CommonJS file. Its `require` is in the same module, but is also how a call begins a load. */
+static bool is_loader(JSContext *ctx, JSFunctionBytecode *code) {
+    char buffer[16];
+    return code->func_name && file_contains(ctx, code, "?require") && !strcmp(JS_AtomGetStr(ctx, buffer, sizeof(buffer), code->func_name), "load");
+}
+
 static bool is_loading(JSContext *ctx, JSStackFrame *frame) {
     for (; frame; frame = frame->prev_frame) {
         JSFunctionBytecode *code = code_of(frame);
-        if (code && (code->func_name == JS_ATOM__eval_ ? is_top_level(ctx, JS_VALUE_GET_OBJ(frame->cur_func)) : file_contains(ctx, code, "?require")))
+        if (code && (code->func_name == JS_ATOM__eval_ ? is_top_level(ctx, JS_VALUE_GET_OBJ(frame->cur_func)) : is_loader(ctx, code)))
             return true;
     }
     return false;
@@ -24,31 +30,18 @@ static bool is_late_variable(struct Draft *draft, void *variable) {
     return false;
 }
 
-static _Thread_local DynBuf newly_guarded;
-
-static void guard_child(JSRuntime *rt, JSGCObjectHeader *child) {
-    if (!IS_SEALED(child) && !IS_GUARDED(child) && (JS_GC_TYPE(child) == JS_GC_OBJ_TYPE_JS_OBJECT || JS_GC_TYPE(child) == JS_GC_OBJ_TYPE_VAR_REF)) {
-        IS_GUARDED(child) = IS_INSIDE_GUARDED(child) = true;
-        dbuf_put(&newly_guarded, (void *)&child, sizeof(child));
-    }
-}
-
 /* A module has ended. Unless `caller` is loading another, all that the call's modules have made is fixed from now on. */
 static void settle_modules(JSContext *ctx, JSStackFrame *caller) {
     struct Draft *draft = &ctx->rt->extras.draft;
     if (!draft->count || is_loading(ctx, caller))
         return;
-    js_dbuf_init(ctx, &newly_guarded);
     for (struct Change *change = draft->changes; change < draft->changes + draft->count; change++) {
         if (change->verdict == SETS_UP || change->verdict == SETTLED) {
             change->verdict = SETTLED;
             set_value(ctx, &change->settled, js_dup(*((JSVarRef *)change->target)->pvalue));
-            JS_MarkValue(ctx->rt, change->settled, guard_child);
         }
     }
-    for (size_t at = 0; at < newly_guarded.size; at += sizeof(void *))
-        mark_children(ctx->rt, *(void **)(newly_guarded.buf + at), guard_child);
-    dbuf_free(&newly_guarded);
+    guard_late(ctx, draft);
 }
 
 static int REPLACES(js_execute_sync_module)(JSContext *ctx, JSModuleDef *module, JSValue *error) {

@@ -47,8 +47,8 @@ impl BrokenLimit {
         while let Some(name) = vm.take_missed_global() {
             self.0.borrow_mut().get_or_insert_with(|| missing_global(name));
         }
-        if let Some([file, variable]) = vm.take_refused_change() {
-            self.0.borrow_mut().get_or_insert_with(|| crate::fixed::complaint(&file, &variable));
+        if let Some((file, variable, owner)) = vm.take_refused_change() {
+            self.0.borrow_mut().get_or_insert_with(|| crate::fixed::complaint(&file, &variable, owner));
         }
         if let Some(refusal) = vm.take_refusal() {
             self.0.borrow_mut().get_or_insert_with(|| refusal.into());

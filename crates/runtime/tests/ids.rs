@@ -56,6 +56,18 @@ fn a_module_that_a_call_imports_is_fixed_once_it_has_run() {
 }
 
 #[test]
+fn what_a_late_module_adds_to_an_earlier_one_is_fixed_too() {
+    let modules =
+        [("a.js", "export const all = {}"), ("b.js", "import { all } from 'a.js'; all.ids = { n: 0 }")];
+    let code =
+        "export const main = query(async () => (await import('b.js'), ++(await import('a.js')).all.ids.n))";
+    assert_refused(
+        &App::as_deployed(&with_modules(code, &modules), Limits::default()).call("main", "{}"),
+        code,
+    );
+}
+
+#[test]
 fn the_error_names_the_file_the_variable_and_the_way_out() {
     let error = |file| answer(file, COUNTER, &format!("import {{ next }} from '{file}'"), "next()");
     assert!(error("ids.js").contains("ids.js changed `n`") && error("ids.js").contains("ctx.uuid()"));

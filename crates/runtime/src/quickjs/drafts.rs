@@ -6,6 +6,7 @@ use std::ptr;
 use rquickjs_sys as sys;
 
 use super::{Attempt, Vm, ask};
+use crate::fixed::Owner;
 
 unsafe extern "C" {
     fn hence_take_refusal(runtime: *mut sys::JSRuntime) -> *const c_char;
@@ -13,9 +14,16 @@ unsafe extern "C" {
     fn hence_unseal(context: *mut sys::JSContext);
     fn hence_allow(runtime: *mut sys::JSRuntime, files: *const c_char);
     fn hence_judge_end(context: *mut sys::JSContext);
-    fn hence_take_refused_change(runtime: *mut sys::JSRuntime) -> *const [[u8; 1024]; 2];
+    fn hence_take_refused_change(runtime: *mut sys::JSRuntime) -> *const Refused;
     fn hence_switch_drafts(context: *mut sys::JSContext, other: *mut Draft);
     fn hence_free_draft(context: *mut sys::JSContext, draft: *mut Draft);
+}
+
+#[repr(C)]
+struct Refused {
+    file: [u8; 1024],
+    variable: [u8; 1024],
+    owner: Owner,
 }
 
 /// What one call has changed of the top level. See `engine/drafts.c`. Like a [`Js`](super::Js), it is dropped before its `Vm`.
@@ -82,16 +90,13 @@ impl Vm {
         unsafe { hence_judge_end(self.context) }
     }
 
-    /// The file and the variable of the first change that was refused since this was last asked. Either may be empty.
+    /// The file, the variable and the owner of the first change that was refused since this was last asked. Either name may be empty.
     #[inline]
-    pub fn take_refused_change(&self) -> Option<[String; 2]> {
-        // SAFETY: the runtime's memory is still there, and the names are this thread's until it asks again.
-        let names = unsafe { hence_take_refused_change(self.runtime).as_ref() }?;
-        Some(
-            names
-                .each_ref()
-                .map(|it| CStr::from_bytes_until_nul(it).unwrap_or_default().to_string_lossy().into()),
-        )
+    pub fn take_refused_change(&self) -> Option<(String, String, Owner)> {
+        // SAFETY: the runtime's memory is still there, and the answer is this thread's until it asks again.
+        let refused = unsafe { hence_take_refused_change(self.runtime).as_ref() }?;
+        let text = |name| CStr::from_bytes_until_nul(name).unwrap_or_default().to_string_lossy().into();
+        Some((text(&refused.file), text(&refused.variable), refused.owner))
     }
 
     pub fn draft(&self) -> Draft {
