@@ -22,6 +22,8 @@ pub type Micros = u64;
 pub const SECOND: Micros = 1_000_000;
 /// Names an operation or an attempt.
 pub type Id = u64;
+/// How a key begins if it is no UUID.
+pub const NOT_A_UUID: &str = "not a uuid";
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -55,6 +57,9 @@ pub struct Operation {
     pub plan: Plan,
     /// The attempts whose answers' tokens it sends.
     pub tokens_from: Vec<Id>,
+    /// It is sent to another cluster, which was restored from a backup.
+    #[serde(default)]
+    pub to_restored: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +83,11 @@ pub enum Purpose {
 impl Operation {
     pub fn is_barrier(&self) -> bool {
         self.plan.is_barrier(&self.function)
+    }
+
+    /// Whether it repeats a write where the receipt is a backup's, which can confirm the arguments only for a random key.
+    pub fn cannot_be_confirmed(&self) -> bool {
+        self.to_restored && matches!(self.purpose, Purpose::Replay(_)) && self.key.starts_with(NOT_A_UUID)
     }
 }
 

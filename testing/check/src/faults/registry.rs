@@ -86,7 +86,8 @@ pub fn wipe_etcd_disks(nemesis: &mut Nemesis) -> Result<()> {
 }
 
 /// A ledger goes on without one machine. Then all stop, and the machines of its two fellow members lose their disks.
-/// These three are most of etcd, and start well before those that know better.
+/// These three are most of etcd, and start well before those that know better. The ledger has one good copy left, so it
+/// waits for the operator. All nodes are back by then, so none may be given up, and no write may be lost.
 pub fn outvote_etcd_with_empty_disks(nemesis: &mut Nemesis) -> Result<()> {
     let machines = voters_by_ledger(nemesis)?;
     let (stale, emptied, late) = (&machines[..1], &machines[1..3], &machines[3..]);
@@ -107,5 +108,7 @@ pub fn outvote_etcd_with_empty_disks(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.pause(8.0..10.0);
     nemesis.name_victim(format!("{late:?} are late"));
     nemesis.cluster.start_the_dead()?;
-    nemesis.cluster.await_etcd()
+    nemesis.cluster.await_etcd()?;
+    follow_advice(nemesis, false);
+    Ok(())
 }

@@ -9,6 +9,12 @@ use crate::plan::Mark;
 pub fn check(graph: &Graph, findings: &mut Findings) {
     for attempt in graph.history.attempts.iter().filter(|attempt| attempt.is_final()) {
         let operation = graph.operations[&attempt.operation];
+        if operation.cannot_be_confirmed() {
+            findings.require(attempt.status == Some(410), || {
+                format!("{attempt} repeated a plain key after a restore, and got {:?}", attempt.status)
+            });
+            continue;
+        }
         if attempt.status == Some(410) {
             let made = match operation.purpose {
                 Purpose::Replay(original) | Purpose::Reuse(original) => graph.operations[&original].began,

@@ -53,6 +53,7 @@ pub struct Caller {
     gateways: Vec<Gateway>,
     shared: Arc<Shared>,
     last_id: Rc<Cell<Id>>,
+    to_restored: bool,
 }
 
 /// What all attempts of an operation send.
@@ -66,12 +67,21 @@ struct Message {
 
 impl Caller {
     pub(super) fn new(target: &Target, shared: Arc<Shared>) -> Result<Caller> {
-        Ok(Caller { gateways: Gateway::all(target, CONNECTIONS)?, shared, last_id: Rc::default() })
+        Ok(Caller {
+            gateways: Gateway::all(target, CONNECTIONS)?,
+            shared,
+            last_id: Rc::default(),
+            to_restored: false,
+        })
     }
 
-    /// One that calls another cluster, and writes to the same history.
+    /// One that calls a restored cluster, and writes to the same history.
     pub(super) fn aimed_at(&self, target: &Target) -> Result<Caller> {
-        Ok(Caller { last_id: self.last_id.clone(), ..Caller::new(target, self.shared.clone())? })
+        Ok(Caller {
+            last_id: self.last_id.clone(),
+            to_restored: true,
+            ..Caller::new(target, self.shared.clone())?
+        })
     }
 
     pub fn gateway_count(&self) -> usize {
@@ -107,6 +117,7 @@ impl Caller {
             key: call.key.clone(),
             plan: call.plan.clone(),
             tokens_from: call.tokens.iter().map(|token| token.from).collect(),
+            to_restored: self.to_restored,
         }));
         let message = Rc::new(Message {
             operation: id,

@@ -10,7 +10,7 @@ use tokio::task::{JoinSet, spawn_local};
 
 use super::caller::{Call, Caller, Token};
 use super::{Load, Phase, generate};
-use crate::history::{Attempt, Id, Micros, Purpose};
+use crate::history::{Attempt, Id, Micros, NOT_A_UUID, Purpose};
 use crate::plan::{Plan, WRITERS};
 
 const READERS: usize = 2;
@@ -19,7 +19,6 @@ const ARCHIVE: usize = 256;
 /// How many requests of one room a phase may have under way, and how often it adds one for each gateway.
 const PESTERING: usize = 60;
 const PESTER_EVERY: Duration = Duration::from_millis(20);
-const NOT_A_UUID: &str = "not a uuid";
 
 pub struct Room {
     name: String,

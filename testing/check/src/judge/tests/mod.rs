@@ -310,6 +310,24 @@ fn a_refusal_whose_token_forgets_what_it_saw() {
 }
 
 #[test]
+fn only_a_plain_key_is_refused_early_and_only_after_a_restore() {
+    let plain = crate::history::NOT_A_UUID;
+    for (key, to_restored, expected) in
+        [(plain, true, &NONE[..]), (plain, false, &["exactly once"]), ("a UUID", true, &["exactly once"])]
+    {
+        let broken = broken_by(|story| {
+            story.history.receipt_life = 100 * SECOND;
+            let first = story.write(ANN, [0, 0], &[]);
+            let replay = story.add(Purpose::Replay(first), "write", Plan::default(), Value::Null);
+            story.answer_instead(410, "key_expired", "");
+            let replay = &mut story.history.operations[replay as usize];
+            (replay.key, replay.to_restored) = (key.into(), to_restored);
+        });
+        assert_eq!(broken, expected);
+    }
+}
+
+#[test]
 fn a_key_that_expires_early() {
     for (life, expected) in [(SECOND, &NONE[..]), (2 * SECOND, &["exactly once"])] {
         let broken = broken_by(|story| {

@@ -49,6 +49,7 @@ impl Story {
             key: String::new(),
             plan,
             tokens_from: vec![],
+            to_restored: false,
         });
         let (status, token, body) = (Some(200), "token".to_owned(), body.to_string());
         self.history.attempts.push(Attempt {
