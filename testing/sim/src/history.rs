@@ -12,13 +12,13 @@ mod restored;
 mod tests;
 pub mod watches;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hence_causal::{LedgerId, Stamp, Time, View};
 use hence_lattice::{Op, Record, Span, Text, Write};
 use hence_wire::map::NodeId;
-use hence_wire::message::append::Append;
+use hence_wire::message::append::{Append, Verdict};
 use hence_wire::message::archive::Archive;
 use hence_wire::message::dispatch::Dispatch;
 use hence_wire::message::invoke::{Invoke, Outcome};
@@ -36,8 +36,10 @@ pub use newcomers::Described;
 pub const IMPORTS: LedgerId = (Stamp::MAX_LEDGERS - 1) as LedgerId;
 
 pub struct History {
-    /// How often a ledger has said that a key has expired.
-    pub expired_verdicts: usize,
+    /// The requests of whose keys a ledger has said that they have expired.
+    pub expired: BTreeSet<usize>,
+    /// The request of each attempt, by its executor and id.
+    submitted: BTreeMap<(Address, u64), usize>,
     pub requests: Vec<Request>,
     pub sends: Vec<Send>,
     /// In the order that clients got them.
@@ -197,7 +199,8 @@ impl History {
             records: BTreeMap::new(),
             placements: Vec::new(),
             unseen_pauses: Vec::new(),
-            expired_verdicts: 0,
+            expired: BTreeSet::new(),
+            submitted: BTreeMap::new(),
             code_of_requests: BTreeMap::new(),
             stretches: BTreeMap::new(),
             inspections: Vec::new(),
@@ -240,8 +243,11 @@ impl History {
 
     pub fn overhear(&mut self, from: Address, to: Address, message: &Message) {
         match message {
-            Message::Append(Append::Submit { attempt, .. } | Append::Detour { attempt, .. }) => {
+            Message::Append(
+                Append::Submit { id: number, attempt, .. } | Append::Detour { id: number, attempt, .. },
+            ) => {
                 if let Some(id) = RunId::of(&attempt.outcome) {
+                    self.submitted.insert((from, *number), id.request);
                     let is_undecided = attempt.only_asks() && attempt.writes().is_empty();
                     let seen = Seen { is_undecided, ..self.note_seen(id, from, attempt.writes()) };
                     if attempt.follows().is_some() {
@@ -309,10 +315,9 @@ impl History {
                 let (after, through) = (Time::MAX, Time::ZERO);
                 self.stretches.insert(stream, Stretch { ledger, after, through, stamps: Vec::new() });
             }
-            Message::Append(Append::Verdict {
-                verdict: hence_wire::message::append::Verdict::KeyExpired,
-                ..
-            }) => self.expired_verdicts += 1,
+            Message::Append(Append::Verdict { id, verdict: Verdict::KeyExpired, .. }) => {
+                self.expired.extend(self.submitted.get(&(to, *id)))
+            }
             Message::Publish(Publish::Records { stream, after, through, records, .. }) => {
                 records.iter().for_each(|record| self.note_record(record));
                 if let Some(stretch) = self.stretches.get_mut(stream) {

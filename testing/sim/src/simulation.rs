@@ -271,14 +271,14 @@ impl Simulation {
         self.pass(AFTERMATH);
         self.cluster.release_stranded_controllers(&self.left_out);
         self.workload.stop();
-        let (expired_before, mut is_excused) = (self.cluster.history.borrow().expired_verdicts, false);
+        let mut is_excused = false;
         while let Err(why) = self.is_answered().and_then(|()| self.audit()) {
             if !self.left_out.is_empty() && self.cluster.rightly_waits(&self.left_out, &[]) {
                 self.cluster.world.note(format_args!("a ledger rightly waits, so the trial ends"));
                 break;
             }
             if self.now() > deadline {
-                is_excused = self.only_expired_keys_wait(expired_before) && self.audit().is_ok();
+                is_excused = self.only_expired_keys_wait() && self.audit().is_ok();
                 if is_excused {
                     break;
                 }
@@ -300,16 +300,18 @@ impl Simulation {
     }
 
     /// Rule 87 holds back a 410 for an attempt that was sent twice, as each is while its leader is out of reach. So a request
-    /// whose key expires during a trial may get its answer only afterwards.
-    fn only_expired_keys_wait(&self, verdicts_before: usize) -> bool {
+    /// whose key expires during a trial may get its answer only afterwards. A ledger must have refused that very request.
+    fn only_expired_keys_wait(&self) -> bool {
         let (history, life) = (self.cluster.history.borrow(), self.cluster.map().settings.receipt_life);
-        let has_expired = |&request: &usize| {
-            let request = &history.requests[request];
+        let has_expired = |number: &usize| {
+            let request = &history.requests[*number];
             let is_dated =
                 request.key.as_ref().is_some_and(|key| key.len() == 36 && key.as_bytes()[14] == b'7');
-            is_dated && self.now() > history.sends[request.first_send].at + life
+            is_dated
+                && self.now() > history.sends[request.first_send].at + life
+                && history.expired.contains(number)
         };
-        history.expired_verdicts > verdicts_before && self.workload.open_requests().iter().all(has_expired)
+        self.workload.open_requests().iter().all(has_expired)
     }
 
     /// Drains a ledger's member, and stops the registry about when the move is proposed. Then every

@@ -463,13 +463,15 @@ fn rule_103_an_emptied_node_is_no_witness_though_it_was_no_member() {
     script.expect_receipt(1, stamp);
 }
 
-/// A real node joins with a note on its disk, and keeps it until its disk is no longer blank, when it would mean nothing.
+/// A real node joins with a note on its disk, and keeps it until it has written an epoch.
 /// These have none unless given one.
 fn stop_with_notes_as_they_would_be(script: &mut Script) {
     for node in nodes(script) {
         script.kill(node);
-        let (name, text) = hence_ledger::NEWCOMERS_NOTE;
-        script.disk(node).clone().commit(name, 0, text).unwrap();
+        if !files(script, node).contains(&"0.epoch".to_owned()) {
+            let (name, text) = hence_ledger::NEWCOMERS_NOTE;
+            script.disk(node).clone().commit(name, 0, text).unwrap();
+        }
     }
 }
 

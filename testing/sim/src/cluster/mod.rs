@@ -110,7 +110,7 @@ pub struct Cluster {
     /// The hosts whose wall clocks missed the last jump. They catch up when the faults end.
     lagging: Vec<Host>,
     /// The gateway whose clocks have lately missed a pause, so that it may believe in a lease that has ended.
-    pub unaware: Option<Host>,
+    pub unaware: Option<(Host, Duration)>,
     plan: Plan,
     registry: hence_registry::Memory,
     registry_has_gone_back: bool,

@@ -266,7 +266,6 @@ impl Nemesis {
                 Action::Resume(host) => cluster.world.resume(host),
                 Action::ResumeUnaware(host) => cluster.world.resume_unaware(host),
                 Action::SetWallClock(host) => {
-                    cluster.unaware = None;
                     cluster.world.set_wall_error(host, cluster.clocks.common_error.unwrap_or(0))
                 }
                 Action::Recover(node) => cluster.set_pace(node, None),

@@ -49,17 +49,17 @@ impl Nemesis {
         let only_serves = |&node: &usize| cluster.nodes[node].roles.keys().all(|role| role.is_numerous());
         let node =
             self.choose(cluster.nodes_with(Role::Gateway).into_iter().filter(only_serves).collect())?;
-        if cluster.unaware.is_some() {
+        if cluster.unaware_host().is_some() {
             return None;
         }
         let (host, lease) = (cluster.nodes[node].host, cluster.map().settings.lease);
         let controllers =
             Vec::from_iter(cluster.nodes_with(Role::Controller).iter().map(|&node| cluster.nodes[node].host));
-        cluster.unaware = Some(host);
         cluster.world.cut_one_way(&controllers, &[host]);
         cluster.world.pause(host);
         let length = lease + self.length();
         let now = cluster.world.now();
+        cluster.unaware = Some((host, now + length + 2 * lease));
         cluster
             .history
             .borrow_mut()
