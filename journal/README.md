@@ -210,6 +210,7 @@ Begin with the first two.
 | [cold-pages-that-are-cold](cold-pages-that-are-cold.md) | Absent users that runs share out, and drivers that speak HTTP/2 |
 | [second-readings](second-readings.md) | Reprieves, the engine's short cuts and three late changes, checked by another |
 | [runs/changed-fault-tests](runs/changed-fault-tests.md) | An independent review of every fault test and promise that was changed |
+| [runs/the-peak-with-full-caches](runs/the-peak-with-full-caches.md) | The peak and its rehearsals, with full caches, ten-function calls and lost relays |
 | [runs/last-seeds-and-indexes](runs/last-seeds-and-indexes.md) | The seeds that failed once the new mechanisms were together, and an independent try of indexes |
 | [runs/a-thousand-machines](runs/a-thousand-machines.md) | 3,000 serving nodes on 500 machines: no wrong answer, and a collapse that began with cold caches |
 | [runs/replaced-mechanisms-checked](runs/replaced-mechanisms-checked.md) | An independent check of the clock, expiry, the top level, disks, sends and routes, with what it left open |
