@@ -69,4 +69,18 @@ so after an accepted jump it says little. On real processes, 19 of its 20 checks
 A failover moves cluster time to the end of the last reservation. Wearing that lead off at half speed was not enough: in six of about 3,000 simulated seeds, a dozen epochs took `ctx.now()` up to 6 s ahead, and an independent check
 on real processes saw 2.4 s. A leader now reserves less while cluster time leads the date by over half a second, down to an eighth. The first form did so at any lead, and two ledgers that
 shared nodes then took five moves to settle on one seed, against a limit of four. Why was not traced. Waiting for the date was not chosen, as a wall clock that steps back by 30 s would stop writes for that long.
-This narrows the lead and sets no hard bound on it. It has been tried in the simulation only.
+That narrowed the lead and set no bound on it, so it has been replaced. 
+
+**A new leader now waits** until its start is within 750 ms of the date, or until cluster time has got there by itself. The second condition answers the objection above: after a step back it waits
+for at most one reservation, and adds no lead. A start that is further off than any reservation (4.4 s) is taken at once, since only the date's going back explains it.
+The bound needs the leader to have heard a date. We turned down a cap on reservations, because a ledger whose commits take longer than the cap could never stamp.
+The price is paid after a commit of 2 s, which makes the next reservations 4.4 s long: a failover just then waits for up to 3.7 s, where it used to leap.
+
+## A session's time
+
+Each gateway wears a lead off from the moment at which it heard of it, so after a step their clocks differ by tens of milliseconds, and a session's queries went back as they changed gateways.
+Closer clocks would only have made that rarer. The token now carries the session's latest `ctx.now()` in six bytes, unless its view already implies it, as a mutation's does.
+The longest token was already 256 characters, so one that has been traded and lists five or six ledgers gives up one more reference.
+Raising the token's snapshot to that time would have needed no bytes, but every next query would have waited for a tick.
+
+The change reshuffled the seeds, and seed 11 of `dates` then found an older bug. A watch timed its next expiry by the date and not by cluster time, so with the date a day behind, it showed an expired value until its wait ended.

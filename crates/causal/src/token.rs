@@ -5,6 +5,8 @@
 //!
 //! A snapshot just past the end of a log may hold a record that has been lost, or none at all. So a token also says how far the
 //! ledgers had [come](Reached), and is good only in a history that has come as far.
+//!
+//! It also has the latest `ctx.now()` that its session was given, so that no gateway's clock takes that back (rule 1010).
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
@@ -26,7 +28,10 @@ const WITH_FRONTIER: u8 = 16;
 /// Is added if it ends with the ages of some ledgers' last entries, and a byte with a bit for each of those ledgers. Its frontier
 /// is then its snapshot, unless it names another.
 const WITH_AGES: u8 = 32;
+/// Is added if the last thing before its MAC is the session's time, in milliseconds.
+const WITH_TIME: u8 = 64;
 const AGE_BYTES: usize = 3;
+const TIME_BYTES: usize = 6;
 const MAC_BYTES: usize = 12;
 const MAX_BYTES: usize = 1 + 8 * (4 + MAX_REFERENCES) + AGE_BYTES * LISTED_LEDGERS as usize + 1 + MAC_BYTES;
 
@@ -50,6 +55,8 @@ pub struct Session {
     pub seen: View,
     /// It may also have seen any record up to here, as references to those were traded.
     pub maybe_seen: Time,
+    /// The least that its next request's `ctx.now()` may be. It is zero if the view implies as much.
+    pub time: Time,
 }
 
 /// Signs and checks tokens. A forged one could name a time that never comes.
@@ -72,26 +79,27 @@ impl Signer {
 
     /// Appends a token for `view` that says nothing of how far the ledgers had come.
     pub fn sign(&self, view: &View, token: &mut String) {
-        self.sign_after(Reached::default(), view, token);
+        self.sign_after(Reached::default(), view, Time::ZERO, token);
     }
 
-    /// Appends the token for `view`: 40 characters, 4 for each listed ledger that has lately written, and 11 for each reference.
-    pub fn sign_after(&self, mut reached: Reached, view: &View, token: &mut String) {
+    /// Appends the token for `view`, read at `time`: 48 characters, 4 for each listed ledger that has lately written, and 11 for each reference.
+    pub fn sign_after(&self, mut reached: Reached, view: &View, time: Time, token: &mut String) {
         view.references().iter().for_each(|&stamp| reached.include(stamp));
         let mut view = view.clone();
         let seen_through = view.snapshot();
         view.fit(MAX_REFERENCES);
-        self.write(&view, seen_through, reached, token);
+        self.write(view, seen_through, reached, time, token);
     }
 
     /// One token in place of the comma-separated ones in a header.
     pub fn join(&self, header: &[u8]) -> Result<String, BadToken> {
-        let ((Session { view, seen, .. }, reached), mut token) = (self.read_all(header)?, String::new());
-        self.write(&view, seen.snapshot(), reached, &mut token);
+        let ((Session { view, seen, time, .. }, reached), mut token) =
+            (self.read_all(header)?, String::new());
+        self.write(view, seen.snapshot(), reached, time, &mut token);
         Ok(token)
     }
 
-    fn write(&self, view: &View, seen_through: Time, reached: Reached, token: &mut String) {
+    fn write(&self, mut view: View, seen_through: Time, reached: Reached, time: Time, token: &mut String) {
         let mut bytes = smallvec::SmallVec::<[u8; 256]>::new();
         let is_traded = seen_through != view.snapshot();
         bytes.push(WITH_AGES | if is_traded { TRADED } else { PLAIN });
@@ -118,6 +126,15 @@ impl Signer {
             }
         }
         bytes.push(listed);
+        if time.as_millis() > view.ceiling().as_millis() {
+            bytes[0] |= WITH_TIME;
+            bytes.extend_from_slice(&time.as_millis().to_le_bytes()[..TIME_BYTES]);
+        }
+        // Only one that has been traded already, and lists most ledgers, can lack room for the time.
+        if bytes.len() + MAC_BYTES > MAX_BYTES {
+            view.fit(MAX_REFERENCES - 1);
+            return self.write(view, seen_through, reached, time, token);
+        }
         let mac = blake3::keyed_hash(&self.key, &bytes);
         bytes.extend_from_slice(&mac.as_bytes()[..MAC_BYTES]);
         BASE64.encode_string(&bytes, token);
@@ -135,12 +152,13 @@ impl Signer {
         let wanted = if crate::rules::holds(13) { usize::MAX } else { 1 };
         for token in header.rsplit(|&byte| byte == b',').take(wanted).map(<[u8]>::trim_ascii) {
             if !token.is_empty() {
-                let (Session { view, seen, maybe_seen }, named) = self.read_one(token)?;
+                let (Session { view, seen, maybe_seen, time }, named) = self.read_one(token)?;
                 reached = reached.join(named);
                 session.view.unite(&view);
                 session.view.fit(MAX_REFERENCES);
                 session.seen.unite(&seen);
                 session.maybe_seen = session.maybe_seen.max(maybe_seen);
+                session.time = session.time.max(time);
             }
         }
         Ok((session, reached))
@@ -152,9 +170,16 @@ impl Signer {
         let (signed, mac) = buffer[..length].split_last_chunk::<MAC_BYTES>().ok_or(BadToken::Foreign)?;
         let expected = blake3::keyed_hash(&self.key, signed);
         let difference = mac.iter().zip(expected.as_bytes()).fold(0, |bits, (a, b)| bits | (a ^ b));
-        let (0, [version @ 1..=63, rest @ ..]) = (difference, signed) else {
+        let (0, [version @ 1..=127, rest @ ..]) = (difference, signed) else {
             return Err(BadToken::Foreign);
         };
+        let (rest, millis) = match rest {
+            &[ref rest @ .., a, b, c, d, e, f] if version & WITH_TIME != 0 => {
+                (rest, [a, b, c, d, e, f, 0, 0])
+            }
+            _ => (rest, [0; 8]),
+        };
+        let time = Time::from_millis(u64::from_le_bytes(millis));
         let (numbers, listed) = match rest {
             [rest @ .., listed] if version & WITH_AGES != 0 => (rest, *listed),
             _ => (rest, 0),
@@ -204,7 +229,7 @@ impl Signer {
             Some(starts) if !is_sound(starts) => {
                 Err(if starts.knows(start) { BadToken::Lost } else { BadToken::UnknownStart(start) })
             }
-            _ => Ok((Session { maybe_seen: view.snapshot(), view, seen }, reached)),
+            _ => Ok((Session { maybe_seen: view.snapshot(), view, seen, time }, reached)),
         }
     }
 }
@@ -235,7 +260,7 @@ mod tests {
         texts
             .iter_mut()
             .zip(tokens)
-            .for_each(|(text, (reached, view))| before.sign_after(*reached, view, text));
+            .for_each(|(text, (reached, view))| before.sign_after(*reached, view, Time::ZERO, text));
         texts.push(before.join(texts.join(",").as_bytes()).unwrap());
         starts.push(2);
         for (ledger, &last) in (0..).zip(lasts) {
@@ -367,8 +392,24 @@ mod tests {
         starts.push(1);
         view.extend((1..100).map(|time| Stamp::new(Time(100 * time), LISTED_LEDGERS)));
         let (signer, (reached, _)) = (Signer::new(&[1; 32]).within(starts), reader(4, &[1, 2, 3, 1, 2, 3]));
-        signer.sign_after(reached, &view, &mut token);
+        signer.sign_after(reached, &view, Time::ZERO, &mut token);
         assert_eq!((token.len(), signer.read_all(token.as_bytes()).unwrap().1), (256, reached));
+
+        let (time, mut token) = (Time::from_millis(1 << 41), String::new());
+        signer.sign_after(reached, &view, time, &mut token);
+        let session = signer.read(token.as_bytes()).unwrap();
+        assert!(token.len() <= 256 && session.time == time && session.view.holds_all_of(&view));
+    }
+
+    #[test]
+    fn joined_tokens_keep_the_latest_time() {
+        let (signer, mut header) = (Signer::new(&[1; 32]), String::new());
+        for millis in [7, 9, 8] {
+            signer.sign_after(Reached::default(), &View::at(Time(5)), Time::from_millis(millis), &mut header);
+            header.push(',');
+        }
+        let joined = signer.join(header.as_bytes()).unwrap();
+        assert_eq!(signer.read(joined.as_bytes()).unwrap().time, Time::from_millis(9));
     }
 
     proptest! {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_causal::{View, rules};
+use hence_causal::{Time, View, rules};
 use hence_lattice::Write;
 use hence_wire::failure::Failure;
 use hence_wire::message::append::{Attempt, CommitTime, Purpose, Verdict};
@@ -193,6 +193,7 @@ impl Executor {
                 reply: Ok(Answer {
                     outcome,
                     token: job.scope.view,
+                    now: job.scope.now,
                     reached: self.work.reached(),
                     barrier: None,
                     time_left,
@@ -354,6 +355,8 @@ impl Executor {
         let answer = Answer {
             outcome,
             token,
+            // Its stamp is later.
+            now: Time::ZERO,
             reached: self.work.reached(),
             barrier,
             time_left: job.deadline.since(io.now()),

@@ -215,7 +215,7 @@ impl Directory {
         let arguments = check_arguments(call.arguments)?;
         // Rule 68: a join may hold records that none of the tokens does, which the client has not seen.
         let session = call.session.unwrap_or("").as_bytes();
-        let (Session { view: token, seen, maybe_seen }, reached) = self.signer.read_all(session)?;
+        let (Session { view: token, seen, maybe_seen, time }, reached) = self.signer.read_all(session)?;
         let request = Request {
             busy_guard: None,
             id: 0,
@@ -240,6 +240,7 @@ impl Directory {
             retired: retired.filter(|_| is_mutation).cloned(),
             step: None,
             date,
+            session_time: time,
             roster: 0,
             time_left: self.map.settings.request_limit.min(call.timeout.unwrap_or(Duration::MAX)),
             traced: false,

@@ -91,6 +91,7 @@ impl Directory {
             retired: None,
             step: Some(step.into()),
             date,
+            session_time: Default::default(),
             roster: 0,
             time_left: self.map.settings.request_limit,
             traced: false,

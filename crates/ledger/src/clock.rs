@@ -8,8 +8,8 @@ use hence_wire::clock::{ClusterClock, Mark};
 
 /// No failover moves cluster time on by this much at once.
 const JUMP: Duration = Duration::from_secs(5);
-/// One failover gives cluster time no more of a lead than this, and needs no shorter reservations.
-const ORDINARY_LEAD: Duration = Duration::from_millis(500);
+/// No failover takes cluster time further ahead of the date than this. A new leader waits instead (rule 1011).
+const MAX_LEAD: Duration = Duration::from_millis(750);
 
 /// Cluster time, which stamps are taken from, and the wall clocks, by which clients may date their keys.
 #[derive(Default)]
@@ -38,11 +38,9 @@ impl Clock {
         self.read(now + span).since(self.read(now))
     }
 
-    /// How far ahead to reserve, at `most`. A failover moves cluster time to the reservation's end. So less is reserved
-    /// while cluster time is well ahead of the date, or failovers in quick succession would add up to seconds.
-    pub fn reservation(&self, most: Duration, now: Moment) -> Duration {
-        let excess = self.time.brief_lead(now).saturating_sub(ORDINARY_LEAD);
-        most.saturating_sub(2 * excess).max(most / 8)
+    /// When it may be moved on to `time`, where a new leader starts, without leading the date by over [`MAX_LEAD`].
+    pub fn when_near(&self, time: Time) -> Moment {
+        self.time.when(time).min(self.time.when_due(time - MAX_LEAD))
     }
 
     pub fn hear(&mut self, now: Moment, time: Time) {

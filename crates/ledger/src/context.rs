@@ -36,10 +36,6 @@ impl<'a> Context<'a> {
         self.map.nodes.get(&node).map_or("a removed node", |node| &node.name)
     }
 
-    pub fn reservation(&self) -> std::time::Duration {
-        self.clock.reservation(self.tuning.reservation, self.now())
-    }
-
     pub fn now(&self) -> Moment {
         self.io.now()
     }

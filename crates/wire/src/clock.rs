@@ -116,15 +116,13 @@ impl ClusterClock {
 
     /// When it will have reached `time`, if it hears nothing meanwhile.
     pub fn when(&self, time: Time) -> Moment {
-        let by_date = self.date.map(|date| date.moment + time.since(date.time));
-        let others = [by_date, self.lasting.map(|it| it.when(time))];
-        others.into_iter().flatten().fold(self.brief.when(time), Moment::min)
+        self.brief.when(time).min(self.when_due(time))
     }
 
-    /// How far it is ahead of the date, or of a lasting lead. That part wears off at half speed.
-    pub fn brief_lead(&self, now: Moment) -> Duration {
-        let base = self.date.map(|it| it.at(now)).max(self.lasting.map(|it| it.at(now)));
-        base.map_or(Duration::ZERO, |base| self.read(now).since(base))
+    /// When it would have reached `time` without any lead that wears off at half speed.
+    pub fn when_due(&self, time: Time) -> Moment {
+        let by_date = self.date.map(|date| date.moment + time.since(date.time));
+        [by_date, self.lasting.map(|it| it.when(time))].into_iter().flatten().fold(Moment::NEVER, Moment::min)
     }
 
     /// Takes a time that another node's clock has reached.

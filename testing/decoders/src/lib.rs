@@ -85,7 +85,7 @@ fn token(input: &[u8]) {
     assert!(token.len() <= 256);
     assert_eq!(
         signer.read(token.as_bytes()),
-        Ok(Session { view: view.clone(), maybe_seen: view.snapshot(), seen: view })
+        Ok(Session { view: view.clone(), maybe_seen: view.snapshot(), seen: view, time: Default::default() })
     );
 }
 

@@ -152,6 +152,7 @@ pub fn query(id: u64, function: &str) -> Request {
         retired: None,
         step: None,
         date: Time::ZERO,
+        session_time: Time::ZERO,
         roster: 1,
         time_left: Duration::from_secs(30),
         traced: false,

@@ -60,6 +60,8 @@ pub struct Context<'a> {
     pub node: NodeId,
     pub guests: &'a GuestSample,
     pub date: Time,
+    /// Cluster time, by which keys expire.
+    pub time: Time,
     /// `None` once the gateway has been without a lease for too long. Until then a lapse makes it zero.
     pub floor: Option<Time>,
 }
@@ -174,7 +176,7 @@ impl Live {
         let Some(run) = self.start_queries(ticket) else { return };
         let wait = self.waits.get_mut(&ticket).expect("it has just run");
         if run.is_behind_dates {
-            let run = Run::catching_up(context.date.max(wait.woken_for));
+            let run = Run::catching_up(context.time.max(wait.woken_for));
             return self.begin_run(ticket, run);
         }
         wait.torn_runs = if run.is_torn { wait.torn_runs + 1 } else { 0 };
@@ -193,7 +195,7 @@ impl Live {
         let to_expiry = run
             .expires
             .filter(|_| rules::holds(924))
-            .map(|at| at.since(context.date).min(2 * wait.question.wait));
+            .map(|at| at.since(context.time).min(2 * wait.question.wait));
         let gap = run.lacks_reads.then_some(POLL_GAP).into_iter().chain(to_expiry).min();
         let poll_at = gap.map(|gap| wait.rest.end.max(io.now() + gap));
         let verdict =

@@ -24,6 +24,7 @@ const MAX_RESULT_BYTES: usize = 16 << 20;
 /// What a query's outcome rests on.
 pub struct Basis {
     pub view: View,
+    pub now: Time,
     pub reads: ReadSet,
 }
 
@@ -33,8 +34,9 @@ pub struct Run {
     at_least: Time,
     /// Whether its later queries take their time from its view. They then find no key expired above its snapshot.
     catches_up: bool,
-    /// With its token.
+    /// With the token of the query whose `ctx.now()` was the latest.
     view: Option<(View, String)>,
+    latest_now: Time,
     started: usize,
     running: usize,
     /// Each query that has an outcome which its client lacks, and that outcome's digest.
@@ -132,6 +134,9 @@ impl Run {
             request.live = Some(LiveView::Exact { sets_time: self.catches_up });
         } else {
             request.token.raise(self.at_least);
+            if self.catches_up {
+                request.token.raise(request.session_time);
+            }
             request.live = Some(LiveView::Newest);
         }
     }
@@ -142,9 +147,12 @@ impl Run {
         if self.failure.is_some() {
             return;
         }
-        if let (Ok(served), Some(Basis { view, reads })) = (&response, basis) {
+        if let (Ok(served), Some(Basis { view, now, reads })) = (&response, basis) {
             self.count(served.stats);
-            let (first, _) = self.view.get_or_insert_with(|| (view.clone(), served.token.clone()));
+            let (first, token) = self.view.get_or_insert_with(|| (view.clone(), served.token.clone()));
+            if now > self.latest_now {
+                (self.latest_now, *token) = (now, served.token.clone());
+            }
             self.is_behind_dates |=
                 !self.catches_up && reads.dates.last_end() > view.snapshot() && rules::holds(922);
             self.is_torn |= *first != view && rules::holds(796) || self.is_behind_dates;

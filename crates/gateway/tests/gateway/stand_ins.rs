@@ -299,6 +299,7 @@ impl Machine for Executor {
                     .then(|| hence_causal::Stamp::new(BARRIER, 0)),
             );
             let answer = Answer {
+                now: Default::default(),
                 outcome,
                 token,
                 reached: Default::default(),

@@ -100,7 +100,7 @@ fn a_token_has_reached_as_far_as_the_one_that_it_replaces() {
     let (mut rig, mut sent) = (Rig::new(1, Duration::ZERO), String::new());
     let (signer, time) = (Signer::new(&[7; 32]), hence_causal::Time(9));
     let reached = hence_causal::Reached { frontier: time, saved: [time; _] };
-    signer.sign_after(reached, &View::at(time), &mut sent);
+    signer.sign_after(reached, &View::at(time), time, &mut sent);
     rig.send(Call { session: Some(&sent), ..call("echo", None) });
     rig.world.run_for(Duration::from_millis(10));
     let response = rig.world.drive(rig.gateway, |it: &mut hence_gateway::Gateway, _| it.next_response());

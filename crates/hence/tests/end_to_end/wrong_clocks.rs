@@ -2,7 +2,7 @@
 
 use std::process::Command;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hence_machines::hardware::{self, Condition, Hardware};
 use serde_json::{Value, json};
@@ -195,6 +195,20 @@ fn a_sleep_that_the_monotonic_clock_counts_needs_no_operator() {
     nodes.iter().for_each(|node| node.signal(libc::SIGCONT));
     it.assert_now_is_ahead_by(FORTY_DAYS);
     eventually("they are due", || ([it.count("kept"), it.count("late")] == [0, 1]).then_some(()));
+}
+
+#[test]
+fn a_sessions_time_does_not_go_back_between_gateways_after_the_clocks_have_stepped() {
+    let mut it = Clocked::serving(APP, "--serving 3");
+    let (mut last, began) = (0, Instant::now());
+    for (clock_ahead_s, until) in [(5, 3), (0, 7)] {
+        it.hardware.set(Condition { clock_ahead_s, ..WITHOUT_NTP }).unwrap();
+        while began.elapsed() < Duration::from_secs(until) {
+            let now = it.call("now", "").as_i64().unwrap();
+            assert!(now >= last, "it went back by {} ms", last - now);
+            last = now;
+        }
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Wall clocks that are all wrong. The stand-in controller's clock is their median.
 
 use hence_causal::Time;
+use hence_ledger::Tuning;
 use hence_wire::Settings;
 use hence_wire::backup::Target;
 use hence_wire::map::NodeId;
@@ -347,4 +348,30 @@ fn rule_860_a_jump_of_cluster_time_does_not_shorten_the_hold_for_a_backup() {
     assert_eq!(script.replay().keys.len(), 100);
     script.wait(seconds(20));
     assert!(script.replay().trimmed);
+}
+
+#[test]
+fn failovers_in_quick_succession_take_no_stamp_a_second_ahead_of_the_date() {
+    let mut script = Script::new(5, Tuning { reservation: millis(1500), ..small() });
+    for key in 0..20 {
+        let leader = script.members()[0];
+        script.kill(leader);
+        script.await_next_epoch();
+        script.start(leader);
+        let lead = script.write(key).time().since(script.wall());
+        assert!(lead <= millis(760), "failover {key} gave a lead of {lead:?}");
+    }
+}
+
+#[test]
+fn a_failover_does_not_wait_for_a_date_that_has_stepped_back() {
+    let mut script = Script::new(5, small());
+    script.write(0);
+    set_clocks(&mut script, -25);
+    script.wait(seconds(2));
+    let (leader, began) = (script.members()[0], script.wall());
+    script.kill(leader);
+    script.await_next_epoch();
+    script.write(1);
+    assert!(script.wall().since(began) < seconds(1));
 }

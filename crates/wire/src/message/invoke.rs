@@ -95,6 +95,8 @@ pub struct Request {
     pub busy_guard: Option<u64>,
     /// Cluster time when the gateway sent it. Zero if the gateway has not heard.
     pub date: Time,
+    /// The least that its `ctx.now()` may be, as its session has been given that (rule 1010).
+    pub session_time: Time,
     /// The version of the gateway's roster.
     pub roster: u64,
     pub time_left: Duration,
@@ -157,6 +159,8 @@ impl Outcome {
 pub struct Answer {
     pub outcome: Outcome,
     pub token: View,
+    /// Its `ctx.now()`.
+    pub now: Time,
     /// As the executor's cache knows it.
     pub reached: Reached,
     /// The gateway holds the answer until no gateway can start a request below this.

@@ -62,6 +62,7 @@ fn sent(sends: &[(View, u16)]) -> History {
             retired: None,
             step: None,
             date: Time::ZERO,
+            session_time: Default::default(),
             roster: 0,
             time_left: Duration::ZERO,
             traced: false,
