@@ -400,12 +400,18 @@ declare module "hence" {
   // `keep` is off by default, as it destroys older entries for good. It bounds a feed's size, so give it where only the
   // newest are read. That gain was not measured. See Hence's journal/what-a-deploy-may-change.md.
   /** Entries in one order that respects causes. With `keep`, all but that many of the newest may be dropped. */
-  export function feed<T>(name: string, options?: { keep?: number }): FeedFamily<T>;
+  export function feed<T>(name: string, options?: FeedOptions): FeedFamily<T>;
+  export interface FeedOptions {
+    /** How many entries each id keeps. Without it, all of them. */
+    keep?: number;
+    /** Keeps the greatest entries, as `mergeNewest` ranks them with no `by`, in whatever order they are appended. */
+    ordered?: boolean;
+  }
   export interface FeedFamily<T> extends Family {
-    /** Newest first. Without `limit`, all of them. */
+    /** Newest first, or in an ordered feed greatest first. Without `limit`, all of them. */
     newest(ctx: ReadContext, id: string, limit?: number): Promise<T[]>;
     /**
-     * The greatest `limit` distinct entries of these feeds, greatest first. It is for feeds whose entries grow,
+     * The greatest `limit` distinct entries of these feeds, greatest first. It is for ordered feeds, or feeds whose entries grow,
      * such as times or ids that begin with one: each is read from its newest entry until one is too low to count.
      * A feed with nothing new costs one lookup.
      */

@@ -233,7 +233,12 @@ impl Traffic {
             REACTIONS => Value::Counter(Count(3_000_000_000)),
             INBOXES => {
                 let newest: Vec<_> = (0..WINDOW as u32).map(entry).collect();
-                Value::Feed(Box::new(Feed::new(newest.len() as u64, WINDOW as u32, &newest)))
+                Value::Feed(Box::new(Feed::new(
+                    newest.len() as u64,
+                    WINDOW as u32,
+                    Default::default(),
+                    &newest,
+                )))
             }
             _ => Value::empty(family.kind()),
         }
@@ -242,7 +247,7 @@ impl Traffic {
     /// Reads as an executor does. What is missed is filled, and then read again.
     fn read(&mut self, family: Family, ids: &[Text]) {
         let selector = match family.kind() {
-            Kind::Feed => Selector::Newest(WINDOW as u32),
+            Kind::Feed => Selector::Newest(WINDOW as u32, hence_lattice::Order::Appended),
             Kind::Set => Selector::Page { after: None, limit: u32::MAX },
             _ => Selector::Whole,
         };

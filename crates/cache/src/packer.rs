@@ -100,8 +100,10 @@ impl Packer {
         self.payload.clear();
         let kind = key.family.kind();
         self.afford_change(kind, row.payload().len())?;
-        if kind == Kind::Feed && !drops {
-            payload::append(row, change, &mut self.payload, &mut self.buffer).expect(WHOLE);
+        if kind == Kind::Feed
+            && !drops
+            && payload::append(row, change, &mut self.payload, &mut self.buffer).is_some()
+        {
             self.rewrites.owe(cost_of_change(kind, self.payload.len().saturating_sub(row.payload().len())));
             return Some(Head { is_dated: pack_life(life, &mut self.payload), ..head });
         }

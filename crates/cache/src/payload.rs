@@ -7,10 +7,11 @@
 //! | counter | Its billionths, zigzagged, without their leading zeroes |
 //! | max | Eight bytes |
 //! | versions | Postcard |
-//! | feed | Its [`Window`], then its entries as [`Items`], newest first |
+//! | feed | See [`Feed::pack`] |
 //! | set, map | See [`crate::collection`] |
 
-use hence_lattice::{Change, Count, Feed, Items, Kind, Op, Part, Selector, Value, Window};
+use hence_lattice::feed::Window;
+use hence_lattice::{Change, Count, Feed, Items, Kind, Op, Part, Selector, Value};
 
 use crate::collection::{self, Collection};
 use crate::row::{Bytes, Row};
@@ -25,27 +26,17 @@ pub fn pack(value: &Value, payload: &mut Vec<u8>) {
         }
         Value::Max(number) => payload.extend(number.iter().flat_map(|number| number.to_le_bytes())),
         Value::Versions(versions) => _ = postcard::to_io(versions, payload).expect("a Vec takes every write"),
-        Value::Feed(feed) => pack_feed(feed.window(), feed.newest(u32::MAX), payload),
+        Value::Feed(feed) => feed.pack(payload),
         Value::Set(_) | Value::Map(_) => collection::pack(value, payload),
         Value::Dated(dated) => pack(&dated.0, payload),
     }
 }
 
-fn pack_feed<'a>(window: Window, newest: impl Iterator<Item = &'a str>, payload: &mut Vec<u8>) {
-    let mut text = String::from_utf8(std::mem::take(payload)).expect("a payload starts empty");
-    for number in [window.size, window.width.into(), window.held.into()] {
-        Items::push_number(&mut text, number);
-    }
-    newest.for_each(|entry| Items::push(&mut text, entry));
-    *payload = text.into_bytes();
-}
-
 /// A feed's window, and the entries that it holds.
 #[inline]
 fn feed(mut payload: Bytes<'_>) -> Option<(Window, Bytes<'_>)> {
-    let (size, width, held) = (payload.take_number()?, payload.take_number()?, payload.take_number()?);
-    (held <= payload.len() as u64)
-        .then_some((Window { size, width: width as u32, held: held as u32 }, payload))
+    let window = Window::unpack(|| payload.take_number())?;
+    (window.held as usize <= payload.len()).then_some((window, payload))
 }
 
 /// The first `count` of a window's entries.
@@ -85,34 +76,19 @@ pub fn unpack(row: &Row, selectors: Option<&[Selector]>, buffer: &mut Vec<u8>) -
         }
         Kind::Feed => {
             let (window, entries) = feed(payload)?;
-            let entries: Vec<&str> = Items::new(entries.text(buffer)?, window.held as usize).collect();
-            (entries.len() == window.held as usize).then_some(())?;
-            Value::Feed(Box::new(Feed::with_window(window, &entries)))
+            Value::Feed(Box::new(Feed::unpack(window, entries.text(buffer)?)?))
         }
         Kind::Set | Kind::Map => Collection::of(row)?.unpack(selectors, buffer)?,
     };
     Some(contents.with_life(row.life()))
 }
 
-/// Packs a feed as it is after a change, without taking its older entries apart.
+/// Packs a feed as it is after a change, if all the new entries go on top.
 pub fn append(row: &Row, change: &Change, payload: &mut Vec<u8>, buffer: &mut Vec<u8>) -> Option<()> {
-    let (before, entries) = feed(row.payload())?;
-    let appends = change.ops().filter_map(|op| match op {
-        Op::Append { entry, keep } => Some((&**entry, *keep)),
-        _ => None,
-    });
-    let mut window = before;
-    let added = appends.clone().map(|(_, keep)| window.append(keep)).count().min(window.held as usize);
-    pack_feed(window, appends.rev().take(added).map(|(entry, _)| entry), payload);
+    let (window, entries) = feed(row.payload())?;
     // Plain bytes are far quicker to step through than a row in place.
     let range = entries.copy(buffer);
-    let mut dropped = &buffer[range.clone()];
-    for _ in added..window.held as usize {
-        let length = Items::read_number(|| dropped.split_off_first().copied())?;
-        dropped = dropped.get(length as usize..)?;
-    }
-    payload.extend_from_slice(&buffer[range.start..range.end - dropped.len()]);
-    Some(())
+    window.pack_after(&buffer[range], change.ops().filter_map(Op::as_append), payload)
 }
 
 /// Where in a row the answer to a selector is.
@@ -156,8 +132,11 @@ pub fn locate<'a>(row: &Row<'a>, kind: Kind, selector: &Selector) -> Option<Loca
         Kind::Max => Located::Plain(max(payload).map_or(Part::Absent, Part::Number)),
         Kind::Versions => Located::InValue,
         Kind::Feed => match (feed(payload)?, selector) {
-            ((window, _), Selector::Newest(limit)) if !window.knows_newest(*limit) => Located::Nowhere,
-            ((window, entries), Selector::Newest(limit)) => {
+            ((window, _), Selector::Newest(limit, order)) if !window.knows(*limit, *order) => {
+                Located::Nowhere
+            }
+            ((window, _), Selector::Newest(_, order)) if !window.is_in(*order) => Located::InValue,
+            ((window, entries), Selector::Newest(limit, _)) => {
                 Located::Text(Form::List(window.held.min(*limit) as usize), newest(window, entries, *limit)?)
             }
             ((window, _), _) => Located::Plain(Part::Number(window.size as f64)),

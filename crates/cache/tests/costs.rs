@@ -193,7 +193,7 @@ fn rule_400_a_feed_that_a_store_would_find_too_large_is_not_kept() {
     let key = Key { family: Family::new("app", "threads", Kind::Feed), id: "long".into() };
     for (entries, bytes, kept) in [(33_400, 1000, 0), (250_000, 127, 0), (26_000, 1000, 1)] {
         let newest = vec![hence_lattice::Json::from("1".repeat(bytes).as_str()); entries];
-        let feed = hence_lattice::Feed::new(entries as u64, entries as u32, &newest);
+        let feed = hence_lattice::Feed::new(entries as u64, entries as u32, Default::default(), &newest);
         let mut cache = cache(2 << 30);
         fill(&mut cache, &key, Value::Feed(Box::new(feed)));
         assert_eq!(cache.keys(), kept, "{entries} entries");

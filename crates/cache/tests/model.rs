@@ -6,7 +6,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use hence_cache::{Cache, Limits, Reader, Region};
 use hence_causal::{Stamp, Time, View};
-use hence_lattice::{Change, Count, Family, Key, Kind, Op, Origin, Part, Selector, Text, Value};
+use hence_lattice::{Change, Count, Family, Key, Kind, Op, Order, Origin, Part, Selector, Text, Value};
 use hence_wire::message::read::{Fill, Want};
 use hence_wire::message::watch::Changes;
 
@@ -19,6 +19,8 @@ struct Model {
     names: u32,
     /// Whether keys are given dates.
     has_dates: bool,
+    /// Whether feeds are mostly ordered.
+    has_orders: bool,
     /// Each key's whole values, with the times from which they hold.
     keys: Vec<(Key, Vec<(u64, Value)>)>,
 }
@@ -42,7 +44,16 @@ impl Model {
             keys.push((Key { family, id: id.into() }, vec![(0, value)]));
         }
         let names = [5, 60, 400][rng.usize(..3)];
-        Model { rng, cache, reader: Reader::new(region), now: 1, names, has_dates: false, keys }
+        Model {
+            rng,
+            cache,
+            reader: Reader::new(region),
+            now: 1,
+            names,
+            has_dates: false,
+            has_orders: false,
+            keys,
+        }
     }
 
     fn name(&mut self) -> Text {
@@ -67,15 +78,23 @@ impl Model {
             Kind::Set if removes => Op::Remove(self.name()),
             Kind::Set => Op::Insert(self.name()),
             Kind::Map => Op::AssignField(self.name(), (!removes).then_some(json)),
+            Kind::Feed if self.has_orders => {
+                let entry = format!("\"{}\"", 1000 + self.now + self.rng.u64(..400));
+                Op::append(entry.as_str().into(), 40, self.order())
+            }
             Kind::Feed => Op::Append { entry: json, keep: if self.rng.u8(..50) == 0 { 2 } else { 40 } },
         }
+    }
+
+    fn order(&mut self) -> Order {
+        if self.has_orders && self.rng.u8(..20) > 0 { Order::Ranked } else { Order::Appended }
     }
 
     fn selector(&mut self, kind: Kind) -> Selector {
         let limit = [0, 1, 3, 20, 1000][self.rng.usize(..5)];
         match (kind, self.rng.u8(..8)) {
             (Kind::Set | Kind::Feed, 0) => Selector::Size,
-            (Kind::Feed, _) => Selector::Newest(limit),
+            (Kind::Feed, _) => Selector::Newest(limit, self.order()),
             (Kind::Set | Kind::Map, 1) => Selector::Page { after: None, limit },
             (Kind::Set | Kind::Map, 2) => Selector::Page { after: Some(self.name()), limit },
             (Kind::Set | Kind::Map, 3) => {
@@ -150,18 +169,23 @@ fn describe(part: Part) -> String {
 
 #[test]
 fn a_hit_is_what_the_whole_value_gives() {
-    check_hits(false);
+    check_hits(false, false);
 }
 
 #[test]
 fn so_is_one_of_a_key_with_a_date() {
-    check_hits(true);
+    check_hits(true, false);
 }
 
-fn check_hits(has_dates: bool) {
+#[test]
+fn so_is_one_of_an_ordered_feed() {
+    check_hits(true, true);
+}
+
+fn check_hits(has_dates: bool, has_orders: bool) {
     let (mut reads, mut hits) = (0, 0);
     for seed in 0..40 {
-        let mut model = Model { has_dates, ..Model::new(seed) };
+        let mut model = Model { has_dates, has_orders, ..Model::new(seed) };
         for _ in 0..12_000 {
             let index = model.rng.usize(..model.keys.len());
             if model.rng.u8(..10) == 0 {

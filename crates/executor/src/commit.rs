@@ -414,7 +414,9 @@ fn bytes_ahead(id: JobId, link: &CacheLink, work: &Work) -> Option<usize> {
 /// the record must be the same as its own.
 fn keep_more(writes: &mut [Write], keeps: &BTreeMap<Family, u64>) {
     for write in writes {
-        if let (Op::Append { keep, .. }, Some(&more)) = (&mut write.op, keeps.get(&write.family)) {
+        if let (Op::Append { keep, .. } | Op::AppendRanked { keep, .. }, Some(&more)) =
+            (&mut write.op, keeps.get(&write.family))
+        {
             *keep = more;
         }
     }

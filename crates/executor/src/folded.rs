@@ -91,13 +91,14 @@ impl Folded {
         fetched: Option<&Value>,
     ) -> Result<Folded, Needed> {
         let needed = selector.before(ops.all(mark).map(|place| ops.get(place).0));
+        let (depth, _) = needed[0].depth();
         let is_enough = |base: &Value| needed.iter().all(|part| base.answers(part));
         // A loop over one collection takes all that is cached of it, so as to fold each write once.
         let cached =
             ops.cleared(mark).or_else(|| cached((!is_read_again).then_some(&needed)).filter(is_enough));
         let mut value = cached.or_else(|| fetched.filter(|base| is_enough(base)).cloned()).ok_or(needed)?;
-        if let (Value::Feed(feed), Selector::Newest(limit)) = (value.contents_mut(), selector) {
-            feed.widen(*limit);
+        if let Value::Feed(feed) = value.contents_mut() {
+            feed.widen(depth);
         }
         let inherited = ops.inherited(&value);
         let growth = apply(&mut value, ops.all(mark), ops);

@@ -73,7 +73,7 @@ impl Hidden {
 
     /// Its entry in a manifest.
     pub fn declaration(self) -> (Text, Declaration) {
-        (self.name().into(), Declaration { kind: self.kind(), keep: u64::MAX })
+        (self.name().into(), Declaration::of(self.kind()))
     }
 
     /// Whether any of the app's code, past or present, may have written to it.

@@ -68,12 +68,17 @@ impl<'a> Items<'a> {
 
     /// Appends a number in the form that lengths have.
     #[inline]
-    pub fn push_number(text: &mut String, mut number: u64) {
+    pub fn push_number(text: &mut String, number: u64) {
+        Items::write_number(number, |byte| text.push(byte.into()));
+    }
+
+    #[inline]
+    pub(crate) fn write_number(mut number: u64, mut put: impl FnMut(u8)) {
         while number >= u64::from(MORE) {
-            text.push((number as u8 & (MORE - 1) | MORE).into());
+            put(number as u8 & (MORE - 1) | MORE);
             number >>= 6;
         }
-        text.push((number as u8).into());
+        put(number as u8);
     }
 
     /// Reads what [`Items::push_number`] wrote, from a source of bytes.
@@ -140,8 +145,8 @@ impl Value {
             (Value::Versions(versions), _) => {
                 Part::List(Items::collect(buffer, versions.values().map(|json| &**json)))
             }
-            (Value::Feed(feed), Selector::Newest(limit)) => {
-                Part::List(Items::collect(buffer, feed.newest(*limit)))
+            (Value::Feed(feed), Selector::Newest(limit, order)) => {
+                Part::List(Items::collect(buffer, feed.first(*limit, *order).into_iter()))
             }
             (Value::Feed(feed), _) => size(Some(feed.size())),
             (Value::Set(set), Selector::Element(member)) => Part::Boolean(set.get(member).is_some()),

@@ -2,8 +2,9 @@ use hence_causal::{Stamp, Time, View};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::feed::Append;
 use crate::spans::Spans;
-use crate::{Count, Family, Json, Origin, Span, Text};
+use crate::{Count, Family, Json, Order, Origin, Span, Text};
 
 /// One change to one key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,6 +49,11 @@ pub enum Op {
     Clear,
     /// Any kind: gives the key a date, from which it is empty. See [`Life`](crate::Life).
     Expire(Time),
+    /// Feed: afterwards it is sorted, and holds at most its `keep` greatest entries.
+    AppendRanked {
+        entry: Json,
+        keep: u64,
+    },
 }
 
 /// A part of the retired [`Op::Salvage`].
@@ -60,6 +66,23 @@ pub struct Salvage {
 }
 
 impl Op {
+    pub fn append(entry: Json, keep: u64, order: Order) -> Op {
+        match order {
+            Order::Appended => Op::Append { entry, keep },
+            Order::Ranked => Op::AppendRanked { entry, keep },
+        }
+    }
+
+    /// What this does, if it is on a feed.
+    #[inline]
+    pub fn as_append(&self) -> Option<Append<'_>> {
+        match *self {
+            Op::Append { ref entry, keep } => Some(Append { entry, keep, order: Order::Appended }),
+            Op::AppendRanked { ref entry, keep } => Some(Append { entry, keep, order: Order::Ranked }),
+            _ => None,
+        }
+    }
+
     /// The member or field that this touches, if it is on a set or a map.
     pub fn element(&self) -> Option<&Text> {
         match self {
@@ -99,7 +122,10 @@ impl Op {
 
     /// Whether this puts something in a feed, a set or a map.
     pub fn adds_to_collection(&self) -> bool {
-        matches!(self, Op::Append { .. } | Op::Insert(_) | Op::AssignField(_, Some(_)))
+        matches!(
+            self,
+            Op::Append { .. } | Op::AppendRanked { .. } | Op::Insert(_) | Op::AssignField(_, Some(_))
+        )
     }
 
     /// Whether it is an op of one kind of value. The others concern only a key's [life](crate::Life).
@@ -127,7 +153,7 @@ impl Op {
             | Op::Revise(json)
             | Op::ReviseSeen(json, _)
             | Op::AssignField(_, Some(json)) => json.len(),
-            Op::Append { entry, .. } => entry.len(),
+            Op::Append { entry, .. } | Op::AppendRanked { entry, .. } => entry.len(),
             Op::DeleteSpans(spans) | Op::DiscardThrough(_, spans) | Op::DiscardAfterImport { spans, .. } => {
                 size_of_val(&**spans)
             }

@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Adds, Count, Effect, Elements, Feed, Json, Kind, Life, Op, Origin, Text, Versions};
+use crate::{Adds, Count, Effect, Elements, Feed, Json, Kind, Life, Op, Order, Origin, Text, Versions};
 
 /// Which part of a key a read wants.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -17,8 +17,8 @@ pub enum Selector {
     Size,
     /// Members or fields in order.
     Page { after: Option<Text>, limit: u32 },
-    /// A feed's newest entries.
-    Newest(u32),
+    /// A feed's first entries in an order.
+    Newest(u32, Order),
     /// Members or fields in reverse order.
     PageDown { before: Option<Text>, limit: u32 },
 }
@@ -31,6 +31,11 @@ impl Selector {
         } else {
             None
         }
+    }
+
+    /// How many of a feed's entries it asks for, and in which order.
+    pub fn depth(&self) -> (u32, Order) {
+        if let Selector::Newest(limit, order) = *self { (limit, order) } else { (0, Order::Appended) }
     }
 
     /// Makes a page longer.
@@ -67,6 +72,11 @@ impl Selector {
                 let removed = removes.filter_map(Op::element).filter(|name| self.leads_to(name));
                 vec![self.clone().lengthened(BTreeSet::from_iter(removed).len())]
             }
+            // Around a deploy that changes a feed's order, any entry may come to the top.
+            Selector::Newest(_, order) => match ops.filter_map(Op::as_append).all(|it| it.order == *order) {
+                true => vec![self.clone()],
+                false => vec![Selector::Newest(u32::MAX, Order::Appended)],
+            },
             _ => vec![self.clone()],
         }
     }
@@ -174,7 +184,7 @@ impl Value {
             (Value::Map(map), Op::AssignField(field, value)) => {
                 Arc::make_mut(map).update(field, |_| value.clone())
             }
-            (Value::Feed(feed), Op::Append { entry, keep }) => feed.append(entry, *keep),
+            (Value::Feed(feed), _) => op.as_append().into_iter().for_each(|append| feed.append(append)),
             _ => {}
         }
     }
@@ -188,7 +198,7 @@ impl Value {
             Value::Max(held) => *held = None,
             Value::Set(set) => *set = NO_MEMBERS.clone(),
             Value::Map(map) => *map = NO_FIELDS.clone(),
-            Value::Feed(feed) => **feed = Feed::new(0, feed.window().width, &[] as &[&str]),
+            Value::Feed(feed) => feed.clear(),
             Value::Dated(dated) => dated.0.clear(),
         }
     }
@@ -264,7 +274,7 @@ impl Value {
         match (self.contents(), selector) {
             (Value::Set(set), _) => elements(set, selector),
             (Value::Map(map), _) => elements(map, selector),
-            (Value::Feed(feed), Selector::Newest(limit)) => feed.knows_newest(*limit),
+            (Value::Feed(feed), Selector::Newest(limit, order)) => feed.window().knows(*limit, *order),
             _ => true,
         }
     }
@@ -275,8 +285,8 @@ impl Value {
             Value::Set(set) => Value::Set(set.least(selector).into()),
             Value::Map(map) => Value::Map(map.least(selector).into()),
             Value::Feed(feed) => {
-                let width = if let Selector::Newest(limit) = selector { *limit } else { 0 };
-                Value::Feed(Feed::new(feed.size(), width, &Vec::from_iter(feed.newest(width))).into())
+                let (limit, order) = selector.depth();
+                Value::Feed(feed.least(limit, order).into())
             }
             Value::Dated(dated) => dated.0.least(selector).with_life(dated.1),
             _ => self.clone(),

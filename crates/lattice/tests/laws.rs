@@ -86,7 +86,7 @@ fn answer(value: &Value, selector: &Selector) -> Vec<String> {
         (Value::Max(max), _) => max.iter().map(f64::to_string).collect(),
         (Value::Set(set), _) => of(set, selector, |_| ""),
         (Value::Map(map), _) => of(map, selector, |json| json),
-        (Value::Feed(feed), _) => feed.newest(u32::MAX).map(|json| json.to_string()).collect(),
+        (Value::Feed(feed), _) => feed.held().map(|json| json.to_string()).collect(),
     }
 }
 
@@ -126,7 +126,7 @@ fn specified(kind: Kind, records: &[Arc<Record>]) -> Vec<String> {
 
 fn whole(kind: Kind) -> Value {
     match kind {
-        Kind::Feed => Value::Feed(Box::new(Feed::new(0, u32::MAX, &[] as &[Json]))),
+        Kind::Feed => Value::Feed(Box::new(Feed::new(0, u32::MAX, Default::default(), &[] as &[Json]))),
         _ => Value::empty(kind),
     }
 }

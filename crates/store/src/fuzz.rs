@@ -30,7 +30,11 @@ pub fn rows(choice: u8, values: &[&[u8]]) {
         3 => (Kind::Max, Op::Raise(1.0), vec![Selector::Whole]),
         4 => (Kind::Set, Op::Insert("a".into()), [elements, vec![Selector::Size]].concat()),
         5 => (Kind::Map, Op::AssignField("a".into(), Some(json())), elements),
-        _ => (Kind::Feed, Op::Append { entry: json(), keep: 3 }, vec![Selector::Newest(9), Selector::Size]),
+        _ => (
+            Kind::Feed,
+            Op::Append { entry: json(), keep: 3 },
+            vec![Selector::Newest(9, hence_lattice::Order::Appended), Selector::Size],
+        ),
     };
     let family = Family(kind as u64);
     let origin = Origin::new(Stamp::new(Time(1), 0), View::default());

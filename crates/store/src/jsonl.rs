@@ -94,7 +94,7 @@ impl<W: Write> Lines<W> {
                     .try_for_each(|pair| pair.and_then(|(name, value)| self.add(element(kind, name, value)?)))
             }
             (Kind::Feed, part) => {
-                let mut entries = if part.is_some() { bytes } else { feed::Growth::of_head(cell)?.1 };
+                let mut entries = if part.is_some() { bytes } else { feed::Head::unpack(cell)?.1 };
                 while !entries.is_empty() {
                     self.add(text(feed::take_entry(&mut entries)?.1)?.into())?;
                 }

@@ -91,8 +91,10 @@ impl Traffic {
 
     pub fn inboxes(&self, cache: usize) -> impl Iterator<Item = Want> + use<> {
         let [_, _, _, family, ..] = self.families;
-        let want =
-            move |user| Want { key: Key { family, id: user_id(user) }, selector: Selector::Newest(WINDOW) };
+        let want = move |user| Want {
+            key: Key { family, id: user_id(user) },
+            selector: Selector::Newest(WINDOW, hence_lattice::Order::Appended),
+        };
         (cache as u64..self.users).step_by(self.caches as usize).map(want)
     }
 
@@ -101,7 +103,7 @@ impl Traffic {
             Kind::Register => Value::Register(Some(self.text().as_str().into())),
             Kind::Feed => {
                 let newest = vec![format!("{:?}", post_id(0)); WINDOW as usize];
-                Value::Feed(Box::new(Feed::new(WINDOW.into(), WINDOW, &newest)))
+                Value::Feed(Box::new(Feed::new(WINDOW.into(), WINDOW, Default::default(), &newest)))
             }
             _ => Value::empty(kind),
         }

@@ -65,6 +65,7 @@ pub struct History {
     pub described: Described,
     /// `None` unless the app has any.
     pub jobs: Option<jobs::Jobs>,
+    pub orders_feeds: bool,
     pub watches: Vec<watches::Watch>,
     /// What was wrong on sight.
     pub complaints: Vec<String>,
@@ -194,6 +195,7 @@ impl History {
         History {
             requests: Vec::new(),
             sends: Vec::new(),
+            orders_feeds: false,
             answers: Vec::new(),
             runs: BTreeMap::new(),
             records: BTreeMap::new(),

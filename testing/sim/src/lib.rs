@@ -82,6 +82,8 @@ pub enum Focus {
     Clears,
     /// The same, with dates on every kind of key.
     Dates,
+    /// The same, with feeds that are ordered, and used more.
+    OrderedFeeds,
     /// Ledgers that are added under load, likewise.
     Growth,
     /// Requests to the outside and keys that expire, beside jobs and under the same faults.
@@ -94,7 +96,7 @@ impl Focus {
         use Focus::*;
         let series: &[Focus] = match self {
             Jobs | Sends => &[All, All, All, Restores, All, Images, All, Repairs, All, Caches, LedgerReads],
-            Clears | Dates => {
+            Clears | Dates | OrderedFeeds => {
                 &[All, Caches, Callees, Guards, All, Restores, Caches, Repairs, All, Images, Deletions]
             }
             Watches => &[All, Caches, All, Callees, All, Caches, Images],

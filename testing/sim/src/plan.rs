@@ -55,6 +55,8 @@ pub struct Plan {
     pub jobs: bool,
     /// Whether it also sends requests, and has keys expire.
     pub sends: bool,
+    /// Whether the app's feeds keep their greatest entries.
+    pub orders_feeds: bool,
     /// Whether some clients have live queries.
     pub watches: bool,
     /// Whether each round adds ledgers.
@@ -139,6 +141,7 @@ impl Plan {
             imports: random.one_in(3),
             jobs: false,
             sends: false,
+            orders_feeds: false,
             watches: false,
             grows: false,
             backup: None,

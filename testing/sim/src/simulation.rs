@@ -75,6 +75,8 @@ impl Simulation {
         let mut random = Random::new(seed);
         let mut plan = Plan::draw(&mut random, trace);
         plan.grows = focus == Focus::Growth;
+        plan.orders_feeds = focus == Focus::OrderedFeeds;
+        let focus = if plan.orders_feeds { [Focus::Clears, Focus::Dates][seed as usize % 2] } else { focus };
         let focus = if plan.grows { focus.faults_of(seed) } else { focus };
         plan.sends = focus == Focus::Sends;
         plan.jobs = focus == Focus::Jobs || plan.sends;
@@ -92,6 +94,7 @@ impl Simulation {
             | Focus::Watches
             | Focus::Clears
             | Focus::Dates
+            | Focus::OrderedFeeds
             | Focus::Growth
             | Focus::Sends => {}
             Focus::Backups => plan.focus_on_backups(&mut random),
@@ -107,7 +110,11 @@ impl Simulation {
             Focus::Caches => plan.focus_on_caches(&mut random),
             Focus::Deletions => plan.focus_on_deletions(&mut random),
         }
+        if plan.orders_feeds {
+            plan.habits.mix.families.extend([crate::workload::program::Family::Feed; 3]);
+        }
         let cluster = Cluster::found(&plan, &mut random);
+        cluster.history.borrow_mut().orders_feeds = plan.orders_feeds;
         cluster.history.borrow_mut().jobs = plan.jobs.then(|| crate::history::jobs::Jobs::new(plan.sends));
         cluster.world.note(format_args!("{plan:?}"));
         let workload = Workload::new(plan.habits.clone(), Signer::new(&SECRET), random.fork());

@@ -118,3 +118,8 @@ fn the_first_seeds_with_dates_keep_every_promise() {
 fn the_first_seeds_with_clears_keep_every_promise() {
     (0..4).for_each(|seed| _ = hence_sim::run_focused(hence_sim::Focus::Clears, seed, false).unwrap());
 }
+
+#[test]
+fn ordered_feeds_keep_their_greatest_entries() {
+    (0..4).for_each(|seed| _ = hence_sim::run_focused(hence_sim::Focus::OrderedFeeds, seed, false).unwrap());
+}

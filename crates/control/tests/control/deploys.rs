@@ -23,7 +23,7 @@ pub fn mutation(guard: Option<&str>) -> Manifest {
 }
 
 fn family(kind: Kind, keep: u64) -> Manifest {
-    let declaration = Declaration { kind, keep };
+    let declaration = Declaration { keep, ..Declaration::of(kind) };
     Manifest { families: [("x".into(), declaration)].into(), ..Manifest::default() }
 }
 

@@ -111,10 +111,8 @@ fn an_imports_record_is_not_sent_again_while_the_registry_is_down() {
 
 #[test]
 fn rule_270_no_family_changes_under_an_import() {
-    let declaring = |kind| Manifest {
-        families: [("x".into(), Declaration { kind, keep: u64::MAX })].into(),
-        ..Manifest::default()
-    };
+    let declaring =
+        |kind| Manifest { families: [("x".into(), Declaration::of(kind))].into(), ..Manifest::default() };
     let assert_refused = |outcome: Result<_, Declined>| {
         let Err(Declined::Invalid(why)) = outcome else { panic!("it is not refused") };
         assert!(why.contains("family x") && why.contains("--abort"), "{why}");

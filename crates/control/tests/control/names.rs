@@ -371,8 +371,7 @@ fn a_known_name_is_no_way_round_the_maps_bounds() {
 fn an_imports_copy_of_the_families_counts_towards_the_maps_bound() {
     let mut cluster = Cluster::start();
     let words = Vec::from_iter(noise(24_000));
-    let family =
-        |words: &[String]| (words.concat().into(), Declaration { kind: Kind::Counter, keep: u64::MAX });
+    let family = |words: &[String]| (words.concat().into(), Declaration::of(Kind::Counter));
     let families = words.chunks(4).map(family).collect();
     cluster.edit(0, deploy("many", Manifest { families, ..Manifest::default() })).unwrap();
     let begin =
@@ -388,8 +387,7 @@ fn an_imports_copy_of_the_families_counts_towards_the_maps_bound() {
 fn deleted_apps_leave_little_in_the_map() {
     let mut cluster = Cluster::start();
     for (number, words) in Vec::from_iter(noise(40_000)).chunks(8000).enumerate() {
-        let family =
-            |words: &[String]| (words.concat().into(), Declaration { kind: Kind::Counter, keep: u64::MAX });
+        let family = |words: &[String]| (words.concat().into(), Declaration::of(Kind::Counter));
         let (app, command) = (|| "app".into(), 1);
         let namespace = cluster.registry.map().deletions.namespace_for("app");
         let manifest =

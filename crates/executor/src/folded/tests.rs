@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hence_causal::{Stamp, Time, View};
-use hence_lattice::{Family, Kind, Op, Origin, Record, Selector, Tag, Text, Value, Write};
+use hence_lattice::{Family, Kind, Op, Order, Origin, Record, Selector, Tag, Text, Value, Write};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -152,6 +152,7 @@ struct Dice {
     reverses: bool,
     clears: bool,
     dates: bool,
+    order: Order,
 }
 
 impl Dice {
@@ -180,7 +181,7 @@ impl Dice {
             Kind::Set if choice < 3 => Op::Remove(name),
             Kind::Set => Op::Insert(name),
             Kind::Map => Op::AssignField(name, (choice > 2).then_some(json)),
-            Kind::Feed => Op::Append { entry: json, keep: 30 },
+            Kind::Feed => Op::append(json, 30, self.order),
         }
     }
 
@@ -198,7 +199,7 @@ impl Dice {
             (Kind::Set | Kind::Map, choice) => {
                 Selector::Page { after: (choice > 5).then(|| self.name()), limit: self.below(8) as u32 }
             }
-            (Kind::Feed, _) => Selector::Newest(self.below(40) as u32),
+            (Kind::Feed, _) => Selector::Newest(self.below(40) as u32, self.order),
             _ => Selector::Whole,
         }
     }
@@ -208,8 +209,11 @@ impl Dice {
 #[test]
 fn reads_of_every_kind_under_an_overlay_are_those_of_the_whole_value() {
     let others = [Kind::Register, Kind::Versions, Kind::Counter, Kind::Max, Kind::Feed];
-    for seed in 0..5000 {
+    for seed in 0..5400 {
         let kind = [Kind::Set, Kind::Map, others[seed as usize % 5]][seed as usize % 3];
+        let kind = if seed < 5000 { kind } else { Kind::Feed };
+        // The stored value, the references and the request may each be of another deploy.
+        let order = |bit: u64| if seed >= 5000 && seed & bit > 0 { Order::Ranked } else { Order::Appended };
         let mut dice = Dice {
             random: StdRng::seed_from_u64(seed),
             kind,
@@ -217,9 +221,12 @@ fn reads_of_every_kind_under_an_overlay_are_those_of_the_whole_value() {
             reverses: seed >= 1500,
             clears: (2200..3500).contains(&seed),
             dates: seed >= 3000,
+            order: order(2),
         };
         let referenced = (0..dice.below(4)).map(|_| dice.ops(30)).collect();
+        dice.order = order(4);
         let mut rig = Rig::new(kind, dice.ops(2 * dice.names), referenced);
+        dice.order = order(8);
         let (most_waiting, is_stepped) = (1 + dice.below(2) * dice.below(5), dice.below(8) == 0);
         let mut waiting = Vec::new();
         for step in 0..120 {

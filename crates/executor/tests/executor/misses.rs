@@ -469,7 +469,9 @@ fn a_merge_fails_only_for_what_it_needs_of_a_feed_that_is_too_large() {
         connect_cache(&mut executor, io);
         while let Some((server, id, wants)) = next_read(io) {
             let values = match wants[0].selector {
-                Selector::Newest(1) => Ok(vec![Some(Value::Feed(Box::new(Feed::new(2, 1, &["1"]))))]),
+                Selector::Newest(1, hence_lattice::Order::Appended) => {
+                    Ok(vec![Some(Value::Feed(Box::new(Feed::new(2, 1, Default::default(), &["1"]))))])
+                }
                 _ => Err(Unable::TooLarge),
             };
             executor.receive(server, Miss::Filled { id, values, timing: Default::default() }.into(), io);

@@ -48,7 +48,8 @@ fn call_twice(function: &str) -> ([String; 2], usize) {
     io.region.as_ref().unwrap().resize_memos(1 << 20);
     io.step = Duration::from_micros(500);
     let origin = |time| Origin::new(Stamp::new(Time(time), 0), View::default());
-    let staff = Value::Feed(Box::new(Feed::new(4000, 4000, &vec!["1".repeat(1000); 4000])));
+    let staff =
+        Value::Feed(Box::new(Feed::new(4000, 4000, Default::default(), &vec!["1".repeat(1000); 4000])));
     let directory = Arc::new(Directory { ledgers: vec![vec![address(20)]], ..Directory::default() });
     let results = [2, 3].map(|time| {
         let op = Op::Assign(Some(format!("{:?}", [time; 1000]).as_str().into()));

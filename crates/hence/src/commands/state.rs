@@ -72,9 +72,9 @@ impl State {
                 .map(|(name, family)| (name.as_str(), format!("{:?}", family.kind).to_lowercase()));
             return Ok(Shown { json: serde_json::Value::from_iter(kinds).to_string(), has_more: false });
         };
-        let kind = families.get(name.as_str()).map(|family| family.kind);
-        let kind =
-            kind.with_context(|| format!("there is no family {name}; `hence state {app}` lists them"))?;
+        let declared = families.get(name.as_str()).map(|family| (family.kind, family.order));
+        let (kind, order) =
+            declared.with_context(|| format!("there is no family {name}; `hence state {app}` lists them"))?;
         let family = Family::new(status.map.namespace(&app), &name, kind);
         let failed = |why: String| anyhow!("{why}; see `hence status`");
 
@@ -88,7 +88,7 @@ impl State {
         };
         let selector = match kind {
             Kind::Set | Kind::Map => Selector::Page { after: None, limit: one_more },
-            Kind::Feed => Selector::Newest(one_more),
+            Kind::Feed => Selector::Newest(one_more, order),
             _ => Selector::Whole,
         };
         let want = Want { key: Key { family, id: id.into() }, selector };
@@ -133,6 +133,6 @@ fn to_json(value: &Value, limit: u32) -> String {
             let fields = map.page(None, limit).map(|(field, value)| format!("{}:{value}", json!(field)));
             format!("{{{}}}", Vec::from_iter(fields).join(","))
         }
-        Value::Feed(feed) => array(feed.newest(limit).collect()),
+        Value::Feed(feed) => array(feed.held().take(limit as usize).collect()),
     }
 }

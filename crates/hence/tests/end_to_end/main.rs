@@ -31,6 +31,7 @@ mod exit_statuses;
 mod expiries;
 mod exported_keys;
 mod families;
+mod feeds;
 mod formats;
 mod full_disks;
 mod functions;

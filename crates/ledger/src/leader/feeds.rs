@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use hence_lattice::{Family, Op, Write};
+use hence_lattice::{Family, Write};
 use hence_wire::Table;
 use hence_wire::keeps::Keeps;
 use hence_wire::map::Map;
@@ -21,7 +21,7 @@ impl Feeds {
     pub fn objection(&mut self, writes: &[Write], map: &Map) -> Option<Verdict> {
         self.follow(map);
         let keeps = BTreeMap::from_iter(writes.iter().filter_map(|write| {
-            let Op::Append { keep, .. } = write.op else { return None };
+            let keep = write.op.as_append()?.keep;
             Some((write.family, *self.keeps.get(&write.family)?)).filter(|&(_, least)| keep < least)
         }));
         (!keeps.is_empty()).then_some(Verdict::KeepMore(keeps))

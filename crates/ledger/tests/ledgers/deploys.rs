@@ -46,7 +46,7 @@ fn a_ledger_that_missed_a_first_redeploy_refuses_its_code_if_either_computes_a_g
 fn only_code_with_the_maps_indexes_writes_to_an_indexed_family_or_to_an_index() {
     let mut script = Script::new(3, Tuning::default());
     let manifest = Manifest {
-        families: [("posts".into(), Declaration { kind: Kind::Register, keep: u64::MAX })].into(),
+        families: [("posts".into(), Declaration::of(Kind::Register))].into(),
         indexes: [("byTag".into(), Index { family: "posts".into(), definition: 1 })].into(),
         ..Manifest::default()
     };

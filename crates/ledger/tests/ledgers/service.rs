@@ -454,7 +454,7 @@ fn offer(script: &mut Script, mut waiting: Vec<(LedgerId, Attempt)>, time: Durat
 }
 
 fn deploy_a_feed(script: &mut Script, keep: u64) {
-    let families = [("feed".into(), Declaration { kind: Kind::Feed, keep })].into();
+    let families = [("feed".into(), Declaration { keep, ..Declaration::of(Kind::Feed) })].into();
     let app = App {
         code: CodeId(keep.into()),
         code_bytes: 0,

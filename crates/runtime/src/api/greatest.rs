@@ -75,8 +75,7 @@ impl<'a> Ranked<'a> {
 
 #[inline]
 fn prefix_of_number(number: f64) -> u128 {
-    let bits = if number.is_sign_negative() { !number.to_bits() } else { number.to_bits() | 1 << 63 };
-    Class::Number.prefix(u128::from(bits) << 64)
+    Class::Number.prefix(u128::from(hence_lattice::feed::sortable(number)) << 64)
 }
 
 /// A number or a string that entries may be ranked by, or one entry's place among those of its rank.

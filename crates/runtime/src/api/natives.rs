@@ -29,7 +29,7 @@ pub(super) enum Native {
     Refuse {
         complaint: usize,
     },
-    Merge(Family),
+    Merge(Family, hence_lattice::Order),
     Read(Family, read::Method),
     Write(Family, write::Method),
     Clear(Family),
@@ -68,7 +68,7 @@ impl Native {
             Native::Query | Native::Memo => 1,
             Native::Mutation | Native::Declare(_) | Native::LookUp { .. } => 2,
             Native::Read(_, Read::Get | Read::GetMany | Read::Size) | Native::Write(_, Write::Delete) => 2,
-            Native::Merge(_) | Native::Write(_, Write::Revise | Write::Remove | Write::PutField) => 4,
+            Native::Merge(..) | Native::Write(_, Write::Revise | Write::Remove | Write::PutField) => 4,
             Native::Read(..) | Native::Write(..) | Native::Call | Native::Schedule => 3,
             Native::Clear(_) | Native::Send | Native::Index => 3,
             _ => usize::MAX,
@@ -128,10 +128,10 @@ pub fn dispatch(engine: &Engine, number: u16, this: Ref, arguments: &[Ref]) -> A
         Native::LookUp { function, is_many } => {
             memo::look_up(engine, engine.call_of(argument(0))?, function, is_many, argument(1))
         }
-        Native::Merge(family) => merge::begin(
+        Native::Merge(family, order) => merge::begin(
             engine,
             engine.call_of(argument(0))?,
-            family,
+            (family, order),
             [argument(1), argument(2), argument(3)],
         ),
         Native::Write(family, method) => write::write(

@@ -2,7 +2,7 @@
 //! put aside with what it has found so far, and the host is asked again when the call is resumed.
 //! The call is billed for that, so it is kept small: whether a call fits should not depend on the cache.
 
-use hence_lattice::{Family, Kind, Part, Selector, Text};
+use hence_lattice::{Family, Kind, Order, Part, Selector, Text};
 use smallvec::SmallVec;
 
 use super::{check, memo};
@@ -23,7 +23,7 @@ pub enum Method {
     ElementOfMany,
     Size,
     Page,
-    Newest,
+    Newest(Order),
 }
 
 /// An id as the function gave it, with its place among the answers, and the trace that its number is to have.
@@ -200,7 +200,7 @@ fn selector_for(vm: &Vm, family: Family, method: Method, part: Ref) -> Attempt<S
             Selector::Element(check::name(vm, what, part)?.into())
         }
         Method::Size => Selector::Size,
-        Method::Newest => Selector::Newest(limit(part)?),
+        Method::Newest(order) => Selector::Newest(limit(part)?, order),
         Method::Page => {
             let [after, length, reverse] = check::options(vm, part, ["after", "limit", "reverse"])?;
             let after =

@@ -3,7 +3,7 @@
 //! The host limits the sum of a request's writes. The same limit here keeps one from growing without bound first.
 
 use hence_causal::{Time, View};
-use hence_lattice::{Count, Family, Kind, MAX_WRITE_BYTES, Op, Text, Write};
+use hence_lattice::{Count, Family, Kind, MAX_WRITE_BYTES, Op, Order, Text, Write};
 use smallvec::SmallVec;
 
 use super::check;
@@ -27,8 +27,8 @@ pub enum Method {
     DeleteField,
     Clear,
     Expire(Time),
-    Append { keep: u64 },
-    AppendMany { keep: u64 },
+    Append { keep: u64, order: Order },
+    AppendMany { keep: u64, order: Order },
 }
 
 pub(super) fn write(
@@ -104,6 +104,8 @@ fn op(engine: &Engine, call: CallId, method: Method, [first, second]: [Ref; 2]) 
         Method::DeleteField => Op::AssignField(name("a field")?, None),
         Method::Clear => Op::Clear,
         Method::Expire(at) => Op::Expire(at),
-        Method::Append { keep } | Method::AppendMany { keep } => Op::Append { entry: json(first)?, keep },
+        Method::Append { keep, order } | Method::AppendMany { keep, order } => {
+            Op::append(json(first)?, keep, order)
+        }
     })
 }

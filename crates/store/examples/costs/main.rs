@@ -110,10 +110,14 @@ fn posts(rig: &mut Rig, random: &mut Random, minutes: usize) {
 fn read_feeds(rig: &mut Rig, inbox: Family, appended: &[Vec<usize>]) {
     rig.measure("the newest 25 of a feed", appended.len() as f64, |rig| {
         for (reader, entries) in appended.iter().enumerate() {
-            let values = rig.get(vec![want(inbox, user(reader), Selector::Newest(25))]);
+            let values = rig.get(vec![want(
+                inbox,
+                user(reader),
+                Selector::Newest(25, hence_lattice::Order::Appended),
+            )]);
             let [Value::Feed(feed)] = &values[..] else { panic!("{values:?}") };
             let newest = entries.iter().rev().take(25).map(|&index| format!("\"{}\"", post(index)));
-            assert!(newest.eq(feed.newest(25)) && feed.size() == entries.len().min(200) as u64);
+            assert!(newest.eq(feed.held()) && feed.size() == entries.len().min(200) as u64);
         }
     });
 }
@@ -225,7 +229,12 @@ fn pages(rig: &mut Rig, random: &mut Random, bytes: usize) {
                 let reader = user(random.below(users));
                 let members =
                     sets.map(|set| want(set, reader.clone(), Selector::Page { after: None, limit: 1000 }));
-                rig.ask(members.into_iter().chain([want(inbox, reader, Selector::Newest(25))]).collect())
+                rig.ask(
+                    members
+                        .into_iter()
+                        .chain([want(inbox, reader, Selector::Newest(25, hence_lattice::Order::Appended))])
+                        .collect(),
+                )
             };
             let asked = Vec::from_iter((0..at_once).map(&mut ask_user));
             let ask_posts = |read| {

@@ -24,7 +24,7 @@ pub struct Line<'a> {
     /// The date that it gives its key.
     pub until: Option<Time>,
     /// A register's JSON, a counter's or a maximum's bytes, or a chunk for each version, member or entry.
-    /// A map has two for each field, and a feed begins with the number of entries that it keeps. A line may have none.
+    /// A map has two for each field, and a feed begins with what it keeps. A line may have none.
     pub items: &'a [u8],
 }
 

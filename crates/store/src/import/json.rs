@@ -4,15 +4,18 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use hence_causal::Time;
-use hence_lattice::{Count, Family, Key, Kind, MAX_NAME_BYTES, MAX_WRITE_BYTES, Text, max_value_bytes};
+use hence_lattice::{
+    Count, Family, Key, Kind, MAX_NAME_BYTES, MAX_WRITE_BYTES, Order, Text, max_value_bytes,
+};
 use hence_wire::import::Import;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use super::canonical;
+use super::staged::put_keeping;
 use crate::engine::Imports;
-use crate::engine::pack::{MAX_NUMBER, put_chunk, put_number};
+use crate::engine::pack::put_chunk;
 
 /// There is room for the largest value and its names. A larger set, map or feed goes on several lines.
 pub const MAX_LINE_BYTES: usize = MAX_WRITE_BYTES + (1 << 20);
@@ -40,6 +43,7 @@ struct Declared {
     family: Family,
     /// How many entries a feed keeps.
     keep: u64,
+    order: Order,
     check: FieldCheck,
 }
 
@@ -97,7 +101,15 @@ impl Schema {
     pub fn of(import: &Import, namespace: &str) -> Schema {
         let families = import.families.iter().map(|(name, declaration)| {
             let family = Family::new(namespace, name, declaration.kind);
-            (name.clone(), Ok(Declared { family, keep: declaration.keep, check: |_, _, _| Ok(()) }))
+            (
+                name.clone(),
+                Ok(Declared {
+                    family,
+                    keep: declaration.keep,
+                    order: declaration.order,
+                    check: |_, _, _| Ok(()),
+                }),
+            )
         });
         Schema { families: families.collect(), kept: Vec::new(), import: import.id }
     }
@@ -132,7 +144,7 @@ impl Schema {
         }
         let Fields { family: Name(name), id, value, after, expires } =
             serde_json::from_str(line).map_err(explain)?;
-        let Declared { family, keep, check } = self
+        let Declared { family, keep, order, check } = self
             .families
             .get(&*name)
             .copied()
@@ -145,7 +157,7 @@ impl Schema {
         let Some(raw) = value else {
             until.ok_or("missing field `value`")?;
             if kind == Kind::Feed {
-                put_number(items, keep.min(MAX_NUMBER));
+                put_keeping(items, keep, order);
             }
             return Ok((family, id.0, until));
         };
@@ -181,7 +193,7 @@ impl Schema {
             Kind::Versions | Kind::Feed => {
                 let values: Vec<&RawValue> = serde_json::from_str(value).map_err(expected("an array"))?;
                 if kind == Kind::Feed {
-                    put_number(items, keep.min(MAX_NUMBER));
+                    put_keeping(items, keep, order);
                 } else if after as usize + values.len() > Imports::max_versions(self.import) {
                     return Err(format!(
                         "a key may be given up to {} versions",

@@ -7,14 +7,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hence_causal::Stamp;
-use hence_lattice::{Adds, Count, Json, Kind, Span};
+use hence_lattice::{Adds, Count, Json, Kind, Order, Span};
 
 use super::json::GOES_ON;
-use super::staged::{Union, field_of};
+use super::staged::{Union, field_of, take_keeping};
 use crate::engine::pack::{Packed, put_chunk};
-use crate::engine::{Cell, Fault, Result, RowKey, RowKeyBuf, Run, Sink};
+use crate::engine::{Cell, Fault, Mode, Reader, Result, RowKey, RowKeyBuf, Rows, Run, Sink};
 use crate::layout::collection::{HEAD_BYTES, HeadBuilder};
-use crate::layout::feed::{FragmentWriter, Growth, take_entry};
+use crate::layout::feed::combine::Entry;
+use crate::layout::feed::{FragmentWriter, Head, take_entry};
 use crate::layout::scalar::Number;
 use crate::layout::versions;
 
@@ -70,8 +71,10 @@ impl<'a> Preparer<'a> {
             Kind::Versions => return self.versions(union, head, sink),
             Kind::Set | Kind::Map => return self.collection(union, head, sink),
             Kind::Feed => {
-                let keep = Packed(&value()?).number()?;
-                return self.feed(union, key, keep, sink);
+                return match take_keeping(&mut Packed(&value()?))? {
+                    (keep, Order::Appended) => self.feed(union, key, keep, sink),
+                    (keep, Order::Ranked) => self.ranked_feed(union, key, keep, sink),
+                };
             }
         }
         while union.row().is_some_and(|row| row.key().is_same_key(head)) {
@@ -117,7 +120,7 @@ impl<'a> Preparer<'a> {
             })
         })?;
         let (mut writer, mut left) = (std::mem::take(&mut self.feed), keep.min(count));
-        writer.begin(head, Growth::exactly(left));
+        writer.begin(head, Head::exactly(left, Order::Appended));
         self.second_pass(head, &mut |_, part| {
             each_entry(part, |entry| {
                 let Some(rest) = left.checked_sub(1) else { return Ok(()) };
@@ -131,6 +134,32 @@ impl<'a> Preparer<'a> {
         writer.flush(sink)?;
         self.feed = writer;
         Ok(())
+    }
+
+    /// It is sorted in memory, which holds at most twice what it keeps.
+    fn ranked_feed(&mut self, union: &mut Union, head: RowKey, keep: u64, sink: &mut Sink) -> Result<()> {
+        let (mut entries, reader) = (Vec::new(), Reader::new(Rows::default(), Mode::Scan));
+        let cut = |entries: &mut Vec<Entry>| {
+            entries.sort_by(|a, b| b.cmp(a));
+            entries.truncate(keep as usize);
+        };
+        elements(union, head, &[], &mut |_, part| {
+            each_entry(part, |entry| {
+                if entries.len() as u64 == 2 * keep {
+                    cut(&mut entries);
+                }
+                entries.push(Entry(match entry {
+                    Cell::Inline(entry) => Bytes::copy_from_slice(entry),
+                    Cell::Blob(blob) => reader.read_blob(blob, head.place)?,
+                    Cell::Tombstone => return Err(Fault::Malformed),
+                }));
+                Ok(())
+            })
+        })?;
+        cut(&mut entries);
+        self.feed.begin(head, Head::exactly(entries.len() as u64, Order::Ranked));
+        entries.iter().try_for_each(|entry| self.feed.push(&entry.0, sink))?;
+        self.feed.flush(sink)
     }
 
     fn first_pass(&mut self, union: &mut Union, head: RowKey, visit: &mut Visitor) -> Result<()> {

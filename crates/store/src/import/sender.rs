@@ -404,7 +404,7 @@ mod tests {
             id: Time::ZERO,
             app: "test".into(),
             name: "".into(),
-            families: [("f".into(), Declaration { kind: Kind::Register, keep: u64::MAX })].into(),
+            families: [("f".into(), Declaration::of(Kind::Register))].into(),
             ends: vec![None],
             phase: Phase::Staging,
             earlier: Vec::new(),

@@ -5,7 +5,7 @@
 //! | register, versions, counter, max | | line | the line's age |
 //! | set | nothing | member | the member |
 //! | map | nothing | field of each line | the field, then the line's age |
-//! | feed | how many it keeps | few entries of a line, newest first | the line's age, then the part's number |
+//! | feed | [what it keeps](put_keeping) | few entries of a line, newest first | the line's age, then the part's number |
 //!
 //! An **age** sorts later lines first. A head has the latest date that its lines give, and a key with a date has a head
 //! whatever its kind. Two rows with one name differ in nothing else, and the one with the later date counts.
@@ -20,12 +20,12 @@ use bytes::Bytes;
 use hence_causal::Stamp;
 use hence_disk::budget::Pacer;
 use hence_lattice::spans::Spans;
-use hence_lattice::{Kind, Life, Place};
+use hence_lattice::{Kind, Life, Order, Place};
 use hence_wire::message::import::Piece;
 use smallvec::SmallVec;
 
 use super::batch::Line;
-use crate::engine::pack::{Packed, put_chunk, put_number};
+use crate::engine::pack::{MAX_NUMBER, Packed, put_chunk, put_number};
 use crate::engine::{Cell, Cursor, Fault, Mode, Reader, Result, RowKey, Rows, Run, RunCursor, Sink};
 use crate::layout::dates;
 use crate::layout::feed::{CHUNK_BYTES, put_entry};
@@ -73,9 +73,9 @@ pub fn write(pieces: &[Checked], share: &Spans, stamp: Stamp, sink: &mut Sink) -
         match family.kind() {
             Kind::Set | Kind::Map => sink(head, Cell::Inline(&[]))?,
             Kind::Feed => {
-                let mut keep = Vec::new();
-                put_number(&mut keep, Packed(items).number()?);
-                sink(head, Cell::Inline(&keep))?;
+                let mut entries = Packed(items);
+                take_keeping(&mut entries)?;
+                sink(head, Cell::Inline(&items[..items.len() - entries.0.len()]))?;
             }
             Kind::Versions => {
                 for (line, age) in lines {
@@ -94,6 +94,21 @@ pub fn write(pieces: &[Checked], share: &Spans, stamp: Stamp, sink: &mut Sink) -
         parts.drain(head, sink)?;
     }
     Ok(())
+}
+
+/// Appends what a feed's line begins with: how many entries it keeps, after a zero if those are its greatest.
+pub fn put_keeping(items: &mut Vec<u8>, keep: u64, order: Order) {
+    if order == Order::Ranked {
+        put_number(items, 0);
+    }
+    put_number(items, keep.min(MAX_NUMBER));
+}
+
+pub fn take_keeping(items: &mut Packed) -> Result<(u64, Order)> {
+    Ok(match items.number()? {
+        0 => (items.number()?, Order::Ranked),
+        keep => (keep, Order::Appended),
+    })
 }
 
 fn age(piece: &Piece, line: Line) -> Age {
@@ -130,7 +145,7 @@ impl Parts {
                 }
             }
             _ => {
-                items.number()?;
+                take_keeping(&mut items)?;
                 let entries: SmallVec<[&[u8]; 256]> = items.collect();
                 let mut newest_first = entries.into_iter().rev().peekable();
                 let mut number = 0u32;

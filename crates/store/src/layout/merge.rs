@@ -4,11 +4,12 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use hence_lattice::{Kind, Place};
+use hence_lattice::{Kind, Order, Place};
 
 use super::collection;
 use super::dates::{self, Expired};
-use super::feed::{FragmentWriter, Growth, take_entry};
+use super::feed::combine::{Combined, Fragment, Plan};
+use super::feed::{CHUNK_BYTES, Form, FragmentWriter, Head, take_entry};
 use super::scalar::Number;
 use crate::engine::{
     Cell, Cursor, Fault, Mode, Reader, Result, RowKey, RowKeyBuf, Rows, RunCursor, Sink, Slice,
@@ -27,13 +28,20 @@ pub struct Merger {
     place: Option<Place>,
     /// The runs that have the current key and have not been passed, oldest first.
     sources: Vec<usize>,
-    /// While a feed is being merged, this is how many more entries it keeps.
-    entries_left: Option<u64>,
+    /// The rest of the feed that is being merged.
+    entries: Option<Entries>,
     feed: FragmentWriter,
     pub passed: Passed,
     /// Whether it has dropped anything that was deleted, overwritten or trimmed. Adding up the parts of a
     /// counter, joining those of a feed, or replacing the head of a set or a map that has only grown, is none of those.
     pub has_dropped: bool,
+}
+
+enum Entries {
+    /// So many more of the sources' entries, end to end. Blobs are moved unread.
+    Next(u64),
+    /// The runs have passed the feed's rows, and these go through them again.
+    Combined(Box<Combined>),
 }
 
 /// The bytes that a merger has passed.
@@ -78,34 +86,22 @@ impl Merger {
     pub fn in_mode(mode: Mode, runs: Vec<Vec<Slice>>, is_bottom: bool) -> Result<Merger> {
         let reader = Reader::new(Rows::default(), mode);
         let runs = runs.into_iter().map(|slices| RunCursor::new(slices, &reader)).collect::<Result<_>>()?;
-        let (place, sources, entries_left, feed, passed, has_dropped, expired) = Default::default();
-        Ok(Merger {
-            runs,
-            reader,
-            is_bottom,
-            expired,
-            place,
-            sources,
-            entries_left,
-            feed,
-            passed,
-            has_dropped,
-        })
+        let (place, sources, entries, feed, passed, has_dropped, expired) = Default::default();
+        Ok(Merger { runs, reader, is_bottom, expired, place, sources, entries, feed, passed, has_dropped })
     }
 
     /// The place of the next step, if it has done all that is below and nothing else.
     pub fn boundary(&self) -> Option<Place> {
         let next = self.runs.iter().filter_map(|run| run.current.as_ref()).map(Cursor::place).min();
-        next.filter(|_| self.entries_left.is_none() && next > self.place)
+        next.filter(|_| self.entries.is_none() && next > self.place)
     }
 
     /// Writes the next few rows, if any. Returns false once there is nothing left to do.
     pub fn step(&mut self, sink: &mut Sink) -> Result<bool> {
-        if self.entries_left.is_none() && !self.find_sources() {
+        if self.entries.is_none() && !self.find_sources() {
             return Ok(false);
         }
-        let outcome =
-            if self.entries_left.is_none() { self.merge_row(sink) } else { self.merge_entries(sink) };
+        let outcome = if self.entries.is_none() { self.merge_row(sink) } else { self.merge_entries(sink) };
         outcome.map(|()| true).map_err(|fault| fault.at(self.place.unwrap_or(Place(0))))
     }
 
@@ -173,12 +169,27 @@ impl Merger {
         match key.family.kind() {
             Kind::Feed if key.part.is_some() => return Err(Fault::Malformed),
             Kind::Feed => {
-                let older = |growth: Growth, row: &Cursor| Ok(growth.after(Growth::of_head(row.cell()?)?.0));
-                let growth: Result<Growth> = rows.try_fold(Growth::NONE, older);
-                let growth = if self.is_bottom { growth?.settled() } else { growth? };
-                self.feed.begin(key, growth);
-                self.entries_left = Some(growth.count);
-                if self.is_bottom && growth.count == 0 && key.life.is_empty() {
+                let (mut plan, mut held) = (Plan::NONE, 0);
+                let mut counted = 0;
+                for row in rows.clone() {
+                    let (head, _) = Head::unpack(row.cell()?)?;
+                    counted += usize::from(!plan.is_final);
+                    held += head.held();
+                    plan.add_older(head);
+                }
+                plan.is_final |= self.is_bottom;
+                if plan.order_if_uniform() == Some(Order::Appended) {
+                    self.feed.begin(key, Head::new(plan.growth, Form::Appended, plan.is_final));
+                    self.entries = Some(Entries::Next(plan.growth.count));
+                } else {
+                    let fragments = rows.take(counted).map(|row| Fragment::at(row.clone(), &self.reader));
+                    let combined = Combined::of(plan, fragments.collect::<Result<_>>()?, &self.reader)?;
+                    self.feed.begin(key, combined.head);
+                    self.has_dropped |= combined.head.held() < held;
+                    self.entries = Some(Entries::Combined(combined.into()));
+                    pass_key(&mut self.runs, self.feed.head(), &self.reader, &mut self.passed)?;
+                }
+                if self.is_bottom && plan.growth.count == 0 && self.feed.head().life.is_empty() {
                     self.feed.abandon();
                     self.has_dropped = true;
                 }
@@ -205,7 +216,21 @@ impl Merger {
 
     /// Goes on through a feed's fragments, and stops after one part or at the end.
     fn merge_entries(&mut self, sink: &mut Sink) -> Result<()> {
-        let left = self.entries_left.as_mut().expect("a feed is being merged");
+        let left = match self.entries.as_mut().expect("a feed is being merged") {
+            Entries::Next(left) => left,
+            Entries::Combined(combined) => {
+                let mut bytes = 0;
+                while let Some(entry) = combined.next(&self.reader)? {
+                    self.feed.push(entry, sink)?;
+                    bytes += entry.len();
+                    if bytes >= CHUNK_BYTES {
+                        return Ok(());
+                    }
+                }
+                self.entries = None;
+                return self.feed.flush(sink);
+            }
+        };
         while let Some(run) = self.sources.last().map(|&index| &mut self.runs[index]) {
             let is_here =
                 |row: &&Cursor| Some(row.place()) == self.place && row.key().is_same_key(self.feed.head());
@@ -216,7 +241,7 @@ impl Merger {
             let (cell, is_part) = (row.cell()?, row.key().part.is_some());
             self.passed.add(row)?;
             let mut entries = match cell {
-                _ if !is_part => Growth::of_head(cell)?.1,
+                _ if !is_part => Head::unpack(cell)?.1,
                 Cell::Inline(entries) => entries,
                 Cell::Blob(_) if *left > 0 => {
                     *left -= 1;
@@ -238,7 +263,11 @@ impl Merger {
                 return Ok(());
             }
         }
-        if self.entries_left.take() == Some(0) { self.feed.flush(sink) } else { Err(Fault::Malformed) }
+        if let Some(Entries::Next(0)) = self.entries.take() {
+            self.feed.flush(sink)
+        } else {
+            Err(Fault::Malformed)
+        }
     }
 }
 

@@ -5,7 +5,7 @@
 //! | register | the value | | replaces | nothing |
 //! | counter | a sum | | adds | nothing |
 //! | max | a number | | takes the higher | nothing |
-//! | feed | a size, the newest entries | older entries, in chunks | goes in front | nothing |
+//! | feed | a size, the top entries | the others, in chunks | goes on top, or is merged in | nothing |
 //! | versions | their stamps | one for each value | replaces | the head |
 //! | set, map | a size, all of a small one | one for each element of a large one | replaces | the head and the element |
 //!
@@ -13,7 +13,7 @@
 //! A head also has its key's date, if there is one. So a fold reads the head of any kind, in a family that has [`dates`].
 //!
 //! No row is much larger than one value, so a key of any size can be merged, copied and compared in
-//! bounded memory. Once all runs are merged, a key that holds nothing has no rows, and the rows are a
+//! bounded memory, but for a feed [whose declaration has changed](feed::combine). Once all runs are merged, a key that holds nothing has no rows, and the rows are a
 //! function of the keys' ops alone, whichever folds those came in. The one exception is how many old
 //! inserts a set member keeps, which [`hash`] leaves out.
 
@@ -50,6 +50,7 @@ pub fn counts(write: &Write) -> bool {
         Op::Clear | Op::Expire(_) => write.family.kind(),
         // The write of a bulk record has no ids.
         Op::Append { .. }
+        | Op::AppendRanked { .. }
         | Op::Import(_)
         | Op::DeleteSpans(_)
         | Op::DiscardThrough(..)
@@ -69,7 +70,7 @@ pub fn fits(name: &str) -> bool {
 pub fn is_key(key: RowKey, cell: Cell) -> bool {
     let is_empty = || match (key.family.kind(), cell) {
         (_, Cell::Tombstone) => true,
-        (Kind::Feed, _) => feed::Growth::of_head(cell).is_ok_and(|(growth, _)| growth.count == 0),
+        (Kind::Feed, _) => feed::Head::unpack(cell).is_ok_and(|(head, _)| head.growth.count == 0),
         _ => false,
     };
     key.part.is_none() && (key.life.is_empty() || !is_empty())

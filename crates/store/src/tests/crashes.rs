@@ -124,7 +124,7 @@ impl Io for Clock {
 fn what_an_import_has_staged_and_prepared_outlasts_a_crash_at_any_operation() {
     const BATCHES: u32 = 12;
     let position = |batches| Position { batches, hash: batches.into() };
-    let declaration = Declaration { kind: Kind::Register, keep: u64::MAX };
+    let declaration = Declaration::of(Kind::Register);
     let import = Import {
         id: hence_simnet::GENESIS,
         app: "test".into(),

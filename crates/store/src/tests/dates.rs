@@ -36,9 +36,10 @@ fn copied(engine: &Engine) -> Vec<u128> {
 }
 
 /// Returns whether the store had purged anything that one which never merges still has.
-fn reads_match_the_model(seed: u64) -> bool {
+fn reads_match_the_model(seed: u64, vary: impl Fn(Model) -> Model) -> bool {
     let mut random = Random::new(seed);
-    let mut model = Model::new(random.fork(), random.pick(&[2, 20, 90])).with_dates(random.pick(&[3, 30]));
+    let mut model =
+        vary(Model::new(random.fork(), random.pick(&[2, 20, 90])).with_dates(random.pick(&[3, 30])));
     let (records_a_fold, kept) = (random.pick(&[8, 30, 100]), SECOND * random.pick(&[3, 20]));
     let (engine, all) = (open(&MemoryDisk::default()), Spans::from(Span::ALL));
     let chains = Chains::new(0, &seed.to_le_bytes()).sized_for(1000);
@@ -71,7 +72,20 @@ fn reads_match_the_model(seed: u64) -> bool {
 
 #[test]
 fn rule_923_no_read_or_copy_shows_when_a_store_has_purged_a_key() {
-    assert!((0..16).filter(|&seed| reads_match_the_model(seed)).count() >= 4, "too little was purged");
+    assert!(
+        (0..16).filter(|&seed| reads_match_the_model(seed, |it| it)).count() >= 4,
+        "too little was purged"
+    );
+}
+
+#[test]
+fn ordered_feeds_read_and_copy_alike_however_they_were_folded_and_redeclared() {
+    for seed in 0..16 {
+        let one_in = [30, 10_000][seed as usize / 8];
+        reads_match_the_model(seed, |it| {
+            it.with_dates(one_in).with_ordered_feeds([3, 40, 300, 3000][seed as usize % 4])
+        });
+    }
 }
 
 /// Folds nothing, for so many seconds, and compacts after each.

@@ -103,7 +103,7 @@ impl Input for Letters {
 }
 
 fn import(id: Time, end: Option<Position>, phase: Phase) -> Import {
-    let families = [("map".into(), Declaration { kind: Kind::Map, keep: u64::MAX })].into();
+    let families = [("map".into(), Declaration::of(Kind::Map))].into();
     Import { id, app: "test".into(), name: "".into(), families, ends: vec![end], phase, earlier: Vec::new() }
 }
 

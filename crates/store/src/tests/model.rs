@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use hence_causal::{Stamp, Time, View};
 use hence_lattice::{
-    Count, Elements, Family, Json, Key, Kind, Op, Origin, Place, Record, Selector, Span, Text, Value, Write,
+    Count, Elements, Family, Json, Key, Kind, Op, Order, Origin, Place, Record, Selector, Span, Text, Value,
+    Write,
 };
 use hence_simnet::Random;
 use hence_wire::message::read::{Fill, Want};
@@ -21,6 +22,8 @@ pub struct Model {
     pub deletions: Vec<(Time, Time, Span)>,
     /// One write in this many comes with a date.
     dates_one_in: Option<usize>,
+    /// Feeds change their order and their `keep` after every so many records.
+    deploys_every: Option<usize>,
 }
 
 /// Some are empty, hold a NUL or begin with another; enough are long to overflow a head.
@@ -45,11 +48,21 @@ impl Model {
             stamps: Vec::new(),
             deletions: Vec::new(),
             dates_one_in: None,
+            deploys_every: None,
         }
     }
 
     pub fn with_dates(self, one_in: usize) -> Model {
         Model { dates_one_in: Some(one_in), ..self }
+    }
+
+    pub fn with_ordered_feeds(self, deploys_every: usize) -> Model {
+        Model { deploys_every: Some(deploys_every), ..self }
+    }
+
+    /// A read may be by code of either kind.
+    fn order(&mut self) -> Order {
+        if self.deploys_every.is_some() && !self.random.one_in(4) { Order::Ranked } else { Order::Appended }
     }
 
     fn id(&mut self) -> Text {
@@ -74,6 +87,13 @@ impl Model {
             Kind::Set if adding => Op::Insert(element),
             Kind::Set => Op::Remove(element),
             Kind::Map => Op::AssignField(element, adding.then(|| self.json())),
+            Kind::Feed if let Some(every) = self.deploys_every => {
+                let deploy = self.stamps.len() / every;
+                let order = if deploy % 3 == 1 { Order::Appended } else { Order::Ranked };
+                let entry = format!("\"{}{}", self.random.below(300), &self.json()[1..]);
+                let entry = if self.random.one_in(9) { "\"150\"" } else { &entry };
+                Op::append(entry.into(), [20, 9, 70, 1, u64::MAX][deploy % 5], order)
+            }
             Kind::Feed => {
                 let keep = if self.random.one_in(100) { self.random.pick(&[0, 1, 9]) } else { 70 };
                 Op::Append { entry: self.json(), keep: if adding { u64::MAX } else { keep } }
@@ -135,7 +155,7 @@ impl Model {
             (Kind::Set | Kind::Map, choice) => {
                 Selector::Page { after: (choice == 2).then_some(element), limit }
             }
-            (Kind::Feed, _) => Selector::Newest(limit),
+            (Kind::Feed, _) => Selector::Newest(limit, self.order()),
             _ => Selector::Whole,
         };
         Want { key: Key { family: family(kind), id: self.id() }, selector }
@@ -188,8 +208,13 @@ impl Model {
                 }),
                 (Value::Map(part), Value::Map(all)) => is_part_of(part, all, Json::clone),
                 (Value::Feed(part), Value::Feed(all)) => {
-                    let held = part.newest(u32::MAX);
-                    part.size() == all.size() && all.newest(held.len() as u32).eq(held)
+                    let order =
+                        if part.window().is_in(Order::Appended) { Order::Appended } else { Order::Ranked };
+                    let sorted = all.first(u32::MAX, Order::Ranked);
+                    part.size() == all.size()
+                        && part.held().eq(all.first(part.window().held, order))
+                        && (!part.window().is_in(Order::Ranked)
+                            || part.held().zip(sorted).all(|(a, b)| a == b))
                 }
                 (got, expected) => got == expected,
             };

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hence_causal::Time;
-use hence_lattice::{Kind, Text};
+use hence_lattice::{Kind, Order, Text};
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -171,11 +171,35 @@ impl Manifest {
 }
 
 /// How a bundle declares a family.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Declaration {
     pub kind: Kind,
     /// How many entries a feed keeps. It is `u64::MAX` for one that keeps everything, and for other kinds.
     pub keep: u64,
+    /// Which those are.
+    #[serde(default)]
+    pub order: Order,
+}
+
+impl Declaration {
+    /// A family with no options.
+    pub fn of(kind: Kind) -> Declaration {
+        Declaration { kind, keep: u64::MAX, order: Order::Appended }
+    }
+}
+
+/// As for a [`Function`], JSON leaves out what few use.
+impl Serialize for Declaration {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let is_whole = !serializer.is_human_readable() || self.order != Order::default();
+        let mut fields = serializer.serialize_struct("Declaration", 2 + usize::from(is_whole))?;
+        fields.serialize_field("kind", &self.kind)?;
+        fields.serialize_field("keep", &self.keep)?;
+        if is_whole {
+            fields.serialize_field("order", &self.order)?;
+        }
+        fields.end()
+    }
 }
 
 /// A field that is added must have a default, which must leave the id of stored code as it is.

@@ -182,7 +182,11 @@ impl<'a> Model<'a> {
                 (0..edits.len()).filter(unseen).map(|at| edits[at].value()).collect()
             }
             (Family::Feed, Part::Newest { limit }) => {
-                edits.iter().rev().take(FEED_KEEPS.min(*limit as usize)).map(|edit| edit.value()).collect()
+                let mut entries = Vec::from_iter(edits.iter().rev().map(|edit| edit.value()));
+                if self.history.orders_feeds {
+                    entries.sort_by(|a, b| b.cmp(a));
+                }
+                entries.into_iter().take(FEED_KEEPS.min(*limit as usize)).collect()
             }
             (Family::Feed, _) => json!(edits.len().min(FEED_KEEPS)),
             (Family::Set | Family::Map, _) => {

@@ -207,7 +207,7 @@ pub(super) fn inspectors_flow() -> Flow {
 fn everything(family: Family) -> Selector {
     match family {
         Family::Set | Family::Map => Selector::Page { after: None, limit: ALL },
-        Family::Feed => Selector::Newest(ALL),
+        Family::Feed => Selector::Newest(ALL, hence_lattice::Order::Appended),
         _ => Selector::Whole,
     }
 }
@@ -223,6 +223,6 @@ fn as_read(value: &Value, now: Time) -> serde_json::Value {
         Value::Max(held) => json!(held.map(|number| number as i64)),
         Value::Set(set) => set.page(None, ALL).map(|(member, _)| member).collect(),
         Value::Map(map) => map.page(None, ALL).map(|(field, value)| json!([field, parse(value)])).collect(),
-        Value::Feed(feed) => feed.newest(ALL).map(parse).collect(),
+        Value::Feed(feed) => feed.held().map(parse).collect(),
     }
 }

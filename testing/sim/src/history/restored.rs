@@ -8,8 +8,18 @@ impl History {
     /// Keeps the requests, and the records and the runs up to `cut`. The checkers then demand that the
     /// new cluster has exactly those, and applies none of their requests again. Every token is void.
     pub fn go_back_to(&mut self, cut: Time) {
-        let History { requests, sends, mut runs, mut records, mut imports, jobs, complaints, .. } =
-            std::mem::replace(self, History::new());
+        let History {
+            requests,
+            sends,
+            mut runs,
+            mut records,
+            mut imports,
+            jobs,
+            complaints,
+            orders_feeds,
+            ..
+        } = std::mem::replace(self, History::new());
+        self.orders_feeds = orders_feeds;
         records.retain(|stamp, _| stamp.time() <= cut);
         // A record whose run had seen more than the cut is left without one, which fails every checker.
         runs.retain(|_, run| run.view.ceiling() <= cut);

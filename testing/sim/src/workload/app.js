@@ -1,7 +1,7 @@
 // The simulation's app: an interpreter for the steps of `program.rs`.
 //
 // Each run draws a nonce, which shapes its writes and its result, so no two attempts are alike.
-// The simulator puts a `const VERSION` before this text.
+// The simulator puts the constants `VERSION` and `ORDERS_FEEDS` before this text.
 import { query, mutation, memo, register, versions, counter, max, set, map, feed } from "hence";
 
 const families = {
@@ -12,7 +12,7 @@ const families = {
   Max: max("Max"),
   Set: set("Set"),
   Map: map("Map"),
-  Feed: feed("Feed", { keep: 12 }),
+  Feed: feed("Feed", { keep: 12, ordered: ORDERS_FEEDS }),
 };
 
 function read(ctx, family, id, { kind, name, after, limit, reverse }) {

@@ -30,7 +30,8 @@ pub fn bundle(version: u32, plan: &Plan) -> Bundle {
     let watches = if plan.watches { include_str!("watches.js") } else { "" };
     let jobs = if plan.jobs { include_str!("jobs.js") } else { "" };
     let sends = if plan.sends { include_str!("sends.js") } else { "" };
-    Bundle::of(format!("const VERSION = {version};\n{jobs}{sends}{watches}{}", include_str!("app.js")))
+    let constants = format!("const VERSION = {version}, ORDERS_FEEDS = {};", plan.orders_feeds);
+    Bundle::of(format!("{constants}\n{jobs}{sends}{watches}{}", include_str!("app.js")))
 }
 
 /// One seed's clients.

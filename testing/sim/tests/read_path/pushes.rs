@@ -17,7 +17,7 @@ fn a_reply_brings_its_parent_which_is_then_kept_up_to_date() {
         let parents = ["a", "b", "c", "d", "e", "f"];
         cluster.write(parents.map(|id| put(id, "1")).into());
         cluster.world.run_for(Duration::from_millis(50));
-        cluster.read(&[(&feed("inbox"), Selector::Newest(10))]).unwrap();
+        cluster.read(&[(&feed("inbox"), Selector::Newest(10, hence_lattice::Order::Appended))]).unwrap();
         // Each shard's relay learns that a count is read with a post.
         for id in (0..8).map(|id| id.to_string()) {
             cluster.read(&[(&post(&id), Selector::Whole), (&count(&id), Selector::Whole)]).unwrap();

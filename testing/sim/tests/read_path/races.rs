@@ -41,7 +41,7 @@ fn likes_after(relay_stands_in: bool) -> Option<Value> {
     }
     let first_like = cluster.write(like());
     cluster.world.run_for(millis(30));
-    cluster.read(&[(&timeline, Selector::Newest(10))]).unwrap();
+    cluster.read(&[(&timeline, Selector::Newest(10, hence_lattice::Order::Appended))]).unwrap();
 
     // The post is published again. The relay fetches its likes, to push them, and the stores are slow.
     let is_fetch = move |it: &hence_simnet::Envelope| {

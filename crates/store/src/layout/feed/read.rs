@@ -1,0 +1,128 @@
+//! The top of a feed, from its rows and its recent appends.
+
+use hence_lattice::feed::{Append, Shows, compare};
+use hence_lattice::{Feed, Json, Order};
+
+use super::combine::{Combined, Fragment, Plan, json_of, log_of};
+use super::{Form, Head, logged};
+use crate::engine::pack::text;
+use crate::engine::{Fault, Reader, RowKey};
+use crate::layout::Delta;
+
+/// What reads have worked out about a feed's recent appends. A hot feed may have a hundred thousand, so each is looked at once.
+#[derive(Default)]
+pub struct Memo {
+    /// After each append: what all do up to there.
+    heads: Vec<Head>,
+    /// The places of the first few appends, from the least entry to the greatest.
+    ranked: Vec<usize>,
+}
+
+/// So many appends are put in their places one by one. More are sorted together.
+const FEW: usize = 16;
+
+impl Memo {
+    fn rank<'a>(&mut self, count: usize, entry: impl Fn(usize) -> &'a [u8]) {
+        let new = self.ranked.len()..count;
+        if new.len() > FEW {
+            self.ranked.extend(new);
+            return self.ranked.sort_by(|&a, &b| compare(entry(a), entry(b)));
+        }
+        for at in new {
+            let place = self.ranked.partition_point(|&it| compare(entry(it), entry(at)).is_le());
+            self.ranked.insert(place, at);
+        }
+    }
+}
+
+/// Reads the first `width` entries in an order. `delta` gives the recent appends by their places, and the first `count` of
+/// them are in the snapshot. `spend` is told the size of each entry.
+pub fn read<'a, E: From<Fault>>(
+    (reader, key): (&Reader, RowKey),
+    (count, delta, memo): (usize, impl Fn(usize) -> Delta<'a>, &mut Memo),
+    (width, order): (u32, Order),
+    mut spend: impl FnMut(usize) -> Result<(), E>,
+) -> Result<Feed, E> {
+    let append = |at| -> Append { delta(at).op.as_append().expect("only ops of a family's kind are logged") };
+    for at in memo.heads.len()..count {
+        memo.heads.push(memo.heads.last().unwrap_or(&Head::NONE).then(append(at)));
+    }
+    let (mut plan, mut fragments) = (Plan::NONE, Vec::new());
+    plan.add_older(count.checked_sub(1).map_or(Head::NONE, |last| memo.heads[last]));
+    let mut stored = Plan::NONE;
+    if !plan.is_final {
+        reader.each(key, |row| {
+            let fragment = Fragment::at(row, reader)?;
+            plan.add_older(fragment.head);
+            stored.add_older(fragment.head);
+            fragments.push(fragment);
+            Ok(!plan.is_final)
+        })?;
+    }
+    (plan.is_final, stored.is_final) = (true, true);
+    let size = plan.growth.count;
+    let wanted = size.min(width.into()) as usize;
+    if wanted == 0 {
+        return Ok(Feed::new(size, width, Shows::Sequence, &[] as &[&str]));
+    }
+
+    // The recent appends are either among the stored entries, on top of them, or to be merged with them.
+    let (mut recent, mut stored) = match plan.order_if_uniform() {
+        Some(Order::Appended) => (Vec::new(), Combined::of(stored, fragments, reader)?),
+        Some(Order::Ranked) => {
+            memo.rank(count, |at| append(at).entry.as_bytes());
+            let greatest = memo.ranked.iter().rev().filter(|&&at| at < count).take(wanted);
+            (greatest.map(|&at| append(at).entry).collect(), Combined::of(stored, fragments, reader)?)
+        }
+        None => {
+            let mut log = Vec::from_iter((0..count).rev().filter_map(|at| logged(delta(at))));
+            log.extend(log_of(fragments, reader)?);
+            (Vec::new(), Combined::of_log(plan, log))
+        }
+    };
+    let is_sorted = stored.head.form == Form::Sorted && plan.order_if_uniform().is_none()
+        || plan.order_if_uniform() == Some(Order::Ranked);
+    let shows = match order {
+        _ if is_sorted => Shows::SortedSequence,
+        Order::Appended => Shows::Sequence,
+        Order::Ranked => Shows::Greatest,
+    };
+    let mut top = Vec::<Json>::with_capacity(wanted.min(256));
+    let by_rank = |a: &Json, b: &Json| compare(b.as_bytes(), a.as_bytes());
+    let mut give = |entry: Json| -> Result<(), E> {
+        if shows != Shows::Greatest {
+            spend(entry.len())?;
+        } else if top.len() == 2 * wanted {
+            top.sort_by(by_rank);
+            top.truncate(wanted);
+        }
+        top.push(entry);
+        Ok(())
+    };
+    let mut left = if shows == Shows::Greatest { size as usize } else { wanted };
+    if plan.order_if_uniform() == Some(Order::Appended) {
+        (0..count).rev().take(left).try_for_each(|at| give(append(at).entry.clone()))?;
+        left -= left.min(count);
+    }
+    recent.reverse();
+    while left > 0 {
+        let next = stored.next(reader)?.map(json_of);
+        let is_above = |entry: &mut &Json| next.is_none_or(|next| compare(entry.as_bytes(), next).is_ge());
+        while left > 0
+            && let Some(entry) = recent.pop_if(is_above)
+        {
+            give(entry.clone())?;
+            left -= 1;
+        }
+        if left > 0 {
+            give(text(next.ok_or(Fault::Malformed)?)?.into())?;
+            left -= 1;
+        }
+    }
+    if shows == Shows::Greatest {
+        top.sort_by(by_rank);
+        top.truncate(wanted);
+        top.iter().try_for_each(|entry| spend(entry.len()))?;
+    }
+    Ok(Feed::new(size, width, shows, &top))
+}
