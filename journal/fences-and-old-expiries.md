@@ -38,3 +38,16 @@ So was every key when the cluster was stopped during the conversion and started 
 - `an_unfinished_deletion_holds_up_no_other_familys_expiries` waited for 3,000 due jobs. It now checks at once that the other family's keys are gone.
 - `a_key_that_is_renewed_or_cleared_outlives_its_old_date` no longer counts jobs, and no longer resumes them.
 - The simulation's check of the expiry jobs' fields went with those fields. `--focus dates` checks the values that are read.
+
+## An app that was started amid its import
+
+An independent check found that "the app has no executor meanwhile" was only a wish of the leading controller. An app was scaled up while an export of 6e8331e6 was staging, and that controller was frozen for 9 s.
+The executors went on after the import's record: 397 of 527 reads saw keys past their dates, and 115 of 148 renewals brought expired data back for good. With no fault, three runs showed nothing.
+
+| Option | Result |
+|---|---|
+| Refuse `hence scale` during such an import | Not built. The guide allows it, and executors can also outlast a `--max 0` |
+| Have executors refuse by their own maps | Not built. Nothing orders an executor's map with the import's record |
+| **Gateways hold the app's calls, and the record waits for that** | Chosen. It waits until every lease has that map, and the app has no executor or a request's time limit has passed |
+
+The conversion also waits until no request can begin below its last record. Test: `an_app_that_is_started_amid_an_import…`.

@@ -394,7 +394,7 @@ impl ControllerState {
             self.fleet.cut_off(now);
         }
         if self.leads(now) && self.is_saved {
-            self.committer.submit(map, &self.liveness, self.leases.frontier(), io);
+            self.committer.submit(map, &self.liveness, &self.fleet, self.leases.frontier(), io);
         }
         self.hear_council(now);
     }

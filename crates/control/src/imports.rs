@@ -8,6 +8,9 @@
 //! **Each step waits until most controllers have the one before on their disks.** So whatever becomes of the registry,
 //! an import that has a record is never aborted, and one that was called done is never made again.
 //!
+//! **An import that may have [old expiries](hence_jobs::old_expiries) gets its record only once no call of its app can be
+//! running.** Gateways hold the app's calls from then until those are converted.
+//!
 //! A store that reaches the record without having prepared a span must copy that span. So the replicas
 //! that voted are kept until three are synced past the record.
 
@@ -17,6 +20,7 @@ use std::time::Duration;
 
 use hence_causal::{Time, View, rules};
 use hence_lattice::{Place, Span, Text, Write};
+use hence_wire::ballot::Edition;
 use hence_wire::deletion::Deletions;
 use hence_wire::import::{Import, ImportEdit, MAX_PARTS, Phase};
 use hence_wire::map::{App, Map, NodeId, Range, Role};
@@ -25,6 +29,7 @@ use hence_wire::message::control::{Detail, Report};
 use hence_wire::{Io, Moment, Peer, Table};
 
 use crate::fence::Fence;
+use crate::fleet::Fleet;
 use crate::liveness::Liveness;
 
 const MAX_NAME_BYTES: usize = 200;
@@ -186,17 +191,47 @@ pub struct Committer {
     expired: Option<Time>,
     /// Rule 363: ledgers put off an app's guarded writes once they hear that this import of it is committing.
     fence: Fence<Time>,
+    hold: Option<Hold>,
+}
+
+/// How far gateways are with holding an app's calls for an import.
+struct Hold {
+    import: Time,
+    /// A map that tells them to.
+    map: Edition,
+    /// Since when every gateway with a lease has had it.
+    since: Option<Moment>,
 }
 
 impl Committer {
+    /// Takes which maps every gateway with a lease has.
+    pub fn note_enforced(&mut self, is_enforced: impl Fn(Edition) -> bool, now: Moment) {
+        if let Some(hold) = self.hold.as_mut().filter(|hold| hold.since.is_none() && is_enforced(hold.map)) {
+            hold.since = Some(now);
+        }
+    }
+
+    /// Whether no call of the import's app can be running, or begin. An executor whose agent is silent may still be at work.
+    fn is_app_still(&mut self, import: &Import, map: &Map, fleet: &Fleet, now: Moment) -> bool {
+        self.hold.take_if(|hold| (hold.import, hold.map.0) != (import.id, map.ballot.era));
+        let hold = self.hold.get_or_insert(Hold { import: import.id, map: map.edition(), since: None });
+        hold.since.is_some_and(|since| {
+            !fleet.may_run(&import.app, now) || now >= since + map.settings.request_limit
+        })
+    }
+
     /// Sends the record of an import that is committing, unless that has just been done or it is saved.
-    pub fn submit(&mut self, map: &Map, liveness: &Liveness, frontier: Time, io: &mut dyn Io) {
+    pub fn submit(&mut self, map: &Map, liveness: &Liveness, fleet: &Fleet, frontier: Time, io: &mut dyn Io) {
         let is_due = |it: &&Import| {
             it.phase == Phase::Committing && self.saved.is_none_or(|(saved, _)| saved != it.id)
         };
         let Some(import) = map.import.as_ref().filter(is_due) else { return };
         let Some(leader) = map.leader(0).filter(|_| io.now() >= self.due) else { return };
         if self.fence.passed(import.id, map, liveness, frontier, io.now()).is_none() {
+            return;
+        }
+        let may_have_expiries = map.apps.get(&import.app).is_some_and(hence_jobs::old_expiries::may_be_in);
+        if may_have_expiries && !self.is_app_still(import, map, fleet, io.now()) {
             return;
         }
         let key = u128::from(Place::of("import").0) << 64 | u128::from(import.id.0);

@@ -265,6 +265,12 @@ impl Fleet {
         }
     }
 
+    /// Whether an app may have an executor, even under an agent that has fallen silent or has yet to be heard.
+    pub fn may_run(&self, app: &Text, now: Moment) -> bool {
+        now < self.listening_since + self.roll_call()
+            || self.agents.values().any(|agent| agent.berths(app).next().is_some())
+    }
+
     pub fn rosters(&self) -> impl Iterator<Item = &Arc<Roster>> {
         self.apps.values().filter_map(|app| app.roster.as_ref())
     }

@@ -1,7 +1,7 @@
 //! Converts the expiries that an earlier release left as jobs, after an upgrade, a restore or an import. It runs beside each
 //! controller, and the first that is up does the work. [`hence_jobs::old_expiries`] has their format.
 //!
-//! Invariant: **an app has no executor until all its keys have their dates.** So no call reads a key past its date, and no
+//! Invariant: **gateways start no call of an app until all its keys have their dates.** So no call reads a key past its date, and no
 //! old date replaces a new one.
 //!
 //! Invariant: **a record counts only if no other conversion has saved one since its expiries were read.** They share a
@@ -20,10 +20,12 @@ use hence_wire::map::{Map, NodeId, Role};
 use hence_wire::message::admin::{Command, Edit, Reply, Status};
 use hence_wire::message::read::Want;
 
-use super::lost::append_under;
+use super::export_date::LEDGERS_HEAR_WITHIN;
+use super::lost::{append_under, has_cleared};
 use super::scans::status_after_all_writes;
 use super::state::look_up;
 use crate::cluster::{Cluster, ask};
+use crate::terminal::wait;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -123,7 +125,11 @@ impl Conversion<'_> {
                 fields = 0;
             }
         }
-        self.convert(group, first)
+        self.convert(group, first)?;
+        wait("Converting expiries", LEDGERS_HEAR_WITHIN, || {
+            let is_done = self.last == first || has_cleared(self.cluster, &self.cluster.status()?, self.last);
+            Ok((!is_done).then(|| "gateways may still read from before that".into()))
+        })
     }
 
     /// Converts the expiries in these queues, which are all that their slots have. It reads at `least` or later.

@@ -1,7 +1,8 @@
 //! What had yet to happen in a folder, a backup or an export happens once: jobs, timers, expiries and sends.
 
 use std::fs;
-use std::process::Command;
+use std::io::Write;
+use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
 
@@ -146,4 +147,33 @@ fn a_backup_of_6e8331e6_is_restored_whole() {
 #[test]
 fn exports_of_6e8331e6_are_imported_whole() {
     import("6e8331e6-waiting", "exports_of_6e8331e6_are_imported_whole");
+}
+
+/// The first controller would have stopped the app's executors, and converted its expiries.
+#[test]
+fn an_app_that_is_started_amid_an_import_sees_no_key_past_its_date() {
+    let ((old, _), (new, _)) = (unpack("6e8331e6-waiting"), Cluster::serving_with("--storage 3"));
+    let mut client = expiring::deploy(&new, "expiring");
+    new.run("scale expiring --max 0");
+    let mut import = new.command("import expiring -").stdin(Stdio::piped()).spawn().unwrap();
+    let mut lines = import.stdin.take().unwrap();
+    for file in fs::read_dir(old.scratch.path().join("expiring-export")).unwrap() {
+        let path = file.unwrap().path();
+        if path.extension().is_some_and(|it| it == "jsonl") {
+            lines.write_all(&fs::read(path).unwrap()).unwrap();
+        }
+    }
+    // More than a pipe holds, so the import has begun once this is written.
+    lines.write_all(format!("{}\n", " ".repeat(1 << 20)).as_bytes()).unwrap();
+    new.run("scale expiring --min 1");
+    let empty = client.call("read", json!("folded, undated")).ok();
+    new.nodes("controller")[0].freeze();
+    drop(lines);
+    eventually("the import shows", || {
+        let has_shown = client.call("read", json!("folded, undated")).ok() != empty;
+        assert_eq!(client.call("read", json!("folded, past")).ok(), empty);
+        has_shown.then_some(())
+    });
+    assert!(import.wait().unwrap().success());
+    expiring::assert_dates_are_kept("expiring", &mut client);
 }
