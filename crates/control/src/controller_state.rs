@@ -154,6 +154,7 @@ impl ControllerState {
         self.fleet.reconsider();
         self.retirements.adopt(&map, io.now());
         self.council = map.with_role(Role::Controller).map(|(node, _)| node).collect();
+        hence_wire::level::reach(map.level);
         self.map = map;
     }
 

@@ -62,7 +62,10 @@ impl Pending {
     /// Whether to undo it could lose data, or change who may call.
     fn must_be_copied(&self) -> bool {
         self.edit.revokes()
-            || matches!(self.edit, Edit::Deploy { .. } | Edit::Rollback { .. } | Edit::AddKey { .. })
+            || matches!(
+                self.edit,
+                Edit::Deploy { .. } | Edit::Rollback { .. } | Edit::AddKey { .. } | Edit::Finalise(_)
+            )
     }
 
     /// Rule 106. Refuses a join if another process has got the name since it was sent. If its own is still there, it asks again.

@@ -73,6 +73,12 @@ impl Format {
     }
 }
 
+impl std::fmt::Display for Format {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(&self.version)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

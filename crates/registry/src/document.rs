@@ -6,12 +6,14 @@ use std::io::{self, Read, Write};
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
+use hence_wire::level::{Level, UnknownLevel};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Rule 361: raise this when the map gains a field. A build that does not know the field would drop it at its next swap.
+/// Rule 361: a build that does not know a field would drop it at its next swap, so it must refuse the map. This does that for
+/// builds from before [levels](hence_wire::level). A new field needs only a new level, which later builds go by.
 /// The checksum does not cover it, so no number is used that is one bit from an earlier one.
-const FORMAT: &str = "hence-registry-16";
+pub const FORMAT: &str = "hence-registry-16";
 /// Their documents only lack some fields, or have some that are no longer used, so they are read as they are.
 const EARLIER_FORMATS: [&str; 6] = [
     "hence-registry-2",
@@ -56,16 +58,37 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
         return Err(damaged());
     }
     if !format.ends_with(GZIP) {
-        return Ok(serde_json::from_slice(body)?);
+        return parse(body);
     }
     let mut json = Vec::new();
     GzDecoder::new(body).read_to_end(&mut json)?;
-    Ok(serde_json::from_slice(&json)?)
+    parse(&json)
+}
+
+/// A map of a later level fails with `Unsupported`, so that it never passes for a damaged one, which would be replaced.
+fn parse<T: DeserializeOwned>(json: &[u8]) -> io::Result<T> {
+    #[derive(serde::Deserialize)]
+    struct AnyMap {
+        level: Level,
+    }
+    serde_json::from_slice(json).map_err(|error| match serde_json::from_slice(json) {
+        Ok(AnyMap { level }) if level > Level::NEWEST => {
+            io::Error::new(io::ErrorKind::Unsupported, UnknownLevel(level))
+        }
+        _ => error.into(),
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_map_of_a_later_level_does_not_pass_for_a_damaged_one() {
+        use hence_wire::map::Map;
+        let later = Map { level: Level(Level::NEWEST.0 + 1), ..Map::new([0; 32], Default::default()) };
+        assert_eq!(decode::<Map>(&encode(&later)).unwrap_err().kind(), io::ErrorKind::Unsupported);
+    }
 
     #[test]
     fn rule_361_the_earlier_formats_are_read_and_never_written() {

@@ -42,8 +42,8 @@ impl Role {
 impl Map {
     /// Whether a gateway treats calls alike under both maps. Operators' commands wait until gateways have any other change.
     pub fn serves_as(&self, other: &Map) -> bool {
-        (&self.apps, &self.settings, &self.starts, self.council())
-            == (&other.apps, &other.settings, &other.starts, other.council())
+        (&self.apps, &self.settings, &self.starts, self.council(), self.level)
+            == (&other.apps, &other.settings, &other.starts, other.council(), other.level)
     }
 
     /// The time between a role's heartbeats.

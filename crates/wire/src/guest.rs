@@ -79,6 +79,7 @@ impl Map {
         let is_needed = |node: &Node| node.name == name || node.roles.contains_key(&Role::Controller);
         let nodes = self.nodes.iter().filter(|(_, node)| is_needed(node));
         Map {
+            level: self.level,
             version: self.version,
             ballot: self.ballot,
             ledgers: self

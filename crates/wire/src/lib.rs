@@ -22,6 +22,7 @@ pub mod import;
 pub mod index;
 pub mod keeps;
 pub mod leasing;
+pub mod level;
 pub mod logs;
 pub mod loss;
 mod machine;

@@ -7,9 +7,10 @@
 //! A type's `Deserialize` tells a deserializer what it expects next. So the type is a tree that can
 //! be walked: a [`Probe`] follows a path of child numbers, notes what is asked for at its end, and
 //! gives up. The walk cannot see inside a string of bytes, nor a change in what a value means.
+//!
+//! A type has a shape at each [level](crate::level). Fields and last variants that a later level adds are no part of it.
 
 use std::any::type_name;
-use std::fmt::Write;
 
 use serde::de::value::Error;
 use serde::de::{
@@ -25,32 +26,52 @@ pub fn fingerprint<T: DeserializeOwned>() -> u64 {
 }
 
 fn describe<T: DeserializeOwned>() -> String {
-    let mut text = String::new();
-    walk::<T>(&mut Vec::new(), &mut Vec::new(), &mut text);
-    text
+    walk::<T>(&mut Vec::new(), &mut Vec::new()).unwrap_or_default()
 }
 
-/// Describes the part of `T` at `path`. A type that was `seen` before is given by its number.
-fn walk<T: DeserializeOwned>(path: &mut Vec<usize>, seen: &mut Vec<&'static str>, text: &mut String) {
+/// Describes the part of `T` at `path`, or nothing if it is absent. A type that was `seen` before is given by its number.
+fn walk<T: DeserializeOwned>(path: &mut Vec<usize>, seen: &mut Vec<&'static str>) -> Option<String> {
     let mut found = None;
     _ = T::deserialize(Probe { path: Some(path), found: &mut found });
-    let Some(Part { label, children, type_name }) = found else { return text.push_str(UNREACHABLE) };
+    let Some(Part { label, children, type_name }) = found else { return Some(UNREACHABLE.into()) };
     if let Some(number) = seen.iter().position(|&earlier| Some(earlier) == type_name) {
-        return text.push_str(&format!("#{number} "));
+        return Some(format!("#{number} "));
     }
     seen.extend(type_name);
-    _ = write!(text, "{label}(");
+    let mut parts = Vec::with_capacity(children);
     for child in 0..children {
         path.push(child);
-        walk::<T>(path, seen, text);
+        parts.push(walk::<T>(path, seen));
         path.pop();
     }
-    text.push(')');
+    let label = match label {
+        Label::Absent => return None,
+        Label::Plain(label) => label.to_owned(),
+        Label::Struct(fields) => {
+            let present = fields.iter().zip(&parts).filter(|(_, part)| part.is_some());
+            format!("struct{:?}", Vec::from_iter(present.map(|(field, _)| field)))
+        }
+        // A variant goes by its number, so one that is absent still counts if it comes before another.
+        Label::Enum(variants) => {
+            format!(
+                "enum{:?}",
+                &variants[..parts.iter().rposition(Option::is_some).map_or(0, |last| last + 1)]
+            )
+        }
+    };
+    Some(format!("{label}({})", String::from_iter(parts.into_iter().flatten())))
+}
+
+enum Label {
+    Absent,
+    Plain(&'static str),
+    Struct(&'static [&'static str]),
+    Enum(&'static [&'static str]),
 }
 
 /// One node of a type's tree.
 struct Part {
-    label: String,
+    label: Label,
     children: usize,
     /// Identifies a struct or an enum within this build. It is no part of the fingerprint.
     type_name: Option<&'static str>,
@@ -69,7 +90,7 @@ impl<'a> Probe<'a> {
     /// through, if any, and a probe for that child.
     fn enter(
         self,
-        label: impl FnOnce() -> String,
+        label: Label,
         children: usize,
         type_name: Option<&'static str>,
     ) -> Result<(Option<usize>, Probe<'a>), Error> {
@@ -77,7 +98,7 @@ impl<'a> Probe<'a> {
             None => Ok((None, self)),
             Some([child, rest @ ..]) => Ok((Some(*child), Probe { path: Some(rest), ..self })),
             Some([]) => {
-                *self.found = Some(Part { label: label(), children, type_name });
+                *self.found = Some(Part { label, children, type_name });
                 Err(Error::custom("found"))
             }
         }
@@ -89,7 +110,7 @@ impl<'a> Probe<'a> {
         type_name: Option<&'static str>,
         visitor: V,
     ) -> Result<V::Value, Error> {
-        match self.enter(|| format!("struct{fields:?}"), fields.len(), type_name)? {
+        match self.enter(Label::Struct(fields), fields.len(), type_name)? {
             (Some(field), probe) => visitor.visit_map(Field { name: fields[field], probe }),
             (None, probe) => visitor.visit_seq(Elements::new(fields.len(), None, probe)),
         }
@@ -99,7 +120,7 @@ impl<'a> Probe<'a> {
 macro_rules! leaves {
     ($($method:ident => $visit:ident($($value:expr)?),)*) => {$(
         fn $method<V: Visitor<'static>>(self, visitor: V) -> Result<V::Value, Error> {
-            self.enter(|| stringify!($visit).into(), 0, None)?;
+            self.enter(Label::Plain(stringify!($visit)), 0, None)?;
             visitor.$visit($($value)?)
         }
     )*};
@@ -147,32 +168,36 @@ impl Deserializer<'static> for Probe<'_> {
     }
 
     fn deserialize_option<V: Visitor<'static>>(self, visitor: V) -> Result<V::Value, Error> {
-        match self.enter(|| "option".into(), 1, None)? {
+        match self.enter(Label::Plain("option"), 1, None)? {
             (Some(_), probe) => visitor.visit_some(probe),
             (None, _) => visitor.visit_none(),
         }
     }
 
-    fn deserialize_unit_struct<V: Visitor<'static>>(self, _: &str, visitor: V) -> Result<V::Value, Error> {
-        self.deserialize_unit(visitor)
+    fn deserialize_unit_struct<V: Visitor<'static>>(self, name: &str, visitor: V) -> Result<V::Value, Error> {
+        if name != crate::level::ABSENT {
+            return self.deserialize_unit(visitor);
+        }
+        self.enter(Label::Absent, 0, None)?;
+        visitor.visit_unit()
     }
 
     fn deserialize_newtype_struct<V: Visitor<'static>>(self, _: &str, visitor: V) -> Result<V::Value, Error> {
-        visitor.visit_newtype_struct(self.enter(|| "newtype".into(), 1, Some(type_name::<V::Value>()))?.1)
+        visitor.visit_newtype_struct(self.enter(Label::Plain("newtype"), 1, Some(type_name::<V::Value>()))?.1)
     }
 
     fn deserialize_seq<V: Visitor<'static>>(self, visitor: V) -> Result<V::Value, Error> {
-        let (child, probe) = self.enter(|| "sequence".into(), 1, None)?;
+        let (child, probe) = self.enter(Label::Plain("sequence"), 1, None)?;
         visitor.visit_seq(Elements::new(usize::from(child.is_some()), child, probe))
     }
 
     fn deserialize_map<V: Visitor<'static>>(self, visitor: V) -> Result<V::Value, Error> {
-        let (child, probe) = self.enter(|| "map".into(), 2, None)?;
+        let (child, probe) = self.enter(Label::Plain("map"), 2, None)?;
         visitor.visit_map(Elements::new(2 * usize::from(child.is_some()), child, probe))
     }
 
     fn deserialize_tuple<V: Visitor<'static>>(self, length: usize, visitor: V) -> Result<V::Value, Error> {
-        let (child, probe) = self.enter(|| "tuple".into(), length, None)?;
+        let (child, probe) = self.enter(Label::Plain("tuple"), length, None)?;
         visitor.visit_seq(Elements::new(length, child, probe))
     }
 
@@ -200,7 +225,7 @@ impl Deserializer<'static> for Probe<'_> {
         variants: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        let label = || format!("enum{variants:?}");
+        let label = Label::Enum(variants);
         let (child, probe) = self.enter(label, variants.len(), Some(type_name::<V::Value>()))?;
         visitor.visit_enum(Field { name: variants[child.unwrap_or(0)], probe })
     }
@@ -329,6 +354,17 @@ mod tests {
         ];
         assert_eq!(BTreeSet::from(fingerprints).len(), fingerprints.len());
         assert_eq!(fingerprints[0], around!(A, B { x: u64, y: u64 }));
+    }
+
+    #[test]
+    #[allow(dead_code)]
+    fn what_a_later_level_adds_is_no_part_of_an_earlier_shape() {
+        use crate::level::{Level, Since};
+        let earlier = around!(A, B { x: u64, y: u64 });
+        let later = || around!(A, B { x: u64, new: Since<9, String>, y: u64 }, C(Since<9, u8>));
+        assert_eq!(Level(8).apply(later), earlier);
+        assert_ne!(Level(9).apply(later), earlier);
+        assert_ne!(Level(8).apply(|| around!(A, C(Since<9, u8>), B { x: u64, y: u64 })), earlier);
     }
 
     /// This fails if a tuple's element or a map's key has a `Deserialize` that refuses the smallest

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 
 use crate::faults::catalogue::{HEALED, KINDS, Kind};
-use crate::faults::{Cluster, Layout, Nemesis, Network};
+use crate::faults::{Cluster, Layout, Nemesis, Network, upgrades};
 use crate::history::{History, Recording};
 use crate::judge::judge;
 use crate::record::{Clients, Load};
@@ -23,6 +23,9 @@ pub struct Run {
     /// The program to check [default: the `hence` beside this one]
     #[arg(long)]
     hence: Option<PathBuf>,
+    /// Between the faults, roll the cluster to this program, back, and to it again, and finalise. It must be of the next level
+    #[arg(long, value_name = "PROGRAM")]
+    upgrade_to: Option<PathBuf>,
     /// One fault of each main sort, in under two minutes
     #[arg(long)]
     short: bool,
@@ -72,12 +75,19 @@ fn record_under_faults(options: &Run, folder: &Path) -> Result<()> {
     let program = program.context("there is no `hence` to check: build it, or pass --hence")?;
     let mut settings = options.settings.clone();
     settings.push(format!("--receipt-life-s={}", options.load.receipt_life_s));
-    let cluster = Cluster::start(program, folder.to_owned(), options.layout, &settings)?;
+    let next = options
+        .upgrade_to
+        .as_ref()
+        .unwrap_or(&program)
+        .canonicalize()
+        .context("--upgrade-to names no file")?;
+    let cluster = Cluster::start([program, next], folder.to_owned(), options.layout, &settings)?;
     let (target, keys) = (cluster.target()?, cluster.other_keys()?);
 
     let mut rng = Rng::with_seed(options.load.seed);
     let faults = choose_faults(options, cluster.network.can_partition(), &mut rng);
     ensure!(!faults.is_empty(), "no fault has such a name; see `hence-check list`");
+    let faults = if options.upgrade_to.is_some() { upgrades::around(faults) } else { faults };
     let recording = Arc::new(Recording::create(&folder.join(HISTORY))?);
     let clients = Clients::start(target, keys, options.load.clone(), recording.clone())?;
     let mut nemesis = Nemesis::new(cluster, &clients, &recording, rng);

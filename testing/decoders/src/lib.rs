@@ -97,7 +97,7 @@ fn wire(input: &[u8]) {
         codec::decode(frame).ok()?.map(|(message, _)| codec::encode(&message, &mut again))?;
         Some(again)
     };
-    if let Some(frame) = pass_on(&[&(input.len() as u32).to_le_bytes(), input].concat()) {
+    if let Some(frame) = pass_on(&[&codec::header(input.len()), input].concat()) {
         assert_eq!(pass_on(&frame), Some(frame));
     }
 }

@@ -34,4 +34,4 @@ pub use catalog::*;
 pub use clocks::{Clocks, Jump, MAX_ERROR};
 pub use entries::{Entries, Receipts};
 pub use hence_wire::backup::Link;
-pub use object::{BackupId, Encoding, Object, Sealed};
+pub use object::{BackupId, Encoding, FORMAT, Object, Sealed};

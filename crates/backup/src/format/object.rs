@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Flaw, Result};
 
-const FORMAT: &str = "hence-backup-1";
+pub const FORMAT: &str = "hence-backup-1";
 const ANY_FORMAT: &str = "hence-backup-";
 /// Objects go in a folder for each hour, so that none grows too long to list.
 const FOLDER_MICROS: u64 = 3_600_000_000;

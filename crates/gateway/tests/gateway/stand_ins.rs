@@ -65,6 +65,7 @@ pub fn map(controllers: &[Address]) -> Map {
         crons: Default::default(),
     };
     Map {
+        level: Default::default(),
         version: 1,
         ballot: Default::default(),
         deletions: Default::default(),

@@ -157,8 +157,10 @@ impl Cluster {
             std::thread::spawn(move || match ask(&mut client, Command::Glance, timeout) {
                 Ok(Reply::Status(status)) => _ = sender.send((client, status)),
                 Err(error)
-                    if let Some(BadGreeting::OtherBuild(_)) =
-                        error.downcast_ref().and_then(hence_net::bad_greeting) =>
+                    if error
+                        .downcast_ref()
+                        .and_then(hence_net::bad_greeting)
+                        .is_some_and(BadGreeting::is_of_builds) =>
                 {
                     _ = refusal.set(format!("cannot talk to the controller at {controller}: {error}"));
                 }

@@ -8,6 +8,7 @@ use std::num::NonZeroU64;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use hence_wire::level::{self, UnknownLevel};
 use hence_wire::map::Map;
 use serde::{Deserialize, Serialize};
 
@@ -65,7 +66,7 @@ impl Cluster {
             || super::may_exist(&self.dir.join(super::CONTROLLERS))
     }
 
-    /// Fails unless the map is this cluster's. The first map that a folder meets says which that is.
+    /// Fails unless the map is this cluster's, at a level that this build knows. The first map that a folder meets says which that is.
     pub fn recognize(&self, map: &Map) -> Result<()> {
         let theirs = Founding::of(map);
         let mut ours = self.founding.lock().expect("nothing panics while it holds the lock");
@@ -75,6 +76,8 @@ impl Cluster {
              etcd from a snapshot. If it is the registry that is right, delete {}",
             self.dir.join(NOTE).display()
         );
+        ensure!(map.level.is_known(), UnknownLevel(map.level));
+        level::reach(map.level);
         Ok(())
     }
 }

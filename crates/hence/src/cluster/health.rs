@@ -30,7 +30,7 @@ pub fn mixed_builds(status: &Status) -> Option<String> {
     (!names.is_empty()).then(|| {
         format!(
             "another build of hence, with different messages, is being refused ({}). Its data is unharmed: \
-             run the same build on every node and for every command",
+             run a release that knows the cluster's level on every node and for every command",
             names.join(", ")
         )
     })

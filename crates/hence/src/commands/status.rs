@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use hence_lattice::Text;
+use hence_wire::level::Level;
 use hence_wire::map::Role;
 use hence_wire::message::admin;
 use serde::Serialize;
@@ -35,6 +36,8 @@ pub struct Report {
     /// The node that leads each ledger.
     leaders: Vec<Option<String>>,
     serving: bool,
+    /// The level that the last upgrade was finalised at.
+    level: Option<Level>,
     machines_wanted: super::autoscale::Wanted,
     backup: Option<backup::Summary>,
     waiting_for: Vec<String>,
@@ -52,6 +55,8 @@ pub(super) struct Process {
     /// Its process runs, but one of its roles is silent, or no relay feeds its cache.
     stuck: bool,
     pid: Option<u32>,
+    /// The newest level that its build knows.
+    level: Option<Level>,
     dir: Option<String>,
     addresses: Vec<hence_wire::Address>,
     /// For an executor.
@@ -116,6 +121,7 @@ impl From<&admin::Status> for Report {
                 up,
                 stuck: stuck.contains(&id),
                 pid: roles.iter().find_map(|role| role.pid).filter(|_| up),
+                level: roles.iter().find(|role| role.up).map(|role| role.report.level),
                 ledgers: (0..map.ledgers.len()).filter(is_member).collect(),
                 ranges: map.ranges.iter().filter(|range| range.replicas.contains(&id)).count(),
                 gauges: gauges.collect(),
@@ -160,6 +166,7 @@ impl From<&admin::Status> for Report {
                 .collect(),
             nodes,
             serving: obstacle.is_none(),
+            level: Some(map.level),
             machines_wanted: status.into(),
             waiting_for: obstacle
                 .into_iter()
@@ -168,7 +175,11 @@ impl From<&admin::Status> for Report {
                 .collect(),
             backup: backup::Summary::of(status),
             overview: None,
-            warnings: warnings(status).into_iter().chain(backup::Summary::warning(status)).collect(),
+            warnings: warnings(status)
+                .into_iter()
+                .chain(backup::Summary::warning(status))
+                .chain(super::upgrade::progress(status))
+                .collect(),
         }
     }
 }

@@ -34,6 +34,7 @@ pub struct Local<'a> {
 }
 
 /// Nodes that have been started by this process.
+#[derive(Default)]
 pub struct Started(Vec<(String, PathBuf, Child)>);
 
 /// Commands that change which processes run take turns, each holding this.
@@ -136,6 +137,21 @@ impl<'a> Local<'a> {
         })
     }
 
+    /// Lets the gateways finish their calls first, and then stops the rest of `nodes`.
+    pub fn stop_in_order(&self, nodes: &[Planned]) -> Result<()> {
+        let serving =
+            Vec::from_iter(nodes.iter().filter(|it| self.plan.node(it, &self.cluster.dir).url.is_some()));
+        serving
+            .iter()
+            .filter_map(|node| self.condition(node).pid())
+            .for_each(|pid| signal(pid, libc::SIGTERM));
+        // One that takes longer is killed, which costs its callers a retry.
+        _ = wait("Finishing calls", TIMEOUT, || {
+            Ok(serving.iter().find(|node| self.condition(node).pid().is_some()).map(|node| node.name()))
+        });
+        nodes.iter().try_for_each(|node| self.stop(node))
+    }
+
     pub fn stop_all(&self) -> Result<()> {
         self.wait_for_spawned_nodes()?;
         wait("Stopping", TIMEOUT, || {
@@ -170,6 +186,10 @@ impl Started {
 }
 
 fn kill(pid: u32) {
+    signal(pid, libc::SIGKILL);
+}
+
+fn signal(pid: u32, signal: libc::c_int) {
     // SAFETY: `kill` takes no pointers.
-    unsafe { libc::kill(pid as libc::pid_t, libc::SIGKILL) };
+    unsafe { libc::kill(pid as libc::pid_t, signal) };
 }

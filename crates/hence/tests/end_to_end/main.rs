@@ -46,6 +46,7 @@ mod indexes;
 mod job_progress;
 mod jobs;
 mod ledger_disks;
+mod levels;
 mod live_queries;
 mod lost_history;
 mod lost_ids;

@@ -94,7 +94,11 @@ fn nonsense_costs_only_its_own_connection() {
     let (address, ..) = echo(None);
     let mut client = Client::new(address, None).unwrap();
     let greeted = |rest: &[u8]| [&hence_wire::codec::greeting(ClusterId::default()), rest].concat();
-    for nonsense in [b"GET / HTTP/1.1\r\n".to_vec(), greeted(&[255; 4]), greeted(&[1, 0, 0, 0, 120])] {
+    for nonsense in [
+        b"GET / HTTP/1.1\r\n".to_vec(),
+        greeted(&[255; 4]),
+        greeted(&[&hence_wire::codec::header(1)[..], &[120]].concat()),
+    ] {
         let mut socket = std::net::TcpStream::connect(address).unwrap();
         socket.write_all(&nonsense).unwrap();
         let _ = socket.read_to_end(&mut Vec::new());

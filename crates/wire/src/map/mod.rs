@@ -11,7 +11,7 @@ use std::net::Ipv4Addr;
 
 use hence_causal::{LedgerId, Starts, Time};
 use hence_lattice::{Place, Text};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use self::app::{
     App, AppKey, COMPUTED_GUARD, CodeId, Crons, Declaration, Deploy, Function, GuardChange, Manifest,
@@ -23,6 +23,7 @@ pub use self::range::{Move, Range};
 use crate::ballot::Ballot;
 use crate::growth::Growth;
 use crate::import::Import;
+use crate::level::Level;
 use crate::{Address, Settings};
 
 pub type NodeId = u32;
@@ -43,7 +44,14 @@ pub const MAX_LEDGERS: u16 = 256;
 pub const MAX_NODES_AND_APPS_BYTES: usize = 384 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Map {
+    /// What nodes may send and store. It comes first, as the rest is encoded at it.
+    #[serde(default = "first_level", deserialize_with = "Level::of_map")]
+    pub level: Level,
+    #[cfg(feature = "next-level")]
+    #[serde(default)]
+    pub finalised_in: crate::level::Since<{ crate::level::NEXT }, u64>,
     /// Rises with every change.
     pub version: u64,
     /// That of the last controller to write it. Any other process that changes the map leaves this as it is.
@@ -78,10 +86,30 @@ pub struct Map {
     pub recent_edits: RecentEdits,
 }
 
+fn first_level() -> Level {
+    Level::FIRST
+}
+
+/// A map has the same bytes in a frame of any level, as patches need.
+impl Serialize for Map {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.level.apply(|| Map::serialize(self, serializer))
+    }
+}
+
+impl<'de> Deserialize<'de> for Map {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Map, D::Error> {
+        Level::in_force().apply(|| Map::deserialize(deserializer))
+    }
+}
+
 impl Map {
     /// The first version, with no nodes, ledgers or apps.
     pub fn new(secret: [u8; 32], settings: Settings) -> Map {
         Map {
+            level: Level::NEWEST,
+            #[cfg(feature = "next-level")]
+            finalised_in: Default::default(),
             ballot: Default::default(),
             version: 1,
             secret,
@@ -97,6 +125,15 @@ impl Map {
             import: None,
             starts: Default::default(),
             recent_edits: Default::default(),
+        }
+    }
+
+    /// Takes the cluster to a level, unless it is there already.
+    pub fn finalise(&mut self, level: Level) {
+        if level > self.level {
+            self.level = level;
+            #[cfg(feature = "next-level")]
+            (self.finalised_in.0 = self.version);
         }
     }
 

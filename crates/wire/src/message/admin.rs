@@ -174,6 +174,8 @@ pub enum Edit {
         app: Text,
         namespace: Text,
     },
+    /// Raises [`Map::level`]. Builds that do not know the level are shut out for good.
+    Finalise(crate::level::Level),
     /// Says that every store and ledger has what the backup held.
     EndRestore,
     /// Starts, changes or stops the continuous backup.

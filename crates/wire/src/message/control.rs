@@ -163,6 +163,10 @@ pub struct GuardsPassed {
 /// What a role tells controllers about itself.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
+    /// The newest that its build knows.
+    pub level: crate::level::Level,
+    #[cfg(feature = "next-level")]
+    pub novelty: crate::level::Since<{ crate::level::NEXT }, (u64, String)>,
     /// What it cannot go on without, and what an operator can do about that.
     pub waiting_for: Vec<String>,
     /// What an operator should know of, though the role goes on regardless.

@@ -40,7 +40,7 @@ pub struct Kind {
     pub in_short_form: bool,
 }
 
-const fn fault(name: &'static str, inflict: fn(&mut Nemesis) -> Result<()>) -> Kind {
+pub(super) const fn fault(name: &'static str, inflict: fn(&mut Nemesis) -> Result<()>) -> Kind {
     Kind {
         name,
         inflict,

@@ -155,17 +155,32 @@ impl Drop for Node {
     }
 }
 
+/// Which of a run's two programs. They are the same unless it checks an upgrade.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Release {
+    First,
+    Next,
+}
+
 pub struct Cluster {
     pub nodes: Vec<Node>,
     pub network: Network,
     pub layout: Layout,
-    program: PathBuf,
+    programs: [PathBuf; 2],
+    /// What the nodes of each zone are started on.
+    pub releases: [Release; ZONES.len()],
+    pub commands_release: Release,
     pub folder: PathBuf,
 }
 
 impl Cluster {
     /// Returns once the app answers. `settings` are passed to `hence init`.
-    pub fn start(program: PathBuf, folder: PathBuf, layout: Layout, settings: &[String]) -> Result<Cluster> {
+    pub fn start(
+        programs: [PathBuf; 2],
+        folder: PathBuf,
+        layout: Layout,
+        settings: &[String],
+    ) -> Result<Cluster> {
         hardware::compile(&folder.join(TOOLS))?;
         let beside_gateway = [Role::Executor].into_iter();
         let (within, apart): (Vec<_>, Vec<_>) = beside_gateway.partition(|_| layout.colocated);
@@ -194,7 +209,15 @@ impl Cluster {
             further.port = Role::Etcd.port() - 10 * number;
             nodes.push(further);
         }
-        let mut cluster = Cluster { nodes, network: Network::new(MACHINES)?, layout, program, folder };
+        let mut cluster = Cluster {
+            nodes,
+            network: Network::new(MACHINES)?,
+            layout,
+            programs,
+            releases: [Release::First; ZONES.len()],
+            commands_release: Release::First,
+            folder,
+        };
         fs::create_dir_all(cluster.folder.join("logs"))?;
         let registry = format!("etcds://{}", cluster.addresses(Role::Etcd).join(","));
         let init = ["init", "--registry", &registry].into_iter().chain(settings.iter().map(String::as_str));
@@ -275,7 +298,10 @@ impl Cluster {
 
     pub fn command_within(&self, patience: Duration, arguments: &[&str]) -> Command {
         let mut command = Command::new("timeout");
-        command.arg(patience.as_secs().to_string()).arg(&self.program).args(arguments);
+        command
+            .arg(patience.as_secs().to_string())
+            .arg(&self.programs[self.commands_release as usize])
+            .args(arguments);
         command.env("HENCE_DIR", self.folder.join("cluster"));
         command
     }
@@ -344,7 +370,8 @@ impl Cluster {
     pub fn start_those(&mut self, test: impl Fn(&Node) -> bool) -> Result<()> {
         for node in self.nodes.iter_mut().filter(|node| node.member && node.process.is_none() && test(node)) {
             let (address, port) = (self.network.address(node.machine), node.port.to_string());
-            let mut command = self.network.command(node.machine, &self.program);
+            let mut command =
+                self.network.command(node.machine, &self.programs[self.releases[node.zone()] as usize]);
             let roles = node.also.iter().fold(node.role.name(), |roles, role| roles + "," + &role.name());
             node.hardware.attach(&mut command);
             match node.role {

@@ -21,6 +21,7 @@ mod registry;
 mod restores;
 mod slowness;
 mod status;
+pub mod upgrades;
 mod users;
 
 use std::thread::sleep;

@@ -1,30 +1,40 @@
 //! `hence upgrade`: restarts a cluster on this build, once it has found that this build can take it over.
 //!
-//! Builds with other messages refuse each other, so it asks no node. It reads the registry and the nodes' folders, and changes
-//! neither until every check has passed.
+//! The checks ask no node, as the running build may be one that refuses this one. They read the registry and the nodes' folders,
+//! and change neither.
+
+mod finalise;
+mod roll;
 
 use std::io::ErrorKind::{NotFound, QuotaExceeded, StorageFull};
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use hence_causal::Time;
 use hence_registry::Backend;
 use hence_runtime::{Limits, Runtime};
 use hence_wire::map::{CodeId, Map, Node, Role};
 use hence_wire::message::invoke::Bundle;
 
+pub use self::finalise::progress;
 use super::apps::short;
 use super::up::{Up, check_upgrade};
-use crate::cluster::{Cluster, maps};
+use crate::cluster::{Cluster, maps, obstacle_to_serving};
+use crate::local::{Local, Started, take_turn};
 use crate::node::{check_formats, role_name};
 use crate::terminal::{print, spinner};
 
 /// Checks every folder and loads every app with this build, and only then restarts the cluster on it
 ///
-/// Run it with the new program. Clients that retry see a pause, and no failure.
+/// Run it with the new program. It restarts a local cluster one zone at a time. Until `hence upgrade finalise`, running it with the
+/// old program goes back. From a release that had no levels it restarts all nodes at once, and clients that retry see a pause.
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Upgrade {
+    #[command(subcommand)]
+    step: Option<Step>,
     /// Only check. On many machines, do this on each before you restart any
     #[arg(long)]
     check: bool,
@@ -33,20 +43,58 @@ pub struct Upgrade {
     data: Vec<PathBuf>,
 }
 
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Waits until every node is up and has caught up, so that the next zone may be restarted
+    Wait {
+        /// How long to wait before it fails
+        #[arg(long, value_name = "N", default_value_t = 600)]
+        timeout_s: u32,
+    },
+    /// Turns on what is new in this release, once every node runs it. There is no way back from this
+    #[command(alias = "finalize")]
+    Finalise,
+}
+
 impl Upgrade {
     pub fn run(self, dir: &Path) -> Result<()> {
         let cluster = Cluster::open(dir)?;
-        if self.check {
-            return self.check(&cluster);
+        match self.step {
+            Some(Step::Finalise) => finalise::finalise(&cluster),
+            Some(Step::Wait { timeout_s }) => {
+                roll::wait_until_whole(&cluster, Started::default(), Duration::from_secs(timeout_s.into()))?;
+                print("The cluster is whole, so one zone may be restarted");
+                Ok(())
+            }
+            None if self.check => self.check(&cluster),
+            None => self.restart(dir),
         }
+    }
+
+    fn restart(&self, dir: &Path) -> Result<()> {
+        let (_turn, cluster) = (take_turn(dir)?, Cluster::open(dir)?);
         ensure!(
             cluster.description.local.is_some(),
             "this cluster is on many machines: run `hence upgrade --check --data FOLDER` on each, and then restart \
-             every `hence join` together"
+             one zone at a time, with `hence upgrade wait` after each"
         );
-        let mut stopped = Instant::now();
-        Up::restart(dir, || self.check(&cluster).map(|()| stopped = Instant::now()))?;
-        print(format!("Serving on this build, after {:.1} s", stopped.elapsed().as_secs_f64()));
+        self.check(&cluster)?;
+        let began = Instant::now();
+        // One that is not serving, or does not talk to this build, has nothing to gain from going in turn.
+        if cluster.status().is_ok_and(|status| obstacle_to_serving(&status, Time::ZERO).is_none()) {
+            roll::roll(&Local::of(&cluster)?)
+                .context("the upgrade has stopped part way; mend this, and run it again")?;
+        } else {
+            Up::restart(dir)?;
+        }
+        print(format!("Serving on this build, after {:.1} s", began.elapsed().as_secs_f64()));
+        cluster
+            .status()
+            .ok()
+            .as_ref()
+            .and_then(progress)
+            .into_iter()
+            .for_each(|it| print(format!("Note: {it}")));
         Ok(())
     }
 

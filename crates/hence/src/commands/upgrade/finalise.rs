@@ -1,0 +1,82 @@
+//! `hence upgrade finalise`: takes the cluster to this build's [level](hence_wire::level).
+
+use anyhow::{Result, ensure};
+use hence_wire::level::Level;
+use hence_wire::message::admin::{Edit, RoleStatus, Status};
+use itertools::Itertools;
+
+use crate::cluster::Cluster;
+use crate::terminal::print;
+
+/// How many nodes a message names.
+const NAMED: usize = 10;
+
+pub fn finalise(cluster: &Cluster) -> Result<()> {
+    let status = cluster.status()?;
+    check(&status, Level::NEWEST)?;
+    // Even if this controller has the level already, an earlier try may have left others without it.
+    let map = cluster.edit(Edit::Finalise(Level::NEWEST))?;
+    print(format!("The cluster is at {}, and builds that do not know it cannot join", map.level));
+    Ok(())
+}
+
+/// Fails if the `level` could shut out a node that runs, or one that has data or a vote.
+fn check(status: &Status, level: Level) -> Result<()> {
+    let newer = names(status, |role| role.up && role.report.level > level);
+    ensure!(
+        newer.is_empty(),
+        "these nodes run a later release than this command: {newer}. Use their program"
+    );
+    if status.map.level == level {
+        return Ok(());
+    }
+    let older = names(status, |role| role.up && role.report.level < level);
+    ensure!(
+        older.is_empty(),
+        "these nodes still run the release before: {older}. Restart them on this one first"
+    );
+    let absent = names(status, |role| !role.up && !status.map.nodes[&role.node].only_serves());
+    ensure!(
+        absent.is_empty(),
+        "these nodes are down: {absent}. Start them on this release, or `hence node remove` them"
+    );
+    Ok(())
+}
+
+/// Says how far an upgrade has got, if one is under way.
+pub fn progress(status: &Status) -> Option<String> {
+    let running = || status.roles.iter().filter(|role| role.up);
+    let newest = running().map(|role| role.report.level).max().filter(|&it| it > status.map.level)?;
+    Some(match &*names(status, |role| role.up && role.report.level < newest) {
+        "" => format!("the upgrade to {newest} can still be rolled back; `hence upgrade finalise` ends it"),
+        older => {
+            format!("an upgrade to {newest} is under way, and these nodes run the release before: {older}")
+        }
+    })
+}
+
+fn names(status: &Status, test: impl Fn(&RoleStatus) -> bool) -> String {
+    let roles = status.roles.iter().filter(|role| test(role));
+    let names = Vec::from_iter(roles.map(|role| &status.map.nodes[&role.node].name).unique());
+    let listed = names.iter().take(NAMED).join(", ");
+    if names.len() > NAMED { format!("{listed} and {} more", names.len() - NAMED) } else { listed }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cluster::tests::status_with_store;
+
+    #[test]
+    fn a_store_must_be_up_and_on_the_new_release() {
+        let mut status = status_with_store(false, &[], 0);
+        let (old, new) = (status.map.level, Level(status.map.level.0 + 1));
+        let refusal = |status: &Status, level| check(status, level).unwrap_err().to_string();
+        assert!(refusal(&status, new).contains("the release before: node") && progress(&status).is_none());
+        status.roles[0].report.level = new;
+        assert!(refusal(&status, old).contains("a later release"));
+        assert!(check(&status, new).is_ok() && progress(&status).unwrap().contains("finalise"));
+        status.roles[0].up = false;
+        assert!(refusal(&status, new).contains("down: node"));
+    }
+}
