@@ -47,7 +47,7 @@ export const addOldThreads = mutation({ guard: "all" }, async (ctx, args: { thre
   }
 });
 
-/** A timeline needs its feeds in order of time, so a thread with no time, or behind a later one, stays out of them. */
+/** A thread with no time stays out of timelines, and so does one that is older than what its author has there. */
 async function list(ctx: MutationContext, feed: FeedFamily<string>, threads: OldThread[]) {
   const authors = [...new Set(threads.map((thread) => thread.author))];
   const found = await Promise.all(authors.map((author) => feed.newest(ctx, author, 1)));
