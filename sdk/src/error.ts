@@ -1,6 +1,8 @@
 /** A call that did not return. `applied` says what became of a mutation's writes. */
 export class HenceError extends Error {
   override name = "HenceError";
+  /** The gateway's id for the attempt that failed. `hence logs APP --with ID` shows its lines. */
+  requestId?: string;
 
   constructor(
     message: string,

@@ -16,6 +16,12 @@ export function undatedKey(): string {
   return uuid(4, randomHex(6));
 }
 
+/** A header holds bytes, which gateways read as UTF-8. They take quotes off, so a key that has its own needs another pair. */
+export function keyHeader(key: string): string {
+  if (/^"[ -~]*"$/.test(key)) return JSON.stringify(key);
+  return Array.from(new TextEncoder().encode(key), (byte) => String.fromCharCode(byte)).join("");
+}
+
 function uuid(version: number, start: string): string {
   const noise = randomHex(10);
   const variant = "89ab"[parseInt(noise[3], 16) % 4];

@@ -6,6 +6,7 @@
 //!
 //! - Rule 24: a mutation keeps its guard for as long as it may be retried. The guard is part of the
 //!   name of a receipt and chooses its ledger, so a retry under another guard would be applied again.
+//!   Only one that began with no guard may change it, as its requests go on beginning under none (rule 1060).
 //! - Rule 25: a family keeps its kind, and a feed keeps as much, unless the command names it. The
 //!   kind is part of every key, and each append drops the entries beyond its `keep`.
 //! - Rule 311: a higher `keep` is announced in one map, and its code goes live in a later one, once the
@@ -19,7 +20,9 @@ use std::mem::replace;
 use hence_causal::Time;
 use hence_lattice::{Kind, Text};
 use hence_wire::Moment;
-use hence_wire::map::{App, CodeId, Declaration, Deploy, GuardChange, Manifest, Map, RetiredMutation};
+use hence_wire::map::{
+    App, CodeId, Declaration, Deploy, GuardChange, Manifest, Map, Retired, RetiredMutation,
+};
 use hence_wire::message::control::GuardsPassed;
 
 use crate::fence::Fence;
@@ -107,6 +110,9 @@ fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Resu
         let Some(before) = retired.mutations.remove(name) else { continue };
         let change = if !function.mutation {
             format!("make the mutation {name} a query, so a retry would not get its first outcome")
+        } else if before.guard.is_none() || retired.once_unguarded.contains(name) {
+            retired.once_unguarded.extend(function.guard.is_some().then(|| name.clone()));
+            continue;
         } else if function.guard != before.guard {
             let describe =
                 |guard: &Option<Text>| guard.as_ref().map_or("none".into(), |it| format!("`{it}`"));
@@ -242,6 +248,9 @@ impl Retirements {
         let mut draft = self.first_seen.values().any(is_over).then(|| map.clone())?;
         for app in draft.apps.values_mut() {
             app.retired.mutations.retain(|_, it| !self.first_seen.get(&it.version).is_some_and(is_over));
+            let Retired { mutations, once_unguarded, .. } = &mut app.retired;
+            once_unguarded
+                .retain(|name| mutations.contains_key(name) || app.manifest.functions.contains_key(name));
         }
         Some(draft)
     }

@@ -8,6 +8,8 @@
 //! the guard that the *saved* outcome names. A ledger keeps only the first outcome, so all attempts go the same way.
 //! If the value has changed by then, it moves again.
 //!
+//! A mutation that has gained a guard uses the same moves. Its requests begin under no guard, as those before that deploy did.
+//!
 //! Two live attempts that need different guards could move each other on without end, as a move is quicker than a run. So
 //! one that has saved a move, and then meets another's, pauses to let its rival finish, for twice as long each time, and
 //! for no less than its own run took.
@@ -53,6 +55,8 @@ pub struct OwnMoves {
     is_named_by_moves: bool,
     /// Whether its first guard stands in for a computed one.
     pub began_by_arguments: bool,
+    /// Whether it has no first guard, whichever its function declares.
+    pub begins_unguarded: bool,
 }
 
 /// What a caller is told whose callee needs another guard.
@@ -84,6 +88,7 @@ impl Job {
     /// Takes the guard of this name that follows from the request, unless it has moved to another, or has a job's.
     pub(crate) fn take_guard(&mut self, name: Option<&str>) {
         if self.moves == 0 && self.step.is_none() {
+            let name = name.filter(|_| !self.own_moves.begins_unguarded);
             self.own_moves.began_by_arguments = name == Some(COMPUTED_GUARD);
             self.scope.guard =
                 name.map(|name| claim::guard(name, &self.root.lasting_arguments(), &self.scope.caller));
@@ -92,7 +97,7 @@ impl Job {
 
     /// The outcome of a request that earlier code has left under another guard than its function's argument names.
     pub(crate) fn move_to_declared_guard(&self, manifest: &Manifest) -> Option<Outcome> {
-        if self.moves == 0 && self.step.is_none() {
+        if self.moves == 0 && self.step.is_none() && !self.own_moves.begins_unguarded {
             return None;
         }
         let declared = manifest.functions.get(&self.root.function).filter(|it| !it.computes_guard)?;

@@ -10,7 +10,7 @@ use hence_causal::{Time, View, rules};
 use hence_lattice::Write;
 use hence_wire::failure::Failure;
 use hence_wire::message::append::{Attempt, CommitTime, Purpose, Verdict};
-use hence_wire::message::invoke::{Answer, Invoke, Outcome, Refusal, Returned};
+use hence_wire::message::invoke::{Answer, Invoke, Outcome, Refusal, RequestId, Returned};
 use hence_wire::message::span::Activity;
 use hence_wire::{Io, Moment, Peer};
 use rand::Rng;
@@ -169,7 +169,8 @@ impl Executor {
         let outcome = job.outcome_of_run(outcome);
         if let (true, Some(Failure::Error { message, data })) = (job.is_request(), Failure::of(&outcome)) {
             let line = if job.scope.knows_secret { &hence_runtime::without_words(message) } else { message };
-            (self.work.log)(&job.root.function, if data.is_some() { "info" } else { "error" }, line);
+            let line = RequestId::mark(job.scope.name, &format!("{line}{}", job.run.callers));
+            (self.work.log)(&job.root.function, if data.is_some() { "info" } else { "error" }, &line);
         }
         if job.step.is_some() {
             let outcome = self.work.conclude_step(id, &outcome, &mut writes).expect("it takes a step");
@@ -397,7 +398,9 @@ impl Executor {
         }
         // A client can give up on a refusal that recurs, but a job would be started again for ever.
         let takes_step = |job: &Job| job.step.is_some() && matches!(job.stage, Stage::Running);
-        if refusal == Refusal::TooManyMisses && self.work.jobs.get(&id).is_some_and(|job| takes_step(job)) {
+        if matches!(refusal, Refusal::TooManyMisses(_))
+            && self.work.jobs.get(&id).is_some_and(|job| takes_step(job))
+        {
             let complaint =
                 "the job ran out of CPU time or memory in each of its runs, and read new keys in each";
             return self.fail_run(id, Outcome::Threw(complaint.into()), io);

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use hence_wire::message::invoke::Refusal;
+use hence_wire::message::invoke::{Refusal, RequestId};
 use hence_wire::{Moment, Table};
 
 use crate::ending::Ending;
@@ -121,8 +121,9 @@ pub fn give_up(id: CallId, complaint: &str, work: &mut Work) -> Option<Ending> {
     let call = work.calls.get(&id)?;
     let line =
         format!("refused as too_many_misses: it still missed the cache in its last run, and {complaint}");
-    (work.log)(&call.function, "warn", &line);
-    Some(Ending::Refused(call.job, Refusal::TooManyMisses))
+    let job = work.jobs.get(&call.job)?;
+    (work.log)(&call.function, "warn", &RequestId::mark(job.scope.name, &line));
+    Some(Ending::Refused(call.job, Refusal::TooManyMisses(job.run.stats.cpu)))
 }
 
 /// Has a call whose run was dropped begin again once its misses and its callees' are answered.

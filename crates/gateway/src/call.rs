@@ -197,7 +197,8 @@ impl Directory {
         }
         // A retry gets its outcome even if its function has gone since.
         let retired = app.retired.mutations.get(call.function).filter(|_| call.key.is_some());
-        let (is_mutation, access) = match app.manifest.functions.get(call.function) {
+        let declared = app.manifest.functions.get(call.function);
+        let (is_mutation, access) = match declared {
             Some(function) => (function.mutation, function.access),
             None => (true, retired.ok_or(Problem::NoSuchFunction)?.access),
         };
@@ -238,6 +239,11 @@ impl Directory {
                 None => IdempotencyKey::Gateway { nonce: nonce(), floor: Time::ZERO },
             }),
             retired: retired.filter(|_| is_mutation).cloned(),
+            // A later attempt may run code that has gained a guard since.
+            begins_unguarded: is_mutation
+                && (declared.is_some_and(|it| it.guard.is_none())
+                    || app.retired.once_unguarded.contains(call.function)),
+            name: None,
             step: None,
             date,
             session_time: time,

@@ -10,11 +10,11 @@ use hence_lattice::Text;
 use hence_wire::logs::Logs;
 use hence_wire::map::Map;
 use hence_wire::message::admin::{Command, Declined, LogLine, Reply};
-use hence_wire::message::invoke::{Outcome, Request, Stats};
+use hence_wire::message::invoke::{Outcome, Request, RequestId, Stats};
 use hence_wire::usage::AppUsage;
 use hence_wire::{Io, Moment};
 
-use crate::{Response, Served};
+use crate::{Problem, Response, Served};
 
 const SLOW: Duration = Duration::from_millis(500);
 /// The least time between two lines about one function.
@@ -38,9 +38,13 @@ impl Functions {
         let usage = all.entry(app.clone()).or_default().entry(function.clone()).or_default();
         usage.count_call(took);
         usage.errors += u64::from(!matches!(response, Ok(Served { outcome: Outcome::Returned(_), .. })));
-        if let Ok(Served { stats, .. }) = response {
-            usage.misses += u64::from(stats.misses);
-            usage.cpu += stats.cpu;
+        match response {
+            Ok(Served { stats, .. }) => {
+                usage.misses += u64::from(stats.misses);
+                usage.cpu += stats.cpu;
+            }
+            Err(Problem::TooManyMisses(cpu)) => usage.cpu += *cpu,
+            Err(_) => {}
         }
         drop(all);
         if took <= SLOW {
@@ -50,6 +54,7 @@ impl Functions {
         if io.now() >= *next_line {
             *next_line = io.now() + LINE_EVERY;
             let text = format!("{function}: slow call: {} ms, {}", took.as_millis(), explain(response));
+            let text = RequestId::mark(request.name, &text);
             tracing::warn!("{app}: {text}");
             self.slow_calls.add(map.namespace(app).into(), LogLine { at: io.wall(), text });
         }

@@ -89,6 +89,8 @@ impl Directory {
             maybe_seen: Time::ZERO,
             key: Some(key),
             retired: None,
+            begins_unguarded: false,
+            name: None,
             step: Some(step.into()),
             date,
             session_time: Default::default(),

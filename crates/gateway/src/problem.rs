@@ -49,7 +49,8 @@ pub enum Problem {
     Stopped,
     NoExecutor,
     Unavailable,
-    TooManyMisses,
+    /// With the CPU time that the call took.
+    TooManyMisses(std::time::Duration),
     BrokenCode,
     TimedOut,
     StorageFull,
@@ -165,7 +166,7 @@ impl Problem {
             Stopped => (503, "stopped", "the app may have no executors: raise its limit with `hence scale`"),
             NoExecutor => (503, "no_executor", "no executor of the app can be reached"),
             Unavailable => (503, "unavailable", "no executor could finish the call: see `hence status`"),
-            TooManyMisses => (503, "too_many_misses", "the call ran out of CPU time or memory on reads that were not cached: try again, or read less in one call"),
+            TooManyMisses(_) => (503, "too_many_misses", "the call ran out of CPU time or memory on reads that were not cached: try again, or read less in one call"),
             BrokenCode => (503, "broken_code", "the app's code does not load: see `hence logs APP`, mend it, and deploy it again"),
             TimedOut => (504, "timed_out", "the call ran out of time, and may or may not have been applied"),
             StorageFull => (507, "storage_full", "the cluster's disks are too full for this write: delete data, or add storage"),

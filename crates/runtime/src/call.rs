@@ -144,7 +144,8 @@ impl Completion {
             Some(error) => Err(report_of(engine, error.get())),
             None => self.conclude(engine),
         };
-        if result.is_err() {
+        if let Err(report) = &result {
+            report.note_callers(engine);
             // Making a report may have run getters, which may have queued more.
             engine.vm.drain_jobs();
         }

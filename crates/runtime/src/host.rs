@@ -160,6 +160,9 @@ pub trait Host {
     fn random(&mut self) -> u64;
 
     fn log(&mut self, call: CallId, level: &str, line: &str);
+
+    /// Takes the words that follow a call's error in the log, and say which lines led to it.
+    fn note_callers(&mut self, _call: CallId, _callers: &str) {}
 }
 
 /// Where a call stands once it has run as far as it can.

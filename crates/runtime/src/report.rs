@@ -18,12 +18,15 @@ const MAX_DATA_BYTES: usize = 1 << 20;
 const THROWN_AT: &str = "thrownAt";
 /// The engine records fewer, but a function may give an error any `stack`.
 const MAX_FRAMES: usize = 64;
+const MAX_CALLERS: usize = 8;
 
 #[derive(Default)]
 pub struct Report {
     message: String,
     /// `file:line`
     place: Option<String>,
+    /// The app's other lines on the stack, as in `, called from index.ts:3`.
+    callers: String,
     /// That of an `AppError`.
     data: Option<Json>,
 }
@@ -36,6 +39,17 @@ impl Report {
     /// As an outcome holds it.
     pub fn encode(&self) -> String {
         Failure::Error { message: &self.to_string(), data: self.data.as_deref() }.encode()
+    }
+
+    /// An outcome is saved and sent to clients, so only the log gets these.
+    pub fn note_callers(&self, engine: &Engine) {
+        if let Some(call) = engine.running.id().filter(|_| !self.callers.is_empty()) {
+            let noted = engine.with_host(|host| {
+                host.note_callers(call, &self.callers);
+                Ok(())
+            });
+            drop(noted.map_err(|thrown| engine.vm.catch(thrown)));
+        }
     }
 
     /// Puts `context` before the message.
@@ -69,16 +83,17 @@ pub fn report_of(engine: &Engine, thrown: Ref) -> Report {
         (Some(name), message) if name != "Error" => format!("{name}: {message}"),
         (_, message) => message,
     };
-    let place = text(THROWN_AT).or_else(|| {
-        Some(Frame::innermost(&engine.app.bundle.modules, &text_of(vm.trace(thrown))?)?.to_string())
-    });
+    let (place, callers) = match text(THROWN_AT) {
+        Some(place) => (Some(place), String::new()),
+        None => places(&engine.app.bundle.modules, &text_of(vm.trace(thrown)).unwrap_or_default()),
+    };
     let (message, data) = match data_of(engine, thrown).map_err(|thrown| vm.catch(thrown)) {
         Ok(data) => (message, data),
         Err(_) => {
             (format!("an AppError's data must be JSON of at most {}: {message}", size(MAX_DATA_BYTES)), None)
         }
     };
-    Report { message: shorten(engine.running.redacted(message)), place: place.map(shorten), data }
+    Report { message: shorten(engine.running.redacted(message)), place: place.map(shorten), callers, data }
 }
 
 /// `None` unless the error is an `AppError`.
@@ -122,8 +137,12 @@ pub fn without_words(report: &str) -> String {
         ["AppError: ", "RangeError: ", "ReferenceError: ", "SyntaxError: ", "TypeError: ", "URIError: "];
     let kind = TYPES.into_iter().find(|kind| report.starts_with(kind)).unwrap_or_default();
     let place = message_and_place(report).map(|(_, place)| place.into());
-    Report { message: format!("{kind}[not shown, as this request has read a secret]"), place, data: None }
-        .to_string()
+    Report {
+        message: format!("{kind}[not shown, as this request has read a secret]"),
+        place,
+        ..Report::default()
+    }
+    .to_string()
 }
 
 /// As `console.log` prints it.
@@ -132,7 +151,8 @@ pub fn show(engine: &Engine, values: &[Ref]) -> Attempt<String> {
     for value in values {
         if line.len() <= MAX_TEXT_BYTES {
             engine.vm.check_time()?;
-            line += &format!("{} ", report_of(engine, *value));
+            let report = report_of(engine, *value);
+            line += &format!("{report}{} ", report.callers);
         }
     }
     line.pop();
@@ -184,40 +204,28 @@ fn shorten(mut text: String) -> String {
     text
 }
 
-/// A position in a module's code. It is shown as the `file:line` of its source.
-struct Frame<'a> {
-    module: &'a Module,
-    line: u32,
-    column: u32,
+/// The line of source that a position in a module's code was compiled from. The engine puts this in stack traces.
+pub fn source_line(modules: &[Module], name: &str, line: u32, column: u32) -> Option<u32> {
+    let mappings = &modules.iter().find(|module| module.name == name)?.mappings;
+    let begun = mappings.partition_point(|mapping| (mapping.line, mapping.column) <= (line, column));
+    Some(mappings.get(begun.saturating_sub(1))?.source_line)
 }
 
-impl<'a> Frame<'a> {
-    /// The innermost frame of a stack trace that is in the app's own code, or else in a package's.
-    fn innermost(modules: &'a [Module], stack: &str) -> Option<Frame<'a>> {
-        let frames = || stack.lines().take(MAX_FRAMES).filter_map(|frame| Frame::parse(modules, frame));
-        frames().find(|frame| !frame.module.name.contains("node_modules/")).or_else(|| frames().next())
-    }
-
-    /// A frame is `at function (module:line:column)` or `at module:line:column`.
-    fn parse(modules: &'a [Module], frame: &str) -> Option<Frame<'a>> {
-        let (rest, column) = frame.trim_end_matches(')').rsplit_once(':')?;
-        let (rest, line) = rest.rsplit_once(':')?;
-        let named =
-            |module: &&Module| rest.strip_suffix(&module.name).is_some_and(|it| it.ends_with(['(', ' ']));
-        Some(Frame {
-            line: line.parse().ok()?,
-            column: column.parse().ok()?,
-            module: modules.iter().find(named)?,
-        })
-    }
+/// The innermost frame of a stack trace that is in the app's own code, or else in a package's, and the app's frames beyond it.
+fn places(modules: &[Module], stack: &str) -> (Option<String>, String) {
+    let frames = || stack.lines().take(MAX_FRAMES).filter_map(|frame| place_of(modules, frame));
+    let mut own = Vec::from_iter(frames().filter(|place| !place.contains("node_modules/")));
+    own.dedup();
+    let mut own = own.into_iter();
+    let innermost = own.next().or_else(|| frames().next());
+    (innermost, own.take(MAX_CALLERS).map(|place| format!(", called from {place}")).collect())
 }
 
-impl fmt::Display for Frame<'_> {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Module { name, mappings, .. } = self.module;
-        let begun =
-            mappings.partition_point(|mapping| (mapping.line, mapping.column) <= (self.line, self.column));
-        let line = mappings.get(begun.saturating_sub(1)).map_or(self.line, |mapping| mapping.source_line);
-        write!(f, "{}:{line}", name.split('?').next().unwrap_or_default())
-    }
+/// The `file:line` of a frame, which is `at function (module:line:column)` or `at module:line:column`.
+fn place_of(modules: &[Module], frame: &str) -> Option<String> {
+    let (rest, _column) = frame.trim_end_matches(')').rsplit_once(':')?;
+    let (rest, line) = rest.rsplit_once(':')?;
+    let line: u32 = line.parse().ok()?;
+    let named = |module: &&Module| rest.strip_suffix(&module.name).is_some_and(|it| it.ends_with(['(', ' ']));
+    Some(format!("{}:{line}", modules.iter().find(named)?.name.split('?').next()?))
 }

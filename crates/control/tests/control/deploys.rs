@@ -149,7 +149,6 @@ fn rule_311_a_deploy_that_raises_a_keep_waits_for_a_leader_that_seems_to_be_down
 #[test]
 fn no_run_of_deploys_and_rollbacks_gets_round_a_refusal() {
     for (before, after) in [
-        (mutation(None), mutation(Some("a"))),
         (mutation(Some("a")), mutation(None)),
         (mutation(Some("a")), mutation(Some("b"))),
         (family(Kind::Set, u64::MAX), family(Kind::Counter, u64::MAX)),
@@ -196,7 +195,7 @@ fn a_dropped_mutations_name_is_free_after_its_receipts_whatever_the_wall_clocks_
     let mut cluster = Cluster::start();
     let settings = Settings { receipt_life: Duration::from_secs(10), ..Settings::default() };
     cluster.edit(0, Edit::Settings { from: Box::default(), to: settings.into() }).unwrap();
-    cluster.edit(0, deploy("plain", mutation(None))).unwrap();
+    cluster.edit(0, deploy("first", mutation(Some("b")))).unwrap();
     cluster.edit(0, deploy("empty", Manifest::default())).unwrap();
     for host in cluster.controllers.into_iter().chain(cluster.agents) {
         cluster.world.set_wall_error(host, 86_400);

@@ -66,14 +66,17 @@ fn whole(_: &Selector) -> Value {
 #[test]
 fn a_quick_call_is_not_failed_for_the_time_that_its_sessions_writes_take() {
     assert_eq!(end_of("look", 1, 20, whole), Ok(Outcome::Returned("true".into())));
-    assert_eq!(end_of("look", 1_000_000, 20, whole), Err(Refusal::TooManyMisses));
+    assert!(matches!(end_of("look", 1_000_000, 20, whole), Err(Refusal::TooManyMisses(_))));
     assert!(matches!(end_of("spin", 100, 20, whole), Ok(Outcome::Threw(_))));
 }
 
 #[test]
 fn a_call_that_counts_after_many_adds_is_failed_only_if_it_had_the_whole_set() {
     assert!(matches!(end_of("count", 0, 500, whole), Ok(Outcome::Threw(_))));
-    assert_eq!(end_of("count", 0, 500, |part| whole(part).least(part)), Err(Refusal::TooManyMisses));
+    assert!(matches!(
+        end_of("count", 0, 500, |part| whole(part).least(part)),
+        Err(Refusal::TooManyMisses(_))
+    ));
 }
 
 /// Each callee folds all of them again. The clock runs thirty times as fast, so that the test takes a second.

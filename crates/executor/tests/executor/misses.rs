@@ -228,7 +228,7 @@ fn a_call_cannot_hold_copies_without_bound() {
         executor.poll(io);
     }
     assert!(
-        matches!(io.sent[..], [(_, Invoke::Reply { reply: Err(Refusal::TooManyMisses), .. })]),
+        matches!(io.sent[..], [(_, Invoke::Reply { reply: Err(Refusal::TooManyMisses(_)), .. })]),
         "{:?}",
         io.sent
     );

@@ -150,6 +150,8 @@ pub fn query(id: u64, function: &str) -> Request {
         maybe_seen: Default::default(),
         key: None,
         retired: None,
+        begins_unguarded: false,
+        name: None,
         step: None,
         date: Time::ZERO,
         session_time: Time::ZERO,
@@ -180,6 +182,7 @@ pub fn callee(view: View, id: u64, function: &str) -> Call {
         function: function.into(),
         arguments: "{}".into(),
         scope: Scope {
+            name: None,
             knows_secret: false,
             unsaved: Vec::new(),
             code: CODE,

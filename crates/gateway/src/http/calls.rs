@@ -5,6 +5,7 @@ use std::net::IpAddr;
 
 use hence_wire::Moment;
 
+use super::places::WaitingPlaces;
 use super::queues::{Inbox, Outbox, Stranger};
 use super::request::{Request, unescape};
 use super::response::Reply;
@@ -64,6 +65,8 @@ fn needs_key(&Request { method, path, .. }: &Request) -> bool {
 pub struct Calls<'a> {
     pub outbox: &'a mut Outbox,
     pub inbox: &'a Inbox,
+    pub places: &'a mut WaitingPlaces,
+    pub proxies: &'a [ipnet::IpNet],
     pub slot: usize,
     pub peer: Option<IpAddr>,
     /// Whether the connection [is proven](super::connection::Connection::is_proven).
@@ -154,7 +157,10 @@ impl Calls<'_> {
             dated: request
                 .balancer_clock
                 .and_then(|header| Some((self.peer?.to_canonical(), reading(header)?))),
-            source: self.peer.filter(|_| bearer.is_empty()).map(|peer| source(peer, request.forwarded_for)),
+            source: self
+                .peer
+                .filter(|_| bearer.is_empty())
+                .map(|peer| source(peer, request.forwarded_for, self.proxies)),
             waiting_since: Some(waiting_since.min(self.waiting_since)),
             ..Call::default()
         }
@@ -189,7 +195,11 @@ impl Calls<'_> {
         {
             return Handled::Started(self.outbox.refuse_stranger(self.slot, stranger));
         }
+        let needs_place = self.has_key && request.wait.is_some_and(|millis| millis != "0");
         let problem = match (request.method, request.path, app_and_function(request.path)) {
+            ("POST", _, Some(_)) if needs_place && !self.places.has_room_for(self.slot) => {
+                Problem::TooManyWaits
+            }
             ("POST", _, Some((app, function))) => match str::from_utf8(&request.body) {
                 Ok(arguments) => {
                     let call = Call {
@@ -204,7 +214,11 @@ impl Calls<'_> {
                         is_batch: function.is_none(),
                         ..self.call_from(&request, request.bearer, waiting_since)
                     };
-                    return Handled::Started(self.outbox.call(self.slot, call));
+                    let ticket = self.outbox.call(self.slot, call);
+                    if needs_place {
+                        self.places.take(ticket);
+                    }
+                    return Handled::Started(ticket);
                 }
                 Err(_) if request.is_encoded => {
                     Problem::BadRequest("no Content-Encoding is taken: send plain JSON")

@@ -12,6 +12,7 @@ mod http1;
 mod http2;
 mod listeners;
 mod pipe;
+mod places;
 mod queues;
 pub(crate) mod request;
 mod response;
@@ -54,6 +55,8 @@ pub struct Http {
     pub cores: u32,
     /// The addresses whose `Hence-Balancer-Clock` is believed.
     pub trusted_balancers: Vec<std::net::IpAddr>,
+    /// The addresses that are passed over in `X-Forwarded-For`, and whose own is believed.
+    pub proxies: Vec<ipnet::IpNet>,
 }
 
 pub struct Server {
@@ -101,8 +104,9 @@ impl Server {
             let driver = drivers.next();
             let (outbox, batches) = Outbox::new(number, driver.is_some().then(|| waker.clone()));
             let (inboxes, poller) = (server.inboxes.clone(), driver.as_ref().map_or(poller, Driver::poller));
-            let worker =
+            let mut worker =
                 Worker::new(inboxes, deliveries, outbox, listener.take(), http.https.clone(), poller)?;
+            worker.proxies = http.proxies.clone();
             server.batches.push(batches);
             match driver {
                 Some(driver) => spawn(number, driver, worker, http.prepare_thread)?,
@@ -228,6 +232,7 @@ mod tests {
             prepare_thread: || {},
             cores: 1,
             trusted_balancers: Vec::new(),
+            proxies: Vec::new(),
         };
         let server = Server::new(gateway, http, driver.poller(), driver.waker()).unwrap();
         let counts = || Vec::from_iter(server.inboxes.iter().map(|it| it.http2_connections.load(Relaxed)));

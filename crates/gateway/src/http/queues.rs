@@ -75,7 +75,9 @@ pub struct Outbox {
 impl Outbox {
     pub fn new(worker: usize, gateway: Option<Waker>) -> (Outbox, Receiver<Batch>) {
         let (batches, receiver) = mpsc::sync_channel(MAX_BATCHES);
-        (Outbox { worker, serial: 0, batch: Batch::default(), batches, gateway }, receiver)
+        // A ticket is also its request's id in the logs, so each process begins elsewhere.
+        let serial = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ()) >> 31;
+        (Outbox { worker, serial, batch: Batch::default(), batches, gateway }, receiver)
     }
 
     pub fn worker(&self) -> usize {

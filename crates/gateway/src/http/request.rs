@@ -106,7 +106,7 @@ impl<'a> Request<'a> {
             self.session = Some(self.session.take().map_or(tokens.clone(), |earlier| earlier + "," + tokens));
         } else if is("idempotency-key") {
             // An empty one is a mistake, and must not pass for none.
-            self.key = Some(text(value).unwrap_or_default());
+            self.key = Some(unquoted(value).or_else(|| text(value)).unwrap_or_default());
         } else if is("hence-affinity") {
             self.affinity = text(value);
         } else if is("hence-timeout") {
@@ -126,6 +126,20 @@ impl<'a> Request<'a> {
             self.unless = Some(str::from_utf8(value).unwrap_or_default());
         }
     }
+}
+
+/// The string in a value that is one of RFC 8941's, as the draft standard for `Idempotency-Key` has it sent.
+fn unquoted(value: &[u8]) -> Option<Cow<'_, str>> {
+    let mut bytes = value.strip_prefix(b"\"")?.strip_suffix(b"\"")?.iter();
+    let mut text = String::new();
+    while let Some(byte) = bytes.next() {
+        text.push(char::from(*match byte {
+            b'\\' => bytes.next().filter(|next| b"\"\\".contains(next))?,
+            b' ' | b'!' | b'#'..=b'~' => byte,
+            _ => return None,
+        }));
+    }
+    Some(text.into())
 }
 
 #[derive(Debug, PartialEq)]
@@ -347,6 +361,21 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn a_key_in_quotes_is_that_key() {
+        for (sent, key) in [
+            (r#""a b""#, "a b"),
+            (r#""\"a\\""#, r#""a\"#),
+            (r#""""#, ""),
+            ("\"", "\""),
+            (r#""a"b""#, r#""a"b""#),
+        ] {
+            let mut request = Request::default();
+            request.add_header("Idempotency-Key", sent.as_bytes());
+            assert_eq!(request.key.unwrap(), key);
+        }
+    }
 
     const PLAIN: &[u8] = b"POST /a?b HTTP/1.1\r\nAuthorization: bearer k\r\nHence-Session: s\r\nhence-session: t\r\nContent-Length: 7\r\n\r\n[1,2,3]";
     const CHUNKED: &[u8] = b"POST http://host/a HTTP/1.1\r\nAuthorization: Bearer k\r\nHence-Session: s,t\r\nTransfer-Encoding: chunked\r\n\r\n3;x=y\r\n[1,\r\n4\r\n2,3]\r\n0\r\nTrailer: 1\r\n\r\n";

@@ -7,11 +7,11 @@ use std::fmt::Display;
 use hence_causal::Time;
 use hence_wire::failure::Failure;
 use hence_wire::flow::Resource;
-use hence_wire::message::invoke::Outcome;
+use hence_wire::message::invoke::{Outcome, RequestId};
 
 use super::request::Manner;
 use super::routes::Page;
-use crate::{Problem, Response, Served};
+use crate::{Problem, Response, Served, Ticket};
 
 pub const CONTINUE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 const JSON: &str = "application/json";
@@ -24,7 +24,7 @@ const CORS: Headers = &[
     ("Access-Control-Allow-Origin", "*"),
     (
         "Access-Control-Expose-Headers",
-        "Hence-Session, Hence-Stats, Hence-Load, Hence-Digest, Hence-Mutation, Retry-After",
+        "Hence-Session, Hence-Stats, Hence-Load, Hence-Digest, Hence-Mutation, Hence-Request-Id, Retry-After",
     ),
 ];
 const PREFLIGHT: Headers = &[
@@ -86,6 +86,14 @@ impl<'a> Reply<'a> {
             }
         };
         Reply { status, body, served: Some(served), load, ..Reply::default() }
+    }
+
+    /// Adds the request's id, if this is an error.
+    pub fn naming(mut self, ticket: Ticket) -> Reply<'a> {
+        if self.status >= 400 {
+            self.other_headers.push(("Hence-Request-Id".into(), RequestId(ticket).to_string().into()));
+        }
+        self
     }
 
     pub fn problem(problem: &Problem) -> Reply<'static> {

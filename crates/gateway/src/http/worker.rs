@@ -20,6 +20,7 @@ use super::calls::{Calls, SLOT_BITS, slot_of};
 use super::connection::{Connection, Protocol};
 use super::handshakes::HandshakeQueue;
 use super::listeners::{self, Listeners};
+use super::places::WaitingPlaces;
 use super::queues::{Answer, Answers, Delivery, Inbox, Outbox};
 use super::response::Reply;
 use super::waits::Pauses;
@@ -50,6 +51,8 @@ pub struct Worker {
     scratch: Scratch,
     connections: Slab<Connection>,
     max_connections: usize,
+    places: WaitingPlaces,
+    pub proxies: Vec<ipnet::IpNet>,
     held_bytes: usize,
     /// Slots with a pipelined request to go on to, or with responses to send together.
     resumable: Vec<usize>,
@@ -72,6 +75,7 @@ impl Worker {
         let listeners = listener.map(|listener| Listeners::new(listener, poller)).transpose()?;
         // A quarter are left for executors and the rest of the node.
         let files = (hence_net::raise_file_limit() as usize / inboxes.len()).min(1 << SLOT_BITS);
+        let max_connections = files / 8 * 5;
         Ok(Worker {
             number: outbox.worker(),
             inboxes,
@@ -84,7 +88,9 @@ impl Worker {
             poller: poller.clone(),
             scratch: Scratch::default(),
             connections: Slab::new(),
-            max_connections: files / 8 * 5,
+            max_connections,
+            places: WaitingPlaces::among(max_connections),
+            proxies: Vec::new(),
             held_bytes: 0,
             resumable: Vec::new(),
             resumable_strangers: VecDeque::new(),
@@ -196,6 +202,8 @@ impl Worker {
         let calls = &mut Calls {
             outbox: &mut self.outbox,
             inbox,
+            places: &mut self.places,
+            proxies: &self.proxies,
             slot,
             peer: connection.peer,
             has_key,
@@ -224,8 +232,9 @@ impl Worker {
     fn respond(&mut self, Answers { answers, load }: Answers, now: Moment) {
         for (ticket, answer) in answers {
             let slot = slot_of(ticket);
+            self.places.release(ticket);
             let reply = match &answer {
-                Answer::Call(response) => Reply::to_call(response, load),
+                Answer::Call(response) => Reply::to_call(response, load).naming(ticket),
                 Answer::Health(Ok(())) => Reply::healthy(),
                 Answer::Health(Err(problem)) => Reply::problem(problem),
             };

@@ -53,6 +53,7 @@ fn start_gateway_for(executor: Executor, https: Option<Acceptor>, threads: usize
         let http = Http {
             cores: 1,
             trusted_balancers: Vec::new(),
+            proxies: Vec::new(),
             listener,
             https,
             threads,

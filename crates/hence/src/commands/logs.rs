@@ -26,33 +26,39 @@ pub struct Logs {
     /// How many to begin with
     #[arg(long, value_name = "N", default_value_t = 50)]
     lines: usize,
+    /// Show only the lines that have this text, such as a request's id or "post: error". Repeat it to require several
+    #[arg(long, value_name = "TEXT")]
+    with: Vec<String>,
 }
 
 impl Logs {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
-        let Some(app) = self.app else {
+        let is_wanted = |line: &str| self.with.iter().all(|text| line.contains(text));
+        let Some(app) = &self.app else {
             let local =
                 Local::of(cluster).ok().context("name an app; a node's own log is its standard error")?;
             for node in &local.plan.nodes {
                 let log = std::fs::read_to_string(local.log(node)).unwrap_or_default();
-                let lines: Vec<_> = log.lines().collect();
+                let lines: Vec<_> = log.lines().filter(|line| is_wanted(line)).collect();
                 last(&lines, self.lines).iter().for_each(|line| print(format!("{}  {line}", node.name())));
             }
             return Ok(());
         };
-        app_named(&cluster.status()?.map, &app)?;
-        let mut tail = Tail::new(&app);
-        last(&tail.more(cluster), self.lines).iter().for_each(print);
+        app_named(&cluster.status()?.map, app)?;
+        let mut tail = Tail::new(app);
+        let more =
+            |tail: &mut Tail| Vec::from_iter(tail.more(cluster).into_iter().filter(|line| is_wanted(line)));
+        last(&more(&mut tail), self.lines).iter().for_each(print);
         if self.follow {
             loop {
                 std::thread::sleep(Duration::from_millis(250));
-                tail.more(cluster).iter().for_each(print);
+                more(&mut tail).iter().for_each(print);
             }
         }
         // What agents that were slow to answer have is still part of the result.
         wait("Asking the agents", AGENTS_TIMEOUT, || {
             if tail.unanswered.is_some() {
-                last(&tail.more(cluster), self.lines).iter().for_each(print);
+                last(&more(&mut tail), self.lines).iter().for_each(print);
             }
             Ok(tail.unanswered.clone())
         })?;

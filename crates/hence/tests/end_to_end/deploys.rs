@@ -1,12 +1,14 @@
 //! What a deploy or a rollback may not change, and the room that deploys may take.
 
+use std::collections::BTreeSet;
 use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::json;
 
-use crate::harness::{Client, Cluster, eventually, fails, succeeds};
+use crate::harness::{Client, Cluster, eventually, fails, succeeds, together};
 
 const IMPORTS: &str = "import { query, mutation, counter, set, feed } from 'hence';
     export const ping = query(() => 1);";
@@ -45,11 +47,79 @@ impl App {
 #[test]
 fn a_mutation_that_is_dropped_comes_back_only_with_the_guard_that_it_had() {
     let add = |options| format!("export const add = mutation({options}, () => {{}});");
-    let app = App::start(&add("{}"));
+    let app = App::start(&add("{ guard: 'h' }"));
     app.deploy("");
     app.refuses(&add("{ guard: 'g' }"), "guard of add");
+    app.refuses(&add("{}"), "guard of add");
     app.refuses("export const add = query(() => 1);", "add");
-    app.deploy(&add("{}"));
+    app.deploy(&add("{ guard: 'h' }"));
+}
+
+#[test]
+fn a_mutation_gains_a_guard_and_its_retries_still_apply_once() {
+    let source = |guard: &str| {
+        format!(
+            "const paid = counter('paid');
+            export const total = query((ctx, {{ id }}) => paid.get(ctx, id));
+            export const pay = mutation({{ {guard} }}, async (ctx, {{ id }}) => {{
+                paid.add(ctx, id, 1);
+                return [await paid.get(ctx, id), ctx.uuid()];
+            }});"
+        )
+    };
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3 --ledgers 3");
+    let client = cluster.deploy(&cluster.write_app("app", &format!("{IMPORTS}{}", source(""))));
+    let mut app = App { cluster, client };
+    let mut answered = Vec::new();
+    let later = ["guard: 'id'", "guard: { name: 'payee', value: ({ id }) => id }", "", "guard: 'id'"];
+    for (round, guard) in [""].into_iter().chain(later).enumerate() {
+        let id = format!("round {round}");
+        let pay = |caller, call| {
+            let key = format!("{round} {caller} {call}");
+            (app.client.stranger().send("pay", &key, json!({ "id": id })).ok(), key, id.clone())
+        };
+        app.deploy(&source(guard));
+        let paid = together(8, |caller| [0, 1, 2].map(|call| pay(caller, call))).concat();
+        let totals = BTreeSet::from_iter(paid.iter().map(|(result, ..)| result[0].as_u64()));
+        assert!(guard.is_empty() || totals.len() == 24, "{guard} let two calls read one total: {totals:?}");
+        answered.extend(paid);
+        for (result, key, id) in &answered {
+            assert_eq!(
+                &app.client.send("pay", key, json!({ "id": id })).ok(),
+                result,
+                "{key} in round {round}"
+            );
+        }
+    }
+    app.deploy(
+        "const paid = counter('paid'); export const total = query((ctx, { id }) => paid.get(ctx, id));",
+    );
+    for (result, key, id) in &answered {
+        assert_eq!(&app.client.send("pay", key, json!({ "id": id })).ok(), result, "{key} once it has gone");
+    }
+    assert_eq!(app.client.call("total", json!({ "id": "round 1" })).ok(), 24);
+}
+
+#[test]
+fn copies_of_a_call_that_race_the_deploy_of_its_guard_apply_once() {
+    let source = |guard| format!("export const pay = mutation({{ {guard} }}, (ctx) => ctx.uuid());");
+    let app = App::start(&source(""));
+    let is_deployed = AtomicBool::new(false);
+    together(9, |caller| {
+        if caller == 0 {
+            app.deploy(&source("guard: 'id'"));
+            return is_deployed.store(true, Relaxed);
+        }
+        let (mut client, mut first) = (app.client.stranger(), Vec::new());
+        let mut pay = |call| client.send("pay", &format!("{caller} {call}"), json!({ "id": caller })).ok();
+        while !is_deployed.load(Relaxed) {
+            let copies = [pay(first.len()), pay(first.len())];
+            assert_eq!(copies[0], copies[1]);
+            first.push(copies[0].clone());
+        }
+        first.iter().enumerate().for_each(|(call, result)| assert_eq!(&pay(call), result));
+    });
 }
 
 #[test]

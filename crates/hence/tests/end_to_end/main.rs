@@ -32,6 +32,7 @@ mod expiries;
 mod exported_keys;
 mod families;
 mod feeds;
+mod finding_faults;
 mod formats;
 mod full_disks;
 mod functions;

@@ -134,6 +134,10 @@ pub struct Retired {
     /// Present once code that computes a guard has replaced other code, or been replaced.
     #[serde(default)]
     pub guard_change: Option<GuardChange>,
+    /// The mutations, current or retired, that have gained a guard. Their requests go on beginning under none, where the first
+    /// outcomes are, and move to their guards from there (rule 1060).
+    #[serde(default)]
+    pub once_unguarded: BTreeSet<Text>,
 }
 
 /// A mutation that is no longer exported, but whose receipts may still be asked for.

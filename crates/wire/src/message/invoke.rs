@@ -89,6 +89,9 @@ pub struct Request {
     pub key: Option<IdempotencyKey>,
     /// The code no longer exports this mutation. Nothing is run, and the answer is the key's receipt.
     pub retired: Option<RetiredMutation>,
+    /// Whether its receipts begin under no guard, whichever its code declares. See [`crate::map::Retired::once_unguarded`].
+    pub begins_unguarded: bool,
+    pub name: Option<RequestId>,
     /// The step of a job or a timer that it takes. No client waits for such a request.
     pub step: Option<Box<Step>>,
     /// What [`Refusal::BusyGuard`] has said. If present, the executor was chosen by it.
@@ -104,6 +107,24 @@ pub struct Request {
     pub traced: bool,
     /// Present if it is a run of a live query, whose answer is to carry its read set.
     pub live: Option<LiveView>,
+}
+
+/// What ties an error that a client got to lines of the app's log. Only requests that come by HTTP have one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
+impl std::fmt::Display for RequestId {
+    /// It is stirred, so that the ids of neighbouring requests do not look alike.
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:016x}", (self.0 ^ self.0 >> 17).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+    }
+}
+
+impl RequestId {
+    /// A line of the log, with the id of its request if that has one.
+    pub fn mark(name: Option<RequestId>, line: &str) -> String {
+        name.map_or_else(|| line.into(), |name| format!("{line} [request {name}]"))
+    }
 }
 
 /// Which view a run of a live query reads.
@@ -223,7 +244,8 @@ pub enum Refusal {
     /// The same as `Unavailable`, after a call beneath it has been tried on several executors. Only the gateway tries again.
     CalleesUnavailable,
     /// A call broke a limit in each of its runs, but they all missed the cache. A later attempt may find it warmer.
-    TooManyMisses,
+    /// This is the CPU time that they took.
+    TooManyMisses(Duration),
     /// The request's code does not load here, as when it was deployed by a build that allowed more.
     BrokenCode,
     /// The request's ledger has other code for the app. Its gateway is to send it again, with the newest that it knows.
@@ -278,6 +300,7 @@ pub enum Batch {
 /// What all the calls of one request share.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scope {
+    pub name: Option<RequestId>,
     pub code: CodeId,
     pub caller: Caller,
     pub secrets: Option<SecretsId>,

@@ -60,6 +60,8 @@ fn sent(sends: &[(View, u16)]) -> History {
             seen: token.clone(),
             key: None,
             retired: None,
+            begins_unguarded: false,
+            name: None,
             step: None,
             date: Time::ZERO,
             session_time: Default::default(),
