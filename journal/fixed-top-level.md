@@ -59,7 +59,7 @@ Naming a package at first trusted its code with everything, so `bump(counter)` g
 
 The same work found two more ways in: an object that the app put on `globalThis`, and the objects of a module that a call imports, had both counted as a package's own.
 Its test then showed that a CommonJS file which a call required was never fixed at all, as the caller's `require` was taken for a load that was still under way. Nor was what one late module added to an earlier one's objects.
-In a late module the maker is not noted, so all plain data that it holds is the app's. What is left is the stated meaning of an entry: a counter that the named package itself keeps, or makes under `+instances`.
+An independent check by a model then got repeats from objects that the app had made and a named package held, so for those packages the maker alone now decides. What is left is the stated meaning of an entry: a counter that the named package itself keeps (which takes in what a late module hands it during a call, and does not hold), or makes under `+instances`.
 
 ## Finding affected code
 

@@ -35,13 +35,13 @@ fn the_line_that_the_error_gives_lets_a_package_change_its_top_level() {
 
 const TOOLS: &str = "const seen = new Map();
     export const bump = (it) => ++it.n, push = (list) => list.push(1), call = (f) => f(), own = () => seen.set({}, 1).size;
-    export const keep = (it) => seen.set('kept', it), make = (n) => () => ++n, plain = () => ({ n: 0 });
+    export let kept; export const keep = (it) => kept = it, bumpKept = () => bump(kept), make = (n) => () => ++n, plain = () => ({ n: 0, a: 1, b: 2, c: 3 });
     export class Counter { n = 0; next() { return ++this.n } }";
 
 /// Runs `step` in a file that begins with `top_level`, which the app imports, imports in the call, and requires in the call.
 fn with_tools(entry: &str, top_level: &str, step: &str) -> [String; 3] {
     let config = format!(r#"{{ "hence": {{ "mayChangeTopLevel": ["{entry}"] }} }}"#);
-    let names = "{ bump, push, call, own, keep, make, plain, Counter }";
+    let names = "{ bump, push, call, own, keep, bumpKept, make, plain, Counter }";
     let module = format!("import {names} from 'tools'; {top_level}; export const step = () => {step}");
     let script = format!("const {names} = require('tools'); {top_level}; exports.step = () => {step}");
     [
@@ -77,6 +77,8 @@ fn no_entry_lets_a_package_change_the_apps_own_data() {
             ("const it = new (class { n = 0 })", "bump(it)"),
             ("const get = ((it) => () => it)({ n: 0 })", "bump(get())"),
             ("globalThis.it = { n: 0 }", "bump(globalThis.it)"),
+            ("const it = new Proxy({ n: 0 }, {})", "bump(it)"),
+            ("const next = bump.bind(null, { n: 0, a: 1, b: 2, c: 3 })", "next()"),
             ("const it = []", "push(it)"),
             ("const it = [], add = it.push.bind(it, 1)", "call(add)"),
             ("let n = 0", "call(() => ++n)"),
@@ -87,6 +89,7 @@ fn no_entry_lets_a_package_change_the_apps_own_data() {
             let is_refused = |it: &String| it.contains("which is fixed") && !it.contains("mayChange");
             assert!(answers.iter().all(is_refused), "{top_level}: {answers:#?}");
         }
+        assert!(with_tools(entry, "keep({ n: 0 })", "bumpKept()")[0].contains("which is fixed"));
         assert_eq!(with_tools(entry, "", "own() + bump({ n: 0 })"), ["2"; 3]);
     }
 }
@@ -102,7 +105,7 @@ fn a_package_changes_what_it_made_for_the_app_only_if_its_entry_says_so() {
     assert!(
         with_tools("tools", "const it = plain()", "bump(it)").iter().all(|it| it.contains("which is fixed"))
     );
-    assert_eq!(with_tools("tools +instances", "const it = plain()", "bump(it)")[0], "1");
+    assert_eq!(with_tools("tools +instances", "const it = plain()", "bump(it)"), ["1"; 3]);
 }
 
 #[test]

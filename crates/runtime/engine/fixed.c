@@ -1,7 +1,8 @@
 /* A call may not change the top level. Its change would end with it, so a counter there would give every call the same id.
 
    `drafts.c` brings each first write to `judge`. The call fails unless the code that wrote is trusted with things of that owner.
-   `owners.c` says whose a thing is, and `fixed.rs` which packages are trusted. No package may change what is the app's. */
+   `owners.c` says whose a thing is, and `fixed.rs` which packages are trusted. No package may change what is the app's.
+   One that has not been reviewed may not even change what the app made and gave it. */
 
 /* In `fixed.rs`. */
 bool hence_is_reviewed(const char *file, const char *function, bool is_instance);
@@ -23,7 +24,7 @@ void hence_allow(JSRuntime *rt, const char *lines) {
 static void note_refused(JSRuntime *rt, struct Change *change) {
     struct Owned owned = owner_of(rt, change);
     if (!rt->extras.refused.file)
-        rt->extras.refused = (struct Refused){JS_DupAtomRT(rt, change->file ?: JS_ATOM_empty_string), owned.variable, owned.owner};
+        rt->extras.refused = (struct Refused){JS_DupAtomRT(rt, change->file ?: JS_ATOM_empty_string), owned.variable, is_given(drafting, change) ? APP : owned.owner};
 }
 
 static bool is_of_pattern(struct Change *change) {
@@ -53,7 +54,7 @@ static bool is_writer_trusted(JSContext *ctx, struct Change *change) {
         const char *file = file_of(ctx, code, buffer);
         if (!is_neutral(file) && !change->file) {
             change->file = JS_DupAtom(ctx, code->filename);
-            if (*allowed && hence_is_allowed(allowed, file, owner))
+            if (*allowed && hence_is_allowed(allowed, file, is_given(ctx, change) ? APP : owner))
                 return true;
             if (is_apps_file(file))
                 return false;
@@ -72,6 +73,7 @@ static bool is_writer_trusted(JSContext *ctx, struct Change *change) {
 static void judge(JSContext *ctx, struct Change *change) {
     JSStackFrame *frame = ctx->rt->current_stack_frame;
     change->file = JS_ATOM_NULL, change->settled = JS_UNDEFINED, change->verdict = TRUSTED;
+    ctx->rt->extras.has_late_modules |= change->kind == OF_MODULE;
     /* Awaiting a promise, or importing a module, adds to its list of waiters. A native closure is copied whenever it is called. */
     int class = change->kind == OF_INSIDE ? ((JSObject *)change->target)->class_id : 0;
     if (change->kind == OF_MODULE || class == JS_CLASS_PROMISE || class == JS_CLASS_C_FUNCTION_DATA || is_writer_trusted(ctx, change))
@@ -80,6 +82,7 @@ static void judge(JSContext *ctx, struct Change *change) {
         /* The bundler's code notes that a CommonJS file has begun, or has run. */
         if (change->kind == OF_VARIABLE)
             settle_modules(ctx, frame->prev_frame);
+        ctx->rt->extras.has_late_modules = true;
         change->verdict = change->kind == OF_VARIABLE ? SETS_UP : TRUSTED;
     } else if (is_loading(ctx, frame) && ((change->kind != OF_BYTES && !IS_SEALED(change->target)) || is_late_variable(&ctx->rt->extras.draft, change->target))) {
         change->verdict = SETS_UP;

@@ -37,7 +37,7 @@ static bool is_apps_function(JSContext *ctx, JSValueConst value) {
     return is_apps_file(file_of(ctx, JS_GetFunctionBytecode(value), buffer));
 }
 
-/* Whether the innermost code that is not neutral is a package's. This is asked for each object that the top level makes. */
+/* Whether the innermost code that is not neutral is a package's. */
 static no_inline bool is_package_running(JSContext *ctx) {
     char buffer[1024];
     for (JSStackFrame *frame = ctx->rt->current_stack_frame; frame; frame = frame->prev_frame) {
@@ -46,6 +46,12 @@ static no_inline bool is_package_running(JSContext *ctx) {
             return !is_apps_file(file);
     }
     return true;
+}
+
+/* The maker is noted of all that may become fixed: at the top level, and in a call that may have begun a late module. */
+static INLINE void note_maker(JSContext *ctx, JSObject *object) {
+    struct Extras *extras = &ctx->rt->extras;
+    object->is_by_package = unlikely(!extras->sealed.next || (extras->has_late_modules && extras->draft.count)) && is_package_running(ctx);
 }
 
 /* Plain data, what built-ins make of it, or an instance of one of the app's classes. */
@@ -61,6 +67,11 @@ static bool is_apps_data(JSContext *ctx, JSObject *object) {
            class == JS_CLASS_DATE || class == JS_CLASS_REGEXP ||
            (class >= JS_CLASS_ARRAY_BUFFER && class <= JS_CLASS_DATAVIEW) || (class >= JS_CLASS_MAP && class <= JS_CLASS_WEAKSET) ||
            is_apps_function(ctx, JS_MKPTR(JS_TAG_OBJECT, object));
+}
+
+/* A package's class makes its instances in its caller's frame, so the maker alone does not tell. */
+static bool is_made_by_app(JSContext *ctx, JSValueConst value) {
+    return JS_IsObject(value) && !JS_VALUE_GET_OBJ(value)->is_by_package && is_apps_data(ctx, JS_VALUE_GET_OBJ(value));
 }
 
 /* `IS_GUARDED` marks what the searches have seen. */
@@ -112,7 +123,7 @@ static void note_globals(JSContext *ctx, DynBuf *owned) {
         JSShapeProperty *key = &get_shape_prop(global->shape)[index];
         JSValue value = (key->flags & (JS_PROP_TMASK | JS_PROP_ENUMERABLE)) == JS_PROP_ENUMERABLE ? global->prop[index].u.value : JS_UNDEFINED;
         search = (struct Search){owned, key->atom};
-        if (JS_IsObject(value) && !JS_VALUE_GET_OBJ(value)->is_by_package && is_apps_data(ctx, JS_VALUE_GET_OBJ(value)))
+        if (is_made_by_app(ctx, value))
             note_found(JS_VALUE_GET_OBJ(value));
     }
 }
@@ -132,7 +143,7 @@ static int find_owned(JSContext *ctx) {
                 continue;
             JSVarRef *variable = JS_VALUE_GET_OBJ(function)->u.func.var_refs[index];
             note_found(variable);
-            if (JS_IsObject(*variable->pvalue))
+            if (JS_IsObject(*variable->pvalue) && !is_made_by_app(ctx, *variable->pvalue))
                 note_found(JS_VALUE_GET_OBJ(*variable->pvalue));
         }
     }
@@ -203,8 +214,10 @@ static void guard_late(JSContext *ctx, struct Draft *draft) {
             search = (struct Search){&found[is_apps]};
             if (is_apps)
                 dbuf_put(search.found, (void *)&(struct Owned){change->target, .owner = APP}, sizeof(struct Owned));
-            else
+            else if (!is_made_by_app(ctx, change->settled))
                 note_found(JS_VALUE_GET_OBJ(change->settled));
+            else
+                dbuf_put(search.found, (void *)&(struct Owned){change->target}, sizeof(struct Owned));
         }
     }
     search_all(ctx, &found[true], &found[false]);
@@ -218,4 +231,10 @@ static struct Owned owner_of(JSRuntime *rt, struct Change *change) {
         return (struct Owned){.owner = change->kind == OF_VARIABLE ? ((JSVarRef *)thing)->late_owner : ((JSObject *)thing)->late_owner};
     struct Owned *found = owned->size ? bsearch(&thing, owned->buf, owned->size / sizeof(*found), sizeof(*found), compare_owned) : NULL;
     return found ? *found : (struct Owned){.owner = PACKAGE};
+}
+
+/* Whether the app's code made what is changed, whoever holds it now: the options that it gave a package, say. */
+static bool is_given(JSContext *ctx, struct Change *change) {
+    void *thing = change->kind == OF_BYTES ? change->owner : change->kind == OF_VARIABLE || change->kind == OF_MODULE ? NULL : change->target;
+    return thing && is_made_by_app(ctx, JS_MKPTR(JS_TAG_OBJECT, thing));
 }
