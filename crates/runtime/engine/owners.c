@@ -71,7 +71,8 @@ static bool is_apps_data(JSContext *ctx, JSObject *object) {
 
 /* A package's class makes its instances in its caller's frame, so the maker alone does not tell. */
 static bool is_made_by_app(JSContext *ctx, JSValueConst value) {
-    return JS_IsObject(value) && !JS_VALUE_GET_OBJ(value)->is_by_package && is_apps_data(ctx, JS_VALUE_GET_OBJ(value));
+    return JS_IsObject(value) && !JS_VALUE_GET_OBJ(value)->is_by_package &&
+           (JS_IsProxy(value) || is_apps_data(ctx, JS_VALUE_GET_OBJ(value)));
 }
 
 /* `IS_GUARDED` marks what the searches have seen. */
