@@ -17,8 +17,8 @@ const words = (/** @type {string} */ name) => lines(name).map((line) => line.spl
 const events = words("events");
 const at = Number(events.find(([, what]) => what === "play")?.[2]);
 const started = new Map(events.filter(([, what]) => what === "start").map(([time, , name]) => [name, Number(time)]));
-const changes = words("lease-changes").map(([name, date, ...rest]) => ({ name, time: Date.parse(date) / 1000, lapsed: rest.includes("lapsed") }));
-const joined = new Map(changes.filter((it) => !it.lapsed).toReversed().map((it) => [it.name, it.time]));
+const changes = words("changes").map(([what, date, detail]) => ({ what, time: Date.parse(date) / 1000, detail }));
+const joined = new Map(changes.filter((it) => it.what === "joined").map((it) => [it.detail, it.time]));
 const leases = words("leases").filter(([, count]) => count).map(([time, count]) => ({ time: Number(time), count: Number(count) }));
 /** @type {{ second: number, busiest: Record<string, number> }[]} */
 const threads = lines("threads.gz").map((line) => JSON.parse(line));
@@ -32,12 +32,16 @@ for (let from = 0; from < Number(seconds); from += WINDOW) {
     const shares = threads.filter((it) => within(it.second) && role in it.busiest).map((it) => Math.round(it.busiest[role] / 1e4));
     return shares.length === 0 ? "" : `${rank(shares, 0.5)}; ${rank(shares, 1)}`;
   };
+  const count = (/** @type {string} */ what) =>
+    changes.filter((it) => it.what === what && within(it.time)).reduce((sum, it) => sum + Number(it.detail), 0);
   rows.push({
     second: from,
     "fewest leases": rank(leases.filter((it) => within(it.time)).map((it) => it.count), 0),
     joins: joins.length,
     "slowest join, s": rank(joins, 1)?.toFixed(1) ?? "",
-    lapses: changes.filter((it) => it.lapsed && within(it.time)).length,
+    lapses: count("lapses"),
+    "shards moved": count("moves"),
+    "shards emptied": count("emptied"),
     ...Object.fromEntries(["controller", "relay", "store", "ledger"].map((role) => [role, busy(role)])),
   });
 }

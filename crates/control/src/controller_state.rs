@@ -57,6 +57,7 @@ pub struct ControllerState {
     pub history: History,
     pub liveness: Liveness,
     gateways: Outliers<NodeId>,
+    turnstile: crate::turnstile::Turnstile,
     pub pulse: Pulse,
     pub timekeeper: Timekeeper,
     /// Whether it heard too few other controllers at its last chores.
@@ -106,6 +107,7 @@ impl ControllerState {
             has_forked: false,
             history: History::default(),
             gateways: Outliers::default(),
+            turnstile: Default::default(),
             pulse: Pulse::default(),
             timekeeper: Timekeeper::default(),
             is_cut_off: false,
@@ -238,6 +240,7 @@ impl ControllerState {
         }
         pulse.guests = Some(self.liveness.guests.sample(node, role, &self.map));
         pulse.is_slow = role == Role::Gateway && self.gateways.is_slow(node, now);
+        pulse.is_invited = self.turnstile.invites(node);
         (pulse.date, pulse.date_bounds) = (self.date(now), self.timekeeper.walls(now));
         // A store drops its stray rows on this word, so the ledgers beside it must first have looked for a fork.
         let is_unchecked = self.map.address(node, Role::Ledger).is_some()
@@ -370,6 +373,12 @@ impl ControllerState {
         self.history.forget_silent_witnesses(now);
         self.has_forked = (self.liveness.hears_of_a_fork(now) || self.history.has_witnesses())
             && hence_causal::rules::holds(72);
+        if self.turnstile.is_due(now) {
+            let reports = |role| self.liveness.present(role, now).map(|it| &it.heartbeat);
+            let busy = Vec::from_iter(reports(Role::Store).filter_map(|it| Some(it.report.effort?.busy)));
+            let gateways = reports(Role::Gateway).map(|it| (it.node, it.report.intake));
+            self.turnstile.review(gateways, busy.iter().sum::<f64>() / busy.len().max(1) as f64, now);
+        }
         let stores = self.liveness.stores(map, now);
         self.pulse.trim = placement::trim(map, &stores);
         let mut lacking = placement::lacking(map, &stores);

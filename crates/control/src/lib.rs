@@ -39,6 +39,7 @@ mod sizing;
 mod starts;
 mod tally;
 mod timekeeper;
+mod turnstile;
 mod witness;
 
 pub use admission::outlasts_an_old_disk;

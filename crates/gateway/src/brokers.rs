@@ -19,8 +19,10 @@ const KEEP_WARM: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Brokers {
-    /// The first is the one that it asks.
+    /// Relays. It asks the first one's broker.
     choices: Vec<Address>,
+    /// The brokers that those have referred it to.
+    referrals: BTreeMap<Address, Address>,
     period: Duration,
     lease: Duration,
     /// Until when each counts this gateway among its clients.
@@ -46,8 +48,23 @@ impl Brokers {
         ranked.sort_unstable();
         let choices = Vec::from_iter(ranked.into_iter().take(CHOICES).map(|(.., broker)| broker));
         if choices.len() != self.choices.len() || choices.iter().any(|it| !self.choices.contains(it)) {
+            self.referrals.retain(|relay, _| choices.contains(relay));
             self.choices = choices;
         }
+    }
+
+    pub fn refer(&mut self, relay: Address, broker: Address) {
+        if self.choices.contains(&relay) && self.referrals.insert(relay, broker).is_none() {
+            self.asked.remove(&relay);
+            if self.choices[0] == relay {
+                self.ask_now();
+            }
+        }
+    }
+
+    /// Whom to ask for the choice at this place: its relay, until that has named its broker.
+    fn choice(&self, place: usize) -> Option<Address> {
+        self.choices.get(place).map(|relay| *self.referrals.get(relay).unwrap_or(relay))
     }
 
     pub fn ask_now(&mut self) {
@@ -65,9 +82,10 @@ impl Brokers {
 
     pub fn lost(&mut self, broker: Address, now: Moment) {
         // If all refuse connections, it must not go round them without a pause.
-        if self.choices.first() == Some(&broker) && now >= self.turned + self.period {
+        if self.choice(0) == Some(broker) && now >= self.turned + self.period {
             self.turn(now);
         }
+        self.referrals.retain(|_, referred| *referred != broker);
     }
 
     fn turn(&mut self, now: Moment) {
@@ -89,16 +107,16 @@ impl Brokers {
         }
         self.next_ask = now + self.period * 3 / 2;
         self.asked.retain(|_, until| now < *until);
-        let chosen = self.choices.first().copied().filter(|_| is_wanted);
+        let chosen = self.choice(0).filter(|_| is_wanted);
         if let Some(broker) = chosen {
             self.asked.insert(broker, now + outlasting(self.lease) + self.period);
             io.send(Peer::At(broker), Brokerage::Ask { standing, asked: now }.into());
         }
-        let standby = self.choices.get(1).filter(|_| is_wanted && now >= self.next_warming);
+        let standby = self.choice(1).filter(|_| is_wanted && now >= self.next_warming);
         if standby.is_some() {
             self.next_warming = now + KEEP_WARM;
         }
-        for &broker in self.asked.keys().chain(standby).filter(|&&broker| Some(broker) != chosen) {
+        for &broker in self.asked.keys().chain(&standby).filter(|&&broker| Some(broker) != chosen) {
             io.send(Peer::At(broker), Brokerage::Report(standing).into());
         }
     }

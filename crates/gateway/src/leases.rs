@@ -92,7 +92,7 @@ pub struct Leases {
     address: Option<Address>,
     is_given_back: bool,
     delegate: Delegate,
-    brokers: Brokers,
+    pub brokers: Brokers,
     /// How often a lease has ended before the next came.
     pub lapses: u64,
     was_held: bool,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use hence_lattice::Text;
 use hence_wire::Moment;
 use hence_wire::flow::Resource;
+use hence_wire::message::control::Intake;
 use hence_wire::message::invoke::Outcome;
 
 use crate::{Problem, Response};
@@ -14,7 +15,13 @@ const WINDOW: Duration = Duration::from_secs(1);
 const PRECISION: u32 = 3;
 const BUCKETS: usize = 32 << PRECISION;
 
+/// A wait for reads counts as long from here, which is twice what windows aim for.
+const LONG_WAIT: Duration = crate::window::TARGET.saturating_mul(2);
+
 pub struct Meter {
+    /// Since the last [`Meter::take_intake`].
+    calls: u32,
+    short_of_reads: u32,
     answered: u64,
     threw: u64,
     rejected: u64,
@@ -49,6 +56,8 @@ fn bound(bucket: usize) -> Duration {
 impl Default for Meter {
     fn default() -> Meter {
         Meter {
+            calls: 0,
+            short_of_reads: 0,
             answered: 0,
             threw: 0,
             rejected: 0,
@@ -68,6 +77,13 @@ impl Default for Meter {
 
 impl Meter {
     pub fn record(&mut self, response: &Response, latency: Duration) {
+        let lacking = match response {
+            Ok(served) => served.stats.wait.filter(|wait| wait.time > LONG_WAIT).map(|wait| wait.resource),
+            Err(Problem::Overloaded(cause)) => Some(cause.resource),
+            Err(_) => None,
+        };
+        self.calls = self.calls.saturating_add(1);
+        self.short_of_reads = self.short_of_reads.saturating_add((lacking == Some(Resource::Reads)).into());
         match response {
             Ok(served) => {
                 self.answered += 1;
@@ -81,6 +97,11 @@ impl Meter {
             Err(problem) if problem.is_retryable() => self.failed += 1,
             Err(_) => self.rejected += 1,
         }
+    }
+
+    pub fn take_intake(&mut self) -> Intake {
+        let [calls, short_of_reads] = [&mut self.calls, &mut self.short_of_reads].map(std::mem::take);
+        Intake::Open { calls, short_of_reads }
     }
 
     fn percentile(&self, count: u32, part: f64) -> Duration {

@@ -46,6 +46,8 @@ pub enum Problem {
     CacheStuck,
     /// Only a health check gets this. To HAProxy its status means that calls under way may finish.
     SlowMachine,
+    /// Only a health check gets this.
+    AwaitingTurn,
     Stopped,
     NoExecutor,
     Unavailable,
@@ -162,6 +164,7 @@ impl Problem {
             Starting => (503, "starting", "this gateway has not heard from a controller yet"),
             NoLease => (503, "no_lease", "this gateway has no lease from most of the controllers: try another, or see `hence status`"),
             CacheStuck => (503, "cache_stuck", "this machine's cache is stuck: see `hence status`"),
+            AwaitingTurn => (503, "awaiting_turn", "this machine is new, and waits until the stores can fill its cache"),
             SlowMachine => (404, "slow_machine", "this machine keeps stalling, and the others do not: send new calls to them"),
             Stopped => (503, "stopped", "the app may have no executors: raise its limit with `hence scale`"),
             NoExecutor => (503, "no_executor", "no executor of the app can be reached"),

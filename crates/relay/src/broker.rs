@@ -1,4 +1,6 @@
-//! A relay renews the leases of many gateways at once, so that controllers keep nothing for each and hear from none.
+//! A broker renews the leases of many gateways at once, so that controllers keep nothing for each and hear from none.
+//!
+//! It runs beside a relay, which tells it of the map (`principal`), but on a thread of its own. So leases go on however long the relay's turns are.
 //!
 //! To a controller a broker is one holder, whose floor and map are the lowest of its gateways'. It grants nothing itself. In each
 //! **cycle** it asks every controller, and passes their grants to the gateways that had asked before that.
@@ -20,14 +22,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hence_causal::{Time, rules};
-use hence_follow::Uplink;
 use hence_wire::ballot::Edition;
-use hence_wire::cadence::MISSED;
 use hence_wire::leasing::{Leasing, outlasting};
-use hence_wire::map::{Map, Role};
-use hence_wire::message::brokerage::{Brokerage, Clientele, Standing};
+use hence_wire::message::brokerage::{Brokerage, Clientele, Standing, Terms};
 use hence_wire::message::control::{Control, Grant, Renewal};
-use hence_wire::{Address, Io, Moment, Peer};
+use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
 /// Once most controllers have answered, the rest have this long. Any of them may have cleared more.
 const STRAGGLERS: Duration = Duration::from_millis(5);
@@ -53,8 +52,38 @@ struct Cycle {
     due: Moment,
 }
 
+/// The machine that brokers leases. It does nothing until its relay has spoken.
 #[derive(Default)]
 pub struct Broker {
+    terms: Option<Box<Terms>>,
+    book: Book,
+}
+
+impl Machine for Broker {
+    fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
+        match (message, &self.terms) {
+            (Message::Brokerage(Brokerage::Terms(terms)), _) => {
+                self.terms = Some(terms);
+                io.send(from, Brokerage::Clients(self.book.clients.len() as u32).into());
+            }
+            (Message::Brokerage(message), Some(terms)) => self.book.receive(from, message, terms, io.now()),
+            (Message::Control(Control::Grant(grant)), Some(terms)) if let Peer::At(controller) = from => {
+                self.book.grant(controller, grant, terms.controllers.len(), io.now())
+            }
+            _ => {}
+        }
+    }
+
+    fn lost(&mut self, _: Peer, _: &mut dyn Io) {}
+
+    fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        self.terms.as_ref().map_or(Moment::NEVER, |terms| self.book.poll(terms, io))
+    }
+}
+
+/// A broker's clients, and what it has said for them.
+#[derive(Default)]
+struct Book {
     /// Its name as a holder, while it has clients.
     holder: Option<u64>,
     clients: BTreeMap<u64, Client>,
@@ -68,18 +97,13 @@ pub struct Broker {
     aging: VecDeque<(Moment, Time)>,
     aged_floor: Time,
     reported_map: Edition,
-    /// The map that a gateway needs, and for how long one is renewed while that is on its way.
+    /// The map that a gateway needs.
     required: Edition,
-    grace: Duration,
     awaited: Time,
 }
 
-impl Broker {
-    pub fn clients(&self) -> usize {
-        self.clients.len()
-    }
-
-    pub fn receive(&mut self, from: Peer, message: Brokerage, map: &Map, now: Moment) {
+impl Book {
+    fn receive(&mut self, from: Peer, message: Brokerage, terms: &Terms, now: Moment) {
         match message {
             Brokerage::Ask { standing, asked } => {
                 let new = Client { floor: self.floor, map: self.reported_map, expires: now, behind: None };
@@ -87,8 +111,8 @@ impl Broker {
                 self.hear(standing);
                 let client = self.clients.get_mut(&standing.holder).expect("it has just been added");
                 // One that asks, but never gets the map, must not hold up a revocation for ever.
-                if client.map >= self.required || now <= *client.behind.get_or_insert(now) + self.grace {
-                    let lease = map.settings.brokered_lease();
+                if client.map >= self.required || now <= *client.behind.get_or_insert(now) + terms.grace {
+                    let lease = terms.settings.brokered_lease();
                     client.expires = now + if rules::holds(966) { outlasting(lease) } else { lease / 8 };
                     self.requests.insert(standing.holder, (from, asked, now));
                     if let Some(earlier) = self.cycles.front_mut().filter(|_| !rules::holds(965)) {
@@ -98,7 +122,7 @@ impl Broker {
             }
             Brokerage::Report(standing) => self.hear(standing),
             Brokerage::GiveBack { holder } => _ = self.clients.remove(&holder),
-            Brokerage::Grants(_) => {}
+            _ => {}
         }
     }
 
@@ -112,7 +136,7 @@ impl Broker {
     }
 
     /// Takes a controller's answer, of so many `controllers`.
-    pub fn grant(&mut self, from: Address, grant: Grant, controllers: usize, now: Moment) {
+    fn grant(&mut self, from: Address, grant: Grant, controllers: usize, now: Moment) {
         let Some(cycle) = self.cycles.iter_mut().find(|cycle| cycle.began == grant.asked) else { return };
         self.floor = self.floor.max(grant.floor);
         self.required = self.required.max((grant.era, grant.map_version));
@@ -125,7 +149,7 @@ impl Broker {
     }
 
     /// Returns when it next needs a turn.
-    pub fn poll(&mut self, map: &Map, uplink: &Uplink, io: &mut dyn Io) -> Moment {
+    fn poll(&mut self, terms: &Terms, io: &mut dyn Io) -> Moment {
         let now = io.now();
         while let Some(at) = self.cycles.iter().position(|cycle| now >= cycle.due) {
             let cycle = self.cycles.remove(at).expect("it has just been found");
@@ -135,25 +159,24 @@ impl Broker {
             return Moment::NEVER;
         }
         if now >= self.next_cycle {
-            self.next_cycle = now + map.settings.broker_period();
+            self.next_cycle = now + terms.settings.broker_period();
             self.clients.retain(|_, client| now < client.expires);
             if self.clients.is_empty() {
-                self.retire(uplink, io);
+                self.retire(terms, io);
             } else {
-                self.begin_cycle(map, uplink, io);
+                self.begin_cycle(terms, io);
             }
         }
         self.cycles.iter().map(|cycle| cycle.due).fold(self.next_cycle, Moment::min)
     }
 
-    fn begin_cycle(&mut self, map: &Map, uplink: &Uplink, io: &mut dyn Io) {
-        let (now, lease) = (io.now(), map.settings.brokered_lease());
-        self.grace = MISSED * map.heartbeat(Role::Gateway, uplink.guests().census);
+    fn begin_cycle(&mut self, terms: &Terms, io: &mut dyn Io) {
+        let (now, lease) = (io.now(), terms.settings.brokered_lease());
         self.aging.push_back((now + outlasting(lease), self.floor));
         while let Some((_, floor)) = self.aging.pop_front_if(|(aged, _)| *aged <= now) {
             self.aged_floor = floor;
         }
-        let floor = match map.settings.leasing {
+        let floor = match terms.settings.leasing {
             Leasing::Aged => self.aged_floor,
             _ => self.clients.values().map(|it| it.floor).fold(self.floor, Time::min).max(self.aged_floor),
         };
@@ -163,13 +186,13 @@ impl Broker {
         let renewal = Renewal {
             holder: *self.holder.get_or_insert_with(|| io.random()),
             address: None,
-            council: map.council(),
+            council: terms.council,
             asked: now,
             floor,
             map: self.reported_map,
             clientele: Some(Clientele { gateways: self.clients.len() as u32, awaited: self.awaited }),
         };
-        uplink.broadcast(Control::Renew(renewal), io);
+        terms.controllers.iter().for_each(|&it| io.send(Peer::At(it), Control::Renew(renewal).into()));
         let requests = std::mem::take(&mut self.requests);
         self.cycles.push_back(Cycle { began: now, requests, grants: Vec::new(), due: now + lease });
     }
@@ -188,9 +211,9 @@ impl Broker {
     }
 
     /// With no client left, it spares barriers the wait for its own lease.
-    fn retire(&mut self, uplink: &Uplink, io: &mut dyn Io) {
+    fn retire(&mut self, terms: &Terms, io: &mut dyn Io) {
         let Some(holder) = std::mem::take(self).holder else { return };
-        for &controller in uplink.controllers() {
+        for &controller in &terms.controllers {
             io.send(Peer::At(controller), Brokerage::GiveBack { holder }.into());
         }
     }

@@ -7,7 +7,8 @@ use hence_wire::Settings;
 use hence_wire::message::read::{Fill, Want};
 use hence_wire::message::watch::Changes;
 
-use crate::watchers::{Audience, OWN, Watchers};
+use crate::audience::Audience;
+use crate::watchers::{OWN, Watchers};
 
 /// A larger value moves only when it is asked for.
 const SMALL_BYTES: usize = 8 << 10;

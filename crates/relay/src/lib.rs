@@ -10,20 +10,25 @@
 //! is usually read along with them (`companions`). The relay keeps those rows too (`hot`).
 //!
 //! A relay holds nothing that matters. Its caches move to another, which replays the gap from its
-//! own recent records, and they keep their entries. It sends such a cache whole records until that has listed
-//! its keys, a piece at a time, so a move takes no long step however many keys there are.
+//! own recent records, and they keep their entries. Until such a cache has listed its keys, it is asked in each tick which
+//! of the written ones it holds (`mover`), so a move takes no long step however many keys there are.
+//!
+//! A relay's node also runs a [`Broker`] of gateways' leases, on a thread of its own.
 
+mod audience;
 mod broker;
 mod companions;
 mod hot;
+mod mover;
+mod principal;
 mod pushes;
 mod recent;
 mod relay;
 mod requests;
 mod source;
 mod tag_table;
-mod unsent;
 mod wakes;
 mod watchers;
 
+pub use broker::Broker;
 pub use relay::Relay;

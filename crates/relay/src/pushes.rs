@@ -15,9 +15,10 @@ use hence_wire::message::watch::Row;
 use hence_wire::{Io, Table};
 use smallvec::SmallVec;
 
+use crate::audience::Audience;
 use crate::companions::Companions;
 use crate::hot::{Began, Hot, is_small};
-use crate::watchers::{Audience, Watchers};
+use crate::watchers::Watchers;
 
 const MAX_READS: usize = 1 << 16;
 /// A row that is not wanted and fetched within this time is no longer worth pushing.

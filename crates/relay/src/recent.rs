@@ -1,10 +1,17 @@
+//! What has lately been written, for caches that come over from another relay and for watches that begin in the past.
+//!
+//! Records are kept for some seconds. The tags that they wrote are kept for much longer, so a cache that moves late
+//! drops only the keys that have changed.
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hence_cache::{Interest, Regrouper};
 use hence_causal::{Stamp, Time};
 use hence_follow::Advance;
-use hence_lattice::{Record, Tag, Text};
+use hence_lattice::{Family, Record, Tag, Text, Write};
+use hence_wire::message::watch::Changes;
 
 /// Records are kept for this long for each shard that there is. A relay has only its shard's, and the more caches a fleet has,
 /// the longer its stores take to fill them again.
@@ -13,149 +20,207 @@ const MIN_KEEP: Duration = Duration::from_secs(2);
 const MAX_KEEP: Duration = Duration::from_secs(30);
 /// The most that the records may weigh.
 pub const MAX_BYTES: usize = 32 << 20;
+/// For how long tags are kept after their records, and how many at most.
+const KEEP_TAGS: Duration = Duration::from_secs(120);
+const MAX_TAGS: usize = 4 << 20;
 
 /// The request for a watch waits for a tick, and its cache may be as far behind as the latest of its other relays.
-const INDEXED_ADVANCES: usize = 32;
+const SEARCHED_STRETCHES: usize = 32;
 
-/// Which records of one advance wrote which tags.
-struct Index {
+/// What was written in `after < time <= frontier`, which is usually one tick.
+pub struct Stretch {
     after: Time,
-    /// Sorted by tag.
+    pub frontier: Time,
+    /// Sorted, and each once.
+    pub tags: Arc<[Tag]>,
+    /// `None` once they have been dropped.
+    records: Option<Records>,
+}
+
+struct Records {
+    /// In order of their stamps.
+    all: Vec<Arc<Record>>,
+    /// Which of them wrote which tags, sorted by tag.
     writes: Vec<(Tag, Stamp)>,
-}
-
-/// A record, with its stamp beside it so that a search follows no pointers.
-struct Kept {
-    stamp: Stamp,
-    weight: usize,
-    record: Arc<Record>,
-}
-
-/// The last few seconds of records, for caches that come over from another relay, and for watches that begin in the past.
-pub struct Recent {
-    /// It holds every record after this.
-    after: Time,
-    frontier: Time,
-    records: VecDeque<Kept>,
     bytes: usize,
-    /// Of the latest advances, oldest first.
-    indexes: VecDeque<Index>,
-    /// The app and the time of each import among the records.
+}
+
+impl Stretch {
+    /// `writes` has each tag that each of the records writes.
+    pub fn new(Advance { after, frontier, records }: Advance, mut writes: Vec<(Tag, Stamp)>) -> Stretch {
+        writes.sort_unstable_by_key(|&(tag, _)| tag);
+        let tags = writes.chunk_by(|a, b| a.0 == b.0).map(|same| same[0].0).collect();
+        let bytes = records.iter().map(|record| record.weight()).sum();
+        Stretch { after, frontier, tags, records: Some(Records { all: records, writes, bytes }) }
+    }
+
+    pub fn has_records(&self) -> bool {
+        self.records.is_some()
+    }
+
+    /// The weight of its records.
+    pub fn bytes(&self) -> usize {
+        self.records.as_ref().map_or(0, |records| records.bytes)
+    }
+
+    fn writes_to(&self, tag: Tag) -> impl Iterator<Item = (Tag, Stamp)> {
+        let writes = self.records.as_ref().map_or(&[][..], |records| &records.writes);
+        let from = writes.partition_point(|&(other, _)| other < tag);
+        writes[from..].iter().copied().take_while(move |&(other, _)| other == tag)
+    }
+
+    fn record(&self, stamp: Stamp) -> Option<&Arc<Record>> {
+        let all = &self.records.as_ref()?.all;
+        all.get(all.binary_search_by_key(&stamp, |record| record.stamp()).ok()?)
+    }
+
+    /// Its changes to these tags, which are sorted, after a time.
+    pub fn changes(&self, tags: &[Tag], after: Time, tick: Duration) -> Changes {
+        let writes = tags.iter().flat_map(|&tag| self.writes_to(tag)).filter(|(_, it)| it.time() > after);
+        regroup(writes.collect(), |stamp| self.record(stamp), tick)
+    }
+}
+
+/// Some tags, sorted.
+struct Chosen(Vec<Tag>);
+
+impl Interest for Chosen {
+    type Audience = ();
+
+    fn prefetch(&self, _: Family, _: &[Tag]) {}
+
+    fn audience(&mut self, _: &Write, tag: Tag) -> Option<()> {
+        self.0.binary_search(&tag).ok().map(drop)
+    }
+}
+
+/// The changes that these writes make.
+fn regroup<'a>(
+    writes: Vec<(Tag, Stamp)>,
+    record: impl Fn(Stamp) -> Option<&'a Arc<Record>>,
+    tick: Duration,
+) -> Changes {
+    if writes.is_empty() {
+        return Changes::default();
+    }
+    let (mut tags, mut stamps): (Vec<_>, Vec<_>) = writes.into_iter().unzip();
+    tags.sort_unstable();
+    stamps.sort_unstable();
+    stamps.dedup();
+    let (mut changes, mut chosen) = (Regrouper::new(tick, tags.len()), Chosen(tags));
+    stamps.into_iter().filter_map(record).for_each(|record| changes.add(record, &mut chosen));
+    changes.finish().0
+}
+
+/// An unbroken run of stretches, oldest first, up to the relay's frontier.
+pub struct Recent {
+    frontier: Time,
+    /// Those whose records have been dropped, and how many tags they have.
+    older: VecDeque<Arc<Stretch>>,
+    older_tags: usize,
+    /// The rest, and their weight.
+    newer: VecDeque<Arc<Stretch>>,
+    bytes: usize,
+    /// The app and the time of each import among them all.
     pub imports: Vec<(Text, Time)>,
 }
 
 impl Recent {
     pub fn new(after: Time) -> Recent {
-        Recent {
-            after,
-            frontier: after,
-            records: VecDeque::new(),
-            bytes: 0,
-            indexes: VecDeque::new(),
-            imports: Vec::new(),
-        }
+        let (older, newer) = Default::default();
+        Recent { frontier: after, older, older_tags: 0, newer, bytes: 0, imports: Vec::new() }
     }
 
     pub fn frontier(&self) -> Time {
         self.frontier
     }
 
-    /// Keeps the next records. `writes` has each tag that each of them writes, and `fraction` is the share of all keys that is followed.
-    pub fn push(&mut self, advance: Advance, mut writes: Vec<(Tag, Stamp)>, fraction: f64) {
+    /// It knows every tag that was written after this.
+    fn start(&self) -> Time {
+        self.older.front().or(self.newer.front()).map_or(self.frontier, |oldest| oldest.after)
+    }
+
+    /// Keeps the next stretch. `fraction` is the share of all keys that is followed.
+    pub fn push(&mut self, stretch: Arc<Stretch>, fraction: f64) {
         if hence_causal::rules::holds(11) && hence_causal::rules::holds(12) {
-            assert_eq!(advance.after, self.frontier, "rules 11 and 12: records were skipped or repeated");
+            assert_eq!(stretch.after, self.frontier, "rules 11 and 12: records were skipped or repeated");
         }
-        writes.sort_unstable_by_key(|&(tag, _)| tag.0);
-        if self.indexes.len() == INDEXED_ADVANCES {
-            self.indexes.pop_front();
-        }
-        self.indexes.push_back(Index { after: self.frontier, writes });
         // Counted from the old frontier, since the new one may have leapt.
         let horizon =
             self.frontier - (KEEP_A_SHARD * fraction.recip().round() as u32).clamp(MIN_KEEP, MAX_KEEP);
-        self.frontier = advance.frontier;
-        for record in advance.records {
-            let weight = record.weight();
-            self.bytes += weight;
-            self.records.push_back(Kept { stamp: record.stamp(), weight, record });
-        }
-        while let Some(Kept { stamp, weight, .. }) =
-            self.records.pop_front_if(|kept| kept.stamp.time() < horizon || self.bytes > MAX_BYTES)
+        self.frontier = stretch.frontier;
+        self.bytes += stretch.bytes();
+        self.newer.push_back(stretch);
+        while let Some(old) = self.newer.pop_front_if(|old| old.frontier < horizon || self.bytes > MAX_BYTES)
         {
-            self.after = stamp.time();
-            self.bytes -= weight;
+            self.bytes -= old.bytes();
+            self.older_tags += old.tags.len();
+            self.older.push_back(Arc::new(Stretch { tags: old.tags.clone(), records: None, ..*old }));
         }
-        self.imports.retain(|&(_, time)| time > self.after);
+        while let Some(old) =
+            self.older.pop_front_if(|old| old.frontier < horizon - KEEP_TAGS || self.older_tags > MAX_TAGS)
+        {
+            self.older_tags -= old.tags.len();
+        }
+        let start = self.start();
+        self.imports.retain(|&(_, time)| time > start);
     }
 
-    /// The record with this stamp, if it is still here.
-    fn get(&self, stamp: Stamp) -> Option<&Arc<Record>> {
-        let index = self.records.binary_search_by_key(&stamp, |kept| kept.stamp).ok()?;
-        Some(&self.records[index].record)
-    }
-
-    /// Finds the records in `(after, through]` that write any of these tags, in order. If it cannot tell that far
-    /// back, it begins later. It returns the time after which it has left none out.
-    pub fn writing(&self, tags: &[Tag], after: Time, through: Time) -> (Time, Vec<&Arc<Record>>) {
+    /// Finds the changes to these tags in `(after, through]`. If it cannot tell that far back, it begins later. It returns
+    /// the time after which it has left none out.
+    pub fn changes(&self, tags: &[Tag], after: Time, through: Time, tick: Duration) -> (Time, Changes) {
         let (after, writes) = self.written(tags, after, through);
-        let mut stamps = Vec::from_iter(writes.into_iter().map(|(_, stamp)| stamp));
-        stamps.sort_unstable();
-        stamps.dedup();
-        (after, stamps.into_iter().filter_map(|stamp| self.get(stamp)).collect())
+        let record = |stamp: Stamp| {
+            self.newer.get(self.newer.partition_point(|it| it.frontier < stamp.time()))?.record(stamp)
+        };
+        (after, regroup(writes, record, tick))
     }
 
-    /// Does as [`Recent::writing`], but gives each write's tag and stamp, in no order.
+    /// Does as [`Recent::changes`], but gives each write's tag and stamp, in no order.
     pub fn written(&self, tags: &[Tag], after: Time, through: Time) -> (Time, Vec<(Tag, Stamp)>) {
-        let Some(oldest) = self.indexes.front().filter(|_| through <= self.frontier) else {
+        let end = self.newer.partition_point(|it| it.after < through);
+        let searched = self.newer.range(end.saturating_sub(SEARCHED_STRETCHES)..end);
+        let Some(oldest) = searched.clone().next().filter(|_| through <= self.frontier) else {
             return (through, Vec::new());
         };
-        let (after, mut found) = (after.max(oldest.after).max(self.after).min(through), Vec::new());
+        let (after, mut found) = (after.max(oldest.after).min(through), Vec::new());
         // Any number of keys may share a tag, and each would find all the writes to the others.
         let mut tags = tags.to_vec();
         tags.sort_unstable();
         tags.dedup();
-        let mut end = self.frontier;
-        for Index { after: start, writes } in self.indexes.iter().rev() {
-            if std::mem::replace(&mut end, *start) <= after {
-                break;
-            }
-            for &tag in &tags {
-                let from = writes.partition_point(|(other, _)| other.0 < tag.0);
-                found.extend(writes[from..].iter().copied().take_while(|&(other, _)| other == tag));
-            }
+        for stretch in searched.filter(|it| it.frontier > after) {
+            found.extend(tags.iter().flat_map(|&tag| stretch.writes_to(tag)));
         }
         found.retain(|(_, stamp)| after < stamp.time() && stamp.time() <= through);
         (after, found)
     }
 
-    /// Every record after `time`, if they are all still here.
-    pub fn after(&self, time: Time) -> Option<impl Iterator<Item = &Arc<Record>>> {
-        let first = self.records.partition_point(|kept| kept.stamp.time() <= time);
-        (time >= self.after).then(|| self.records.range(first..).map(|kept| &kept.record))
+    /// Every stretch that ends after `time`, if they are all still here.
+    pub fn after(&self, time: Time) -> Option<impl Iterator<Item = &Arc<Stretch>> + Clone> {
+        let all = [&self.older, &self.newer].into_iter();
+        let later = all.flat_map(move |run| run.range(run.partition_point(|it| it.frontier <= time)..));
+        (time >= self.start()).then_some(later)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use hence_lattice::Origin;
-
     use super::*;
 
-    /// Takes a record each second for a minute, and returns how many it can still replay.
-    fn kept(shards: u32) -> usize {
+    /// Takes a stretch each second for five minutes, and returns how many it has with records and without.
+    fn kept(shards: u32) -> [usize; 2] {
         let time = |second: u64| Time(second * 1_000_000);
-        let mut recent = Recent::new(time(100));
-        for second in 101..=160 {
-            let origin = Origin::new(Stamp::new(time(second), 0), Default::default());
-            let records = vec![Arc::new(Record { origin, writes: Vec::new() })];
-            let advance = Advance { after: time(second - 1), frontier: time(second), records };
-            recent.push(advance, Vec::new(), f64::from(shards).recip());
+        let mut recent = Recent::new(time(1000));
+        for second in 1001..=1300 {
+            let advance = Advance { after: time(second - 1), frontier: time(second), records: Vec::new() };
+            recent.push(Arc::new(Stretch::new(advance, Vec::new())), f64::from(shards).recip());
         }
-        (100..160).find_map(|second| recent.after(time(second))).unwrap().count()
+        let kept = (1000..1300).find_map(|second| recent.after(time(second))).unwrap();
+        [true, false].map(|has_records| kept.clone().filter(|it| it.has_records() == has_records).count())
     }
 
     #[test]
-    fn a_wider_fleets_relay_replays_a_longer_gap() {
-        assert_eq!([1, 2, 23, 150].map(kept), [4, 4, 25, 32]);
+    fn a_wider_fleets_relay_replays_a_longer_gap_and_tags_outlast_records() {
+        assert_eq!([1, 2, 23, 150].map(kept), [[4, 120], [4, 120], [25, 120], [32, 120]]);
     }
 }

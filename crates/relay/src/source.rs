@@ -14,8 +14,10 @@ use hence_wire::Moment;
 
 use crate::recent::Recent;
 
-/// Caches that leave a failed relay have got about this far, at worst.
+/// Caches that leave a failed relay have usually got this far.
 const LOOK_BACK: Duration = Duration::from_millis(700);
+/// A relay that feeds nobody goes back up to this far for one that has not. Any other would keep its own caches waiting.
+const LONGEST_LOOK_BACK: Duration = Duration::from_secs(10);
 /// How long a span is followed after its last cache has left.
 const LINGER: Duration = Duration::from_secs(5);
 
@@ -47,13 +49,17 @@ impl Source {
         self.spans.iter().fold(0.0, |sum, span| sum + span.fraction())
     }
 
-    /// Follows a span too, unless it does already, and says from when it has started again. `trim` is how
-    /// far the ledgers may have dropped their records.
-    pub fn widen(&mut self, span: Span, look_back: bool, trim: Time) -> Option<Time> {
+    /// Follows a span too, unless it does already, and says from when it has started again. A cache needs it `after`
+    /// some time, if it has keys. `trim` is how far the ledgers may have dropped their records.
+    pub fn widen(&mut self, span: Span, after: Option<Time>, trim: Time) -> Option<Time> {
         let is_covered = self.spans.iter().any(|held| held.contains(span.first) && held.contains(span.last));
         let frontier = self.frontier.filter(|_| !is_covered)?;
-        let looks_back = look_back || self.recent.is_some();
-        let mut start = if looks_back { (frontier - LOOK_BACK).max(trim).min(frontier) } else { frontier };
+        let wanted = match (after, &self.recent) {
+            (None, None) => frontier,
+            (Some(after), None) if after >= frontier - LONGEST_LOOK_BACK => after.min(frontier) - LOOK_BACK,
+            _ => frontier - LOOK_BACK,
+        };
+        let mut start = wanted.max(trim).min(frontier);
         // The caches that it feeds already must not be carried over records that it has yet to send.
         if let Some(recent) = self.recent.as_ref().filter(|_| rules::holds(45)) {
             start = start.min(recent.frontier());

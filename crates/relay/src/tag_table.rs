@@ -1,4 +1,4 @@
-//! From a tag to a word of bits, in one trip to memory.
+//! From a tag to those who watch it, in one trip to memory, however many caches a relay feeds.
 //!
 //! A relay looks up every key that is written, among millions. A Swiss table takes two trips for that, and only the
 //! second can be prefetched. This is linear probing with the entries in place. It is in pieces that double one at a
@@ -6,21 +6,34 @@
 
 use hence_lattice::Tag;
 
+use crate::audience::{Audience, Spills};
+
 pub const PIECES: usize = 256;
 const MIN_SLOTS: usize = 4;
+/// What an entry takes in a piece that has just doubled.
+const BYTES_A_TAG: usize = 43;
+/// What a set of a few hundred watchers takes besides.
+const BYTES_A_SPILL: usize = 128;
 
-/// Tags, each with some bits set.
+/// Tags, each with at least one watcher.
 pub struct TagTable {
     pieces: Box<[Piece; PIECES]>,
+    spills: Spills,
+    len: usize,
     /// Tags can be chosen by users; positions must not be.
     seed: u64,
-    /// Where [`TagTable::sweep`] has got to: a piece and a slot.
-    hand: (usize, usize),
+}
+
+/// How far a [walk](TagTable::walk) round the table has got.
+#[derive(Default)]
+pub struct Hand {
+    piece: usize,
+    slot: usize,
 }
 
 /// At most three quarters full.
 struct Piece {
-    /// There are a power of two. One with no bits is empty.
+    /// There are a power of two. One whose word is zero is empty.
     slots: Box<[(Tag, u64)]>,
     len: usize,
 }
@@ -69,14 +82,10 @@ impl Piece {
         *self = resized;
     }
 
-    /// Clears some bits of a slot. If they were its last, it moves up the entries that a search would no longer
-    /// reach, and returns true.
-    fn clear(&mut self, mut hole: usize, bits: u64, seed: u64) -> bool {
-        let (mask, before) = (self.slots.len() - 1, self.slots[hole].1);
-        self.slots[hole].1 &= !bits;
-        if before == 0 || before & !bits != 0 {
-            return false;
-        }
+    /// Empties a slot, and moves up the entries that a search would no longer reach.
+    fn remove(&mut self, mut hole: usize, seed: u64) {
+        let mask = self.slots.len() - 1;
+        self.slots[hole].1 = 0;
         self.len -= 1;
         let mut place = (hole + 1) & mask;
         while let (tag, 1..) = self.slots[place] {
@@ -86,25 +95,29 @@ impl Piece {
             }
             place = (place + 1) & mask;
         }
-        true
     }
 }
 
 impl TagTable {
     pub fn new(seed: u64) -> TagTable {
-        TagTable { pieces: Box::new(std::array::from_fn(|_| Piece::new(MIN_SLOTS))), seed, hand: (0, 0) }
+        let pieces = Box::new(std::array::from_fn(|_| Piece::new(MIN_SLOTS)));
+        TagTable { pieces, spills: Spills::default(), len: 0, seed }
     }
 
-    /// How many tags have any bits.
     pub fn len(&self) -> usize {
-        self.pieces.iter().map(|piece| piece.len).sum()
+        self.len
+    }
+
+    /// The most memory that so many entries take, unless many have just been removed.
+    pub fn bytes(&self) -> usize {
+        self.len * BYTES_A_TAG + self.spills.len() * BYTES_A_SPILL
     }
 
     #[inline]
-    pub fn get(&self, tag: Tag) -> u64 {
+    pub fn get(&self, tag: Tag) -> Audience {
         let hash = scatter(self.seed, tag);
         let piece = &self.pieces[piece_of(hash)];
-        piece.slots[piece.find(hash, tag)].1
+        self.spills.unpack(piece.slots[piece.find(hash, tag)].1)
     }
 
     /// Starts loading the first slots in which a tag is looked for.
@@ -116,45 +129,57 @@ impl TagTable {
         hence_lattice::prefetch(&onward[..onward.len().min(MIN_SLOTS)]);
     }
 
-    pub fn set(&mut self, tag: Tag, bit: usize) {
-        self.set_all(tag, 1 << bit);
-    }
-
-    /// Sets these bits, of which there must be at least one.
-    pub fn set_all(&mut self, tag: Tag, bits: u64) {
+    /// Changes who watches a tag.
+    #[inline]
+    pub fn update(&mut self, tag: Tag, change: impl FnOnce(&mut Audience)) {
         let hash = scatter(self.seed, tag);
         let piece = &mut self.pieces[piece_of(hash)];
-        let slot = &mut piece.slots[piece.find(hash, tag)];
-        piece.len += usize::from(slot.1 == 0);
-        *slot = (tag, slot.1 | bits);
-        if 4 * piece.len > 3 * piece.slots.len() {
-            piece.resize(self.seed);
+        let place = piece.find(hash, tag);
+        let before = piece.slots[place].1;
+        match (before, self.spills.update(before, change)) {
+            (0, 0) => {}
+            (_, 0) => {
+                piece.remove(place, self.seed);
+                self.len -= 1;
+            }
+            (_, after) => {
+                piece.slots[place] = (tag, after);
+                piece.len += usize::from(before == 0);
+                self.len += usize::from(before == 0);
+                if 4 * piece.len > 3 * piece.slots.len() {
+                    piece.resize(self.seed);
+                }
+            }
         }
     }
 
-    pub fn clear(&mut self, tag: Tag, bit: usize) {
-        let hash = scatter(self.seed, tag);
-        let piece = &mut self.pieces[piece_of(hash)];
-        piece.clear(piece.find(hash, tag), 1 << bit, self.seed);
-    }
-
-    /// Goes on round the table for so many steps, and clears each entry's `unwanted` bits. A piece that is left mostly
+    /// Goes on round the table for so many steps, and lets `visit` take watchers from each entry. A piece that is left mostly
     /// empty is shrunk, which ends the call. Returns how many pieces it came to the end of.
-    pub fn sweep(&mut self, steps: usize, mut unwanted: impl FnMut(Tag, u64) -> u64) -> usize {
+    pub fn walk(
+        &mut self,
+        hand: &mut Hand,
+        steps: usize,
+        mut visit: impl FnMut(Tag, &mut Audience),
+    ) -> usize {
         let mut ended = 0;
         for _ in 0..steps {
-            let (index, place) = self.hand;
-            let piece = &mut self.pieces[index];
-            match piece.slots.get(place) {
-                Some(&(tag, bits @ 1..)) => {
-                    // Another entry may take the place of one that goes.
-                    self.hand.1 += usize::from(!piece.clear(place, unwanted(tag, bits), self.seed));
+            let piece = &mut self.pieces[hand.piece];
+            match piece.slots.get_mut(hand.slot) {
+                Some((tag, word @ 1..)) => {
+                    *word = self.spills.update(*word, |audience| visit(*tag, audience));
+                    if *word == 0 {
+                        // Another entry may take its place.
+                        piece.remove(hand.slot, self.seed);
+                        self.len -= 1;
+                    } else {
+                        hand.slot += 1;
+                    }
                 }
-                Some(_) => self.hand.1 += 1,
+                Some(_) => hand.slot += 1,
                 None => {
-                    self.hand = ((index + 1) % PIECES, 0);
+                    *hand = Hand { piece: (hand.piece + 1) % PIECES, slot: 0 };
                     ended += 1;
-                    if piece.len < piece.slots.len() / 8 {
+                    if piece.len < piece.slots.len() / 8 && piece.slots.len() > MIN_SLOTS {
                         piece.resize(self.seed);
                         break;
                     }
@@ -167,37 +192,45 @@ impl TagTable {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     #[test]
-    fn it_has_the_bits_that_were_set_and_not_cleared() {
-        let (mut table, mut rng, mut model) =
-            (TagTable::new(1), fastrand::Rng::with_seed(1), vec![0u64; 20_000]);
+    fn it_has_the_watchers_that_were_added_and_not_removed() {
+        const SLOTS: [usize; 10] = [0, 1, 2, 62, 63, 64, 700, 32_766, 32_767, 40_000];
+        let (mut table, mut hand, mut rng) = (TagTable::new(1), Hand::default(), fastrand::Rng::with_seed(1));
+        let mut model = vec![BTreeSet::new(); 3000];
         for round in 0..20 {
-            for _ in 0..20_000 {
-                let (tag, bit) = (rng.usize(..model.len()), rng.usize(..2));
-                let is_set = rng.u8(..4) > round % 4;
-                (if is_set { TagTable::set } else { TagTable::clear })(&mut table, Tag(tag as u64), bit);
-                model[tag] = model[tag] & !(1 << bit) | u64::from(is_set) << bit;
+            for _ in 0..10_000 {
+                let (tag, slot) = (rng.usize(..model.len()), SLOTS[rng.usize(..=round % SLOTS.len())]);
+                if rng.usize(..4) > round % 4 {
+                    table.update(Tag(tag as u64), |audience| audience.insert(slot));
+                    model[tag].insert(slot);
+                } else {
+                    table.update(Tag(tag as u64), |audience| audience.remove(slot));
+                    model[tag].remove(&slot);
+                }
             }
-            let unwanted = |tag: Tag, _| if tag.0.is_multiple_of(16) { 0 } else { u64::from(round % 5) };
-            let mut ended = 0;
+            let (departed, mut ended) = (SLOTS[round * 7 % SLOTS.len()], 0);
             while ended <= PIECES {
-                ended += table.sweep(100, unwanted);
+                ended += table.walk(&mut hand, 100, |_, audience| audience.remove(departed));
             }
-            for (tag, bits) in (0..).map(Tag).zip(&mut model) {
-                *bits &= !unwanted(tag, *bits);
-                assert_eq!(table.get(tag), *bits);
+            for (tag, slots) in (0..).map(Tag).zip(&mut model) {
+                slots.remove(&departed);
+                assert_eq!(BTreeSet::from_iter(table.get(tag).slots()), *slots);
             }
-            assert_eq!(table.len(), model.iter().filter(|&&bits| bits != 0).count());
+            assert_eq!(table.len(), model.iter().filter(|slots| !slots.is_empty()).count());
         }
+        (0..3000).for_each(|tag| table.update(Tag(tag), |audience| *audience = Audience::default()));
+        assert_eq!(table.bytes(), 0);
     }
 
     #[test]
     fn tags_that_share_a_half_are_spread_out() {
         for shift in [0, 32] {
             let buckets = (0..1000).map(|half| scatter(1, Tag(half << shift)) & 0xffff);
-            assert!(std::collections::BTreeSet::from_iter(buckets).len() > 900);
+            assert!(BTreeSet::from_iter(buckets).len() > 900);
         }
     }
 
@@ -207,7 +240,7 @@ mod tests {
         let slots = |table: &TagTable| table.pieces.iter().map(|piece| piece.slots.len()).sum::<usize>();
         for batch in 0..200 {
             let before = slots(&table);
-            (0..10_000).for_each(|_| table.set(Tag(rng.u64(..)), 0));
+            (0..10_000).for_each(|_| table.update(Tag(rng.u64(..)), |audience| audience.insert(0)));
             assert!(batch < 50 || slots(&table) < before + before / 16, "in batch {batch}");
         }
     }

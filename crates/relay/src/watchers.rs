@@ -1,90 +1,44 @@
 //! Which caches watch which keys.
 //!
-//! Each cache has a slot, and a watched tag has a word with a bit for each of 64 slots. So a key costs
-//! the same 16 bytes of table however many caches hold it, and a write costs one lookup.
+//! Each cache has a slot, and one table has the slots that watch each tag. So a write costs one lookup, however many caches
+//! there are or have been.
+//!
+//! The table is bounded. Near its limit the relay asks caches to give up keys that they have not been reading, and at the
+//! limit it begins no more watches. **Only a cache's own `Forget` ends a watch,** so no entry goes stale for want of room.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hence_cache::Interest;
 use hence_causal::{Reached, Stamp, Time, rules};
-use hence_lattice::{Family, Place, Record, Span, Tag, Write};
-use hence_wire::message::publish::Shipment;
+use hence_lattice::{Family, Place, Span, Tag, Write};
 use hence_wire::message::watch::{Changes, Row, Watch};
 use hence_wire::{Io, Peer, Table};
-use smallvec::SmallVec;
 
+use crate::audience::{Audience, Slot};
+use crate::mover::Mover;
+use crate::recent::Stretch;
 use crate::source::merged;
-use crate::tag_table::{PIECES, TagTable};
-use crate::unsent::Unsent;
+use crate::tag_table::{Hand, PIECES, TagTable};
 
 /// A cache with this much unread is frozen or cut off. It will subscribe again if it can.
 const MAX_BACKLOG: usize = 32 << 20;
 /// A moving cache may begin with all the recent records to catch up on, and then fall as far behind as any other.
 const MAX_UNSENT: usize = crate::recent::MAX_BYTES + MAX_BACKLOG;
-/// Records wait while their connection has this much unread, so that other answers do not queue behind them.
-const MAX_RECORDS_BACKLOG: usize = 1 << 20;
-/// So many tags take a cache about a millisecond to look up.
-const MAX_WRITTEN: usize = 16 << 10;
 /// How many slots of the table one step of a sweep looks at.
 const SWEEP: usize = 8192;
 /// A sweep may begin in the middle of a piece, so it comes to the end of that one twice.
 const WHOLE_SWEEP: usize = PIECES + 1;
 /// So many tags are fetched from memory together.
 const PREFETCHED: usize = 32;
-const GROUP: usize = u64::BITS as usize;
-
-/// A watcher's number. It is used again once the watcher has left and its bits have been swept up.
-pub type Slot = usize;
+/// The table's limit, unless the relay is told of its machine's memory.
+const USUAL_LIMIT: usize = 1 << 30;
+/// One step of asking for room names a key for this many bytes of the limit, so that few more go than must.
+const BYTES_A_SPARED_KEY: usize = 4096;
 
 /// The slot of the relay's own cache.
 pub const OWN: Slot = 0;
-
-/// A set of slots.
-#[derive(Clone, Debug, Default)]
-pub struct Audience(SmallVec<[u64; 2]>);
-
-impl Audience {
-    /// The set of one slot.
-    pub fn of(slot: Slot) -> Audience {
-        Audience((0..=slot / GROUP).map(|group| u64::from(group == slot / GROUP) << (slot % GROUP)).collect())
-    }
-
-    /// Whether it has no slots.
-    pub fn is_empty(&self) -> bool {
-        self.0.iter().all(|&word| word == 0)
-    }
-
-    /// Whether it has this slot.
-    pub fn contains(&self, slot: Slot) -> bool {
-        self.0.get(slot / GROUP).is_some_and(|word| word >> (slot % GROUP) & 1 == 1)
-    }
-
-    /// Adds the slots of another set.
-    pub fn include(&mut self, other: &Audience) {
-        if self.0.len() < other.0.len() {
-            self.0.resize(other.0.len(), 0);
-        }
-        self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word |= other);
-    }
-
-    /// The slots that are not in another set.
-    pub fn without(&self, other: &Audience) -> Audience {
-        let others = other.0.iter().chain(std::iter::repeat(&0));
-        Audience(self.0.iter().zip(others).map(|(word, other)| word & !other).collect())
-    }
-
-    fn slots(&self) -> impl Iterator<Item = Slot> {
-        self.0.iter().enumerate().flat_map(|(group, &word)| bits(word).map(move |bit| group * GROUP + bit))
-    }
-}
-
-/// The places of the bits that are set.
-#[inline]
-fn bits(word: u64) -> impl Iterator<Item = usize> {
-    let rests = std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)));
-    rests.take_while(|&rest| rest != 0).map(|rest| rest.trailing_zeros() as usize)
-}
 
 struct Watcher {
     peer: Peer,
@@ -93,25 +47,20 @@ struct Watcher {
     frontier: Time,
     /// How many `Forget` messages it has sent since it subscribed.
     forgets: u64,
-    /// Whether it holds keys that it has not listed yet.
-    is_listing: bool,
-    /// It gets whole records in place of changes until it has listed its keys and caught up, unless it has
-    /// [subscribed lightly](Watch::SubscribeLightly).
-    unsent: Option<Unsent>,
     /// The places of its changes among those that are being published.
     changes: Vec<u32>,
     rows: Vec<Arc<Row>>,
 }
 
-/// The watches of 64 slots.
-struct Group {
-    by_tag: TagTable,
-    /// The slots that have a watcher.
-    live: u64,
-    /// The slots whose watchers have left, and whose bits may still be in the table.
-    departed: u64,
-    /// How many more pieces the sweep must come to the end of.
-    unswept: usize,
+/// The removal of watches that nobody needs. Those who leave meanwhile wait for the next, so each comes to an end.
+#[derive(Default)]
+struct Sweep {
+    hand: Hand,
+    /// How many more pieces it must come to the end of.
+    pieces: usize,
+    /// The slots that it frees.
+    slots: Audience,
+    is_another_due: bool,
 }
 
 /// Looks up the keys of one record, and notes them, and who watches a collection that it adds to.
@@ -144,10 +93,20 @@ impl Interest for Lookup<'_> {
 pub struct Watchers {
     slots: Table<Peer, Slot>,
     watchers: Vec<Option<Watcher>>,
-    groups: Vec<Group>,
+    /// Those that have come from another relay, and are not yet fed by the table.
+    movers: BTreeMap<Slot, Mover>,
+    /// Those that have rows queued.
+    with_rows: Vec<Slot>,
+    by_tag: TagTable,
+    /// The most bytes that the table may take.
+    pub limit: usize,
+    /// The slots whose watchers have left, and may still be in the table.
+    departed: Audience,
+    sweep: Sweep,
+    /// Where the search for keys to give up goes on.
+    sparing: Hand,
     /// What all the watchers' spans cover.
     spans: Vec<Span>,
-    seed: u64,
     /// It is sent with every frontier.
     pub reached: Reached,
 }
@@ -155,16 +114,19 @@ pub struct Watchers {
 impl Watchers {
     /// No watchers yet, but for the relay's [own](OWN) cache.
     pub fn new(seed: u64) -> Watchers {
-        let mut watchers = Watchers {
+        Watchers {
             slots: Table::default(),
-            watchers: Vec::new(),
-            groups: Vec::new(),
+            watchers: vec![None],
+            movers: BTreeMap::new(),
+            with_rows: Vec::new(),
+            by_tag: TagTable::new(seed),
+            limit: USUAL_LIMIT,
+            departed: Audience::default(),
+            sweep: Sweep::default(),
+            sparing: Hand::default(),
             spans: Vec::new(),
-            seed,
             reached: Reached::default(),
-        };
-        watchers.take_slot();
-        watchers
+        }
     }
 
     /// The connections of all subscribed caches.
@@ -174,7 +136,17 @@ impl Watchers {
 
     /// About how many tags are watched.
     pub fn tags(&self) -> usize {
-        self.groups.iter().map(|group| group.by_tag.len()).sum()
+        self.by_tag.len()
+    }
+
+    /// Whether no more watches may begin.
+    pub fn is_full(&self) -> bool {
+        self.by_tag.bytes() >= self.limit
+    }
+
+    /// How many caches are moving here.
+    pub fn movers(&self) -> usize {
+        self.movers.len()
     }
 
     /// The places that any cache has subscribed to, in sorted spans that do not touch.
@@ -186,11 +158,12 @@ impl Watchers {
         self.spans = merged(self.watchers.iter().flatten().map(|watcher| watcher.span).collect());
     }
 
-    /// A peer's slot and frontier, if it has subscribed to a span that has all these ids.
+    /// A peer's slot, and the time after which it gets every change to its keys, if it has subscribed to a span that has all these ids.
     pub fn find<'a>(&self, peer: Peer, mut ids: impl Iterator<Item = &'a str>) -> Option<(Slot, Time)> {
         let slot = *self.slots.get(&peer)?;
         let watcher = self.watchers[slot].as_ref()?;
-        ids.all(|id| watcher.covers(|| Place::of(id))).then_some((slot, watcher.frontier))
+        let unreplayable = self.movers.get(&slot).map(|mover| mover.unreplayable).unwrap_or_default();
+        ids.all(|id| watcher.covers(|| Place::of(id))).then_some((slot, watcher.frontier.max(unreplayable)))
     }
 
     /// Whether a peer has subscribed, to only some of the keys.
@@ -199,122 +172,102 @@ impl Watchers {
         watcher.is_some_and(|watcher| watcher.span != Span::ALL)
     }
 
-    /// Subscribes a peer that has every change up to `frontier`, and may have keys to [list](Watchers::list).
-    pub fn add(&mut self, peer: Peer, span: Span, frontier: Time, is_listing: bool) -> Slot {
+    /// Subscribes a peer that has every change up to `frontier`, and holds no keys unless it is then given a [gap](Watchers::replay).
+    pub fn add(&mut self, peer: Peer, span: Span, frontier: Time) -> Slot {
         self.remove(peer);
-        let slot = self.take_slot();
+        let is_free = |&slot: &Slot| self.watchers[slot].is_none() && !self.departed.contains(slot);
+        let slot = (OWN + 1..self.watchers.len()).find(is_free).unwrap_or(self.watchers.len());
+        self.watchers.resize_with(self.watchers.len().max(slot + 1), || None);
         self.slots.insert(peer, slot);
-        self.watchers[slot] = Some(Watcher {
-            peer,
-            span,
-            frontier,
-            forgets: 0,
-            is_listing,
-            unsent: is_listing.then(|| Unsent::new(frontier)),
-            changes: Vec::new(),
-            rows: Vec::new(),
-        });
+        self.watchers[slot] =
+            Some(Watcher { peer, span, frontier, forgets: 0, changes: Vec::new(), rows: Vec::new() });
         self.gather_spans();
         slot
     }
 
-    /// Queues the records up to `frontier` that a cache has missed while it moved.
-    pub fn replay<'a>(&mut self, slot: Slot, frontier: Time, gap: impl Iterator<Item = &'a Arc<Record>>) {
-        if let Some(unsent) = self.watchers[slot].as_mut().and_then(|watcher| watcher.unsent.as_mut()) {
-            unsent.extend(frontier, gap);
-        }
-    }
-
-    /// As [`Watchers::replay`], but from now on the cache is sent only the tags of what it misses.
-    pub fn replay_tags<'a>(
+    /// Begins to feed a cache that has keys to [list](Watchers::list), with what it has missed since `after`.
+    pub fn replay<'a>(
         &mut self,
         slot: Slot,
-        frontier: Time,
-        gap: impl Iterator<Item = &'a Arc<Record>>,
+        after: Time,
+        gap: impl Iterator<Item = &'a Arc<Stretch>>,
         io: &mut dyn Io,
     ) {
-        let Some(watcher) = &mut self.watchers[slot] else { return };
-        let writes = gap.flat_map(|record| &record.writes);
-        send_written(watcher.peer, writes.flat_map(|it| it.ids.iter().map(|id| Tag::of(it.family, id))), io);
-        (watcher.frontier, watcher.unsent) = (watcher.frontier.max(frontier), None);
+        let mut mover = Mover::new(after);
+        gap.for_each(|stretch| mover.push(stretch));
+        self.watchers[slot].iter().for_each(|watcher| _ = watcher.ask(&mut mover, io));
+        self.movers.insert(slot, mover);
     }
 
-    /// Tells those caches of the writes to keys that they may have yet to list. It must precede [`Watchers::publish`].
-    pub fn publish_tags(&self, written: &[(Tag, Stamp)], io: &mut dyn Io) {
-        for (slot, watcher) in self.watchers.iter().enumerate() {
-            let Some(watcher) = watcher.as_ref().filter(|it| it.is_listing && it.unsent.is_none()) else {
-                continue;
-            };
-            let is_watched = |tag| self.groups[slot / GROUP].by_tag.get(tag) >> (slot % GROUP) & 1 == 1;
-            let missed =
-                written.iter().filter(|&&(tag, stamp)| stamp.time() > watcher.frontier && !is_watched(tag));
-            send_written(watcher.peer, missed.map(|&(tag, _)| tag), io);
-        }
-    }
-
-    /// Sends moving caches as many of their records as their connections take. Returns whether any are left.
-    pub fn send_records(&mut self, tick: Duration, io: &mut dyn Io) -> bool {
-        let (mut are_left, mut shipments) = (false, Table::default());
-        for watcher in self.watchers.iter_mut().flatten() {
-            let Some(unsent) = &mut watcher.unsent else { continue };
-            let room = MAX_RECORDS_BACKLOG.saturating_sub(io.backlog(watcher.peer));
-            let to_keep = unsent.bytes().saturating_sub(room);
-            while unsent.bytes() > to_keep {
-                let (frontier, records) = unsent.take_tick(tick);
-                // Caches that move together are sent the same ticks, and each is encoded once.
-                let stretch = Vec::from_iter(records.iter().map(Arc::as_ptr));
-                let records = shipments.entry(stretch).or_insert_with(|| Shipment::shared(records)).clone();
-                watcher.frontier = frontier;
-                io.send(watcher.peer, Watch::Records { frontier, reached: self.reached, records }.into());
-            }
-            are_left |= unsent.bytes() > 0;
-        }
-        are_left
-    }
-
-    fn take_slot(&mut self) -> Slot {
-        let has_room = |group: &Group| group.live | group.departed != u64::MAX;
-        let index = self.groups.iter().position(has_room).unwrap_or_else(|| {
-            self.groups.push(Group { by_tag: TagTable::new(self.seed), live: 0, departed: 0, unswept: 0 });
-            self.watchers.resize_with(self.groups.len() * GROUP, || None);
-            self.groups.len() - 1
-        });
-        let group = &mut self.groups[index];
-        let bit = (group.live | group.departed).trailing_ones() as usize;
-        group.live |= 1 << bit;
-        index * GROUP + bit
+    /// Takes a [`Watch::Held`]. It may come after the cache has arrived, and then says nothing new.
+    pub fn held(&mut self, peer: Peer, places: &[u32], tick: Duration, io: &mut dyn Io) {
+        let Some(slot) = self.slots.get(&peer) else { return };
+        let (Some(watcher), Some(mover)) = (&mut self.watchers[*slot], self.movers.get_mut(slot)) else {
+            return;
+        };
+        watcher.catch_up(mover.answer(places).into_iter(), tick, self.reached, io);
+        watcher.ask(mover, io);
     }
 
     /// Unsubscribes a peer, if it is subscribed.
     pub fn remove(&mut self, peer: Peer) {
         let Some(slot) = self.slots.remove(&peer) else { return };
         self.watchers[slot] = None;
+        self.movers.remove(&slot);
         self.gather_spans();
-        let group = &mut self.groups[slot / GROUP];
-        group.live &= !(1 << (slot % GROUP));
-        group.departed |= 1 << (slot % GROUP);
-        group.unswept = WHOLE_SWEEP;
+        self.departed.insert(slot);
+        self.sweep.is_another_due = true;
     }
 
     /// Has the next sweep end the watches that the relay's own cache no longer needs.
     pub fn sweep_own(&mut self) {
-        self.groups[OWN / GROUP].unswept = WHOLE_SWEEP;
+        self.sweep.is_another_due = true;
     }
 
     /// Takes one step of ending the watches of departed caches, and those of the relay's own that it does
     /// not `need`. Returns false if none was left.
     pub fn sweep(&mut self, needs: impl Fn(Tag) -> bool) -> bool {
-        let Some(index) = self.groups.iter().position(|group| group.unswept > 0) else { return false };
-        let own = u64::from(index == OWN / GROUP) << (OWN % GROUP);
-        let Group { by_tag, live, departed, unswept } = &mut self.groups[index];
-        // A table that grows meanwhile may hide a bit from the sweep. The slot's next watcher is then sent
-        // a change that it does not need, and forgets the tag.
-        let unwanted = |tag, word| if word & own != 0 && !needs(tag) { !*live | own } else { !*live };
-        let ended = by_tag.sweep(SWEEP, unwanted);
-        *unswept = unswept.saturating_sub(ended);
-        if *unswept == 0 {
-            *departed = 0;
+        let Watchers { sweep, departed, .. } = self;
+        if sweep.pieces == 0 {
+            if !std::mem::take(&mut sweep.is_another_due) {
+                return false;
+            }
+            (sweep.pieces, sweep.slots) = (WHOLE_SWEEP, departed.clone());
         }
+        // A table that grows meanwhile may hide a watch from the sweep. The slot's next watcher is then sent
+        // a change that it does not need, and forgets the tag.
+        let ended = self.by_tag.walk(&mut sweep.hand, SWEEP, |tag, audience| {
+            audience.exclude(departed);
+            if audience.contains(OWN) && !needs(tag) {
+                audience.remove(OWN);
+            }
+        });
+        sweep.pieces = sweep.pieces.saturating_sub(ended);
+        if sweep.pieces == 0 {
+            departed.exclude(&sweep.slots);
+        }
+        true
+    }
+
+    /// If the table is nearly full, asks the watchers of its next few keys to give them up. Returns whether it was.
+    pub fn ask_for_room(&mut self, io: &mut dyn Io) -> bool {
+        if self.by_tag.bytes() < self.limit / 8 * 7 {
+            return false;
+        }
+        let mut asked = BTreeMap::<Peer, Vec<Tag>>::new();
+        let mut left = (self.limit / BYTES_A_SPARED_KEY).clamp(1, SWEEP / 2);
+        for _ in 0..SWEEP {
+            self.by_tag.walk(&mut self.sparing, 1, |tag, audience| {
+                for watcher in audience.slots().filter_map(|slot| self.watchers[slot].as_ref()) {
+                    asked.entry(watcher.peer).or_default().push(tag);
+                    left = left.saturating_sub(1);
+                }
+            });
+            if left == 0 {
+                break;
+            }
+        }
+        asked.into_iter().for_each(|(peer, tags)| io.send(peer, Watch::Spare(tags).into()));
         true
     }
 
@@ -324,31 +277,30 @@ impl Watchers {
         self.watch_all(slot, tags);
         // Only the whole list says which changes the cache can do without.
         if is_last || !rules::holds(48) {
-            self.watchers[slot].iter_mut().for_each(|watcher| watcher.is_listing = false);
+            self.movers.entry(slot).and_modify(|mover| mover.is_listed = true);
         }
         true
     }
 
     /// From now on the slot gets every change to keys with this tag.
     pub fn watch(&mut self, slot: Slot, tag: Tag) {
-        self.groups[slot / GROUP].by_tag.set(tag, slot % GROUP);
+        self.by_tag.update(tag, |audience| audience.insert(slot));
     }
 
     /// Does that for each of these.
     pub fn watch_all(&mut self, slot: Slot, tags: &[Tag]) {
-        self.update(slot, tags, TagTable::set);
+        self.update(tags, |audience| audience.insert(slot));
     }
 
     /// Ends a slot's watches on these tags.
     pub fn unwatch(&mut self, slot: Slot, tags: &[Tag]) {
-        self.update(slot, tags, TagTable::clear);
+        self.update(tags, |audience| audience.remove(slot));
     }
 
-    fn update(&mut self, slot: Slot, tags: &[Tag], change: impl Fn(&mut TagTable, Tag, usize)) {
-        let by_tag = &mut self.groups[slot / GROUP].by_tag;
+    fn update(&mut self, tags: &[Tag], change: impl Fn(&mut Audience)) {
         for tags in tags.chunks(PREFETCHED) {
-            tags.iter().for_each(|&tag| by_tag.prefetch(tag));
-            tags.iter().for_each(|&tag| change(by_tag, tag, slot % GROUP));
+            self.prefetch(tags);
+            tags.iter().for_each(|&tag| self.by_tag.update(tag, &change));
         }
     }
 
@@ -361,25 +313,36 @@ impl Watchers {
 
     /// Says that these tags are about to be looked up, so that their trips to main memory overlap.
     pub fn prefetch(&self, tags: &[Tag]) {
-        self.groups.iter().for_each(|group| tags.iter().for_each(|&tag| group.by_tag.prefetch(tag)));
+        tags.iter().for_each(|&tag| self.by_tag.prefetch(tag));
     }
 
     /// The slots that watch a tag.
     #[inline]
     pub fn audience(&self, tag: Tag) -> Audience {
-        let mut words = SmallVec::new();
-        for group in &self.groups {
-            words.push(group.by_tag.get(tag) & group.live);
-        }
-        Audience(words)
+        let mut audience = self.by_tag.get(tag);
+        audience.exclude(&self.departed);
+        audience
     }
 
-    /// Sends every cache the frontier, and those of the changes that it watches. For one that is still moving, the
-    /// records are queued instead.
+    /// Has the table feed the caches whose lists are in, from the next stretch on.
+    pub fn admit_movers(&mut self, tick: Duration, io: &mut dyn Io) {
+        for (slot, mover) in self.movers.extract_if(.., |_, mover| mover.has_arrived()) {
+            let watched = |stretch: Arc<Stretch>| {
+                let tags = stretch.tags.iter().copied().filter(|&tag| self.by_tag.get(tag).contains(slot));
+                (stretch.clone(), tags.collect())
+            };
+            if let Some(watcher) = &mut self.watchers[slot] {
+                watcher.catch_up(mover.unanswered().map(watched), tick, self.reached, io);
+            }
+        }
+    }
+
+    /// Sends every cache the frontier, and those of the changes that it watches. One that is still moving is
+    /// asked about the `stretch` instead.
     pub fn publish(
         &mut self,
         frontier: Time,
-        records: &[Arc<Record>],
+        stretch: Option<&Arc<Stretch>>,
         (changes, audiences): (&Changes, &[Audience]),
         io: &mut dyn Io,
     ) {
@@ -390,23 +353,23 @@ impl Watchers {
                 lacking.for_each(|watcher| watcher.changes.push(place));
             }
         }
-        let mut stuck = Vec::new();
-        for watcher in self.watchers.iter_mut().flatten() {
+        let (mut stuck, reached) = (Vec::new(), self.reached);
+        for (slot, watcher) in self.watchers.iter_mut().enumerate() {
+            let Some(watcher) = watcher else { continue };
             let changes = changes.pick(watcher.changes.drain(..).collect());
-            watcher.unsent.take_if(|unsent| unsent.bytes() == 0 && !watcher.is_listing);
-            watcher.unsent.iter_mut().for_each(|unsent| unsent.extend(frontier, records));
-            let unsent = watcher.unsent.as_ref().map(Unsent::bytes);
-            if io.backlog(watcher.peer) > MAX_BACKLOG || unsent > Some(MAX_UNSENT) {
+            let mover = self.movers.get_mut(&slot);
+            if io.backlog(watcher.peer) > MAX_BACKLOG
+                || mover.as_ref().is_some_and(|it| it.bytes > MAX_UNSENT)
+            {
                 stuck.push(watcher.peer);
-                continue;
+            } else if let Some(mover) = mover {
+                stretch.into_iter().for_each(|stretch| mover.push(stretch));
+                if !watcher.ask(mover, io) {
+                    watcher.send(watcher.frontier, reached, Changes::default(), io);
+                }
+            } else {
+                watcher.send(frontier, reached, changes, io);
             }
-            let message = match unsent {
-                None => Watch::Changes { frontier, reached: self.reached, changes },
-                Some(0) => Watch::Records { frontier, reached: self.reached, records: Shipment::default() },
-                Some(_) => continue,
-            };
-            watcher.frontier = watcher.frontier.max(frontier);
-            io.send(watcher.peer, message.into());
         }
         for peer in stuck {
             io.close(peer);
@@ -416,43 +379,67 @@ impl Watchers {
 
     /// Queues a row for those of `audience` that do not watch its key, and says how many they are.
     pub fn queue_row(&mut self, row: &Arc<Row>, audience: &Audience) -> u64 {
+        if self.is_full() {
+            return 0;
+        }
         let (tag, place, mut queued) = (row.key.tag(), Place::of(&row.key.id), 0);
-        let groups = self.groups.iter_mut().zip(self.watchers.chunks_mut(GROUP));
-        for ((group, watchers), &word) in groups.zip(&audience.0).filter(|(_, word)| **word != 0) {
-            let mut sent = 0;
-            for bit in bits(word & !group.by_tag.get(tag)) {
-                if let Some(watcher) = watchers[bit].as_mut().filter(|it| it.covers(|| place)) {
-                    watcher.rows.push(row.clone());
-                    sent |= 1 << bit;
+        self.by_tag.update(tag, |watching| {
+            for slot in audience.without(watching).slots() {
+                let Some(watcher) = self.watchers[slot].as_mut().filter(|it| it.covers(|| place)) else {
+                    continue;
+                };
+                self.with_rows.extend(watcher.rows.is_empty().then_some(slot));
+                watcher.rows.push(row.clone());
+                queued += 1;
+                // A pushed row is watched from the moment that it is sent.
+                if rules::holds(41) {
+                    watching.insert(slot);
                 }
             }
-            queued += u64::from(u64::count_ones(sent));
-            // A pushed row is watched from the moment that it is sent.
-            if sent != 0 && rules::holds(41) {
-                group.by_tag.set_all(tag, sent);
-            }
-        }
+        });
         queued
     }
 
     /// Sends the queued rows, which must be done before the frontier moves.
     pub fn send_rows(&mut self, io: &mut dyn Io) {
-        for watcher in self.watchers.iter_mut().flatten().filter(|watcher| !watcher.rows.is_empty()) {
+        for slot in self.with_rows.drain(..) {
+            let Some(watcher) = &mut self.watchers[slot] else { continue };
+            // A cache that is moving may have said already that it does not hold these.
+            let watched_after = self.movers.get(&slot).map_or(watcher.frontier, |mover| mover.queued);
             let rows = std::mem::take(&mut watcher.rows);
-            let message = Watch::Pushed { watched_after: watcher.frontier, forgets: watcher.forgets, rows };
-            io.send(watcher.peer, message.into());
+            io.send(watcher.peer, Watch::Pushed { watched_after, forgets: watcher.forgets, rows }.into());
         }
     }
 }
 
-fn send_written(peer: Peer, tags: impl Iterator<Item = Tag>, io: &mut dyn Io) {
-    let mut tags = tags.peekable();
-    while tags.peek().is_some() {
-        io.send(peer, Watch::Written(tags.by_ref().take(MAX_WRITTEN).collect()).into());
-    }
-}
-
 impl Watcher {
+    fn send(&mut self, frontier: Time, reached: Reached, changes: Changes, io: &mut dyn Io) {
+        self.frontier = self.frontier.max(frontier);
+        io.send(self.peer, Watch::Changes { frontier, reached, changes }.into());
+    }
+
+    /// Sends the questions that are due, and returns whether there were any.
+    fn ask(&self, mover: &mut Mover, io: &mut dyn Io) -> bool {
+        std::iter::from_fn(|| mover.ask()).map(|question| io.send(self.peer, question.into())).count() > 0
+    }
+
+    /// Sends each stretch's changes to some of its tags. A long gap thus makes no larger messages than a tick does.
+    fn catch_up(
+        &mut self,
+        held: impl Iterator<Item = (Arc<Stretch>, Vec<Tag>)>,
+        tick: Duration,
+        reached: Reached,
+        io: &mut dyn Io,
+    ) {
+        let mut held = held.peekable();
+        while let Some((stretch, tags)) = held.next() {
+            let changes = stretch.changes(&tags, self.frontier, tick);
+            if !changes.is_empty() || held.peek().is_none() {
+                self.send(stretch.frontier, reached, changes, io);
+            }
+        }
+    }
+
     /// The relay may not be following any other key, now or later.
     fn covers(&self, place: impl FnOnce() -> Place) -> bool {
         self.span == Span::ALL || !rules::holds(46) || self.span.contains(place())
@@ -463,35 +450,36 @@ impl Watcher {
 mod tests {
     use super::*;
 
-    /// A relay is not told how much memory it has.
-    #[test]
-    #[should_panic(expected = "it keeps every key")]
-    fn known_issue_a_relay_watches_keys_without_bound() {
-        let mut watchers = Watchers::new(0);
-        let slot = watchers.add(Peer::Caller(0), Span::ALL, Time::ZERO, false);
-        (0..4_000_000).for_each(|tag| watchers.watch(slot, Tag(tag)));
-        assert!(watchers.tags() < 4_000_000, "it keeps every key");
-    }
-
     #[test]
     fn a_slot_is_used_again_only_once_its_watches_are_swept_up() {
         let mut watchers = Watchers::new(0);
         let slots: Vec<_> =
-            (0..100).map(|peer| watchers.add(Peer::Caller(peer), Span::ALL, Time::ZERO, false)).collect();
+            (0..100).map(|peer| watchers.add(Peer::Caller(peer), Span::ALL, Time::ZERO)).collect();
         slots.iter().for_each(|&slot| watchers.watch(slot, Tag(7)));
         assert_eq!(watchers.audience(Tag(7)).slots().collect::<Vec<_>>(), slots);
 
         watchers.remove(Peer::Caller(3));
-        assert!(!slots.contains(&watchers.add(Peer::Caller(100), Span::ALL, Time::ZERO, false)));
+        assert!(!slots.contains(&watchers.add(Peer::Caller(100), Span::ALL, Time::ZERO)));
         while watchers.sweep(|_| true) {}
-        assert_eq!(watchers.add(Peer::Caller(101), Span::ALL, Time::ZERO, false), slots[3]);
+        assert_eq!(watchers.add(Peer::Caller(101), Span::ALL, Time::ZERO), slots[3]);
         assert!(!watchers.audience(Tag(7)).contains(slots[3]));
+    }
+
+    #[test]
+    fn caches_that_come_and_go_without_end_take_few_slots() {
+        let mut watchers = Watchers::new(0);
+        (0..50_000).for_each(|tag| watchers.watch(OWN, Tag(tag)));
+        for peer in (0..500).map(Peer::Caller) {
+            assert!(watchers.add(peer, Span::ALL, Time::ZERO) < 64);
+            watchers.remove(peer);
+            watchers.sweep(|_| true);
+        }
     }
 
     #[test]
     fn the_watches_of_a_departed_cache_and_of_a_reset_one_end_in_short_steps() {
         let mut watchers = Watchers::new(0);
-        let slot = watchers.add(Peer::Caller(0), Span::ALL, Time::ZERO, false);
+        let slot = watchers.add(Peer::Caller(0), Span::ALL, Time::ZERO);
         (0..200_000).for_each(|tag| watchers.watch(slot, Tag(tag)));
         (0..1000).for_each(|tag| watchers.watch(OWN, Tag(tag)));
         watchers.remove(Peer::Caller(0));

@@ -16,6 +16,8 @@ use hence_wire::{Address, Io, Moment, Peer};
 const PAUSE_MS: Range<u64> = 200..600;
 /// The pause for a while after the relay in use has lost a race.
 const SHORT_PAUSE: Duration = Duration::from_millis(15);
+/// It is added to the pause after a race that load has spoilt, since probes are load too.
+const LOADED_PAUSE: Duration = Duration::from_secs(3);
 const TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -106,6 +108,9 @@ impl Race {
     fn finish(&mut self, tick: Duration, backlog: bool, io: &dyn Io) -> Option<Address> {
         let (entrants, now) = (std::mem::take(&mut self.entrants), io.now());
         self.is_own_busy = entrants[0].1.map_or(self.is_own_busy, |answer| answer.is_busy);
+        if self.is_own_busy || entrants.iter().all(|(_, answer)| answer.is_none()) {
+            self.pause += LOADED_PAUSE;
+        }
         if self.is_own_busy || (backlog && io.is_busy()) {
             return None;
         }

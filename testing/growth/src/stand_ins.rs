@@ -88,7 +88,7 @@ impl StandIns {
     /// Has these caches come to the timed relay with all their keys.
     pub fn subscribe(&mut self, caches: impl Iterator<Item = usize>) {
         let (span, after) = (self.first_shard, Some(self.closed));
-        caches.for_each(|cache| self.tell_relay(cache, Watch::Subscribe { span, after }));
+        caches.for_each(|cache| self.tell_relay(cache, Watch::Subscribe { span, after, keys: 0 }));
     }
 
     /// Whether a cache that has subscribed has more keys to list.
@@ -191,9 +191,8 @@ impl StandIns {
                         .into(),
                 ));
             }
-            Message::Watch(Watch::Changes { frontier, .. } | Watch::Records { frontier, .. }) => {
-                self.caches[cache].frontier = Some(*frontier);
-            }
+            Message::Watch(Watch::Changes { frontier, .. }) => self.caches[cache].frontier = Some(*frontier),
+            Message::Watch(Watch::Written { .. }) => self.tell_relay(cache, Watch::Held(Vec::new())),
             Message::Watch(Watch::Subscribed { .. } | Watch::Listed) => {
                 let unlisted = &mut self.caches[cache].unlisted;
                 let tags = unlisted.split_off(unlisted.len().saturating_sub(LISTED_TAGS));

@@ -38,6 +38,8 @@ pub struct Plan {
     pub turn: Duration,
     /// What a store takes to read one key.
     pub key_cost: Duration,
+    /// What each relay has for its caches' keys.
+    pub relay_memory: u64,
     pub habits: Habits,
     /// Rounds, faults and pauses are this many times longer, so that the longest timeouts are reached.
     pub slow_motion: u32,
@@ -130,6 +132,7 @@ impl Plan {
             settings,
             tuning: hence_ledger::Tuning::drawn(random.bits()),
             network,
+            relay_memory: 1 << 30,
             key_cost: Duration::from_micros(random.pick(&[0, 0, 0, 600])),
             turn: Duration::from_micros(random.pick(&[0, 0, 200, 1500])),
             habits,
@@ -303,6 +306,7 @@ impl Plan {
         self.settings.push_limit = random.pick(&[1, 2, 4, 200]);
         self.settings.cache_bytes = Some(random.pick(&[1 << 10, 4 << 10, 16 << 10, 16 << 20]));
         self.settings.relay_cache_bytes = random.pick(&[4 << 10, 16 << 20, 16 << 20]);
+        self.relay_memory = random.pick(&[2 << 10, 1 << 30, 1 << 30, 1 << 30]);
 
         let habits = &mut self.habits;
         habits.sessions = random.pick(&[8, 16]);

@@ -136,7 +136,11 @@ impl Fleet {
                     Role::Store => {
                         world.start(host, at, hence_store::Store::simulated(me, Default::default()))
                     }
-                    Role::Relay => world.start(host, at, hence_relay::Relay::new(me, node.into())),
+                    Role::Relay => {
+                        let broker = host.address(9);
+                        world.start(host, broker, hence_relay::Broker::default());
+                        world.start(host, at, hence_relay::Relay::new(me, node.into()).with_broker(broker));
+                    }
                     Role::Cache => {
                         world.start(host, at, hence_cache_server::CacheServer::new(me, Default::default()))
                     }

@@ -139,7 +139,8 @@ impl Machine for Controller {
                 }
                 let wall = if self.withholds_date { Time::ZERO } else { io.wall() };
                 let guests = Some(GuestSample { peers: self.peers.clone(), ..GuestSample::default() });
-                let pulse = Pulse { date: wall, guests, asked: heartbeat.sent, ..Pulse::default() };
+                let pulse =
+                    Pulse { date: wall, guests, asked: heartbeat.sent, is_invited: true, ..Pulse::default() };
                 io.send(from, Control::Pulse(pulse).into());
                 for (&app, executors) in &self.rosters {
                     let roster = Roster {

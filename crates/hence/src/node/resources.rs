@@ -42,6 +42,11 @@ impl Resources {
         self.share(roles) / 4
     }
 
+    /// Returns the memory in which a node's relay may note its caches' keys.
+    pub fn relay_memory(&self, roles: &BTreeMap<Role, Address>) -> u64 {
+        self.share(roles) / if roles.len() == 1 { 2 } else { 4 }
+    }
+
     /// On a node that both serves and stores, each side goes by half of the memory.
     fn share(&self, roles: &BTreeMap<Role, Address>) -> u64 {
         let does_both = roles.contains_key(&Role::Cache) && roles.contains_key(&Role::Store);

@@ -1,7 +1,7 @@
 //! The moments that random faults seldom hit: a gateway that comes between a broker's report and the grants for an earlier one.
 
-use hence_follow::Identity;
-use hence_wire::{Message, Settings};
+use hence_wire::Settings;
+use hence_wire::cadence::{HEARTBEAT, MISSED};
 
 use super::*;
 
@@ -44,36 +44,28 @@ impl Io for Outbox {
 }
 
 struct Rig {
-    broker: Broker,
-    map: Map,
-    uplink: Uplink,
+    broker: Book,
+    terms: Terms,
     io: Outbox,
 }
 
 impl Rig {
     fn new() -> Rig {
-        let identity = Identity {
-            node: 1,
-            tenure: 0,
-            joins_again: false,
-            guest: None,
-            pid: 1,
-            controllers: vec![CONTROLLER],
-        };
-        let (map, uplink) = (Map::new([0; 32], Settings::default()), Uplink::new(identity, Role::Relay));
-        Rig { broker: Broker::default(), map, uplink, io: Outbox::default() }
+        let (settings, controllers) = (Settings::default(), vec![CONTROLLER]);
+        let terms = Terms { settings, controllers, council: 0, grace: MISSED * HEARTBEAT };
+        Rig { broker: Book::default(), terms, io: Outbox::default() }
     }
 
     fn ask(&mut self, holder: u64, floor: u64, version: u64) {
         let standing = Standing { holder, floor: Time(floor), map: (0, version), awaited: None };
         let ask = Brokerage::Ask { standing, asked: self.io.now };
-        self.broker.receive(Peer::Caller(holder), ask, &self.map, self.io.now);
+        self.broker.receive(Peer::Caller(holder), ask, &self.terms, self.io.now);
     }
 
     /// Lets a period pass. Returns the renewal that it sends, unless it gives its lease back.
     fn cycle(&mut self) -> Option<Renewal> {
-        self.io.now = self.io.now + self.map.settings.broker_period();
-        self.broker.poll(&self.map, &self.uplink, &mut self.io);
+        self.io.now = self.io.now + self.terms.settings.broker_period();
+        self.broker.poll(&self.terms, &mut self.io);
         match self.io.sent.pop() {
             Some((_, Message::Control(Control::Renew(renewal)))) => Some(renewal),
             Some((_, Message::Brokerage(Brokerage::GiveBack { .. }))) => None,
@@ -86,7 +78,7 @@ impl Rig {
         let asked = renewal.unwrap().asked;
         let grant = Grant { asked, floor: Time(floor), map_version, ..Grant::default() };
         self.broker.grant(CONTROLLER, grant, 1, self.io.now);
-        self.broker.poll(&self.map, &self.uplink, &mut self.io);
+        self.broker.poll(&self.terms, &mut self.io);
         let passed = self.io.sent.drain(..).map(|(to, message)| match message {
             Message::Brokerage(Brokerage::Grants(grants)) => (to, grants[0].1),
             other => panic!("it sent {other:?}"),
@@ -110,7 +102,7 @@ fn rule_965_a_grant_goes_only_to_gateways_that_asked_before_the_broker_did() {
 fn rule_966_a_silent_gateway_holds_the_report_back_until_its_lease_has_run_out() {
     let mut rig = Rig::new();
     rig.ask(1, 0, 1);
-    let wait = outlasting(rig.map.settings.brokered_lease());
+    let wait = outlasting(rig.terms.settings.brokered_lease());
     while rig.io.now.since(Moment(0)) < wait {
         rig.ask(2, 10, 2);
         let renewal = rig.cycle();
@@ -118,7 +110,7 @@ fn rule_966_a_silent_gateway_holds_the_report_back_until_its_lease_has_run_out()
         assert_eq!(renewal.map(|it| (it.floor, it.map == (0, 2))), Some(expected));
         rig.grant(renewal, 10, 2);
     }
-    rig.broker.receive(Peer::Caller(2), Brokerage::GiveBack { holder: 2 }, &rig.map, rig.io.now);
+    rig.broker.receive(Peer::Caller(2), Brokerage::GiveBack { holder: 2 }, &rig.terms, rig.io.now);
     assert!(rig.cycle().is_none());
 }
 

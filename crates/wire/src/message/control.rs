@@ -183,6 +183,7 @@ pub struct Report {
     pub is_slow: bool,
     /// How late a gateway's turns have begun since its last report, in all.
     pub lateness: Duration,
+    pub intake: Intake,
     /// The bytes of rows that its ledgers have lately saved in fan-outs, or are about to.
     pub claims: Vec<(LedgerId, u64)>,
     /// One for each ledger that it leads.
@@ -262,6 +263,16 @@ pub struct MissingFile {
     pub span: Span,
 }
 
+/// Whether a gateway asks its balancer for calls.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Intake {
+    /// It has just started, and has not been [invited](Pulse::is_invited) yet.
+    #[default]
+    Waiting,
+    /// With the calls that it has ended since its last report, and those that waited long for reads or were refused for want of them.
+    Open { calls: u32, short_of_reads: u32 },
+}
+
 /// How much a store has lately done, and how busy that has kept it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Effort {
@@ -334,6 +345,8 @@ pub struct Pulse {
     pub lacking: Vec<NodeId>,
     /// The gateway that this answers has lately lost far more time than the others.
     pub is_slow: bool,
+    /// The gateway that this answers may begin to ask for calls, as the stores can fill another cache.
+    pub is_invited: bool,
     /// The [date](crate::clock). Zero if it is not known.
     pub date: Time,
     pub guards_passed: Option<GuardsPassed>,

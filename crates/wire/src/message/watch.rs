@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 
 pub use super::changes::{Changed, ChangedKey, Changes};
 use super::read::{Fill, Want};
-use super::shipment::Shipment;
 use crate::map::Range;
 use crate::{Address, Settings};
 
@@ -19,9 +18,11 @@ pub enum Watch {
         /// Only keys in here are watched on this connection.
         span: Span,
         after: Option<Time>,
+        /// About how many keys it holds in the span.
+        keys: u64,
     },
-    /// If the gap is `replayed`, `Records` follow from `after`, and the cache is to list what it holds.
-    /// Otherwise `Changes` do, and it must drop its entries.
+    /// If the gap is `replayed`, the cache is to list what it holds, and is sent `Written` meanwhile. Otherwise it must
+    /// drop its entries. Either way `Changes` follow from `after`.
     Subscribed {
         after: Time,
         replayed: bool,
@@ -40,13 +41,16 @@ pub enum Watch {
         reached: Reached,
         changes: Changes,
     },
-    /// Takes the place of `Changes` until the relay has the last piece of the cache's list, and the cache
-    /// has caught up. It has every record since the last of these, and the cache picks out the changes to its own keys.
-    Records {
-        frontier: Time,
-        reached: Reached,
-        records: Shipment,
+    /// Keys with these tags have changed, and the relay does not know yet whether the cache holds them. Unless their changes
+    /// `are_replayed`, it must drop them. Its frontier passes those changes only once it has answered.
+    Written {
+        tags: Vec<Tag>,
+        are_replayed: bool,
     },
+    /// The answer to each `Written`, in turn: the places there of the tags whose changes the cache needs, in order.
+    Held(Vec<u32>),
+    /// The relay is short of memory, so the cache is to drop and `Forget` those of these that it has not been reading.
+    Spare(Vec<Tag>),
     /// An import changes any of this app's keys at that time, and no changes will say which. It comes before any
     /// frontier, watch or row that reaches past that time, and may be repeated.
     Imported {
@@ -78,7 +82,7 @@ pub enum Watch {
         wants: Vec<Want>,
     },
     /// The connection gets every change to those keys after this time, which may be later than was asked for.
-    /// It is `None` if they are not all in its subscription.
+    /// It is `None` if they are not all in its subscription, or the relay has no room.
     Added {
         id: u64,
         after: Option<Time>,
@@ -93,16 +97,6 @@ pub enum Watch {
         forgets: u64,
         rows: Vec<Arc<Row>>,
     },
-
-    /// As `Subscribe`, from a cache that cannot take whole records, since another of its shards is moving too. It gets
-    /// `Changes` from the start, and `Written` until it has listed its keys.
-    SubscribeLightly {
-        span: Span,
-        after: Time,
-    },
-    /// Keys with these tags have changed while they were not watched, so the cache must drop them. It comes before any
-    /// frontier, watch or row that reaches past those changes.
-    Written(Vec<Tag>),
 }
 
 /// A key with its value at a relay's frontier.

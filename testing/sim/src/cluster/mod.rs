@@ -259,7 +259,12 @@ impl Cluster {
                     );
                     world.start(host, address, HistoryCheck::new(keeper, id, saved));
                 }
-                Role::Relay => world.start(host, address, hence_relay::Relay::new(identity, seed)),
+                Role::Relay => {
+                    let broker = host.address(19);
+                    world.start(host, broker, hence_relay::Broker::default());
+                    let relay = hence_relay::Relay::new(identity, seed).with_memory(self.plan.relay_memory);
+                    world.start(host, address, relay.with_broker(broker));
+                }
                 Role::Cache => world.start(host, address, self.executors.cache_server(index, identity)),
                 Role::Gateway => world.start(
                     host,
@@ -428,7 +433,7 @@ impl Node {
     }
 }
 
-/// Ports tell roles apart in a trace: 1 gateway, 2 relay, 3 ledger, 4 store, 5 controller, 6 agent, 7 cache, 8 backup.
+/// Ports tell roles apart in a trace: 1 gateway, 2 relay, 3 ledger, 4 store, 5 controller, 6 agent, 7 cache, 8 backup, 19 broker.
 fn lay_out(plan: &Plan, world: &mut World) -> Vec<Node> {
     let control = [Role::Controller, Role::Agent, Role::Cache, Role::Gateway];
     let control = &control[..3 + usize::from(plan.agents_have_gateways)];

@@ -114,16 +114,16 @@ impl Cluster {
         cluster
     }
 
-    /// Gathers the relays that send whole records from now on.
-    fn senders_of_records(&mut self) -> Rc<RefCell<BTreeSet<Address>>> {
-        let senders = Rc::<RefCell<BTreeSet<_>>>::default();
-        let seen = senders.clone();
+    /// Gathers the relays that the cache moves to from now on.
+    fn new_relays(&mut self) -> Rc<RefCell<BTreeSet<Address>>> {
+        let relays = Rc::<RefCell<BTreeSet<_>>>::default();
+        let seen = relays.clone();
         self.world.set_filter(move |it| {
             seen.borrow_mut()
-                .extend(matches!(it.message, Message::Watch(Watch::Records { .. })).then_some(it.from));
+                .extend(matches!(it.message, Message::Watch(Watch::Subscribe { .. })).then_some(it.to));
             Fate::Deliver
         });
-        senders
+        relays
     }
 
     /// Adds to some counters in each tick. The cache's frontier must stop only while a relay is being found.
@@ -218,25 +218,24 @@ fn it_keeps_its_keys_when_the_gap_is_too_long_for_one_message() {
 #[test]
 fn it_keeps_its_relays_and_its_keys_if_all_are_silent_for_a_moment() {
     let mut cluster = Cluster::with_shards(3);
-    let senders = cluster.senders_of_records();
+    let relays = cluster.new_relays();
     cluster.zone.iter().for_each(|&relay| cluster.world.pause(relay));
     cluster.write_for(Duration::from_millis(400));
     cluster.zone.iter().for_each(|&relay| cluster.world.resume(relay));
     cluster.write_for(Duration::from_secs(2));
     cluster.check();
-    assert_eq!(senders.borrow().len(), 0);
+    assert_eq!(relays.borrow().len(), 0);
 }
 
 #[test]
-fn if_a_zones_relays_die_it_takes_one_shards_records_and_drops_only_keys_that_change() {
+fn it_keeps_its_keys_if_a_zones_relays_die_and_moves_each_shard_once() {
     let mut cluster = Cluster::with_shards(3);
-    let senders = cluster.senders_of_records();
+    let relays = cluster.new_relays();
     cluster.write_for(Duration::from_secs(1));
     cluster.zone.iter().for_each(|&relay| cluster.world.kill(relay));
     cluster.write_for(Duration::from_secs(3));
-    let dropped = cluster.count_dropped();
-    assert_eq!(senders.borrow().len(), 1);
-    assert!(dropped < KEYS / 100, "{dropped} keys were dropped");
+    cluster.check();
     cluster.write_for(Duration::from_secs(3));
-    assert_eq!(cluster.count_dropped(), dropped);
+    cluster.check();
+    assert_eq!(relays.borrow().len(), 3);
 }

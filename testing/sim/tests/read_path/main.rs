@@ -2,6 +2,7 @@
 
 mod cluster;
 mod costs;
+mod crowded_relays;
 mod large_cache;
 mod many_caches;
 mod pushes;

@@ -31,7 +31,11 @@ fn cached(cluster: &mut Cluster, key: &Key) -> Option<Value> {
 /// A cache that the test plays, and that has just come over from another relay.
 fn mover(cluster: &mut Cluster, name: &str) -> Address {
     let (cache, after) = (cluster.world.add_probe(name), Some(cluster.reader.frontier()));
-    cluster.world.send(cache, Peer::At(cluster.relay), Watch::Subscribe { span: FIRST.span(), after });
+    cluster.world.send(
+        cache,
+        Peer::At(cluster.relay),
+        Watch::Subscribe { span: FIRST.span(), after, keys: 0 },
+    );
     cache
 }
 
@@ -113,14 +117,15 @@ fn rule_710_caches_keep_up_though_no_relays_sender_can_send_every_tick() {
 }
 
 #[test]
-fn rule_712_a_cache_leaves_silent_relays_unless_its_own_sender_has_stalled() {
+fn rule_712_a_cache_leaves_a_silent_relay_unless_its_own_sender_has_stalled() {
     for stall in [Duration::ZERO, 1000 * MILLISECOND] {
         let (mut cluster, moves) = (cluster(), Rc::<RefCell<usize>>::default());
         let (Peer::At(server), seen) = (cluster.server, moves.clone()) else { unreachable!() };
         cluster.world.set_offload_time(server, stall..stall * 2);
+        let relay = cluster.relay;
         cluster.world.set_filter(move |it| {
             *seen.borrow_mut() += usize::from(matches!(it.message, Message::Watch(Watch::Subscribe { .. })));
-            if it.to == server && matches!(it.message, Message::Watch(_)) {
+            if it.from == relay && it.to == server && matches!(it.message, Message::Watch(_)) {
                 Fate::Hold
             } else {
                 Fate::Deliver

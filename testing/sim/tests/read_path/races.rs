@@ -57,7 +57,7 @@ fn likes_after(relay_stands_in: bool) -> Option<Value> {
     let stranger = cluster.world.add_probe("another cache");
     if relay_stands_in {
         let (span, after) = (Shard { index: 1, count: 2 }.span(), Some(cluster.reader.frontier()));
-        cluster.world.send(stranger, Peer::At(relay), Watch::Subscribe { span, after });
+        cluster.world.send(stranger, Peer::At(relay), Watch::Subscribe { span, after, keys: 0 });
     }
     let is_late = move |it: &hence_simnet::Envelope| {
         let Message::Publish(Publish::Records { after, through, .. }) = it.message else { return false };

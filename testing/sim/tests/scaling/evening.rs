@@ -216,6 +216,13 @@ fn pass_an_evening(few: usize, peak: usize, storage: [usize; 3], leasing: Leasin
     let one_stalls = evening.measure("A controller stalls for 1 s", |evening| evening.stall(1, SECOND));
     let most_stall = evening.measure("Most stall for 250 ms", |evening| evening.stall(3, SECOND / 4));
     let long_stall = evening.measure("Most stall for 500 ms", |evening| evening.stall(3, SECOND / 2));
+    let slow_relays = evening.measure("Every relay's turns take up to 600 ms", |evening| {
+        let relays = Vec::from_iter(evening.fleet.registry.map().with_role(Role::Relay).map(|(_, at)| at));
+        for turn in [SECOND * 6 / 10, Duration::ZERO] {
+            relays.iter().for_each(|&relay| evening.fleet.world.set_turn_time(relay, turn / 2..turn));
+            evening.run_for(4 * SECOND);
+        }
+    });
     let shrink = evening.measure("Shrinking", |evening| {
         for _ in few..peak {
             let guest = evening.pick();
@@ -229,7 +236,7 @@ fn pass_an_evening(few: usize, peak: usize, storage: [usize; 3], leasing: Leasin
     let after = evening.measure("At rest", rest);
 
     assert_eq!(long_stall.failed, 0, "calls wait out a short lapse");
-    for part in [&before, &growth, &full, &deaths, &one_stalls, &most_stall, &shrink, &after] {
+    for part in [&before, &growth, &full, &deaths, &one_stalls, &most_stall, &slow_relays, &shrink, &after] {
         assert_eq!((part.lapses, part.failed), (0, 0), "{part:?}");
         assert!(part.gateway_peers <= 50, "{part:?}");
         assert!(part.controller_packets <= TIERS[0].budget.packets, "{part:?}");
