@@ -5,14 +5,14 @@ use hence_lattice::{Change, Effect, Key, Kind, Op, Selector, Text, Value};
 
 use crate::allowance::Allowance;
 use crate::collection::{self, Collection};
-use crate::payload;
 use crate::row::{Head, Previous, Row, pack_life};
+use crate::{feed, payload};
 
 /// What is known of a large set or map starts again, from what is read next, once it is larger than this.
 const MAX_PARTIAL_BYTES: usize = 128 << 10;
 /// A set or map whose patch is full is written again. One that is no larger than a few patches does not count.
 const MIN_REWRITTEN_BYTES: usize = 16 << 10;
-/// A feed is copied for each change, which is about this many times as fast. Short ones count for less still, since
+/// A feed whose new entries go on top is only copied, which is about this many times as fast. Short ones count for less still, since
 /// one post may rightly reach thousands of them.
 const COPYING_SPEEDUP: usize = 32;
 const SHORT_FEED_BYTES: usize = 256 << 10;
@@ -99,12 +99,15 @@ impl Packer {
         }
         self.payload.clear();
         let kind = key.family.kind();
-        self.afford_change(kind, row.payload().len())?;
-        if kind == Kind::Feed
-            && !drops
-            && payload::append(row, change, &mut self.payload, &mut self.buffer).is_some()
-        {
-            self.rewrites.owe(cost_of_change(kind, self.payload.len().saturating_sub(row.payload().len())));
+        let bytes = if kind == Kind::Feed { feed::bytes(row) } else { row.payload().len() };
+        let is_append = kind == Kind::Feed && !drops;
+        if is_append && feed::patch(row, change, &mut self.payload, &mut self.buffer).is_some() {
+            let base = row.head().base.or(Some(row.link()));
+            return Some(Head { base, is_dated: pack_life(life, &mut self.payload), ..head });
+        }
+        self.afford_change(kind, bytes)?;
+        if is_append && feed::append(row, change, &mut self.payload, &mut self.buffer).is_some() {
+            self.rewrites.owe(cost_of_change(kind, self.payload.len().saturating_sub(bytes)));
             return Some(Head { is_dated: pack_life(life, &mut self.payload), ..head });
         }
         let changed = |selectors: Option<&[Selector]>, buffer: &mut _| {

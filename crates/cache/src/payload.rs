@@ -7,13 +7,13 @@
 //! | counter | Its billionths, zigzagged, without their leading zeroes |
 //! | max | Eight bytes |
 //! | versions | Postcard |
-//! | feed | See [`Feed::pack`] |
+//! | feed | See [`crate::feed`] |
 //! | set, map | See [`crate::collection`] |
 
-use hence_lattice::feed::Window;
-use hence_lattice::{Change, Count, Feed, Items, Kind, Op, Part, Selector, Value};
+use hence_lattice::{Count, Items, Kind, Part, Selector, Value};
 
 use crate::collection::{self, Collection};
+use crate::feed;
 use crate::row::{Bytes, Row};
 
 /// Appends a value's payload, without its life.
@@ -30,24 +30,6 @@ pub fn pack(value: &Value, payload: &mut Vec<u8>) {
         Value::Set(_) | Value::Map(_) => collection::pack(value, payload),
         Value::Dated(dated) => pack(&dated.0, payload),
     }
-}
-
-/// A feed's window, and the entries that it holds.
-#[inline]
-fn feed(mut payload: Bytes<'_>) -> Option<(Window, Bytes<'_>)> {
-    let window = Window::unpack(|| payload.take_number())?;
-    (window.held as usize <= payload.len()).then_some((window, payload))
-}
-
-/// The first `count` of a window's entries.
-#[inline]
-fn newest(window: Window, entries: Bytes<'_>, count: u32) -> Option<Bytes<'_>> {
-    if count >= window.held {
-        return Some(entries);
-    }
-    let mut rest = entries;
-    (0..count).try_for_each(|_| rest.take_item().map(drop))?;
-    entries.slice(0..entries.len() - rest.len())
 }
 
 #[inline]
@@ -74,21 +56,10 @@ pub fn unpack(row: &Row, selectors: Option<&[Selector]>, buffer: &mut Vec<u8>) -
             let range = payload.copy(buffer);
             Value::Versions(postcard::from_bytes(&buffer[range]).ok()?)
         }
-        Kind::Feed => {
-            let (window, entries) = feed(payload)?;
-            Value::Feed(Box::new(Feed::unpack(window, entries.text(buffer)?)?))
-        }
+        Kind::Feed => Value::Feed(feed::unpack(row, buffer)?.into()),
         Kind::Set | Kind::Map => Collection::of(row)?.unpack(selectors, buffer)?,
     };
     Some(contents.with_life(row.life()))
-}
-
-/// Packs a feed as it is after a change, if all the new entries go on top.
-pub fn append(row: &Row, change: &Change, payload: &mut Vec<u8>, buffer: &mut Vec<u8>) -> Option<()> {
-    let (window, entries) = feed(row.payload())?;
-    // Plain bytes are far quicker to step through than a row in place.
-    let range = entries.copy(buffer);
-    window.pack_after(&buffer[range], change.ops().filter_map(Op::as_append), payload)
 }
 
 /// Where in a row the answer to a selector is.
@@ -96,6 +67,8 @@ pub enum Located<'a> {
     Nowhere,
     Plain(Part<'static>),
     Text(Form, Bytes<'a>),
+    /// It is so many entries, which [`feed::copy_top`] joins.
+    InPatchedFeed(u32),
     /// It has to be worked out from the [unpacked](unpack) value.
     InValue,
 }
@@ -131,16 +104,7 @@ pub fn locate<'a>(row: &Row<'a>, kind: Kind, selector: &Selector) -> Option<Loca
         Kind::Counter => Located::Plain(Part::Number(count(payload).to_number())),
         Kind::Max => Located::Plain(max(payload).map_or(Part::Absent, Part::Number)),
         Kind::Versions => Located::InValue,
-        Kind::Feed => match (feed(payload)?, selector) {
-            ((window, _), Selector::Newest(limit, order)) if !window.knows(*limit, *order) => {
-                Located::Nowhere
-            }
-            ((window, _), Selector::Newest(_, order)) if !window.is_in(*order) => Located::InValue,
-            ((window, entries), Selector::Newest(limit, _)) => {
-                Located::Text(Form::List(window.held.min(*limit) as usize), newest(window, entries, *limit)?)
-            }
-            ((window, _), _) => Located::Plain(Part::Number(window.size as f64)),
-        },
+        Kind::Feed => feed::locate(row, selector)?,
         Kind::Set | Kind::Map => collection::locate(row.region, row.address, selector)?,
     })
 }

@@ -114,14 +114,27 @@ impl<'a> Bytes<'a> {
     /// Copies them into `buffer`, and says where in it they are.
     #[inline]
     pub fn copy(self, buffer: &mut Vec<u8>) -> Range<usize> {
+        self.copy_near(0, buffer)
+    }
+
+    /// Copies them into `buffer` from `at` on, and says where they end.
+    pub fn copy_after(self, at: usize, buffer: &mut Vec<u8>) -> usize {
+        let copied = self.copy_near(at, buffer);
+        buffer.copy_within(copied, at);
+        at + self.len()
+    }
+
+    /// Copies their words to `at`.
+    #[inline]
+    fn copy_near(self, at: usize, buffer: &mut Vec<u8>) -> Range<usize> {
         let words = &self.words[self.start / 8..self.end.div_ceil(8)];
-        if buffer.len() < words.len() * 8 {
-            buffer.resize(words.len() * 8, 0);
+        if buffer.len() < at + words.len() * 8 {
+            buffer.resize(at + words.len() * 8, 0);
         }
-        for (to, word) in buffer.as_chunks_mut::<8>().0.iter_mut().zip(words) {
+        for (to, word) in buffer[at..].as_chunks_mut::<8>().0.iter_mut().zip(words) {
             *to = word.load(Relaxed).to_le_bytes();
         }
-        self.start % 8..self.start % 8 + self.len()
+        at + self.start % 8..at + self.start % 8 + self.len()
     }
 
     /// A copy in `buffer`, if they are text.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hence_cache::{Cache, Limits};
 use hence_causal::{Stamp, Time, View};
-use hence_lattice::{Change, Family, Key, Kind, Op, Origin, Selector, Value};
+use hence_lattice::{Change, Family, Key, Kind, Op, Order, Origin, Selector, Value};
 use hence_wire::message::read::{Fill, Want};
 use hence_wire::message::watch::Changes;
 
@@ -131,20 +131,23 @@ fn large_feeds_are_dropped_if_too_many_would_be_copied_in_each_tick() {
     let _turn = TURN.lock();
     let key =
         |id: usize| Key { family: Family::new("app", "threads", Kind::Feed), id: id.to_string().into() };
-    let append = |bytes| Op::Append { entry: "1".repeat(bytes).as_str().into(), keep: 100 };
-    let kept_in = |capacity, feeds, bytes| {
+    // An entry that belongs below the top has its feed copied.
+    let append = |bytes, order| Op::append(format!("\"{}\"", "a".repeat(bytes)).as_str().into(), 100, order);
+    let kept_as = |order, capacity, feeds, bytes| {
         let (mut cache, mut value) = (cache(capacity), Value::empty(Kind::Feed));
         let Value::Feed(feed) = &mut value else { unreachable!() };
         feed.widen(100);
-        value.apply(&append(bytes), &origin(START));
+        value.apply(&append(bytes, order), &origin(START));
         (0..feeds).for_each(|id| fill(&mut cache, &key(id), value.clone()));
         for time in (1..=40).map(|tick| START + Duration::from_millis(25) * tick) {
-            let change = |id| (key(id), Change::new(&append(1), &origin(time)));
+            let change = |id| (key(id), Change::new(&append(1, order), &origin(time)));
             cache.advance(time, Changes::from_iter((0..feeds).map(change)).iter());
             (0..feeds).for_each(|id| _ = cache.share(&Want { key: key(id), selector: Selector::Size }, time));
         }
         cache.keys()
     };
+    assert_eq!(kept_as(Order::Appended, 32 << 20, 10, 1_000_000), 10, "those on top are patches");
+    let kept_in = |capacity, feeds, bytes| kept_as(Order::Ranked, capacity, feeds, bytes);
     let kept = |feeds, bytes| kept_in(32 << 20, feeds, bytes);
     assert_eq!([kept(1, 1_000_000), kept(200, 50_000)], [1, 200]);
     assert!(kept(10, 1_000_000) < 5);

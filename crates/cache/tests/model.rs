@@ -79,7 +79,7 @@ impl Model {
             Kind::Set => Op::Insert(self.name()),
             Kind::Map => Op::AssignField(self.name(), (!removes).then_some(json)),
             Kind::Feed if self.has_orders => {
-                let entry = format!("\"{}\"", 1000 + self.now + self.rng.u64(..400));
+                let entry = format!("\"{:060}\"", self.now + self.rng.u64(..400));
                 Op::append(entry.as_str().into(), 40, self.order())
             }
             Kind::Feed => Op::Append { entry: json, keep: if self.rng.u8(..50) == 0 { 2 } else { 40 } },
@@ -198,6 +198,32 @@ fn check_hits(has_dates: bool, has_orders: bool) {
         }
     }
     assert!(hits > reads / 2, "only {hits} of {reads} reads hit");
+}
+
+#[test]
+fn an_append_to_a_long_feed_does_not_write_it_again() {
+    for order in [Order::Appended, Order::Ranked] {
+        let mut model = Model::new(0);
+        model.cache.limits = Limits { bytes: 64 << 20, unread_changes: u8::MAX };
+        let key = model.keys.iter().find(|(key, _)| key.family.kind() == Kind::Feed).unwrap().0.clone();
+        let origin = |time| Origin::new(Stamp::new(Time(time), 0), View::default());
+        let append = |number: u64| Op::append(format!("\"{number:020}\"").as_str().into(), 2000, order);
+        let mut value =
+            Value::Feed(hence_lattice::Feed::new(0, 2000, Default::default(), &[] as &[&str]).into());
+        (0..2000).for_each(|number| value.apply(&append(number), &origin(1)));
+        model.cache.expect(&key);
+        model
+            .cache
+            .fill(&key, Some((Fill { value: value.clone(), since: Time(1), through: Time(1) }, Time(1))));
+        let before = model.cache.bytes();
+        for time in 2..30 {
+            value.apply(&append(2000 + time), &origin(time));
+            let change = Change::new(&append(2000 + time), &origin(time));
+            model.cache.advance(Time(time), Changes::from_iter([(key.clone(), change)]).iter());
+        }
+        assert!(model.cache.bytes() < before + 20_000, "{} bytes became {}", before, model.cache.bytes());
+        assert_eq!(model.reader.peek((key.tag(), key.family, &key.id), Time(29)), Some(value));
+    }
 }
 
 #[test]

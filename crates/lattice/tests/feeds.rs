@@ -1,7 +1,7 @@
 //! Every short cut that a feed takes gives what its definition does.
 
 use hence_causal::{Stamp, Time, View};
-use hence_lattice::feed::{Window, replay};
+use hence_lattice::feed::{Window, replay, take_item};
 use hence_lattice::{Feed, Items, Kind, Op, Order, Origin, Selector, Value};
 use proptest::prelude::*;
 
@@ -94,7 +94,7 @@ proptest! {
         let (mut before, mut packed, mut expected, ops) = (Vec::new(), Vec::new(), Vec::new(), ops(&later));
         feed(&whole.least(&selector)).pack(&mut before);
         let (window, entries) = split(&before);
-        if window.pack_after(entries, ops.iter().filter_map(Op::as_append), &mut packed).is_some() {
+        if window.pack_after(take_item(&mut { entries }), entries, ops.iter().filter_map(Op::as_append), &mut packed).is_some() {
             feed(&cached).pack(&mut expected);
             prop_assert_eq!(packed, expected);
         }

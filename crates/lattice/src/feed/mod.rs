@@ -13,6 +13,7 @@ mod rank;
 use std::collections::VecDeque;
 use std::ops::Deref;
 
+pub use packed::take_item;
 pub use rank::{compare, sortable, unescape};
 use serde::{Deserialize, Serialize};
 

@@ -18,15 +18,16 @@ impl Window {
         }
     }
 
-    /// Packs what some appends make of this window and its packed `entries`, without taking the older ones apart. It
-    /// writes nothing if an entry does not belong on top.
+    /// Packs what some appends make of this window and its packed `entries`, without taking the older ones apart. Those may
+    /// be only its first few, or none. It writes nothing if an entry does not belong above the `top` one.
     pub fn pack_after<'a>(
         mut self,
+        top: Option<&[u8]>,
         entries: &[u8],
         appends: impl DoubleEndedIterator<Item = Append<'a>> + Clone,
         out: &mut Vec<u8>,
     ) -> Option<()> {
-        let (mut top, mut added) = (take_item(&mut { entries }), 0);
+        let (mut top, mut added) = (top, 0);
         for Append { entry, keep, order } in appends.clone() {
             let is_on_top = match order {
                 Order::Appended => self.shows != Shows::Greatest,
@@ -38,7 +39,7 @@ impl Window {
             (top, added) = (Some(entry.as_bytes()), self.held.min(added + 1));
         }
         let mut dropped = entries;
-        (added..self.held).try_for_each(|_| take_item(&mut dropped).map(drop))?;
+        (added..self.held).try_for_each(|_| take_item(&mut dropped).map(drop));
         self.pack(out);
         appends.rev().take(added as usize).for_each(|append| put_item(out, append.entry));
         out.extend_from_slice(&entries[..entries.len() - dropped.len()]);
@@ -64,8 +65,9 @@ fn put_item(out: &mut Vec<u8>, entry: &str) {
     out.extend_from_slice(entry.as_bytes());
 }
 
+/// Splits off the first of some packed entries.
 #[inline]
-fn take_item<'a>(items: &mut &'a [u8]) -> Option<&'a [u8]> {
+pub fn take_item<'a>(items: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = Items::read_number(|| items.split_off_first().copied())?;
     items.split_off(..length as usize)
 }
