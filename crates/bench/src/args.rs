@@ -229,6 +229,9 @@ pub(crate) struct Drivers {
     /// Loads the data by calling the app, and not with `hence import`
     #[arg(long, global = true)]
     pub through_calls: bool,
+    /// How many of an account's followers are imported as subscribers. Give what the app's `delivery.ts` has
+    #[arg(long, global = true, default_value_t = 10_000)]
+    pub most_subscribers: u32,
     /// Requests in flight while warming, or loading through calls, for each thread
     #[arg(long, global = true, default_value_t = 128)]
     pub loaders: usize,

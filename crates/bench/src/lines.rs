@@ -46,8 +46,8 @@ pub struct Lines {
 }
 
 impl Lines {
-    pub fn new(population: Population, part: Part) -> Lines {
-        Lines { subscriptions: Subscriptions::new(&population), population, part }
+    pub fn new(population: Population, part: Part, most_subscribers: u32) -> Lines {
+        Lines { subscriptions: Subscriptions::new(&population, most_subscribers), population, part }
     }
 
     /// All the blocks, in the order in which they are sent.
@@ -179,7 +179,7 @@ mod tests {
         let mut served = BTreeMap::<(String, String), u32>::new();
         let mut audiences = BTreeMap::<String, usize>::new();
         for part in (Part { index: 0, count: 1 }).split(2) {
-            let lines = Lines::new(Population::new(&data), part);
+            let lines = Lines::new(Population::new(&data), part, 10_000);
             let text: Vec<u8> = lines.blocks().into_iter().flat_map(|block| lines.make(block)).collect();
             for line in serde_json::Deserializer::from_slice(&text).into_iter::<Value>().map(Result::unwrap) {
                 let id = line["id"].as_str().unwrap().to_owned();

@@ -58,7 +58,7 @@ fn import(args: &Args, hence: &Hence) -> Result<()> {
     let (driver, population) = (args.drivers.driver, Population::new(&args.data));
     let (name, part) =
         (format!("bench-{}", population.fingerprint()), format!("{}/{}", driver.index, driver.count));
-    let lines = Lines::new(population, driver);
+    let lines = Lines::new(population, driver, args.drivers.most_subscribers);
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     loop {
         let mut command = Command::new(&hence.program);

@@ -14,8 +14,6 @@ pub const STARS: u32 = 20;
 /// Accounts that a user does not follow at first, but may come to.
 const PROSPECTS: u32 = 16;
 const MAX_FOLLOWS: u32 = 2000;
-/// Murmurline lets this many of an account's followers subscribe. Later ones pull.
-const MAX_SUBSCRIBERS: f64 = 10_000.0;
 /// Raised whenever the same options come to mean other data, so that an earlier load is not taken for this one.
 const VERSION: u32 = 2;
 
@@ -101,7 +99,8 @@ pub struct Subscriptions {
 }
 
 impl Subscriptions {
-    pub fn new(population: &Population) -> Subscriptions {
+    /// Murmurline lets only the first `most` of an account's followers subscribe. Later ones pull.
+    pub fn new(population: &Population, most: u32) -> Subscriptions {
         let mut rng = population.rng("subscriptions", 0);
         let sample: Vec<f64> = (0..2000).map(|_| population.draw_follows(&mut rng).into()).collect();
         let followers = |account| {
@@ -109,7 +108,8 @@ impl Subscriptions {
             let following: f64 = sample.iter().map(|draws| -(draws * missed).exp_m1()).sum();
             f64::from(population.data.users) * following / sample.len() as f64
         };
-        let full_at = (0..population.data.users).map(|account| MAX_SUBSCRIBERS / followers(account));
+        let full_at = (0..population.data.users)
+            .map(|account| if most == 0 { 0.0 } else { f64::from(most) / followers(account) });
         Subscriptions { full_at: full_at.take_while(|&share| share < 1.0).collect() }
     }
 
