@@ -335,8 +335,13 @@ fn largest_map(random: &mut fastrand::Rng) -> Map {
     let range = |edges: &[u64]| {
         let span = Span { first: Place(edges[0]), last: Place(edges[1] - 1) };
         let [from, source, third, to] = [(); 4].map(|()| random.u32(STORES));
-        let joining =
-            Vec::from_iter((random.u8(..4) == 0).then_some(Move { from, to, source, after: 1_000_000 }));
+        let joining = Vec::from_iter((random.u8(..4) == 0).then_some(Move {
+            from,
+            to,
+            source,
+            after: 1_000_000,
+            is_for_absence: true,
+        }));
         Range { joining, handover: time(random), ..Range::new(span, vec![from, source, third]) }
     };
     let ranges = edges.windows(2).map(range).collect();

@@ -15,6 +15,7 @@ mod cost;
 mod imbalance;
 mod moves;
 mod planner;
+mod reprieve;
 mod room;
 mod shape;
 mod store_reports;
@@ -169,13 +170,24 @@ pub fn waiting_for(map: &Map, stores: &Stores) -> Vec<String> {
     }
     let count = |stuck: &dyn Fn(&Range) -> bool| map.ranges.iter().filter(|range| stuck(range)).count();
     let lost = count(&|range| range.replicas.iter().all(|&node| seen.gone(node)));
+    let reprieve = reprieve::Reprieve::of(&seen);
     let cramped = count(&|range| {
-        let unfit = |&node: &NodeId| seen.gone(node) || seen.draining(node);
+        let unfit =
+            |&node: &NodeId| seen.gone(node) && !reprieve.covers(node, range, &seen) || seen.draining(node);
         range.joining.is_empty() && (range.replicas.iter().any(unfit) || !map.is_spread(&range.replicas))
     });
     let mut waiting = Vec::new();
     if lost > 0 {
         waiting.push(format!("a replica of {lost} ranges that have none up: use `hence node start`"));
+    }
+    if count(&|range| {
+        range.replicas.iter().any(|&node| seen.gone(node) && reprieve.covers(node, range, &seen))
+    }) > 0
+    {
+        waiting.push(format!(
+            "stores that may be rebooting: their ranges are copied once they have been down for {} s, or are drained",
+            reprieve.until.as_secs()
+        ));
     }
     if seen.drains_suspended {
         waiting.push("a store to drain to, as too few others are up: start a dead node, or add one".into());

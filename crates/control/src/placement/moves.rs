@@ -1,15 +1,17 @@
 //! Finishing and calling off moves.
 
 use hence_wire::Space;
-use hence_wire::map::{MIN_ZONES, Map, NodeId, Range};
+use hence_wire::map::{MIN_ZONES, Map, Move, NodeId, Range};
 
 use super::store_reports::StoreReports;
 use crate::imports;
 
 /// Takes a range's moves as far as its stores' reports allow.
 pub fn settle(range: &mut Range, seen: &StoreReports) {
-    range.joining.retain(|joining| !seen.gone(joining.to) && !seen.draining(joining.to));
     for joining in std::mem::take(&mut range.joining) {
+        if is_called_off(joining, range, seen) {
+            continue;
+        }
         let informed = seen.store_report(joining.to).is_some_and(|store| store.map_version > joining.after);
         match seen.durable(joining.to, range) {
             // It counted on another move to keep the copies apart. It is chosen afresh.
@@ -29,6 +31,11 @@ pub fn settle(range: &mut Range, seen: &StoreReports) {
     if range.replicas.iter().all(|&node| seen.durable(node, range) >= outstayed) {
         range.leaving.clear();
     }
+}
+
+fn is_called_off(joining: Move, range: &Range, seen: &StoreReports) -> bool {
+    let is_back = || seen.durable(joining.from, range).is_some() && !seen.draining(joining.from);
+    seen.gone(joining.to) || seen.draining(joining.to) || joining.is_for_absence && is_back()
 }
 
 /// Whether `to` would have a machine to itself in the place of `from`, and leave the replicas in enough zones.

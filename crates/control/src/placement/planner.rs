@@ -16,6 +16,7 @@ use hence_wire::{Space, Table};
 
 use super::cost::{Capacity, Demand, ROOMY, SPARE, speed};
 use super::moves::{planned, without};
+use super::reprieve::Reprieve;
 use super::store_reports::StoreReports;
 use super::{COPIES, MIN_ZONES};
 
@@ -106,6 +107,7 @@ pub struct Planner<'a> {
     sends: BTreeMap<NodeId, f64>,
     /// How many ranges each pair of stores has in common, either way round.
     shared: Table<(NodeId, NodeId), usize>,
+    reprieve: Reprieve,
     /// By range.
     demands: Vec<Demand>,
     /// The spares that have been given a range in this round.
@@ -156,6 +158,7 @@ impl<'a> Planner<'a> {
             stores,
             sends: BTreeMap::new(),
             shared: Table::default(),
+            reprieve: Reprieve::of(seen),
             demands,
             brought_in: Vec::new(),
             overloaded: Vec::new(),
@@ -293,7 +296,13 @@ impl<'a> Planner<'a> {
                 .for_each(|pair| *self.shared.entry(pair).or_default() += 1);
         }
         range.leaving.retain(|&node| node != to);
-        range.joining.push(Move { from, to, source, after: self.seen.map.version });
+        range.joining.push(Move {
+            from,
+            to,
+            source,
+            after: self.seen.map.version,
+            is_for_absence: self.seen.gone(from),
+        });
     }
 
     /// Replaces replicas that are gone, failing, draining or full, or share a machine, or needlessly a failure domain.
@@ -305,7 +314,8 @@ impl<'a> Planner<'a> {
             let nodes = planned(range);
             let spread = seen.map.zones(&nodes);
             let is_draining = seen.draining(from) && !self.brought_in.contains(&from);
-            let is_lost = seen.gone(from) || seen.is_failing(from, range);
+            let is_lost =
+                seen.gone(from) && !self.reprieve.covers(from, range, seen) || seen.is_failing(from, range);
             let is_crowded = seen.map.shares_machine(from, &without(&nodes, from));
             let least = match is_lost || is_draining || is_crowded || self.must_shed(from, range) {
                 _ if !nodes.contains(&from) => continue,

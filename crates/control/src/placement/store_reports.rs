@@ -46,10 +46,15 @@ impl<'a> StoreReports<'a> {
         self.store_report(node).is_some()
     }
 
-    /// Down for long enough to be replaced.
+    /// How long ago it was last heard. `None` if it is no store.
+    pub fn silence(&self, node: NodeId) -> Option<Duration> {
+        self.map.address(node, Role::Store)?;
+        Some(self.stores.get(&node).map_or(Duration::ZERO, |store| store.silent))
+    }
+
+    /// Down for long enough to be replaced, unless it gets a [reprieve](super::reprieve).
     pub fn gone(&self, node: NodeId) -> bool {
-        self.map.address(node, Role::Store).is_none()
-            || self.stores.get(&node).is_some_and(|store| store.silent > self.map.settings.repair_after)
+        self.silence(node).is_none_or(|silent| silent > self.map.settings.repair_after)
     }
 
     pub fn draining(&self, node: NodeId) -> bool {

@@ -68,7 +68,13 @@ fn enlist(range: &mut Range, seen: &StoreReports) {
         if let Some(from) = replaced.filter(|_| !seen.draining(holder)) {
             tracing::info!(span = ?range.span, "node {holder} replaces node {from}, as it has a whole copy");
             range.leaving.retain(|&node| node != holder);
-            range.joining.push(Move { from, to: holder, source: holder, after: seen.map.version });
+            range.joining.push(Move {
+                from,
+                to: holder,
+                source: holder,
+                after: seen.map.version,
+                is_for_absence: false,
+            });
         } else if whole_replicas == 0 && !range.involves(holder) {
             tracing::info!(span = ?range.span, "node {holder} has a whole copy, and no replica does");
             range.leaving.push(holder);

@@ -224,11 +224,23 @@ impl Model {
         let mut quiet = 0;
         for _ in 0..2000 {
             quiet = if self.round() { 0 } else { quiet + 1 };
+            while self.awaits_a_reboot() {
+                self.round();
+                quiet = 0;
+            }
             if quiet > 130 {
                 return;
             }
         }
         panic!("placement does not settle");
+    }
+
+    fn awaits_a_reboot(&mut self) -> bool {
+        !self.dead.is_empty()
+            && self
+                .with_stores(|map, stores| waiting_for(map, stores))
+                .iter()
+                .any(|it| it.contains("rebooting"))
     }
 
     /// The part of all places that a store holds.
@@ -644,4 +656,54 @@ fn the_stores_that_are_wanted_follow_the_load_and_the_data() {
     };
     let loads = [(0.0, 0.1), (0.0, 2.9), (0.0, 4.9), (0.0, 1.3), (850e3, 0.1)];
     assert_eq!(loads.map(|(operations, data)| wanted_at(operations, data)), [3, 6, 10, 4, 13]);
+}
+
+/// Twelve stores with so many bytes between each zone's, of which one zone has just gone silent.
+fn without_a_zone(bytes: f64) -> (Model, Vec<Range>) {
+    let mut model = Model::new(12, 3);
+    model.bytes = bytes;
+    model.settle();
+    model.dead = [3, 6, 9, 12].map(|node| (node, model.now)).into();
+    let ranges = model.map.ranges.clone();
+    (model, ranges)
+}
+
+#[test]
+fn a_large_zone_has_the_time_of_a_reboot_and_no_more() {
+    let (mut model, before) = without_a_zone(300e9);
+    model.run(Duration::from_secs(299));
+    assert_eq!(model.map.ranges, before);
+    let waiting = model.with_stores(|map, stores| waiting_for(map, stores));
+    assert!(matches!(&waiting[..], [only] if only.contains("down for 300 s")), "{waiting:?}");
+    model.run(Duration::from_secs(2));
+    assert_ne!(model.map.ranges, before);
+}
+
+#[test]
+fn the_wait_is_as_long_as_the_copying_and_ends_for_a_drain_or_a_second_loss() {
+    let (mut model, before) = without_a_zone(8e9);
+    model.run(Duration::from_secs(28));
+    assert_eq!(model.map.ranges, before);
+    model.run(Duration::from_secs(3));
+    assert_ne!(model.map.ranges, before);
+
+    let changes: [fn(&mut Model); 2] =
+        [|it| it.map.nodes.get_mut(&3).unwrap().draining = true, |it| _ = it.dead.insert(1, it.now)];
+    for change in changes {
+        let (mut model, before) = without_a_zone(300e9);
+        model.run(Duration::from_secs(20));
+        change(&mut model);
+        model.run(Duration::from_secs(2));
+        assert_ne!(model.map.ranges, before);
+    }
+}
+
+#[test]
+fn moves_are_called_off_when_their_store_returns() {
+    let (mut model, before) = without_a_zone(8e9);
+    while !model.round() {}
+    assert!(!model.moves_by(|it| it.from).is_empty());
+    model.dead.clear();
+    model.round();
+    assert_eq!(model.map.ranges, before);
 }

@@ -49,4 +49,7 @@ pub struct Move {
     pub source: NodeId,
     /// The last version of the map before the move. What `to` said by then does not count.
     pub after: u64,
+    /// It was begun because `from` was down, so it is called off if that comes back with its copy.
+    #[serde(default)]
+    pub is_for_absence: bool,
 }
