@@ -449,13 +449,28 @@ impl Planner<'_> {
                 }
             }
         }
-        let mut small = Vec::from_iter(small);
+        let mut small = self.with_room_to_join(small);
         small.sort_by(|a, b| a.1.total_cmp(&b.1));
         moved += small.iter().map(|(_, bytes)| bytes).sum::<f64>();
         while let Some((_, bytes)) = small.pop_if(|(_, bytes)| 2.0 * *bytes > moved) {
             moved -= bytes;
         }
         small.into_iter().map(|(number, _)| number).chain(self.relocated.iter().copied()).collect()
+    }
+
+    /// As many of the `small` files of blobs as there is room to have on the disk twice, beside those that are being emptied. One may
+    /// stay there until every place has been rewritten, as an import's do. The emptiest come first, so each step goes on with the same ones.
+    fn with_room_to_join(&self, small: BTreeMap<u64, f64>) -> Vec<(u64, f64)> {
+        let (usage, mut small) = (self.version.blob_usage(), Vec::from_iter(small));
+        let live_share = |number: u64| usage[&number].1 as f64 / usage[&number].0.max(1) as f64;
+        small.sort_by(|a, b| live_share(a.0).total_cmp(&live_share(b.0)));
+        let mut room = self.room_to_relocate().max(self.engine.sizes.table as f64);
+        room -= self.relocated.iter().flat_map(|number| usage.get(number)).map(|it| it.0 as f64).sum::<f64>();
+        small.retain(|(number, _)| {
+            room -= usage[number].0 as f64;
+            room >= 0.0
+        });
+        small
     }
 
     fn merge_of(&self, runs: &[Arc<Run>], output: u64) -> Merge {

@@ -151,6 +151,21 @@ fn files_of_large_values_are_joined_whatever_a_fold_brings() {
 }
 
 #[test]
+fn joining_small_files_that_span_every_place_takes_little_room() {
+    let mut rig = Rig::new(Duration::from_secs(DAY));
+    // As after an import, nothing has been merged.
+    (0..200).for_each(|fold| {
+        write(&rig.engine, Kind::Register, (0..8).map(|id| put(8 * fold + id, "value", 3000)))
+    });
+    let (before, mut most) = (rig.space().used, 0);
+    let limits = Limits::new(u64::MAX, rig.purge_after, None, rig.node);
+    while compaction::step(&rig.engine, limits, &mut rig.collector).unwrap() {
+        most = most.max(rig.space().used);
+    }
+    assert!(most > 0 && most < before * 5 / 4, "{before} bytes grew to {most}");
+}
+
+#[test]
 fn a_purge_rewrites_only_where_something_has_died() {
     for bytes in [500, 3000] {
         let mut rig = Rig::new(Duration::from_secs(DAY));
