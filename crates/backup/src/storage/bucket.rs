@@ -156,17 +156,24 @@ impl Storage for Bucket {
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        let path = self.path(folder);
-        let list = || within(LISTING_TIMEOUT, self.store.list_with_delimiter(Some(&path)));
-        let found = self.runtime.block_on(persist(self.patience, list))?;
-        let paths = found.objects.into_iter().map(|object| object.location).chain(found.common_prefixes);
-        // A console makes a folder as an empty object of that name.
-        let names = paths
-            .filter(|it| *it != path)
-            .filter_map(|it| Some(Path::from_iter(it.prefix_match(&self.prefix)?)));
-        let mut names = Vec::from_iter(names.map(String::from));
-        names.sort_unstable();
-        Ok(names)
+        self.begin_list(folder).wait()
+    }
+
+    fn begin_list(&self, folder: &str) -> Pending<Vec<String>> {
+        let (store, path, prefix, patience) =
+            (self.store.clone(), self.path(folder), self.prefix.clone(), self.patience);
+        self.begin(async move {
+            let found =
+                persist(patience, || within(LISTING_TIMEOUT, store.list_with_delimiter(Some(&path)))).await?;
+            let paths = found.objects.into_iter().map(|object| object.location).chain(found.common_prefixes);
+            // A console makes a folder as an empty object of that name.
+            let names = paths
+                .filter(|it| *it != path)
+                .filter_map(|it| Some(Path::from_iter(it.prefix_match(&prefix)?)));
+            let mut names = Vec::from_iter(names.map(String::from));
+            names.sort_unstable();
+            Ok(names)
+        })
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

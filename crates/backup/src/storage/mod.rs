@@ -75,6 +75,10 @@ pub trait Storage: Send + Sync {
         Pending::Done(self.read(name))
     }
 
+    fn begin_list(&self, folder: &str) -> Pending<Vec<String>> {
+        Pending::Done(self.list(folder))
+    }
+
     /// Fails with `NotFound` if there is no such object.
     fn begin_find(&self, name: &str) -> Pending<()> {
         Pending::Done(self.read(name).map(drop))

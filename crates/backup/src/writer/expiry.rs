@@ -14,12 +14,15 @@ use hence_wire::message::invoke::Bundle;
 
 use crate::format::{Commit, Contents, Entries, ImageIndex, Object, Receipts, Rows, SavedMap, Window};
 use crate::reader::Objects;
+use crate::storage::{Pending, Storage};
 use crate::{Backup, Flaw, Result};
 
 /// Cuts expire in steps of one part in this many of the window.
 const STEPS: u32 = 32;
 /// The most calls to the storage between two commits.
 const CALLS_A_SWEEP: usize = 512;
+/// The most listings that are under way at once.
+const LISTINGS: usize = 16;
 
 #[derive(Default)]
 pub struct Expiry {
@@ -35,13 +38,17 @@ pub struct Expiry {
 }
 
 enum Step {
-    /// Lists a folder whose objects are `depth` levels down, and goes on to all in it whose name is `below` this.
-    List {
-        folder: String,
-        depth: u8,
-        below: String,
-    },
+    List(Listing),
+    /// No commit waits for it, as a large folder takes minutes.
+    Await(Listing, Pending<Vec<String>>),
     Remove(String),
+}
+
+/// Of a folder whose objects are `depth` levels down. The sweep goes on to all in it whose name is `below` this.
+struct Listing {
+    folder: String,
+    depth: u8,
+    below: String,
 }
 
 impl Expiry {
@@ -100,21 +107,46 @@ impl Expiry {
             self.swept = expired;
             backup().map_or(Ok(()), |backup| self.begin_sweep(&backup))?;
         }
-        let mut expired = Vec::new();
-        for _ in 0..CALLS_A_SWEEP {
-            match self.steps.pop() {
-                Some(Step::List { folder, depth, below }) => {
-                    self.list(&objects.list(&folder)?, depth, &below)
+        self.take_steps(&*objects.storage)
+    }
+
+    /// Takes some of the steps that need not wait for a listing.
+    fn take_steps(&mut self, storage: &dyn Storage) -> Result<()> {
+        let (mut expired, mut awaited, mut failure) = (Vec::new(), Vec::new(), Ok(()));
+        let (mut calls, mut listings) = (0, 0);
+        while calls < CALLS_A_SWEEP && listings < LISTINGS && failure.is_ok() {
+            let Some(step) = self.steps.pop() else { break };
+            calls += 1;
+            match step {
+                Step::List(listing) => {
+                    let names = storage.begin_list(&listing.folder);
+                    self.steps.push(Step::Await(listing, names));
                 }
-                Some(Step::Remove(name)) => expired.push(name),
-                None => break,
+                Step::Await(listing, names) if names.has_ended() => match names.wait() {
+                    Ok(names) => self.list(&names, &listing),
+                    Err(error) => failure = Err(Flaw::from(error).of(&listing.folder)),
+                },
+                Step::Await(..) => {
+                    listings += 1;
+                    awaited.push(step);
+                }
+                // A folder is removed after all that is in it.
+                Step::Remove(ref name)
+                    if awaited
+                        .iter()
+                        .any(|it| matches!(it, Step::Await(listing, _) if listing.folder == *name)) =>
+                {
+                    awaited.push(step);
+                }
+                Step::Remove(name) => expired.push(name),
             }
         }
-        let Some(first) = expired.first() else { return Ok(()) };
-        objects
-            .storage
+        self.steps.extend(awaited.into_iter().rev());
+        let Some(first) = expired.first() else { return failure };
+        storage
             .remove_all(&expired)
             .map_err(|error| Flaw::from(error).of(&format!("{first}, or a later one,")))
+            .and(failure)
     }
 
     fn begin_sweep(&mut self, backup: &Backup) -> Result<()> {
@@ -139,19 +171,53 @@ impl Expiry {
         ];
         for below in data.map(|names_from| names_from(data_expired)).into_iter().chain(rest) {
             let (folder, _) = below.split_once('/').expect("each kind has a folder");
-            self.steps.push(Step::List { folder: folder.into(), depth: 2, below });
+            self.steps.push(Step::List(Listing { folder: folder.into(), depth: 2, below }));
         }
         Ok(())
     }
 
-    fn list(&mut self, names: &[String], depth: u8, below: &str) {
-        for name in names.iter().rev().filter(|&name| **name < *below && !self.in_use.contains(name)) {
+    fn list(&mut self, names: &[String], Listing { depth, below, .. }: &Listing) {
+        for name in names.iter().rev().filter(|&name| name < below && !self.in_use.contains(name)) {
             if !below.starts_with(name) {
                 self.steps.push(Step::Remove(name.clone()));
             }
-            if depth > 1 {
-                self.steps.push(Step::List { folder: name.clone(), depth: depth - 1, below: below.into() });
+            if *depth > 1 {
+                self.steps.push(Step::List(Listing {
+                    folder: name.clone(),
+                    depth: depth - 1,
+                    below: below.clone(),
+                }));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use super::*;
+    use crate::storage::Memory;
+
+    #[test]
+    fn a_long_listing_holds_up_nothing_but_its_own_folder() {
+        let (storage, has_ended) = (Memory::default(), Arc::new(AtomicBool::new(false)));
+        ["rows/1/a", "rows/2/a", "rows/3/a"].iter().for_each(|name| storage.create(name, b"").unwrap());
+        let listing = |folder: &str| Listing { folder: folder.into(), depth: 1, below: "rows/3".into() };
+        let slow = Pending::UnderWay {
+            has_ended: Box::new({
+                let has_ended = has_ended.clone();
+                move || has_ended.load(Relaxed)
+            }),
+            wait: Box::new(|| Ok(vec!["rows/1/a".into()])),
+        };
+        let steps = vec![Step::List(listing("rows/2")), Step::Await(listing("rows/1"), slow)];
+        let mut expiry = Expiry { steps, ..Expiry::default() };
+        expiry.take_steps(&storage).unwrap();
+        assert_eq!(storage.list("rows").unwrap(), ["rows/1", "rows/3"]);
+        has_ended.store(true, Relaxed);
+        expiry.take_steps(&storage).unwrap();
+        assert_eq!(storage.list("rows").unwrap(), ["rows/3"]);
     }
 }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use hence_causal::Time;
-use hence_store::{Page, Scan};
+use hence_store::{Page, Scan, ScanFailure};
 use hence_wire::message::admin::Status;
 use hence_wire::message::survey::Selection;
 
@@ -18,7 +18,7 @@ const BETWEEN_TRIES: std::time::Duration = std::time::Duration::from_secs(2);
 /// The stores could not give a snapshot, though they may give a later one.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}; see `hence status`")]
-struct Interrupted(String);
+struct Interrupted(ScanFailure);
 
 /// A status whose frontier is past all that any ledger has taken, as that is stamped below an empty record which it saves now.
 pub fn status_after_all_writes(cluster: &Cluster) -> Result<Status> {
@@ -47,15 +47,19 @@ pub fn scan(
     cluster.run_with(|_| Scan::new(status, selection), outcome)?
 }
 
-/// Begins `work` again, a few times, if stores fail its scan.
+/// Begins `work` again if stores fail its scan. It does so for every restart of a store, but only a few times if no store can give a range.
 pub fn with_retries<T>(mut work: impl FnMut() -> Result<T>) -> Result<T> {
-    for _ in 1..MAX_TRIES {
+    let mut failures_in_a_row = 0;
+    loop {
         let outcome = work();
         let Some(Interrupted(why)) = outcome.as_ref().err().and_then(|error| error.downcast_ref()) else {
             return outcome;
         };
+        failures_in_a_row = if let ScanFailure::Outlived(_) = why { 0 } else { failures_in_a_row + 1 };
+        if failures_in_a_row == MAX_TRIES {
+            return outcome;
+        }
         eprintln!("Beginning again, as {why}");
         std::thread::sleep(BETWEEN_TRIES);
     }
-    work()
 }

@@ -13,6 +13,9 @@ const CATCHING_UP: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 pub enum Failure {
+    /// It was not asked.
+    #[error("is down")]
+    Down,
     #[error("does not answer")]
     Silent,
     #[error("has no whole copy")]

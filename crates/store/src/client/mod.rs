@@ -10,5 +10,5 @@ mod verify;
 pub use list::List;
 pub use lookup::Lookup;
 pub use lost::Lost;
-pub use scan::{Page, Scan};
+pub use scan::{Page, Scan, ScanFailure};
 pub use verify::{Findings, Verify};

@@ -16,7 +16,7 @@ use hence_wire::message::admin::Status;
 use hence_wire::message::survey::{Content, Digest, MAX_RANGES_A_SURVEY, Purpose, Selection};
 use hence_wire::{Io, Machine, Message, Moment, Peer};
 
-use super::errand::Errand;
+use super::errand::{Errand, Failure};
 use crate::engine::pack::text;
 use crate::engine::{Cell, FORMAT, Result, RowKey, Sink};
 use crate::export::read_page;
@@ -30,13 +30,23 @@ pub struct Scan {
     snapshot: Time,
     selection: Selection,
     /// The stores that are not to be asked, and why.
-    failed: BTreeMap<NodeId, String>,
+    failed: BTreeMap<NodeId, Failure>,
     /// What no store is being asked for.
     unassigned: Vec<Stream>,
     surveys: Vec<(NodeId, Errand, Stream)>,
     streams: usize,
     pages: Vec<Page>,
-    failure: Option<String>,
+    failure: Option<ScanFailure>,
+}
+
+/// Why a scan has ended early.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum ScanFailure {
+    /// A store has failed part way, and another that is sound no longer has the snapshot. It could give a later one.
+    #[error("{0}")]
+    Outlived(String),
+    #[error("{0}")]
+    Unable(String),
 }
 
 /// Some spans whose rows are handed out in order.
@@ -66,12 +76,16 @@ impl Scan {
             map: status.map.clone(),
             snapshot: status.frontier,
             selection,
-            failed: down.map(|it| (it.node, "is down".into())).collect(),
+            failed: down.map(|it| (it.node, Failure::Down)).collect(),
             unassigned: vec![Stream::new(0, Span::ALL.into())],
             surveys: Vec::new(),
             streams: 1,
             pages: Vec::new(),
-            failure: status.map.ranges.is_empty().then(|| "the cluster has no ranges yet".into()),
+            failure: status
+                .map
+                .ranges
+                .is_empty()
+                .then(|| ScanFailure::Unable("the cluster has no ranges yet".into())),
         }
     }
 
@@ -81,13 +95,13 @@ impl Scan {
     }
 
     /// `None` while it goes on, or has pages to take.
-    pub fn outcome(&self) -> Option<Result<(), String>> {
+    pub fn outcome(&self) -> Option<Result<(), ScanFailure>> {
         let is_done = self.unassigned.is_empty() && self.surveys.is_empty() && self.pages.is_empty();
         self.failure.clone().map(Err).or(is_done.then_some(Ok(())))
     }
 
     /// Shares the rest of a stream among stores. The part that begins where it has come to goes on as that stream.
-    fn assign(&mut self, stream: Stream, io: &mut dyn Io) -> Result<(), String> {
+    fn assign(&mut self, stream: Stream, io: &mut dyn Io) -> Result<(), ScanFailure> {
         let rest = stream.spans.intersection(&Span { first: stream.handed.0, ..Span::ALL }.into());
         let mut shares = BTreeMap::<NodeId, Vec<Span>>::new();
         for range in self.map.ranges.iter().filter(|range| rest.overlaps(range.span)) {
@@ -97,7 +111,10 @@ impl Scan {
             shares.entry(*node).or_default().extend(rest.within(range.span));
         }
         for (node, share) in shares {
-            let address = self.map.address(node, Role::Store).ok_or("a range's store is not in the map")?;
+            let address = self
+                .map
+                .address(node, Role::Store)
+                .ok_or_else(|| ScanFailure::Unable("a range's store is not in the map".into()))?;
             for spans in share.chunks(MAX_RANGES_A_SURVEY) {
                 let mut part = Stream::new(self.streams, spans.iter().copied().collect());
                 if rest.iter().next().is_some_and(|it| it.first == spans[0].first) {
@@ -113,9 +130,13 @@ impl Scan {
         Ok(())
     }
 
-    fn explain(&self, replicas: &[NodeId]) -> String {
+    fn explain(&self, replicas: &[NodeId]) -> ScanFailure {
         let told = |node: &NodeId| format!("{} {}", self.map.nodes[node].name, self.failed[node]);
-        format!("no store gives a range: {}", Vec::from_iter(replicas.iter().map(told)).join(", "))
+        let why = format!("no store gives a range: {}", Vec::from_iter(replicas.iter().map(told)).join(", "));
+        let failures = || replicas.iter().map(|node| self.failed[node]);
+        let is_outlived = failures().any(|it| it == Failure::Silent)
+            && failures().any(|it| matches!(it, Failure::Expired(_)));
+        if is_outlived { ScanFailure::Outlived(why) } else { ScanFailure::Unable(why) }
     }
 }
 
@@ -148,7 +169,10 @@ impl Machine for Scan {
             };
             match page {
                 Some(page) => self.pages.push(page),
-                None => self.failure = Some("a store has sent rows that cannot be read".into()),
+                None => {
+                    self.failure =
+                        Some(ScanFailure::Unable("a store has sent rows that cannot be read".into()))
+                }
             }
         }
     }
@@ -164,7 +188,7 @@ impl Machine for Scan {
         let next = self.surveys.iter_mut().map(|(_, errand, _)| errand.poll(io)).min();
         for (node, errand, stream) in self.surveys.extract_if(.., |(_, errand, _)| errand.end.is_some()) {
             if let Some(Err(failure)) = errand.end {
-                self.failed.insert(node, failure.to_string());
+                self.failed.insert(node, failure);
                 self.unassigned.push(stream);
             }
         }
