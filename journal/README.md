@@ -113,6 +113,8 @@ Begin with the first two.
 | [purging-off-the-serving-threads](purging-off-the-serving-threads.md) | The pauses that broke windows near the top rate |
 | [routing-and-overload](routing-and-overload.md) | What load means, and when to refuse |
 | [retry-storm](retry-storm.md) | Retries that multiplied with depth |
+| [rolling-upgrades](rolling-upgrades.md) | Levels, so that two releases run in one cluster |
+| [reboots-and-background-work](reboots-and-background-work.md) | When to copy an absent store, and three chores that did too much |
 | [renewing-certificates](renewing-certificates.md) | Following a file, and what replacing the authority still needs |
 | [tls-handshakes](tls-handshakes.md) | A storm that never ended, and two defaults |
 | [overload-on-a-fleet](overload-on-a-fleet.md) | Timeouts that fed an overload on 200 machines |
