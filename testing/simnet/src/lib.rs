@@ -113,6 +113,8 @@ impl World {
     }
 
     pub fn with_config(seed: u64, config: Config) -> World {
+        // Frames say whether the level is known, which would otherwise depend on what this process has run before.
+        hence_wire::level::reach(hence_wire::level::Level::NEWEST);
         World {
             config,
             hosts: Vec::new(),
