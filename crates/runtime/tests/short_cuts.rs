@@ -29,6 +29,34 @@ fn jobs_run_in_the_order_of_the_book() {
 }
 
 #[test]
+fn a_returned_promise_passes_on_its_outcome_by_the_book() {
+    let answer = evaluate(
+        "const log = [];
+         const after = async (ticks, value) => { while (ticks--) await null; if (value === 'no') throw value; return value };
+         const note = async (name, inner) => { try { log.push(name + await (async () => inner)()) } catch (it) { log.push(name + '!' + it) } };
+         const ticks = (async () => { for (let tick = 0; tick < 8; tick++) { log.push(tick); await null } })();
+         const late = {}, odd = Object.defineProperty(after(0, 1), 'constructor', { get() { log.push('asked') } });
+         const kept = after(0, late);
+         late.then = (done) => done(2);
+         note('a', after(2, 1)), note('b', after(3, 'no')), note('c', after(0, 'no')), note('d', odd), note('e', kept);
+         await ticks;
+         return log.join();",
+    );
+    assert_eq!(answer, r#""0,1,asked,2,3,c!no,d1,4,a1,e2,5,b!no,6,7""#);
+}
+
+#[test]
+fn methods_that_make_arrays_heed_holes_and_species() {
+    let answer = evaluate(
+        "const frozen = Object.assign([1], { constructor: { [Symbol.species]: function () { return Object.freeze([]) } } });
+         let error; try { frozen.map((it) => it) } catch (it) { error = it.name }
+         const holes = [1, , 3].map((it) => it + 1), grown = [1, 2];
+         return [error, holes, 1 in holes, [1].concat([2, , 4], 5), [[1], [2]].flat(), grown.map((it) => grown.pop()), [1, 2].filter((it) => it > 1)];",
+    );
+    assert_eq!(answer, r#"["TypeError",[2,null,4],false,[1,2,null,4,5],[1,2],[2,null],[2]]"#);
+}
+
+#[test]
 fn promise_all_waits_for_promises_that_are_pending() {
     let answer = evaluate(
         "const log = [];
