@@ -60,9 +60,14 @@ pub enum Verdict {
     InDoubt,
 }
 
+/// Takes whole parts of an entry's text.
 #[inline]
+#[expect(unsafe_code)]
 fn text(bytes: &[u8]) -> &str {
-    simdutf8::basic::from_utf8(bytes).expect("it was kept as text")
+    debug_assert!(str::from_utf8(bytes).is_ok());
+    // SAFETY: an entry is made of `str`s, and its holes of digits. The ring gives out only copies that have their checksum, which
+    // takes the region's secret to make.
+    unsafe { str::from_utf8_unchecked(bytes) }
 }
 
 /// The read set that lies in an entry's text.

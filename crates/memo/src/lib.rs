@@ -17,7 +17,7 @@
 //! The runtime gathers a run's [`Inputs`], and a machine's executors share what they keep through [`Memos`].
 //! A result belongs to one version of the code. It is neither kept nor used if a write above the snapshot touches its read set.
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod entry;
 mod inputs;

@@ -8,12 +8,14 @@
 //! Finding a record takes two trips to memory, and both can be started ahead. The index grows by linear hashing, a bucket
 //! at a time, so that it stays as dense as the log. A record that is used shortly before the log's head reaches it is appended again.
 
+use std::hash::Hasher;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use foldhash::SharedSeed;
+use foldhash::quality::FoldHasher;
 use hence_cache::{HUGE_PAGE, Region};
 use hence_causal::rules;
-use xxhash_rust::xxh3::xxh3_64;
 
 const LINE_WORDS: usize = 8;
 const LINE: usize = 8 * LINE_WORDS;
@@ -95,6 +97,7 @@ pub struct Ring<'a> {
     log: &'a [Line],
     buckets: usize,
     head: Position,
+    secret: SharedSeed,
 }
 
 impl<'a> Ring<'a> {
@@ -107,7 +110,15 @@ impl<'a> Ring<'a> {
         let buckets = buckets_after(counters[APPENDS].load(Relaxed)).min(index.len());
         let (log, head) =
             (&log[..lines - lines / INDEX_SHARE], Position(counters[HEAD].load(Relaxed) as u32));
-        (buckets > 0).then_some(Ring { region, counters, index, log, buckets, head })
+        (buckets > 0).then_some(Ring {
+            region,
+            counters,
+            index,
+            log,
+            buckets,
+            head,
+            secret: SharedSeed::from_u64(region.secret()),
+        })
     }
 
     /// The memory that it has come to use.
@@ -153,12 +164,13 @@ impl<'a> Ring<'a> {
         slots.for_each(|slot| lines(slot).skip(1).for_each(prefetch));
     }
 
-    /// It takes the place of the record's first word. Users choose much of a record, and a stale slot may lead into the middle
-    /// of one, so it depends on a secret.
+    /// Of all but the record's first word. Users choose much of a record, and a stale slot may lead into the middle of one, so it
+    /// depends on a secret.
     #[inline]
-    fn checksum(&self, hash: u64, record: &mut [u64]) -> u64 {
-        record[0] = hash ^ self.region.secret();
-        xxh3_64(bytemuck::cast_slice(record))
+    fn checksum(&self, hash: u64, record: &[u64]) -> u64 {
+        let mut hasher = FoldHasher::with_seed(hash, &self.secret);
+        hasher.write(bytemuck::cast_slice(&record[1..]));
+        hasher.finish()
     }
 
     /// Adds a copy of a slot's record to `copies`, if that is whole and has this hash.
@@ -171,9 +183,8 @@ impl<'a> Ring<'a> {
         copies.extend(
             words.get(..length).filter(|_| length > HEADER_WORDS)?.iter().map(|word| word.load(Relaxed)),
         );
-        let stated = copies[start];
         // Rule 632: the record may be half written, or half overwritten.
-        if stated != self.checksum(hash, &mut copies[start..]) && rules::holds(632) {
+        if copies[start] != self.checksum(hash, &copies[start..]) && rules::holds(632) {
             copies.truncate(start);
             return None;
         }
@@ -260,6 +271,8 @@ fn buckets_after(appends: u64) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use xxhash_rust::xxh3::xxh3_64;
+
     use super::*;
 
     fn region(bytes: usize) -> Region {

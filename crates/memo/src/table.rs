@@ -119,7 +119,7 @@ impl Memos {
                 let Some(words) = ring.copy(hashes[at], slot, &mut self.copies) else { continue };
                 let entry = entry_in(&mut self.copies[words.clone()]);
                 if entry.is(function, arguments[at]) {
-                    handles.extend(entry.handles_to_check(snapshot));
+                    entry.handles_to_check(snapshot).for_each(|handle| handles.push(handle));
                     batch.push(Copied { at, slot, words, verdict: Verdict::Holds });
                 }
             }
