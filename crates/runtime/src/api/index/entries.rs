@@ -48,7 +48,7 @@ impl Entry {
     pub fn of_line(line: &str) -> Option<(String, Entry)> {
         let (field, rest) = order::take_text(line)?;
         let (group, parts) = order::take_text(rest)?;
-        Some((field, Entry { group, parts: parts.into() }))
+        Some((field.into(), Entry { group: group.into(), parts: parts.into() }))
     }
 
     /// The line comes first, so that a request which runs out of room between the two leaves nothing that a sweep misses.

@@ -7,7 +7,7 @@
  * @typedef {[id: string, field: string | null, after?: string | null, onlyIndex?: string]} Key
  * @param {Record<string, (...values: any[]) => any>} natives
  */
-({ markOf, plan, within, gives, cursor, file, listed, isLive, startOf, dateRead, sweepLater }) => {
+({ markOf, plan, within, atHand, gives, cursor, file, listed, isLive, startOf, dateRead, sweepLater }) => {
   const MAX_BATCH = 1024, SWEEP_PAGE = 64, BUILD_FIELDS = 512;
   /** @type {Index[]} */
   const indexes = [];
@@ -16,25 +16,38 @@
   const valuesOf = ({ isMap, source }, ctx, ids, fields) =>
     isMap ? Promise.all(ids.map((id, at) => source.get(ctx, id, fields[at]))) : source.getMany(ctx, ids);
 
+  /**
+   * Does as `atHand` does, but waits for reads.
+   * @type {(index: Index, ctx: unknown, group: string, members: string[], low: unknown, high: unknown, wanted: number) => Promise<unknown[]>}
+   */
+  const fetchItems = async (index, ctx, group, members, low, high, wanted) => {
+    const [ids, fields] = within(members, low, high), values = await valuesOf(index, ctx, ids, fields), found = [];
+    for (let at = 0; at < ids.length && wanted > 0; at++) {
+      const id = ids[at], field = fields[at], value = values[at], isGiven = gives(index.number, id, field, value, group, members[at]);
+      found.push(!isGiven ? null : index.isMap ? { id, field, value } : { id, value });
+      if (isGiven) wanted--;
+    }
+    return found;
+  };
+
   /** @type {(index: Index, ctx: unknown, group: string, options: unknown) => Promise<unknown>} */
   const page = async (index, ctx, group, options) => {
-    const { number, isMap, entries, marks } = index, items = [];
+    const { number, entries, marks } = index, items = [];
     let [after, limit, reverse, low, high] = plan(group, options), last = "";
     // One more than the page shows whether another follows.
     let batch = Math.min(limit + 1, MAX_BATCH), next = entries.members(ctx, group, { after, limit: batch, reverse });
     const [mark] = await Promise.all([marks.get(ctx, markOf(number)), next]);
     if (mark % 2 !== 0) throw new Error(`the index "${index.name}" is not built yet: see \`hence indexes\``);
     for (;;) {
-      const members = await next, [ids, fields] = within(members, low, high);
-      const values = await valuesOf(index, ctx, ids, fields);
-      for (let at = 0; at < ids.length; at++) {
-        const id = ids[at], field = fields[at], value = values[at];
-        if (!gives(number, id, field, value, group, members[at])) continue;
+      const members = await next, wanted = limit + 1 - items.length;
+      const found = atHand(ctx, number, group, members, low, high, wanted) ?? await fetchItems(index, ctx, group, members, low, high, wanted);
+      for (let at = 0; at < found.length; at++) {
+        if (found[at] === null) continue;
         if (items.length === limit) return { items, next: cursor(last) };
-        items.push(isMap ? { id, field, value } : { id, value });
+        items.push(found[at]);
         last = members[at];
       }
-      if (ids.length < batch) return { items, next: null };
+      if (found.length < batch) return { items, next: null };
       [after, batch] = [members[batch - 1], Math.min(2 * batch, MAX_BATCH)];
       next = entries.members(ctx, group, { after, limit: batch, reverse });
     }

@@ -1,5 +1,6 @@
 //! `index`, and what it adds to a put. [`hence_wire::index`] has the design, and `index.js` the parts that wait for reads.
 
+mod at_hand;
 mod entries;
 mod order;
 mod page;
@@ -18,16 +19,17 @@ use super::web::{Arguments, Method};
 use super::{Native, context};
 use crate::CallId;
 use crate::engine::Engine;
-use crate::quickjs::{Attempt, ErrorKind, Js, Ref};
+use crate::quickjs::{Attempt, ErrorKind, Js, Ref, Template};
 use entries::{Entry, Record};
 
 const MAX_INDEXES_A_FAMILY: usize = 32;
 const MAX_NAME_BYTES: usize = 200;
 
-const NATIVES: [(&str, Method); 11] = [
+const NATIVES: [(&str, Method); 12] = [
     ("markOf", mark_of),
     ("plan", page::plan),
     ("within", page::within),
+    ("atHand", at_hand::items),
     ("cursor", page::cursor),
     ("gives", |it| gives(it).map(Js::boolean)),
     // A record that the function refuses keeps its entries until it is mended. An index with one is not built.
@@ -46,6 +48,9 @@ pub struct Index {
     entries: Family,
     records: Family,
     function: Js,
+    /// Of a page's items.
+    item: Template,
+    live: at_hand::Live,
 }
 
 impl Index {
@@ -106,7 +111,12 @@ pub(super) fn declare(engine: &Engine, name: Ref, source: Ref, function: Ref) ->
     let [entries, records] = [entries, records].map(|name| Family::new(&engine.app.name, &name, Kind::Set));
     let source = Family::new(&engine.app.name, &source_name, kind);
     let add = vm.property(script(engine)?.get(), "add")?;
-    let index = Index { name, source_name, source, entries, records, function: vm.keep(function) };
+    let mut item = vm.empty_template();
+    for key in ["id", "field", "value"].into_iter().filter(|&key| key != "field" || kind == Kind::Map) {
+        item = vm.extend_template(item, &vm.atom(key)?, true)?.expect("the keys are distinct");
+    }
+    let (function, live) = (vm.keep(function), at_hand::Live::new());
+    let index = Index { name, source_name, source, entries, records, function, item, live };
     engine.declarations.borrow_mut().indexes.all.push(Rc::new(index));
     vm.call(add.get(), Ref::UNDEFINED, &[parts.get()])
 }
@@ -231,8 +241,12 @@ fn gives(arguments: &Arguments) -> Attempt<bool> {
     let (engine, index) = (arguments.engine, index_at(arguments, 0)?);
     let text = |at| check::name(&engine.vm, "a part of an entry", arguments.get(at));
     let (id, field, group, member) = (text(1)?, text(2)?, text(4)?, text(5)?);
-    let found = entries::of(engine, &index, &Record { id: &id, field: &field, value: arguments.get(3) })?;
-    Ok(found.iter().any(|entry| entry.group == group && entry.member(&id, &field) == member))
+    is_given(engine, &index, &Record { id: &id, field: &field, value: arguments.get(3) }, &group, &member)
+}
+
+fn is_given(engine: &Engine, index: &Index, record: &Record, group: &str, member: &str) -> Attempt<bool> {
+    let found = entries::of(engine, index, record)?;
+    Ok(found.iter().any(|entry| entry.group == group && entry.member(record.id, record.field) == member))
 }
 
 /// Takes a `ctx`, an index, an id, a field and their value, and adds its entries.

@@ -2,6 +2,7 @@
 //!
 //! Invariant: **members sort by their bytes as entries do by `by`, then id, then field.**
 
+use std::borrow::Cow;
 use std::fmt::Write;
 
 /// Ends a string, and sorts below all that one can hold.
@@ -53,7 +54,11 @@ pub fn push_record(out: &mut String, id: &str, field: &str) {
 }
 
 /// The string that [`push_text`] has put first, and the rest.
-pub fn take_text(spelt: &str) -> Option<(String, &str)> {
+pub fn take_text(spelt: &str) -> Option<(Cow<'_, str>, &str)> {
+    let first_mark = spelt.bytes().position(|byte| char::from(byte) <= ESCAPE)?;
+    if let Some(rest) = spelt[first_mark..].strip_prefix(END) {
+        return Some((spelt[..first_mark].into(), rest));
+    }
     let (own, rest) = spelt.split_once(END)?;
     let mut pieces = own.split(ESCAPE);
     let mut text = String::from(pieces.next()?);
@@ -61,11 +66,11 @@ pub fn take_text(spelt: &str) -> Option<(String, &str)> {
         text.push(char::from(piece.as_bytes().first()?.checked_sub(b'0')?));
         text += piece.get(1..)?;
     }
-    Some((text, rest))
+    Some((text.into(), rest))
 }
 
 /// A member's id and field.
-pub fn record_of(mut member: &str) -> Option<(String, String)> {
+pub fn record_of(mut member: &str) -> Option<(Cow<'_, str>, Cow<'_, str>)> {
     loop {
         member = match member.split_at_checked(1)? {
             ("0", rest) => {
@@ -77,6 +82,11 @@ pub fn record_of(mut member: &str) -> Option<(String, String)> {
             (_, rest) => rest,
         }
     }
+}
+
+/// Both bounds are exclusive.
+pub fn is_between(member: &str, low: Option<&str>, high: Option<&str>) -> bool {
+    low.is_none_or(|low| member > low) && high.is_none_or(|high| member < high)
 }
 
 /// The lowest string above all that begin with `prefix`, if there is one.
@@ -114,7 +124,8 @@ mod tests {
         #[test]
         fn members_sort_as_their_entries_do(a in entries(), b in entries()) {
             prop_assert_eq!(member(&a).cmp(&member(&b)), a.cmp(&b));
-            prop_assert_eq!(record_of(&member(&a)), Some((a.1, a.2)));
+            let spelt = member(&a);
+            prop_assert_eq!(record_of(&spelt), Some((a.1.into(), a.2.into())));
         }
 
         #[test]

@@ -67,8 +67,7 @@ pub fn within(arguments: &Arguments) -> Attempt<Js> {
     for at in 0..vm.length(arguments.get(0))? {
         let member = vm.element(arguments.get(0), at)?;
         let member = check::name(vm, "an entry", member.get())?;
-        if low.as_ref().is_some_and(|low| member <= *low) || high.as_ref().is_some_and(|high| member >= *high)
-        {
+        if !order::is_between(&member, low.as_deref(), high.as_deref()) {
             break;
         }
         let (id, field) =
