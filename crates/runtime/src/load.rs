@@ -87,6 +87,7 @@ fn run_top_level(engine: &Engine) -> Attempt<()> {
             if is_deployed && (vm.clock_reads() != clock_reads || engine.top_level.has_drawn.get()) {
                 api::compare_with_deploy(engine)?;
             }
+            api::prepare_schemas(engine)?;
             compile_the_rest(engine)?;
             vm.link_all();
             vm.allow(&crate::fixed::allowed_files(&engine.app.bundle));

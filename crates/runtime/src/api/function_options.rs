@@ -117,8 +117,23 @@ pub(super) fn with_checks(engine: &Engine, body: Ref, schema: Ref, guard: Option
     let class = engine.built_ins().app_error.clone();
     let arguments = [class.get(), hold.get(), body, schema, name.get(), value.get()];
     let checked = vm.call(wrap.get(), Ref::UNDEFINED, &arguments);
-    engine.declarations.borrow_mut().checks = Some([wrap, hold]);
+    let mut declarations = engine.declarations.borrow_mut();
+    declarations.checks = Some([wrap, hold]);
+    declarations.schemas.extend((!schema.is_nullish()).then(|| vm.keep(schema)));
     checked
+}
+
+/// For the end of the top level. See `zod.js`.
+pub fn prepare_schemas(engine: &Engine) -> Attempt<()> {
+    let (vm, schemas) = (&engine.vm, std::mem::take(&mut engine.declarations.borrow_mut().schemas));
+    if !schemas.is_empty() {
+        let (prepare, schemas) =
+            (vm.run_script("hence?zod", include_str!("zod.js"))?, vm.array_of(schemas.into_iter().map(Ok))?);
+        vm.call(prepare.get(), Ref::UNDEFINED, &[schemas.get()])?;
+        // A call that needs one will find that out for itself.
+        while vm.take_missed_global().is_some() {}
+    }
+    Ok(())
 }
 
 /// Throws unless the request holds the guard with this name and value.
