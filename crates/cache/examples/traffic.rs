@@ -3,8 +3,8 @@
 //!
 //!     cargo run --release -p hence-cache --example traffic -- [CACHES] [USERS] [PUSH_LIMIT] [MEGABYTES] [SECONDS]
 //!
-//! Each cache has `USERS` users, who call once in 27 s on average. The other caches' users only post and react. The
-//! last third of the run is measured.
+//! Each cache has `USERS` users, who call once in 27 s on average. One page in twenty is of a user who never comes
+//! back. The other caches' users only post and react. The last third of the run is measured.
 
 #![allow(clippy::disallowed_methods, reason = "it measures real time")]
 
@@ -31,6 +31,7 @@ const SECONDS_A_CALL: usize = 27;
 const TURNOVER_SECONDS: f64 = 310.0;
 const POSTING: f64 = 0.0175;
 const WRITING: f64 = 0.1;
+const COLD: f64 = 0.05;
 const TICKS_A_SECOND: usize = 100;
 const TICK: Duration = Duration::from_millis(10);
 
@@ -192,10 +193,16 @@ impl Traffic {
         if self.rng.f64() < POSTING / WRITING {
             return self.post();
         }
+        let post = self.shown_post();
+        self.react(post);
+    }
+
+    /// A post that is on some page of the fleet.
+    fn shown_post(&mut self) -> u32 {
         let on_pages = (self.accounts / SECONDS_A_CALL) as f64 * POSTING * TURNOVER_SECONDS;
         let [old, new] = [on_pages as usize, 1].map(|age| self.reach[self.reach.len().saturating_sub(age)]);
         let page = old + self.rng.f64() * (new - old);
-        self.react(self.reach.partition_point(|&reach| reach < page) as u32);
+        self.reach.partition_point(|&reach| reach < page) as u32
     }
 
     fn tick(&mut self) {
@@ -272,6 +279,11 @@ impl Traffic {
         let user = zipf(&mut self.rng, self.inboxes.len(), 0.5);
         let (draw, mut page) =
             (self.rng.f64(), Vec::from_iter(self.inboxes[user].iter().take(PAGE).copied()));
+        let is_cold = draw > 1.0 - COLD;
+        let user = if is_cold { self.rng.usize(self.inboxes.len()..1 << 30) } else { user };
+        if is_cold {
+            page = (0..PAGE).map(|_| self.shown_post()).collect();
+        }
         if draw < POSTING {
             return self.post();
         }
@@ -289,8 +301,8 @@ impl Traffic {
         [HIDDEN, BLOCKING, PULLED].into_iter().for_each(|set| self.read(set, &[format!("u{user}").into()]));
         let ids: Vec<_> = page.iter().map(|&post| post_id(post)).collect();
         [POSTS, REACTIONS, REPLY_COUNTS].into_iter().for_each(|family| self.read(family, &ids));
-        self.costs.pages += 1;
-        self.costs.waiting_pages += usize::from(self.costs.misses > misses);
+        self.costs.pages += usize::from(!is_cold);
+        self.costs.waiting_pages += usize::from(!is_cold && self.costs.misses > misses);
     }
 }
 
@@ -314,7 +326,7 @@ fn main() {
     } = traffic;
     let each = |count: usize| count as f64 / (calls * (ticks / 3)) as f64;
     println!(
-        "{} MB; a request has {:.1} changes, {:.2} pushed rows and {:.2} misses; {:.1}% of pages miss",
+        "{} MB; a request has {:.1} changes, {:.2} pushed rows and {:.2} misses; {:.1}% of warm pages miss",
         cache.bytes() >> 20,
         each(changes.count),
         each(fills.count - misses),
