@@ -79,6 +79,23 @@ impl Expected {
         self.bytes = others + run.bytes;
     }
 
+    /// Ends one fill if its key has had no change meanwhile, and returns whether it did.
+    pub fn end_if_unchanged(&mut self, tag: Tag) -> bool {
+        let Entry::Occupied(mut entry) = self.by_tag.entry(tag) else { return false };
+        let is_unchanged = entry.get().run.is_none();
+        entry.get_mut().count -= u32::from(is_unchanged);
+        if entry.get().count == 0 {
+            entry.remove();
+            self.shrink();
+        }
+        is_unchanged
+    }
+
+    /// One burst of misses must not leave a table in which every lookup waits for memory.
+    fn shrink(&mut self) {
+        self.by_tag.shrink_to(MIN_CAPACITY.max(4 * self.by_tag.len()));
+    }
+
     /// The weight of the changes that a fill would go through.
     pub fn bytes_of(&self, tag: Tag) -> usize {
         self.by_tag.get(&tag).and_then(|fills| fills.run.as_ref()).map_or(0, |run| run.bytes)
@@ -96,8 +113,7 @@ impl Expected {
         if *count == 0 {
             self.bytes -= run.bytes;
             entry.remove();
-            // One burst of misses must not leave a table in which every lookup waits for memory.
-            self.by_tag.shrink_to(MIN_CAPACITY.max(4 * self.by_tag.len()));
+            self.shrink();
         }
         // A replay may have come after later changes.
         changes.iter_mut().for_each(|changes| changes.sort_by_key(|(_, change)| change.first));

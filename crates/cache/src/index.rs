@@ -32,8 +32,8 @@ pub const WORDS: usize = FIRST_TABLE << (MAX_LEVEL + 1);
 const MAX_PROBES: usize = 512;
 /// Nor are more than this with one fingerprint, as a search compares the id of each.
 const MAX_ALIKE: usize = 16;
-/// What an entry costs, with its hint and a ghost, in a table that is between 5/16 and 5/8 full.
-pub const ENTRY_BYTES: usize = 23;
+/// What an entry costs, with its hint and its share of the ghosts, in a table that is between 5/16 and 5/8 full.
+pub const ENTRY_BYTES: usize = 21;
 
 /// One piece of a scan looks at about this many slots at most, however few are in use.
 const MAX_SCANNED_SLOTS: usize = 1 << 16;

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use hence_cache::{Cache, Limits, Reader, Region};
+use hence_cache::{Cache, Limits, Loan, Reader, Region};
 use hence_causal::{Stamp, Time, View};
 use hence_lattice::{Change, Count, Family, Key, Kind, Op, Origin, Value};
 use hence_wire::message::read::Fill;
@@ -74,19 +74,25 @@ proptest! {
                 }
                 Event::Ask(k) => {
                     cache.expect(&key(k));
-                    asked.insert(0, (k, frontier));
+                    asked.insert(0, (k, frontier, None));
                 }
                 Event::Lend(age) => {
-                    let Some(&(k, _)) = asked.last() else { continue };
-                    cache.lend(&key(k), &truth(k, frontier - age), Time(frontier - age));
+                    let Some((k, _, lent)) = asked.last_mut() else { continue };
+                    let is_lent = cache.lend(&key(*k), &truth(*k, frontier - age), Time(frontier - age));
+                    *lent = is_lent.then_some(frontier - age);
                 }
                 Event::Answer(offset, lead) => {
-                    let Some((k, watched_after)) = asked.pop() else { continue };
-                    let snapshot = watched_after.saturating_add_signed(offset);
+                    let Some((k, watched_after, lent)) = asked.pop() else { continue };
+                    let lent = lent.filter(|_| offset % 2 == 0);
+                    let snapshot = lent.unwrap_or(watched_after.saturating_add_signed(offset));
                     let since = snapshot / k * k;
                     let through = Time((snapshot + lead).min(since + k - 1));
                     let fill = Fill { value: truth(k, snapshot), since: Time(since), through };
-                    cache.fill(&key(k), Some((fill, Time(watched_after))));
+                    let loan = Loan { snapshot: Time(snapshot), since: fill.since, through };
+                    match lent {
+                        Some(_) => cache.keep_lent(&key(k), loan, Some(Time(watched_after))),
+                        None => cache.fill(&key(k), Some((fill, Time(watched_after)))),
+                    }
                 }
             }
             prop_assert!(cache.bytes() <= bytes);

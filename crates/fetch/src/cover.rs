@@ -4,19 +4,13 @@
 //! replicas to choose from, more keys can share one. That may be in another zone, so a smaller cluster keeps to its own.
 
 use hence_lattice::Place;
-use hence_wire::map::{NodeId, Range, Role};
+use hence_wire::map::{NodeId, Range};
 
 use crate::Site;
 
 const MIN_STORES: usize = 96;
 /// A read of more ranges than this has several at most stores anyway.
 const MAX_RANGES: usize = u64::BITS as usize;
-
-#[derive(Default)]
-pub struct Cover {
-    /// A version of the map, and how many stores it has.
-    counted: (u64, usize),
-}
 
 /// The stores that are preferred for some ranges, each of which goes by its first place.
 #[derive(Default)]
@@ -28,32 +22,23 @@ impl Preferred {
     }
 }
 
-impl Cover {
-    /// How many stores there were at the last choice.
-    pub fn stores(&self) -> usize {
-        self.counted.1
+/// Chooses among so many `stores` for a read of these places.
+pub fn choose(
+    places: impl Iterator<Item = Place>,
+    site: Site,
+    stores: usize,
+    is_sound: impl Fn(NodeId) -> bool,
+) -> Preferred {
+    if stores < MIN_STORES {
+        return Preferred::default();
     }
-
-    pub fn choose(
-        &mut self,
-        places: impl Iterator<Item = Place>,
-        site: Site,
-        is_sound: impl Fn(NodeId) -> bool,
-    ) -> Preferred {
-        if self.counted.0 != site.map.version {
-            self.counted = (site.map.version, site.map.with_role(Role::Store).count());
-        }
-        if self.counted.1 < MIN_STORES {
-            return Preferred::default();
-        }
-        let mut ranges = Vec::from_iter(places.filter_map(|place| Range::containing(place, site.ranges)));
-        ranges.sort_unstable_by_key(|range| range.span.first);
-        ranges.dedup_by_key(|range| range.span.first);
-        if ranges.len() > MAX_RANGES {
-            return Preferred::default();
-        }
-        cover(&ranges, is_sound, |store| site.map.zone(store) == site.map.zone(site.node))
+    let mut ranges = Vec::from_iter(places.filter_map(|place| Range::containing(place, site.ranges)));
+    ranges.sort_unstable_by_key(|range| range.span.first);
+    ranges.dedup_by_key(|range| range.span.first);
+    if ranges.len() > MAX_RANGES {
+        return Preferred::default();
     }
+    cover(&ranges, is_sound, |store| site.map.zone(store) == site.map.zone(site.node))
 }
 
 fn cover(

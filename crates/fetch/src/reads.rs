@@ -8,19 +8,19 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hashbrown::hash_map::Entry;
 use hence_causal::rules;
 use hence_lattice::{Place, Tag};
 use hence_wire::flow::{Hop, Timing};
-use hence_wire::map::{Map, NodeId, Range, Role};
+use hence_wire::map::{Map, NodeId, Range};
 use hence_wire::message::read::{Fill, Query, Read, Unable, Want};
-use hence_wire::{Address, Io, Moment, Peer, SecretTable, Table, codec};
+use hence_wire::{Address, Io, Moment, Peer, Table, codec};
 use smallvec::{SmallVec, smallvec};
 
-use crate::cover::Cover;
+use crate::cover;
 use crate::outbox::Outbox;
 use crate::stores::{Debt, Rank, Stores};
 use crate::waits::Waits;
@@ -89,8 +89,11 @@ struct Flight {
     followers: Vec<SlotId>,
 }
 
+/// Its hash has a secret seed, as users choose ids.
+type Flights = hashbrown::HashMap<Tag, Flight>;
+
 /// Places in a read. Most gets are for the few keys of one id.
-type Slots = SmallVec<[usize; 4]>;
+type Slots = SmallVec<[usize; 6]>;
 
 /// One message to one store.
 struct Get {
@@ -134,7 +137,7 @@ impl Race {
 /// The reads under way.
 pub struct Reads<T> {
     pending: Table<u64, Pending<T>>,
-    flights: SecretTable<Tag, Flight>,
+    flights: Flights,
     /// The followers of flights that have ended, with what their leaders got.
     landed: Vec<(SlotId, Option<Fill>)>,
     /// When to ask again for what no store could give, soonest first.
@@ -145,7 +148,6 @@ pub struct Reads<T> {
     /// When to look at each get again, soonest first.
     hedges: BinaryHeap<Reverse<(Moment, u64)>>,
     stores: Stores,
-    cover: Cover,
     next_id: u64,
     /// The reads that are over, for the owner to take.
     pub finished: Vec<Pending<T>>,
@@ -157,14 +159,13 @@ impl<T> Default for Reads<T> {
     fn default() -> Self {
         Reads {
             pending: Table::default(),
-            flights: SecretTable::default(),
+            flights: Flights::default(),
             landed: Vec::new(),
             retries: BinaryHeap::new(),
             gets: Table::default(),
             outbox: Outbox::default(),
             hedges: BinaryHeap::new(),
             stores: Stores::default(),
-            cover: Cover::default(),
             next_id: 0,
             finished: Vec::new(),
             joined: 0,
@@ -206,7 +207,7 @@ impl Slot {
     }
 
     /// Ends the flight that it leads, if any.
-    fn land(&mut self, flights: &mut SecretTable<Tag, Flight>, landed: &mut Vec<(SlotId, Option<Fill>)>) {
+    fn land(&mut self, flights: &mut Flights, landed: &mut Vec<(SlotId, Option<Fill>)>) {
         let Part::Leader(tag) = self.part else { return };
         self.part = Part::Alone;
         let followers = flights.remove(&tag).into_iter().flat_map(|flight| flight.followers);
@@ -367,11 +368,13 @@ impl<T> Reads<T> {
             return self.finish(read, io);
         }
         let now = io.now();
+        self.stores.follow(site);
         let mut groups: SmallVec<[(NodeId, Address, Slots); 16]> = SmallVec::new();
         let wants = pending.query.wants.iter().zip(&pending.slots);
         let new = wants.filter(|(_, it)| it.asked == 0 && !it.settled() && it.part != Part::Follower);
         let places = new.map(|(want, _)| Place::of(&want.key.id));
-        let preferred = self.cover.choose(places, site, |store| self.stores.is_sound(store, now));
+        let preferred =
+            cover::choose(places, site, self.stores.count(), |store| self.stores.is_sound(store, now));
         // Wants come in runs that share a range, and ranges share their stores.
         let mut last_choice: Option<(&Range, _, _)> = None;
         for index in slots {
@@ -388,14 +391,11 @@ impl<T> Reads<T> {
                     .filter(|&(bit, store)| {
                         slot.asked >> bit & 1 == 0 && (any || !self.stores.has_just_failed(store, now))
                     })
-                    .filter_map(|(bit, store)| Some((bit, store, site.map.address(store, Role::Store)?)))
+                    .filter_map(|(bit, store)| Some((bit, store, self.stores.address(store)?)))
             };
             let choose = || {
                 untried().min_by_key(|&(_, store, _)| {
-                    (
-                        !preferred.includes(range, store),
-                        self.stores.rank(store, range, site.map, site.node, now),
-                    )
+                    (!preferred.includes(range, store), self.stores.rank(store, range, site.node, now))
                 })
             };
             let choice = match last_choice {
@@ -569,7 +569,7 @@ impl<T> Reads<T> {
     /// Sends the gets that the outbox lets go.
     fn send(&mut self, now: Moment, io: &mut dyn Io) {
         let (round_trip, way) = (self.stores.round_trip(), self.stores.way());
-        self.outbox.release(round_trip, way, self.cover.stores(), now, |store, (id, start)| {
+        self.outbox.release(round_trip, way, self.stores.count(), now, |store, (id, start)| {
             let Some(get) = self.gets.get_mut(&id) else { return false };
             let Some(pending) = self.pending.get(&get.read).filter(|pending| pending.needs(get)) else {
                 self.gets.remove(&id);

@@ -12,9 +12,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_wire::flow::{Hop, Outliers, Resource, Timing, Transit, Wait};
-use hence_wire::map::{Map, NodeId, Range};
+use hence_wire::map::{NodeId, Range, Role};
 use hence_wire::{Address, Moment, Table};
 
+use crate::Site;
 use crate::timeout::{MIN_TIMEOUT, Timeout};
 
 /// While the timeout is over this, a hedge comes too late to keep a page quick.
@@ -34,6 +35,9 @@ const LOG_EVERY: Duration = Duration::from_secs(1);
 
 /// What a reader has learnt of the stores: which to avoid, and how long an answer should take.
 pub struct Stores {
+    /// What a choice needs of the map, and the version that it is from. The map itself would take a dozen trips to memory.
+    listed: Table<NodeId, Listed>,
+    version: Option<u64>,
     /// The estimate and the budget are shared, so that each store is judged against the others.
     all: Hop,
     timeout: Timeout,
@@ -47,6 +51,12 @@ pub struct Stores {
     queued: Hop,
     debts: Table<NodeId, Debt>,
     log_at: Moment,
+}
+
+struct Listed {
+    address: Address,
+    /// Whether it is in another zone than the reader.
+    is_far: bool,
 }
 
 /// An answer that a store owes. It counts until this is dropped.
@@ -76,6 +86,8 @@ struct Suspect {
 impl Default for Stores {
     fn default() -> Stores {
         Stores {
+            listed: Table::default(),
+            version: None,
             all: Hop::new(MIN_TIMEOUT),
             timeout: Timeout::default(),
             suspects: Table::default(),
@@ -95,17 +107,27 @@ impl Stores {
         range.replicas.iter().chain(&range.leaving).copied().chain(range.joining.iter().map(|step| step.to))
     }
 
+    /// Takes note of the stores in a map, if that is new.
+    pub fn follow(&mut self, Site { map, node, .. }: Site) {
+        if self.version.replace(map.version) != Some(map.version) {
+            let listed =
+                |(store, address)| (store, Listed { address, is_far: map.zone(store) != map.zone(node) });
+            self.listed = map.with_role(Role::Store).map(listed).collect();
+        }
+    }
+
+    pub fn address(&self, store: NodeId) -> Option<Address> {
+        self.listed.get(&store).map(|listed| listed.address)
+    }
+
+    /// How many the map has.
+    pub fn count(&self) -> usize {
+        self.listed.len()
+    }
+
     /// Lower is better. Each zone has a replica of each range and readers of its own, so keeping to
     /// the zone also spreads the load.
-    pub fn rank(
-        &self,
-        store: NodeId,
-        range: &Range,
-        map: &Map,
-        here: NodeId,
-        now: Moment,
-    ) -> impl Ord + use<> {
-        let zone = |node| map.nodes.get(&node).map(|node| &node.zone);
+    pub fn rank(&self, store: NodeId, range: &Range, here: NodeId, now: Moment) -> impl Ord + use<> {
         let spread = (u64::from(store) << 32 | u64::from(here)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
         let is_resting = self.suspects.get(&store).is_some_and(|suspect| !suspect.hop.is_ready(now));
         let is_slow = self.outliers.is_slow(store, now);
@@ -116,7 +138,7 @@ impl Stores {
             !range.replicas.contains(&store),
             is_slow,
             owed,
-            zone(store) != zone(here),
+            self.listed.get(&store).is_none_or(|listed| listed.is_far),
             spread,
         )
     }
@@ -275,12 +297,12 @@ mod tests {
     /// The most that any of three replicas is given of 60 gets, once one has queued for so long.
     fn greatest_share(time: Duration) -> usize {
         let (mut stores, now) = (Stores::default(), Moment(0));
-        let (map, range) = (Map::new([0; 32], Default::default()), Range::new(Span::ALL, [0, 1, 2].into()));
+        let range = Range::new(Span::ALL, [0, 1, 2].into());
         let wait = Some(Wait { node: ([10, 0, 0, 1], 1).into(), resource: Resource::Reads, time });
         stores.answered(0, time, Timing { held: time, wait }, Rank::Alone, now);
         let mut debts = [const { Vec::new() }; 3];
         for _ in 0..60 {
-            let store = (0..3).min_by_key(|&store| stores.rank(store, &range, &map, 9, now)).unwrap();
+            let store = (0..3).min_by_key(|&store| stores.rank(store, &range, 9, now)).unwrap();
             debts[store as usize].push(stores.sent(store, now));
         }
         debts.iter().map(Vec::len).max().unwrap()

@@ -129,8 +129,8 @@ impl Subscriptions {
     /// [`Subscriptions::fetched`] must then be called.
     pub fn watch(&mut self, query: &Query, cache: &mut Cache) -> u64 {
         self.last_watch += 1;
-        let mut places = vec![Vec::new(); self.feeds.len()];
-        for (place, want) in query.wants.iter().enumerate().filter(|_| !self.feeds.is_empty()) {
+        let mut places = vec![crate::watches::Places::new(); self.feeds.len()];
+        for (place, want) in (0..).zip(&*query.wants).filter(|_| !self.feeds.is_empty()) {
             places[Shard::of(want.key.tag(), self.feeds.len()).index].push(place);
         }
         for (feed, places) in self.feeds.iter_mut().zip(places) {
