@@ -217,6 +217,7 @@ impl Traffic {
         self.cache.replay(&changes);
         self.cache.advance(Time(self.now), changes.iter());
         drop(changes);
+        while self.cache.tidy() {}
         let dropped = self.cache.take_dropped();
         self.costs.changes.add(count, began);
         dropped.iter().for_each(|tag| _ = self.watched.0.remove(tag));
