@@ -54,7 +54,7 @@ struct Flow {
     /// When its latest call was answered.
     moved: Moment,
     running_bytes: usize,
-    waiting: Rota<Source, (Ticket, Job, Source)>,
+    waiting: Rota<Source, (Ticket, Box<Job>, Source)>,
     waiting_bytes: usize,
     bytes_by_source: BTreeMap<Source, usize>,
 }
@@ -86,7 +86,7 @@ fn is_late(job: &Job, now: Moment) -> bool {
 /// A call that waits no longer.
 pub struct Turn {
     pub ticket: Ticket,
-    pub job: Job,
+    pub job: Box<Job>,
     /// If not, it is to be refused.
     pub is_admitted: bool,
 }
@@ -119,7 +119,7 @@ impl Fairness {
     }
 
     /// Has a call wait that was not admitted, or returns it if there is no room.
-    pub fn hold_back(&mut self, id: FlowId, source: Source, ticket: Ticket, job: Job) -> Option<Turn> {
+    pub fn hold_back(&mut self, id: FlowId, source: Source, ticket: Ticket, job: Box<Job>) -> Option<Turn> {
         let flow = self.flows.entry(id).or_default();
         assert!(flow.running > 0, "a call would wait with none ahead of it");
         let (own, free) = (
@@ -137,7 +137,7 @@ impl Fairness {
     }
 
     /// Notes that a call has left its lane. The caller then takes the flow's [turns](Fairness::next_turn).
-    pub fn finished(&mut self, id: FlowId, job: &Job, result: &Result<Answer, Problem>, now: Moment) {
+    pub fn finished(&mut self, id: FlowId, job: &Job, result: &Result<Box<Answer>, Problem>, now: Moment) {
         if let Some(flow) = self.flows.get_mut(&id) {
             if result.is_ok() {
                 flow.moved = now;

@@ -137,7 +137,7 @@ pub struct Hedged {
 }
 
 pub struct Pending {
-    pub job: Job,
+    pub job: Box<Job>,
     /// The number of its lane in its app.
     pub lane: usize,
     /// The executor that it counts on, or `None` while it is in its lane's queue.
@@ -170,7 +170,7 @@ pub struct Pending {
 }
 
 impl Pending {
-    pub fn new(job: Job, lane: usize) -> Pending {
+    pub fn new(job: Box<Job>, lane: usize) -> Pending {
         Pending {
             sent: job.arrived,
             job,
@@ -194,7 +194,7 @@ impl Pending {
 
     /// Counts a new call among its copies, if it may have any. Returns whether it may run.
     pub fn join(&mut self, ticket: Ticket, copies: &mut Copies) -> bool {
-        let Job { request, sender, .. } = &self.job;
+        let Job { request, sender, .. } = &*self.job;
         let is_mutation = request.key.is_some();
         let may_have_copies = if is_mutation { sender.is_some() } else { !copies.is_empty() };
         let call = may_have_copies.then(|| copies::fingerprint(&self.job));
@@ -231,7 +231,7 @@ impl Pending {
 
     /// Whether a job would have so little time left that it might use up a try only for having waited here.
     pub fn is_too_late_for_a_try(&self, now: Moment) -> bool {
-        let Job { request, arrived, deadline, .. } = &self.job;
+        let Job { request, arrived, deadline, .. } = &*self.job;
         request.step.as_ref().is_some_and(|it| it.action.runs_function())
             && 5 * now.since(*arrived) > deadline.since(now)
     }

@@ -53,7 +53,14 @@ impl<'de> Deserialize<'de> for Json {
             fn visit_str<E>(self, text: &str) -> Result<Json, E> {
                 Ok(text.into())
             }
+            fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<Json, E> {
+                simdutf8::basic::from_utf8(bytes).map(Json::from).map_err(E::custom)
+            }
         }
-        deserializer.deserialize_str(Visitor)
+        // Postcard spells bytes as it does text, which it would check at a fraction of this speed.
+        match deserializer.is_human_readable() {
+            true => deserializer.deserialize_str(Visitor),
+            false => deserializer.deserialize_bytes(Visitor),
+        }
     }
 }

@@ -15,6 +15,7 @@ const EVENTS_A_TURN: usize = 1024;
 pub(crate) const READ: u32 = libc::EPOLLIN as u32;
 pub(crate) const WRITE: u32 = libc::EPOLLOUT as u32;
 pub(crate) const EDGE: u32 = libc::EPOLLET as u32;
+pub(crate) const NEWS_ONLY: u32 = EDGE | libc::EPOLLRDHUP as u32;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Event {
@@ -22,6 +23,8 @@ pub struct Event {
     /// There is something to read, if only an error or the end.
     pub readable: bool,
     pub writable: bool,
+    /// The other end will send no more, so a socket that [reports only news](crate::Stream::report_news_only) has no further event.
+    pub is_last: bool,
 }
 
 /// A driver's two sets, which are one and the same unless it coalesces wake-ups.
@@ -83,7 +86,8 @@ impl Poller {
             // SAFETY: the kernel filled in the first `count`.
             let libc::epoll_event { events, u64: token } = unsafe { event.assume_init() };
             let hung_up = events & (libc::EPOLLERR | libc::EPOLLHUP) as u32 != 0;
-            Event { token, readable: hung_up || events & READ != 0, writable: events & WRITE != 0 }
+            let is_last = hung_up || events & libc::EPOLLRDHUP as u32 != 0;
+            Event { token, readable: hung_up || events & READ != 0, writable: events & WRITE != 0, is_last }
         }));
         Ok(())
     }

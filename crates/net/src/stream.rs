@@ -1,16 +1,18 @@
 //! A non-blocking connection, with or without TLS. While idle it holds no buffer of its own.
 
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::time::Duration;
 
 use socket2::{Socket, TcpKeepalive};
 
 use crate::Poller;
-use crate::poller::{READ, WRITE};
+use crate::poller::{NEWS_ONLY, READ, WRITE};
 
 /// The most that one connection gets to say in a turn.
 const READ_BYTES: usize = 256 << 10;
+/// The most room that is made for a batch in advance.
+const MAX_RESERVED: usize = 128 << 10;
 /// About what rustls keeps for a connection, and the most that it buffers in each direction.
 const TLS_STATE_BYTES: usize = 12 << 10;
 const TLS_BUFFER_BYTES: usize = 64 << 10;
@@ -45,6 +47,8 @@ pub struct Stream {
     /// How much of `outgoing` has left.
     sent: usize,
     received: usize,
+    /// About the most that it has lately written at once.
+    usual_batch: usize,
 }
 
 impl Stream {
@@ -56,7 +60,30 @@ impl Stream {
     ) -> io::Result<Stream> {
         poller.add(&socket, token, READ)?;
         let (tls, poller) = (tls.map(Box::new), poller.clone());
-        Ok(Stream { socket, tls, poller, token, interest: READ, outgoing: Vec::new(), sent: 0, received: 0 })
+        Ok(Stream {
+            socket,
+            tls,
+            poller,
+            token,
+            interest: READ,
+            outgoing: Vec::new(),
+            sent: 0,
+            received: 0,
+            usual_batch: 0,
+        })
+    }
+
+    /// Has it reported only when something new has come, which spares the kernel a second look at the socket for each request.
+    ///
+    /// That holds while one read takes all there is. It goes back to being reported whenever it is ready as soon as a read fills its
+    /// buffer, or it has to wait with reading or writing. Its owner must [do the same](Stream::report_always) if an event `is_last`.
+    pub fn report_news_only(&mut self) -> io::Result<()> {
+        self.interest |= NEWS_ONLY;
+        self.poller.change(&self.socket, self.token, self.interest)
+    }
+
+    pub fn report_always(&mut self) -> io::Result<()> {
+        self.set_interest(NEWS_ONLY, false)
     }
 
     /// The address of its other end, if that has one.
@@ -85,6 +112,9 @@ impl Stream {
             Err(error) => return Err(error),
         };
         self.received = self.received.saturating_add(raw.len());
+        if raw.len() == READ_BYTES {
+            self.report_always()?;
+        }
         let Some(tls) = &mut self.tls else { return Ok(raw) };
         let was_handshaking = tls.is_handshaking();
         scratch.decrypted.clear();
@@ -110,6 +140,30 @@ impl Stream {
     /// What is appended here leaves with the next flush.
     pub fn outgoing(&mut self) -> &mut Vec<u8> {
         &mut self.outgoing
+    }
+
+    /// The same, for one of a batch of messages. A new batch gets room for about as much as the last ones had.
+    pub(crate) fn outgoing_batch(&mut self) -> &mut Vec<u8> {
+        if self.outgoing.capacity() == 0 {
+            self.outgoing.reserve(self.usual_batch);
+        }
+        &mut self.outgoing
+    }
+
+    /// Appends `bytes` and flushes. They are copied only if the kernel does not take them at once.
+    pub fn flush_with(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        if self.tls.is_none() && !bytes.is_empty() {
+            let backlog = &self.outgoing[self.sent..];
+            // The flush below meets any error again.
+            let written = self
+                .socket
+                .send_vectored_with_flags(&[IoSlice::new(backlog), IoSlice::new(bytes)], libc::MSG_NOSIGNAL)
+                .unwrap_or(0);
+            bytes = &bytes[written.saturating_sub(backlog.len())..];
+            self.sent += written.min(backlog.len());
+        }
+        self.outgoing.extend_from_slice(bytes);
+        self.flush()
     }
 
     pub fn backlog(&self) -> usize {
@@ -146,6 +200,7 @@ impl Stream {
             Err(error) => return Err(error),
         };
         if self.backlog() == 0 {
+            self.usual_batch = self.sent.max(self.usual_batch - self.usual_batch / 16).min(MAX_RESERVED);
             (self.outgoing, self.sent) = (Vec::new(), 0);
         } else if self.sent > self.backlog() {
             self.outgoing.drain(..std::mem::take(&mut self.sent));
@@ -180,8 +235,8 @@ impl Stream {
     fn set_interest(&mut self, what: u32, wanted: bool) -> io::Result<()> {
         let interest = if wanted { self.interest | what } else { self.interest & !what };
         if interest != self.interest {
-            self.interest = interest;
-            self.poller.change(&self.socket, self.token, interest)?;
+            self.interest = interest & !NEWS_ONLY;
+            self.poller.change(&self.socket, self.token, self.interest)?;
         }
         Ok(())
     }

@@ -23,6 +23,10 @@ pub trait Protocol: Send {
     /// Reads once, and deals with what has come.
     fn read(&mut self, scratch: &mut Scratch, calls: &mut Calls) -> io::Result<()>;
 
+    /// Notes that the client has closed its end, though there may be more to read first.
+    fn expect_end(&mut self) -> io::Result<()> {
+        Ok(())
+    }
     /// Writes what the socket had no room for.
     fn write(&mut self, now: Moment) -> io::Result<()>;
 

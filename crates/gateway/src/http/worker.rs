@@ -141,8 +141,9 @@ impl Worker {
 
     fn open(&mut self, socket: Socket, now: Moment) {
         if let Some(token) = self.make_room(now)
-            && let Ok(stream) =
+            && let Ok(mut stream) =
                 Stream::new(socket, self.https.as_ref().map(Acceptor::accept), &self.poller, token)
+            && stream.report_news_only().is_ok()
         {
             self.insert(Connection::http1(stream, now));
         }
@@ -157,7 +158,7 @@ impl Worker {
     /// balancer opens only a few, so dealing them in turn among all other connections would leave it to chance.
     fn switch_to_http2(&mut self, slot: usize, waiting_since: Moment) {
         let (mut stream, unread) = self.connections.remove(slot).into_parts();
-        if stream.unwatch().is_ok() {
+        if stream.report_always().and_then(|()| stream.unwatch()).is_ok() {
             let inbox = self.inboxes.iter().min_by_key(|inbox| inbox.http2_connections.load(Relaxed));
             let inbox = inbox.expect("its own is among them");
             inbox.http2_connections.fetch_add(1, Relaxed);
@@ -311,6 +312,9 @@ impl Host for Worker {
             return 0;
         }
         self.step((event.token - FIRST_HOST_TOKEN) as usize, now, |connection, calls, scratch| {
+            if event.is_last {
+                connection.expect_end()?;
+            }
             if event.writable {
                 connection.write(now)?;
             }
