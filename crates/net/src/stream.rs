@@ -143,7 +143,7 @@ impl Stream {
     }
 
     /// The same, for one of a batch of messages. A new batch gets room for about as much as the last ones had.
-    pub(crate) fn outgoing_batch(&mut self) -> &mut Vec<u8> {
+    pub fn outgoing_batch(&mut self) -> &mut Vec<u8> {
         if self.outgoing.capacity() == 0 {
             self.outgoing.reserve(self.usual_batch);
         }

@@ -59,7 +59,7 @@ impl Client {
     ) -> (ResponseFuture, SendStream<Bytes>) {
         let request = http::Request::builder().method(method).uri(format!("http://gateway{path}"));
         let headers = [("authorization", "Bearer app")].iter().chain(headers);
-        let request = headers.fold(request, |request, &(name, value)| request.header(name, value));
+        let request = headers.fold(request, |request, &(name, value)| request.header(name, value.as_bytes()));
         std::future::poll_fn(|context| self.0.poll_ready(context)).await.unwrap();
         self.0.send_request(request.body(()).unwrap(), false).unwrap()
     }
@@ -308,4 +308,126 @@ async fn strangers_streams_that_fill_the_buffers_end_no_users_upload() {
     }
     sink.send_data(Bytes::new(), true).unwrap();
     assert!(answer(response).await.unwrap().body == body);
+}
+
+#[tokio::test]
+async fn every_character_of_a_header_arrives_while_the_clients_table_turns_over() {
+    let mut client = Client::to(*GATEWAY).await;
+    let characters =
+        Vec::from_iter(('!'..='\u{17f}').filter(|it| !it.is_control() && !matches!(it, '"' | '\\')));
+    for window in characters.windows(40).step_by(7).cycle().take(200) {
+        let key = format!("<{}>", String::from_iter(window));
+        let answer = client.ask("POST", &path("key"), &[("idempotency-key", &key)], "").await;
+        assert_eq!(answer.body, format!("{key:?}"));
+    }
+}
+
+#[tokio::test]
+async fn responses_keep_within_small_windows_and_to_a_client_with_no_table() {
+    Client::to(*GATEWAY).await;
+    let socket = TcpStream::connect(*GATEWAY).await.unwrap();
+    socket.set_nodelay(true).unwrap();
+    let handshake = Builder::new().initial_window_size(1000).header_table_size(0).handshake(socket);
+    let (sender, connection) = handshake.await.unwrap();
+    tokio::spawn(connection);
+    let (mut client, body, mut answers) = (Client(sender), json_of_length(30_000), Vec::new());
+    client.wait_until_healthy().await;
+    for _ in 0..100 {
+        answers.push(tokio::spawn(answer(client.begin("echo", &body).await.0)));
+    }
+    for answer in answers {
+        assert!(answer.await.unwrap().unwrap().body == body);
+    }
+}
+
+/// Sends frames and then a request on stream 99. Returns the kind, stream and reason of each head, reset and farewell up to its answer.
+fn reactions_to(frames: &[Vec<u8>]) -> Vec<(u8, u8, u8)> {
+    let mut socket = std::net::TcpStream::connect(*GATEWAY).unwrap();
+    socket.write_all(&[PREFACE, &frames.concat(), &frame(1, 0x05, 99, &options(&[]))].concat()).unwrap();
+    let (mut header, mut reactions) = ([0; 9], Vec::new());
+    while reactions.last().is_none_or(|&(_, stream, _)| stream != 99)
+        && socket.read_exact(&mut header).is_ok()
+    {
+        let mut payload = vec![0; u32::from_be_bytes([0, header[0], header[1], header[2]]) as usize];
+        socket.read_exact(&mut payload).unwrap();
+        match header[3] {
+            1 => reactions.push((1, header[8], 0)),
+            3 | 7 => reactions.push((header[3], header[8], *payload.last().unwrap())),
+            _ => {}
+        }
+    }
+    reactions
+}
+
+/// The head of a request that is answered at once.
+fn options(more: &[(&str, &str)]) -> Vec<u8> {
+    let fields = [(":method", "OPTIONS"), (":scheme", "http"), (":path", "/")].iter().chain(more);
+    let text = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
+    fields.flat_map(|(name, value)| [vec![0], text(name), text(value)].concat()).collect()
+}
+
+#[test]
+fn a_request_that_could_be_read_in_two_ways_costs_only_its_stream() {
+    for fields in [
+        &[("Upper", "a")][..],
+        &[("a b", "a")],
+        &[("", "a")],
+        &[("a", "b\r\nc: d")],
+        &[("a", "\0")],
+        &[(":path", "/again")],
+        &[(":status", "200")],
+        &[(":authority", "a b")],
+        &[("a", "b"), (":authority", "late")],
+        &[("transfer-encoding", "chunked")],
+        &[("te", "gzip")],
+        &[("content-length", "1")],
+        &[("content-length", "3")],
+        &[("content-length", "+2")],
+        &[("content-length", "3"), ("content-length", "2")],
+    ] {
+        let frames = [frame(1, 0x04, 1, &options(fields)), frame(0, 0x01, 1, b"{}")];
+        assert_eq!(reactions_to(&frames), [(3, 1, 1), (1, 99, 0)], "{fields:?}");
+    }
+}
+
+#[test]
+fn a_request_may_have_padding_a_priority_a_head_in_parts_and_trailers() {
+    let head = options(&[("content-length", "2"), ("expect", "100-continue")]);
+    let frames = [
+        frame(1, 0x28, 1, &[&[2, 0, 0, 0, 0, 9], &head[..7], &[0, 0]].concat()),
+        frame(9, 0, 1, &[]),
+        frame(9, 0x04, 1, &head[7..]),
+        frame(2, 0, 7, &[0; 5]),
+        frame(77, 0, 1, b"unknown"),
+        frame(0, 0x08, 1, b"\x01{}\0"),
+        frame(1, 0x05, 1, b"\0\x01a\x01b"),
+    ];
+    assert_eq!(reactions_to(&frames), [(1, 1, 0), (1, 1, 0), (1, 99, 0)]);
+}
+
+#[test]
+fn frames_that_break_the_protocol_end_the_connection_with_their_reason() {
+    for (frames, reason) in [
+        (vec![frame(0, 0, 1, b"idle")], 1),
+        (vec![frame(1, 0x05, 2, &options(&[]))], 1),
+        (vec![frame(1, 0x0d, 1, &[9, 0])], 1),
+        (vec![frame(1, 0x01, 1, &[0x83])], 1),
+        (vec![frame(9, 0x04, 1, &[0x83])], 1),
+        (vec![frame(8, 0, 0, &[0; 4])], 1),
+        (vec![frame(8, 0, 0, &[0x7f, 0xff, 0xff, 0xff])], 3),
+        (vec![frame(6, 0, 0, &[0; 7])], 6),
+        (vec![frame(4, 0, 0, &[0; 5])], 6),
+        (vec![frame(1, 0x05, 1, &[0xbe])], 9),
+        (vec![frame(1, 0x05, 1, &[0x3f, 0xe2, 0x1f])], 9),
+        (vec![frame(1, 0x05, 1, &[0x00, 0x7f, 0xff, 0xff, 0xff, 0xff, 0x01])], 9),
+    ] {
+        assert_eq!(reactions_to(&frames), [(7, 0, reason)], "{frames:?}");
+    }
+}
+
+#[test]
+fn a_head_that_never_ends_loses_its_connection() {
+    let mut socket = std::net::TcpStream::connect(*GATEWAY).unwrap();
+    socket.write_all(&[PREFACE, &frame(1, 0, 1, &[])].concat()).unwrap();
+    assert!(socket.write_all(&frame(9, 0, 1, &[0x83; 16 << 10]).repeat(2000)).is_err());
 }
