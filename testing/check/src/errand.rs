@@ -62,6 +62,8 @@ pub enum Errand {
     },
     /// What a function of `app/witness/indexed.ts` answered or threw, once it had compared pages with a scan.
     Indexes {
+        #[serde(default)]
+        ended: Micros,
         sent: Micros,
         body: String,
     },

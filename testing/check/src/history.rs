@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
@@ -40,6 +41,8 @@ pub enum Event {
     Browsing(Browsing),
     Fault(Fault),
     Drought(Drought),
+    /// The time for which `hence storage delete` ran.
+    Deletion(Range<Micros>),
     Verification(Verification),
     Comparison(Comparison),
     /// A process ended without being killed, or an operator's command failed.
@@ -179,6 +182,7 @@ pub struct History {
     pub browsings: Vec<Browsing>,
     pub faults: Vec<Fault>,
     pub droughts: Vec<Drought>,
+    pub deletions: Vec<Range<Micros>>,
     pub verifications: Vec<Verification>,
     pub comparisons: Vec<Comparison>,
     pub mishaps: Vec<String>,
@@ -198,6 +202,7 @@ impl History {
                 Event::Import(import) => history.imports.push(import),
                 Event::Browsing(browsing) => history.browsings.push(browsing),
                 Event::Drought(drought) => history.droughts.push(drought),
+                Event::Deletion(time) => history.deletions.push(time),
                 Event::Fault(fault) => history.faults.push(fault),
                 Event::Verification(verification) => history.verifications.push(verification),
                 Event::Comparison(comparison) => history.comparisons.push(comparison),

@@ -4,8 +4,9 @@ use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use serde_json::json;
 
-use super::cluster::{APP, Cluster, Role::*};
+use super::cluster::{APP, Role::*};
 use super::{Nemesis, disks};
+use crate::history::Event;
 
 /// A large value, which is in no ledger, rots on every replica. Its id is written to in another family, both before
 /// and after it is deleted.
@@ -32,21 +33,21 @@ pub fn lose_id(nemesis: &mut Nemesis) -> Result<()> {
     })?;
     nemesis.call("punch", json!({"ticket": id}))?;
     nemesis.hold();
-    nemesis.cluster.insist(delete_lost)?;
+    nemesis.cluster.insist(|_| delete_lost(nemesis))?;
     nemesis.call("punch", json!({"ticket": id}))?;
     nemesis.require_answer("weighBallast", json!([id]), json!([0]))?;
     nemesis.require_answer("punches", json!([id]), json!([1]))
 }
 
 /// Runs `hence storage lost | hence storage delete --spans -`.
-pub fn delete_lost(cluster: &Cluster) -> Result<()> {
+pub fn delete_lost(Nemesis { cluster, recording, .. }: &Nemesis) -> Result<()> {
     let spans = cluster.hence(&["storage", "lost"])?;
     if spans.trim().is_empty() {
         return Ok(());
     }
-    cluster
-        .hence(&Vec::from_iter(
-            ["storage", "delete", "--with-later-writes", "--spans"].into_iter().chain(spans.lines()),
-        ))
-        .map(drop)
+    let began = recording.now();
+    let words = ["storage", "delete", "--with-later-writes", "--spans"].into_iter().chain(spans.lines());
+    let outcome = cluster.hence(&Vec::from_iter(words));
+    recording.add(&Event::Deletion(began..recording.now()));
+    outcome.map(drop)
 }

@@ -84,7 +84,7 @@ pub fn fail_reads_and_restart(nemesis: &mut Nemesis) -> Result<()> {
 pub fn fail_reads_and_recover(nemesis: &mut Nemesis) -> Result<()> {
     fail_reads(nemesis, 100)?;
     nemesis.heal()?;
-    match super::losses::delete_lost(&nemesis.cluster) {
+    match super::losses::delete_lost(nemesis) {
         Err(error) if format!("{error:#}").contains("nothing was deleted") => Ok(()),
         outcome => outcome,
     }

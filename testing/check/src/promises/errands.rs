@@ -41,10 +41,13 @@ pub fn apps(graph: &Graph, findings: &mut Findings) {
     }
 }
 
+/// `hence storage delete` builds every index again, and pages throw until it returns.
 pub fn indexes(graph: &Graph, findings: &mut Findings) {
     for errand in &graph.history.errands {
-        if let Errand::Indexes { body, .. } = errand {
-            findings.require(body.starts_with(r#"{"wrong":[],"#), || format!("{errand:?}"));
+        if let Errand::Indexes { sent, ended, body } = errand {
+            let is_being_built = body.contains("is not built yet")
+                && graph.history.deletions.iter().any(|it| *sent < it.end && it.start < *ended);
+            findings.require(body.starts_with(r#"{"wrong":[],"#) || is_being_built, || format!("{errand:?}"));
         }
     }
 }

@@ -36,7 +36,8 @@ async fn take_turn(errands: &Errands, token: &str, rng: &mut Rng) -> Option<Stri
     let request = Request { function, arguments, token, ..Request::default() };
     let Response { status, token, body } = timeout(PATIENCE, errands.ask_neighbour(request)).await.ok()??;
     if [200, 422].contains(&status) {
-        errands.recording().add(&Event::Errand(Errand::Indexes { sent, body }));
+        let ended = errands.recording().now();
+        errands.recording().add(&Event::Errand(Errand::Indexes { sent, ended, body }));
     }
     (status == 200).then_some(token)
 }
