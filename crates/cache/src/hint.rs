@@ -29,10 +29,6 @@ pub fn take_read(hint: &AtomicU8) -> bool {
     old & READ != 0
 }
 
-pub fn has_read_to_spend(hint: &AtomicU8) -> bool {
-    hint.load(Relaxed) & !READ >= WORTH_KEEPING
-}
-
 /// Spends one of the reads that an entry has saved up. Returns false if it has none.
 pub fn spend_read(hint: &AtomicU8) -> bool {
     let old = hint.load(Relaxed);
