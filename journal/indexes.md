@@ -63,7 +63,6 @@ One run of `hence-check run --short` made 3,521 comparisons, and none differed. 
 ## What is left
 
 - Speed. A page calls the function again for each item, and runs its loop in JavaScript. A put to an id from its own request's `ctx.uuid()` needs no sweep, nor does a record that no request touched during a build.
-- A delete that no later write undoes, which indexes did not need. A `Life` that has ended for ever would drop later writes, but `clear`, exports, imports and `hence delete` must each learn of it.
 - Spreading one list over several ranges.
 - The command line drives a build and holds its ids in memory. If it is interrupted, pages throw until someone runs it again, and it starts from the beginning.
 - An import could close only the indexes of the families that it names.

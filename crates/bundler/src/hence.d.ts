@@ -38,7 +38,7 @@ declare module "hence" {
     call<A, R>(fn: Query<A, R> | Mutation<A, R>, args: A, options?: CallOptions): Promise<R>;
     /**
      * A new unique id that cannot be guessed. As a string, it sorts after those of every request whose writes this one sees,
-     * and after this request's earlier ones, whatever the clocks say.
+     * and after this request's earlier ones (but for those of a callee that threw), whatever the clocks say.
      */
     orderedId(): string;
     /**
@@ -277,8 +277,19 @@ declare module "hence" {
     clear(ctx: MutationContext, id: string, options?: { at: number }): void;
   }
 
+  export interface FamilyOptions {
+    /** Gives the family `retire`. Its `clear` can then only give dates. */
+    retirable?: boolean;
+  }
+
+  export interface Retirable {
+    /** Empties a key for good. Every other write to it is dropped, whether it comes earlier or later. Its id stays on disk. */
+    retire(ctx: MutationContext, id: string): void;
+  }
+
   /** One value for each id. Of concurrent writes, the last wins. */
-  export function register<T>(name: string): RegisterFamily<T>;
+  export function register<T>(name: string, options: { retirable: true }): RegisterFamily<T> & Retirable;
+  export function register<T>(name: string, options?: FamilyOptions): RegisterFamily<T>;
   export interface RegisterFamily<T> extends Family {
     get(ctx: ReadContext, id: string): Promise<T | undefined>;
     getMany(ctx: ReadContext, ids: readonly string[]): Promise<(T | undefined)[]>;
@@ -299,14 +310,16 @@ declare module "hence" {
   }
 
   /** Concurrent puts are all kept, until a put whose snapshot holds them. */
-  export function versions<T>(name: string): VersionsFamily<T>;
+  export function versions<T>(name: string, options: { retirable: true }): VersionsFamily<T> & Retirable;
+  export function versions<T>(name: string, options?: FamilyOptions): VersionsFamily<T>;
   export interface VersionsFamily<T> extends Family {
     get(ctx: ReadContext, id: string): Promise<T[]>;
     put(ctx: MutationContext, id: string, value: T, options?: OverruleOptions): void;
   }
 
   /** A sum, from 0, exact to nine decimal places. */
-  export function counter(name: string): CounterFamily;
+  export function counter(name: string, options: { retirable: true }): CounterFamily & Retirable;
+  export function counter(name: string, options?: FamilyOptions): CounterFamily;
   export interface CounterFamily extends Family {
     get(ctx: ReadContext, id: string): Promise<number>;
     getMany(ctx: ReadContext, ids: readonly string[]): Promise<number[]>;
@@ -314,7 +327,8 @@ declare module "hence" {
   }
 
   /** The highest number so far. */
-  export function max(name: string): MaxFamily;
+  export function max(name: string, options: { retirable: true }): MaxFamily & Retirable;
+  export function max(name: string, options?: FamilyOptions): MaxFamily;
   export interface MaxFamily extends Family {
     get(ctx: ReadContext, id: string): Promise<number | undefined>;
     getMany(ctx: ReadContext, ids: readonly string[]): Promise<(number | undefined)[]>;
@@ -322,7 +336,8 @@ declare module "hence" {
   }
 
   /** A set of strings. An add wins over a remove whose snapshot does not hold it. */
-  export function set(name: string): SetFamily;
+  export function set(name: string, options: { retirable: true }): SetFamily & Retirable;
+  export function set(name: string, options?: FamilyOptions): SetFamily;
   export interface SetFamily extends Family {
     has(ctx: ReadContext, id: string, member: string): Promise<boolean>;
     /** Whether each of these sets has the one member. */
@@ -334,7 +349,8 @@ declare module "hence" {
   }
 
   /** Fields with values. Of concurrent writes to one field, the last wins. */
-  export function map<T>(name: string): MapFamily<T>;
+  export function map<T>(name: string, options: { retirable: true }): MapFamily<T> & Retirable;
+  export function map<T>(name: string, options?: FamilyOptions): MapFamily<T>;
   export interface MapFamily<T> extends Family {
     get(ctx: ReadContext, id: string, field: string): Promise<T | undefined>;
     entries(ctx: ReadContext, id: string, page?: Page): Promise<[field: string, value: T][]>;
@@ -400,8 +416,9 @@ declare module "hence" {
   // `keep` is off by default, as it destroys older entries for good. It bounds a feed's size, so give it where only the
   // newest are read. That gain was not measured. See Hence's journal/what-a-deploy-may-change.md.
   /** Entries in one order that respects causes. With `keep`, all but that many of the newest may be dropped. */
+  export function feed<T>(name: string, options: FeedOptions & { retirable: true }): FeedFamily<T> & Retirable;
   export function feed<T>(name: string, options?: FeedOptions): FeedFamily<T>;
-  export interface FeedOptions {
+  export interface FeedOptions extends FamilyOptions {
     /** How many entries each id keeps. Without it, all of them. */
     keep?: number;
     /** Keeps the greatest entries, as `mergeNewest` ranks them with no `by`, in whatever order they are appended. */

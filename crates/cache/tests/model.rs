@@ -68,6 +68,7 @@ impl Model {
         let removes = self.rng.u8(..4) == 0;
         match kind {
             _ if self.rng.u16(..300) == 0 => Op::Clear,
+            _ if self.has_dates && self.rng.u16(..600) == 0 => Op::Expire(hence_lattice::Life::RETIRED),
             _ if self.has_dates && self.rng.u8(..20) == 0 => {
                 Op::Expire(Time(self.now + self.rng.u64(..2000)))
             }

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hence_causal::Time;
-use hence_lattice::{MAX_LATENESS, Op, Tag, Write};
+use hence_lattice::{Life, MAX_LATENESS, Op, Tag, Write};
 use hence_wire::dates_read::{ALWAYS, DatesRead};
 
 /// The fence of a run at `now` which has read keys with these dates. A [punctual](crate::restarts::Restarts::is_punctual)
@@ -35,6 +35,7 @@ pub fn of(writes: &[Write], read: &DatesRead, now: Time, is_punctual: bool) -> O
             _ => until + MAX_LATENESS,
         });
         let for_date = match write.op {
+            Op::Expire(Life::RETIRED) => None,
             Op::Expire(at) if at > now && times != ALWAYS => Some(at + grace),
             Op::Expire(at) => Some(at.max(now) + MAX_LATENESS),
             _ => None,

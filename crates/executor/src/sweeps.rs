@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hence_lattice::{MAX_LATENESS, Op, Text, Write};
+use hence_lattice::{Life, MAX_LATENESS, Op, Text, Write};
 use hence_wire::index::SWEEP;
 use hence_wire::message::dispatch::Task;
 
@@ -25,7 +25,10 @@ impl Work {
         for Write { family, op, ids } in writes.iter() {
             let Some(family) = indexed.get(family) else { continue };
             // Until then a late request may renew the key.
-            let at = if let Op::Expire(at) = op { Some((*at + MAX_LATENESS).as_millis()) } else { None };
+            let at = match *op {
+                Op::Expire(at) if at != Life::RETIRED => Some((at + MAX_LATENESS).as_millis()),
+                _ => None,
+            };
             due.entry((family, at))
                 .or_default()
                 .extend(ids.iter().map(|id| (id.clone(), op.element().cloned())));

@@ -4,6 +4,9 @@
 //! order the first write whose time has reached the date empties the key and begins its next life. Until then the old
 //! value stays where it is, and readers take it for empty once their own time has reached the date.
 //!
+//! A key that is **retired** has a last life that ends beyond every date, so all its later writes are late. Only a clear lifts that,
+//! which the runtime refuses to apps that can retire the key.
+//!
 //! Invariant: **a value changes only by records, and no clock is read here.** So every replica and cache agrees.
 //!
 //! Invariant: **once a life has [lapsed](Life::has_lapsed), no record can tell it from a key that was never written.**
@@ -55,9 +58,20 @@ pub enum Effect {
 }
 
 impl Life {
+    /// The date that retires a key. It is a millisecond beyond any that an app or an import may give.
+    pub const RETIRED: Time = Time(8_640_000_000_000_001_000);
+
     /// That of a key which an import gives a date. Every later request has seen that date.
     pub fn imported(until: Time) -> Life {
+        if until == Life::RETIRED {
+            return Life { ended: until, ..Life::default() };
+        }
         Life { date: Some(Date { at: until, given_by: Stamp(0) }), ..Life::default() }
+    }
+
+    /// Whether the key is empty for good.
+    pub fn is_retired(&self) -> bool {
+        self.ended == Life::RETIRED
     }
 
     /// The key's date, if it has one.
@@ -109,6 +123,12 @@ impl Life {
     pub fn take(&mut self, op: &Op, origin: &Origin) -> Effect {
         if let Op::Clear = op {
             *self = Life::default();
+            return Effect::Restarts;
+        }
+        if self.is_retired() {
+            return Effect::None;
+        } else if let Op::Expire(Life::RETIRED) = op {
+            *self = Life::imported(Life::RETIRED);
             return Effect::Restarts;
         }
         let now = origin.time();

@@ -47,7 +47,7 @@ pub enum Op {
     },
     /// Any kind: the key is as if no earlier op had come, whether or not the writer saw it.
     Clear,
-    /// Any kind: gives the key a date, from which it is empty. See [`Life`](crate::Life).
+    /// Any kind: gives the key a date, from which it is empty, or retires it. See [`Life`](crate::Life).
     Expire(Time),
     /// Feed: afterwards it is sorted, and holds at most its `keep` greatest entries.
     AppendRanked {

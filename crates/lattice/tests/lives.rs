@@ -1,7 +1,7 @@
 //! The rules of expiry, on a counter.
 
 use hence_causal::{Stamp, Time, View};
-use hence_lattice::{Change, Count, Kind, Op, Origin, Value};
+use hence_lattice::{Change, Count, Kind, Life, Op, Origin, Value};
 
 const ADD: Op = Op::Add(Count(1));
 
@@ -62,4 +62,16 @@ fn origins_decode_with_a_time_and_as_earlier_releases_wrote_them() {
     let (old, new) = (origin(2, 0, 4), origin(2, 3, 4));
     let bytes = postcard::to_stdvec(&((old.stamp, &old.view), &new, 7u8)).unwrap();
     assert_eq!(postcard::from_bytes(&bytes), Ok((old, new, 7u8)));
+}
+
+#[test]
+fn a_retired_key_is_empty_wherever_its_other_writes_and_dates_come() {
+    let others = [ADD, Op::Expire(Time(3)), ADD, Op::Expire(Time(900)), ADD];
+    for place in 0..=others.len() {
+        let (mut ops, mut value) = (others.to_vec(), Value::empty(Kind::Counter));
+        ops.insert(place, Op::Expire(Life::RETIRED));
+        ops.iter().zip(1..).for_each(|(op, time)| value.apply_all([(op, &origin(0, time, time))]));
+        assert!(value.life().settled(Time::MAX).is_retired(), "{place}");
+        assert_eq!(value.at(Time(10)), Value::Counter(Count(0)), "{place}");
+    }
 }

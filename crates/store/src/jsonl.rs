@@ -61,6 +61,9 @@ impl<W: Write> Lines<W> {
             self.end_key()?;
             if let Some(family) = self.families.get(&row.family) {
                 let mut names = format!(r#""family":{},"id":{}"#, quoted(family), quoted(text(row.id)?));
+                if row.life()?.is_retired() {
+                    return Ok(writeln!(self.out, r#"{{{names},"retired":true}}"#)?);
+                }
                 let until = row.life()?.until();
                 names.extend(until.map(|until| format!(r#","expires":{}"#, until.as_millis())));
                 if !layout::is_key(row, cell) {

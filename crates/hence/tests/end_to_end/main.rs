@@ -70,6 +70,7 @@ mod repositories;
 mod restarts;
 mod restore_dates;
 mod restores;
+mod retired_keys;
 mod routes;
 mod salts;
 mod sender_threads;

@@ -32,7 +32,10 @@ pub(super) enum Native {
     Merge(Family, hence_lattice::Order),
     Read(Family, read::Method),
     Write(Family, write::Method),
-    Clear(Family),
+    Clear {
+        family: Family,
+        is_retirable: bool,
+    },
     Call,
     User,
     Secret,
@@ -70,7 +73,7 @@ impl Native {
             Native::Read(_, Read::Get | Read::GetMany | Read::Size) | Native::Write(_, Write::Delete) => 2,
             Native::Merge(..) | Native::Write(_, Write::Revise | Write::Remove | Write::PutField) => 4,
             Native::Read(..) | Native::Write(..) | Native::Call | Native::Schedule => 3,
-            Native::Clear(_) | Native::Send | Native::Index => 3,
+            Native::Clear { .. } | Native::Send | Native::Index => 3,
             _ => usize::MAX,
         }
     }
@@ -170,7 +173,10 @@ pub fn dispatch(engine: &Engine, number: u16, this: Ref, arguments: &[Ref]) -> A
         Native::HoldGuard => function_options::hold_guard(engine, argument(0), argument(1), argument(2)),
         Native::Schedule => jobs::schedule(engine, this, argument(0), argument(1), argument(2)),
         Native::Send => jobs::send(engine, this, argument(0), argument(1), argument(2)),
-        Native::Clear(family) => {
+        Native::Clear { is_retirable: true, .. } if argument(2).is_nullish() => Err(engine.vm.throw_error(
+            "a retirable family has no plain clear, which would let a retired key be written again: use retire",
+        )),
+        Native::Clear { family, .. } => {
             jobs::clear(engine, engine.call_of(argument(0))?, family, argument(1), argument(2))
         }
         Native::Uuid => context::uuid(engine, this),

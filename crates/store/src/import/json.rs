@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use hence_causal::Time;
 use hence_lattice::{
-    Count, Family, Key, Kind, MAX_NAME_BYTES, MAX_WRITE_BYTES, Order, Text, max_value_bytes,
+    Count, Family, Key, Kind, Life, MAX_NAME_BYTES, MAX_WRITE_BYTES, Order, Text, max_value_bytes,
 };
 use hence_wire::import::Import;
 use serde::de::{MapAccess, Visitor};
@@ -58,11 +58,13 @@ struct Fields<'a> {
     family: Name<'a>,
     #[serde(borrow)]
     id: Name<'a>,
-    /// Only a line with a date may lack it.
+    /// Only a line with a date, or of a retired key, may lack it.
     #[serde(borrow, default, deserialize_with = "even_if_null")]
     value: Option<&'a RawValue>,
     /// The key's date, in Unix milliseconds.
     expires: Option<u64>,
+    #[serde(default)]
+    retired: bool,
     /// How many of its key's versions are on the lines before it.
     #[serde(default)]
     after: u32,
@@ -142,7 +144,7 @@ impl Schema {
         if !line.trim_start().starts_with('{') {
             return Err("it must be a JSON object with a family, an id and a value".into());
         }
-        let Fields { family: Name(name), id, value, after, expires } =
+        let Fields { family: Name(name), id, value, after, expires, retired } =
             serde_json::from_str(line).map_err(explain)?;
         let Declared { family, keep, order, check } = self
             .families
@@ -153,7 +155,11 @@ impl Schema {
         if expires.is_some_and(|at| at > MAX_DATE) {
             return Err("`expires` must be a date in Unix milliseconds".into());
         }
-        let (kind, until) = (family.kind(), expires.map(Time::from_millis));
+        if retired && (value.is_some() || expires.is_some()) {
+            return Err("a key that is `retired` has no `value` or `expires`".into());
+        }
+        let (kind, until) =
+            (family.kind(), expires.map(Time::from_millis).or(retired.then_some(Life::RETIRED)));
         let Some(raw) = value else {
             until.ok_or("missing field `value`")?;
             if kind == Kind::Feed {

@@ -59,6 +59,7 @@ impl<'a> Preparer<'a> {
         let first = union.row().ok_or(Fault::Malformed)?;
         let value = || first.value(&union.reader)?.ok_or(Fault::Malformed);
         match kind {
+            _ if head.life()?.is_retired() => sink(head, Cell::Tombstone)?,
             Kind::Register | Kind::Counter | Kind::Max if first.cell()?.length() == 0 => {
                 sink(head, Cell::Tombstone)?
             }

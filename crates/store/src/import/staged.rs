@@ -231,7 +231,7 @@ impl Lowest {
 impl Ord for Lowest {
     #[inline]
     fn cmp(&self, other: &Lowest) -> Ordering {
-        let until = |run: &Lowest| run.row().key().life().ok().and_then(|life| life.until());
+        let until = |run: &Lowest| run.row().key().life().ok().map(|life| life.last_date());
         self.cmp_names(other).then_with(|| until(self).cmp(&until(other)))
     }
 }

@@ -131,6 +131,9 @@ impl Model {
                 let at = origin.now + Duration::from_secs(self.random.pick(&[0, 1, 4, 20, 100]));
                 writes.extend(self.random.one_in(one_in).then_some(Write { op: Op::Expire(at), ..write }));
             }
+            if self.stamps.len() % 97 == 40 {
+                writes.push(Write { op: Op::Expire(hence_lattice::Life::RETIRED), ..writes[0].clone() });
+            }
             hence_lattice::put_dates_first(&mut writes);
         }
         for Write { family, op, ids } in &writes {
