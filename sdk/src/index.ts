@@ -1,3 +1,4 @@
+export type { Batch, ChangesOptions } from "./changes.js";
 export { Client } from "./client.js";
 export type { Arguments, CallOptions, ClientOptions, Result, WatchOptions } from "./client.js";
 export { HenceError } from "./error.js";

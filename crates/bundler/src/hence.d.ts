@@ -404,6 +404,12 @@ declare module "hence" {
     entries: (value: T, id: string, field: string) => readonly IndexEntry[],
   ): Index<{ id: string; field: string; value: T }>;
 
+  /**
+   * Keeps a stream of a register's changes, which a server reads with `client.changes(name)`. Make it at the top level of a module.
+   * A deploy begins it with every record that the register has. Each of its `shards`, by default one, can have a reader of its own.
+   */
+  export function changes<T>(name: string, records: RegisterFamily<T>, options?: { shards?: number }): void;
+
   export interface MergeOptions<T> {
     /** The field that entries are compared by. Default: they are compared themselves, as numbers or as strings. */
     by?: T extends object ? keyof T & string : never;

@@ -153,6 +153,11 @@ pub trait Host {
         Err("this host keeps no order".into())
     }
 
+    /// The time of the snapshot that the request reads.
+    fn snapshot(&self, _call: CallId) -> hence_causal::Time {
+        hence_causal::Time::ZERO
+    }
+
     /// The request's time, in Unix milliseconds.
     fn now(&self, call: CallId) -> u64;
 

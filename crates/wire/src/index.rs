@@ -13,6 +13,10 @@
 //! - Whatever will write records without their entries, as an import or other code does, first **closes** the index,
 //!   which makes the mark odd. Marks only rise, and each [`Phase`] has a higher one than the last, so a build that has been
 //!   overtaken cannot undo that.
+//!
+//! A **stream of changes** is kept as an index whose lists are its shards, and whose entries are the ids that a reader has yet to get.
+//! A put or a build adds an entry, and so does a sweep that finds the record gone. Only a reader removes one, and just the adds that
+//! its read had seen. So each change leaves an entry until a read has seen it (rule 1061).
 
 use std::collections::BTreeMap;
 
@@ -24,6 +28,9 @@ use crate::map::Manifest;
 /// The mutations that an app with indexes is given.
 pub const SWEEP: &str = "$sweep";
 pub const BUILD: &str = "$build";
+/// Those with a stream of changes also get this query and this mutation, for its readers.
+pub const READ_CHANGES: &str = "$index/read";
+pub const FINISH_CHANGES: &str = "$index/done";
 /// A max for each index.
 pub const MARKS: &str = "$index";
 

@@ -84,6 +84,7 @@ pub fn hence_module(engine: &Engine) -> Attempt<Js> {
             ("mutation", Native::Mutation),
             ("memo", Native::Memo),
             ("index", Native::Index),
+            ("changes", Native::Changes),
             ("__literal", Native::DeclareLiteral),
             ("__script", Native::Script),
             ("__require", Native::Require),

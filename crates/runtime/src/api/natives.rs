@@ -25,6 +25,7 @@ pub(super) enum Native {
     },
     Declare(Kind),
     Index,
+    Changes,
     /// Each method of a family that the deploy did not see.
     Refuse {
         complaint: usize,
@@ -73,7 +74,7 @@ impl Native {
             Native::Read(_, Read::Get | Read::GetMany | Read::Size) | Native::Write(_, Write::Delete) => 2,
             Native::Merge(..) | Native::Write(_, Write::Revise | Write::Remove | Write::PutField) => 4,
             Native::Read(..) | Native::Write(..) | Native::Call | Native::Schedule => 3,
-            Native::Clear { .. } | Native::Send | Native::Index => 3,
+            Native::Clear { .. } | Native::Send | Native::Index | Native::Changes => 3,
             _ => usize::MAX,
         }
     }
@@ -163,6 +164,7 @@ pub fn dispatch(engine: &Engine, number: u16, this: Ref, arguments: &[Ref]) -> A
         Native::Route(method) => routes::declare(engine, method, arguments),
         Native::Memo => declare::memo(engine, argument(0)),
         Native::Declare(kind) => declare::family(engine, kind, argument(0), argument(1)),
+        Native::Changes => index::declare_changes(engine, argument(0), argument(1), argument(2)),
         Native::Index => index::declare(engine, argument(0), argument(1), argument(2)),
         Native::Refuse { complaint } => {
             Err(vm.throw_error(engine.declarations.borrow().complaint(complaint)))

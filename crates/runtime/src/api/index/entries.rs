@@ -4,8 +4,8 @@
 
 use hence_lattice::{MAX_NAME_BYTES, Op, Write};
 
-use super::Index;
 use super::order::{self, Part};
+use super::{Index, Listing};
 use crate::CallId;
 use crate::api::check::{self, must_be};
 use crate::engine::Engine;
@@ -35,6 +35,10 @@ impl Entry {
         let mut member = self.parts.clone();
         order::push_record(&mut member, id, field);
         member
+    }
+
+    fn fits(&self, id: &str, field: &str) -> bool {
+        (self.member(id, field).len() + self.group.len()).max(self.line(field).len()) <= MAX_ENTRY_BYTES
     }
 
     fn line(&self, field: &str) -> String {
@@ -82,10 +86,19 @@ pub fn of(engine: &Engine, index: &Index, record: &Record) -> Attempt<Vec<Entry>
 }
 
 fn run(engine: &Engine, index: &Index, &Record { id, field, value }: &Record) -> Attempt<Vec<Entry>> {
+    let function = match &index.listing {
+        Listing::Function(function) => function,
+        Listing::Changes(shards) => {
+            let shard = hence_jobs::hash(&[id.as_bytes()]) % u128::from(*shards);
+            let entry = Entry { group: shard.to_string(), parts: String::new() };
+            let too_long = || must_be(&engine.vm, ErrorKind::Range, "an id", "under 1,000 bytes");
+            return if entry.fits(id, field) { Ok(vec![entry]) } else { Err(too_long()) };
+        }
+    };
     let (vm, chances) = (&engine.vm, || (engine.vm.clock_reads(), engine.memo.chances()));
     let (before, names) =
         (chances(), [vm.string(id)?, if index.is_map() { vm.string(field)? } else { Js::UNDEFINED }]);
-    let given = vm.call(index.function.get(), Ref::UNDEFINED, &[value, names[0].get(), names[1].get()])?;
+    let given = vm.call(function.get(), Ref::UNDEFINED, &[value, names[0].get(), names[1].get()])?;
     let misshapen = || must_be(vm, ErrorKind::Type, "what its function returns", "an array of { in, by }");
     let count = if given.get().is_array() { vm.length(given.get())? } else { return Err(misshapen()) };
     if count > MAX_ENTRIES {
@@ -104,9 +117,7 @@ fn run(engine: &Engine, index: &Index, &Record { id, field, value }: &Record) ->
             spell_parts(vm, "`by`", by.get())?
         };
         let entry = Entry { group, parts };
-        match (entry.member(id, field).len() + entry.group.len()).max(entry.line(field).len())
-            > MAX_ENTRY_BYTES
-        {
+        match !entry.fits(id, field) {
             true => Err(must_be(
                 vm,
                 ErrorKind::Range,

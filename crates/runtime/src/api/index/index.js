@@ -1,13 +1,13 @@
 "use strict";
 /**
- * The parts of an index that wait for reads. A register's records all have the field "".
+ * The parts of an index that wait for reads. A register's records all have the field "". Only a stream of changes has `shards`.
  *
- * @typedef {{ name: string, family: string, isMap: boolean, source: any, entries: any, records: any, marks: any }} Parts
+ * @typedef {{ name: string, family: string, isMap: boolean, shards: number, source: any, entries: any, records: any, marks: any }} Parts
  * @typedef {Parts & { number: number }} Index
  * @typedef {[id: string, field: string | null, after?: string | null, onlyIndex?: string]} Key
  * @param {Record<string, (...values: any[]) => any>} natives
  */
-({ markOf, plan, within, atHand, gives, cursor, file, listed, isLive, startOf, dateRead, sweepLater }) => {
+({ snapshotOf, markOf, plan, within, atHand, gives, cursor, file, listed, isLive, startOf, dateRead, sweepLater }) => {
   const MAX_BATCH = 1024, SWEEP_PAGE = 64, BUILD_FIELDS = 512;
   /** @type {Index[]} */
   const indexes = [];
@@ -53,6 +53,24 @@
     }
   };
 
+  /**
+   * Gives a stream what no put has: a record that has gone, or one with a date, which may have been renewed after a reader found it expired.
+   * Without `lines` the stream has never had the record, or already has its deletion.
+   * @type {(stream: Index, ctx: unknown, id: string, lines: string[], isGone: boolean, isDated: boolean) => void}
+   */
+  const noteChange = ({ number, records }, ctx, id, lines, isGone, isDated) => {
+    if (lines.length > 0 && (isGone || isDated)) file(ctx, number, id, "", null);
+    if (isGone) for (const line of lines) records.remove(ctx, id, line);
+  };
+
+  /** @type {(name: string, shard: number) => Index} */
+  const streamOf = (name, shard) => {
+    const stream = indexes.find((it) => it.name === name && it.shards);
+    if (!stream) throw new Error(`the app has no stream of changes named ${JSON.stringify(name)}`);
+    if (!Number.isInteger(shard) || shard < 0 || shard >= stream.shards) throw new RangeError(`the shards of "${name}" are 0 to ${stream.shards - 1}`);
+    return stream;
+  };
+
   /** Removes the dead entries of one field, or with `null` of any. @type {(index: Index, ctx: unknown, key: Key) => Promise<void>} */
   const sweepKey = async (index, ctx, [id, field, after]) => {
     const start = field === null ? undefined : startOf(field);
@@ -64,6 +82,7 @@
     // A key that has only just expired may yet be renewed by a request that began in time.
     const [hasExpired, lapse] = dateRead(ctx, index.number, id) ?? [];
     if (hasExpired) return sweepLater(ctx, index.family, [[id, field, after ?? null, index.name]], lapse);
+    if (index.shards) return noteChange(index, ctx, id, lines, values[0] === undefined, lapse !== undefined);
     parts.forEach(([field, group, member], at) => {
       if (isLive(index.number, id, field, values[at], group, member)) return;
       index.entries.remove(ctx, group, member);
@@ -94,6 +113,19 @@
     sweep: async (ctx, { family, keys }) => {
       const sweepIndex = (/** @type {Index} */ index) => keys.filter((key) => (key[3] ?? index.name) === index.name).map((key) => sweepKey(index, ctx, key));
       await Promise.all(indexes.filter((index) => index.family === family).flatMap(sweepIndex));
+    },
+    /** @type {(ctx: unknown, args: { name: string, shard: number, after: string | null, limit: number }) => Promise<unknown>} */
+    read: async (ctx, { name, shard, after, limit }) => {
+      const { entries, source, shards } = streamOf(name, shard);
+      const members = await entries.members(ctx, String(shard), { after, limit }), [ids] = within(members);
+      /** @type {unknown[]} */
+      const values = await source.getMany(ctx, ids);
+      return { items: values.map((value, at) => ({ id: ids[at], value })), version: snapshotOf(ctx), members, shards };
+    },
+    /** It must be sent with just the token that `read` gave. @type {(ctx: unknown, args: { name: string, shard: number, members: string[] }) => void} */
+    done: (ctx, { name, shard, members }) => {
+      const { entries } = streamOf(name, shard);
+      for (const member of members) entries.remove(ctx, String(shard), member, { onlySeen: true });
     },
     /** Gives the keys that are left to do. @type {(ctx: unknown, args: { name: string, keys: [string, string | null][] }) => Promise<unknown>} */
     build: async (ctx, { name, keys }) => {

@@ -1,4 +1,4 @@
-//! `index`, and what it adds to a put. [`hence_wire::index`] has the design, and `index.js` the parts that wait for reads.
+//! `index` and `changes`, and what they add to a put. [`hence_wire::index`] has the design, and `index.js` the parts that wait for reads.
 
 mod at_hand;
 mod entries;
@@ -10,7 +10,7 @@ use std::rc::Rc;
 use hence_jobs::{Hidden, MAX_ARGUMENT_BYTES};
 use hence_lattice::{Family, Kind, MAX_LATENESS, Op, Tag, Text, Write};
 use hence_wire::auth::Access;
-use hence_wire::index::{self as names, BUILD, MARKS, SWEEP};
+use hence_wire::index::{self as names, BUILD, FINISH_CHANGES, MARKS, READ_CHANGES, SWEEP};
 use hence_wire::map::{Declaration, Function, Manifest};
 
 use super::check::{self, must_be};
@@ -25,7 +25,10 @@ use entries::{Entry, Record};
 const MAX_INDEXES_A_FAMILY: usize = 32;
 const MAX_NAME_BYTES: usize = 200;
 
-const NATIVES: [(&str, Method); 12] = [
+const MAX_SHARDS: u64 = 1024;
+
+const NATIVES: [(&str, Method); 13] = [
+    ("snapshotOf", snapshot_of),
     ("markOf", mark_of),
     ("plan", page::plan),
     ("within", page::within),
@@ -47,10 +50,17 @@ pub struct Index {
     source: Family,
     entries: Family,
     records: Family,
-    function: Js,
     /// Of a page's items.
     item: Template,
     live: at_hand::Live,
+    listing: Listing,
+}
+
+/// Where a record's entries come from.
+enum Listing {
+    Function(Js),
+    /// It has one, in the shard that its id falls in, of this many.
+    Changes(u64),
 }
 
 impl Index {
@@ -70,6 +80,36 @@ pub struct Indexes {
 }
 
 pub(super) fn declare(engine: &Engine, name: Ref, source: Ref, function: Ref) -> Attempt<Js> {
+    add(engine, name, source, Listing::Function(engine.vm.keep(function)))
+}
+
+pub(super) fn declare_changes(engine: &Engine, name: Ref, source: Ref, options: Ref) -> Attempt<Js> {
+    let vm = &engine.vm;
+    let [shards] = check::options(vm, options, ["shards"])?;
+    let shards = if shards.get().is_nullish() { 1 } else { check::limit(vm, "shards", shards.get())? };
+    if !(1..=MAX_SHARDS).contains(&shards) {
+        return Err(must_be(vm, ErrorKind::Range, "shards", &format!("from 1 to {MAX_SHARDS}")));
+    } else if !matches!(engine.declarations.borrow().family_of(vm, source), Some((_, Kind::Register))) {
+        return Err(must_be(vm, ErrorKind::Type, "what a stream of changes follows", "a register"));
+    }
+    add(engine, name, source, Listing::Changes(shards))?;
+    let script = script(engine)?;
+    for (name, key, mutation) in [(READ_CHANGES, "read", false), (FINISH_CHANGES, "done", true)] {
+        add_function(
+            engine,
+            name,
+            vm.property(script.get(), key)?,
+            Function { mutation, ..Function::default() },
+        );
+    }
+    Ok(Js::UNDEFINED)
+}
+
+fn add_function(engine: &Engine, name: &str, handler: Js, traits: Function) {
+    engine.declarations.borrow_mut().add_hidden(name, Declared { handler, traits, name: None, route: None });
+}
+
+fn add(engine: &Engine, name: Ref, source: Ref, listing: Listing) -> Attempt<Js> {
     let (vm, declarations) = (&engine.vm, || engine.declarations.borrow());
     if declarations().is_complete() {
         return Err(vm.throw_error("indexes must be made at the top level of a module"));
@@ -87,7 +127,7 @@ pub(super) fn declare(engine: &Engine, name: Ref, source: Ref, function: Ref) ->
             "an index's name",
             &format!("at most {MAX_NAME_BYTES} bytes long"),
         ));
-    } else if !vm.is_function(function) {
+    } else if matches!(&listing, Listing::Function(it) if !vm.is_function(it.get())) {
         return Err(must_be(vm, ErrorKind::Type, "an index's last argument", "a function"));
     } else if declarations().indexes.all.iter().any(|it| it.name == name) {
         return Err(vm.throw_error(&format!("there are two indexes named {name:?}")));
@@ -101,6 +141,7 @@ pub(super) fn declare(engine: &Engine, name: Ref, source: Ref, function: Ref) ->
         ("name", vm.string(&name)?),
         ("family", vm.string(&source_name)?),
         ("isMap", Js::boolean(kind == Kind::Map)),
+        ("shards", Js::number(if let Listing::Changes(shards) = listing { shards as f64 } else { 0.0 })),
         ("source", vm.keep(source)),
         ("entries", hidden(&entries, Kind::Set)?),
         ("records", hidden(&records, Kind::Set)?),
@@ -115,8 +156,8 @@ pub(super) fn declare(engine: &Engine, name: Ref, source: Ref, function: Ref) ->
     for key in ["id", "field", "value"].into_iter().filter(|&key| key != "field" || kind == Kind::Map) {
         item = vm.extend_template(item, &vm.atom(key)?, true)?.expect("the keys are distinct");
     }
-    let (function, live) = (vm.keep(function), at_hand::Live::new());
-    let index = Index { name, source_name, source, entries, records, function, item, live };
+    let live = at_hand::Live::new();
+    let index = Index { name, source_name, source, entries, records, listing, item, live };
     engine.declarations.borrow_mut().indexes.all.push(Rc::new(index));
     vm.call(add.get(), Ref::UNDEFINED, &[parts.get()])
 }
@@ -129,9 +170,7 @@ fn script(engine: &Engine) -> Attempt<Js> {
     let script = load(engine, include_str!("index.js"), &NATIVES)?;
     for (name, key) in [(SWEEP, "sweep"), (BUILD, "build")] {
         let traits = Function { mutation: true, access: Access::Internal, ..Function::default() };
-        let declared =
-            Declared { handler: engine.vm.property(script.get(), key)?, traits, name: None, route: None };
-        engine.declarations.borrow_mut().add_hidden(name, declared);
+        add_function(engine, name, engine.vm.property(script.get(), key)?, traits);
     }
     engine.declarations.borrow_mut().indexes.script = Some(script.clone());
     Ok(script)
@@ -146,9 +185,17 @@ fn load(engine: &Engine, source: &str, natives: &[(&'static str, Method)]) -> At
 
 fn define(engine: &Engine, index: &Index) -> Attempt<names::Index> {
     let vm = &engine.vm;
-    let describe =
-        load(engine, include_str!("definition.js"), &[("captured", |it| it.engine.vm.captured(it.get(0)))])?;
-    let text = vm.display(vm.call(describe.get(), Ref::UNDEFINED, &[index.function.get()])?.get())?;
+    let text = match &index.listing {
+        Listing::Changes(shards) => format!("changes in {shards} shards"),
+        Listing::Function(function) => {
+            let describe = load(
+                engine,
+                include_str!("definition.js"),
+                &[("captured", |it| it.engine.vm.captured(it.get(0)))],
+            )?;
+            vm.display(vm.call(describe.get(), Ref::UNDEFINED, &[function.get()])?.get())?
+        }
+    };
     let hash = hence_jobs::hash(&[index.source_name.as_bytes(), &[index.is_map().into()], text.as_bytes()]);
     // JSON keeps so many bits exactly.
     Ok(names::Index { family: index.source_name.clone(), definition: hash as u64 >> 11 })
@@ -258,6 +305,12 @@ fn file(arguments: &Arguments) -> Attempt<Js> {
         .iter()
         .try_for_each(|entry| entry.add(engine, call, &index, &record))?;
     Ok(Js::UNDEFINED)
+}
+
+/// Takes a `ctx`, and gives the time of its snapshot in microseconds.
+fn snapshot_of(arguments: &Arguments) -> Attempt<Js> {
+    let call = arguments.engine.call_of(arguments.get(0))?;
+    arguments.engine.with_host(|host| Ok(Js::number(host.snapshot(call).0 as f64)))
 }
 
 /// Takes a line and its id. Gives `[field, in, member]`.
