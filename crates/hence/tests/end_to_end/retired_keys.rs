@@ -68,14 +68,16 @@ fn a_retired_key_stays_empty_through_races_a_restart_and_an_export() {
     eventually("an executor", || (!client.call("all", json!({})).retryable()).then_some(()));
     assert_only_one_key_takes_writes(&mut client);
 
-    let (export, stale) = (cluster.dir().join("export"), cluster.dir().join("stale.jsonl"));
+    let (export, input) = (cluster.dir().join("export"), cluster.dir().join("input.jsonl"));
     cluster.run(&format!("export app {}", export.display()));
-    let lines = r#"{"family":"r","id":"0","value":"old"}
-        {"family":"s","id":"0","value":["old"]}"#;
-    std::fs::write(&stale, lines).unwrap();
-    let mut copy = cluster.deploy(&cluster.write_app("copy", APP));
     let files = std::fs::read_dir(&export).unwrap().map(|entry| entry.unwrap().path());
     let files = files.filter(|path| path.extension().is_some_and(|it| it == "jsonl"));
-    crate::harness::succeeds(cluster.command("import copy").args(files).arg(stale));
+    let exported = String::from_iter(files.map(|path| std::fs::read_to_string(path).unwrap()));
+    // The index's jobs are left behind.
+    let data = exported.lines().filter(|line| !line.contains(r#""family":"$"#));
+    let stale = [r#"{"family":"r","id":"0","value":"old"}"#, r#"{"family":"s","id":"0","value":["old"]}"#];
+    std::fs::write(&input, Vec::from_iter(data.chain(stale)).join("\n")).unwrap();
+    let mut copy = cluster.deploy(&cluster.write_app("copy", APP));
+    cluster.run(&format!("import copy {}", input.display()));
     assert_only_one_key_takes_writes(&mut copy);
 }
