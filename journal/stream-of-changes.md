@@ -20,6 +20,11 @@ The prototype had one reader that never lost its session. A reader that restarts
 It would store the older state, and nothing would correct it. Making `done` a barrier is not enough, as a reader can die before the answer.
 So each batch has its snapshot's time, and the receiver keeps the highest. This was found by reasoning.
 
+## Against PostgreSQL
+
+In one run, four readers with the guide's code kept a table in PostgreSQL 15, while 146,850 puts and deletes went to 20,000 ids in 33 s. Readers were killed twelve times, PostgreSQL was crashed once, and a storage node and a gateway were killed.
+No row differed 0.8 s after the last write. That is 4,500 changes a second, with everything on four cores of a machine with a load of over 100, and a development build. The goal of 50,000 has not been tried.
+
 ## What is left
 
 Only registers have streams. A map's clear would have to name the fields that it removed. There is no command that reads a stream, and neither the simulation nor `hence-check` has one.

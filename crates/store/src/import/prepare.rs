@@ -58,8 +58,14 @@ impl<'a> Preparer<'a> {
         }
         let first = union.row().ok_or(Fault::Malformed)?;
         let value = || first.value(&union.reader)?.ok_or(Fault::Malformed);
+        // Whatever its other lines hold, a retired key is empty. An empty feed has a head like any other.
+        let is_retired = head.life()?.is_retired();
         match kind {
-            _ if head.life()?.is_retired() => sink(head, Cell::Tombstone)?,
+            Kind::Feed if is_retired => {
+                self.feed.begin(key, Head::exactly(0, take_keeping(&mut Packed(&value()?))?.1));
+                self.feed.flush(sink)?;
+            }
+            _ if is_retired => sink(head, Cell::Tombstone)?,
             Kind::Register | Kind::Counter | Kind::Max if first.cell()?.length() == 0 => {
                 sink(head, Cell::Tombstone)?
             }
