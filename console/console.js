@@ -114,7 +114,7 @@ $("#state").elements.family.onchange = () => void ($("#state").elements.id.value
 
 onSubmit($("#call"), async (fields) => {
   const call = { app: $("#app").value, function: fields.function.value, arguments: fields.arguments.value };
-  return [JSON.stringify(await ask("call", call), null, 2)];
+  return [JSON.stringify(await ask("call", { ...call, user: fields.user.value || null }), null, 2)];
 });
 $("#app").onchange = () => showApp(before);
 watchFunctions(() => $("#app").value);

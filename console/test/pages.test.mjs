@@ -184,6 +184,10 @@ test("the console shows nodes, plots and state, and calls a function", () =>
     await page.fill("#call input", "{}");
     await page.click("#call button");
     await page.locator("#log output", { hasText: "post" }).waitFor();
+    await page.selectOption("#call select", "myTimeline");
+    await page.fill("#call [name=user]", "edsger");
+    await page.click("#call button");
+    await page.locator("#call output", { hasText: "From the console" }).waitFor();
     if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, "busy.png"), fullPage: true });
     await loaded;
 
