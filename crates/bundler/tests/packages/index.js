@@ -24,6 +24,14 @@ export const zod = query(async (ctx, name) => {
   return [user, User.safeParse({ name: 1 }).error.issues[0].path, await isUser.get(ctx, name)];
 });
 
+// A call runs each of these once, and the load none.
+let uses = 0;
+const noted = (value) => (uses++, value);
+const Pet = z.discriminatedUnion("kind", [z.object({ kind: z.literal("cat"), lives: z.number().default(() => noted(9)) }), z.object({ kind: z.literal("dog") })]);
+const Owner = z.object({ name: z.string().refine(noted), pet: Pet, get friends() { return z.array(Owner).default(() => noted([])); } });
+const ownerNamed = z.preprocess((name) => noted({ name, pet: { kind: "cat" } }), Owner);
+export const zodArguments = query({ args: ownerNamed }, async (ctx, owner) => (await wait(ctx), [owner, uses]));
+
 const Named = v.object({ name: v.pipe(v.string(), v.minLength(2)) });
 export const valibot = query(async (ctx, name) => {
   const wasSet = v.getGlobalConfig().lang !== undefined;

@@ -12,7 +12,8 @@ use hence_wire::message::invoke::Outcome;
 use support::App;
 
 /// Each function's answer, where `@` stands for its caller's name.
-const ANSWERS: [(&str, &str); 10] = [
+const ANSWERS: [(&str, &str); 11] = [
+    ("zodArguments", r#"[{"name":"@","pet":{"kind":"cat","lives":9},"friends":[]},4]"#),
     ("zod", r#"[{"name":"@","tags":[]},["name"],true]"#),
     ("valibot", r#"[{"name":"@"},false]"#),
     ("lodash", r#"["@1","@!",1,"hello @"]"#),

@@ -1,6 +1,8 @@
 //! Executors as child processes, watched by one thread.
 //!
-//! A child's standard input and output are one socket, so it costs one descriptor. It prints
+//! A child's standard input and output are one socket, so it costs one descriptor. It begins as a **spare**, which
+//! belongs to no app, and is sent its equipment and then a line with its app and two addresses. One spare is kept waiting, as
+//! starting a process takes longer than all the rest of an app's first answer. A child prints
 //! `ready` once it listens, and log lines after that. A line of input tells it to drain. So does
 //! the end of its input, since its cache has died with its agent.
 //! The end of its output tells the agent at once that it has died.
@@ -13,7 +15,7 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hence_lattice::Text;
 use hence_wire::Table;
@@ -25,8 +27,12 @@ use super::{Launch, Launched, Launcher, Processors, shares};
 const ORDERS: Token = Token(usize::MAX);
 const QUEUED_EVENTS: usize = 4096;
 const MAX_LINE_BYTES: usize = 64 << 10;
+/// After the last start, so that the next spare takes no core from an executor that is loading its app.
+const SPARE_AFTER: Duration = Duration::from_millis(50);
+/// A spare's last argument is this long, so that it has room to show its app in `ps`.
+const TITLE_BYTES: usize = 256;
 
-/// Sends a new executor of an app what it needs besides its arguments, on the socket that will be its
+/// Sends a new executor of an app what it needs besides its addresses, on the socket that is its
 /// standard input. What this returns is kept for as long as that executor lives.
 pub type Equip = Box<dyn Fn(&str, &UnixStream) -> io::Result<Box<dyn Any + Send>> + Send>;
 
@@ -45,15 +51,15 @@ pub struct Processes {
 }
 
 impl Processes {
-    /// Executors are run as `program executor --app APP --listen ADDRESS --cache ADDRESS`, with this
+    /// Executors are run as `program spare PADDING`, with this
     /// process's name, environment and standard error. `wake` gives the agent a turn.
     pub fn spawn(program: PathBuf, equip: Equip, wake: impl Fn() + Send + 'static) -> io::Result<Processes> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), ORDERS)?;
         let ((orders, inbox), (outbox, events)) = (mpsc::channel(), mpsc::sync_channel(QUEUED_EVENTS));
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let watcher =
-            Watcher { program, equip, cores, poll, children: Table::default(), outbox, wake: Box::new(wake) };
+        let (children, spare, wake) = (Table::default(), Spare::due(), Box::new(wake));
+        let watcher = Watcher { program, equip, cores, poll, children, spare, outbox, wake };
         std::thread::Builder::new().name("launcher".into()).spawn(move || watcher.run(&inbox))?;
         Ok(Processes {
             orders,
@@ -129,12 +135,42 @@ struct Watched {
     _equipment: Box<dyn Any + Send>,
 }
 
+enum Spare {
+    Due(Instant),
+    Waiting(Child, UnixStream),
+    /// It could not be started. The next executor's start will say why.
+    Lacking,
+}
+
+impl Spare {
+    #[expect(clippy::disallowed_methods, reason = "only real processes have spares")]
+    fn due() -> Spare {
+        Spare::Due(Instant::now() + SPARE_AFTER)
+    }
+
+    /// One that has died or been stopped is of no use.
+    fn into_process(self) -> Option<(Child, UnixStream)> {
+        let Spare::Waiting(mut child, socket) = self else { return None };
+        let changes = libc::WEXITED | libc::WSTOPPED | libc::WNOHANG | libc::WNOWAIT;
+        // SAFETY: the structure is plain data, and is all that `waitid` writes to.
+        let is_waiting = unsafe {
+            let mut change = std::mem::zeroed();
+            libc::waitid(libc::P_PID, child.id(), &raw mut change, changes) == 0 && change.si_pid() == 0
+        };
+        if !is_waiting {
+            _ = child.kill().and_then(|()| child.wait());
+        }
+        is_waiting.then_some((child, socket))
+    }
+}
+
 struct Watcher {
     program: PathBuf,
     equip: Equip,
     cores: usize,
     poll: Poll,
     children: Table<u64, Watched>,
+    spare: Spare,
     outbox: SyncSender<Launched>,
     wake: Box<dyn Fn() + Send>,
 }
@@ -149,7 +185,7 @@ impl Watcher {
                     self.obey(id, order);
                     Some(Duration::ZERO)
                 }
-                Err(TryRecvError::Empty) => None,
+                Err(TryRecvError::Empty) => self.tend_spare(),
                 Err(TryRecvError::Disconnected) => return,
             };
             match self.poll.poll(&mut events, wait) {
@@ -174,22 +210,41 @@ impl Watcher {
         }
     }
 
-    fn start(&mut self, id: u64, launch: &Launch) -> io::Result<()> {
+    /// Starts one if that is due, or else says how long it is until then.
+    #[expect(clippy::disallowed_methods, reason = "only real processes have spares")]
+    fn tend_spare(&mut self) -> Option<Duration> {
+        let Spare::Due(at) = self.spare else { return None };
+        let left = at.checked_duration_since(Instant::now());
+        if left.is_none() {
+            self.spare =
+                self.new_process().map_or(Spare::Lacking, |(child, socket)| Spare::Waiting(child, socket));
+        }
+        left
+    }
+
+    fn new_process(&self) -> io::Result<(Child, UnixStream)> {
         let (socket, childs_end) = UnixStream::pair()?;
         socket.set_nonblocking(true)?;
-        self.poll.registry().register(
-            &mut SourceFd(&socket.as_raw_fd()),
-            Token(id as usize),
-            Interest::READABLE,
-        )?;
-        let _equipment = (self.equip)(&launch.app, &socket)?;
         let child = Command::new(&self.program)
             .arg0(std::env::args_os().next().unwrap_or_default())
-            .args(["executor", "--app", &launch.app, "--listen", &launch.listen.to_string()])
-            .args(["--cache", &launch.cache_server.to_string()])
+            .args(["spare", &" ".repeat(TITLE_BYTES)])
             .stdin(OwnedFd::from(childs_end.try_clone()?))
             .stdout(OwnedFd::from(childs_end))
             .spawn()?;
+        Ok((child, socket))
+    }
+
+    fn start(&mut self, id: u64, launch: &Launch) -> io::Result<()> {
+        let spare = std::mem::replace(&mut self.spare, Spare::due()).into_process();
+        let (mut child, mut socket) = spare.map_or_else(|| self.new_process(), Ok)?;
+        let equipped = (self.equip)(&launch.app, &socket).and_then(|equipment| {
+            socket.write_all(
+                format!("{} {} {}\n", launch.app, launch.listen, launch.cache_server).as_bytes(),
+            )?;
+            let source = &mut SourceFd(&socket.as_raw_fd());
+            self.poll.registry().register(source, Token(id as usize), Interest::READABLE).map(|()| equipment)
+        });
+        let _equipment = equipped.inspect_err(|_| _ = child.kill().and_then(|()| child.wait()))?;
         let (app, unfinished_line) = (launch.app.clone(), Vec::new());
         self.children.insert(
             id,

@@ -121,7 +121,7 @@ enum Command {
     Join(machines::Join),
     Autoscale(autoscale::Autoscale),
     Found(found::Found),
-    Executor(crate::node::Executor),
+    Spare(crate::node::Spare),
     Bundle(bundle::Bundle),
 }
 
@@ -170,7 +170,7 @@ impl Hence {
             Command::Autoscale(autoscale) => autoscale.run(&cluster()?),
             Command::Join(join) => join.run(&cluster()?),
             Command::Found(found) => found.run(&cluster()?),
-            Command::Executor(executor) => executor.run(&cluster()?),
+            Command::Spare(spare) => spare.run(cluster),
             Command::Bundle(bundle) => bundle.run(),
         }
     }
