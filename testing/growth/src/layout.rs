@@ -34,9 +34,12 @@ pub fn node_at(address: Address) -> NodeId {
 }
 
 impl Layout {
-    pub fn new(&Options { caches, relays, ledgers, shards, closing_ticks, .. }: &Options) -> Layout {
-        let mut map =
-            Map::new([0; 32], Settings { cache_bytes: Some(8 << 30), shards, ..Settings::default() });
+    pub fn new(
+        &Options { caches, relays, ledgers, shards, closing_ticks, push_limit, .. }: &Options,
+    ) -> Layout {
+        let usual = Settings::default();
+        let push_limit = push_limit.unwrap_or(usual.push_limit);
+        let mut map = Map::new([0; 32], Settings { cache_bytes: Some(8 << 30), shards, push_limit, ..usual });
         for id in 0..relays + caches {
             let (place, roles) = match id.checked_sub(relays) {
                 None => (id, &[Role::Relay, Role::Ledger, Role::Store][..]),
@@ -46,7 +49,7 @@ impl Layout {
             map.nodes.insert(id, Node { zone: (place % ZONES).to_string(), roles, ..Node::default() });
         }
         let led_by = |node| Epoch { members: vec![Member { node, disk: 0, run: 0 }], ..Epoch::default() };
-        map.ledgers = (0..ledgers.into()).map(led_by).collect();
+        map.ledgers = (0..u32::from(ledgers)).map(|ledger| led_by(ledger % relays)).collect();
         let count = relays as usize * RANGES_A_STORE;
         let replicas = |index| (0..ZONES).map(|zone| (index as u32 * ZONES + zone) % relays).collect();
         map.ranges =

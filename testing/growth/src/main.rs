@@ -10,6 +10,7 @@
 mod layout;
 mod meter;
 mod network;
+mod pages;
 mod stand_ins;
 mod traffic;
 
@@ -46,6 +47,12 @@ pub struct Options {
     /// As for `hence up`
     #[arg(long, default_value_t = 0)]
     shards: u8,
+    /// As for `hence up`. At 0 a cache drops a key at its first change, as if it were sent only notice of that
+    #[arg(long)]
+    push_limit: Option<u8>,
+    /// Routes users as if they formed this many circles that never read each other's posts, each on machines of its own
+    #[arg(long, default_value_t = 1)]
+    circles: u64,
     /// How many ticks ledgers leave between two closed times [default: as many as real ones would]
     #[arg(long)]
     closing_ticks: Option<u32>,
@@ -55,6 +62,9 @@ pub struct Options {
     /// Tells the cache server that it has never been busy, so that it keeps its links to stores on its own thread
     #[arg(long)]
     not_busy: bool,
+    /// Virtual seconds to run first, so that the cache has dropped what it would
+    #[arg(long, default_value_t = 3)]
+    warm_up: u64,
     /// Virtual seconds to measure
     #[arg(long, default_value_t = 5)]
     seconds: u64,
@@ -67,7 +77,7 @@ fn main() {
     let options = Options::parse();
     let mut network = Network::new(Layout::new(&options), &options);
     network.fill();
-    network.run(Duration::from_secs(3));
+    network.run(Duration::from_secs(options.warm_up));
     let Options { caches, relays, rate, .. } = options;
     println!("{caches} caches at {rate} requests/s, {relays} relays, {} shards", network.shards());
     network.measure(Duration::from_secs(options.seconds)).print(&options);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::Options;
+use crate::pages::Refetched;
 
 /// What the kernel and TLS took of a cache's thread and a relay's on 49 virtual machines: about 28 µs for each write,
 /// with the read that went with it. The split is a guess.
@@ -48,14 +49,19 @@ pub struct Measurement {
     /// What the cache was sent.
     pub changes: usize,
     pub rows: usize,
+    pub refetched: Refetched,
 }
 
 impl Measurement {
     pub fn print(&self, options: &Options) {
         let seconds = self.length.as_secs_f64();
         let requests = f64::from(options.rate) * seconds;
-        let [changes, rows] = [self.changes, self.rows].map(|count| count as f64 / requests);
-        println!("  a request has {changes:.1} changes and {rows:.1} pushed rows");
+        let [changes, rows, keys, pages] =
+            [self.changes, self.rows, self.refetched.keys, self.refetched.pages]
+                .map(|count| count as f64 / requests);
+        println!(
+            "  a request has {changes:.1} changes, {rows:.1} pushed rows, and {keys:.2} keys fetched again in {pages:.2} trips"
+        );
         let a_relay = requests * f64::from(options.caches) / f64::from(options.relays);
         for (role, threads @ [own, sender], requests) in
             [("cache", self.cache, requests), ("relay", self.relay, a_relay)]

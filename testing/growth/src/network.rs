@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hence_cache::Regions;
+use hence_cache::{Reader, Regions};
 use hence_cache_server::CacheServer;
 use hence_causal::Time;
 use hence_follow::Identity;
@@ -17,6 +17,7 @@ use hence_wire::{Address, Io, Machine, Message, Moment, Peer, TableSet, codec};
 use crate::Options;
 use crate::layout::{Layout, address, node_at};
 use crate::meter::{Measurement, Threads};
+use crate::pages::Pages;
 use crate::stand_ins::StandIns;
 use crate::traffic::{APP, FAMILIES};
 
@@ -130,6 +131,7 @@ pub struct Network {
     cache: Address,
     reals: BTreeMap<Address, Real>,
     stand_ins: StandIns,
+    pages: Pages,
     is_loaded: bool,
     changes: usize,
     rows: usize,
@@ -164,10 +166,12 @@ impl Network {
         for &node in layout.relays.iter().map(|relays| &relays[0]).chain(&layout.relays[0][1..]) {
             reals.insert(address(node, Role::Relay), real(Box::new(Relay::new(identity(node), node.into()))));
         }
-        let stand_ins = StandIns::new(layout, options);
+        let mut stand_ins = StandIns::new(layout, options);
+        let pages = Pages::new(Reader::new(region.clone()), &mut stand_ins.traffic);
         // Times are encoded in as many bytes as real ones.
         let now = Moment(1_800_000_000_000_000);
-        let mut network = Network { now, cache, reals, stand_ins, is_loaded: false, changes: 0, rows: 0 };
+        let mut network =
+            Network { now, cache, reals, stand_ins, pages, is_loaded: false, changes: 0, rows: 0 };
         network.run(Duration::from_secs(1));
         let stand_ins = &mut network.stand_ins;
         stand_ins.tell_cache(Miss::Attach { app: APP.into(), secret: region.secret() });
@@ -183,10 +187,8 @@ impl Network {
 
     /// Has the cache read all that is on its users' pages, and then starts the load.
     pub fn fill(&mut self) {
-        let traffic = &mut self.stand_ins.traffic;
-        let held = Vec::from_iter(traffic.shown_posts().filter(|(_, chance)| traffic.rng.f64() < *chance));
-        let mut inboxes = traffic.inboxes(0).peekable();
-        let mut held = held.into_iter();
+        let mut inboxes = self.stand_ins.traffic.inboxes(0).peekable();
+        let mut held = self.pages.posts.clone().into_iter();
         while held.len() > 0 || inboxes.peek().is_some() || self.stand_ins.is_listing() {
             let cards = held
                 .by_ref()
@@ -212,11 +214,18 @@ impl Network {
 
     pub fn measure(&mut self, length: Duration) -> Measurement {
         self.reals.values_mut().for_each(|real| real.threads = Threads::default());
-        (self.changes, self.rows) = (0, 0);
+        (self.changes, self.rows, self.pages.refetched) = Default::default();
         self.run(length);
         let [cache, relay] =
             [self.cache, self.stand_ins.layout.timed_relay()].map(|at| self.reals[&at].threads);
-        Measurement { length, cache, relay, changes: self.changes, rows: self.rows }
+        Measurement {
+            length,
+            cache,
+            relay,
+            changes: self.changes,
+            rows: self.rows,
+            refetched: self.pages.refetched,
+        }
     }
 
     pub fn run(&mut self, length: Duration) {
@@ -228,6 +237,7 @@ impl Network {
             }
             if self.is_loaded {
                 self.stand_ins.miss(STEP.as_secs_f64());
+                self.pages.read(STEP.as_secs_f64(), &mut self.stand_ins);
             }
             for &from in &addresses {
                 let packets = self.reals.get_mut(&from).map(|real| real.turn(self.now));

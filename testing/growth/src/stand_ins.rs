@@ -16,7 +16,7 @@ use hence_wire::{Address, Message};
 
 use crate::Options;
 use crate::layout::{Layout, address, node_at};
-use crate::traffic::{MISSING, POSTS_A_COLD_PAGE, POSTS_A_MISS, Traffic, WRITING};
+use crate::traffic::{MISSING, POSTS_A_COLD_PAGE, POSTS_A_MISS, Traffic, WRITING, chance_held};
 
 /// As many as a real cache lists at a time.
 const LISTED_TAGS: usize = 8192;
@@ -56,7 +56,8 @@ impl StandIns {
             let inboxes = traffic.inboxes(cache).filter(|want| is_timed(&want.key.id));
             OtherCache { unlisted: inboxes.map(|want| want.key.tag()).collect(), ..OtherCache::default() }
         }));
-        for (id, chance) in traffic.shown_posts().filter(|(id, _)| is_timed(id)) {
+        for (id, readers) in traffic.shown_posts().filter(|(id, _)| is_timed(id)) {
+            let chance = chance_held(readers);
             let tags = traffic.card(id).map(|want| want.key.tag());
             caches.iter_mut().filter(|_| traffic.rng.f64() < chance).for_each(|it| it.unlisted.extend(tags));
         }

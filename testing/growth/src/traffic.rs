@@ -25,6 +25,9 @@ pub const WRITING: f64 = 0.12;
 const POSTING: f64 = 0.01;
 const REPLYING: f64 = 0.0075;
 const REACTING: f64 = 0.0825;
+/// Those that show a page, and the posts on one.
+pub const PAGING: f64 = 0.7;
+pub const POSTS_A_PAGE: usize = 20;
 /// Each such read misses three posts, so a request misses about one key.
 pub const MISSING: f64 = 0.12;
 pub const POSTS_A_MISS: usize = 3;
@@ -41,6 +44,7 @@ pub struct Traffic {
     pub rng: Rng,
     families: [Family; FAMILIES.len()],
     caches: u64,
+    circles: u64,
     /// A user's cache is the remainder of their number.
     users: u64,
     /// The posts that are on pages are numbered from the most widely read.
@@ -51,6 +55,11 @@ pub struct Traffic {
 /// Of the post that has this fraction of all posts ahead of it. The mean is 100.
 fn audience(rank: f64) -> f64 {
     20.0 * rank.powf(-0.8)
+}
+
+/// The chance that a cache holds a post that has so many readers there on average.
+pub fn chance_held(readers: f64) -> f64 {
+    -(-readers).exp_m1()
 }
 
 fn user_id(user: u64) -> Text {
@@ -67,7 +76,15 @@ impl Traffic {
         let users = caches * u64::from(options.rate) * USERS_A_REQUEST;
         let shown = (users as f64 * SHOWN_POSTS_A_USER * options.fill) as u64;
         let families = FAMILIES.map(|(name, kind)| Family::new(APP, name, kind));
-        Traffic { rng: Rng::with_seed(1), families, caches, users, shown, last_post: shown }
+        Traffic {
+            rng: Rng::with_seed(1),
+            families,
+            caches,
+            circles: options.circles,
+            users,
+            shown,
+            last_post: shown,
+        }
     }
 
     /// What is read to show a post.
@@ -82,11 +99,11 @@ impl Traffic {
         post_id(self.last_post)
     }
 
-    /// The posts that are on pages, each with the chance that one cache holds it.
+    /// The posts that are on pages, each with how many of one cache's users it is shown to on average.
     pub fn shown_posts(&self) -> impl Iterator<Item = (Text, f64)> + use<> {
-        let (shown, caches) = (self.shown, self.caches as f64);
-        (0..shown)
-            .map(move |post| (post_id(post), -(-audience(post as f64 / shown as f64) / caches).exp_m1()))
+        let (shown, caches, circles) = (self.shown, self.caches as f64, self.circles);
+        let readers = move |post| audience((post as f64 + 0.5) / shown as f64) * circles as f64 / caches;
+        (circles / 2..shown).step_by(circles as usize).map(move |post| (post_id(post), readers(post)))
     }
 
     pub fn inboxes(&self, cache: usize) -> impl Iterator<Item = Want> + use<> {
