@@ -1,12 +1,12 @@
-use hence_causal::{Stamp, Time};
-use serde::{Deserialize, Serialize};
+use hence_causal::{LedgerId, Stamp, Time, View};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use crate::{Life, Op, Origin, Value};
 
 /// Everything that happened to a key over a stretch of time, joined where the lattice allows:
 /// ten thousand adds to a counter travel as one. The keys of a fan-out can share one.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Change {
     /// The times of the first and the last op. What the value was in between is not recorded.
     pub first: Time,
@@ -14,6 +14,47 @@ pub struct Change {
     ops: SmallVec<[(Op, Origin); 1]>,
     /// The earliest and the latest [time](Origin::time) of the ops that have been joined to others.
     joined: Option<(Time, Time)>,
+}
+
+/// A change as it is sent, which is never stored. A cache may be sent tens for each request, and their times lie close
+/// together. So each time is given by its distance from `first`, which takes a byte or three in place of eight.
+#[derive(Serialize, Deserialize)]
+struct Sent<O, V> {
+    first: Time,
+    last: i64,
+    ops: SmallVec<[SentOp<O, V>; 1]>,
+    joined: Option<(i64, i64)>,
+}
+
+/// An op, its stamp's ledger and time, its writer's view, and its `now` if it has one.
+type SentOp<O, V> = (O, LedgerId, i64, V, Option<i64>);
+
+impl Serialize for Change {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let distance = |time: Time| time.0.wrapping_sub(self.first.0).cast_signed();
+        let ops = self.ops.iter().map(|(op, Origin { stamp, view, now })| {
+            (op, stamp.ledger(), distance(stamp.time()), view, (*now != Time::ZERO).then(|| distance(*now)))
+        });
+        let joined = self.joined.map(|(earliest, latest)| (distance(earliest), distance(latest)));
+        Sent { first: self.first, last: distance(self.last), ops: ops.collect(), joined }
+            .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Change {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Change, D::Error> {
+        let Sent::<Op, View> { first, last, ops, joined } = Sent::deserialize(deserializer)?;
+        let time = |distance: i64| Time(first.0.wrapping_add_signed(distance));
+        let ops = ops.into_iter().map(|(op, ledger, stamped, view, now)| {
+            let is_stamp = time(stamped) <= Time::MAX && usize::from(ledger) < Stamp::MAX_LEDGERS;
+            let stamp = is_stamp.then(|| Stamp::new(time(stamped), ledger))?;
+            Some((op, Origin { stamp, view, now: now.map_or(Time::ZERO, time) }))
+        });
+        let ops =
+            ops.collect::<Option<_>>().ok_or_else(|| serde::de::Error::custom("no stamp is so high"))?;
+        let joined = joined.map(|(earliest, latest)| (time(earliest), time(latest)));
+        Ok(Change { first, last: time(last), ops, joined })
+    }
 }
 
 impl Change {
@@ -106,5 +147,23 @@ impl Change {
             "a value was carried over a change that does not apply to it"
         );
         value.apply_all(self.deltas());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Count;
+
+    #[test]
+    fn a_change_is_sent_whole_and_its_times_take_few_bytes() {
+        let time = |micros: u64| Time(1_800_000_000_000_000 + micros);
+        let origin = |at, now| Origin { stamp: Stamp::new(time(at), 23), view: View::at(time(0)), now };
+        let mut change = Change::new(&Op::Add(Count(1)), &origin(9000, time(5000)));
+        assert!(postcard::to_stdvec(&change).unwrap().len() <= 20);
+        change.push(&Op::Add(Count(1)), &origin(9500, time(20_000)));
+        change.push(&Op::Insert("a".into()), &origin(9900, Time::ZERO));
+        let sent: Change = postcard::from_bytes(&postcard::to_stdvec(&change).unwrap()).unwrap();
+        assert_eq!(format!("{sent:?}"), format!("{change:?}"));
     }
 }

@@ -42,16 +42,47 @@ struct Records {
     all: Vec<Arc<Record>>,
     /// Which of them wrote which tags, sorted by tag.
     writes: Vec<(Tag, Stamp)>,
+    sieve: Sieve,
     bytes: usize,
+}
+
+/// A bit for each tag that was written, and for a few that were not. Nearly every key that a cache begins to watch has had
+/// no write lately, and this says so in one step, where a search of the writes takes ten.
+struct Sieve(Box<[u64]>);
+
+impl Sieve {
+    const TAGS_A_WORD: usize = 4;
+
+    fn of(tags: &[Tag]) -> Sieve {
+        let mut sieve = Sieve(vec![0; tags.len().div_ceil(Sieve::TAGS_A_WORD).next_power_of_two()].into());
+        for &tag in tags {
+            let (word, bit) = sieve.place(tag);
+            sieve.0[word] |= bit;
+        }
+        sieve
+    }
+
+    #[inline]
+    fn place(&self, tag: Tag) -> (usize, u64) {
+        let hash = (tag.0 ^ tag.0 >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        ((hash >> 32) as usize & (self.0.len() - 1), 1 << (hash >> 58))
+    }
+
+    #[inline]
+    fn may_have(&self, tag: Tag) -> bool {
+        let (word, bit) = self.place(tag);
+        self.0[word] & bit != 0
+    }
 }
 
 impl Stretch {
     /// `writes` has each tag that each of the records writes.
     pub fn new(Advance { after, frontier, records }: Advance, mut writes: Vec<(Tag, Stamp)>) -> Stretch {
         writes.sort_unstable_by_key(|&(tag, _)| tag);
-        let tags = writes.chunk_by(|a, b| a.0 == b.0).map(|same| same[0].0).collect();
+        let tags: Arc<[Tag]> = writes.chunk_by(|a, b| a.0 == b.0).map(|same| same[0].0).collect();
         let bytes = records.iter().map(|record| record.weight()).sum();
-        Stretch { after, frontier, tags, records: Some(Records { all: records, writes, bytes }) }
+        let records = Some(Records { all: records, writes, sieve: Sieve::of(&tags), bytes });
+        Stretch { after, frontier, tags, records }
     }
 
     pub fn has_records(&self) -> bool {
@@ -64,7 +95,8 @@ impl Stretch {
     }
 
     fn writes_to(&self, tag: Tag) -> impl Iterator<Item = (Tag, Stamp)> {
-        let writes = self.records.as_ref().map_or(&[][..], |records| &records.writes);
+        let records = self.records.as_ref().filter(|records| records.sieve.may_have(tag));
+        let writes = records.map_or(&[][..], |records| &records.writes);
         let from = writes.partition_point(|&(other, _)| other < tag);
         writes[from..].iter().copied().take_while(move |&(other, _)| other == tag)
     }

@@ -4,6 +4,7 @@
 //! another when one fails (`subscription`) and another would do better (`inquiry`). While a key is fetched from a store, its relay is asked to watch it
 //! (`watches`). No request waits for that: it decides only whether the value may be cached.
 
+mod errands;
 mod forgets;
 mod inquiry;
 mod race;

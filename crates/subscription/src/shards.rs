@@ -14,6 +14,7 @@ use hence_wire::message::watch::{Directory, Ranges, Watch};
 use hence_wire::shards::Shard;
 use hence_wire::{Io, Moment, Peer, Settings};
 
+use crate::errands::Errands;
 use crate::subscription::{Fed, Held, Relays, Siblings, Subscription};
 
 /// If one shard stalls until the others have this many changes waiting, the cache starts again empty.
@@ -29,6 +30,7 @@ pub struct Subscriptions {
     /// By shard. There are none until it has been told of relays.
     feeds: Vec<Subscription>,
     last_watch: u64,
+    errands: Errands,
     /// At most how many keys the relays watch that the cache has dropped without telling them.
     stale_watches: usize,
     /// When relays were last told what the cache has dropped.
@@ -49,6 +51,7 @@ impl Subscriptions {
             let sure = if rules::holds(45) { Some(cache.frontier()) } else { highest };
             self.divide(shards.len(), sure.filter(|_| self.is_fed()), cache, io);
         }
+        self.errands.pace(shards.len(), settings.tick);
         self.feeds.iter_mut().zip(shards).for_each(|(feed, relays)| feed.prefer(relays, settings));
     }
 
@@ -129,6 +132,7 @@ impl Subscriptions {
     /// [`Subscriptions::fetched`] must then be called.
     pub fn watch(&mut self, query: &Query, cache: &mut Cache) -> u64 {
         self.last_watch += 1;
+        self.errands.add_keys(query.wants.len());
         let mut places = vec![crate::watches::Places::new(); self.feeds.len()];
         for (place, want) in (0..).zip(&*query.wants).filter(|_| !self.feeds.is_empty()) {
             places[Shard::of(want.key.tag(), self.feeds.len()).index].push(place);
@@ -175,22 +179,21 @@ impl Subscriptions {
         if let Some(reached) = reached.filter(|&reached| reached > cache.frontier()) {
             let frontier = self.whole_changes_through(reached).max(cache.frontier());
             let mut due = Vec::with_capacity(self.held().map(|held| held.changes.len()).sum());
-            self.held()
+            (self.feeds.iter().flat_map(|feed| &feed.held))
                 .for_each(|held| due.extend(held.changes.iter().filter(|it| it.change.last <= frontier)));
             // Every relay has passed the frontier, so each has its part of these records.
-            let mut stamps = Vec::new();
             if self.feeds.len() > 1 {
                 let collections = due
                     .iter()
                     .filter(|it| matches!(it.key.family.kind(), Kind::Feed | Kind::Set | Kind::Map));
-                stamps.extend(collections.flat_map(|it| it.change.additions()));
-                stamps.sort_unstable();
-                stamps.dedup();
+                self.errands.add_stamps(collections.flat_map(|it| it.change.additions()));
             }
             cache.advance(frontier, due);
-            // All this reaches a relay in one packet.
-            self.forget_dropped(cache, io);
-            self.feeds.iter_mut().for_each(|feed| feed.end_tick(&stamps, io));
+            if let Some(stamps) = self.errands.take(io.now()) {
+                // All this reaches a relay in one packet.
+                self.forget_dropped(cache, io);
+                self.feeds.iter_mut().for_each(|feed| feed.end_tick(&stamps, io));
+            }
             for held in self.feeds.iter_mut().map(|feed| &mut feed.held) {
                 held.retain(|held| held.latest > frontier);
                 held.iter_mut().for_each(|held| held.changes.retain(|it| it.change.last > frontier));
@@ -198,7 +201,7 @@ impl Subscriptions {
         } else if self.held().map(|held| held.changes.len()).sum::<usize>() > MAX_HELD_CHANGES {
             tracing::warn!("a shard has stalled for too long, so the cache starts again empty");
             self.reset(cache, io);
-        } else if io.now().since(self.forgot) >= FORGET_WITHIN {
+        } else if io.now().since(self.forgot) >= FORGET_WITHIN && self.errands.are_pressing(io.now()) {
             self.forget_dropped(cache, io);
         }
     }
@@ -261,6 +264,9 @@ impl Subscriptions {
             let (before, rest) = self.feeds.split_at_mut(index);
             let (feed, after) = rest.split_at_mut(1);
             feed[0].poll(Siblings([before, after]), cache, io);
+            if self.errands.are_pressing(now) {
+                feed[0].ask_for_watches(io);
+            }
         }
         self.list(cache, io);
     }

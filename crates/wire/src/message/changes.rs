@@ -106,8 +106,8 @@ impl std::fmt::Debug for Changes {
     }
 }
 
-/// An encoded change, and the neighbouring keys that share it.
-type Group<'a> = (&'a Bytes, Family, SmallVec<[&'a str; 4]>);
+/// An encoded change, and the neighbouring keys that share it. Their family is given unless it is that of the group before.
+type Group<'a> = (&'a Bytes, Option<Family>, SmallVec<[&'a str; 4]>);
 
 impl Serialize for Changes {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -116,11 +116,16 @@ impl Serialize for Changes {
         let shared = |place: &u32| (at(place).change, at(place).key.family);
         let groups = || self.picked.chunk_by(|a, b| shared(a) == shared(b));
         let mut sequence = serializer.serialize_seq(Some(groups().count()))?;
+        let mut last_family = None;
         for group in groups() {
             let (change, family) = shared(&group[0]);
             let change = Bytes::new(&bytes[bounds[change]..bounds[change + 1]]);
             let ids = group.iter().map(|place| at(place).key.id.as_str()).collect();
-            sequence.serialize_element::<Group>(&(change, family, ids))?;
+            sequence.serialize_element::<Group>(&(
+                change,
+                Some(family).filter(|&it| last_family.replace(it) != Some(it)),
+                ids,
+            ))?;
         }
         sequence.end()
     }
@@ -145,7 +150,10 @@ impl<'de> Visitor<'de> for Groups {
         // The length may be a lie.
         let room = groups.size_hint().unwrap_or(0).min(1024);
         let (mut keys, mut changes) = (Vec::with_capacity(2 * room), Vec::with_capacity(room));
+        let mut last_family = None;
         while let Some((change, family, ids)) = groups.next_element::<Group>()? {
+            last_family = family.or(last_family);
+            let family = last_family.ok_or_else(|| A::Error::custom("a change has no family"))?;
             keys.extend(ids.iter().map(|&id| ChangedKey {
                 key: Key { family, id: Text::from(id) },
                 tag: Tag::of(family, id),

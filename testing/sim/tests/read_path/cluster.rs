@@ -85,7 +85,7 @@ impl Cluster {
     pub fn with_stores(stores: usize, shards: u8, families: &[(&str, Kind)]) -> Cluster {
         let layout = [
             (1, Role::Cache),
-            (6, Role::Relay),
+            (6.max(3 * usize::from(shards)), Role::Relay),
             (3, Role::Ledger),
             (stores, Role::Store),
             (3, Role::Controller),

@@ -59,6 +59,27 @@ fn a_relays_answers_leave_with_its_ticks() {
 }
 
 #[test]
+fn a_quiet_cache_of_many_shards_asks_for_its_watches_ten_times_a_second_and_misses_no_change() {
+    let (mut cluster, asked) =
+        (Cluster::found(12, &[("likes", Kind::Counter)]), Rc::<RefCell<usize>>::default());
+    let seen = asked.clone();
+    cluster.world.set_filter(move |it| {
+        *seen.borrow_mut() += usize::from(matches!(it.message, Message::Watch(Watch::Add { .. })));
+        Fate::Deliver
+    });
+    let keys = Vec::from_iter((0..600).map(|id| key("likes", Kind::Counter, &id.to_string())));
+    let began = cluster.world.now();
+    for keys in keys.chunks(6) {
+        cluster.read(&Vec::from_iter(keys.iter().map(|key| (key, Selector::Whole)))).unwrap();
+        cluster.write(keys.iter().map(|key| (key.clone(), Op::Add(Count(1)))).collect());
+    }
+    let tenths = (cluster.world.now() - began).as_millis() as usize / 100;
+    cluster.world.run_for(300 * MILLISECOND);
+    assert!(asked.take() <= 12 * (tenths + 3));
+    assert!(keys.iter().all(|key| cached(&mut cluster, key) == Some(Value::Counter(Count(1)))));
+}
+
+#[test]
 fn rule_711_a_list_does_not_overtake_a_forget_that_waits_for_the_tick() {
     let (mut cluster, likes) = (cluster(), keys_of_the_first_shard().next().unwrap());
     let (cache, tags) = (mover(&mut cluster, "mover"), vec![likes.tag()]);
