@@ -239,6 +239,8 @@ impl ControllerState {
             (pulse.saved, pulse.kept_ends) = (self.saved.clone(), self.kept_ends.clone());
         }
         pulse.guests = Some(self.liveness.guests.sample(node, role, &self.map));
+        pulse.lacks_rosters =
+            role == Role::Gateway && !self.map.apps.is_empty() && self.fleet.rosters().next().is_none();
         pulse.is_slow = role == Role::Gateway && self.gateways.is_slow(node, now);
         pulse.is_invited = self.turnstile.invites(node);
         (pulse.date, pulse.date_bounds) = (self.date(now), self.timekeeper.walls(now));

@@ -44,6 +44,21 @@ fn under_load_no_client_that_retries_gets_a_failure() {
 }
 
 #[test]
+fn every_machine_that_has_restarted_gets_executors_again() {
+    let (cluster, _) = Cluster::serving_with("--storage 3");
+    cluster.run("scale contract --min 3 --max 3");
+    cluster.run("upgrade");
+    let began = std::time::Instant::now();
+    crate::harness::eventually("an executor in each zone", || {
+        let status: Value = serde_json::from_str(&cluster.run("status --json")).unwrap();
+        let executors = status["nodes"].as_array().unwrap().iter().filter(|it| it["app"] == "contract");
+        let zones = std::collections::BTreeSet::from_iter(executors.map(|it| it["zone"].to_string()));
+        (zones.len() == 3).then_some(())
+    });
+    assert!(began.elapsed().as_secs() < 15, "a node that has left in order is ignored for 20 s");
+}
+
+#[test]
 fn a_folder_or_an_app_that_the_build_refuses_leaves_every_node_running() {
     let (cluster, mut client) = old_cluster();
     client.write(json!([["counter.add", "a", 1]]));

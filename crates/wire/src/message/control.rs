@@ -347,6 +347,8 @@ pub struct Pulse {
     pub is_slow: bool,
     /// The gateway that this answers may begin to ask for calls, as the stores can fill another cache.
     pub is_invited: bool,
+    /// The controller has yet to hear the agents, so the gateway that this answers had better be guided by another.
+    pub lacks_rosters: bool,
     /// The [date](crate::clock). Zero if it is not known.
     pub date: Time,
     pub guards_passed: Option<GuardsPassed>,

@@ -47,7 +47,7 @@ fn move_a_zone(nemesis: &mut Nemesis, release: Release) -> Result<()> {
     let unlucky = nodes[nemesis.rng.usize(..nodes.len())];
     nemesis.kill(&[unlucky]);
     nemesis.cluster.start_the_dead()?;
-    nemesis.cluster.hence(&["upgrade", "wait", "--timeout-s=30"])?;
+    nemesis.cluster.hence(&["upgrade", "wait", "--timeout-s=30", "--settle-s=0"])?;
     nemesis.cluster.await_etcd()?;
     if nemesis.cluster.releases.contains(&Release::First) {
         ensure!(!try_finalising(nemesis), "the upgrade was finalised while a zone ran the old release");
@@ -76,7 +76,7 @@ fn finalise(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.kill(&victim);
     first.wait()?;
     nemesis.cluster.start_the_dead()?;
-    nemesis.cluster.hence(&["upgrade", "wait", "--timeout-s=30"])?;
+    nemesis.cluster.hence(&["upgrade", "wait", "--timeout-s=30", "--settle-s=0"])?;
     nemesis.cluster.hence(&["upgrade", "finalise"])?;
     let after = level(nemesis)?;
     ensure!(before.is_some() && after > before, "the level went from {before:?} to {after:?}");

@@ -50,6 +50,9 @@ enum Step {
         /// How long to wait before it fails
         #[arg(long, value_name = "N", default_value_t = 600)]
         timeout_s: u32,
+        /// How much longer to wait then, for caches to warm
+        #[arg(long, value_name = "N", default_value_t = roll::SETTLE_S)]
+        settle_s: u32,
     },
     /// Turns on what is new in this release, once every node runs it. There is no way back from this
     #[command(alias = "finalize")]
@@ -61,8 +64,10 @@ impl Upgrade {
         let cluster = Cluster::open(dir)?;
         match self.step {
             Some(Step::Finalise) => finalise::finalise(&cluster),
-            Some(Step::Wait { timeout_s }) => {
-                roll::wait_until_whole(&cluster, Started::default(), Duration::from_secs(timeout_s.into()))?;
+            Some(Step::Wait { timeout_s, settle_s }) => {
+                let patience = Duration::from_secs(timeout_s.into());
+                roll::wait_until_whole(&cluster, Started::default(), patience)?;
+                roll::settle(&cluster, settle_s, patience)?;
                 print("The cluster is whole, so one zone may be restarted");
                 Ok(())
             }

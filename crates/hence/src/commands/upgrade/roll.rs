@@ -18,6 +18,8 @@ use crate::commands::verify::ledger_in_need;
 use crate::local::{Condition, Local, Planned, Started};
 use crate::terminal::{print, wait};
 
+/// Time for executors to move back to the machines that have restarted, and for their caches to take in the busiest keys.
+pub const SETTLE_S: u32 = 5;
 const LOCAL_PATIENCE: Duration = Duration::from_secs(120);
 
 /// Restarts every node of a local cluster on this build, beginning with those that are not running.
@@ -28,7 +30,10 @@ pub fn roll(local: &Local) -> Result<()> {
     others.iter().try_for_each(|node| local.stop(node))?;
     start(local, &others)?;
     let zones = running.into_iter().into_group_map_by(|node| local.plan.node(node, &local.cluster.dir).zone);
-    for (zone, nodes) in zones.into_iter().sorted_by(|a, b| a.0.cmp(&b.0)) {
+    for (turn, (zone, nodes)) in zones.into_iter().sorted_by(|a, b| a.0.cmp(&b.0)).enumerate() {
+        if turn > 0 {
+            settle(local.cluster, SETTLE_S, LOCAL_PATIENCE)?;
+        }
         local.stop_in_order(&nodes)?;
         start(local, &nodes)?;
         print(format!("Restarted zone {zone}"));
@@ -39,6 +44,12 @@ pub fn roll(local: &Local) -> Result<()> {
 fn start(local: &Local, nodes: &[Planned]) -> Result<()> {
     let started = local.start(&local.startable(nodes)?)?;
     wait_until_whole(local.cluster, started, LOCAL_PATIENCE)
+}
+
+/// Leaves a cluster that is whole alone for a while, and returns once it is still whole.
+pub fn settle(cluster: &Cluster, seconds: u32, patience: Duration) -> Result<()> {
+    std::thread::sleep(Duration::from_secs(seconds.into()));
+    wait_until_whole(cluster, Started::default(), patience)
 }
 
 /// Returns once a zone may be stopped.
