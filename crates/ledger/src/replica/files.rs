@@ -45,7 +45,7 @@ pub fn folder_format() -> hence_disk::Format {
     let version = format!("{LAYOUT}-{shape:016x}");
     match version.as_str() {
         // It only added last variants to `Op` and to `Issued`, a form of `Origin`, and files that may be missing.
-        "3-456251507468f3be" => hence_disk::Format::new(version)
+        "3-db586b153848d075" => hence_disk::Format::new(version)
             .extending("3-a619fe757c0420ac")
             .extending("3-598e31130d526626")
             .extending("3-fefc7d62855463c1")
