@@ -50,6 +50,7 @@ mod reruns;
 mod restarts;
 mod run_queue;
 mod secrets;
+mod shared_runs;
 mod slow_callees;
 mod slow_lane;
 mod step_clock;

@@ -91,6 +91,7 @@ impl Work {
     ) {
         let Some(call) = self.calls.get_mut(&call) else { return };
         let Some(job) = self.jobs.get_mut(&call.job) else { return };
+        call.has_used_memos = true;
         let referenced = &job.run.referenced;
         let mut is_written =
             |name: Name| call.writes.has_written(name, mark) || salt.is_none() && referenced.touches(name);

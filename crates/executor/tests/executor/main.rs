@@ -17,5 +17,6 @@ mod refusals;
 mod restarts;
 mod results;
 mod rig;
+mod shared_runs;
 mod sharing;
 mod slow_callees;

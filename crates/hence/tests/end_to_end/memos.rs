@@ -114,3 +114,42 @@ fn an_id_from_a_counter_is_refused_behind_reads_of_the_requests_own_writes() {
         ["afterCallee", "beforeWrite"].map(|function| client.call(function, json!({})).body.to_string());
     assert!(answers.iter().all(|it| it.contains("changed `count` of the top level")), "{answers:?}");
 }
+
+const SLOW_APP: &str = "import { counter, memo, mutation, query } from 'hence';
+    const likes = counter('likes');
+    const ranking = memo(async (ctx, name: string) => {
+      const count = await likes.get(ctx, 'all');
+      let sum = 0;
+      for (let n = 0; n < 1e6; n++) sum += n % (count + 2);
+      return { count: count + 0, sum };
+    });
+    export const like = mutation((ctx) => likes.add(ctx, 'all', 1));
+    export const front = query(async (ctx, { name }) => [(await ranking.get(ctx, name)).count, await likes.get(ctx, 'all')]);";
+
+#[test]
+fn the_callers_of_a_slow_memo_whose_keys_keep_changing_each_see_one_snapshot() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3 --serving 1");
+    let mut writer = cluster.deploy(&cluster.write_app("app", SLOW_APP));
+    let (reader, is_over) = (writer.clone(), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(Ordering::Relaxed) {
+                writer.call("like", json!({})).ok();
+                std::thread::sleep(Duration::from_millis(5));
+            }
+        });
+        let read = || {
+            let (mut client, mut last) = (reader.clone(), 0);
+            for _ in 0..3 {
+                let answer = client.post("front", None, br#"{"name":"today"}"#).unwrap().ok();
+                assert!(answer[0] == answer[1] && answer[0].as_u64() >= Some(last), "{answer} after {last}");
+                last = answer[0].as_u64().unwrap();
+            }
+        };
+        let readers = Vec::from_iter((0..60).map(|_| scope.spawn(read)));
+        let failures = readers.into_iter().filter_map(|it| it.join().err()).count();
+        is_over.store(true, Ordering::Relaxed);
+        assert_eq!(failures, 0);
+    });
+}
