@@ -47,3 +47,6 @@ the faults that send 1,920 of those at a time had 18 failures of progress, with 
 To answer them all from one run would break the promise of a run for each, and give different clients the same random numbers.
 
 **Tried.** A seniority for each affinity. But a client that merely sends one query often then passes for a retry, so a flood was no longer refused at once (`overload_is_refused_at_once…`). It was undone.
+
+**A query's key.** The shipped client sends an `Idempotency-Key` with every call, and keeps it across retries. A query with no token now has its own seniority by that key (`a_querys_key_keeps…`).
+Equal queries with neither are still a lottery, as nothing in them differs.

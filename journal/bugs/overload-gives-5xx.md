@@ -14,3 +14,6 @@ A call that uses up the whole 30 s still gets 504, as documented.
 **Cost.** None.
 
 **Why those are not just called 429.** The shipped client allows its next attempt twice as long after a 504, and not after a 429. A call that needs longer than its first attempt's time relies on that.
+
+**Queries.** The fix above reached only mutations, as it read the limit from a map that only they carried. A query whose time ends in the queue now gets 429 too.
+A call that an executor has been sent still gets 504: the gateway has had no answer yet to tell it of the queue, and the call may have run.

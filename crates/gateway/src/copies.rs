@@ -28,6 +28,11 @@ pub type Fingerprint = u128;
 pub struct Sender(pub u128);
 
 impl Sender {
+    /// A balancer may give each attempt a new key, so this is no way to find copies.
+    pub fn by_key(key: &str) -> Sender {
+        Sender(Place::of(key).0.into())
+    }
+
     pub fn of(call: &Call<&str>, request: &Request) -> Option<Sender> {
         let user = call.user.unwrap_or("");
         match request.key {

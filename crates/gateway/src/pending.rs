@@ -32,6 +32,10 @@ const JOB_BYTES: usize = 2 << 10;
 pub struct Job {
     pub request: Request,
     pub sender: Option<Sender>,
+    /// Tells its retries from other clients' equal calls. A query with no token has one if it has an `Idempotency-Key`.
+    pub retrier: Option<Sender>,
+    /// Whether its client allows it less than the limit on a request.
+    pub is_hurried: bool,
     /// The cluster's latest start when its token was checked.
     pub start: StartId,
     /// What its tokens named. The one that replaces them names no less.
@@ -64,6 +68,8 @@ impl Job {
             start,
             reached: Default::default(),
             sender: None,
+            retrier: None,
+            is_hurried: false,
             source: None,
             affinity: None,
             parent: None,
@@ -109,13 +115,6 @@ impl Job {
     /// A call on a busy value of a guard queues at its executor. In its function's window it would hold up the other values.
     pub fn needs_window(&self) -> bool {
         self.request.busy_guard.is_none()
-    }
-
-    /// Whether its client allows it less than the limit on a request.
-    pub fn is_hurried(&self) -> bool {
-        let allowed = self.held_back + self.deadline.since(self.arrived);
-        self.request.step.is_none()
-            && self.map.as_ref().is_some_and(|map| allowed < map.settings.request_limit)
     }
 
     /// The memory that it takes.

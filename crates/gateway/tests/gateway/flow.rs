@@ -116,12 +116,14 @@ fn a_clients_deadline_is_passed_on_and_kept() {
 
 #[test]
 fn a_call_whose_time_ends_while_an_overload_keeps_it_from_running_gets_429() {
-    let mut rig = rig(Duration::ZERO, Duration::ZERO);
-    rig.world.drive(rig.executors[0], |it: &mut Executor, _| it.refusal = Some(BUSY));
-    let hurried = Call { timeout: Some(500 * MILLISECOND), ..call("key", None) };
-    (0..100).for_each(|_| _ = rig.send(hurried));
-    rig.run(600);
-    assert_eq!(rig.calls.iter().filter(|sent| sent.status == Some(429)).count(), 100);
+    for function in ["key", "echo"] {
+        let mut rig = rig(Duration::ZERO, Duration::ZERO);
+        rig.world.drive(rig.executors[0], |it: &mut Executor, _| it.refusal = Some(BUSY));
+        let hurried = Call { timeout: Some(500 * MILLISECOND), ..call(function, None) };
+        (0..100).for_each(|_| _ = rig.send(hurried));
+        rig.run(600);
+        assert_eq!(rig.calls.iter().filter(|sent| sent.status == Some(429)).count(), 100);
+    }
 }
 
 /// A window starts wide, so these are sent before any answer has told of the queue.
@@ -364,6 +366,16 @@ fn a_queued_calls_headers_count_against_its_apps_memory() {
 
 #[test]
 fn large_calls_wait_in_their_queue_and_leave_the_link_to_small_ones() {
+    send_large_calls_and_then_a_small_one("echo", "open");
+}
+
+/// A mutation waits for its lease's probe, which queries do not, and a simulated link empties within that time.
+#[test]
+fn large_mutations_leave_the_link_to_small_ones() {
+    send_large_calls_and_then_a_small_one("throw", "key");
+}
+
+fn send_large_calls_and_then_a_small_one(of_large: &str, of_small: &str) {
     let mut rig = Rig::new(1, Duration::ZERO);
     let large = format!("\"{}\"", "x".repeat(4_000_000));
     // The window has widened by the time that the large calls come.
@@ -371,12 +383,12 @@ fn large_calls_wait_in_their_queue_and_leave_the_link_to_small_ones() {
     rig.offer(5, 500);
     rig.run(100);
     let (first, seen) = (rig.calls.len(), rig.seen(0).len());
-    (0..50).for_each(|_| _ = rig.send(Call { arguments: &large, ..call("echo", None) }));
-    let small = rig.send(call("open", None));
+    (0..50).for_each(|_| _ = rig.send(Call { arguments: &large, ..call(of_large, None) }));
+    let small = rig.send(call(of_small, None));
     rig.run(5000);
     rig.slowest(first..small + 1);
     assert_eq!(rig.seen(0).len() - seen, 51);
-    assert!(rig.seen(0)[seen..seen + 10].iter().any(|request| request.function == "open"));
+    assert!(rig.seen(0)[seen..seen + 10].iter().any(|request| request.function == of_small));
 }
 
 #[test]

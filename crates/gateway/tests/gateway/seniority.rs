@@ -92,6 +92,14 @@ fn a_flood_of_late_copies_does_not_go_before_a_client_that_keeps_trying() {
 }
 
 #[test]
+fn a_querys_key_keeps_equal_queries_with_no_token_from_spending_its_seniority() {
+    let mut rig = shedding("echo");
+    let statuses = ["first", "other", "first"]
+        .map(|key| status_in_flood(&mut rig, Call { key: Some(key), ..call("echo", None) }));
+    assert_eq!([statuses[0], statuses[2]], [429, 200]);
+}
+
+#[test]
 #[should_panic(expected = "the first client starts again")]
 fn known_issue_an_equal_query_with_no_token_spends_anothers_seniority() {
     let mut rig = shedding("echo");
