@@ -108,7 +108,9 @@ Begin with the first two.
 | [links-and-wake-ups](links-and-wake-ups.md) | Rings in shared memory (since removed), one window in place of naps, and gateway and executor together or apart |
 | [what-each-mechanism-earns](what-each-mechanism-earns.md) | Rings, packing, huge pages and memos switched off in turn, and the two that went |
 | [gateway-cpu](gateway-cpu.md) | A target that was missed |
-| [http-2](http-2.md) | It costs more CPU, not less; and why HTTP/1.1 is still our own |
+| [http-2](http-2.md) | It costs more CPU, not less; why HTTP/1.1 is our own, and HTTP/2 is not |
+| [a-lean-gateway](a-lean-gateway.md) | What is left to gain between a client and its executor |
+| [a-busy-memo](a-busy-memo.md) | Queries that share one slow run of a memo |
 | [tuning](tuning.md) | The whole cluster's CPU on one machine, step by step |
 | [short-cuts-in-quickjs](short-cuts-in-quickjs.md) | Replacing some of the engine's functions when it is built |
 | [one-walk-for-json](one-walk-for-json.md) | An encoder with no slow way, and why executors get dearer |

@@ -43,3 +43,22 @@ that for a failure. The rest of a refused body is now read and dropped.
 
 The crate's default closes a connection on which 20 streams are reset before they are accepted. A balancer could cause that whenever a gateway pauses, so
 the limit is 1,024. Calls whose streams were reset count against their connection until they end, which is what bounds a flood of resets.
+
+## Our own framing: built, and not used
+
+On 28 serving machines under HTTP/2, the threads for HTTP took 38 µs a request. On one machine the crate was about a third of a gateway's time: it locks each stream's state,
+builds a `HeaderMap` in both directions, and compresses every response. No setting avoids those.
+
+[http-2.patch](http-2.patch) replaces it with about 1,100 lines. A head is decoded into one buffer, and a response is written straight into the socket's, with no table and no Huffman code.
+A connection gets a fixed amount of work in a turn. It passed the gateway's tests of HTTP/2 unchanged, and had no independent check.
+
+| `hence bench --http2` at 20,000/s on six cores, one run each | Gateway, µs a request | Executors, which barely changed |
+|---|--:|--:|
+| The crate | 48.7 | 66.2 |
+| The patch, with [the leaner gateway](a-lean-gateway.md) | 35.9 | 59.4 |
+| HTTP/1.1, for comparison | 46.7 | 66.1 |
+
+Executors took a tenth less too. That may be the host's drift, so the gain is between 8 and 13 µs.
+
+**The crate stays.** This code faces the internet, where a library that has met years of attacks is worth 5 to 7% of a request's CPU, and the shipped balancer speaks HTTP/1.1 to gateways anyway.
+The patch was on the main branch as 3fcbdfc2, and was reverted. A response's headers now share one buffer and have constant names, and a connection's buffer starts at its usual size.

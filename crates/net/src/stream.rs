@@ -1,6 +1,6 @@
 //! A non-blocking connection, with or without TLS. While idle it holds no buffer of its own.
 
-use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::time::Duration;
 
@@ -148,22 +148,6 @@ impl Stream {
             self.outgoing.reserve(self.usual_batch);
         }
         &mut self.outgoing
-    }
-
-    /// Appends `bytes` and flushes. They are copied only if the kernel does not take them at once.
-    pub fn flush_with(&mut self, mut bytes: &[u8]) -> io::Result<()> {
-        if self.tls.is_none() && !bytes.is_empty() {
-            let backlog = &self.outgoing[self.sent..];
-            // The flush below meets any error again.
-            let written = self
-                .socket
-                .send_vectored_with_flags(&[IoSlice::new(backlog), IoSlice::new(bytes)], libc::MSG_NOSIGNAL)
-                .unwrap_or(0);
-            bytes = &bytes[written.saturating_sub(backlog.len())..];
-            self.sent += written.min(backlog.len());
-        }
-        self.outgoing.extend_from_slice(bytes);
-        self.flush()
     }
 
     pub fn backlog(&self) -> usize {

@@ -66,7 +66,7 @@ pub enum Headers<'a> {
     None,
     /// The whole head.
     Http1(&'a [u8]),
-    Http2(&'a super::http2::head::Head),
+    Http2(&'a http::HeaderMap),
 }
 
 impl<'a> Headers<'a> {
@@ -79,7 +79,9 @@ impl<'a> Headers<'a> {
                 head.parse_with_uninit_headers(bytes, &mut headers).expect("it has been parsed before");
                 head.headers.iter().for_each(|header| visit(header.name, header.value));
             }
-            Headers::Http2(all) => all.fields().for_each(|(name, value)| visit(name, value)),
+            Headers::Http2(all) => {
+                all.iter().for_each(|(name, value)| visit(name.as_str(), value.as_bytes()))
+            }
         }
     }
 }

@@ -162,9 +162,9 @@ impl<'a> Reply<'a> {
         }
     }
 
-    /// Appends the reply's head to a connection's buffer, as HTTP/1.1. Returns what is to follow it.
-    pub fn write_head(&self, out: &mut Vec<u8>, manner: Manner) -> &[u8] {
-        out.reserve(512);
+    /// Appends the reply to a connection's buffer, as HTTP/1.1.
+    pub fn write(&self, out: &mut Vec<u8>, manner: Manner) {
+        out.reserve(512 + self.body.len());
         let mut put = |texts: &[&str]| texts.iter().for_each(|text| out.extend_from_slice(text.as_bytes()));
         let connection = match manner {
             Manner { keep_alive: false, .. } => "Connection: close\r\n",
@@ -179,7 +179,7 @@ impl<'a> Reply<'a> {
             put(&["\r\n"]);
         });
         put(&["\r\n"]);
-        if manner.head_only { &[] } else { &self.body }
+        out.extend_from_slice(if manner.head_only { &[] } else { &self.body });
     }
 }
 

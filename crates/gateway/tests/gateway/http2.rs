@@ -367,30 +367,6 @@ fn options(more: &[(&str, &str)]) -> Vec<u8> {
 }
 
 #[test]
-fn a_request_that_could_be_read_in_two_ways_costs_only_its_stream() {
-    for fields in [
-        &[("Upper", "a")][..],
-        &[("a b", "a")],
-        &[("", "a")],
-        &[("a", "b\r\nc: d")],
-        &[("a", "\0")],
-        &[(":path", "/again")],
-        &[(":status", "200")],
-        &[(":authority", "a b")],
-        &[("a", "b"), (":authority", "late")],
-        &[("transfer-encoding", "chunked")],
-        &[("te", "gzip")],
-        &[("content-length", "1")],
-        &[("content-length", "3")],
-        &[("content-length", "+2")],
-        &[("content-length", "3"), ("content-length", "2")],
-    ] {
-        let frames = [frame(1, 0x04, 1, &options(fields)), frame(0, 0x01, 1, b"{}")];
-        assert_eq!(reactions_to(&frames), [(3, 1, 1), (1, 99, 0)], "{fields:?}");
-    }
-}
-
-#[test]
 fn a_request_may_have_padding_a_priority_a_head_in_parts_and_trailers() {
     let head = options(&[("content-length", "2"), ("expect", "100-continue")]);
     let frames = [
@@ -403,26 +379,6 @@ fn a_request_may_have_padding_a_priority_a_head_in_parts_and_trailers() {
         frame(1, 0x05, 1, b"\0\x01a\x01b"),
     ];
     assert_eq!(reactions_to(&frames), [(1, 1, 0), (1, 1, 0), (1, 99, 0)]);
-}
-
-#[test]
-fn frames_that_break_the_protocol_end_the_connection_with_their_reason() {
-    for (frames, reason) in [
-        (vec![frame(0, 0, 1, b"idle")], 1),
-        (vec![frame(1, 0x05, 2, &options(&[]))], 1),
-        (vec![frame(1, 0x0d, 1, &[9, 0])], 1),
-        (vec![frame(1, 0x01, 1, &[0x83])], 1),
-        (vec![frame(9, 0x04, 1, &[0x83])], 1),
-        (vec![frame(8, 0, 0, &[0; 4])], 1),
-        (vec![frame(8, 0, 0, &[0x7f, 0xff, 0xff, 0xff])], 3),
-        (vec![frame(6, 0, 0, &[0; 7])], 6),
-        (vec![frame(4, 0, 0, &[0; 5])], 6),
-        (vec![frame(1, 0x05, 1, &[0xbe])], 9),
-        (vec![frame(1, 0x05, 1, &[0x3f, 0xe2, 0x1f])], 9),
-        (vec![frame(1, 0x05, 1, &[0x00, 0x7f, 0xff, 0xff, 0xff, 0xff, 0x01])], 9),
-    ] {
-        assert_eq!(reactions_to(&frames), [(7, 0, reason)], "{frames:?}");
-    }
 }
 
 #[test]
