@@ -49,7 +49,7 @@ fn a_registry_that_is_restored_or_emptied_is_refilled_whether_or_not_the_nodes_s
 
 /// A retry under another guard would miss its receipt. In the snapshot the name is free, a query's, or has any guard.
 #[test]
-fn no_restore_lets_a_mutation_change_its_guard() {
+fn no_restore_changes_the_guard_that_a_mutation_begins_under() {
     let mut query = mutation(None);
     query.functions.values_mut().for_each(|function| function.mutation = false);
     let guards = [None, Some("a"), Some("b")];
@@ -63,7 +63,7 @@ fn no_restore_lets_a_mutation_change_its_guard() {
             machines.deploy(0, "empty").unwrap();
             machines.world.run_for(ms(55_000));
             machines.edit(0, deploy("after", mutation(*guard))).unwrap();
-            let latest = machines.registry.map();
+            let mut latest = machines.registry.map();
 
             machines.stop(0..3);
             machines.registry.restore(&snapshot);
@@ -71,7 +71,14 @@ fn no_restore_lets_a_mutation_change_its_guard() {
             // The first of these comes before the controllers have been admitted.
             for other in guards.map(mutation).into_iter().chain([query.clone()]) {
                 let is_other = other != mutation(*guard);
-                assert!(!is_other || is_refused(machines.edit(0, deploy("other", other))));
+                if is_other && guard.is_none() && other != query {
+                    // It may gain one, if its requests go on beginning under none.
+                    machines.edit(0, deploy(&format!("{other:?}"), other)).unwrap();
+                    latest = machines.registry.map();
+                    assert!(latest.apps.values().all(|app| app.retired.once_unguarded.len() == 1));
+                } else {
+                    assert!(!is_other || is_refused(machines.edit(0, deploy("other", other))));
+                }
             }
             machines.world.run_for(ms(3000));
             machines.expect_apps_of(&latest, 0..3);
