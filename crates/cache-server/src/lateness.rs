@@ -16,6 +16,10 @@ const CREDIT: Duration = Duration::from_millis(50);
 /// The server is slow from when its debt reaches this until it is paid off.
 const LIMIT: Duration = Duration::from_secs(1);
 
+/// A server that is in use has a timer of its own this often. Its other timers come and go with its relays' messages, and
+/// one that is set for about a turn ahead would look punctual however long turns are.
+const PERIOD: Duration = Duration::from_millis(40);
+
 /// A leaky bucket of lateness.
 #[derive(Default)]
 pub struct Lateness {
@@ -25,6 +29,11 @@ pub struct Lateness {
 }
 
 impl Lateness {
+    /// When the timer that it goes by is next due, if the server is in use.
+    pub fn next_sample(&self, now: Moment) -> Moment {
+        self.due.filter(|&due| due > now).unwrap_or(Moment::NEVER).min(now + PERIOD)
+    }
+
     /// Notes a turn at `now`, and when the next is due.
     pub fn turn(&mut self, now: Moment, next: Moment) {
         let Some(due) = self.due.replace(next.max(now)).filter(|&due| due <= now) else { return };

@@ -78,6 +78,11 @@ impl Inquiry {
         due.max((since + least.max(busy.took * MARGIN)).min(busy.matched_by(BUSY_PAUSE) + BUSY_PAUSE))
     }
 
+    /// Whether any relay has said that it is busy, in the last few seconds before `time` or since.
+    pub fn has_met_load(&self, time: Moment) -> bool {
+        self.last_busy.is_some_and(|busy| time.since(busy.came) < OWED)
+    }
+
     /// Whether one of these has given an answer that counts, or may soon.
     pub fn has_asked_any(&self, relays: &[Address], now: Moment) -> bool {
         let is_pending = |probe: &&Probe| probe.answer.is_some() || now.since(probe.sent) < BUSY_PAUSE;
