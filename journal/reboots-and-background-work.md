@@ -16,20 +16,24 @@ The estimate is 50 MB/s for each store that is up, about a third of what an idle
 A move that was begun for an absence is also called off when its store returns with the copy.
 
 By that rule a zone of 25 TB gets the whole five minutes, and one store of 800 GB among 94 gets three. **A zone with under 750 MB for each store that is left is still copied
-during a 25 s absence,** which takes seconds. Those figures are worked out, and tested only against the model of stores in `placement/tests.rs`.
+during a 25 s absence,** which takes seconds. Those figures are worked out, and tested against the model of stores in `placement/tests.rs`.
+On a local cluster with 1 GB and `--repair-after-s 2`, a dead zone was given 7 s. Eight moves had begun after 9 s, and all were called off when it returned.
+
+One test's helper changed. `settle` took 32 quiet seconds to mean that placement had finished, so a test that loses a store of 138 GB failed. It now also waits out the reprieve.
 
 ## The first sweep after an import doubled the disk
 
 A merge moved values out of every small file of blobs. An import's files each span all places, so none was freed until the sweep ended. Those moves now
 have the same bound as other relocations, an eighth of the store. My first version exempted files that lay wholly within a step's span. But a step ends after about a table,
-whatever its span, so that would have exempted them all.
+whatever its span, so that would have exempted them all. My second gave them an eighth beside that of the files which are being emptied, and a test's store grew by 27%.
+Now a store of 807 MB peaks at 904 MB, where it reached 1,608 MB, and no write is refused.
 
 **Not mended:** overwriting 0.5% of values still rewrites nearly a whole store in each sweep. Every file then holds a dead value, and that must leave the disk within `--purge-after-s`.
 Punching holes in files of blobs would avoid it, but files would no longer be immutable, which scrubs, kept files and open surveys count on.
 
 ## A long listing stopped the backup
 
-The writer listed expired folders between two commits, and a folder of 250,000 objects took 25 s. Listings now run beside the commits, up to 16 at once.
+The writer listed expired folders between two commits, and a folder of 250,000 objects took 25 s. Listings now run beside the commits, up to 16 at once. That folder then leaves no gap of over 5 s in 80.
 
 ## The third restart of a store ended an export
 

@@ -73,7 +73,7 @@ mod tests {
         let (old, new) = (status.map.level, Level(status.map.level.0 + 1));
         let refusal = |status: &Status, level| check(status, level).unwrap_err().to_string();
         assert!(refusal(&status, new).contains("the release before: node") && progress(&status).is_none());
-        status.roles[0].report.level = new;
+        status.roles.iter_mut().for_each(|role| role.report.level = new);
         assert!(refusal(&status, old).contains("a later release"));
         assert!(check(&status, new).is_ok() && progress(&status).unwrap().contains("finalise"));
         status.roles[0].up = false;
