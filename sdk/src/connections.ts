@@ -33,12 +33,13 @@ export async function sparingConnections<T>(
  * the page has woken. It returns the function that stops that.
  */
 export function onNetworkChange(listener: () => void): () => void {
-  const stopped = new AbortController();
-  const [{ signal }, { document, navigator }] = [stopped, globalThis];
-  globalThis.addEventListener?.("online", listener, { signal });
-  document?.addEventListener?.("visibilitychange", () => document.hidden || listener(), { signal });
-  (navigator as { connection?: EventTarget } | undefined)?.connection?.addEventListener?.("change", listener, { signal });
-  return () => stopped.abort();
+  const { document, navigator } = globalThis;
+  const connection = (navigator as { connection?: EventTarget } | undefined)?.connection;
+  const events: [EventTarget | undefined, string][] = [[globalThis, "online"], [document, "visibilitychange"], [connection, "change"]];
+  const notice = ({ type }: Event) => (type === "visibilitychange" && document.hidden) || listener();
+  // With no `signal` option: a test's imitation of a document refuses Node's own.
+  for (const [target, type] of events) target?.addEventListener?.(type, notice);
+  return () => events.forEach(([target, type]) => target?.removeEventListener?.(type, notice));
 }
 
 /** Reads a response's body, and calls `onProgress` as its head and each part of it arrive. */
