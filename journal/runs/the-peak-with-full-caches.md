@@ -22,3 +22,8 @@ It was one run of `scripts/fleet` for 85 s, with a plain build of e9f786c4, 14 l
 - Serving machines were then full: the median had 5.6 cores busy and 0.5 stolen, and executors waited for 0.75. Evicting took a third of the time in which a cache handled messages.
 - A zone's relays were away for 15 s. Refusals went from 34,000 a second to 45,000, and had not come back 20 s after the relays did.
 - In executors, the largest single cost was waiting for memory in `Memos::recall`, which small data hides.
+
+## A second rehearsal
+
+**The question, written before the machines were borrowed.** Murmurline now has ordered feeds, caches clean between turns, relays are left less readily, and the build is trained. With caches of 5,000 MB, do the same machines
+hold 14,300 calls a second for each that serves, with every role's thread under 50%? If so, the whole peak follows.
