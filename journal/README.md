@@ -130,6 +130,7 @@ Begin with the first two.
 | [busy-callees](busy-callees.md) | Executors that waited for a core, and the chains that were run again for it |
 | [a-packed-history](a-packed-history.md) | Halving what a write costs a store |
 | [cheaper-misses](cheaper-misses.md) | Fewer packets and wake-ups for misses, and reads beside a stalled store or a refill |
+| [full-caches-and-cheaper-fills](full-caches-and-cheaper-fills.md) | Room matters more than the policy of eviction, and why a miss is still far from its floor |
 | [reads-before-catching-up](reads-before-catching-up.md) | A store whose backlog kept its reads waiting |
 | [one-flow-control](one-flow-control.md) | Replacing all of those rules with one mechanism, and where it still fails |
 | [steering-by-queues](steering-by-queues.md) | Telling a queue from distance, and bursts and faults on separate machines |
