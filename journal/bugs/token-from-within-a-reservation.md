@@ -93,7 +93,8 @@ A start whose ends an earlier release dropped has only its ceiling, which says n
 A checkpoint that an earlier release wrote lists no entries. That is harmless, as its rows precede the upgrade's start, which every later token names.
 Test: `an_earlier_releases_token_that_may_have_seen…`.
 
-The forms from "Old starts" on have unit tests only. None has been brought about on real processes.
+It was also tried once on real processes, with two ledgers: 6e8331e6 was restarted, and then upgraded. A token from 7 s before that restart was served, and one from just before it was refused.
+One from just before the upgrade was served, and was again after a further restart. The other forms from "Old starts" on have unit tests only.
 
 ### What is left
 
