@@ -3,7 +3,8 @@
 use rquickjs_sys as sys;
 
 use super::{
-    CLASS_ARRAY, CLASS_OBJECT, EXOTIC, EXTENSIBLE, Object, PromiseState, Template, close, enlist, references,
+    CLASS_ARRAY, CLASS_OBJECT, EXOTIC, EXTENSIBLE, Object, PromiseState, Template, add_object, close,
+    references,
 };
 
 impl Template {
@@ -38,7 +39,7 @@ impl Template {
             *references(object.cast()) = 1;
             // The byte before the count tells the collector what this is: an object, not yet visited.
             references(object.cast()).cast::<u8>().sub(1).write(0);
-            enlist(context, object.cast());
+            add_object(context, object);
             Some(sys::JS_MKPTR(sys::JS_TAG_OBJECT, object.cast()))
         }
     }
