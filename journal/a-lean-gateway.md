@@ -31,6 +31,32 @@ At 20,000/s. Executors had the same number of samples in both profiles, so these
 
 **With all five, the meter showed no gain: 46.8 µs for gateways against 46.7.** The profile showed 4%. The copy that `sendmsg` spared had been warming the body for the kernel, which then paid more for it.
 
+## Wake-ups and probes
+
+Variants took turns of one second, ten each, at 26,000/s with the window held at 4 ms. These are medians, and the two runs are not comparable with each other.
+
+| First run | Gateway, µs | Executor, µs | p99 of reads, ms |
+|---|--:|--:|--:|
+| As it was | 34.1 | 43.3 | 20.4 |
+| The gateway sleeps 1 ms between turns | 33.1 | 43.5 | 16.3 |
+| A window of 2 ms; of 6 ms | 39.9; 32.5 | 45.5; 41.9 | 16.1; 18.6 |
+| An executor stays with one function for 0.5 ms | 34.2 | 43.0 | 19.6 |
+| An executor's turn is 2 ms | 34.0 | 43.8 | 16.8 |
+| No probes, which is unsafe | 29.6 | 43.0 | 13.2 |
+
+Only the probes stood out from the noise in both columns. A probe came on a connection that another node had opened, so it counted as new work and lay unread until the peer's window ended. Every answer and every mutation waited for that, at two peers.
+
+| Second run | Gateway, µs | p99 of reads | Of writes | Until visible |
+|---|--:|--:|--:|--:|
+| As it was, in two sets of turns | 29.1; 30.2 | 12.6; 11.8 | 21.6; 22.5 | 17.4; 17.2 |
+| **A probe wakes its peer at once** | 30.8 | 7.8 | 20.6 | 10.6 |
+| The same, and controllers are asked after 3 ms, not 10 | 31.6 | 7.6 | 17.2 | 11.8 |
+| The same as the second, with naps of 0.6 ms | 31.9 | 9.8 | 19.5 | 11.9 |
+| Only controllers after 3 ms, which cost them 2.4 µs | 31.0 | 13.1 | 23.5 | 13.8 |
+| No probes | 27.2 | 9.6 | 18.3 | 10.8 |
+
+So about 1 µs buys 4 ms of p99, and that was kept. A gateway with threads for HTTP has no window of its own, and never had the delay.
+
 ## Not built
 
 | | Why |

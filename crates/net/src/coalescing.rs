@@ -4,7 +4,7 @@
 //! holds back its interrupts for the same reason, and so does Linux with `napi_defer_hard_irqs`.
 //!
 //! Only *new work from the network* is held back, which is whatever comes on TCP connections that others
-//! have opened. Answers, and all that comes from the same machine, wake the thread at once. So a request
+//! have opened, but for those that the machine has [hastened](hence_wire::Io::hasten). Answers, and all that comes from the same machine, wake the thread at once. So a request
 //! waits at most one window, where it comes in, however many hops it makes afterwards. The batch that
 //! forms there stays together on those hops, and saves their wake-ups too.
 //!

@@ -70,6 +70,9 @@ pub trait Io {
     /// Bytes queued for a peer and not yet taken. A connection with too many is broken.
     fn backlog(&self, peer: Peer) -> usize;
 
+    /// Has what this caller sends wake the machine at once. A busy thread otherwise leaves it until it next looks for new work.
+    fn hasten(&mut self, _caller: Peer) {}
+
     /// Has another thread read, write, encode and decode for a peer that has been heard from, if it can. The connection
     /// promises what it did, but its backlog counts only what that thread has come to. The next one starts afresh.
     fn offload(&mut self, _peer: Peer) {}
