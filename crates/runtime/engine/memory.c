@@ -82,7 +82,8 @@ INLINE void REPLACES(JS_FreeValue)(JSContext *ctx, JSValue value) {
 
 static INLINE void REPLACES(set_value)(JSContext *ctx, JSValue *slot, JSValue value) {
     JSValue old = *slot;
-    *slot = value;
+    /* The value was mostly just written in halves, and one wide load would wait until both had reached the cache. */
+    slot->u = value.u, slot->tag = value.tag;
     drop(ctx->rt, old);
 }
 
