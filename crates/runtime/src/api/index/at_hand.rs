@@ -1,14 +1,15 @@
 //! A page's items, when the host has all their records at hand.
 //!
 //! An entry counts only if the index's function still gives it for its record. That follows from the entry and the record's JSON
-//! alone, so an engine remembers which pairs it has found live, and runs the function only for others.
+//! alone, so an engine remembers which pairs it has found live, and runs the function only for others. If encoding the record gave back
+//! its JSON, it stays text from then on, as a memo's result does.
 
 use std::cell::{Cell, OnceCell};
 use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 
 use foldhash::SharedSeed;
 use foldhash::quality::FoldHasher;
-use hence_lattice::{Part, Selector};
+use hence_lattice::{Json, Part, Selector};
 use smallvec::SmallVec;
 
 use super::entries::Record;
@@ -17,12 +18,23 @@ use crate::api::web::Arguments;
 use crate::api::{check, memo};
 use crate::decoded::decode_one;
 use crate::engine::Engine;
+use crate::json::MAX_SPLICED_DEPTH;
 use crate::quickjs::{Attempt, Js};
-use crate::{BATCH, CallId, Question};
+use crate::{BATCH, CallId, DecodedSlot, Question};
 
 const REMEMBERED: usize = 1 << 15;
 
-type Values = SmallVec<[Option<(Js, u64)>; BATCH]>;
+#[derive(Clone)]
+struct Value {
+    value: Js,
+    /// What to remember if its entry is live, unless that is known.
+    unchecked: Option<u64>,
+}
+
+/// In a remembered hash: the record may stay text.
+const AS_TEXT: u64 = 1 << 62;
+/// A larger record is worth keeping decoded.
+const MAX_TEXT_BYTES: usize = 1000;
 
 /// The hashes of pairs that were live. Users choose the pairs, so the hash has a secret seed. Each has one place.
 pub struct Live {
@@ -39,7 +51,7 @@ impl Live {
     fn hash(&self, pair: impl Hash) -> u64 {
         let mut hasher = FoldHasher::with_seed(0, &self.secret);
         pair.hash(&mut hasher);
-        hasher.finish() | 1 << 63
+        hasher.finish() & !AS_TEXT | 1 << 63
     }
 
     fn place_of(&self, hash: u64) -> &Cell<u64> {
@@ -65,14 +77,15 @@ pub fn items(arguments: &Arguments) -> Attempt<Js> {
         let hash = |at: usize, json: &str| index.live.hash((&*group, &*batch[at], json));
         let values = read(engine, call, &index, (&ids, &keys[0].1), hash)?;
         for (((id, field), member), value) in keys.iter().zip(batch).zip(values) {
-            let Some((value, hash)) = value else { return Ok(Js::UNDEFINED) };
+            let Some(Value { value, unchecked }) = value else { return Ok(Js::UNDEFINED) };
             engine.memo.depend_on(vm, index.source, id)?;
-            let (known, record) = (index.live.place_of(hash), Record { id, field, value: value.get() });
-            if known.get() != hash && !is_given(engine, &index, &record, &group, member)? {
-                items.push(Js::NULL);
-                continue;
+            if let Some(hash) = unchecked {
+                if !is_given(engine, &index, &Record { id, field, value: value.get() }, &group, member)? {
+                    items.push(Js::NULL);
+                    continue;
+                }
+                index.live.place_of(hash).set(hash);
             }
-            known.set(hash);
             items.push(match index.is_map() {
                 true => vm.cast(index.item, [vm.string(id)?, vm.string(field)?, value].into_iter(), true)?,
                 false => vm.cast(index.item, [vm.string(id)?, value].into_iter(), true)?,
@@ -86,14 +99,14 @@ pub fn items(arguments: &Arguments) -> Attempt<Js> {
     items.finish()
 }
 
-/// The value of each record that is at hand, with what `hash` makes of its place and its JSON, which is empty if it is absent.
+/// The records that are at hand. `hash` takes the place of each and its JSON, which is empty if it is absent.
 fn read(
     engine: &Engine,
     call: CallId,
     index: &Index,
     (ids, field): (&[&str], &str),
     hash: impl Fn(usize, &str) -> u64,
-) -> Attempt<Values> {
+) -> Attempt<SmallVec<[Option<Value>; BATCH]>> {
     let selector = if index.is_map() { Selector::Element(field.into()) } else { Selector::Whole };
     let question = Question { call, mark: memo::mark(engine, call)?, family: index.source, selector };
     let (mut values, mut outcome) = (SmallVec::from_elem(None, ids.len()), Ok(()));
@@ -101,11 +114,27 @@ fn read(
         host.read_batch(&question, ids, &mut |at, part, slot| match part {
             _ if outcome.is_err() => {}
             Part::Json(json) => {
-                outcome = decode_one(engine, json, slot).map(|it| values[at] = Some((it, hash(at, json))))
+                outcome =
+                    decode(engine, &index.live, hash(at, json), json, slot).map(|it| values[at] = Some(it))
             }
-            _ => values[at] = Some((Js::UNDEFINED, hash(at, ""))),
+            _ => values[at] = Some(Value { value: Js::UNDEFINED, unchecked: Some(hash(at, "")) }),
         });
         outcome
     })?;
     Ok(values)
+}
+
+fn decode(engine: &Engine, live: &Live, hash: u64, json: &str, slot: Option<&DecodedSlot>) -> Attempt<Value> {
+    let (vm, known) = (&engine.vm, live.place_of(hash).get());
+    let value = if known == hash | AS_TEXT { vm.lazy(json)? } else { decode_one(engine, json, slot)? };
+    if known & !AS_TEXT == hash {
+        return Ok(Value { value, unchecked: None });
+    }
+    // With no `toJSON` on a prototype, encoding runs none of the app's code.
+    let may_stay_text = json.starts_with('{')
+        && json.len() <= MAX_TEXT_BYTES
+        && Json::depth(json) <= MAX_SPLICED_DEPTH
+        && vm.are_literals_data()
+        && engine.codec.encode(vm, value.get(), MAX_TEXT_BYTES).is_ok_and(|it| *it == *json);
+    Ok(Value { value, unchecked: Some(hash | if may_stay_text { AS_TEXT } else { 0 }) })
 }
