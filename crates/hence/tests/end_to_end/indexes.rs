@@ -208,6 +208,33 @@ fn live_queries_follow_an_index_and_an_expired_record_leaves_it() {
 }
 
 #[test]
+fn a_page_that_is_shown_again_is_the_same_until_its_records_change() {
+    let (_cluster, mut client) = serving(
+        r#"import { index, register, mutation, query } from "hence";
+        const posts = register<any>("posts"), open = index("open", posts, (post) => post.closed ? [] : [{ in: "" }]);
+        export const put = mutation((ctx, { id, raw, ...post }: any) => posts.put(ctx, id, { ...post, n: raw && JSON.rawJSON(raw) }));
+        export const page = query(async (ctx) => {
+          const { items } = await open.page(ctx, "");
+          items.forEach((it: any) => it.seen = [Object.isFrozen(it.value), it.value.tags]);
+          return items.reverse();
+        });"#,
+    );
+    let shows = |client: &mut Client, items: Value| {
+        // Until the writes are in the snapshot, and each executor has seen the records there.
+        for _ in 0..50 {
+            assert_eq!(client.call("page", json!({})).ok(), items);
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    };
+    client.call("put", json!({ "id": "a", "raw": "1.0" })).ok();
+    client.call("put", json!({ "id": "b", "tags": ["x"] })).ok();
+    let first = json!({ "id": "a", "value": { "n": 1 }, "seen": [true, null] });
+    shows(&mut client, json!([{ "id": "b", "value": { "tags": ["x"] }, "seen": [true, ["x"]] }, first]));
+    client.call("put", json!({ "id": "b", "closed": true })).ok();
+    shows(&mut client, json!([first]));
+}
+
+#[test]
 fn strings_are_paged_by_prefix_and_bad_use_is_refused_with_nothing_saved() {
     let (cluster, mut client) = serving(
         r#"import { index, register, mutation, query } from "hence";
