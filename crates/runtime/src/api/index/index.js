@@ -39,7 +39,7 @@
     const [mark] = await Promise.all([marks.get(ctx, markOf(number)), next]);
     if (mark % 2 !== 0) throw new Error(`the index "${index.name}" is not built yet: see \`hence indexes\``);
     for (;;) {
-      const members = await next, wanted = limit + 1 - items.length;
+      const members = await next, wanted = /** @type {number} */ (limit + 1 - items.length);
       const found = atHand(ctx, number, group, members, low, high, wanted) ?? await fetchItems(index, ctx, group, members, low, high, wanted);
       for (let at = 0; at < found.length; at++) {
         if (found[at] === null) continue;
