@@ -78,8 +78,9 @@ The price is paid after a commit of 2 s, which makes the next reservations 4.4 s
 
 ## A session's time
 
-Each gateway wears a lead off from the moment at which it heard of it, so after a step their clocks differ by tens of milliseconds, and a session's queries went back as they changed gateways.
-Closer clocks would only have made that rarer. The token now carries the session's latest `ctx.now()` in six bytes, unless its view already implies it, as a mutation's does.
+After a step back, cluster time runs at half speed. A query that waited, such as for a frozen executor, counted its wait at full speed, so the session's next query got an earlier time.
+We first blamed differences between gateways' clocks, and wrote a test that showed nothing on the old build. With frozen executors it went back 3 times in 54 calls, and under mixed faults 84 times in 18,242. Both are now zero.
+Counting the wait better would have left those differences, so the time is now monotone by construction. The token now carries the session's latest `ctx.now()` in six bytes, unless its view already implies it, as a mutation's does.
 The longest token was already 256 characters, so one that has been traded and lists five or six ledgers gives up one more reference.
 Raising the token's snapshot to that time would have needed no bytes, but every next query would have waited for a tick.
 

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use hence_runtime::Limits;
 use hence_wire::Machine;
-use hence_wire::message::invoke::{Invoke, Outcome};
+use hence_wire::message::invoke::{Invoke, Outcome, Request};
 
-use crate::rig::{CALLER, Outbox, call, connect_cache, request, start};
+use crate::rig::{CALLER, FRONTIER, Outbox, call, connect_cache, query, request, start};
 
 #[test]
 fn only_a_client_is_given_an_error_without_its_message() {
@@ -51,4 +51,17 @@ fn a_client_is_given_the_same_by_the_slow_lane() {
     connect_cache(&mut lane, io);
     let Some((_, Invoke::Return { returned, .. })) = io.sent.pop() else { panic!("it did not return") };
     assert_eq!(returned.unwrap().outcome, Outcome::Returned("{}".into()));
+}
+
+#[test]
+fn a_requests_time_is_no_earlier_than_its_sessions() {
+    let (io, session_time) = (&mut Outbox::default(), FRONTIER + Duration::from_secs(5));
+    let app = "import { query } from 'hence'; export const now = query((ctx) => ctx.now());";
+    let mut executor = start(app, Default::default(), io);
+    let request = Request { session_time, ..query(1, "now") };
+    executor.receive(CALLER, Invoke::Request(request).into(), io);
+    connect_cache(&mut executor, io);
+    let [(_, Invoke::Reply { reply: Ok(answer), .. })] = &io.sent[..] else { panic!("{:?}", io.sent) };
+    assert_eq!(answer.outcome, Outcome::Returned(session_time.as_millis().to_string().as_str().into()));
+    assert_eq!(answer.now, session_time);
 }

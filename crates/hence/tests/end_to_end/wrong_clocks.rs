@@ -2,7 +2,7 @@
 
 use std::process::Command;
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use hence_machines::hardware::{self, Condition, Hardware};
 use serde_json::{Value, json};
@@ -197,18 +197,21 @@ fn a_sleep_that_the_monotonic_clock_counts_needs_no_operator() {
     eventually("they are due", || ([it.count("kept"), it.count("late")] == [0, 1]).then_some(()));
 }
 
+/// A query that waits for a frozen executor counts that time in full, while cluster time runs at half speed.
 #[test]
-fn a_sessions_time_does_not_go_back_between_gateways_after_the_clocks_have_stepped() {
+fn a_sessions_time_does_not_go_back_after_the_clocks_have_stepped_back() {
     let mut it = Clocked::serving(APP, "--serving 3");
-    let (mut last, began) = (0, Instant::now());
-    for (clock_ahead_s, until) in [(5, 3), (0, 7)] {
-        it.hardware.set(Condition { clock_ahead_s, ..WITHOUT_NTP }).unwrap();
-        while began.elapsed() < Duration::from_secs(until) {
-            let now = it.call("now", "").as_i64().unwrap();
-            assert!(now >= last, "it went back by {} ms", last - now);
-            last = now;
+    it.cluster.run("scale app --min 3 --max 3");
+    it.cluster.wait_for_executors(3);
+    it.set_clock(-20);
+    let mut times = Vec::new();
+    for executor in it.cluster.nodes("executor") {
+        for signal in [libc::SIGSTOP, libc::SIGCONT] {
+            executor.signal(signal);
+            times.extend((0..9).map(|_| it.call("now", "").as_i64().unwrap()));
         }
     }
+    assert!(times.is_sorted(), "{times:?}");
 }
 
 #[test]

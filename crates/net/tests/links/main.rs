@@ -19,7 +19,7 @@ mod offload;
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// Sends everything back, but hangs up on a ping and halts on a pong. A request for code offloads the link.
+/// Sends everything back, but hangs up on a ping and halts on a pong. A request for code offloads the link, and a cancellation hastens it.
 struct Echo;
 
 impl Machine for Echo {
@@ -28,6 +28,7 @@ impl Machine for Echo {
             Message::Invoke(Invoke::Ping) => return io.close(from),
             Message::Invoke(Invoke::Pong) => io.halt("asked to".into()),
             Message::Invoke(Invoke::AskCode(_)) => io.offload(from),
+            Message::Invoke(Invoke::Cancel(_)) => io.hasten(from),
             _ => {}
         }
         io.send(from, message);
@@ -342,4 +343,25 @@ fn every_way_tells_of_a_peer_that_hangs_up_or_ends() {
             assert!(caller.is_lost && caller.received.is_empty(), "{way:?}");
         }
     }
+}
+
+#[test]
+fn a_hastened_caller_is_answered_within_a_busy_threads_window() {
+    let listener = Listener::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let (address, mut driver) = (listener.address(), Driver::coalescing(10 * PATIENCE).unwrap());
+    driver.add(Some(listener), None).unwrap();
+    std::thread::spawn(move || driver.run(&mut Echo));
+    let mut hastened = Client::new(address, None).unwrap();
+    hastened.send(Invoke::Cancel(0));
+    hastened.receive(PATIENCE).unwrap();
+    // A batch in one packet begins a window.
+    let (mut busy, mut batch) =
+        (std::net::TcpStream::connect(address).unwrap(), hence_wire::codec::greeting(ClusterId::default()));
+    (0..50).for_each(|id| hence_wire::codec::encode(&Invoke::AskWrites(id).into(), &mut batch));
+    busy.write_all(&batch).unwrap();
+    busy.read_exact(&mut batch).unwrap();
+    busy.write_all(&batch[hence_wire::codec::greeting(ClusterId::default()).len()..]).unwrap();
+    busy.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    assert_eq!(busy.read(&mut batch).unwrap_err().kind(), ErrorKind::WouldBlock);
+    round_trips(&mut hastened, &[1]);
 }
