@@ -92,7 +92,7 @@ impl Council {
         self.chosen.as_ref()
     }
 
-    /// Takes a map from the registry, from a disk or from another controller.
+    /// Takes a map from a disk or from another controller.
     pub fn learn(&mut self, map: Arc<Map>, now: Moment) {
         if map.rank() > self.own.newest {
             self.promise(map.ballot, now);
@@ -101,6 +101,25 @@ impl Council {
             self.newest = Some(map);
             self.list_members();
         }
+    }
+
+    /// Takes the map that the registry holds, unless a forgotten cold start left it there. Says if it did.
+    ///
+    /// A cold start that ends before any disk has its map leaves no trace, so the next may take the same era, and lower
+    /// rounds. The first one's map then outranks maps that it was not made from. Its ballot is promised, so that the next
+    /// map outranks it in turn.
+    pub fn learn_stored(&mut self, map: Arc<Map>, now: Moment) -> bool {
+        let is_forgotten = self.newest().is_some_and(|newest| {
+            map.rank() > newest.rank()
+                && map.ballot.era == newest.ballot.era
+                && !map.starts.knows(newest.starts.latest())
+        });
+        if is_forgotten && rules::holds(1070) {
+            self.promise(map.ballot, now);
+            return false;
+        }
+        self.learn(map, now);
+        true
     }
 
     /// Takes one that a controller has written to the registry.

@@ -210,9 +210,14 @@ impl MapWriter {
         let unchanged = if self.reads_in_full { Rank::default() } else { self.read_against };
         let stored = stored.map_or(unchanged, Map::rank);
         if stored < self.read_against {
-            self.state = RegistryState::Behind;
-            self.stale_version = stored.version;
+            self.note_behind(stored.version);
         }
+    }
+
+    /// Notes that the map which was just read, of this version, must be overwritten.
+    pub fn note_behind(&mut self, version: u64) {
+        self.state = RegistryState::Behind;
+        self.stale_version = version;
     }
 
     /// Takes the end of a read that has failed, or of a swap, which is `Ok(false)` if it lost.

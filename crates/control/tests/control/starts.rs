@@ -1,12 +1,13 @@
 //! The map's list of cold starts.
 
 use hence_control::Controller;
-use hence_registry::{Registry, Request, Response};
+use hence_registry::{Memory, Registry, Request, Response};
+use hence_wire::ballot::Ballot;
 use hence_wire::map::Epoch;
 use hence_wire::message::control::{Amendment, Control};
 use hence_wire::{Moment, Peer};
 
-use crate::cluster::{Cluster, ms};
+use crate::cluster::{Cluster, deploy, ms};
 
 #[test]
 fn rule_502_a_ledger_goes_on_from_its_disks_only_once_no_gateway_can_lack_the_start() {
@@ -71,4 +72,26 @@ fn a_cold_start_makes_room_in_the_registry() {
     }
     cluster.world.run_for(ms(8000));
     assert_eq!(cluster.granting(cluster.registry.map().council(), &cluster.controllers.clone()), 3);
+}
+
+/// Two cold starts had one era. Only the registry had the first one's map, and it was restored to before that, and then to after.
+#[test]
+fn rule_1070_the_map_of_a_forgotten_cold_start_is_overwritten() {
+    let mut cluster = Cluster::start();
+    let mut forgotten = cluster.registry.map();
+    cluster.controllers.into_iter().for_each(|host| cluster.world.kill(host));
+    (0..3).for_each(|index| cluster.start_controller(index));
+    cluster.world.run_for(ms(1000));
+    cluster.edit(0, deploy("one", Default::default())).unwrap();
+    let chosen = cluster.registry.map();
+    forgotten.ballot = Ballot { round: chosen.ballot.round + 10, ..chosen.ballot };
+    forgotten.version = chosen.version + 10;
+    forgotten.starts.push(chosen.starts.latest() + 1);
+
+    cluster.registry.restore(&Memory::new(forgotten.clone()));
+    cluster.world.run_for(ms(2000));
+    let stored = cluster.registry.map();
+    assert!(stored.rank() > forgotten.rank());
+    assert_eq!((&stored.starts, &stored.apps), (&chosen.starts, &chosen.apps));
+    assert_eq!(cluster.gateway(0).uplink.map().unwrap().starts, chosen.starts);
 }
