@@ -44,6 +44,9 @@ pub struct Options {
     /// The share of its posts that a cache is filled with. All of them take 2 GB at the usual rate
     #[arg(long, default_value_t = 0.25)]
     fill: f64,
+    /// Has posts fanned out to nobody, so that each page merges the outboxes of all whom its user follows
+    #[arg(long)]
+    pulls: bool,
     /// As for `hence up`
     #[arg(long, default_value_t = 0)]
     shards: u8,

@@ -187,14 +187,14 @@ impl Network {
 
     /// Has the cache read all that is on its users' pages, and then starts the load.
     pub fn fill(&mut self) {
-        let mut inboxes = self.stand_ins.traffic.inboxes(0).peekable();
+        let mut feeds = self.stand_ins.traffic.feeds(0).into_iter().peekable();
         let mut held = self.pages.posts.clone().into_iter();
-        while held.len() > 0 || inboxes.peek().is_some() || self.stand_ins.is_listing() {
+        while held.len() > 0 || feeds.peek().is_some() || self.stand_ins.is_listing() {
             let cards = held
                 .by_ref()
                 .take(KEYS_A_FILLING_READ / 4)
                 .flat_map(|(id, _)| self.stand_ins.traffic.card(id));
-            let wants = cards.chain(inboxes.by_ref().take(KEYS_A_FILLING_READ / 4)).collect();
+            let wants = cards.chain(feeds.by_ref().take(KEYS_A_FILLING_READ / 4)).collect();
             self.stand_ins.read(wants);
             self.run(4 * STEP);
         }

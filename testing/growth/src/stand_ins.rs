@@ -16,7 +16,7 @@ use hence_wire::{Address, Message};
 
 use crate::Options;
 use crate::layout::{Layout, address, node_at};
-use crate::traffic::{MISSING, POSTS_A_COLD_PAGE, POSTS_A_MISS, Traffic, WRITING, chance_held};
+use crate::traffic::{MISSING, POSTS_A_COLD_PAGE, POSTS_A_MISS, RETURNING, Traffic, WRITING, chance_held};
 
 /// As many as a real cache lists at a time.
 const LISTED_TAGS: usize = 8192;
@@ -53,8 +53,8 @@ impl StandIns {
         let first_shard = Shard { index: 0, count: layout.relays.len() }.span();
         let is_timed = |id: &str| first_shard.contains(Place::of(id));
         let mut caches = Vec::from_iter((0..=fed + moving).map(|cache| {
-            let inboxes = traffic.inboxes(cache).filter(|want| is_timed(&want.key.id));
-            OtherCache { unlisted: inboxes.map(|want| want.key.tag()).collect(), ..OtherCache::default() }
+            let feeds = traffic.feeds(cache).into_iter().filter(|want| is_timed(&want.key.id));
+            OtherCache { unlisted: feeds.map(|want| want.key.tag()).collect(), ..OtherCache::default() }
         }));
         for (id, readers) in traffic.shown_posts().filter(|(id, _)| is_timed(id)) {
             let chance = chance_held(readers);
@@ -115,6 +115,12 @@ impl StandIns {
             for _ in 0..(seconds * rate + self.traffic.rng.f64()) as usize {
                 let ids = Vec::from_iter((0..posts).map(|_| self.traffic.unknown_post()));
                 self.read(ids.into_iter().flat_map(|id| self.traffic.card(id)).collect());
+            }
+        }
+        for _ in 0..(seconds * self.requests_a_second * RETURNING + self.traffic.rng.f64()) as usize {
+            let outboxes = self.traffic.lacking_outboxes();
+            if !outboxes.is_empty() {
+                self.read(outboxes);
             }
         }
     }

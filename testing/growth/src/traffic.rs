@@ -3,8 +3,10 @@
 //! There is no graph of follows. A post's audience is drawn from the power law that `hence bench` uses, its readers
 //! are spread evenly over the caches, and it is reacted to in proportion to its audience.
 
+use std::collections::BTreeSet;
+
 use fastrand::Rng;
-use hence_lattice::{Count, Family, Feed, Key, Kind, Op, Selector, Text, Value, Write};
+use hence_lattice::{Count, Family, Feed, Key, Kind, Op, Order, Selector, Text, Value, Write};
 use hence_wire::message::read::Want;
 
 use crate::Options;
@@ -33,6 +35,9 @@ pub const MISSING: f64 = 0.12;
 pub const POSTS_A_MISS: usize = 3;
 pub const POSTS_A_COLD_PAGE: usize = 14;
 
+/// The share of requests that are the first page of a user who has been away.
+pub const RETURNING: f64 = 0.05;
+const FOLLOWS: usize = 100;
 const USERS_A_REQUEST: u64 = 27;
 /// A post stays on its readers' pages for about five minutes.
 const SHOWN_POSTS_A_USER: f64 = 0.2;
@@ -50,6 +55,8 @@ pub struct Traffic {
     /// The posts that are on pages are numbered from the most widely read.
     shown: u64,
     last_post: u64,
+    /// If pages pull, the authors whose outboxes the real cache has.
+    pulled: Option<BTreeSet<u64>>,
 }
 
 /// Of the post that has this fraction of all posts ahead of it. The mean is 100.
@@ -76,7 +83,7 @@ impl Traffic {
         let users = caches * u64::from(options.rate) * USERS_A_REQUEST;
         let shown = (users as f64 * SHOWN_POSTS_A_USER * options.fill) as u64;
         let families = FAMILIES.map(|(name, kind)| Family::new(APP, name, kind));
-        Traffic {
+        let traffic = Traffic {
             rng: Rng::with_seed(1),
             families,
             caches,
@@ -84,7 +91,9 @@ impl Traffic {
             users,
             shown,
             last_post: shown,
-        }
+            pulled: None,
+        };
+        Traffic { pulled: options.pulls.then(|| traffic.followed_at(0)), ..traffic }
     }
 
     /// What is read to show a post.
@@ -106,13 +115,38 @@ impl Traffic {
         (circles / 2..shown).step_by(circles as usize).map(move |post| (post_id(post), readers(post)))
     }
 
-    pub fn inboxes(&self, cache: usize) -> impl Iterator<Item = Want> + use<> {
-        let [_, _, _, family, ..] = self.families;
-        let want = move |user| Want {
-            key: Key { family, id: user_id(user) },
-            selector: Selector::Newest(WINDOW, hence_lattice::Order::Appended),
-        };
-        (cache as u64..self.users).step_by(self.caches as usize).map(want)
+    fn followed_account(&self, rng: &mut Rng) -> u64 {
+        (rng.f64().powi(5) * self.users as f64) as u64
+    }
+
+    /// The authors whom a cache's users follow.
+    fn followed_at(&self, cache: usize) -> BTreeSet<u64> {
+        let mut rng = Rng::with_seed(cache as u64);
+        (0..self.users / self.caches * FOLLOWS as u64).map(|_| self.followed_account(&mut rng)).collect()
+    }
+
+    fn feed(&self, user: u64) -> Want {
+        let [_, _, _, inbox, outbox, ..] = self.families;
+        let family = if self.pulled.is_some() { outbox } else { inbox };
+        Want { key: Key { family, id: user_id(user) }, selector: Selector::Newest(WINDOW, Order::Appended) }
+    }
+
+    /// The inboxes of a cache's users, or the outboxes that they pull.
+    pub fn feeds(&self, cache: usize) -> Vec<Want> {
+        match self.pulled {
+            Some(_) => self.followed_at(cache).into_iter().map(|author| self.feed(author)).collect(),
+            None => {
+                (cache as u64..self.users).step_by(self.caches as usize).map(|it| self.feed(it)).collect()
+            }
+        }
+    }
+
+    /// The outboxes that the real cache lacks for a user who has been away.
+    pub fn lacking_outboxes(&mut self) -> Vec<Want> {
+        let Some(pulled) = &self.pulled else { return Vec::new() };
+        let mut rng = self.rng.fork();
+        let authors = (0..FOLLOWS).map(|_| self.followed_account(&mut rng));
+        authors.filter(|author| !pulled.contains(author)).map(|author| self.feed(author)).collect()
     }
 
     pub fn value(&mut self, kind: Kind) -> Value {
@@ -145,7 +179,8 @@ impl Traffic {
         }
         let id = self.unknown_post();
         let append = Op::Append { entry: format!("{id:?}").as_str().into(), keep: 200 };
-        let readers = (0..audience(self.rng.f64()).min(MAX_SUBSCRIBERS) as usize).filter_map(|_| {
+        let most = if self.pulled.is_some() { 0.0 } else { MAX_SUBSCRIBERS };
+        let readers = (0..audience(self.rng.f64()).min(most) as usize).filter_map(|_| {
             let user = self.rng.u64(..self.users);
             Some(user_id(user)).filter(|id| reaches((user % self.caches) as usize, id))
         });
