@@ -19,6 +19,18 @@ impl Murmurline {
         Murmurline(App::load(&hence_bundler::bundle(folder.as_ref()).unwrap().0, Limits::default()))
     }
 
+    /// With no fan-out.
+    fn pulling() -> Murmurline {
+        let (from, to) =
+            (concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/murmurline"), tempfile::tempdir().unwrap());
+        for file in std::fs::read_dir(from).unwrap().map(Result::unwrap).filter(|it| it.path().is_file()) {
+            let source = std::fs::read_to_string(file.path()).unwrap();
+            let source = source.replace("MOST_SUBSCRIBERS = 10_000", "MOST_SUBSCRIBERS = 0");
+            std::fs::write(to.path().join(file.file_name()), source).unwrap();
+        }
+        Murmurline(App::load(&hence_bundler::bundle(to.path()).unwrap().0, Limits::default()))
+    }
+
     /// A throw comes back as a string.
     fn call(&mut self, function: &str, arguments: Value) -> Value {
         self.0.host.now += 1;
@@ -148,6 +160,19 @@ fn pages_go_back_through_delivered_and_pulled_posts_with_no_gap() {
         );
         arguments["below"] = expected[0].clone();
     }
+}
+
+#[test]
+fn timelines_are_the_same_with_no_fan_out() {
+    let [pushed, pulled] = [Murmurline::new(), Murmurline::pulling()].map(|mut app| {
+        let authors = Vec::from_iter((0..40).map(|number| format!("author{number}")));
+        app.follow("reader", &Vec::from_iter(authors.iter().map(String::as_str)));
+        app.call("unfollow", json!({ "user": "reader", "target": "author9" }));
+        (0..100).for_each(|number| _ = app.post(&authors[number * number % 37], &number.to_string()));
+        app.post("reader", "own");
+        app.timeline("reader")
+    });
+    assert_eq!((pushed.len(), pushed), (20, pulled));
 }
 
 #[test]

@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use hence_lattice::feed::{Window, take_item};
-use hence_lattice::{Change, Feed, Op, Part, Selector};
+use hence_lattice::feed::{Lead, Window, take_item};
+use hence_lattice::{Change, Feed, Op, Order, Part, Selector};
 
 use crate::payload::{Form, Located};
 use crate::row::{Bytes, Row};
@@ -56,6 +56,18 @@ pub fn locate<'a>(row: &Row<'a>, selector: &Selector) -> Option<Located<'a>> {
     })
 }
 
+/// The lead of the greatest entry, or the least if there is none, if the row shows that at a glance.
+#[inline]
+pub fn lead(row: &Row) -> Option<Lead> {
+    let (window, mut entries) = parse(row).filter(|(window, _)| window.is_in(Order::Ranked))?;
+    if window.size == 0 || row.until().is_some() {
+        return row.until().is_none().then_some(Lead::LEAST);
+    }
+    let top = entries.take_item()?;
+    let words: [_; Lead::JSON_BYTES / 8] = std::array::from_fn(|at| top.word_at(8 * at).to_le_bytes());
+    Lead::of_start(words.as_flattened().try_into().ok()?, top.len())
+}
+
 /// Copies so many of a row's entries, with its base's, into `buffer`, and says where in it they are.
 pub fn copy_top(row: &Row, count: u32, buffer: &mut Vec<u8>) -> Option<Range<usize>> {
     let (window, entries) = parse(row)?;
@@ -75,6 +87,10 @@ pub fn unpack(row: &Row, buffer: &mut Vec<u8>) -> Option<Feed> {
     let (window, _) = parse(row)?;
     let range = copy_top(row, window.held, buffer).filter(|range| window.held as usize <= range.len())?;
     Feed::unpack(window, simdutf8::basic::from_utf8(&buffer[range]).ok()?)
+}
+
+pub fn held(row: &Row) -> usize {
+    parse(row).map_or(0, |(window, _)| window.held as usize)
 }
 
 /// What it takes to write a feed again.

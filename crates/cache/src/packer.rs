@@ -17,6 +17,8 @@ const MIN_REWRITTEN_BYTES: usize = 16 << 10;
 const COPYING_SPEEDUP: usize = 32;
 const SHORT_FEED_BYTES: usize = 256 << 10;
 const SHORT_FEED_DISCOUNT: usize = 8;
+/// A feed that has to be taken apart also counts for a byte for so many entries.
+const ENTRIES_A_BYTE: usize = 4;
 const WHOLE: &str = "the writer's own rows are whole";
 
 /// Packs payloads, in buffers that it keeps.
@@ -109,6 +111,9 @@ impl Packer {
         if is_append && feed::append(row, change, &mut self.payload, &mut self.buffer).is_some() {
             self.rewrites.owe(cost_of_change(kind, self.payload.len().saturating_sub(bytes)));
             return Some(Head { is_dated: pack_life(life, &mut self.payload), ..head });
+        }
+        if kind == Kind::Feed {
+            self.rewrites.spend(feed::held(row) / ENTRIES_A_BYTE)?;
         }
         let changed = |selectors: Option<&[Selector]>, buffer: &mut _| {
             let mut value = payload::unpack(row, selectors, buffer).expect(WHOLE);

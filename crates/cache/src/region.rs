@@ -1,8 +1,8 @@
 //! One app's share of a cache, as it lies in memory, and how an executor is handed it.
 //!
 //! ```text
-//! rows   │ header │ segment table │ index, at each of its sizes │ log: segments of rows │
-//! hints  │ a byte for each slot of the index │
+//! rows   │ header │ segment table │ index, at each of its sizes │ log: segments of rows │ feeds' tops │
+//! hints  │ a byte for each slot of the index │ the families that are wanted in the tops │
 //! memos  │ whatever executors keep of the results of memos │
 //! ```
 //!
@@ -23,13 +23,14 @@ use rustix::net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 
 use crate::memory::{self, Mapping};
-use crate::{huge_pages, index};
+use crate::{huge_pages, index, tops};
 
 // Places and sizes are in words of eight bytes. The words that change often have a line each.
 const SEED: usize = 0;
 const SECRET: usize = 1;
 const LAST_SEGMENT: usize = 2;
 const MEMO_BYTES: usize = 3;
+const TOP_BUCKETS: usize = 4;
 const EPOCH: usize = 8;
 const FRONTIER: usize = 16;
 /// Its frontier, and then a word for each listed ledger.
@@ -44,8 +45,9 @@ const LOG_WORDS: usize = 1 << 32;
 pub const SEGMENT_WORDS: usize = (256 << 10) / 8;
 pub const SEGMENTS: usize = LOG_WORDS / SEGMENT_WORDS;
 
-const ROWS_BYTES: usize = (LOG + LOG_WORDS) * 8;
-const HINTS_BYTES: usize = index::WORDS;
+const TOPS: usize = (LOG + LOG_WORDS).next_multiple_of(memory::HUGE_PAGE / 8);
+const ROWS_BYTES: usize = (TOPS + tops::WORDS) * 8;
+const HINTS_BYTES: usize = index::WORDS + memory::HUGE_PAGE;
 const MAX_MEMO_BYTES: usize = 4 << 30;
 
 /// The memory that holds one app's rows on one machine.
@@ -206,7 +208,7 @@ impl Region {
 
     #[inline]
     pub(crate) fn log(&self) -> &[AtomicU64] {
-        &self.rows.words()[LOG..]
+        &self.rows.words()[LOG..LOG + LOG_WORDS]
     }
 
     /// Says that these slots are about to be used, all of them, as has been said of those from `first` up to them.
@@ -220,6 +222,29 @@ impl Region {
     /// Says that some of the log is about to be used.
     pub(crate) fn prepare_log(&self, words: std::ops::Range<usize>) {
         huge_pages::request(&self.rows, (LOG + words.start) * 8..(LOG + words.end) * 8);
+    }
+
+    #[inline]
+    pub(crate) fn tops(&self) -> &[AtomicU64] {
+        &self.rows.words()[TOPS..]
+    }
+
+    #[inline]
+    pub(crate) fn top_buckets(&self) -> &AtomicU64 {
+        &self.rows.words()[TOP_BUCKETS]
+    }
+
+    #[inline]
+    pub(crate) fn wishes(&self) -> &[AtomicU8] {
+        &self.hints.bytes()[index::WORDS..][..tops::WISHES]
+    }
+
+    pub(crate) fn prepare_tops(&self, words: std::ops::Range<usize>) {
+        huge_pages::request(&self.rows, (TOPS + words.start) * 8..(TOPS + words.end) * 8);
+    }
+
+    pub(crate) fn release_tops(&self, words: usize) {
+        self.rows.release(TOPS * 8..(TOPS + words) * 8);
     }
 
     pub(crate) fn release_slots(&self, slots: std::ops::Range<usize>) {

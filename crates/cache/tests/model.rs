@@ -6,6 +6,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use hence_cache::{Cache, Limits, Reader, Region};
 use hence_causal::{Stamp, Time, View};
+use hence_lattice::feed::Lead;
 use hence_lattice::{Change, Count, Family, Key, Kind, Op, Order, Origin, Part, Selector, Text, Value};
 use hence_wire::message::read::{Fill, Want};
 use hence_wire::message::watch::Changes;
@@ -80,7 +81,7 @@ impl Model {
             Kind::Set => Op::Insert(self.name()),
             Kind::Map => Op::AssignField(self.name(), (!removes).then_some(json)),
             Kind::Feed if self.has_orders => {
-                let entry = format!("\"{:060}\"", self.now + self.rng.u64(..400));
+                let entry = format!("\"{:08}{:052}\"", self.now + self.rng.u64(..400), 0);
                 Op::append(entry.as_str().into(), 40, self.order())
             }
             Kind::Feed => Op::Append { entry: json, keep: if self.rng.u8(..50) == 0 { 2 } else { 40 } },
@@ -137,6 +138,16 @@ impl Model {
             self.keys[index].1.iter().rfind(|(since, _)| *since <= snapshot).unwrap().clone();
         let (want, mut items) = (Want { key: key.clone(), selector: selector.clone() }, String::new());
         let expected = describe(truth.part(&selector, &mut items));
+        if let (Value::Feed(feed), true) = (truth.contents(), self.has_orders) {
+            let mut leads = [None];
+            self.reader.leads(key.family, &[&key.id], Time(snapshot), &mut leads);
+            let top = feed.first(1, Order::Ranked).pop();
+            let lead = top.map_or(Lead::LEAST, |top| Lead::of_text(top.trim_matches('"').as_bytes()));
+            assert!(
+                leads[0].is_none_or(|it| it == lead && truth.life().until().is_none()),
+                "{key:?} at {snapshot}"
+            );
+        }
         let hit = self.reader.find(name, Time(snapshot), &selector);
         assert_eq!(hit.is_some(), self.cache.answers(&want, Time(snapshot)));
         if let Some(hit) = hit {
@@ -181,6 +192,7 @@ fn so_is_one_of_a_key_with_a_date() {
 #[test]
 fn so_is_one_of_an_ordered_feed() {
     check_hits(true, true);
+    check_hits(false, true);
 }
 
 fn check_hits(has_dates: bool, has_orders: bool) {
@@ -225,6 +237,40 @@ fn an_append_to_a_long_feed_does_not_write_it_again() {
         assert!(model.cache.bytes() < before + 20_000, "{} bytes became {}", before, model.cache.bytes());
         assert_eq!(model.reader.peek((key.tag(), key.family, &key.id), Time(29)), Some(value));
     }
+}
+
+#[test]
+fn the_table_of_tops_grows_with_the_feeds_and_follows_their_rows() {
+    let mut model = Model::new(0);
+    model.cache.limits = Limits { bytes: 64 << 20, unread_changes: u8::MAX };
+    let family = Family::new("app", "family", Kind::Feed);
+    let keys = Vec::from_iter((0..20_000).map(|id: u32| Key { family, id: id.to_string().into() }));
+    let origin = |time| Origin::new(Stamp::new(Time(time), 0), View::default());
+    let append = |number: usize| Op::append(number.to_string().as_str().into(), 5, Order::Ranked);
+    // How many it finds. Each must be the key's number and so much more.
+    let found = |model: &mut Model, snapshot, more| {
+        let is_found = |(number, key): &(usize, &Key)| {
+            let mut leads = [None];
+            model.reader.leads(family, &[&key.id], Time(snapshot), &mut leads);
+            leads[0].inspect(|&lead| assert_eq!(lead, Lead::of_number((number + more) as f64))).is_some()
+        };
+        keys.iter().enumerate().filter(is_found).count()
+    };
+    assert_eq!(found(&mut model, 1, 0), 0);
+    for (number, key) in keys.iter().enumerate() {
+        let mut value = Value::empty(Kind::Feed);
+        value.apply(&append(number), &origin(1));
+        model.cache.expect(key);
+        model.cache.fill(key, Some((Fill { value, since: Time(1), through: Time(1) }, Time(1))));
+    }
+    assert!(found(&mut model, 1, 0) > 17_000);
+    assert_eq!(found(&mut model, 2, 0), 0, "it is above the frontier");
+    let change = |(number, key): (usize, &Key)| (key.clone(), Change::new(&append(number + 7), &origin(2)));
+    model.cache.advance(Time(2), Changes::from_iter(keys.iter().enumerate().map(change)).iter());
+    assert!(found(&mut model, 2, 7) > 17_000);
+    assert_eq!(found(&mut model, 1, 0), 0, "they have changed since");
+    model.cache.evict(&Vec::from_iter(keys.iter().map(Key::tag)));
+    assert_eq!(found(&mut model, 2, 7), 0);
 }
 
 #[test]

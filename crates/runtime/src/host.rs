@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::View;
+use hence_lattice::feed::Lead;
 use hence_lattice::{Family, Json, Kind, Part, Selector, Write};
 use hence_wire::auth::{Environment, Secrets, User};
 use hence_wire::message::invoke::Outcome;
@@ -53,6 +54,10 @@ pub trait Host {
     /// A quicker way to [`Host::read`] up to [`BATCH`] keys. It hands `found` those that are at hand, each
     /// with its place among `ids`. The others are then asked for one at a time.
     fn read_batch(&mut self, _question: &Question, _ids: &[&str], _found: &mut Found) {}
+
+    /// A still quicker look at up to [`BATCH`] ordered feeds, which counts as a read of them. It notes the lead of each
+    /// one's greatest entry, or the least lead for one that is empty, if that is at hand.
+    fn read_leads(&mut self, _question: &Question, _ids: &[&str], _leads: &mut [Option<Lead>]) {}
 
     /// Hands `found` the results, for up to [`BATCH`] arguments, that the host has kept and that running the
     /// query would give again. The others are then computed.

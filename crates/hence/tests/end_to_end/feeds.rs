@@ -77,6 +77,34 @@ fn an_ordered_feed_keeps_its_greatest_whatever_the_order_of_commits() {
 }
 
 #[test]
+fn a_merge_of_many_ordered_feeds_rules_out_only_what_cannot_count() {
+    let cluster = start();
+    let mut client = deploy(&cluster, "{ ordered: true }");
+    let entries: [fn(u32) -> Value; 4] = [
+        |number| json!(number),
+        |number| json!(format!("{number:02}")),
+        |number| json!(format!("a start that they all share {number:02}")),
+        |number| json!(format!("\"{number:02}")),
+    ];
+    for (form, entry) in entries.into_iter().enumerate() {
+        // Each top is that of three feeds, and every fifth feed is empty.
+        let numbers =
+            |feed: u32| if feed.is_multiple_of(5) { vec![] } else { vec![feed / 3 * 3, feed / 3, feed / 2] };
+        let ids = Vec::from_iter((0..90).map(|feed| format!("{form}.{feed}")));
+        (0..)
+            .zip(&ids)
+            .for_each(|(feed, id)| _ = add(&mut client, id, numbers(feed).into_iter().map(entry).collect()));
+        let all = std::collections::BTreeSet::from_iter((0..90).flat_map(numbers).chain([80]));
+        for limit in [40, 1, 2, 7, 20, 40] {
+            let merged = client
+                .call("merge", json!({"ids": ids, "limit": limit, "with": [entry(80)], "dense": true}))
+                .ok();
+            assert_eq!(merged, all.iter().rev().take(limit).copied().map(entry).collect::<Value>());
+        }
+    }
+}
+
+#[test]
 fn a_feed_becomes_ordered_with_no_loss() {
     let cluster = start();
     let mut client = deploy(&cluster, "{ keep: 12 }");

@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use std::ops::Deref;
 
 pub use packed::take_item;
-pub use rank::{compare, sortable, unescape};
+pub use rank::{Lead, compare, unescape};
 use serde::{Deserialize, Serialize};
 
 use crate::Json;

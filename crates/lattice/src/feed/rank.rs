@@ -37,9 +37,55 @@ impl Rank {
     }
 }
 
+/// The start of an entry's rank, as one integer. If two entries' leads differ, the entries compare as those do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Lead(u128);
+
+impl Lead {
+    /// How much of an entry's JSON [`Lead::of_start`] needs.
+    pub const JSON_BYTES: usize = 24;
+    /// That of all that is neither a number nor a string.
+    pub const LEAST: Lead = Lead(0);
+
+    #[inline]
+    pub fn from_bits(bits: u128) -> Lead {
+        Lead(bits)
+    }
+
+    pub fn to_bits(self) -> u128 {
+        self.0
+    }
+
+    #[inline]
+    pub fn of_number(number: f64) -> Lead {
+        Lead(1 << 126 | u128::from(sortable(number)) << 62)
+    }
+
+    #[inline]
+    pub fn of_text(text: &[u8]) -> Lead {
+        let padded = || std::array::from_fn(|at| text.get(at).copied().unwrap_or(0));
+        Lead(2 << 126 | u128::from_be_bytes(text.first_chunk().copied().unwrap_or_else(padded)) >> 2)
+    }
+
+    /// That of an entry of this `length`, if the start of its JSON is enough to tell.
+    #[inline]
+    pub fn of_start(start: &[u8; Lead::JSON_BYTES], length: usize) -> Option<Lead> {
+        match start[0] {
+            b'"' => {
+                let has_escape = start[1..=16].iter().fold(false, |has, &byte| has | (byte == b'\\'));
+                (!has_escape).then(|| Some(Lead::of_text(&start[1..=length.checked_sub(2)?.min(16)])))?
+            }
+            b'-' | b'0'..=b'9' => {
+                str::from_utf8(start.get(..length)?).ok()?.parse().ok().map(Lead::of_number)
+            }
+            _ => Some(Lead::LEAST),
+        }
+    }
+}
+
 /// Bits that sort as the numbers do.
 #[inline]
-pub fn sortable(number: f64) -> u64 {
+fn sortable(number: f64) -> u64 {
     if number.is_sign_negative() { !number.to_bits() } else { number.to_bits() | 1 << 63 }
 }
 
@@ -91,8 +137,17 @@ mod tests {
             r#""\ud801""#,
             r#""😀""#,
         ];
+        let lead = |json: &str| {
+            super::Lead::of_start(
+                &std::array::from_fn(|at| json.as_bytes().get(at).copied().unwrap_or(0)),
+                json.len(),
+            )
+        };
         for (i, a) in rising.iter().enumerate() {
             for (j, b) in rising.iter().enumerate() {
+                if let Some((a, b)) = lead(a).zip(lead(b)).filter(|(a, b)| a != b) {
+                    assert_eq!(a.cmp(&b), i.cmp(&j));
+                }
                 assert_eq!(super::compare(a.as_bytes(), b.as_bytes()), i.cmp(&j), "{a} {b}");
             }
         }

@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use hence_lattice::feed::Lead;
+
 use crate::json::{self, Codec};
 use crate::quickjs::{Attempt, Js, Vm};
 
@@ -18,35 +20,18 @@ const CHARGE_STEP: usize = 4 << 10;
 /// An entry as it is compared. Only identical ones are equal.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ranked<'a> {
-    /// Its [`Class`], and then its number or the start of its text.
-    prefix: u128,
+    prefix: Lead,
     /// The string that it is ranked by, if any.
     text: &'a str,
     /// This is empty if the entry is that string, and needs no escapes.
     json: &'a str,
 }
 
-/// What an entry is ranked by, lowest first.
-enum Class {
-    Other,
-    Number,
-    Text,
-}
-
-impl Class {
-    #[inline]
-    fn prefix(self, bits: u128) -> u128 {
-        (self as u128) << 126 | bits >> 2
-    }
-}
-
 impl<'a> Ranked<'a> {
     /// A string that needs no escapes, and is ranked by itself.
     #[inline]
     pub fn plain(text: &'a str) -> Ranked<'a> {
-        let padded = || std::array::from_fn(|at| text.as_bytes().get(at).copied().unwrap_or(0));
-        let start = text.as_bytes().first_chunk().copied().unwrap_or_else(padded);
-        Ranked { prefix: Class::Text.prefix(u128::from_be_bytes(start)), text, json: "" }
+        Ranked { prefix: Lead::of_text(text.as_bytes()), text, json: "" }
     }
 
     /// An entry that is ranked by itself, or `by` a field, given as it stands between quotes.
@@ -64,7 +49,7 @@ impl<'a> Ranked<'a> {
                 text => Ranked::plain(text),
             });
         }
-        Ok(Ranked { prefix: rank.parse().map_or(Class::Other.prefix(0), prefix_of_number), text: "", json })
+        Ok(Ranked { prefix: rank.parse().map_or(Lead::LEAST, Lead::of_number), text: "", json })
     }
 
     #[inline]
@@ -73,14 +58,9 @@ impl<'a> Ranked<'a> {
     }
 }
 
-#[inline]
-fn prefix_of_number(number: f64) -> u128 {
-    Class::Number.prefix(u128::from(hence_lattice::feed::sortable(number)) << 64)
-}
-
 /// A number or a string that entries may be ranked by, or one entry's place among those of its rank.
 pub struct Rank {
-    prefix: u128,
+    prefix: Lead,
     text: String,
     json: String,
 }
@@ -88,7 +68,7 @@ pub struct Rank {
 impl Rank {
     pub fn of_number(number: f64) -> Rank {
         // JSON has only one zero.
-        Rank { prefix: prefix_of_number(number + 0.0), text: String::new(), json: String::new() }
+        Rank { prefix: Lead::of_number(number + 0.0), text: String::new(), json: String::new() }
     }
 
     pub fn of_text(text: String) -> Rank {
@@ -103,7 +83,7 @@ impl Rank {
 /// A [`Ranked`] whose strings have been copied into [`Greatest::text`].
 #[derive(Clone)]
 pub struct Kept {
-    prefix: u128,
+    prefix: Lead,
     text: Range<u32>,
     json_end: u32,
     /// Its place among [`Greatest::strings`], if it is there.
@@ -160,7 +140,7 @@ impl Greatest {
     /// Whether it is above all that a feed may have before `entry`. Entries of one number or string are appended in any order.
     #[inline]
     pub fn outranks(&self, kept: &Kept, entry: Ranked) -> bool {
-        let may_tie = kept.prefix == entry.prefix && entry.prefix != Class::Other.prefix(0);
+        let may_tie = kept.prefix == entry.prefix && entry.prefix != Lead::LEAST;
         self.is_above(kept, entry) && !(may_tie && self.ranked(kept).text == entry.text)
     }
 
@@ -240,6 +220,10 @@ impl Greatest {
         all.dedup_by(|a, b| self.ranked(a) == self.ranked(b));
         all.truncate(self.limit);
         self.sorted = all;
+    }
+
+    pub fn leads(&self) -> impl Iterator<Item = Lead> {
+        self.sorted.iter().map(|it| it.prefix)
     }
 
     /// The lowest of the greatest, if there are `limit` of them.

@@ -82,7 +82,7 @@ async function perform(ctx, { run, steps }) {
         reads.push(await readThroughMemos(ctx, step));
         break;
       case "Merge":
-        reads.push(await families.Feed.mergeNewest(ctx, step.ids, step.limit));
+        reads.push(await families.Feed.mergeNewest(ctx, step.ids, step.limit, { dense: ORDERS_FEEDS }));
         break;
       case "Write":
         if (step.change.kind === "Append" && step.ids.length > 1) family.appendMany(ctx, step.ids, value);
