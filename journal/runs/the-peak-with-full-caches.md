@@ -27,3 +27,25 @@ It was one run of `scripts/fleet` for 85 s, with a plain build of e9f786c4, 14 l
 
 **The question, written before the machines were borrowed.** Murmurline now has ordered feeds, caches clean between turns, relays are left less readily, and the build is trained. With caches of 5,000 MB, do the same machines
 hold 14,300 calls a second for each that serves, with every role's thread under 50%? If so, the whole peak follows.
+
+**They did not, so the whole peak was not run.** Of 400,000 requests/s, 384,000 were answered: from 365,000 at first to 396,000 at the end. No answer was wrong, and no lease lapsed.
+
+It was one run of 130 s with the trained build of ce2a1cd0, and cost 79 core-hours. [The output](the-peak-with-full-caches.txt) has every window of both rehearsals.
+
+| | The first | The second |
+|---|--:|--:|
+| Refused, of the timed requests | 9% | 4% |
+| Reads' p99 by window, ms | 307 to 496 | 241 to 3,605 |
+| µs a request: whole machines; Hence's threads | 562; 414 | 417; 300 |
+| The busiest thread: cache; relay; ledger; store; executor, % | 84; 52; 47; 57; 83 | 49; 33; 31; 55; 73 |
+| Pages of present users that missed | 37% | 17% |
+| Time that hosts took from serving machines: median; worst | 7%; 30% | 22%; 56% |
+
+- **The hosts probably decided it.** Twelve of the 28 serving machines lost over 30% of their time. Drivers moved users off them, onto caches that did not have those users, and so 17% of pages missed.
+  On the three machines that lost least and were busy, executors ran for 2.6 to 2.7 cores, which at the mean cost is about 21,000 requests/s each. That is inferred, as requests were not counted by machine.
+- The cost is not a fair comparison of the builds, as the second had fewer misses. Most of its caches had not reached their limit: they held 1.5 to 5.2 GB.
+- Zone b's relays were killed at 95 s, for 15 s. Refusals went from about 4,900 a second to 5,900 and 6,500, and then fell. From 100 s on, the p99 was over 2 s, and up to 3,400 requests a second were not sent.
+  That was one driver of the 21, whose p99 stayed at 3.5 to 5.3 s in spite of its budget for retries. The other twenty had 81 to 311 ms. **Why that one fell behind was not found,** as drivers' machines are not recorded.
+- The absent users were used up near the end. A longer run needs a larger `--absent`.
+
+**Before the peak,** record the drivers' machines too. Allow a third more serving machines than sound hosts would need, or replace those that lose over a quarter of their time while warming.
