@@ -240,6 +240,7 @@ impl<'a> Collection<'a> {
 
     #[inline]
     fn locate(&self, selector: &Selector) -> Option<Located<'a>> {
+        let form = if self.kind == Kind::Set { Form::Members } else { Form::Entries };
         Some(match selector {
             Selector::Element(name) => match self.element(name)? {
                 None => Located::Nowhere,
@@ -255,10 +256,14 @@ impl<'a> Collection<'a> {
             }
             Selector::Page { after, limit } => {
                 let page = self.elements.page(after.as_deref(), *limit as usize)?;
-                let form = if self.kind == Kind::Set { Form::Members } else { Form::Entries };
                 Located::Text(form(2 * page.len()), self.elements.bytes(page)?)
             }
-            Selector::PageDown { .. } => Located::InValue,
+            Selector::PageDown { before, limit } => {
+                match self.page_down_in_base(before.as_deref(), *limit)? {
+                    Some(page) => Located::Reversed(form(2 * page.len()), self.elements.bytes(page)?),
+                    None => Located::InValue,
+                }
+            }
             _ => self.size.map_or(Located::Nowhere, |size| Located::Plain(Part::Number(size as f64))),
         })
     }
@@ -278,6 +283,25 @@ impl<'a> Collection<'a> {
         let is_known =
             end.is_none() || page.len() == limit as usize && is_within(self.elements, page.last())?;
         Some(is_known && !is_within(self.patch, self.patch.page(after, 1)?.next())?)
+    }
+
+    /// The places of a page in reverse order. The inner `None` is for one that the base does not know, or that the patch changes.
+    fn page_down_in_base(&self, before: Option<&str>, limit: u32) -> Option<Option<Range<usize>>> {
+        let buffer = &mut Vec::new();
+        let base = Collection { patch: Sorted::default(), ..*self };
+        let Some((Range { end, .. }, known)) = base.page_down(before, limit, buffer)?.filter(|_| limit > 0)
+        else {
+            return Some(None);
+        };
+        let page = end.saturating_sub(limit as usize)..end;
+        // A page that is not full depends on all names below it.
+        let lowest =
+            if page.len() == limit as usize { self.elements.pair(page.start)?.0.text(buffer)? } else { "" };
+        let is_patched = match self.patch.count_before(before)?.checked_sub(1) {
+            Some(last) => self.patch.pair(last)?.0.compare(lowest).is_ge(),
+            None => false,
+        };
+        Some((lowest >= known.start.as_str() && !is_patched).then_some(page))
     }
 
     /// All that is known of it, or of a large one at least what is known of that which `selectors` ask for.

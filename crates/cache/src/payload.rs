@@ -67,6 +67,8 @@ pub enum Located<'a> {
     Nowhere,
     Plain(Part<'static>),
     Text(Form, Bytes<'a>),
+    /// It is these members or entries, last first.
+    Reversed(Form, Bytes<'a>),
     /// It is so many entries, which [`feed::copy_top`] joins.
     InPatchedFeed(u32),
     /// It has to be worked out from the [unpacked](unpack) value.
