@@ -35,7 +35,28 @@ A feed in that mixed state is read whole by each miss, in memory, until a merge 
 is refused above 32 MiB. Ledgers do not rewrite a plain append that was held up over the deploy: it drops the least entry of a full feed, even if its own is lower.
 Ledgers that lagged after a rollback would otherwise sort a plain feed.
 
+## In the caches
+
+- **Cleaning waits for the end of a turn,** and goes one segment at a time. A prototype of that alone took a third off p99 with long feeds.
+- **An append to the top of a feed of over 1 KB is a patch.** An earlier trial patched from 256 bytes, and gained 3% with short inboxes at the price of a second row for each reader, so those are still copied. An entry that
+  belongs further down still has its feed written again.
+
+| `hence bench`, 200,000 users, once each | Rate | Executor, µs | Cache, µs | Gateway, µs | Memory, MB |
+|---|--:|--:|--:|--:|--:|
+| One build: whole inboxes | 16,000 | 56.2 | 17.5 | 43.9 | 1,768 |
+| The same build: ordered feeds, and the short path for a reader with no filters | 16,000 | 50.1 | 18.2 | 46.7 | 1,535 |
+| Whole inboxes, before these two changes | 24,000 | 59.7 | 23.2 | 41.7 | 1,846 |
+| Whole inboxes, after them and others' to the cache | 24,000 | 59.8 | 20.0 | 43.0 | 1,973 |
+
+The gateway's work is the same in each pair, so it shows the host's drift. The two changes were not timed apart, and their gain in p99 was not confirmed: the last run had 54 ms against 17, and a third, with ordered feeds,
+stalled for seconds. The host was running the whole test suite by then.
+
 ## Checks
 
 `lattice/tests/feeds.rs` compares every short cut with the definition. The models of the store, the cache and the overlay change order and `keep` as they go.
-The simulation has `--focus ordered-feeds`, with clears, dates, imports, watches and restores.
+The simulation has `--focus ordered-feeds`, with clears, dates, imports, watches and restores. Its seed 11 first failed for a fault that was not in feeds: a live query waited for
+an expiry by the date, and not by cluster time.
+
+The new op changed the fingerprint of a ledger's folder, so for twenty minutes older ledgers were refused. The tests of stored data would have shown that, and had not been run.
+
+`large_feeds_are_dropped_if_too_many_would_be_copied_in_each_tick` failed once appends became patches. It now appends below the top, with the same limits.

@@ -418,7 +418,7 @@ declare module "hence" {
     /** For the next page, the last entry, unchanged. A number or a string leaves only entries that rank strictly lower. */
     below?: T | number | string | null;
     // Off by default, as it slows a merge of few feeds and takes memory. Turn it on for merges of fifty or more: it took
-    // about 40% off those of a hundred. See Hence's journal/fan-out-or-merge.md.
+    // about a sixth off those of a hundred. See Hence's journal/fan-out-or-merge.md.
     /** Has caches keep the top of each ordered feed in one dense table, for merges of many. It changes no result. */
     dense?: boolean;
   }
