@@ -70,3 +70,10 @@ They now go in the order in which they missed (`requests_that_miss_in_one_turnâ€
 |---|--:|--:|--:|--:|--:|--:|
 | Before: seeds 1 to 60 | 18 | 76 | 21 | 3 | 2 | 1 |
 | After: seeds 1 to 260 | 354 | 154 | 11 | 1 | 0 | 0 |
+
+**A failure that was the rig's.** At 5a120cfa, `a_burst_into_half_warm_cachesâ€¦` had a p99 of 109 ms, against a limit of 100, and shedding seemed to begin late. But it also answered 10,000 pages a second,
+where the capacity is 5,600. A simulated function states its cost by logging a number. Since c000754d a line of the log ends with its request's id, so the rig could not parse the line, and charged nothing.
+From then on the overloads ran with free executors, and this one was only a short overload of the stores. It failed with 1 of seeds 1 to 8 in that form.
+
+The rig now reads the line's first word, and panics if that is no number. The bursts also assert that no more is answered than the executors can run. No limit, load or seed changed, and nothing in the platform did.
+All 54 overloads pass with the costs restored. The 109 ms with free executors was not looked into further.

@@ -147,10 +147,13 @@ impl Cluster {
             .expect("the agent's port");
         let mut seed = [0; 32];
         seed[..8].copy_from_slice(&self.world.random().bits().to_le_bytes());
-        // A function says how many microseconds it is to take by logging the number.
+        // A function says how many microseconds it is to take with `console.debug`. Its request's id follows the number.
         let meter = self.world.meter();
-        let log = Box::new(move |_: &str, _: &str, line: &str| {
-            meter.spend(Duration::from_micros(line.parse().unwrap_or(0)));
+        let log = Box::new(move |_: &str, level: &str, line: &str| {
+            if level == "debug" {
+                let micros = line.split(' ').next().and_then(|word| word.parse().ok());
+                meter.spend(Duration::from_micros(micros.expect("a debug line begins with a number")));
+            }
         });
         let region = self.executors.regions[&agent]
             .open(&app, || self.world.random().bits())

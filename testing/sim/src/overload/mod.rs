@@ -60,6 +60,7 @@ fn burst(round_trip: Duration, times: f64, users: Range<u64>) {
 
     let whole = onset.start..rest.end;
     assert!(rig.all(&whole).answered_a_second() > 0.95 * CAPACITY, "{}", rig.all(&whole));
+    assert!(rig.all(&whole).answered_a_second() < 1.2 * CAPACITY, "functions are not paid for");
     assert!(rig.pages(&whole).answered_a_second() > 0.75 * CAPACITY, "{}", rig.pages(&whole));
     assert!(rig.pages(&whole).p99() < 100 * MILLISECOND, "{}", rig.pages(&whole));
     assert!(rig.pages(&rest).refusals_p99() < 100 * MILLISECOND, "{}", rig.pages(&rest));
