@@ -28,3 +28,7 @@ With rule 1070 the same seed passes, and so does `rule_1070_the_map_of_a_forgott
 
 **What is left.** A controller whose own disk has nothing of that era cannot recognise the forgotten map, and the others take the map from it.
 The storage nodes then stop the cluster as they did here. No seed has shown that.
+
+## The other seeds
+
+No other seed of the test command failed. With the fix, seeds 0 to 299 of `--focus images` passed, and at 2e7d3853 so did seeds 0 to 1,999 of the main series.
