@@ -62,6 +62,7 @@ The first five rows are of a release build from before the features, and the nex
 | 85d996e2, `--seed 7305 -- --cache-mb 2`, the faults of caches, relays, gateways, executors and zones | 43 | 60,287 | Passed. With executors killed, p99 was 661 ms for reads and 2,018 ms for writes, far over the limits of 20 and 50 ms |
 | ce2a1cd0, release, `--seed 7306 --share 1/3` | 53 | 97,390 | **Failed.** `progress`: three reads waited 19 s in `kill storage without etcd for long`, just after an import had emptied the caches. That fits [a known issue](../bugs/cold-reads-wait-for-a-dead-leader.md) |
 | The same build, `--seed 7307`, the five faults of failing reads, alone on its cores | 5 | 4,028 | Passed, and `hence verify` took 4 s at most. So busy cores are the likely cause of the slow convergence above |
+| c0764454, `--seed 7306 --share 2/9` | 18 | 16,858 | Passed |
 
 ## Other records of the release build of ce2a1cd0
 
