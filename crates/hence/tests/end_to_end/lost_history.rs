@@ -137,32 +137,35 @@ fn a_token_from_just_after_the_images_is_refused_just_if_it_has_read_a_lost_writ
 
 /// The last ledger goes back by a moment, and the others lose nothing. Most readers have seen a later record of another's.
 fn assert_no_reader_of_one_ledgers_lost_writes_is_served(ledgers: usize) {
-    let (cluster, mut writer) = Cluster::serving_with(&format!(
-        "--storage 3 --serving 1 --ledgers {ledgers} --suspect-after-ms 10000"
-    ));
-    let images = Images::of_running(&cluster, &["ledger", "controller"]);
-    let update_images = |test: &str| {
-        let script = r#"for it; do rm "$it.image"/ledger/$0[!0-9]*; cp "$it"/ledger/$0[!0-9]* "$it.image"/ledger; done"#;
-        let mut shell = std::process::Command::new("sh");
-        crate::harness::succeeds(shell.args(["-ec", script, test]).args(&images.0[..3]));
-    };
-    let (mut sound, storage) = (write_and_read(&mut writer), cluster.nodes("ledger"));
-    storage.iter().for_each(|node| node.signal(libc::SIGSTOP));
-    update_images(&(ledgers - 1).to_string());
-    storage.iter().for_each(|node| node.signal(libc::SIGCONT));
     let members = |client: &mut Client| -> Vec<String> {
         serde_json::from_value(client.read(json!([["set.members", "all"]]))[0].clone()).unwrap()
     };
-    let readers = crate::harness::together(8, |session| {
-        let read = |round| {
-            writer.stranger().write(json!([["set.add", "all", format!("{session}-{round}")]]));
-            let mut reader = writer.stranger();
-            (members(&mut reader), reader)
+    let (cluster, (images, writer, mut sound, readers)) = set_up_within_one_epoch(|| {
+        let (cluster, mut writer) = Cluster::serving_with(&format!(
+            "--storage 3 --serving 1 --ledgers {ledgers} --suspect-after-ms 10000"
+        ));
+        let images = Images::of_running(&cluster, &["ledger", "controller"]);
+        let update_images = |test: &str| {
+            let script = r#"for it; do rm "$it.image"/ledger/$0[!0-9]*; cp "$it"/ledger/$0[!0-9]* "$it.image"/ledger; done"#;
+            let mut shell = std::process::Command::new("sh");
+            crate::harness::succeeds(shell.args(["-ec", script, test]).args(&images.0[..3]));
         };
-        Vec::from_iter((0..12).map(read))
+        let (sound, storage) = (write_and_read(&mut writer), cluster.nodes("ledger"));
+        storage.iter().for_each(|node| node.signal(libc::SIGSTOP));
+        update_images(&(ledgers - 1).to_string());
+        storage.iter().for_each(|node| node.signal(libc::SIGCONT));
+        let readers = crate::harness::together(8, |session| {
+            let read = |round| {
+                writer.stranger().write(json!([["set.add", "all", format!("{session}-{round}")]]));
+                let mut reader = writer.stranger();
+                (members(&mut reader), reader)
+            };
+            Vec::from_iter((0..12).map(read))
+        });
+        cluster.run("down");
+        (0..ledgers - 1).for_each(|ledger| update_images(&ledger.to_string()));
+        (cluster, (images, writer, sound, readers))
     });
-    cluster.run("down");
-    (0..ledgers - 1).for_each(|ledger| update_images(&ledger.to_string()));
     images.go_back();
     cluster.up("");
     let kept = members(&mut writer.stranger());
@@ -184,13 +187,16 @@ fn no_reader_of_an_anchored_ledgers_lost_writes_is_served() {
 /// The second ledger's images have the newest record of about half the readers.
 #[test]
 fn tokens_from_between_one_ledgers_images_and_anothers_are_refused() {
-    let (cluster, mut writer) =
-        Cluster::serving_with("--storage 3 --serving 1 --ledgers 2 --suspect-after-ms 10000");
-    let mut sound = write_and_read(&mut writer);
-    let images = Images::of_running(&cluster, &["ledger", "controller"]);
-    write_and_read(&mut writer);
-    let readers = Vec::from_iter((0..20).map(|_| write_and_read_at_once(&mut writer)));
-    cluster.run("down");
+    let (cluster, (images, mut sound, readers)) = set_up_within_one_epoch(|| {
+        let (cluster, mut writer) =
+            Cluster::serving_with("--storage 3 --serving 1 --ledgers 2 --suspect-after-ms 10000");
+        let sound = write_and_read(&mut writer);
+        let images = Images::of_running(&cluster, &["ledger", "controller"]);
+        write_and_read(&mut writer);
+        let readers = Vec::from_iter((0..20).map(|_| write_and_read_at_once(&mut writer)));
+        cluster.run("down");
+        (cluster, (images, sound, readers))
+    });
     for folder in &images.0[..3] {
         let mut keep = std::process::Command::new("sh");
         keep.args(["-c", r#"rm "$0.image"/ledger/1* && cp "$0"/ledger/1* "$0.image"/ledger"#]);
@@ -328,4 +334,15 @@ fn a_serving_node_that_starts_afresh_leaves_no_zombies() {
         let exists = |pid| PathBuf::from(format!("/proc/{pid}")).exists();
         (!executors.iter().filter_map(|node| node.pid).any(exists)).then_some(())
     });
+}
+
+/// For tests that give some ledgers newer files than the controllers'. On a crowded host a ledger may leave a slow member
+/// meanwhile. Its files would then be of an epoch that the controllers lack, and it would rightly wait for an operator.
+fn set_up_within_one_epoch<T>(set_up: impl Fn() -> (Cluster, T)) -> (Cluster, T) {
+    let has_stayed = |(cluster, _): &(Cluster, T)| {
+        let logs = cluster.run("logs --lines 10000");
+        assert!(logs.contains("leading ledger=0 epoch=1 "), "{logs}");
+        !logs.contains(" moving ledger=") && !logs.contains(" epoch=2 ")
+    };
+    std::iter::repeat_with(set_up).take(10).find(has_stayed).expect("some ledger moves in every try")
 }
