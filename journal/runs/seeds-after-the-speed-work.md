@@ -32,3 +32,12 @@ The storage nodes then stop the cluster as they did here. No seed has shown that
 ## The other seeds
 
 No other seed of the test command failed. With the fix, seeds 0 to 299 of `--focus images` passed, and at 2e7d3853 so did seeds 0 to 1,999 of the main series.
+
+## Other failures of the test command
+
+| Failure | Cause | Fix |
+|---|---|---|
+| The type check of `api/index/index.js` | A variable's type depended on itself | It has a type |
+| `a_burst_into_half_warm_caches…`, by 9 ms | The simulation could no longer read functions' costs from their log lines, and charged none | 2e7d3853 |
+| The OpenAPI document lacked `awaiting_turn` | The two were added side by side | It is listed |
+| `no_reader_of_an_anchored_ledgers…` never started again, once in three runs | On the crowded host two ledgers left slow members after the controllers' images were made. Their newer files were then ahead of the registry, and they rightly waited for `hence ledger recover` | That test and its like set up again if a ledger has moved, before they assert anything |
