@@ -45,6 +45,7 @@ read directly, through memos, callees and watches, and after the request's own w
 | c0764454 | Dense merges of up to 41 feeds, and 5 faults | 5,001 | 335,447 | 0 |
 | c0764454 | The same, with caches of 4 MB and 3 kills | 3,809 | 250,894 | 0 |
 | c0764454 | No faults, and index pages whose records stay text | 4,934 | 53,439 | 0 |
+| The last release build | Dense merges, caches of 4 MB, and 6 faults. A run before it was void, as it was given an earlier build with no such option | 19,066 | 1,214,853 | 0 |
 
 ## Runs of `hence-check`
 
@@ -63,6 +64,8 @@ The first five rows are of a release build from before the features, and the nex
 | ce2a1cd0, release, `--seed 7306 --share 1/3` | 53 | 97,390 | **Failed.** `progress`: three reads waited 19 s in `kill storage without etcd for long`, just after an import had emptied the caches. That fits [a known issue](../bugs/cold-reads-wait-for-a-dead-leader.md) |
 | The same build, `--seed 7307`, the five faults of failing reads, alone on its cores | 5 | 4,028 | Passed, and `hence verify` took 4 s at most. So busy cores are the likely cause of the slow convergence above |
 | c0764454, `--seed 7306 --share 2/9` | 18 | 16,858 | Passed |
+| ce2a1cd0, release, `--seed 7308 --short` | 13 | 16,574 | Passed. With executors killed, p99 was 130 ms for reads and 387 ms for writes |
+| The last release build, `--seed 7309 --short` | 13 | 15,054 | Passed |
 
 ## Other records of the release build of ce2a1cd0
 
