@@ -113,6 +113,7 @@ The numbers are those of [the list](../promises.md).
 | `a_sessions_time_does_not_go_back…` | It now uses a frozen executor, and no longer a step of 5 s between gateways. The model of expiry covered that here |
 | Two tests in `large_cache.rs`, and rule 712's | The two are stricter, and the third follows the new design |
 | The overloads' costs (2e7d3853) | Stricter. A cost that cannot be read used to count as zero |
+| Two tests of lost histories (35fbf152) | As strict, from reading. Only the set-up is repeated, before any outcome is known, and no assertion has changed |
 | `crowded_relays.rs` | Its limits on moves and misses were raised after it first failed. It still compares every cached value |
 | `large_feeds_are_dropped…`, and placement's `settle` | As strict, with the same limits. The second waits out the new reprieve, which has tests of its own |
 
