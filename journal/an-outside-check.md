@@ -83,7 +83,7 @@ looked at. Closing those, and catching the missing rules, took four tools:
 | 8 | Any fault shorter than a request's 30 s | Freezing all storage for longer |
 | 17 | Killing controllers, or cutting off a gateway | Both at once, under barriers, with reads so small that a cut-off executor can answer them |
 
-All 17 are now caught: [`docs/guide/guarantees.md`](../docs/guide/guarantees.md#on-a-broken-build) has the runs. The aim is
+All 17 are now caught: [outages by fault](runs/outages-by-fault.md#on-a-broken-build) has the runs. The aim is
 not sure. On a host at a load average of 90, the first and shorter tries missed rules 4 (2 rounds), 5 (4 rounds, four
 ledgers), 6 (2 rounds, four ledgers), 12 (executors' deaths alone) and 17 (1 round). So one pass through the faults is
 likely, not certain, to notice such a bug, and it is worth repeating the aimed ones.

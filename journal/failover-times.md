@@ -28,7 +28,7 @@ Two waits are not explained by this. The 1,726 ms began after the ledger had a n
 seal at all, and reads waited 1,520 ms too; we suspect a deaf relay, which goes on talking, but did not trace it. Barriers still wait
 up to 1.3 s when a zone takes a gateway with it, for its lease to run out.
 
-`scripts/scenario failover` times single members' faults; the figures are in [guarantees.md](../docs/guide/guarantees.md#a-ledgers-member-fails).
+`scripts/scenario failover` times single members' faults; the figures are in [outages by fault](runs/outages-by-fault.md#a-ledgers-member-fails).
 
 ## Patience, twice
 

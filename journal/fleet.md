@@ -92,7 +92,7 @@ The ranges are of 5 s windows, and where requests were refused p99 is of the res
 We think that what a cut costs is mostly cold caches: a third of the users arrive at machines that have never seen them, as a third
 of the relays and stores go. The same faults on 50 machines, with 672 executors at 22,400 requests/s, had no wrong answer and no refusal.
 Reads' p99 was 506 ms in the cut's first 5 s, and 43 to 65 ms for the rest of it. That run passed the check as it then stood. But its verify
-passed only at the second try, 8.4 s after the healing, which the check [now](../docs/guide/guarantees.md#on-separate-machines) counts as too late.
+passed only at the second try, 8.4 s after the healing, which the check [now](../docs/internals/checking.md#on-separate-machines) counts as too late.
 
 ## Load and cost at each size
 

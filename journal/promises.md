@@ -7,7 +7,7 @@ All assume [what no cluster could tell](../docs/guide/guarantees.md#what-no-clus
 
 **Checked by** names what tests a promise from outside, on real processes:
 
-- Plain names are promises of [`hence-check`](../docs/guide/guarantees.md#checking-it), and those "in quotes" are its faults.
+- Plain names are promises of [`hence-check`](../docs/internals/checking.md), and those "in quotes" are its faults.
 - `name.rs` is a file of [end-to-end tests](../crates/hence/tests/end_to_end). These are listed only for P83 and later, and where a promise has changed with them.
 - Names *in italics* are the independent checks' own scripts, which are not in this repository.
 - "Nothing" means nothing from outside: the project's other tests may have it.

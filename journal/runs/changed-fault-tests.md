@@ -11,7 +11,7 @@ cheap, the earlier test was run against the later code. None of those runs showe
 most wall clocks. The simulation also excuses every refusal from a jump until 3 s after healing. With only the promise's excuse, 32 of
 113 seeds fail, mostly in the first second of a cluster that was founded with wrong clocks: a leader goes by the last median that it
 heard. The answer is 400 or 410 and nothing is applied. The excuse belongs to new faults, so no older test was eased,
-but the promise is not met. It stands as written, and [the guarantees](../../docs/guide/guarantees.md#promised-but-checked-only-in-part)
+but the promise is not met. It stands as written, and [the guarantees](../../docs/internals/checking.md#promised-but-checked-only-in-part)
 now list the miss. A leader whose own clock has jumped since it last heard the median could answer "try again"; that was not built then.
 It [has been since](../wrong-clocks.md#keys-just-after-a-jump), and the excuse is gone.
 

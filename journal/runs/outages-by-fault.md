@@ -1,7 +1,69 @@
 # Outages by fault, and the faults that catch each rule
 
-These tables of `hence-check` are of [an earlier release](outside-check.md). [The guarantees](../../docs/guide/guarantees.md#measured-outages) have those for failovers and for twelve machines.
+These tables of `hence-check` are of [an earlier release](outside-check.md).
 The failovers' p99 of 628 ms missed its goal of 250. The two worst, in which a backup was replaced late, have not been traced.
+
+## A ledger's member fails
+
+`scripts/scenario failover` harms the leader or a backup of a cluster's only ledger 128 times, with a real etcd, while 16 sessions
+write over HTTP. For each fault it takes the longest that any write waited. The whole node is hit, its store and relay too; `strace` slows its syncs.
+Two clusters side by side shared the faults, on four cores and one disk of a busy machine. In milliseconds, with the higher of their medians:
+
+| Fault, 16 times each | The leader: median | worst | A backup: median | worst |
+|---|--:|--:|--:|--:|
+| Killed | 111 | 201 | 86 | 258 |
+| Frozen | 172 | 186 | 166 | 283 |
+| Each sync takes 50 ms more | 120 | 315 | 126 | 230 |
+| Each sync takes 2 s more | 182 | 314 | 165 | 729 |
+
+Over all 128, **the median is 158 ms and the p99 628 ms**, against limits of 1 s and 1.5 s.
+None of 276,495 requests needed its client to try again. While a new member is copying the history, a second fault costs up to
+600 ms more. `--stalls` pauses members again and again, and [slows their disks in between](../a-late-member.md).
+
+## Against the limits
+
+The outside check kills and freezes executors, and kills, freezes or slows a ledger's leader, three times each. The whole cluster and
+two rooms of clients had four cores of a busy machine.
+
+```
+Against the limits, ms                       samples            median               p99     worst
+executors killed: a read                        5041                 1           8 <= 20        44
+executors killed: a write                       2567                 3          17 <= 50        47
+executors frozen: a read                        3843                 1        114 <= 250       284
+a ledger's member fails: a read                13558                 1                 7        46
+a ledger's member fails: its longest write         9       184 <= 1000       242 <= 1500       242
+```
+
+The limits for killed executors need cores to spare. With two cores for a cluster they do not hold: reads' and
+writes' p99 are 31 to 70 ms and 61 to 164 ms. Nor do they with four cores and four rooms, [where the p99 is nearly as high with no kill](../what-a-killed-executor-costs.md).
+
+## On twelve machines
+
+Each figure is the **longest** that any one request waited, in milliseconds, from its first attempt to its final
+answer, during the fault and for up to 10 s after. It is not a percentile. The check's clients try another gateway
+every 200 ms, and some of their requests span ten functions. "To be seen" is the age of the oldest acknowledged write
+that any request missed. The first row shows how much of each figure is the load itself.
+
+Twelve two-core virtual machines, with a thirteenth for the clients: 380 s, each fault once. Eight hold storage, with three ledgers, and
+four have a gateway and executors. Partitions, freezes and outages lasted 5 to 12 s; "power loss everywhere" includes 7 s with no power. The
+two machines were still gone when the zone was destroyed. "To verify" runs from the healing or the destruction to the start of the first
+`hence verify` that passed. One was started every 3 s.
+
+| Fault | A read | A write | A barrier | To be seen | To verify |
+|---|--:|--:|--:|--:|--:|
+| *no fault* | 431 | 465 | 430 | 51 |  |
+| Jump all wall clocks | 46 | 164 | 89 | 38 | 1,173 |
+| One-way partition | 164 | 517 | 398 | 492 | 3,096 |
+| Power loss everywhere | 8,152 | 8,137 | 8,698 | 26 | 3,088 |
+| Power loss, one machine | 213 | 217 | 112 | 152 | 1,904 |
+| Power loss, one zone | 273 | 375 | 944 | 208 | 2,114 |
+| Power loss, serving machine | 253 | 226 | 1,141 | 32 | 565 |
+| Serving machine frozen | 426 | 356 | 1,056 | 19 | 1,248 |
+| Slow disk | 52 | 209 | 59 | 173 | 1,550 |
+| Two machines destroyed | 86 | 247 | 161 | 206 | 12,321 |
+| Two serving machines cut off | 509 | 259 | 1,221 | 524 | 2,511 |
+| Zone cut off | 337 | 663 | 535 | 891 | 950 |
+| Zone destroyed | 466 | 694 | 1,347 | 204 | 12,418 |
 
 ## On one machine
 
