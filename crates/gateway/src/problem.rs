@@ -106,6 +106,7 @@ impl Problem {
                 | Forbidden(_)
                 | NoSuchApp
                 | NoSuchFunction
+                | NoSuchPath
                 | NoSuchRoute
                 | WrongMethod(_)
                 | Stopped

@@ -108,14 +108,16 @@ impl Calls<'_> {
         credential.map(drop).map_err(|problem| Stranger { map_version: keys.map_version(), problem })
     }
 
-    /// Gives `take` the route that a request may use. `None` if it is not for an app's routes.
+    /// Gives `take` the route that a request may use. `None` if it is for the gateway itself. A newer map may have a route
+    /// for any other, so those are refused as strangers' are, under a lease.
     fn with_route<T>(
         &mut self,
         request: &Request,
         take: impl FnOnce(&mut Self, &Keys, Found) -> T,
     ) -> Option<Result<T, Stranger>> {
         let keys = (!request.path.starts_with("/v1/apps/")).then(|| self.inbox.keys())?;
-        let found = keys.sites.find(request)?;
+        let is_own = request.path == "/health" && matches!(request.method, "GET" | "HEAD" | "OPTIONS");
+        let found = keys.sites.find(request).or((!is_own).then_some(Err(Problem::NoSuchPath)))?;
         let found = found.map_err(|problem| Stranger { map_version: keys.map_version(), problem });
         Some(found.and_then(|found| {
             if !keys.is_unchecked(found.app, found.function) {

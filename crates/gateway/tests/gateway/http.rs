@@ -35,7 +35,10 @@ fn start_gateway_for(executor: Executor, https: Option<Acceptor>, threads: usize
         address
     }
     let executor = start(|_| executor);
-    let controllers = vec![start(|address| Controller::new(map(&[address]), &[executor]))];
+    start_gateway_under(vec![start(|address| Controller::new(map(&[address]), &[executor]))], https, threads)
+}
+
+fn start_gateway_under(controllers: Vec<Address>, https: Option<Acceptor>, threads: usize) -> Address {
     let listener = Listener::bind_public("127.0.0.1:0".parse().unwrap()).unwrap();
     let address = listener.address();
     std::thread::spawn(move || {
@@ -300,6 +303,22 @@ fn a_refusal_waits_a_little_for_a_body_that_came_to_a_proxy_over_http2() {
 fn an_empty_idempotency_key_is_refused() {
     for key in ["", " "] {
         assert_eq!(client().ask(post("app/call/key", &format!("Idempotency-Key:{key}\r\n"), "")).status, 400);
+    }
+}
+
+/// The host may be an app's, and a 404 would tell the sender of a webhook to give up.
+#[test]
+fn only_a_gateway_with_a_map_and_a_lease_says_that_a_host_has_no_such_path() {
+    let silent_controller = Listener::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let starting = start_gateway_under(vec![silent_controller.address()], None, 0);
+    for request in [
+        "GET /hook HTTP/1.1\r\nHost: shop.test\r\n\r\n",
+        "OPTIONS /hook HTTP/1.1\r\nHost: shop.test\r\n\r\n",
+        "POST /health HTTP/1.1\r\nHost: shop.test\r\n\r\n",
+        "PUT /hook HTTP/1.1\r\nHost: shop.test\r\nContent-Length: 9\r\n\r\n",
+    ] {
+        let statuses = [starting, *GATEWAY].map(|gateway| Client::to(gateway).ask(request).status);
+        assert_eq!(statuses, [503, 404], "{request}");
     }
 }
 
