@@ -97,6 +97,8 @@ impl Check {
 #[derive(Default)]
 pub struct Probes {
     are_needed: bool,
+    /// The whole cluster is on this machine, though its nodes' addresses differ.
+    pub is_on_one_machine: bool,
     /// How much longer than [`IDLE_GAP`] the time between checks must be.
     extra_gap: Duration,
     next_close: Moment,
@@ -125,6 +127,7 @@ impl Probes {
     pub fn follow(&mut self, map: &Map, own: Option<&Node>) {
         let is_elsewhere = |(id, _)| own.is_none_or(|own| own.home() != map.nodes[&id].home());
         self.are_needed = map.with_role(Role::Controller).any(is_elsewhere)
+            && !self.is_on_one_machine
             && rules::holds(955)
             && rules::holds(rules::CAUSALITY);
         self.listed_gateways = map.with_role(Role::Gateway).count();
