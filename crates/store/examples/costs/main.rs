@@ -4,6 +4,7 @@
 //! ```text
 //! cargo run --release -p hence-store --example costs -- posts [MINUTES] [MEMORY_MB]
 //! cargo run --release -p hence-store --example costs -- mix [WRITES_A_SECOND] [MEMORY_MB] [SECONDS]
+//! cargo run --release -p hence-store --example costs -- steady [USERS] [MEMORY_MB]
 //! cargo run --release -p hence-store --example costs -- pages [MEGABYTES] [MEMORY_MB]
 //! cargo run --release -p hence-store --example costs -- large [MEGABYTES] [MEMORY_MB]
 //! cargo run --release -p hence-store --example costs -- hot
@@ -14,6 +15,7 @@
 #![allow(clippy::disallowed_methods)]
 
 mod rig;
+mod steady;
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -37,6 +39,7 @@ fn main() {
     Rig::print_heading();
     match std::env::args().nth(1).as_deref() {
         Some("mix") => mix(rig, random, number(2, 180_000), number(4, 200)),
+        Some("steady") => steady::run(rig, random, number(2, 150_000)),
         Some("hot") => hot(rig, random),
         Some("flood") => flood(rig, random, number(2, 2_000_000)),
         Some("behind") => behind(rig, random, number(2, 6)),

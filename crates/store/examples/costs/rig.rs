@@ -5,7 +5,7 @@ use std::fs;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use hence_causal::{Stamp, Time, View};
@@ -198,7 +198,7 @@ impl Rig {
     }
 
     /// Goes on until the store's other threads have been all but idle for this long.
-    fn finish_compacting(&mut self, quiet: Duration) {
+    pub fn finish_compacting(&mut self, quiet: Duration) {
         let mut before = f64::MIN;
         while background_times().iter().sum::<f64>() - before > quiet.as_micros() as f64 / 100.0 {
             before = background_times().iter().sum();
@@ -340,16 +340,21 @@ fn reading(file: &str, name: &str) -> f64 {
 
 /// The microseconds of CPU of the store's threads that fold, that merge, and that do anything else.
 fn background_times() -> [f64; 3] {
-    let mut times = [0.0; 3];
+    // A thread ends when it has been idle for a while, and its time must still count.
+    static THREADS: Mutex<BTreeMap<PathBuf, (usize, f64)>> = Mutex::new(BTreeMap::new());
+    let (mut threads, mut times) = (THREADS.lock().unwrap(), [0.0; 3]);
     for task in fs::read_dir("/proc/self/task").unwrap().map(|task| task.unwrap().path()) {
-        let read = |name| fs::read_to_string(task.join(name)).unwrap();
+        let read = |name| fs::read_to_string(task.join(name)).unwrap_or_default();
         let index = match read("comm").trim().strip_prefix("store-") {
             None => continue,
             Some("write") => 0,
             Some("merge") => 1,
             Some(_) => 2,
         };
-        times[index] += read("schedstat").split(' ').next().unwrap().parse::<f64>().unwrap() / 1e3;
+        if let Some(Ok(nanoseconds)) = read("schedstat").split(' ').next().map(str::parse::<f64>) {
+            threads.insert(task, (index, nanoseconds / 1e3));
+        }
     }
+    threads.values().for_each(|&(index, time)| times[index] += time);
     times
 }
