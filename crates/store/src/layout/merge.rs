@@ -8,8 +8,8 @@ use hence_lattice::{Kind, Order, Place};
 
 use super::collection;
 use super::dates::{self, Expired};
-use super::feed::combine::{Combined, Fragment, Plan};
-use super::feed::{CHUNK_BYTES, Form, FragmentWriter, Head, take_entry};
+use super::feed::combine::{Combined, Fragment, Plan, lie_in_order};
+use super::feed::{CHUNK_BYTES, Form, FragmentWriter, Head};
 use super::scalar::Number;
 use crate::engine::{
     Cell, Cursor, Fault, Mode, Reader, Result, RowKey, RowKeyBuf, Rows, RunCursor, Sink, Slice,
@@ -178,8 +178,14 @@ impl Merger {
                     plan.add_older(head);
                 }
                 plan.is_final |= self.is_bottom;
-                if plan.order_if_uniform() == Some(Order::Appended) {
-                    self.feed.begin(key, Head::new(plan.growth, Form::Appended, plan.is_final));
+                let heads = rows.clone().take(counted).map(|row| Head::unpack(row.cell()?));
+                let end_to_end = match plan.order_if_uniform() {
+                    Some(Order::Appended) => Some(Form::Appended),
+                    Some(Order::Ranked) => lie_in_order(heads)?.then_some(Form::Ranked),
+                    None => None,
+                };
+                if let Some(form) = end_to_end {
+                    self.feed.begin(key, Head::new(plan.growth, form, plan.is_final));
                     self.entries = Some(Entries::Next(plan.growth.count));
                 } else {
                     let fragments = rows.take(counted).map(|row| Fragment::at(row.clone(), &self.reader));
@@ -253,10 +259,7 @@ impl Merger {
                     &[]
                 }
             };
-            while *left > 0 && !entries.is_empty() {
-                *left -= 1;
-                self.feed.push(take_entry(&mut entries)?.0, sink)?;
-            }
+            self.feed.push_from(&mut entries, left, sink)?;
             self.has_dropped |= !entries.is_empty();
             run.advance(&self.reader)?;
             if is_part {

@@ -3,6 +3,7 @@
 //! | The fragments | Are | In memory |
 //! |---|---|---|
 //! | All appended | put end to end | one row |
+//! | All ranked, and [in order as they lie](lie_in_order) | put end to end by a merge | one row |
 //! | All ranked, with no `keep` raised | merged as sorted lists | one row of each |
 //! | Any others, which only a change of declaration makes | replayed, if nothing older counts; or else logged | all entries |
 
@@ -151,6 +152,30 @@ impl Plan {
     }
 }
 
+/// Whether ranked fragments are sorted when put end to end, as they are if entries come in about their order. It is given
+/// what their heads hold, newest first, and says no if that is not enough to tell.
+pub fn lie_in_order<'a>(heads: impl Iterator<Item = Result<(Head, &'a [u8])>>) -> Result<bool> {
+    let mut newer = None;
+    for head in heads {
+        let (head, mut entries) = head?;
+        if head.held() > 0
+            && let Some((held, mut above)) = newer.replace((head.held(), entries))
+        {
+            let (mut lowest, mut seen) = (above, 0);
+            while !above.is_empty() {
+                (lowest, seen) = (take_entry(&mut above)?.0, seen + 1);
+            }
+            if seen < held
+                || entries.is_empty()
+                || compare_entries(lowest, take_entry(&mut entries)?.0).is_lt()
+            {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(true)
+}
+
 /// The entries of the combined fragment, as it would hold them.
 pub struct Combined {
     pub head: Head,
@@ -161,8 +186,8 @@ pub struct Combined {
 enum Source {
     /// Oldest first.
     Chain(Vec<Fragment>),
-    /// Each stands at its greatest entry, but for the one whose entry was given last.
-    Merge(Vec<Fragment>, Option<usize>),
+    /// Those that have entries left, in the order of their greatest, and whether that of the last has been given.
+    Merge(Vec<Fragment>, bool),
     /// The next is last.
     Memory(Vec<Entry>, Option<Entry>),
 }
@@ -177,7 +202,9 @@ impl Combined {
             }
             Some(Order::Ranked) => {
                 fragments.iter_mut().try_for_each(|it| it.advance(reader).map(drop))?;
-                (Form::Ranked, Source::Merge(fragments, None))
+                fragments.retain(|it| !it.entry.is_empty());
+                fragments.sort_unstable_by(|a, b| compare_entries(a.entry(), b.entry()));
+                (Form::Ranked, Source::Merge(fragments, false))
             }
             None => return Ok(Combined::of_log(plan, log_of(fragments, reader)?)),
         };
@@ -209,12 +236,11 @@ impl Combined {
                 }
                 fragments.last().map(Fragment::entry)
             }
-            Source::Merge(fragments, given) => {
-                given.iter().try_for_each(|&at| fragments[at].advance(reader).map(drop))?;
-                let entries = fragments.iter().map(Fragment::entry).enumerate().filter(|it| !it.1.is_empty());
-                let greatest = entries.max_by(|a, b| compare_entries(a.1, b.1));
-                *given = greatest.map(|(at, _)| at);
-                greatest.map(|(_, entry)| entry)
+            Source::Merge(fragments, is_given) => {
+                if std::mem::replace(is_given, true) {
+                    advance_greatest(fragments, reader)?;
+                }
+                fragments.last().map(Fragment::entry)
             }
             Source::Memory(entries, given) => {
                 *given = entries.pop();
@@ -223,6 +249,20 @@ impl Combined {
         };
         entry.ok_or(Fault::Malformed).map(Some)
     }
+}
+
+/// Moves the last fragment on, and to its place among the others. It mostly stays the greatest, which takes one comparison.
+#[inline]
+fn advance_greatest(fragments: &mut Vec<Fragment>, reader: &Reader) -> Result<()> {
+    let (greatest, others) = fragments.split_last_mut().ok_or(Fault::Malformed)?;
+    if greatest.advance(reader)? {
+        let is_above = |other: &&Fragment| compare_entries(other.entry(), greatest.entry()).is_gt();
+        let place = others.len() - others.iter().rev().take_while(is_above).count();
+        fragments[place..].rotate_right(1);
+    } else {
+        fragments.pop();
+    }
+    Ok(())
 }
 
 /// Appends that do what these fragments do. Both are newest first.

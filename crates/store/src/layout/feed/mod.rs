@@ -206,6 +206,24 @@ impl FragmentWriter {
         if self.buffer.len() >= CHUNK_BYTES { self.flush(sink) } else { Ok(()) }
     }
 
+    /// Takes entries off the front of some, and adds them, until none is `left` to add. Those of a row are copied together.
+    #[inline]
+    pub fn push_from(&mut self, entries: &mut &[u8], left: &mut u64, sink: &mut Sink) -> Result<()> {
+        let mut uncopied = *entries;
+        while *left > 0 && !entries.is_empty() {
+            *left -= 1;
+            let taken = uncopied.len() - entries.len();
+            let (entry, _) = take_entry(entries)?;
+            if self.buffer.len() + taken + entry.len() >= CHUNK_BYTES {
+                self.buffer.extend_from_slice(&uncopied[..taken]);
+                self.push(entry, sink)?;
+                uncopied = entries;
+            }
+        }
+        self.buffer.extend_from_slice(&uncopied[..uncopied.len() - entries.len()]);
+        Ok(())
+    }
+
     /// Adds a large entry.
     pub fn push_alone(&mut self, entry: Cell, sink: &mut Sink) -> Result<()> {
         self.flush(sink)?;
