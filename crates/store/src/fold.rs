@@ -1,26 +1,28 @@
 //! Turns records into the rows of a new run. A key is written once, however many ops it had.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hence_causal::{Time, View, rules};
 use hence_disk::budget::{self, Pacer};
 use hence_lattice::spans::Spans;
-use hence_lattice::{Adds, Effect, Json, Kind, Op, Origin, Place, Record, Write};
+use hence_lattice::{Adds, Effect, Family, Json, Kind, Life, Op, Origin, Place, Record, Write};
 use smallvec::SmallVec;
 
+use crate::engine::pack::text;
 use crate::engine::{Cell, Mode, Reader, Result, RowKey, Rows, Sink};
 use crate::history::{Change, Journal, Touch, UNSTAMPED};
 use crate::layout::{collection, dates, feed, scalar, versions};
 
 /// Sets, maps and versions are read before they are written. This many go to the disk together.
 const KEYS_A_PREFETCH: usize = 64;
-/// How far ahead ids and ops are fetched from memory, where they lie all over the journal.
+/// How far ahead ops and long ids are fetched from memory, where they lie all over the journal.
 const TOUCHES_AHEAD: usize = 12;
 /// To sort this many takes about half a millisecond.
 const TOUCHES_A_SORT: usize = 32 << 10;
 /// Touches are first dealt out by at most this many top bits of their places. More piles would not stay in the
 /// processor's caches.
-const MAX_PILE_BITS: u32 = 11;
+const MAX_PILE_BITS: u32 = 10;
 
 /// The records, in order, that the rows in some spans lack. Their other writes are passed over.
 pub struct Backlog {
@@ -45,34 +47,67 @@ pub struct Contested {
 }
 
 /// A touch's place, and where to find it. They sort by place, and then in the order of their journal.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Entry(u128);
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    order: u128,
+    /// A copy of the id, and then its length, if it fits. To go back to the touch would be a trip to another page of memory.
+    id: [u8; SHORT_ID + 1],
+}
+
+const SHORT_ID: usize = 15;
 
 /// The chunks of all the backlogs.
 type Chunks<'a> = [(&'a [Touch], &'a [Change])];
 
 impl Entry {
     #[inline]
-    fn new(place: Place, chunk: usize, touch: usize, change: u16, is_read_first: bool) -> Entry {
-        let within = (touch as u64) << 16 | u64::from(change) << 1 | u64::from(is_read_first);
-        Entry(u128::from(place.0) << 64 | u128::from((chunk as u64) << 32 | within))
+    fn new(place: Place, (chunk, position): (usize, usize), touch: &Touch, is_read_first: bool) -> Entry {
+        let within = (position as u64) << 16 | u64::from(touch.change) << 1 | u64::from(is_read_first);
+        let mut id = [u8::MAX; SHORT_ID + 1];
+        if let length @ ..=SHORT_ID = touch.id.len() {
+            id[..length].copy_from_slice(touch.id.as_bytes());
+            id[SHORT_ID] = length as u8;
+        }
+        Entry { order: u128::from(place.0) << 64 | u128::from((chunk as u64) << 32 | within), id }
     }
 
     #[inline]
-    fn place(self) -> Place {
-        Place((self.0 >> 64) as u64)
+    fn place(&self) -> Place {
+        Place((self.order >> 64) as u64)
     }
 
     /// Whether its key's rows are read before they are written.
-    fn is_read_first(self) -> bool {
-        self.0 & 1 == 1
+    fn is_read_first(&self) -> bool {
+        self.order & 1 == 1
     }
 
     /// It reads neither.
     #[inline]
-    fn get<'a>(self, chunks: &Chunks<'a>) -> (&'a Touch, &'a Change) {
-        let (touches, changes) = chunks[(self.0 as u64 >> 32) as usize];
-        (&touches[(self.0 as u32 >> 16) as usize], &changes[usize::from(self.0 as u16 >> 1)])
+    fn find<'a>(&self, chunks: &Chunks<'a>) -> (&'a Touch, &'a Change) {
+        let (touches, changes) = chunks[(self.order as u64 >> 32) as usize];
+        (&touches[(self.order as u32 >> 16) as usize], &changes[usize::from(self.order as u16 >> 1)])
+    }
+
+    #[inline]
+    fn short_id(&self) -> Option<&[u8]> {
+        self.id.get(..usize::from(self.id[SHORT_ID]))
+    }
+
+    /// Starts loading from memory what [`Entry::get`] returns.
+    #[inline]
+    fn prefetch(&self, chunks: &Chunks) {
+        let (touch, change) = self.find(chunks);
+        if self.short_id().is_none() {
+            hence_lattice::prefetch(touch);
+        }
+        hence_lattice::prefetch(change);
+    }
+
+    /// Its id and its change.
+    #[inline]
+    fn get<'a>(&'a self, chunks: &Chunks<'a>) -> (&'a [u8], &'a Change) {
+        let (touch, change) = self.find(chunks);
+        (self.short_id().unwrap_or_else(|| touch.id.as_bytes()), change)
     }
 }
 
@@ -80,10 +115,18 @@ impl Entry {
 /// Of the inserts up to `horizon`, a member that is visited keeps one.
 pub fn fold(rows: Rows, backlogs: &[Backlog], horizon: Time, sink: &mut Sink) -> Result<Option<Contested>> {
     let chunks = &Vec::from_iter(backlogs.iter().flat_map(|backlog| backlog.journal.chunks()));
-    let (entries, reader) = (sorted_entries(backlogs), Reader::new(rows, Mode::Waiting));
+    let (entries, dated) = (sorted_entries(backlogs), rows.dated_families());
+    let reader = Reader::new(rows, Mode::Waiting);
     let (feeds, due, visits) = Default::default();
-    let mut folder =
-        Folder { reader, no_rows: Reader::new(Rows::default(), Mode::Waiting), horizon, feeds, due, visits };
+    let mut folder = Folder {
+        reader,
+        no_rows: Reader::new(Rows::default(), Mode::Waiting),
+        dated,
+        horizon,
+        feeds,
+        due,
+        visits,
+    };
     let (mut done, mut prefetched, mut touches, mut pacer) = (0, 0, Vec::new(), Pacer::default());
     for here in entries.chunk_by(|a, b| a.place() == b.place()) {
         pacer.tick();
@@ -92,12 +135,8 @@ pub fn fold(rows: Rows, backlogs: &[Backlog], horizon: Time, sink: &mut Sink) ->
         }
         touches.clear();
         for entry in here {
-            if let Some((touch, change)) = entries.get(done + TOUCHES_AHEAD).map(|entry| entry.get(chunks)) {
-                hence_lattice::prefetch(touch);
-                hence_lattice::prefetch(change);
-            }
-            let (touch, change) = entry.get(chunks);
-            touches.push((touch.id.as_str(), change));
+            entries.get(done + TOUCHES_AHEAD).inspect(|entry| entry.prefetch(chunks));
+            touches.push(entry.get(chunks));
             done += 1;
         }
         let place = here[0].place();
@@ -117,7 +156,7 @@ fn for_each_entry(backlogs: &[Backlog], mut visit: impl FnMut(Entry)) {
             let (place, kind) = (Place::of(&touch.id), changes[usize::from(touch.change)].family.kind());
             if spans.contains(place) {
                 let is_read_first = matches!(kind, Kind::Set | Kind::Map | Kind::Versions);
-                visit(Entry::new(place, chunk, position, touch.change, is_read_first));
+                visit(Entry::new(place, (chunk, position), touch, is_read_first));
             }
         }
     }
@@ -128,14 +167,14 @@ fn sorted_entries(backlogs: &[Backlog]) -> Vec<Entry> {
     let touches: usize =
         backlogs.iter().flat_map(|it| it.journal.chunks()).map(|(touches, _)| touches.len()).sum();
     let bits = (touches / 64).max(2).ilog2().min(MAX_PILE_BITS);
-    let pile = |entry: Entry| (entry.place().0 >> (u64::BITS - bits)) as usize;
+    let pile = |entry: &Entry| (entry.place().0 >> (u64::BITS - bits)) as usize;
     let (mut next, mut total) = (vec![0; 1 << bits], 0);
-    for_each_entry(backlogs, |entry| next[pile(entry)] += 1);
+    for_each_entry(backlogs, |entry| next[pile(&entry)] += 1);
     next.iter_mut().for_each(|next| total += std::mem::replace(next, total));
-    let mut entries = vec![Entry(0); total];
+    let mut entries = vec![Entry::default(); total];
     for_each_entry(backlogs, |entry| {
-        entries[next[pile(entry)]] = entry;
-        next[pile(entry)] += 1;
+        entries[next[pile(&entry)]] = entry;
+        next[pile(&entry)] += 1;
     });
     let mut start = 0;
     next.into_iter().for_each(|end| sort(&mut entries[std::mem::replace(&mut start, end)..end]));
@@ -146,9 +185,9 @@ fn sorted_entries(backlogs: &[Backlog]) -> Vec<Entry> {
 fn sort(entries: &mut [Entry]) {
     budget::pace();
     if entries.len() <= TOUCHES_A_SORT {
-        return entries.sort_unstable();
+        return entries.sort_unstable_by_key(|entry| entry.order);
     }
-    let (lower, _, higher) = entries.select_nth_unstable(entries.len() / 2);
+    let (lower, _, higher) = entries.select_nth_unstable_by_key(entries.len() / 2, |entry| entry.order);
     sort(lower);
     sort(higher);
 }
@@ -157,6 +196,8 @@ struct Folder {
     reader: Reader,
     /// For keys that have been cleared.
     no_rows: Reader,
+    /// The families in which the rows may give a key a life.
+    dated: BTreeSet<Family>,
     horizon: Time,
     feeds: feed::Folder,
     due: Time,
@@ -169,8 +210,8 @@ impl Folder {
         let mut heads: Vec<RowKey> = Vec::new();
         let covered = entries.iter().take_while(|entry| {
             if entry.is_read_first() {
-                let (touch, change) = entry.get(chunks);
-                let head = RowKey::head(entry.place(), change.family, &touch.id);
+                let (id, change) = entry.get(chunks);
+                let head = RowKey::new(entry.place(), id, change.family);
                 heads.extend(Some(head).filter(|head| heads.last() != Some(head)));
             }
             heads.len() < KEYS_A_PREFETCH
@@ -180,13 +221,14 @@ impl Folder {
     }
 
     /// Folds the ids and changes of one place, which are in order of stamp.
-    fn fold_place(&mut self, place: Place, touches: &mut [(&str, &Change)], sink: &mut Sink) -> Result<()> {
+    fn fold_place(&mut self, place: Place, touches: &mut [(&[u8], &Change)], sink: &mut Sink) -> Result<()> {
         touches.sort_by_key(|&(id, change)| (id, change.family));
         for touches in touches.chunk_by(|a, b| a.1.family == b.1.family && a.0 == b.0) {
             let (id, &Change { family, .. }) = touches[0];
-            let mut head = RowKey::head(place, family, id);
-            let (mut life, mut restarts, mut kept) =
-                (self.reader.life(head)?, false, SmallVec::<[_; 4]>::new());
+            let mut head = RowKey::new(place, id, family);
+            let mut life =
+                if self.dated.contains(&family) { self.reader.life(head)? } else { Life::default() };
+            let (mut restarts, mut kept) = (false, SmallVec::<[_; 4]>::new());
             // A merge may drop an expired key at any moment, so a mere visit must not write rows that rest on its older ones.
             if life.until().is_some() && touches.iter().all(|(_, it)| it.delta().origin.stamp == UNSTAMPED) {
                 continue;
@@ -223,7 +265,7 @@ impl Folder {
                             self.visits.push(Write {
                                 family,
                                 op: Op::Remove(member),
-                                ids: [id.into()].into(),
+                                ids: [text(id)?.into()].into(),
                             });
                         }
                     }

@@ -124,8 +124,7 @@ impl RowKeyBuf {
     #[inline]
     pub fn set(&mut self, key: RowKey) {
         self.place = key.place.0;
-        self.id.clear();
-        self.id.extend_from_slice(key.id);
+        self.id = SmallVec::from_slice(key.id);
         self.family = key.family.0;
         self.part = key.part.map(SmallVec::from_slice);
     }

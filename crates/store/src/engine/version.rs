@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hence_causal::{Reached, Time};
 use hence_lattice::spans::{Spans, overlap};
-use hence_lattice::{Place, Span};
+use hence_lattice::{Family, Place, Span};
 use serde::{Deserialize, Serialize};
 
 use super::set_aside::SetAside;
@@ -419,6 +419,12 @@ impl Rows {
             let slice = run.slices.get(run.slices.partition_point(|slice| slice.span.last < place))?;
             (slice.span.first <= place).then_some(&slice.table)
         })
+    }
+
+    /// The families in which any key has a life.
+    pub fn dated_families(&self) -> BTreeSet<Family> {
+        let slices = self.runs.iter().flat_map(|run| &run.slices);
+        slices.flat_map(|slice| slice.table.footer.dated.keys().copied()).collect()
     }
 
     /// What each run has in `spans`, newest first.

@@ -19,7 +19,7 @@ const POSITION_BITS: u32 = 10;
 const MAX_CHUNK_WEIGHT: usize = 256 << 10;
 /// A view holds this many with no allocation.
 const MAX_SHORT_REFERENCES: usize = 2;
-/// What a fold takes to sort a touch.
+/// A fold takes twice this to sort a touch, but only one of several generations is folded at a time.
 const SORTING_BYTES: usize = 16;
 
 /// The stamp of a record that no ledger has made, and which may come after any other.
