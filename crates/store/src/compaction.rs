@@ -742,7 +742,7 @@ impl Planner<'_> {
         let is_bottom = version.runs.last().is_some_and(|oldest| merge.inputs.contains(&oldest.id));
         let mut merger = self.merger(&inputs, span, is_bottom)?;
         let (mut writer, mut pacer) = (engine.writer(), Pacer::default());
-        writer.saves_rosters = !is_bottom;
+        writer.is_over_others = !is_bottom;
         writer.relocated = self.blob_files_to_move(&all);
         for rows in 0.. {
             // Rows that are dropped fill no table, so they are counted too.

@@ -622,7 +622,7 @@ mod tests {
             let disk = MemoryDisk::default();
             let engine = Engine::open(&disk, 0).unwrap();
             let (mut writer, family) = (engine.writer(), Family::new("test", "family", Kind::Register));
-            writer.saves_rosters = true;
+            writer.is_over_others = true;
             writer.push(RowKey::head(Place::of(id), family, id), Cell::Tombstone).unwrap();
             let slices = writer.finish(&all).unwrap();
             let number = slices[0].table.file.number();

@@ -21,6 +21,7 @@
 mod cursor;
 mod directory;
 mod files;
+mod filter;
 mod handles;
 mod index;
 mod index_cache;

@@ -9,6 +9,7 @@ use hence_lattice::spans::Spans;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::files::{Claim, DataFile, Folder, file_name, read_together};
+use super::filter::Probe;
 use super::index::SegmentBuilder;
 use super::pack::{begin_frame, end_frame, padding, put_twice};
 use super::roster::{MAX_IDS, Roster};
@@ -27,8 +28,9 @@ pub struct RunWriter {
     sizes: Sizes,
     /// Blobs in these files are copied to a new one. Others stay where they are.
     pub relocated: BTreeSet<u64>,
-    /// Whether each table's roster is saved beside it. That is of no use in the oldest run, which has nearly every id.
-    pub saves_rosters: bool,
+    /// Whether its run lies over others. Each table then gets a filter, and its roster is saved beside it. Those are of no
+    /// use in the oldest run, which has nearly every id.
+    pub is_over_others: bool,
     encoder: BlockEncoder,
     current: Option<TableWriter>,
     tables: Vec<Arc<Table>>,
@@ -38,6 +40,7 @@ struct TableWriter {
     file: Appender,
     footer: Footer,
     roster: Roster,
+    keys: Vec<Probe>,
     segment: SegmentBuilder,
     /// Where the current block begins in the buffer, and how large it may grow within one id.
     block: Option<(usize, usize)>,
@@ -88,7 +91,7 @@ impl Appender {
 impl RunWriter {
     pub(super) fn new(shared: Arc<Shared>, folder: Arc<dyn Folder>, sizes: Sizes) -> RunWriter {
         let (relocated, encoder, current, tables) = Default::default();
-        RunWriter { shared, folder, sizes, relocated, saves_rosters: false, encoder, current, tables }
+        RunWriter { shared, folder, sizes, relocated, is_over_others: false, encoder, current, tables }
     }
 
     /// Whether a row at a new place would begin another table.
@@ -131,8 +134,11 @@ impl RunWriter {
         }
         table.block.get_or_insert_with(|| (begin_frame(&mut table.file.buffer), limit));
         table.segment.note(key.place);
-        if self.saves_rosters || table.roster.ids() <= MAX_IDS {
+        if self.is_over_others || table.roster.ids() <= MAX_IDS {
             table.roster.push(key.place);
+        }
+        if self.is_over_others && table.keys.last() != Some(&Probe::of(key)) {
+            table.keys.push(Probe::of(key));
         }
         table.footer.has_resets |= key.resets;
         if !key.life.is_empty() {
@@ -185,10 +191,14 @@ impl RunWriter {
         put_twice(&mut table.file.buffer, &(&table.footer, &table.footer.dated), offset, self.sizes.sector);
         let blob_files = table.referred.into_values().map(|(file, _)| file).collect();
         let save = || table.roster.save(&*self.folder, table.file.file.number());
-        let checksum = self.saves_rosters.then(save).transpose()?;
+        let checksum = self.is_over_others.then(save).transpose()?;
         let roster = Some(table.roster).filter(|roster| is_alone && roster.ids() <= MAX_IDS);
         let (file, cache) = (table.file.finish()?, self.shared.cache.clone());
-        self.tables.push(Arc::new(Table::new(file, table.footer, blob_files, roster, checksum, cache)));
+        let mut written = Table::new(file, table.footer, blob_files, roster, checksum, cache);
+        if self.is_over_others {
+            written.add_filter(&table.keys);
+        }
+        self.tables.push(Arc::new(written));
         Ok(())
     }
 
@@ -211,8 +221,8 @@ impl RunWriter {
 
 impl TableWriter {
     fn new(file: Appender) -> TableWriter {
-        let (footer, roster, segment, block, blobs, referred) = Default::default();
-        TableWriter { file, footer, roster, segment, block, blobs, referred }
+        let (footer, roster, keys, segment, block, blobs, referred) = Default::default();
+        TableWriter { file, footer, roster, keys, segment, block, blobs, referred }
     }
 
     fn end_block(&mut self, encoder: &mut BlockEncoder) -> Result<()> {

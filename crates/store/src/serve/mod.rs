@@ -280,7 +280,11 @@ impl Server {
                 return Ok(());
             }
             if (index - first).is_multiple_of(WANTS_AHEAD) {
-                history.prefetch(wants[index..].iter().take(WANTS_AHEAD).map(|want| &want.key));
+                let ahead = &wants[index..wants.len().min(index + WANTS_AHEAD)];
+                reader.prefetch_filters(
+                    ahead.chunk_by(|a, b| a.key.id == b.key.id).map(|it| span_of(&it[0]).first),
+                );
+                history.prefetch(ahead.iter().map(|want| &want.key));
             }
             self.keys_read += 1;
             self.on_key.iter().for_each(|charge| charge(flow));

@@ -81,7 +81,7 @@ fn with_harmed_tables(
             Vec::from_iter(ids(store as u32).map(|id| format!("never/{id}")).map(|id| (Place::of(&id), id)));
         ids.sort_unstable();
         let mut writer = engine.writer();
-        writer.saves_rosters = has_roster;
+        writer.is_over_others = has_roster;
         ids.iter().for_each(|(place, id)| {
             writer.push(RowKey::head(*place, family(), id), Cell::Tombstone).unwrap()
         });
