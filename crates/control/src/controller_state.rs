@@ -10,7 +10,6 @@ use std::time::Duration;
 use hence_causal::Time;
 use hence_follow::Follower;
 use hence_registry::Registry;
-use hence_wire::flow::Outliers;
 use hence_wire::map::{MAX_RANGES, Map, Node, NodeId, Role};
 use hence_wire::message::admin::{Reply, Status};
 use hence_wire::message::archive::{Archive, WriterReport};
@@ -56,7 +55,7 @@ pub struct ControllerState {
     pub has_forked: bool,
     pub history: History,
     pub liveness: Liveness,
-    gateways: Outliers<NodeId>,
+    gateways: crate::slow_gateways::SlowGateways,
     turnstile: crate::turnstile::Turnstile,
     pub pulse: Pulse,
     pub timekeeper: Timekeeper,
@@ -106,7 +105,7 @@ impl ControllerState {
             news: News::of(&map),
             has_forked: false,
             history: History::default(),
-            gateways: Outliers::default(),
+            gateways: Default::default(),
             turnstile: Default::default(),
             pulse: Pulse::default(),
             timekeeper: Timekeeper::default(),
@@ -220,10 +219,8 @@ impl ControllerState {
         let needs_latest =
             matches!(heartbeat.report.detail, Detail::AwaitsMap(version) if version <= self.map.version);
         if role == Role::Gateway {
-            let was_slow = self.gateways.is_slow(node, now);
-            if self.gateways.add_delay(node, heartbeat.report.lateness, now) && !was_slow {
-                tracing::warn!("node {node} is slow beside the other gateways, so it asks for no new calls");
-            }
+            let fleet = || self.map.gateways(self.liveness.guests.census());
+            self.gateways.hear(node, heartbeat.report.lateness, fleet, now);
         }
         let (node_role, before) = self.liveness.record(from, heartbeat, now);
         // Its guide sends it the map. The others do only if that has not worked.
@@ -241,7 +238,7 @@ impl ControllerState {
         pulse.guests = Some(self.liveness.guests.sample(node, role, &self.map));
         pulse.lacks_rosters =
             role == Role::Gateway && !self.map.apps.is_empty() && self.fleet.rosters().next().is_none();
-        pulse.is_slow = role == Role::Gateway && self.gateways.is_slow(node, now);
+        pulse.is_slow = role == Role::Gateway && self.gateways.is_out(node, now);
         pulse.is_invited = self.turnstile.invites(node);
         (pulse.date, pulse.date_bounds) = (self.date(now), self.timekeeper.walls(now));
         // A store drops its stray rows on this word, so the ledgers beside it must first have looked for a fork.

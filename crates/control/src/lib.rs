@@ -36,6 +36,7 @@ mod news;
 mod placement;
 mod rounds;
 mod sizing;
+mod slow_gateways;
 mod starts;
 mod tally;
 mod timekeeper;

@@ -14,6 +14,8 @@ use hence_wire::{Address, Io, Moment, Peer};
 const CHOICES: usize = 3;
 /// A broker that has renewed nothing for this many of its periods is left for the next.
 const PATIENCE: u32 = 3;
+/// Brokers count as slow for this long after an answer has spent more than a period on its way there and back.
+const SLOWNESS_LASTS: Duration = Duration::from_secs(30);
 /// The next is spoken to this often, so that the way to it is open when it is needed.
 const KEEP_WARM: Duration = Duration::from_secs(2);
 
@@ -32,6 +34,7 @@ pub struct Brokers {
     /// When a broker last renewed the lease, or else when it began to ask them.
     renewed: Option<Moment>,
     turned: Moment,
+    slow_until: Moment,
 }
 
 impl Brokers {
@@ -75,9 +78,21 @@ impl Brokers {
         self.renewed = Some(now);
     }
 
-    /// Whether they have all failed it for so long that it should ask the controllers itself.
-    pub fn have_failed(&self, now: Moment) -> bool {
-        self.renewed.is_some_and(|renewed| now.since(renewed) > 2 * self.lease)
+    /// Takes the time that a renewal has taken, apart from its wait for the controllers.
+    pub fn note_transit(&mut self, took: Duration, now: Moment) {
+        if took > self.period {
+            self.slow_until = now + SLOWNESS_LASTS;
+        }
+    }
+
+    /// From when it should ask the controllers itself, with a lease that `ends` then.
+    ///
+    /// If the brokers' hosts are slow, that is before the lease ends. If they are not, it is more likely the controllers that
+    /// have stalled, and a whole fleet's requests would be the last thing that those need.
+    pub fn given_up(&self, ends: Moment, now: Moment) -> Moment {
+        let failed = self.renewed.map_or(Moment::NEVER, |renewed| renewed + 2 * self.lease);
+        let reserve = (self.lease / 3).as_micros() as u64;
+        if now < self.slow_until { failed.min(Moment(ends.0.saturating_sub(reserve))) } else { failed }
     }
 
     pub fn lost(&mut self, broker: Address, now: Moment) {

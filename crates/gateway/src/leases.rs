@@ -11,7 +11,7 @@
 //! While rounds go on, it tells them in its answers to those.
 //!
 //! In a large fleet it asks a [broker](crate::brokers), which brings it the same controllers' grants for a shorter lease. It then
-//! renews so often that barriers need no rounds.
+//! renews so often that barriers need no rounds. While brokers are slow, it tops its lease up from the controllers.
 //!
 //! A majority must be of one *term*: its controllers agree on which process each of them is. Otherwise a controller and
 //! its clone could be the shared member of two majorities that do not meet.
@@ -168,6 +168,9 @@ impl Leases {
     /// Takes the grants that a broker has passed on.
     pub fn brokered(&mut self, grants: Vec<(Address, Grant)>, now: Moment, wall: Time) {
         let since = self.since;
+        if let Some((_, grant)) = grants.first() {
+            self.brokers.note_transit(now.since(grant.asked).saturating_sub(grant.at_broker), now);
+        }
         grants.into_iter().for_each(|(controller, grant)| self.grant(controller, grant, now, wall));
         if self.since > since {
             self.brokers.note_renewal(now);
@@ -318,7 +321,7 @@ impl Leases {
     }
 
     pub fn has_just_lapsed(&self, within: Duration, now: Moment) -> bool {
-        self.floor(now).is_none() && now < self.until.moment + within
+        self.floor(now).is_none() && self.until.moment > Moment(0) && now < self.until.moment + within
     }
 
     /// No gateway will start a request below this.
@@ -348,8 +351,9 @@ impl Leases {
             self.delegate.close_idle_links(now, io);
         }
         let next = self.brokers.due(has_brokers).min(self.delegate.poll(now, io));
-        if has_brokers && !self.brokers.have_failed(now) {
-            return next;
+        let given_up = self.brokers.given_up(self.until.moment, now);
+        if has_brokers && now < given_up {
+            return next.min(given_up);
         }
         if let Some(time) = first.filter(|_| first != self.first_awaited) {
             self.first_awaited = first;

@@ -10,12 +10,13 @@
 //! is usually read along with them (`companions`). The relay keeps those rows too (`hot`).
 //!
 //! A relay holds nothing that matters. Its caches move to another, which replays the gap from its
-//! own recent records, and they keep their entries. Until such a cache has listed its keys, it is asked in each tick which
+//! own recent records or else the ledgers' (`backfill`), and they keep their entries. Until such a cache has listed its keys, it is asked in each tick which
 //! of the written ones it holds (`mover`), so a move takes no long step however many keys there are.
 //!
 //! A relay's node also runs a [`Broker`] of gateways' leases, on a thread of its own.
 
 mod audience;
+mod backfill;
 mod broker;
 mod companions;
 mod hot;

@@ -15,9 +15,7 @@ use hence_wire::Moment;
 use crate::recent::Recent;
 
 /// Caches that leave a failed relay have usually got this far.
-const LOOK_BACK: Duration = Duration::from_millis(700);
-/// A relay that feeds nobody goes back up to this far for one that has not. Any other would keep its own caches waiting.
-const LONGEST_LOOK_BACK: Duration = Duration::from_secs(10);
+pub const LOOK_BACK: Duration = Duration::from_millis(700);
 /// How long a span is followed after its last cache has left.
 const LINGER: Duration = Duration::from_secs(5);
 
@@ -54,11 +52,7 @@ impl Source {
     pub fn widen(&mut self, span: Span, after: Option<Time>, trim: Time) -> Option<Time> {
         let is_covered = self.spans.iter().any(|held| held.contains(span.first) && held.contains(span.last));
         let frontier = self.frontier.filter(|_| !is_covered)?;
-        let wanted = match (after, &self.recent) {
-            (None, None) => frontier,
-            (Some(after), None) if after >= frontier - LONGEST_LOOK_BACK => after.min(frontier) - LOOK_BACK,
-            _ => frontier - LOOK_BACK,
-        };
+        let wanted = if after.is_none() && self.recent.is_none() { frontier } else { frontier - LOOK_BACK };
         let mut start = wanted.max(trim).min(frontier);
         // The caches that it feeds already must not be carried over records that it has yet to send.
         if let Some(recent) = self.recent.as_ref().filter(|_| rules::holds(45)) {

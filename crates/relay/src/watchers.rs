@@ -24,8 +24,8 @@ use crate::tag_table::{Hand, PIECES, TagTable};
 
 /// A cache with this much unread is frozen or cut off. It will subscribe again if it can.
 const MAX_BACKLOG: usize = 32 << 20;
-/// A moving cache may begin with all the recent records to catch up on, and then fall as far behind as any other.
-const MAX_UNSENT: usize = crate::recent::MAX_BYTES + MAX_BACKLOG;
+/// A moving cache may begin with all the recent and the backfilled records to catch up on, and then fall as far behind as any other.
+const MAX_UNSENT: usize = 2 * crate::recent::MAX_BYTES + MAX_BACKLOG;
 /// How many slots of the table one step of a sweep looks at.
 const SWEEP: usize = 8192;
 /// A sweep may begin in the middle of a piece, so it comes to the end of that one twice.

@@ -15,10 +15,13 @@ use hence_wire::shards::Shard;
 use hence_wire::{Io, Moment, Peer, Settings};
 
 use crate::errands::Errands;
+use crate::stalls::Stalls;
 use crate::subscription::{Fed, Held, Relays, Siblings, Subscription};
 
-/// If one shard stalls until the others have this many changes waiting, the cache starts again empty.
+/// If one shard stalls until the others have this many changes waiting, the cache starts again empty. A large one, which
+/// takes longer to fill again, waits for one change to so many keys.
 const MAX_HELD_CHANGES: usize = 1 << 20;
+const KEYS_A_HELD_CHANGE: usize = 4;
 /// Relays hear of dropped keys when the frontier moves, which takes no packet of its own, or else after this long.
 const FORGET_WITHIN: Duration = Duration::from_millis(50);
 /// About five times what it takes to scan one. Several new relays would otherwise keep the thread listing all the time.
@@ -76,9 +79,9 @@ impl Subscriptions {
         self.feeds.iter().any(|feed| feed.is_evicting())
     }
 
-    /// Since when some shard has had no relay, if one has none.
-    pub fn unfed_since(&self) -> Option<Moment> {
-        self.feeds.iter().filter_map(|feed| feed.unfed_since()).min()
+    /// Since when some shard has had no relay, if that is for longer than load explains.
+    pub fn stuck_since(&self, now: Moment) -> Option<Moment> {
+        self.feeds.iter().filter_map(|feed| feed.stuck_since(now)).min()
     }
 
     /// How many shards there are.
@@ -189,6 +192,8 @@ impl Subscriptions {
                 self.errands.add_stamps(collections.flat_map(|it| it.change.additions()));
             }
             cache.advance(frontier, due);
+            Stalls::compare(self.feeds.iter_mut().map(|feed| &mut feed.silences));
+            Stalls::compare(self.feeds.iter_mut().map(|feed| &mut feed.stands));
             if let Some(stamps) = self.errands.take(io.now()) {
                 // All this reaches a relay in one packet.
                 self.forget_dropped(cache, io);
@@ -198,7 +203,9 @@ impl Subscriptions {
                 held.retain(|held| held.latest > frontier);
                 held.iter_mut().for_each(|held| held.changes.retain(|it| it.change.last > frontier));
             }
-        } else if self.held().map(|held| held.changes.len()).sum::<usize>() > MAX_HELD_CHANGES {
+        } else if self.held().map(|held| held.changes.len()).sum::<usize>()
+            > MAX_HELD_CHANGES.max(cache.keys() / KEYS_A_HELD_CHANGE)
+        {
             tracing::warn!("a shard has stalled for too long, so the cache starts again empty");
             self.reset(cache, io);
         } else if io.now().since(self.forgot) >= FORGET_WITHIN && self.errands.are_pressing(io.now()) {
@@ -249,7 +256,7 @@ impl Subscriptions {
         if !busy && self.feeds.iter().any(|feed| !feed.is_stopped()) {
             self.reset(cache, io);
         }
-        if self.unfed_since().is_some() {
+        if self.feeds.iter().any(|feed| feed.unfed_since().is_some()) {
             // There may be no ticks, and the next relay must not be sent all of these in one message.
             self.forget_dropped(cache, io);
         }

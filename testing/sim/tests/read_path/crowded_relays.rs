@@ -3,7 +3,7 @@
 //! Each cache reads its own keys, and reads again any that it has lost. So whatever a cache does about a slow relay comes
 //! back as work for the relays, as it does in a real fleet.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +18,7 @@ use hence_simnet::{Fate, GENESIS, Host, Meter, World};
 use hence_wire::map::{Node, Role};
 use hence_wire::message::append::{Append, Attempt, Claim, Issued, Purpose};
 use hence_wire::message::miss::Miss;
+use hence_wire::message::publish::Publish;
 use hence_wire::message::read::{Query, Want};
 use hence_wire::message::watch::Watch;
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer, Settings, codec};
@@ -110,6 +111,10 @@ impl Machine for Priced {
 struct Fleet {
     world: World,
     relays: Vec<Host>,
+    /// Those of the first shard.
+    first_shard: Vec<Host>,
+    /// Those whose streams from the ledgers are held up.
+    starved: Rc<RefCell<Vec<Address>>>,
     /// Each one's host, server and reader.
     caches: Vec<(Host, Peer, Reader)>,
     client: Address,
@@ -176,15 +181,23 @@ impl Fleet {
         }
         world.run_for(SECOND);
         let subscriptions = Rc::new(Cell::new(0));
-        let seen = subscriptions.clone();
+        let starved = Rc::<RefCell<Vec<Address>>>::default();
+        let (seen, held) = (subscriptions.clone(), starved.clone());
         world.set_filter(move |it| {
             seen.update(|n| n + usize::from(matches!(it.message, Message::Watch(Watch::Subscribed { .. }))));
-            Fate::Deliver
+            match it.message {
+                Message::Publish(Publish::Records { .. }) if held.borrow().contains(&it.to) => Fate::Hold,
+                _ => Fate::Deliver,
+            }
         });
         let keys = (0..CACHES * KEYS_A_CACHE).map(|id| key("likes", Kind::Counter, &id.to_string()));
+        let host_of = |&node: &_| world.host_of(map.address(node, Role::Relay).unwrap());
+        let first_shard = map.relays_by_shard()[0].iter().map(host_of).collect();
         Fleet {
             world,
             relays: hosts[6..6 + RELAYS].to_vec(),
+            first_shard,
+            starved,
             caches,
             client,
             leader: Peer::At(registry.map().leader(0).unwrap()),
@@ -228,6 +241,37 @@ impl Fleet {
         }
     }
 
+    /// Runs while each relay stalls for half of the time, by turns that last `mean` on average, and requests wait for the frontier.
+    fn run_with_stalls(&mut self, span: Duration, mean: Duration, stall: fn(&mut Fleet, Host, bool)) {
+        let mut relays = Vec::from_iter(self.relays.iter().map(|&relay| (relay, false)));
+        for _ in 0..span.div_duration_f64(STEP) as usize {
+            for (relay, is_stalled) in &mut relays {
+                if self.world.random().one_in(mean.div_duration_f64(STEP) as usize) {
+                    *is_stalled ^= true;
+                    stall(self, *relay, *is_stalled);
+                }
+            }
+            let floor = GENESIS + self.world.now() - 2 * STEP;
+            self.caches
+                .iter()
+                .for_each(|&(_, server, _)| self.world.send(self.client, server, Miss::Await(floor)));
+            self.run(STEP);
+        }
+        relays.into_iter().filter(|it| it.1).for_each(|(relay, _)| stall(self, relay, false));
+    }
+
+    /// Its host is robbed of its cores, so its thread is never busy.
+    fn rob(&mut self, relay: Host, is_stalled: bool) {
+        if is_stalled { self.world.pause(relay) } else { self.world.resume(relay) }
+    }
+
+    /// It ticks on, but its records come late, as through a network that is full.
+    fn starve(&mut self, relay: Host, is_stalled: bool) {
+        let address = relay.address(1 + Role::Relay as u16);
+        self.starved.borrow_mut().retain(|&it| it != address);
+        self.starved.borrow_mut().extend(is_stalled.then_some(address));
+    }
+
     /// Every cache must be up to date, with all its keys.
     #[track_caller]
     fn assert_well(&mut self) {
@@ -246,29 +290,42 @@ impl Fleet {
     }
 }
 
+/// At 400 times, turns take up to 9 s, and end one by one.
 #[test]
 fn relays_that_are_all_slow_keep_their_caches_and_catch_up_once_they_can() {
-    for slowness in [30, 150] {
+    for (slowness, recovery) in [(30, 3), (150, 3), (400, 10)] {
         let mut fleet = Fleet::warm();
         fleet.slowness.set(slowness);
         fleet.run(10 * SECOND);
         fleet.slowness.set(2);
-        fleet.run(3 * SECOND);
+        fleet.run(recovery * SECOND);
         fleet.assert_well();
-        // Of 54 shards, a few may meet the first long turn of their relay while another is still quick.
-        assert!(fleet.subscriptions.get() <= 5 && fleet.misses == 0);
+        assert_eq!((fleet.subscriptions.get(), fleet.misses), (0, 0), "at {slowness} times");
     }
 }
 
-/// Turns then take up to 9 s, and end one by one. So caches do move, and later than records are kept.
+/// Whenever one relay stalls, another is quick to answer a probe. The stalls' lengths have no bound, so a few are taken for failures.
 #[test]
-fn an_overload_that_all_but_stops_every_relay_drains_by_itself() {
+fn relays_that_all_stall_at_random_are_seldom_left_and_no_key_is_lost() {
+    for stall in [Fleet::rob, Fleet::starve] {
+        let mut fleet = Fleet::warm();
+        fleet.run_with_stalls(20 * SECOND, 6 * STEP, stall);
+        fleet.subscriptions.set(0);
+        fleet.run_with_stalls(40 * SECOND, 6 * STEP, stall);
+        assert!(fleet.subscriptions.get() < 3 * CACHES / 2, "{:?} moves", fleet.subscriptions);
+        fleet.run(3 * SECOND);
+        fleet.assert_well();
+        assert_eq!(fleet.misses, 0);
+    }
+}
+
+#[test]
+fn a_shard_that_loses_all_its_relays_keeps_its_keys_with_a_stand_in() {
     let mut fleet = Fleet::warm();
-    fleet.slowness.set(400);
-    fleet.run(10 * SECOND);
-    fleet.slowness.set(2);
-    fleet.run(10 * SECOND);
+    fleet.first_shard.iter().for_each(|&relay| fleet.world.pause(relay));
+    fleet.run(20 * SECOND);
     fleet.assert_well();
+    assert_eq!((fleet.subscriptions.get(), fleet.misses), (CACHES, 0));
 }
 
 #[test]

@@ -178,7 +178,7 @@ impl Evening {
 }
 
 /// `storage` has the numbers of ledger nodes, stores and relays.
-fn pass_an_evening(few: usize, peak: usize, storage: [usize; 3], leasing: Leasing) {
+fn begin_an_evening(few: usize, storage: [usize; 3], leasing: Leasing) -> Evening {
     let shards = 3;
     let fleet = Fleet::start(Setup {
         guests_of: Some(storage),
@@ -193,7 +193,11 @@ fn pass_an_evening(few: usize, peak: usize, storage: [usize; 3], leasing: Leasin
     evening.wait_until_all_serve();
     evening.fleet.answers.borrow_mut().load = 100;
     evening.run_for(6 * SECOND);
+    evening
+}
 
+fn pass_an_evening(few: usize, peak: usize, storage: [usize; 3], leasing: Leasing) {
+    let mut evening = begin_an_evening(few, storage, leasing);
     let rest = |evening: &mut Evening| evening.run_for(4 * SECOND);
     let before = evening.measure("At rest", rest);
     let growth = evening.measure("Growing", |evening| {
@@ -254,6 +258,28 @@ fn pass_an_evening(few: usize, peak: usize, storage: [usize; 3], leasing: Leasin
 #[test]
 fn a_fleet_grows_loses_machines_and_shrinks_with_no_lapse_and_no_long_barrier() {
     with_stack(|| pass_an_evening(4, 40, [3, 3, 3], Leasing::Brokered));
+}
+
+/// A host with no idle time delays its packets, whichever thread they are for.
+#[test]
+fn no_lease_lapses_while_the_networks_of_all_brokers_hosts_fall_behind() {
+    with_stack(|| {
+        let mut evening = begin_an_evening(12, [3, 3, 3], Leasing::Brokered);
+        let relays = Vec::from_iter(evening.fleet.registry.map().with_role(Role::Relay).map(|(_, at)| at));
+        for longest in [50, 100, 150, 300].map(Duration::from_millis) {
+            let part = evening.measure(&format!("Packets take up to {longest:?}"), |evening| {
+                let world = &mut evening.fleet.world;
+                for relay in Vec::from_iter(relays.iter().map(|&relay| world.host_of(relay))) {
+                    for &(other, _) in evening.fleet.hosts.iter().filter(|(other, _)| *other != relay) {
+                        world.set_delay(relay, other, longest / 5..longest);
+                        world.set_delay(other, relay, longest / 5..longest);
+                    }
+                }
+                evening.run_for(10 * SECOND);
+            });
+            assert_eq!(part.lapses, 0, "{part:?}");
+        }
+    });
 }
 
 #[test]

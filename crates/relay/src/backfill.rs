@@ -1,0 +1,186 @@
+//! Fetches from the ledgers the part of a cache's gap that the relay was not following.
+//!
+//! A relay that has only just taken on a shard remembers none of its records. A cache that came to it late would have to drop
+//! all of that shard's keys, and fetch them again from the stores. So it waits here instead, while a second stream brings the
+//! missing records. The caches that the relay feeds already are not held up.
+//!
+//! Invariant: **a waiting cache's messages are taken in order, and only later.** So to the protocol this is a slower network.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hence_cache::{Interest, Regrouper};
+use hence_causal::{Stamp, Time};
+use hence_follow::{Advance, Follower};
+use hence_lattice::{Family, Span, Tag, Write};
+use hence_wire::map::Map;
+use hence_wire::message::publish::Publish;
+use hence_wire::message::watch::Watch;
+use hence_wire::{Io, Moment, Peer};
+
+use crate::recent::{Recent, Stretch};
+use crate::source::LOOK_BACK;
+
+/// Ledgers read through all their records for a replay, so a longer gap is not worth it.
+const LONGEST_GAP: Duration = Duration::from_secs(30);
+/// A cache whose records have not come by then starts empty.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+/// For how long records are kept for further caches of the same shard.
+const KEEP: Duration = Duration::from_secs(30);
+
+/// One span's records from before the relay's own.
+struct Past {
+    span: Span,
+    records: Recent,
+    /// `None` once they have come.
+    follower: Option<Follower>,
+    began: Moment,
+}
+
+struct Waiter {
+    after: Time,
+    /// Its `Subscribe`, and all that it has sent since.
+    messages: Vec<Watch>,
+}
+
+/// The caches that wait for old records, and those records. Ledgers give a relay one replay at a time.
+#[derive(Default)]
+pub struct Backfill {
+    past: Option<Past>,
+    waiters: BTreeMap<Peer, Waiter>,
+    /// Records up to here could not be had, and are not asked for again.
+    given_up_through: Time,
+}
+
+impl Backfill {
+    /// Every stretch of a span that ends after a time, if the relay has them all.
+    pub fn gap<'a>(&'a self, span: Span, after: Time, recent: &'a Recent) -> Option<Vec<&'a Arc<Stretch>>> {
+        if let Some(gap) = recent.after(after) {
+            return Some(gap.collect());
+        }
+        let past =
+            self.past.as_ref().filter(|it| it.span == span && it.records.frontier() <= recent.frontier())?;
+        Some(past.records.after(after)?.chain(recent.after(past.records.frontier())?).collect())
+    }
+
+    /// Has a cache wait for its gap, if the ledgers should still have that. They may have dropped records up to `trim`.
+    pub fn fetch(
+        &mut self,
+        cache: Peer,
+        (span, after, keys): (Span, Time, u64),
+        frontier: Time,
+        trim: Time,
+        now: Moment,
+    ) -> bool {
+        let earliest = (frontier - LONGEST_GAP).max(trim).max(self.given_up_through);
+        if after < earliest || keys == 0 {
+            return false;
+        }
+        if !self.is_fetching() {
+            // Others are likely to follow, from about as far back.
+            let start = (after - LOOK_BACK).max(earliest);
+            let follower = Some(Follower::replay(start, vec![span]));
+            self.past = Some(Past { span, records: Recent::new(start), follower, began: now });
+        }
+        let messages = vec![Watch::Subscribe { span, after: Some(after), keys }];
+        self.waiters.insert(cache, Waiter { after, messages });
+        true
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        !self.waiters.is_empty() || self.past.as_ref().is_some_and(|past| past.follower.is_some())
+    }
+
+    /// The caches that wait, and how far each has been fed.
+    pub fn waiters(&self) -> impl Iterator<Item = (Peer, Time)> {
+        self.waiters.iter().map(|(&cache, waiter)| (cache, waiter.after))
+    }
+
+    /// Keeps a message for later if its cache is waiting, and otherwise gives it back.
+    pub fn hold(&mut self, from: Peer, message: Watch) -> Option<Watch> {
+        let Some(waiter) = self.waiters.get_mut(&from) else { return Some(message) };
+        waiter.messages.push(message);
+        None
+    }
+
+    fn follower(&mut self) -> Option<&mut Follower> {
+        self.past.as_mut()?.follower.as_mut()
+    }
+
+    pub fn receive(&mut self, message: &Publish, io: &mut dyn Io) {
+        self.follower().into_iter().for_each(|follower| follower.receive(message.clone(), io));
+    }
+
+    pub fn lost(&mut self, peer: Peer, io: &mut dyn Io) {
+        self.waiters.remove(&peer);
+        self.follower().into_iter().for_each(|follower| follower.lost(peer, io));
+    }
+
+    /// There is a gap in the records, which ends at this time, and no replay may lead a cache across it.
+    pub fn give_up(&mut self, through: Time, io: &mut dyn Io) {
+        self.given_up_through = self.given_up_through.max(through);
+        self.past.take().and_then(|past| past.follower).into_iter().for_each(|follower| follower.stop(io));
+    }
+
+    /// Takes in what has come, until it meets the relay's `recent` records. Returns when it next needs a turn.
+    pub fn poll(&mut self, map: &Map, recent: Option<&Recent>, io: &mut dyn Io) -> Moment {
+        let now = io.now();
+        self.past.take_if(|past| past.follower.is_none() && now.since(past.began) > KEEP);
+        let Some(Past { span, records, follower: stream, began }) = &mut self.past else {
+            return Moment::NEVER;
+        };
+        let Some(follower) = stream else { return Moment::NEVER };
+        let advance = follower.advance();
+        let is_lost = follower.trimmed() || advance.as_ref().is_some_and(Advance::has_bulk_record);
+        let Some(recent) = recent.filter(|_| !is_lost && now.since(*began) < LONGEST_WAIT) else {
+            self.give_up(recent.map_or(Time::ZERO, Recent::frontier), io);
+            return Moment::NEVER;
+        };
+        advance.into_iter().for_each(|it| records.push(stretch(it, map.settings.tick), span.fraction()));
+        if recent.after(records.frontier()).is_none() {
+            return follower.poll(map, io);
+        }
+        stream.take().into_iter().for_each(|follower| follower.stop(io));
+        Moment::NEVER
+    }
+
+    /// Once the records have come, or never will, returns the waiting caches' messages to be taken again.
+    pub fn release(&mut self, recent: Option<&Recent>) -> Vec<(Peer, Watch)> {
+        let is_early = |past: &Past| {
+            past.follower.is_some() || recent.is_some_and(|it| it.frontier() < past.records.frontier())
+        };
+        if self.past.as_ref().is_some_and(is_early) {
+            return Vec::new();
+        }
+        let waiters = std::mem::take(&mut self.waiters).into_iter();
+        waiters.flat_map(|(cache, waiter)| waiter.messages.into_iter().map(move |it| (cache, it))).collect()
+    }
+}
+
+/// Notes every key that a record writes.
+struct Written {
+    stamp: Stamp,
+    writes: Vec<(Tag, Stamp)>,
+}
+
+impl Interest for Written {
+    type Audience = ();
+
+    fn prefetch(&self, _: Family, _: &[Tag]) {}
+
+    fn audience(&mut self, _: &Write, tag: Tag) -> Option<()> {
+        self.writes.push((tag, self.stamp));
+        None
+    }
+}
+
+fn stretch(advance: Advance, tick: Duration) -> Arc<Stretch> {
+    let (mut changes, mut writes) = (Regrouper::new(tick, 0), Vec::new());
+    for record in &advance.records {
+        let mut written = Written { stamp: record.stamp(), writes };
+        changes.add(record, &mut written);
+        writes = written.writes;
+    }
+    Arc::new(Stretch::new(advance, writes))
+}
