@@ -20,7 +20,14 @@ That keeps `put` synchronous and free of misses, and leaves one place that remov
 The executor derives it from the request's writes, so deletes, clears, dates and callees need no code of their own.
 
 **Expiry broke the prototype's argument.** It rests on a beaten put staying beaten. But a key that a sweep finds expired may be renewed by a request that began in time, and its value is then back without its entries.
-So a sweep or a build that meets a key which expired less than 30 s before its snapshot comes back later. This was found by reasoning, and not by a test.
+This was found by reasoning, and not by a test.
+
+| For a key that expired less than 30 s before the snapshot | |
+|---|---|
+| A sweep or a build comes back later | The first design. A build over 100 keys with dates of 300 ms had not ended after 100 s, as they were never live and never old. It also had a hole: its listing left out keys that had just expired, so a slow renewal could bring one back with no entries, for good |
+| A build comes back only until the key's date has changed | Not built. A renewal changes the date too, and every build would still wait 30 s |
+| **Builds and sweeps read the value as if it were live, and the listing has the key** | Chosen. Entries may be a superset, and every date already has a sweep 30 s later. Nothing waits, and the loop has gone |
+
 
 ## Knowing that an index is whole
 
@@ -42,7 +49,7 @@ So the deploy walks all that the function can reach in the engine: closures, tab
 
 An ordered id begins with its request's time in microseconds, which is above that of every request that it sees. A guard's chain could share one time, so each link is now a microsecond later than the last.
 Within a request, the length of its log of writes gives the order. That log already goes to callees and comes back, so no message changed.
-Ninety seeds of the simulation (guards, clears, jobs) passed with that change. No checker covers these ids under faults.
+Ninety seeds of the simulation (guards, clears, jobs) passed with that change.
 
 ## Figures
 

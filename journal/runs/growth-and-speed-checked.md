@@ -13,7 +13,7 @@ Its four cores were shared with builds, and the machine's load average was from 
 | After the first fix of `mayChangeTopLevel`, a named package could still change an object of the app's that it also held. Ids repeated in 3 of 39 forms, and in 9 with `+instances` | Fixed. Of those forms, only a counter that the package itself makes under `+instances` repeats, which is what that entry allows |
 | For some minutes, the main branch could not open a ledger's folder of 6e8331e6 | Its author had mended it by then |
 | `ctx.orderedId()` can sort below the ids of a callee that threw | The guide now says so |
-| Slow index builds are caused by expiries, and not by writes. A build polls every id that expired in the last 30 s, until it is live or that old. Over 100 ids it took 1.2 s with no dates or far ones, and had not ended after 100 s with dates of 300 ms | Open |
+| Slow index builds are caused by expiries, and not by writes. A build polls every id that expired in the last 30 s, until it is live or that old. Over 100 ids it took 1.2 s with no dates or far ones, and had not ended after 100 s with dates of 300 ms | [Fixed](../indexes.md#keeping-entries) |
 | `client.watch` throws if jsdom's `document` is global beside Node's `AbortController` | Fixed in 20421f32, and not tried again |
 
 ## Features in other forms

@@ -5,14 +5,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hence_causal::Time;
 use hence_lattice::{Life, MAX_LATENESS, Op, Text, Write};
 use hence_wire::index::SWEEP;
 use hence_wire::message::dispatch::Task;
 
-use crate::job::{JobId, Work};
+use crate::job::{Job, JobId, Work};
 
 /// Two names each, so that a job's arguments stay small.
 const KEYS_A_SWEEP: usize = 25;
+
+impl Job {
+    /// The time by which its reads tell whether a key has expired. A request that began in time may yet renew a key whose
+    /// date has just passed, so an index keeps that key's entries, and its builds and sweeps still see the value.
+    #[inline]
+    pub(crate) fn reading_time(&self) -> Time {
+        if self.run.tends_index { self.scope.view.snapshot() - MAX_LATENESS } else { self.scope.now }
+    }
+}
 
 impl Work {
     /// Adds those for a request's writes. Like a delete, they are saved even if storage is full.

@@ -8,6 +8,8 @@
 //! - A put adds all its value's entries to add-wins sets, in its own record, even those that are there already.
 //! - Only a **sweep** removes an entry, once it has seen a value that does not give it. That cancels just the adds that
 //!   it saw, whose puts have lost for good. Each request that writes to an indexed family schedules a sweep.
+//! - A key that has expired can be renewed until it has [lapsed](hence_lattice::Life::has_lapsed), so until then builds and sweeps
+//!   take it for live. Each date has a sweep at that time.
 //! - A ledger takes no such write from code with other indexes than its map has. A **build** waits for every ledger to
 //!   have the map, adds the entries of all that was written until then, and makes the mark even.
 //! - Whatever will write records without their entries, as an import or other code does, first **closes** the index,
@@ -73,6 +75,10 @@ pub struct Change {
 /// The sets with an index's entries, by their `in`, and those which list each record's, by its id.
 pub fn families_of(index: &str) -> [Text; 2] {
     ["entries", "records"].map(|part| format!("{MARKS}/{index}/{part}").into())
+}
+
+pub fn is_upkeep(function: &str) -> bool {
+    [SWEEP, BUILD].contains(&function)
 }
 
 /// Whether indexes keep this name for a family or a function of theirs.

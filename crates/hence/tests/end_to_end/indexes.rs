@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fastrand::Rng;
+use hence_lattice::MAX_LATENESS;
 use serde_json::{Value, json};
 
 use crate::harness::{Client, Cluster, Waiting, eventually, fails, succeeds, together};
@@ -205,6 +206,41 @@ fn live_queries_follow_an_index_and_an_expired_record_leaves_it() {
         "a late request could still renew it"
     );
     eventually("the sweep", || (stored(&cluster, "byTag") == [json!([]), json!([])]).then_some(()));
+}
+
+#[test]
+fn a_build_waits_for_no_expiry_and_lists_the_keys_that_could_still_be_renewed() {
+    let (cluster, mut client) = serving(&unindexed());
+    let expired = |client: &mut Client, ids: std::ops::Range<u32>| {
+        let now = client.call("now", json!({})).ok().as_u64().unwrap();
+        let steps = ids.map(|id| format!("p{id:02}")).flat_map(|id| {
+            [
+                json!(["posts", "put", id, { "tags": [id], "at": 1 }]),
+                json!(["posts", "clear", id, { "at": now }]),
+            ]
+        });
+        write(client, steps.collect());
+    };
+    let (is_built, began) = (AtomicBool::new(false), Instant::now());
+    expired(&mut client, 0..100);
+    std::thread::scope(|scope| {
+        // These keys are never live, and never lapse.
+        let keep_expiring = || {
+            let mut writer = client.stranger();
+            while !is_built.load(SeqCst) && began.elapsed() < 2 * MAX_LATENESS {
+                expired(&mut writer, 50..100);
+                std::thread::sleep(Duration::from_millis(100));
+            }
+        };
+        let writing = scope.spawn(keep_expiring);
+        succeeds(cluster.command("deploy").arg(cluster.write_app("app", APP)));
+        assert!(!writing.is_finished(), "the build ended only when the writes had");
+        is_built.store(true, SeqCst);
+    });
+    let [lists, _] = stored(&cluster, "byTag");
+    assert!(lists.as_array().unwrap().len() == 100 || began.elapsed() > MAX_LATENESS, "{lists}");
+    assert_eq!(client.call("tagged", json!({ "tag": "p00" })).ok(), json!([]));
+    eventually("the sweeps", || (stored(&cluster, "byTag") == [json!([]), json!([])]).then_some(()));
 }
 
 #[test]

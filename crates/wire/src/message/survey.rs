@@ -69,19 +69,25 @@ pub struct Selection {
     families: [u64; 8],
     /// Otherwise each key comes as one row, with no value.
     pub has_values: bool,
+    /// Whether it has the keys that have expired so lately that they may yet be renewed.
+    pub has_renewable: bool,
 }
 
 impl Selection {
-    pub const ALL: Selection = Selection { families: [u64::MAX; 8], has_values: true };
+    pub const ALL: Selection = Selection { families: [u64::MAX; 8], has_values: true, has_renewable: false };
 
     pub fn rows_of(families: impl IntoIterator<Item = Family>) -> Selection {
         let mut words = [0; 8];
         families.into_iter().map(Selection::bit).for_each(|(word, bit)| words[word] |= bit);
-        Selection { families: words, has_values: true }
+        Selection { families: words, ..Selection::ALL }
     }
 
     pub fn keys_of(families: impl IntoIterator<Item = Family>) -> Selection {
         Selection { has_values: false, ..Selection::rows_of(families) }
+    }
+
+    pub fn with_renewable(self) -> Selection {
+        Selection { has_renewable: true, ..self }
     }
 
     pub fn may_have(&self, family: Family) -> bool {

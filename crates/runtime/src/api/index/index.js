@@ -79,9 +79,9 @@
     const lines = page.filter((/** @type {string} */ line) => line.startsWith(start ?? ""));
     const parts = lines.map((line) => listed(line, id)), fields = parts.map(([field]) => field);
     const values = await valuesOf(index, ctx, fields.map(() => id), fields);
-    // A key that has only just expired may yet be renewed by a request that began in time.
-    const [hasExpired, lapse] = dateRead(ctx, index.number, id) ?? [];
-    if (hasExpired) return sweepLater(ctx, index.family, [[id, field, after ?? null, index.name]], lapse);
+    // This may be the sweep of the key's date, on a snapshot in which the key could still be renewed.
+    const [isEarly, lapse] = dateRead(ctx, index.number, id) ?? [];
+    if (isEarly) return sweepLater(ctx, index.family, [[id, field, after ?? null, index.name]], lapse);
     if (index.shards) return noteChange(index, ctx, id, lines, values[0] === undefined, lapse !== undefined);
     parts.forEach(([field, group, member], at) => {
       if (isLive(index.number, id, field, values[at], group, member)) return;
@@ -96,8 +96,7 @@
     /** @type {[string, unknown][]} */
     const found = index.isMap ? await index.source.entries(ctx, id, { after, limit }) : [["", await index.source.get(ctx, id)]];
     for (const [field, value] of found) file(ctx, index.number, id, field, value);
-    const [hasExpired, lapse] = dateRead(ctx, index.number, id) ?? [];
-    if (hasExpired) return { again: true, after };
+    const [, lapse] = dateRead(ctx, index.number, id) ?? [];
     if (index.isMap && found.length === limit) return { again: true, after: found[limit - 1][0] };
     if (lapse) sweepLater(ctx, index.family, [[id, null]], lapse);
     return { again: false, after };

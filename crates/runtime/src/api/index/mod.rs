@@ -328,15 +328,15 @@ fn start_of(arguments: &Arguments) -> Attempt<Js> {
     arguments.engine.vm.string(&start[..start.floor_char_boundary(hence_lattice::MAX_NAME_BYTES)])
 }
 
-/// Takes a `ctx`, an index and an id that has been read. If its date can still be changed, gives whether that has come,
-/// and when it will be final.
+/// Takes a `ctx`, an index and an id that has been read. If its date can still be changed, gives whether only the snapshot
+/// has yet to pass the end of that time, and when it will have.
 fn date_read(arguments: &Arguments) -> Attempt<Js> {
     let (engine, key) = (arguments.engine, Tag::of(index_at(arguments, 1)?.source, &arguments.text(2)?));
     let call = engine.call_of(arguments.get(0))?;
     let (date, now) = engine.with_host(|host| Ok((host.date_read(call, key), host.now(call))))?;
     let Some(date) = date else { return Ok(Js::UNDEFINED) };
-    let lapse = (date + MAX_LATENESS).as_millis().max(now) + 1000;
-    engine.vm.array_of([Js::boolean(date.as_millis() <= now), Js::number(lapse as f64)].map(Ok))
+    let lapse = (date + MAX_LATENESS).as_millis();
+    engine.vm.array_of([Js::boolean(lapse <= now), Js::number((lapse.max(now) + 1000) as f64)].map(Ok))
 }
 
 /// Takes a `ctx`, a family's name, keys, and perhaps a date.
