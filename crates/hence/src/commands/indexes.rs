@@ -14,7 +14,7 @@ use hence_wire::message::admin::{Declined, Edit, Status};
 use hence_wire::message::read::Want;
 use hence_wire::message::survey::Selection;
 
-use super::call::Call;
+use super::client::{Client, Request, Session, Way, may_be_too_large};
 use super::export_date::await_ledgers;
 use super::import::await_barrier;
 use super::lost::append;
@@ -27,8 +27,6 @@ const KEYS_A_CALL: usize = 250;
 const CALLS_AT_ONCE: usize = 8;
 /// Where there is no terminal, progress is printed this often.
 const LOG_EVERY: Duration = Duration::from_secs(10);
-/// For keys that have just expired, and may yet be renewed.
-const BETWEEN_TRIES: Duration = Duration::from_secs(1);
 
 /// An id, and in a map the field after which it is still to be done.
 type Unbuilt = (Text, Option<Text>);
@@ -234,7 +232,7 @@ impl Build<'_> {
             family(&records, Kind::Set),
         ];
         let (status, mut ids) = (status_after_all_writes(self.cluster)?, BTreeSet::new());
-        scan(self.cluster, &status, Selection::keys_of(families), |page| {
+        scan(self.cluster, &status, Selection::keys_of(families).with_renewable(), |page| {
             ids.extend(
                 page.keys()?.into_iter().filter(|key| families.contains(&key.family)).map(|key| key.id),
             );
@@ -258,27 +256,31 @@ impl Build<'_> {
             bar.set_message(text);
         };
         while !left.is_empty() {
-            let shares = Vec::from_iter(left.chunks(left.len().div_ceil(CALLS_AT_ONCE).max(KEYS_A_CALL)));
-            let add = |keys: &[Unbuilt]| self.add(keys).inspect(|rest| show(keys.len() - rest.len()));
-            let rest =
-                in_parallel(&shares, |share| share.chunks(KEYS_A_CALL).map(add).collect::<Result<Vec<_>>>());
-            let rest = rest.into_iter().collect::<Result<Vec<_>>>()?.concat().concat();
-            if rest == left {
-                std::thread::sleep(BETWEEN_TRIES);
-            }
-            left = rest;
+            let client =
+                Client::new(self.cluster, &self.cluster.status()?, self.app, true, Way::from_environment())?;
+            let shares = left.chunks(left.len().div_ceil(CALLS_AT_ONCE).max(KEYS_A_CALL));
+            let rest = in_parallel(&Vec::from_iter(shares.enumerate()), |&(number, share)| {
+                let mut client = client.worker(number);
+                let add = |keys: &[Unbuilt]| {
+                    self.add(&mut client, keys).inspect(|rest| show(keys.len() - rest.len()))
+                };
+                share.chunks(KEYS_A_CALL).map(add).collect::<Result<Vec<_>>>()
+            });
+            left = rest.into_iter().collect::<Result<Vec<_>>>()?.concat().concat();
         }
         Ok(())
     }
 
     /// Returns what is left to do of these keys. Large records may break a call's limits, so a call that fails is halved.
-    fn add(&self, keys: &[Unbuilt]) -> Result<Vec<Unbuilt>> {
-        let arguments = serde_json::json!({ "name": self.name, "keys": keys }).to_string();
-        match Call::internal(self.app, BUILD, arguments).send(self.cluster) {
+    fn add(&self, client: &mut Client, keys: &[Unbuilt]) -> Result<Vec<Unbuilt>> {
+        let arguments = &serde_json::json!({ "name": self.name, "keys": keys }).to_string();
+        let request =
+            Request { function: BUILD, arguments, is_divisible: keys.len() > 1, ..Request::default() };
+        match client.call(request, &mut Session::default()) {
             Ok(rest) => Ok(serde_json::from_str(&rest)?),
-            Err(error) if keys.len() > 1 && error.is::<super::call::Threw>() => {
+            Err(error) if keys.len() > 1 && may_be_too_large(&error) => {
                 let (first, second) = keys.split_at(keys.len() / 2);
-                Ok([self.add(first)?, self.add(second)?].concat())
+                Ok([self.add(client, first)?, self.add(client, second)?].concat())
             }
             Err(error) => Err(error),
         }

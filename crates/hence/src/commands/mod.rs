@@ -8,6 +8,8 @@ mod backup;
 mod bench;
 mod bundle;
 mod call;
+mod changes;
+mod client;
 mod clock;
 mod delete;
 mod develop;
@@ -87,6 +89,7 @@ enum Command {
     Jobs(jobs::Jobs),
     Each(each::Each),
     Indexes(indexes::Indexes),
+    Changes(changes::Changes),
     Import(import::Import),
     Export(export::Export),
     Delete(delete::Delete),
@@ -145,6 +148,7 @@ impl Hence {
             Command::Logs(logs) => logs.run(&cluster()?),
             Command::State(state) => state.run(&cluster()?),
             Command::Indexes(indexes) => indexes.run(&cluster()?),
+            Command::Changes(changes) => changes.run(&cluster()?),
             Command::Each(each) => each.run(&cluster()?),
             Command::Jobs(jobs) => jobs.run(&cluster()?),
             Command::Import(import) => import.run(&cluster()?),

@@ -71,7 +71,7 @@ impl Routes {
 pub fn urls(status: &Status, app: &str) -> Result<Vec<String>> {
     let (address, hosts) = (local_address(app), status.map.hosts());
     let is_its_own = hosts.get(address.to_string().as_str()).is_some_and(|owner| *owner == app);
-    let local = super::call::gateways(status)?.into_iter().find_map(|gateway| {
+    let local = super::client::gateways(status)?.into_iter().find_map(|gateway| {
         let mut url =
             Url::parse(&gateway).ok().filter(|url| is_its_own && url.host_str() == Some("127.0.0.1"))?;
         url.set_ip_host(address.into()).ok().map(|()| url.origin().ascii_serialization())
