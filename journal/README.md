@@ -27,6 +27,7 @@ Begin with the first two.
 | [http-routes](http-routes.md) | Routes as ordinary functions, and an origin for each app |
 | [indexes](indexes.md) | Entries that are a superset, pages that are exact, and knowing when an index is whole |
 | [react-hooks](react-hooks.md) | Knowing which results hold an optimistic write, and paging with no gaps |
+| [checking-four-features](checking-four-features.md) | How `hence-check` judges retired keys, ordered ids, gained guards and streams, and that it notices when each is broken |
 | [stream-of-changes](stream-of-changes.md) | A stream as an index that its reader empties, and why items need versions |
 | [retired-keys](retired-keys.md) | A delete that no write undoes, as a life that never begins again |
 | [gaining-a-guard](gaining-a-guard.md) | Adding a guard to a mutation that clients already call |

@@ -19,6 +19,6 @@ The gateway decides where a request begins, and says so in the request. Had the 
 
 ## Tests
 
-`deploys.rs` retries every key after each of four changes of guard and after the function has gone, and races copies of calls with the deploy. The simulation does not deploy such a change.
+`deploys.rs` retries every key after each of four changes of guard and after the function has gone, and races copies of calls with the deploy. The simulation does not deploy such a change, but [`hence-check` does](checking-four-features.md).
 Three tests used a gained guard as their example of a refused deploy. Two now use a changed guard, and the third's list has lost that row.
 A fourth, of restored registries, now requires that a gained guard is noted where it required a refusal.

@@ -19,4 +19,4 @@ The options were weighed by reading the code, and none was timed.
 
 The models of the store and the cache now retire keys among their other ops. `retired_keys.rs` races edits with retirements on all seven kinds, and then restarts the cluster, and exports and imports the app.
 That test found that an imported retired feed got a tombstone for its head, which stores took for damage.
-The simulation's programs do not retire keys.
+The simulation's programs do not retire keys, but [`hence-check` does](checking-four-features.md).

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::history::Micros;
+use crate::receiver::{Batch, Row};
 use crate::users::UserEvent;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,6 +68,33 @@ pub enum Errand {
         sent: Micros,
         body: String,
     },
+    /// What a request found in the keys of `app/witness/retiring.ts`. If it `is_owed`, it must have seen them retired.
+    Retirement {
+        id: String,
+        sent: Micros,
+        is_owed: bool,
+        found: Retirement,
+    },
+    /// The greatest ordered id that a request found in its chat, if any, and those that it and its callees then made, in turn.
+    OrderedIds {
+        sent: Micros,
+        seen: Vec<String>,
+        made: Vec<String>,
+    },
+    /// One attempt to punch a ticket, under the ticket's one key, by a mutation that some editions guard.
+    Turn {
+        ticket: usize,
+        sent: Micros,
+        ended: Micros,
+        status: Option<u16>,
+        body: String,
+    },
+    /// A reader has stored a batch of the stream in `app/witness/streamed.ts`.
+    Received(Batch),
+    /// That stream's register, once everything has settled and the readers have had their time.
+    Scanned {
+        rows: Vec<Row>,
+    },
     Watch(WatchAnswer),
     User(UserEvent),
     /// What a stranger read of a request of `app/witness/erasing.ts`. If it `is_settled`, all its jobs have had their time.
@@ -76,6 +104,18 @@ pub enum Errand {
         is_settled: bool,
         found: Erasure,
     },
+}
+
+/// One view of an id's keys of every kind.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Retirement {
+    /// How often they have all been retired, and written.
+    pub retired: u64,
+    pub written: u64,
+    /// Whether the register, the versions and the max have a value.
+    pub held: [bool; 3],
+    /// Of the counter, the set, the map and the feed.
+    pub sizes: [u64; 4],
 }
 
 /// In the order of `app/witness/erasing.ts`.

@@ -17,6 +17,7 @@ mod history;
 mod judge;
 mod plan;
 mod promises;
+mod receiver;
 mod record;
 mod remote;
 mod run;

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 
 use crate::faults::catalogue::{HEALED, KINDS, Kind};
-use crate::faults::{Cluster, Layout, Nemesis, Network, upgrades};
+use crate::faults::{APP, Cluster, Layout, Nemesis, Network, upgrades};
 use crate::history::{History, Recording};
 use crate::judge::judge;
 use crate::record::{Clients, Load};
@@ -90,9 +90,12 @@ fn record_under_faults(options: &Run, folder: &Path) -> Result<()> {
     let faults = if options.upgrade_to.is_some() { upgrades::around(faults) } else { faults };
     let recording = Arc::new(Recording::create(&folder.join(HISTORY))?);
     let clients = Clients::start(target, keys, options.load.clone(), recording.clone())?;
+    sleep(Duration::from_secs(2));
+    // So every fault meets a mutation that has gained a guard, and keys from before that.
+    cluster.insist(|cluster| cluster.deploy(APP, 1))?;
     let mut nemesis = Nemesis::new(cluster, &clients, &recording, rng);
     nemesis.grows = options.growing;
-    sleep(Duration::from_secs(3));
+    sleep(Duration::from_secs(1));
     for fault in faults {
         if !nemesis.inflict(fault)? {
             break;

@@ -23,6 +23,16 @@ export const punchInQuery = query(async (ctx: any, { ticket }: Ticket) => ticket
 export const guardedPunch = mutation({ guard: "ticket" }, async (ctx, { ticket }: Ticket) => tickets.add(ctx, ticket, 1));
 export const punchWithoutGuard = mutation(async (ctx, args: Ticket) => ctx.call(guardedPunch, args));
 
+/** Every other edition has it. */
+const HAS_GUARD: boolean = false;
+const turns = counter("turnsInQueue");
+
+export const punchInTurn = mutation(HAS_GUARD ? { guard: "queue" } : {}, async (ctx, { ticket, queue }: Ticket & { queue: string }) => {
+  tickets.add(ctx, ticket, 1);
+  if (HAS_GUARD) turns.add(ctx, queue, 1);
+  return { draw: ctx.uuid(), turn: HAS_GUARD ? await turns.get(ctx, queue) : null };
+});
+
 export const punchTooDeep = mutation(async (ctx, args: Ticket): Promise<void> => {
   tickets.add(ctx, args.ticket, 1);
   await ctx.call(punchTooDeep, args);

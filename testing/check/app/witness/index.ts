@@ -12,6 +12,8 @@ export * from "./erasing";
 export * from "./floods";
 export * from "./jobs";
 export * from "./lopsided";
+export * from "./ordering";
+export * from "./retiring";
 export * from "./users";
 export * from "./watches";
 

@@ -32,8 +32,11 @@ const CATALOG: &str = include_str!("../../app/witness/catalog.ts");
 const LOPSIDED: &str = include_str!("../../app/witness/lopsided.ts");
 const FLOODS: &str = include_str!("../../app/witness/floods.ts");
 const INDEXED: &str = include_str!("../../app/witness/indexed.ts");
-const INDEXED_EXPORTS: &str =
-    r#"export { writeAndCompare as indexedWriteAndCompare, check as indexedCheck } from "./indexed";"#;
+const STREAMED: &str = include_str!("../../app/witness/streamed.ts");
+const ORDERING: &str = include_str!("../../app/witness/ordering.ts");
+const RETIRING: &str = include_str!("../../app/witness/retiring.ts");
+const NEIGHBOURS_EXPORTS: &str = r#"export * from "./streamed";
+    export { writeAndCompare as indexedWriteAndCompare, check as indexedCheck } from "./indexed";"#;
 const TOOLS: &str = "hardware";
 const PATIENCE: Duration = Duration::from_secs(90);
 
@@ -306,14 +309,18 @@ impl Cluster {
         command
     }
 
-    /// Each edition is different code that does the same.
+    /// Each edition is different code that does the same, but that odd ones give `punchInTurn` a guard.
     pub fn deploy(&self, app: &str, edition: u64) -> Result<String> {
         let folder = self.folder.join(app);
         fs::create_dir_all(&folder)?;
         let source = SOURCE.replace("EDITION = 0", &format!("EDITION = {edition}"));
-        fs::write(folder.join("index.ts"), source + if app == NEIGHBOUR { INDEXED_EXPORTS } else { "" })?;
+        fs::write(folder.join("index.ts"), source + if app == NEIGHBOUR { NEIGHBOURS_EXPORTS } else { "" })?;
         fs::write(folder.join("indexed.ts"), INDEXED)?;
-        fs::write(folder.join("errands.ts"), ERRANDS)?;
+        fs::write(folder.join("streamed.ts"), STREAMED)?;
+        fs::write(folder.join("ordering.ts"), ORDERING)?;
+        fs::write(folder.join("retiring.ts"), RETIRING)?;
+        let guard = format!("HAS_GUARD: boolean = {}", edition % 2 == 1);
+        fs::write(folder.join("errands.ts"), ERRANDS.replace("HAS_GUARD: boolean = false", &guard))?;
         fs::write(folder.join("erasing.ts"), ERASING)?;
         fs::write(folder.join("jobs.ts"), JOBS)?;
         fs::write(folder.join("users.ts"), USERS)?;

@@ -34,7 +34,7 @@ use itertools::Itertools;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-pub use cluster::{Cluster, Layout};
+pub use cluster::{APP, Cluster, Layout};
 pub use network::Network;
 pub use process::output_of;
 

@@ -87,7 +87,7 @@ pub fn rivals(graph: &Graph, findings: &mut Findings) {
 }
 
 /// How often each ticket was punched.
-fn audited(graph: &Graph) -> FxHashMap<usize, i64> {
+pub fn audited(graph: &Graph) -> FxHashMap<usize, i64> {
     let mut audited = FxHashMap::default();
     for errand in &graph.history.errands {
         if let Errand::Count { first, counts } = errand {

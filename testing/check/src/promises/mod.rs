@@ -9,6 +9,7 @@ mod durability;
 mod erasures;
 mod errands;
 mod exactly_once;
+mod features;
 mod guards;
 mod imports;
 mod jobs;
@@ -42,10 +43,12 @@ pub const PROMISES: &[Promise] = &[
     promise("atomicity", atomicity::check, "A request's writes become visible all together or not at all."),
     promise("one snapshot", one_snapshot::check, "All functions of a request read one snapshot, plus its own writes."),
     promise("context", context::check, "All functions of a request have one time, the right one, and no id is made twice."),
+    promise("ordered ids", features::ordered_ids, "An ordered id sorts after all that its request saw or made, and is never made twice."),
     promise("sessions", sessions::check, "A request sees all that the holders of its tokens saw and wrote."),
     promise("exactly once", exactly_once::check, "A key has one outcome, which every attempt gets, and only it is applied."),
     promise("reused keys", errands::rivals, "A 409 means that the other arguments were applied, and these never are."),
     promise("guards", guards::check, "Mutations with one guard run as if one at a time."),
+    promise("gained guards", features::gained_guards, "Retries across a deploy that adds or removes a guard apply once, and the guard holds."),
     promise("barriers", barriers::check, "No request that begins after a barrier's 200 misses it."),
     promise("register", merge::last_wins::registers, "The last write wins, in one order that respects causes."),
     promise("map", merge::last_wins::maps, "The last write wins, a field at a time."),
@@ -57,10 +60,12 @@ pub const PROMISES: &[Promise] = &[
     promise("large values", merge::crowd::check, "Sets and maps of thousands of elements are as exact as small ones."),
     promise("feed", merge::feed::check, "All entries are kept, in one order that respects causes."),
     promise("indexes", errands::indexes, "A page of an index is what a scan of the same view gives."),
+    promise("streams", features::streams, "A receiver that keeps each id's highest version comes to have each record's last state."),
     promise("jobs", jobs::check, "A job exists just if its request's writes do, sees them, and counts exactly once."),
     promise("timers", erasures::timers, "A timer's writes apply at most once in each period."),
     promise("sends", erasures::sends, "A request is sent once no caller can miss its cause, and one response counts."),
     promise("clears", erasures::clears, "A clear wipes all that it saw and nothing later, and an expiry is carried out."),
+    promise("retired keys", features::retired_keys, "A retired key is empty in every view that has its retirement, whatever else is written."),
     promise("live queries", watches::check, "They advance together, never go back, miss no own write or barrier, and are woken."),
     promise("imports", imports::check, "An import replaces its keys at one moment, and no later request misses it."),
     promise("restores", restores::check, "A restored cluster has one snapshot: all that was acknowledged by its date, and nothing sent later."),

@@ -252,7 +252,7 @@ impl Errands {
             TooLargeWrites => "punchTooHard",
             _ => "punch",
         };
-        let ticket = self.tickets.replace(self.tickets.get() + 1);
+        let ticket = self.new_ticket();
         let padding = "x".repeat(if deed == TooLargeBody { 4 << 20 } else { 0 });
         let mut arguments = json!({"ticket": self.id_of(ticket), "padding": padding}).to_string();
         let (mut key, mut token) = (String::new(), String::new());
@@ -293,7 +293,7 @@ impl Errands {
         let date = now.as_secs().saturating_add_signed(seconds);
         let key = &uuid::Uuid::new_v7(uuid::Timestamp::from_unix(uuid::NoContext, date, now.subsec_nanos()))
             .to_string();
-        let (ticket, sent) = (self.tickets.replace(self.tickets.get() + 1), self.recording().now());
+        let (ticket, sent) = (self.new_ticket(), self.recording().now());
         let arguments = &json!({"ticket": self.id_of(ticket)}).to_string();
         let response =
             send(&self.home, Request { function: "punch", arguments, key, ..Request::default() }).await;
@@ -425,11 +425,16 @@ impl Errands {
         None
     }
 
-    fn id_of(&self, ticket: usize) -> String {
+    /// The audit reads how often it was punched.
+    pub fn new_ticket(&self) -> usize {
+        self.tickets.replace(self.tickets.get() + 1)
+    }
+
+    pub fn id_of(&self, ticket: usize) -> String {
         format!("{}/{ticket}", self.name)
     }
 
-    fn note(&self, errand: Errand) {
+    pub fn note(&self, errand: Errand) {
         self.caller.recording().add(&Event::Errand(errand));
     }
 }

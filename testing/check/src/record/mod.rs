@@ -2,6 +2,7 @@
 
 mod browsers;
 mod caller;
+mod chats;
 mod erasures;
 mod errands;
 pub mod floods;
@@ -10,7 +11,10 @@ mod http;
 mod indexes;
 mod jobs;
 mod restored;
+mod retirements;
 mod room;
+mod streams;
+mod turns;
 mod users;
 mod watchers;
 
@@ -61,7 +65,7 @@ pub struct OtherKeys {
     /// Whether the app trusts the keys in [`crate::users`]. Anyone can sign with those, so only a cluster of the check's own does
     #[arg(skip)]
     pub takes_jwts: bool,
-    /// Whether the neighbour has the functions of `app/witness/indexed.ts`.
+    /// Whether the neighbour has the functions of `app/witness/indexed.ts` and `streamed.ts`.
     #[arg(skip)]
     pub has_indexes: bool,
     /// Where the app is allowed to send requests.
@@ -151,6 +155,11 @@ impl Clients {
                 if keys.has_indexes {
                     indexes::open(&errands, &mut tasks, &mut rng);
                 }
+                let streams =
+                    keys.has_indexes.then(|| streams::Streams::open(&errands, &mut tasks, &mut rng));
+                let retirements = retirements::Retirements::open(&errands, &mut tasks, &mut rng);
+                chats::open(&errands, &mut tasks, &mut rng);
+                turns::open(&errands, &mut tasks, &mut rng);
                 loop {
                     std::mem::take(&mut tasks).join_all().await;
                     while caller.is_waiting() {
@@ -161,6 +170,8 @@ impl Clients {
                     rooms.iter().for_each(|room| room.audit(&mut tasks));
                     errands.audit(&mut tasks);
                     jobs.audit(&mut tasks);
+                    retirements.audit(&mut tasks);
+                    streams.iter().for_each(|streams| streams.audit(&mut tasks));
                     erasures.iter().for_each(|erasures| erasures.audit(&mut tasks));
                     browsers::audit(&errands, &mut tasks);
                 }

@@ -407,3 +407,76 @@ fn imports() {
     assert!(!is_fine(Outcome::Done, &[(12, &[1], 1, 6), (15, &[1], 3, 7)]), "at two moments");
     assert!(!is_fine(Outcome::Aborted, &[(25, &[1], 0, 0)]), "given up, yet shown");
 }
+
+fn broken_by_errands(errands: impl IntoIterator<Item = Value>) -> Vec<&'static str> {
+    let errands = Vec::from_iter(errands.into_iter().map(|it| serde_json::from_value(it).unwrap()));
+    broken_by(|story| story.history.errands = errands)
+}
+
+#[test]
+fn a_retired_key_that_holds_something_a_live_one_that_lacks_a_write_and_a_lost_retirement() {
+    let found = |is_owed: bool, retired: u8, is_held: bool, size: u8| {
+        let found = json!({"retired": retired, "written": 2, "held": ([is_held; 3]), "sizes": ([size; 4])});
+        broken_by_errands([json!({"retirement": {"id": "", "sent": 0, "is_owed": is_owed, "found": found}})])
+    };
+    assert_eq!([found(true, 1, false, 0), found(false, 0, true, 2)], [NONE; 2]);
+    let wrong = [
+        found(true, 1, true, 0),
+        found(true, 1, false, 1),
+        found(false, 0, true, 1),
+        found(true, 0, true, 2),
+    ];
+    assert_eq!(wrong, [["retired keys"]; 4]);
+}
+
+#[test]
+fn an_ordered_id_that_is_too_low_or_made_twice() {
+    let said = |seen: &str, made: [&str; 2]| json!({"orderedIds": {"sent": 0, "seen": [seen], "made": made}});
+    assert_eq!(broken_by_errands([said("a", ["b", "d"]), said("a", ["c", "e"])]), NONE);
+    for wrong in [said("f", ["e", "g"]), said("a", ["f", "e"]), said("a", ["c", "d"])] {
+        assert_eq!(broken_by_errands([said("a", ["b", "d"]), wrong]), ["ordered ids"]);
+    }
+}
+
+#[test]
+fn a_key_that_counts_twice_across_a_gained_guard_and_a_turn_that_is_had_twice() {
+    let turn = |ticket: u8, status: u16, turn: Option<u8>| {
+        let body = json!({"turn": turn}).to_string();
+        json!({"turn": {"ticket": ticket, "sent": 0, "ended": 0, "status": status, "body": body}})
+    };
+    let after_two = |last: Value, counts: [u8; 3]| {
+        broken_by_errands([
+            turn(0, 200, None),
+            turn(1, 200, Some(1)),
+            last,
+            json!({"count": {"first": 0, "counts": counts}}),
+        ])
+    };
+    assert_eq!(
+        [after_two(turn(0, 200, None), [1, 1, 0]), after_two(turn(2, 503, None), [1, 1, 1])],
+        [NONE; 2]
+    );
+    for (last, counts) in [
+        (turn(0, 200, Some(2)), [1, 1, 0]),
+        (turn(0, 503, None), [2, 1, 0]),
+        (turn(0, 503, None), [0, 1, 0]),
+        (turn(0, 410, None), [1, 1, 0]),
+        (turn(2, 200, Some(1)), [1, 1, 1]),
+    ] {
+        assert_eq!(after_two(last, counts), ["gained guards"]);
+    }
+}
+
+#[test]
+fn a_receiver_that_lacks_a_last_state() {
+    let batch = |version: u8, value: &str| json!({"received": {"version": version, "items": [{"id": "a", "value": value}]}});
+    let scanned = |value: Option<&str>, dated_ms_ago: u32| {
+        let scan = json!({"scanned": {"rows": [{"id": "a", "value": value, "datedMsAgo": dated_ms_ago}]}});
+        broken_by_errands([batch(2, "new"), batch(1, "old"), scan])
+    };
+    assert_eq!([scanned(Some("new"), 60_000), scanned(None, 1000)], [NONE; 2]);
+    assert_eq!(
+        [scanned(Some("old"), 60_000), scanned(Some("newer"), 1000), scanned(None, 60_000)],
+        [["streams"]; 3]
+    );
+}

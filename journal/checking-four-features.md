@@ -1,0 +1,20 @@
+# Checking retired keys, ordered ids, gained guards and streams
+
+## The problem
+
+Of five new features, `hence-check` covered only indexes. The others had end-to-end tests, which meet a few kills and no partitions, lost disks or power cuts.
+The simulation has no command line to build a stream with, and the check already has every fault, so they went into the check.
+
+## How each is judged
+
+| Promise | The clients | The judge |
+|---|---|---|
+| Retired keys | Write, date and retire keys of all seven kinds. The same request counts each step in a family that is never retired | Those counts say exactly what the view must hold: nothing after a retirement, and else every write |
+| Ordered ids | Three at once read a chat's greatest id and make more, also in callees, with a guard and without | Each request's ids rise from the one that it read, and none is made twice |
+| Gained guards | Send each key twice at once, and again later. Odd editions of the app give the mutation a guard, and the first deploy of one comes after 2 s | A key has one outcome and counts once. No two calls of guarded code had the same turn |
+| Streams | Writers race on an id and then leave it. Two readers a shard stall, drop batches, forget `done` and lose their tokens | A receiver that keeps the highest versions equals a scan at the end |
+
+The stream's writers must leave each id. With the dozen ids of the indexes' clients, a later write would cover up every lost change.
+Its audit does not wait for an expiry that is under 30 s old, as that would add up to 20 s to every run.
+
+The author of these checks had read the features' code, though not written it.
