@@ -58,9 +58,24 @@ impl Cluster {
         self.run(line.split_whitespace().map(String::from)).await.with_context(|| format!("hence {line}"))
     }
 
+    /// One that has yet to be given its words.
+    pub fn command(&self) -> Command {
+        let mut command = Command::new(&self.program);
+        command.arg("--dir").arg(self.folder.path());
+        command
+    }
+
+    /// Returns once no job is due.
+    pub async fn await_jobs(&self) -> Result<()> {
+        let line = format!("jobs {} --json", self.target.app);
+        while serde_json::from_str::<serde_json::Value>(&self.hence(&line).await?)?["due"] != 0 {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+        Ok(())
+    }
+
     async fn run(&self, arguments: impl IntoIterator<Item = String>) -> Result<String> {
-        let output =
-            Command::new(&self.program).args(arguments).arg("--dir").arg(self.folder.path()).output();
+        let output = self.command().args(arguments).output();
         let output = output.await.with_context(|| format!("cannot run {}", self.program.display()))?;
         let [printed, complaint] =
             [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));

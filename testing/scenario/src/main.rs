@@ -14,12 +14,14 @@ mod evening;
 mod failover;
 mod gaps;
 mod guard;
+mod indexes;
 mod jobs;
 mod plot;
 mod rollout;
 mod shrink;
 mod slowness;
 mod storage;
+mod stream;
 mod wake;
 mod watches;
 
@@ -91,6 +93,10 @@ enum Scenario {
     Jobs(jobs::Jobs),
     /// A set of a million is paged through and cleared, and as many keys expire
     Erasing,
+    /// What an index costs: its build over a million records, a page and a put
+    Indexes,
+    /// `hence changes` keeps a PostgreSQL table equal to a register, while both sides are killed
+    Stream(stream::Stream),
     /// 100,000 live queries, and how soon they show a write
     Watches(watches::Watches),
     /// Executors follow Murmurline's load through an evening, or another shape
@@ -117,6 +123,8 @@ fn main() -> Result<()> {
         Scenario::Rollout => block_on(rollout::run(&options)),
         Scenario::Wake => block_on(wake::run(&options)),
         Scenario::Erasing => block_on(erasing::run(&options)),
+        Scenario::Indexes => block_on(indexes::run(&options)),
+        Scenario::Stream(stream) => block_on(stream.run(&options)),
         Scenario::Jobs(jobs) => block_on(jobs.run(&options)),
         Scenario::Watches(watches) => block_on(watches.run(&options)),
         Scenario::Evening(evening) => block_on(evening.run(&options)),
