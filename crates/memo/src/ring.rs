@@ -155,13 +155,22 @@ impl<'a> Ring<'a> {
         (slot.0 != 0 && slot.position().line() <= self.log.len()).then_some(slot)
     }
 
-    /// Says that these records are about to be copied. Their first lines go first, as those need the page tables.
+    /// Says that a record will soon be copied. This loads its first line, and so its page's translation.
     #[inline]
-    pub fn prefetch_records(&self, slots: impl Iterator<Item = Slot> + Clone) {
-        let lines = |slot: Slot| self.log[slot.position().line()..].iter().take(slot.lines());
-        let prefetch = |line: &Line| hence_lattice::prefetch(&line[0]);
-        slots.clone().filter_map(|slot| lines(slot).next()).for_each(prefetch);
-        slots.for_each(|slot| lines(slot).skip(1).for_each(prefetch));
+    pub fn prefetch_start(&self, slot: Slot) {
+        self.lines_of(slot).take(1).for_each(hence_lattice::prefetch);
+    }
+
+    /// Loads its other lines.
+    #[inline]
+    pub fn prefetch_rest(&self, slot: Slot) {
+        self.lines_of(slot).skip(1).for_each(hence_lattice::prefetch);
+    }
+
+    /// A word of each.
+    #[inline]
+    fn lines_of(&self, slot: Slot) -> impl Iterator<Item = &AtomicU64> {
+        self.log[slot.position().line()..].iter().take(slot.lines()).map(|line| &line[0])
     }
 
     /// Of all but the record's first word. Users choose much of a record, and a stale slot may lead into the middle of one, so it

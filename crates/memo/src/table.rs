@@ -19,6 +19,10 @@ const LARGEST_SHARE: usize = 16;
 /// Results are copied out and checked together until they have this many words.
 const MAX_COPIED_WORDS: usize = 4 << 10;
 
+/// So many records are on their way while one is copied. A processor loads about two dozen lines at once, and does nothing
+/// else while it waits to begin more.
+const RECORDS_AHEAD: usize = 2;
+
 type Batch<T> = SmallVec<[T; 32]>;
 
 /// A memoized query: a version of the app's code, and the query's place among its memos.
@@ -110,12 +114,15 @@ impl Memos {
             arguments.iter().map(|argument| hash(cache.region(), function, argument)).collect();
         hashes.iter().for_each(|&hash| ring.prefetch(hash));
         let slots: Batch<Option<Slot>> = hashes.iter().map(|&hash| ring.find(hash)).collect();
-        ring.prefetch_records(slots.iter().flatten().copied());
+        slots.iter().flatten().for_each(|&slot| ring.prefetch_start(slot));
+        let mut ahead = slots.iter().flatten().copied();
+        ahead.by_ref().take(RECORDS_AHEAD).for_each(|slot| ring.prefetch_rest(slot));
 
         let mut rest = slots.iter().enumerate().filter_map(|(at, slot)| Some((at, (*slot)?))).peekable();
         while rest.peek().is_some() {
             let (mut batch, mut handles) = (Batch::new(), SmallVec::<[RowHandle; 128]>::new());
             while let Some((at, slot)) = rest.next_if(|_| self.copies.len() < MAX_COPIED_WORDS) {
+                ahead.next().into_iter().for_each(|slot| ring.prefetch_rest(slot));
                 let Some(words) = ring.copy(hashes[at], slot, &mut self.copies) else { continue };
                 let entry = entry_in(&mut self.copies[words.clone()]);
                 if entry.is(function, arguments[at]) {
