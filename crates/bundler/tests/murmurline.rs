@@ -81,6 +81,18 @@ fn a_conversation() {
 }
 
 #[test]
+fn a_thread_with_no_replies_needs_only_what_a_timeline_has_read() {
+    let mut app = Murmurline::new();
+    let post = app.post("ann", "first");
+    app.0.host.cached = Some(Default::default());
+    app.call("timeline", json!({ "user": "ann" }));
+    let cached = app.0.host.cached.clone();
+    let thread = app.call("thread", json!({ "user": "ann", "post": post }));
+    assert_eq!((&thread["post"]["text"], &thread["replies"]), (&json!("first"), &json!([])));
+    assert_eq!(app.0.host.cached, cached);
+}
+
+#[test]
 fn a_handle_has_one_owner() {
     let mut app = Murmurline::new();
     let answers = ["ann", "bob", "ann"]
