@@ -27,6 +27,7 @@ mod args;
 mod audit;
 mod balancer;
 mod client;
+mod drivers;
 pub mod http;
 mod http2;
 mod lane;
@@ -49,17 +50,20 @@ mod text;
 mod threads;
 mod warm;
 
+use std::path::PathBuf;
+
 use anyhow::{Result, bail};
 
 use args::Step;
 pub use args::{Args, Hence, Target};
+use drivers::Drivers;
 use report::Report;
 use summary::Summary;
 
 /// Does what the arguments ask, and fails, with the reasons, unless the cluster passed.
 pub fn run(args: Args) -> Result<()> {
     let report = match &args.step {
-        Some(Step::Merge { files, widen }) => Report::read_all(files)?.widened(*widen),
+        Some(Step::Merge { files, widen }) => merge(files, *widen, &args)?,
         Some(Step::Load) => return load::ensure_loaded(&args),
         Some(Step::Warm) => return warm::visit_all(&args),
         Some(Step::Run) => lane::run_all(&args)?,
@@ -92,4 +96,19 @@ pub fn run(args: Args) -> Result<()> {
     let kept = std::env::temp_dir().join(name);
     report.write(&kept)?;
     bail!("the run failed: {failures}. Its report, for `merge`, is in {}", kept.display())
+}
+
+/// Adds up the drivers' reports. If a table of windows is wanted, it first prints how the drivers differed.
+fn merge(files: &[PathBuf], widen: u32, args: &Args) -> Result<Report> {
+    let parts: Vec<_> =
+        files.iter().map(|file| Ok(Report::read(file)?.widened(widen))).collect::<Result<_>>()?;
+    let drivers = Drivers(parts.iter().map(|part| Summary::of(part, &args.limits)).collect());
+    let whole = Report::combine(parts)?;
+    if !whole.has_every_lane() {
+        eprintln!("Some drivers' files are missing, so exact counts cannot be checked.");
+    }
+    if args.output.windows && !args.output.json {
+        print!("{drivers}");
+    }
+    Ok(whole)
 }

@@ -1,6 +1,6 @@
 //! What lanes measured, in a form that adds up: threads into a driver, drivers into a run.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use rustc_hash::FxHashMap;
@@ -210,15 +210,8 @@ impl Report {
         std::fs::write(path, serde_json::to_vec(self)?).with_context(|| format!("writing {path:?}"))
     }
 
-    pub fn read_all(paths: &[PathBuf]) -> Result<Report> {
-        let read = |path: &PathBuf| {
-            let bytes = std::fs::read(path).with_context(|| format!("reading {path:?}"))?;
-            serde_json::from_slice(&bytes).with_context(|| format!("{path:?} was not written by --out"))
-        };
-        let whole = Report::combine(paths.iter().map(read).collect::<Result<_>>()?)?;
-        if !whole.has_every_lane() {
-            eprintln!("Some drivers' files are missing, so exact counts cannot be checked.");
-        }
-        Ok(whole)
+    pub fn read(path: &Path) -> Result<Report> {
+        let bytes = std::fs::read(path).with_context(|| format!("reading {path:?}"))?;
+        serde_json::from_slice(&bytes).with_context(|| format!("{path:?} was not written by --out"))
     }
 }

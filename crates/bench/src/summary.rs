@@ -32,12 +32,12 @@ pub struct Summary {
     too_short: Option<String>,
     driver_micros_per_request: f64,
     lanes_reported: usize,
-    windows: Vec<Period>,
+    pub windows: Vec<Period>,
 }
 
 #[derive(Serialize)]
 pub struct Period {
-    at_s: u32,
+    pub at_s: u32,
     seconds: u32,
     offered_per_s: f64,
     /// Answered ones, by when they were due.
@@ -46,7 +46,7 @@ pub struct Period {
     refused: u64,
     /// Requests that got neither an answer nor a 429, or that the driver could not send.
     lost: u64,
-    within_limits: bool,
+    pub within_limits: bool,
     pub reads: Percentiles,
     cold_reads: Percentiles,
     pub writes: Percentiles,

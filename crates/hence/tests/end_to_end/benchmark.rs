@@ -35,6 +35,26 @@ fn a_failed_run_says_why_and_keeps_its_report() {
 }
 
 #[test]
+fn a_merge_shows_how_many_drivers_kept_the_limits() {
+    let cluster = loaded();
+    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 5;
+    let reports =
+        [0, 1].map(|index| cluster.scratch.path().join(format!("{index}.run")).display().to_string());
+    std::thread::scope(|scope| {
+        for (index, report) in reports.iter().enumerate() {
+            let options = format!("--no-limits --driver {index}/2 --start-at {start} --out {report}");
+            let mut driver = cluster.command(&format!("bench run {SMALL} {options}"));
+            scope.spawn(move || succeeds(&mut driver));
+        }
+    });
+    for (limit, verdict) in [(0, "| 0 of 2"), (60_000, "| 2 of 2")] {
+        let limits = format!("--read-ms {limit} --write-ms {limit} --no-limits");
+        let table = cluster.run(&format!("bench merge {} --windows {limits}", reports.join(" ")));
+        assert!(table.lines().nth(1).is_some_and(|row| row.ends_with(verdict)), "{table}");
+    }
+}
+
+#[test]
 fn drivers_run_only_if_they_start_together() {
     let cluster = loaded();
     let both = |apart: u64, run: fn(&mut std::process::Command) -> String| {
