@@ -49,3 +49,9 @@ It was one run of 130 s with the trained build of ce2a1cd0, and cost 79 core-hou
 - The absent users were used up near the end. A longer run needs a larger `--absent`.
 
 **Before the peak,** record the drivers' machines too. Allow a third more serving machines than sound hosts would need, or replace those that lose over a quarter of their time while warming.
+
+## A third rehearsal
+
+**The question, written before the machines were borrowed.** In the second rehearsal, machines that were half idle refused calls. Two rules may mistake a host's stolen time for something else.
+Gateways pack calls onto executors by CPU time, which leaves stolen time out. And a window narrows when answers wait over 10 ms, whether for other calls or for the host. On the same machines, in turns, what does changing each gain?
+And does a short trial of a machine, before the cluster starts, tell how much time it will lose? No one machine here can lose time as those do.
