@@ -55,3 +55,8 @@ It was one run of 130 s with the trained build of ce2a1cd0, and cost 79 core-hou
 **The question, written before the machines were borrowed.** In the second rehearsal, machines that were half idle refused calls. Two rules may mistake a host's stolen time for something else.
 Gateways pack calls onto executors by CPU time, which leaves stolen time out. And a window narrows when answers wait over 10 ms, whether for other calls or for the host. On the same machines, in turns, what does changing each gain?
 And does a short trial of a machine, before the cluster starts, tell how much time it will lose? No one machine here can lose time as those do.
+
+## A fourth, on fewer machines
+
+**The question, written before the machines were borrowed.** In the third, the time that hosts took changed more between steps than the settings did, and drivers fell behind. With half the load on each driver, and each machine
+switching its own settings while the others do the opposite, do a longer wait in the window, or looser packing, refuse fewer calls? Sixteen serving machines are enough to ask that.
