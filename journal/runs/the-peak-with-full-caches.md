@@ -56,7 +56,42 @@ It was one run of 130 s with the trained build of ce2a1cd0, and cost 79 core-hou
 Gateways pack calls onto executors by CPU time, which leaves stolen time out. And a window narrows when answers wait over 10 ms, whether for other calls or for the host. On the same machines, in turns, what does changing each gain?
 And does a short trial of a machine, before the cluster starts, tell how much time it will lose? No one machine here can lose time as those do.
 
+**Counting stolen time in packing gained nothing, and a short trial says little.** The longer wait may have helped, but the steps cannot show it. No answer was wrong.
+
+It was the second rehearsal's layout, with a trained build of 527333a6 and [this patch](stolen-time.patch), whose settings were read from a file. Each step offered 400,000 requests/s for 15 s untimed and 20 timed. It cost 88 core-hours.
+
+| In this order | Answered a second | Refused | Not sent | Executors, µs a request: running; waiting for a core | Stolen: median; worst machine |
+|---|--:|--:|--:|--:|--:|
+| As it was | 384,000 | 3.8% | 0 | 118; 55 | 17; 57% |
+| Packing counts stolen time | 382,000 | 3.2% | 1.1% | 122; 75 | 17; 62% |
+| That, and a window's target of 30 ms for 10 | 380,000 | 4.2% | 0.7% | 142; 100 | 18; 62% |
+| As it was | 368,000 | 5.8% | 1.9% | 122; 59 | 19; 61% |
+| The target of 30 ms alone | 398,500 | 0 | 0.2% | 112; 52 | 15; 50% |
+
+- **Our guess about packing was wrong.** Calls already overflow to spare executors after 2 ms. Spreading them sooner wakes more cores, and a host takes most of its time just as a core wakes.
+- **Hosts' load moves within minutes.** Each machine ran an 8 s trial before the cluster started. Over 70 machines, the share that it lost then and the share that it lost under load had a correlation of 0.24. So choosing machines beforehand, as we had advised, would not work.
+- **Drivers fell behind when their own machines lost time.** One takes 90 MB of answers a second through its tunnel. Those that lost over half of their time were seconds late, which explains the second rehearsal's one slow driver.
+- On a serving machine, the tunnel's process took 0.7 of a core, which is more than any thread of Hence.
+
 ## A fourth, on fewer machines
 
 **The question, written before the machines were borrowed.** In the third, the time that hosts took changed more between steps than the settings did, and drivers fell behind. With half the load on each driver, and each machine
 switching its own settings while the others do the opposite, do a longer wait in the window, or looser packing, refuse fewer calls? Sixteen serving machines are enough to ask that.
+
+**The longer wait refuses a tenth as many calls on machines that lose a moderate share of their time, and costs no latency. Packing makes no difference.**
+
+The same build ran once for 180 s at 229,000 requests/s, on 16 serving and 12 storage machines, with 24 drivers. It answered 99.5%, with no wrong answer. The median driver's p99 was 92 to 457 ms for reads, and unbounded in three windows of 36.
+Each machine changed its target every 12 s, and its packing every 48. That gave 240 periods, which are grouped here by the share of their cores' working time that the host took.
+
+| Stolen | Requests/s that drivers gave such a machine | Refused with a target of 10 ms; of 30 | Pages over 50 ms in the gateway, with 10; with 30 | Refused with packing to 65%; to 42% |
+|---|--:|--:|--:|--:|
+| Under 5% | 20,100 | 0.15%; 0 | 7.5%; 5.4% | 0; 0.11% |
+| 5 to 20% | 19,000 | 0.16%; 0.01% | 7.1%; 5.5% | 0.07%; 0.10% |
+| 20 to 40% | 15,900 | 0.63%; 0.04% | 11.7%; 9.2% | 0; 0.50% |
+| Over 40% | 4,700 | 4.4%; 3.9% | 15.6%; 24.1% | 5.5%; 2.8% |
+| All | 14,200 | 0.72%; 0.33% | 9.5%; 8.5% | 0.54%; 0.52% |
+
+- A sound machine served 20,000 requests/s with its executors' busiest thread at 50%. But a quarter of all periods lost over 40%, and those machines could not serve 5,000 without refusing some.
+- Even on sound machines, nine pages in ten took over 5 ms in the gateway, and one in five over 20. The first is probably the [lease's probe](../unseen-pauses.md), as a round trip took at least 3 ms. The second is about the share that missed the cache, and waited for stores that were losing time too.
+
+It cost 51 core-hours. **Another 33 were wasted on a first try:** 13 stores do not divide evenly among three zones, so the deploy step refused, and we had already queued the steps after it.
