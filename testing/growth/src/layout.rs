@@ -35,9 +35,9 @@ pub fn node_at(address: Address) -> NodeId {
 
 impl Layout {
     pub fn new(
-        &Options { caches, relays, ledgers, shards, closing_ticks, push_limit, .. }: &Options,
+        &Options { caches, relays, ledgers, shards, closing_ticks, push_limit, tick_ms, .. }: &Options,
     ) -> Layout {
-        let usual = Settings::default();
+        let usual = Settings { tick: Duration::from_millis(tick_ms), ..Settings::default() };
         let push_limit = push_limit.unwrap_or(usual.push_limit);
         let mut map = Map::new([0; 32], Settings { cache_bytes: Some(8 << 30), shards, push_limit, ..usual });
         for id in 0..relays + caches {

@@ -53,6 +53,9 @@ pub struct Options {
     /// As for `hence up`. At 0 a cache drops a key at its first change, as if it were sent only notice of that
     #[arg(long)]
     push_limit: Option<u8>,
+    /// As for `hence up`. A key's changes within one tick are sent as one
+    #[arg(long, default_value_t = 10)]
+    tick_ms: u64,
     /// Routes users as if they formed this many circles that never read each other's posts, each on machines of its own
     #[arg(long, default_value_t = 1)]
     circles: u64,
@@ -74,6 +77,9 @@ pub struct Options {
     /// Then kills a relay, whose caches move, and reports each of this many seconds
     #[arg(long, default_value_t = 0)]
     move_seconds: u64,
+    /// Kills all of the cache's relays and not one, as the loss of a zone's does
+    #[arg(long)]
+    lose_zone: bool,
 }
 
 fn main() {
@@ -85,7 +91,7 @@ fn main() {
     println!("{caches} caches at {rate} requests/s, {relays} relays, {} shards", network.shards());
     network.measure(Duration::from_secs(options.seconds)).print(&options);
     if options.move_seconds > 0 {
-        network.kill_a_relay();
+        network.kill_relays(if options.lose_zone { network.shards() } else { 1 });
     }
     for second in 1..=options.move_seconds {
         println!("second {second} of a move");

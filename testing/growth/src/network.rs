@@ -163,7 +163,7 @@ impl Network {
         };
         let mut reals =
             BTreeMap::from([(cache, real(Box::new(CacheServer::new(identity(layout.cache), regions))))]);
-        for &node in layout.relays.iter().map(|relays| &relays[0]).chain(&layout.relays[0][1..]) {
+        for &node in layout.relays.iter().flatten() {
             reals.insert(address(node, Role::Relay), real(Box::new(Relay::new(identity(node), node.into()))));
         }
         let mut stand_ins = StandIns::new(layout, options);
@@ -202,12 +202,14 @@ impl Network {
         self.is_loaded = true;
     }
 
-    /// Kills the real cache's relay of the first shard. The timed relay gets its share of that one's caches.
-    pub fn kill_a_relay(&mut self) {
-        let dead = address(self.stand_ins.layout.relays[0][0], Role::Relay);
-        self.reals.remove(&dead);
-        let Real { machine, port, .. } = self.reals.get_mut(&self.cache).expect("it is real");
-        machine.lost(Peer::At(dead), port);
+    /// Kills the real cache's relays of so many shards. The timed relay gets its share of the first one's caches.
+    pub fn kill_relays(&mut self, shards: usize) {
+        for relays in &self.stand_ins.layout.relays[..shards] {
+            let dead = address(relays[0], Role::Relay);
+            self.reals.remove(&dead);
+            let Real { machine, port, .. } = self.reals.get_mut(&self.cache).expect("it is real");
+            machine.lost(Peer::At(dead), port);
+        }
         let (fed, moving) = self.stand_ins.layout.fed_and_moving();
         self.stand_ins.subscribe(fed + 1..=fed + moving);
     }
