@@ -15,6 +15,8 @@ use hence_wire::{Io, Moment, Peer};
 
 /// About five times what it takes to watch one.
 const PAUSE_A_LISTED_TAG: Duration = Duration::from_nanos(500);
+/// A busy relay pauses this many times as long. Its caches' ticks must not wait for lists, which nothing waits for.
+const BUSY_PAUSES: u32 = 4;
 /// With a longer tick, a row that is pushed only with the next would too often be read first.
 const MAX_TICK_FOR_HELD_PUSHES: Duration = Duration::from_millis(10);
 
@@ -62,7 +64,7 @@ impl Listers {
             }
             let (cache, tags) = first.remove_entry();
             io.send(cache, Watch::Listed.into());
-            self.next = io.now() + PAUSE_A_LISTED_TAG * tags;
+            self.next = io.now() + PAUSE_A_LISTED_TAG * tags * if io.is_busy() { BUSY_PAUSES } else { 1 };
         }
         Moment::NEVER
     }

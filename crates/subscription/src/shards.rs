@@ -24,8 +24,8 @@ const MAX_HELD_CHANGES: usize = 1 << 20;
 const KEYS_A_HELD_CHANGE: usize = 4;
 /// Relays hear of dropped keys when the frontier moves, which takes no packet of its own, or else after this long.
 const FORGET_WITHIN: Duration = Duration::from_millis(50);
-/// About five times what it takes to scan one. Several new relays would otherwise keep the thread listing all the time.
-const PAUSE_A_LISTED_KEY: Duration = Duration::from_micros(1);
+/// About twenty times what it takes to scan one. Nothing waits for a list, and a fleet's cache has little time to spare.
+const PAUSE_A_LISTED_KEY: Duration = Duration::from_micros(4);
 
 /// Keeps a cache fed, whichever relays fail.
 #[derive(Default)]
@@ -39,6 +39,8 @@ pub struct Subscriptions {
     /// When relays were last told what the cache has dropped.
     forgot: Moment,
     next_list: Moment,
+    /// The shard that is listed first, if several have moved.
+    first_listed: Option<usize>,
     directory: Option<Arc<Directory>>,
     ranges: Ranges,
 }
@@ -281,10 +283,17 @@ impl Subscriptions {
     /// Lists some more keys to one new relay, if that is due.
     fn list(&mut self, cache: &Cache, io: &mut dyn Io) {
         let pause = if self.feeds.len() > 1 { PAUSE_A_LISTED_KEY } else { Duration::ZERO };
-        if let Some(feed) = self.feeds.iter_mut().find(|feed| feed.may_list())
-            && io.now() >= self.next_list
+        if io.now() < self.next_list || !self.feeds.iter().any(Subscription::may_list) {
+            return;
+        }
+        // A zone's caches all move at once, and must not all begin with the same shard's relays.
+        let count = self.feeds.len();
+        let first = *self
+            .first_listed
+            .get_or_insert_with(|| if count > 1 { io.random() as usize % count } else { 0 });
+        if let Some(index) = (first..first + count).map(|it| it % count).find(|&it| self.feeds[it].may_list())
         {
-            self.next_list = io.now() + pause * feed.list(cache, io) as u32;
+            self.next_list = io.now() + pause * self.feeds[index].list(cache, io) as u32;
         }
     }
 
