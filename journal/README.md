@@ -13,7 +13,7 @@ Begin with the first two.
 | [wanted-machines](wanted-machines.md) | How many machines the load wants, and who starts them |
 | [guests](guests.md) | Taking serving machines out of the map, and giving a lease back |
 | [moves-by-tags](moves-by-tags.md) | Why slow relays made a fleet collapse, and how caches now move, wait and take turns |
-| [a-fleet-short-of-cpu](a-fleet-short-of-cpu.md) | Four loops that kept a fleet overloaded: moves, emptied shards, health checks and lapsed leases |
+| [a-fleet-short-of-cpu](a-fleet-short-of-cpu.md) | Four loops that kept a fleet overloaded, and what the loss of a zone's relays costs |
 | [what-a-cache-is-sent](what-a-cache-is-sent.md) | Pushing, dropping or routing round the counters that every cache holds |
 | [brokered-leases](brokered-leases.md) | Barriers by rounds, by age, or by floors that relays gather |
 | [a-control-plane-for-a-fleet](a-control-plane-for-a-fleet.md) | Barriers through groups of gateways, patches of the map, and carried heartbeats |

@@ -76,3 +76,35 @@ Twelve gateways, for 10 s at each delay to and from all brokers' hosts (`evening
 A gateway whose renewals have been slow on the way now asks the controllers when a third of its lease is left. Doing so for every late renewal was not built: if the controllers stalled, 3,000 gateways would all turn to them at once.
 
 **The cost** is the last column, which is mostly barriers' rounds among the gateways that hold direct leases.
+At 3,000 gateways it would be up to 4,000 renewals a second for each controller, besides the rounds. That is reasoned, and has not been run.
+
+## The loss of a zone's relays
+
+Every shard of a third of the caches then moves at once. `hence-growth --caches 110 --relays 63 --ledgers 24 --rate 13640 --fill 1 --move-seconds 6 --lose-zone` had never been run, as the model could kill only one relay.
+It showed that the loss takes most of the room that a fleet at the peak has. Lists were paced, but at a fifth of a thread on each side, and every cache began with the same shard's relays.
+
+Nothing waits for a list. So a cache now lists a quarter as fast, beginning with a shard of its own choice, and a busy relay takes lists a quarter as fast. The two development builds ran side by side, once. The model has one real cache, so it does not show what the choice of shard gains.
+
+| Mean of the six seconds | At rest | Before | After |
+|---|--:|--:|--:|
+| The cache's thread | 38% | 62% | 55% |
+| A relay's thread | 28% | 57% | 41% |
+| A relay's MB a second | 22 | 74 | 70 |
+
+A relay goes on at about 35% and 38 MB a second once the lists are in, as it has more caches. **The cache's gain is less than we guessed.** Most of its extra work is looking up the tags that are written, and not the list. That work does not grow with the cache's size.
+
+**The cost.** Lists that took 10 s now take about 40, or a minute for 15 million keys. For that long the cache's frontier is a round trip later, and its relays send it every written tag.
+
+## A test that failed by a few milliseconds
+
+`crowded_hosts_and_uneven_links…` allows writes a p99 of 200 ms. On 527333a6 it failed with 4 of 12 values of `HENCE_OVERLOAD_SEED`, at 201 to 203 ms. We suspected moves between relays, as it first failed while those were being changed. That was wrong.
+Timing each write's messages showed no move, no failover, and no time in a ledger's queue.
+
+| Eight seeds | p99, ms | The median wait before a write starts |
+|---|--:|--:|
+| As it is | 186 to 199 | 33 ms |
+| Without [the check of the lease by other machines' clocks](../docs/operate/paused-machines.md) | 145 to 157 | 0 |
+| With up to 256 checks under way, and not 16 | 183 to 199 | 32 ms |
+
+The limit was set when a write crossed the test's slow links four times. The check, which e149925d added, makes that six, and took all of the slack. Any change to messages then acts as another seed.
+The check must end before a write starts, so nothing in the system was changed, and neither was the test. **It will fail again now and then.** Its successor should date its calls as a trusted balancer does, which spares them the check, and keep the 200 ms.

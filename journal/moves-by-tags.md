@@ -60,7 +60,7 @@ A relay is left only for one that has answered a probe since the trouble began. 
 
 A cache server judged its own lateness by whichever timer came next. The new timer for probes is set 75 ms ahead, so one with turns of 50 to 80 ms looked punctual, and `executors_leave_a_late_cache_server…` failed. It now has a timer of its own for that.
 
-`crowded_hosts_and_uneven_links…` failed three times on the way, with a p99 of 205 ms against 200. It passed on eight seeds after other changes had been merged, and no cause was found. `scripts/break-rules` has not been run since rules 11, 34 and 48 moved to new code.
+`crowded_hosts_and_uneven_links…` failed three times on the way, with a p99 of 205 ms against 200. It passed on eight seeds after other changes had been merged, and no cause was found [until later](a-fleet-short-of-cpu.md#a-test-that-failed-by-a-few-milliseconds). `scripts/break-rules` has not been run since rules 11, 34 and 48 moved to new code.
 
 ## Tests that were replaced
 
@@ -69,4 +69,4 @@ An independent check by a model found the two about large caches stricter, and t
 - `rule_712_a_cache_leaves_silent_relays…` silenced every relay and expected a move, which is now the fault. It silences the relay in use.
 - `if_a_zones_relays_die_it_takes_one_shards_records…` allowed 1% of keys to be dropped. Its successor allows none, and one move for each shard.
 - `…if_all_are_silent_for_a_moment` counted relays that sent records, and now counts subscriptions.
-- The new test at 150 times first allowed no move at all, and failed with one. A relay's first long turn cannot be told from its death while another is still quick, so it allows 5 of 54. Its case of 400 times first had the same limits, failed with 32 moves and 6,182 misses, and now asks only that the overload drains.
+- The new test at 150 times first allowed no move at all, and failed with one. A relay's first long turn cannot be told from its death while another is still quick, so it allows 5 of 54. Its case of 400 times first had the same limits, failed with 32 moves and 6,182 misses, and then asked only that the overload drain. [Both have their first limits again](a-fleet-short-of-cpu.md).

@@ -35,6 +35,26 @@ Each row is one run of `hence-growth --caches 3000 --relays 96 --ledgers 24 --ra
 - **Routing** reaches the aim only if readers fall into circles. The benchmark's follows are drawn independently, so there are none to find. An app that has them can give each an affinity today.
 - **Even at 7 changes, two thirds of the cost is left.** That is packets: twelve relays, each way, in every tick, for ten requests. Our guess that changes were the cost was wrong.
 
+## Two more rivals
+
+**Not caching a restless key again.** A notice costs a change for each fetch, so [a patch](runs/what-a-cache-is-sent.patch) to ec5f9356 has a key that was dropped fetched for 60 s with no watch. **Longer ticks** join more of a key's changes into one.
+The command is the same. Each row is one run of a development build, on a host whose speed varied by a quarter, so again only the counts are exact.
+
+| At 3,000 caches, for each request | Changes | Keys fetched again | Trips for those | The cache's µs | A relay's |
+|---|--:|--:|--:|--:|--:|
+| **Push** (the default) | 68.6 | 0 | 0 | 192 | 58 |
+| Drop at the first change | 13.6 | 12.0 | 0.72 | 579 | 75 |
+| The same, and do not cache it again | **1.5** | 18.8 | 0.72 | 558 | 60 |
+| Drop after 4, and do not cache it again | 9.9 | 9.0 | 0.71 | 460 | 64 |
+| Drop after 64, and do not cache it again | 62.6 | 0.4 | 0.29 | 215 | 55 |
+| Push, with ticks of 25 ms, closed every 50 | 61.9 | 0 | 0 | 158 | 46 |
+| Push, with ticks of 100 ms | 49.5 | 0 | 0 | 138 | 41 |
+
+- **So 8 changes can be had, and are not worth having.** Every page then waits for the stores, and the cache's work is 2.4 to 2.9 times as much, before the stores' and the executors' is counted. The aim counted the wrong thing: a change costs about 1 µs, and a trip about 500.
+- It would also spoil smaller fleets. With 110 caches at 13,640 a second, dropping after 4 and not caching again took 8.0 changes to 6.9, and gave 0.64 of requests a trip. So the patch has not landed.
+- Longer ticks add no miss, and save a fifth to three tenths, nearly all of it in packets. But every write is then visible that much later, and barriers wait longer. That stays the operator's choice.
+- Ageing out could not be tried, as every post in the model goes on being read.
+
 ## What was changed
 
 | At 3,000 caches | Before | After | By |
