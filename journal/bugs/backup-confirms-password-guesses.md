@@ -49,3 +49,27 @@ an earlier release from retries that span the upgrade. Receipts that an earlier 
 
 **Tests.** `a_restored_cluster_confirms_no_guess…` on real processes, and three in the executor's `receipts`, which replace the expected failure.
 The tests that restore a cluster expected an outcome under keys such as `first`. They now expect that under UUIDv4 keys, and exactly 410 under the others. The simulation allows a 410 after a restore for a key with no date whose receipt is in the snapshot.
+
+## The key chooses the first receipt's ledger
+
+That closes what the last section left. The guard that a ledger sees for such a receipt is now a hash of the key and the user. Nothing is written under it, so it never kept anything apart. Names and fingerprints are as they were.
+
+| Option | |
+|---|---|
+| Choose by the salted arguments | A restored cluster has another secret, and would look in the wrong ledger |
+| Begin under no guard, as a mutation that has gained one does | One key could no longer serve two values of the guard, or two functions |
+| Keep the ledger, and have the backup hide it | Each restore would need every such receipt in every ledger, and stamps name their ledgers too |
+| Choose by the key, and always ask the old ledger first | A third round for every such call, for good |
+| **Choose by the key, and ask the old ledger only while it may know the key** | Chosen |
+
+These were compared by reasoning, and none was timed.
+
+An upgrade from an earlier release stops every node, so the old ledger's answer cannot go out of date. Whether it must be asked is the question that [adding ledgers](../adding-ledgers.md) already answers. So a map that an earlier release stored gains a
+`rerouting`, which controllers fill from the same reports: the dates of the keys that had been taken, and when their receipts had all expired. A cluster that this release has founded never asks.
+
+**The cost.** After an upgrade, a call with a computed guard takes one more round: for a receipt's life if its key has no date, and otherwise only if the key's date is among those of the old keys.
+A move that is found in the old ledger is saved again in the new one. If the old ledger may have forgotten the key, the new one is only asked.
+
+**What is left.** Receipts that an earlier release saved stay in its backups. A guard's own value is hashed with no secret, as every request with that value must reach one ledger, after a restore too.
+
+**Tests.** Five in the executor's `receipts`. `rule_673_a_call_to_6e8331e6…` opens that release's folder, changes the guard's value, and retries. One seed in seven now begins as after an upgrade, though with no old receipts.

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use hence_causal::{LedgerId, Time};
 use hence_wire::growth::{Cutover, Growth, LeaderReport};
 use hence_wire::map::{COPIES, MAX_LEDGERS, MachineId, Map, Role};
+use hence_wire::rerouting::Rerouting;
 use hence_wire::{Dates, Moment};
 
 use crate::liveness::Liveness;
@@ -25,7 +26,7 @@ pub struct Grower {
 }
 
 impl Grower {
-    /// The map with more ledgers, or with more known of those that were added, if either is due.
+    /// The map with more ledgers, or with more known of those that were added or of the rerouting, if either is due.
     pub fn draft(&mut self, map: &Map, liveness: &Liveness, now: Moment) -> Option<Map> {
         let mut reports = vec![None; map.ledgers.len()];
         for heartbeat in liveness.present(Role::Ledger, now).map(|it| &it.heartbeat) {
@@ -38,8 +39,12 @@ impl Grower {
             }
         }
         let growths = Vec::from_iter(map.growths.iter().map(|growth| advanced(growth, map, &reports)));
-        if growths != map.growths {
-            return Some(Map { growths, ..map.clone() });
+        let rerouting = map.rerouting.map(|Rerouting { cutover, expired_by }| {
+            let cutover = cutover.or_else(|| common_cutover(&reports));
+            Rerouting { cutover, expired_by: expired_by.or_else(|| common_expiry(&reports, cutover?)) }
+        });
+        if growths != map.growths || rerouting != map.rerouting {
+            return Some(Map { growths, rerouting, ..map.clone() });
         }
         let writes = reports.iter().flatten().map(|it| u64::from(it.writes_per_second)).sum();
         let count = self.wanted(writes, map, now)?.min(room(map, liveness, now));
@@ -77,23 +82,28 @@ fn room(map: &Map, liveness: &Liveness, now: Moment) -> LedgerId {
 
 /// A growth with what the leaders of all the ledgers before it now say.
 fn advanced(growth: &Growth, map: &Map, reports: &[Option<&LeaderReport>]) -> Growth {
-    let earlier = || reports[..growth.from.into()].iter().copied();
-    let cutover = growth.cutover.or_else(|| {
-        let counts = map.counts();
-        let all: Vec<Cutover> =
-            earlier().map(|it| it.filter(|it| it.counts == counts)?.cutover).collect::<Option<_>>()?;
-        let time = all.iter().map(|it| it.time).max()?;
-        let dates = all.iter().flat_map(|it| it.dates.stretches());
-        Some(Cutover { time, dates: Dates::covering(dates, Default::default(), time) })
-    });
-    let expired_by = growth.expired_by.or_else(|| {
-        let needed = cutover?.time;
-        earlier().try_fold(Time::ZERO, |latest, report| {
-            let (through, by) = report?.expired;
-            (through >= needed).then_some(latest.max(by))
-        })
-    });
+    let earlier = &reports[..growth.from.into()];
+    let counts = map.counts();
+    let have_moved = earlier.iter().flatten().all(|report| report.counts == counts);
+    let cutover = growth.cutover.or_else(|| common_cutover(earlier).filter(|_| have_moved));
+    let expired_by = growth.expired_by.or_else(|| common_expiry(earlier, cutover?));
     Growth { cutover, expired_by, ..*growth }
+}
+
+/// Covers the cutovers of all these leaders, once each has given its own.
+fn common_cutover(reports: &[Option<&LeaderReport>]) -> Option<Cutover> {
+    let all: Vec<Cutover> = reports.iter().map(|&report| report?.cutover).collect::<Option<_>>()?;
+    let time = all.iter().map(|it| it.time).max()?;
+    let dates = all.iter().flat_map(|it| it.dates.stretches());
+    Some(Cutover { time, dates: Dates::covering(dates, Default::default(), time) })
+}
+
+/// A time by which all their receipts from before the `cutover` had had their life, once they have.
+fn common_expiry(reports: &[Option<&LeaderReport>], cutover: Cutover) -> Option<Time> {
+    reports.iter().try_fold(Time::ZERO, |latest, &report| {
+        let (through, by) = report?.expired;
+        (through >= cutover.time).then_some(latest.max(by))
+    })
 }
 
 #[cfg(test)]

@@ -174,8 +174,32 @@ fn normalize(value: &mut Value) {
     }
 }
 
-/// A guard as the ledgers know it, apart from every other app's.
-pub fn app_guard(app: &str, guard: u128) -> u128 {
+/// A job's guard as the ledgers know it, apart from every other app's. It chooses the ledger, which a backup shows.
+///
+/// So the one that stands in for a computed guard follows from the key, and not from the arguments. Nothing is written
+/// under it. It has no salt, as a restored cluster must find the same ledger.
+pub fn ledgers_guard(namespace: &str, key: &IdempotencyKey, job: &Job) -> Option<u128> {
+    let guard = match key {
+        _ if !is_named_by_arguments(job) => job.scope.guard?,
+        IdempotencyKey::Client { key, .. } => hash(&[
+            COMPUTED_GUARD.as_bytes(),
+            key.as_bytes(),
+            job.scope.caller.scope().unwrap_or("").as_bytes(),
+        ]),
+        IdempotencyKey::Gateway { nonce, .. } => *nonce,
+    };
+    Some(app_guard(namespace, guard))
+}
+
+/// The guard that [earlier releases](hence_wire::rerouting) gave the ledgers in place of that, if it differs. Only a
+/// client's key outlasts an upgrade.
+pub fn former_guard(namespace: &str, job: &Job) -> Option<u128> {
+    let is_a_clients =
+        matches!(job.root.kind, RootKind::Request { key: Some(IdempotencyKey::Client { .. }), .. });
+    job.scope.guard.filter(|_| is_a_clients && is_named_by_arguments(job)).map(|it| app_guard(namespace, it))
+}
+
+fn app_guard(app: &str, guard: u128) -> u128 {
     hash(&[app.as_bytes(), &guard.to_le_bytes()])
 }
 

@@ -16,6 +16,7 @@ use hence_wire::message::append::{
     Append, Attempt, Claim, Commit, CommitTime, Follows, GuardedCode, Issued, Link, Purpose, Verdict,
 };
 use hence_wire::message::invoke::{IdempotencyKey, Outcome, Refusal};
+use hence_wire::message::watch::Directory;
 use hence_wire::{Io, Moment, Peer};
 
 use crate::cache_link::CacheLink;
@@ -24,7 +25,7 @@ use crate::job::{Job, JobId, RootKind, Stage, Work};
 use crate::ledger_queues::LedgerQueues;
 use crate::programs::Programs;
 use crate::restarts::Cause;
-use crate::submission::Detours;
+use crate::submission::{Detours, Submission};
 use crate::{claim, fence, old_tokens};
 
 /// By then it is likelier that this executor is cut off than that the ledger is down.
@@ -63,6 +64,8 @@ pub enum Next {
     /// Its attempt goes on to another ledger.
     Submit,
     Replace(Attempt),
+    /// The attempt that was held back goes out, under a new name.
+    Release(Submission),
     Saved(Attempt, Stamp),
     /// Another attempt's outcome stands.
     Earlier(Settled),
@@ -144,10 +147,13 @@ impl Commits {
             }
             (verdict, _) => verdict,
         };
-        let attempt = &submission.attempt;
         if let Some(trace) = &mut job.trace {
             trace.close(id, io.now());
         }
+        if let Some(held) = submission.release(&verdict, io.now()) {
+            return Next::Release(held);
+        }
+        let attempt = submission.own_attempt();
         if let (Peer::At(node), Verdict::Saved(_) | Verdict::Chained(_)) = (from, &verdict) {
             let wait =
                 self.ledger_queues.wait(node, commit_time, submission.last_sent, job.has_resent, io.now());
@@ -294,6 +300,26 @@ fn commit(job: &Job, outcome: &Outcome, mut writes: Vec<Write>, programs: &Progr
     }
 }
 
+/// Makes an attempt ready to send. If an earlier release may have saved its receipt in another ledger, that one is asked first.
+pub fn submission(
+    attempt: Attempt,
+    job: &Job,
+    programs: &Programs,
+    link: &CacheLink,
+    now: Moment,
+) -> Submission {
+    // A renewal brings what was found there to this release's ledger.
+    let is_due = !matches!(attempt.purpose, Purpose::Renew) && rules::holds(673);
+    let former = claim::former_guard(programs.namespace(job.scope.code), job).filter(|_| {
+        let concerns = |it: &Directory| it.rerouting.is_some_and(|it| it.may_concern(attempt.claim.issued));
+        is_due && link.directory().is_none_or(|directory| concerns(directory))
+    });
+    match former {
+        Some(guard) => Submission::after_asking(guard, attempt, now),
+        None => Submission::new(attempt, now),
+    }
+}
+
 /// Asks whether a request that has yet to run has an outcome: that ledger, or else the first that may have it. An attempt
 /// has a new id, so the verdict is not taken for one's.
 pub fn ask_for_receipt(
@@ -348,7 +374,7 @@ fn send_once(
 fn question(job: &Job, key: &IdempotencyKey, programs: &Programs) -> Attempt {
     let namespace = programs.namespace(job.scope.code);
     Attempt {
-        guard: job.scope.guard.map(|guard| claim::app_guard(namespace, guard)),
+        guard: claim::ledgers_guard(namespace, key, job),
         marks: claim::marks(namespace, key, job),
         ..Attempt::new(claim::claim(namespace, key, job), job.scope.view.clone(), Purpose::Ask)
     }
@@ -368,8 +394,7 @@ pub fn question_after_move(job: &mut Job, refusal: Refusal, programs: &Programs)
     job.follow_move(guard, &refused.outcome);
     job.run.refusal_of_move = Some(refusal);
     let RootKind::Request { key: Some(key), .. } = &job.root.kind else { return None };
-    let guard = Some(claim::app_guard(programs.namespace(job.scope.code), guard));
-    Some(Attempt { guard, view: refused.view.clone(), ..question(job, key, programs) })
+    Some(Attempt { view: refused.view.clone(), ..question(job, key, programs) })
 }
 
 /// What an attempt that was saved at `stamp` has settled, and its record if any request can read that.

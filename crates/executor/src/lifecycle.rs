@@ -246,17 +246,23 @@ impl Executor {
     }
 
     fn begin_attempt(&mut self, id: JobId, mut attempt: Attempt, io: &mut dyn Io) {
-        let now = io.now();
-        // A new name for each attempt, so that a late verdict on an earlier one is not taken for its.
         let renamed = self.work.new_id();
-        let Some(mut job) = self.work.jobs.remove(&id) else { return };
-        if let Some(trace) = &mut job.trace {
-            trace.open(renamed, None, Activity::Append { writes: attempt.writes().len() }, now);
-        }
+        let Some(job) = self.work.jobs.get_mut(&id) else { return };
         if attempt.guard.is_some() {
-            self.guard_queues.add_link(renamed, &mut job, &mut attempt, self.work.random.next_u64());
+            self.guard_queues.add_link(renamed, job, &mut attempt, self.work.random.next_u64());
         }
-        job.stage = Stage::Committing(Submission::new(attempt, now));
+        let submission = commit::submission(attempt, job, &self.runner.programs, &self.link, io.now());
+        self.begin_submission(id, renamed, submission, io);
+    }
+
+    /// A job has a new name for each submission, so that a late verdict on an earlier one is not taken for its.
+    fn begin_submission(&mut self, id: JobId, renamed: JobId, submission: Submission, io: &mut dyn Io) {
+        let Some(mut job) = self.work.jobs.remove(&id) else { return };
+        let (now, writes) = (submission.last_sent, submission.attempt.writes().len());
+        if let Some(trace) = &mut job.trace {
+            trace.open(renamed, None, Activity::Append { writes }, now);
+        }
+        job.stage = Stage::Committing(submission);
         job.since = now;
         self.work.jobs.insert(renamed, job);
         self.submit(renamed, io);
@@ -284,6 +290,10 @@ impl Executor {
             Next::Wait => {}
             Next::Submit => self.submit(id, io),
             Next::Replace(attempt) => self.replace_attempt(id, attempt, io),
+            Next::Release(submission) => {
+                let renamed = self.work.new_id();
+                self.begin_submission(id, renamed, submission, io);
+            }
             Next::Saved(attempt, stamp) => {
                 let is_own = !matches!(attempt.purpose, Purpose::Renew);
                 let (settled, record) = commit::saved(attempt, stamp);

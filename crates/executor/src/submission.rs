@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::{LedgerId, rules};
-use hence_wire::message::append::{Attempt, Expiry, Purpose};
+use hence_wire::message::append::{Attempt, Expiry, Purpose, Verdict};
 use hence_wire::message::watch::Directory;
 use hence_wire::{Address, Moment, Peer, Table, codec};
 
@@ -17,6 +17,8 @@ const DETOUR_STANDS: Duration = Duration::from_secs(2);
 
 pub struct Submission {
     pub attempt: Arc<Attempt>,
+    /// The request's own attempt, while the one above asks [another ledger](hence_wire::rerouting) for its receipt.
+    held: Option<Arc<Attempt>>,
     /// Its size in a message.
     pub bytes: usize,
     pub last_sent: Moment,
@@ -43,6 +45,7 @@ impl Submission {
         let bytes = codec::size(&attempt);
         Submission {
             attempt: Arc::new(attempt),
+            held: None,
             bytes,
             last_sent: now,
             ledger: None,
@@ -50,6 +53,40 @@ impl Submission {
             state: State::Unsent,
             next_try: now,
         }
+    }
+
+    /// Holds an attempt back until the ledger of this other `guard` has said that it has no receipt for it.
+    pub fn after_asking(guard: u128, attempt: Attempt, now: Moment) -> Submission {
+        assert!(
+            attempt.writes().is_empty(),
+            "a request has written under the guard that stands in for its own"
+        );
+        let question = Attempt {
+            guard: Some(guard),
+            marks: attempt.marks.clone(),
+            ..Attempt::new(attempt.claim, attempt.view.clone(), Purpose::Ask)
+        };
+        Submission { held: Some(attempt.into()), ..Submission::new(question, now) }
+    }
+
+    /// What the request is to have saved or answered, whether or not that is held back.
+    pub fn own_attempt(&self) -> &Arc<Attempt> {
+        self.held.as_ref().unwrap_or(&self.attempt)
+    }
+
+    /// The attempt that was held back, if the verdict says that there is no receipt. It only asks if there may have been one.
+    pub fn release(&mut self, verdict: &Verdict, now: Moment) -> Option<Submission> {
+        let expiry = match *verdict {
+            Verdict::NoReceipt => None,
+            Verdict::KeyExpired => Some(Expiry::KeyExpired),
+            Verdict::Late(time) => Some(Expiry::Late(time)),
+            _ => return None,
+        };
+        let mut attempt = Arc::unwrap_or_clone(self.held.take()?);
+        if expiry.is_some() {
+            attempt.purpose = Purpose::Ask;
+        }
+        Some(Submission { expiry, ..Submission::new(attempt, now) })
     }
 
     /// The ledger that it is to be sent to, and its members. There are none while the directory lacks that ledger.

@@ -33,6 +33,7 @@ pub fn first_map(empty: Map, plan: &Plan, rows: &Rebuild, restoring: Restoring) 
             plan.map.ledgers.len()
         ],
         growths: plan.map.growths.clone(),
+        rerouting: plan.map.rerouting,
         restoring: Some(restoring),
         apps,
         deletions,

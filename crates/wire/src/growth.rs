@@ -66,13 +66,18 @@ impl Growth {
     /// Whether the ledger that it moved an attempt's key from would surely pass that attempt on.
     fn is_surely_before(&self, attempt: &Attempt) -> bool {
         let Some(cutover) = &self.cutover else { return false };
-        let is_new = match attempt.claim.issued {
-            Issued::Unknown => false,
-            Issued::After(floor) => floor >= cutover.time,
-            Issued::Dated(date) => !cutover.dates.contains(date),
-            Issued::Undated { sent } => self.expired_by.is_some_and(|time| sent >= time),
-        };
+        let is_new = is_newer(attempt.claim.issued, cutover, self.expired_by);
         (is_new || !rules::holds(741)) && attempt.may_go_on_after(cutover.time)
+    }
+}
+
+/// Whether a key surely has no receipt from before a `cutover`, given when all of those had had their life.
+pub(crate) fn is_newer(issued: Issued, cutover: &Cutover, expired_by: Option<Time>) -> bool {
+    match issued {
+        Issued::Unknown => false,
+        Issued::After(floor) => floor >= cutover.time,
+        Issued::Dated(date) => !cutover.dates.contains(date),
+        Issued::Undated { sent } => expired_by.is_some_and(|time| sent >= time),
     }
 }
 
@@ -144,7 +149,7 @@ pub struct LeaderReport {
     pub writes_per_second: u32,
     /// Those of its epoch.
     pub counts: Counts,
-    /// Its own, while its map lacks that of some growth.
+    /// Its own, while its map [lacks one](Map::lacks_a_cutover).
     pub cutover: Option<Cutover>,
     /// All its receipts up to the first time had had their life by the second.
     pub expired: (Time, Time),
@@ -156,7 +161,13 @@ impl Map {
         self.growths.first().map_or(self.ledgers.len() as LedgerId, |first| first.from)
     }
 
-    /// Whether all of those have had members.
+    /// Whether the leaders are to report their cutovers, for a growth or for the [rerouting](crate::rerouting).
+    pub fn lacks_a_cutover(&self) -> bool {
+        self.growths.last().is_some_and(|growth| growth.cutover.is_none())
+            || self.rerouting.is_some_and(|rerouting| rerouting.cutover.is_none())
+    }
+
+    /// Whether all of the first ledgers have had members.
     pub fn has_founded_its_ledgers(&self) -> bool {
         self.ledgers.iter().take(self.founding_ledgers().into()).all(|epoch| epoch.number > 0)
     }

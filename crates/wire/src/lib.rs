@@ -28,6 +28,7 @@ pub mod loss;
 mod machine;
 pub mod map;
 pub mod message;
+pub mod rerouting;
 pub mod restore;
 pub mod route;
 pub mod salt;

@@ -63,6 +63,8 @@ pub struct Plan {
     pub watches: bool,
     /// Whether each round adds ledgers.
     pub grows: bool,
+    /// Whether the cluster looks for an earlier release's receipts, as after an upgrade.
+    pub reroutes: bool,
     pub backup: Option<(Target, hence_backup::Tuning)>,
     pub focus: Focus,
 }
@@ -147,6 +149,7 @@ impl Plan {
             orders_feeds: false,
             watches: false,
             grows: false,
+            reroutes: false,
             backup: None,
             focus: Focus::All,
         };

@@ -75,6 +75,7 @@ impl Simulation {
         let mut random = Random::new(seed);
         let mut plan = Plan::draw(&mut random, trace);
         plan.grows = focus == Focus::Growth;
+        plan.reroutes = seed % 7 == 3;
         plan.orders_feeds = focus == Focus::OrderedFeeds;
         let focus = if plan.orders_feeds { [Focus::Clears, Focus::Dates][seed as usize % 2] } else { focus };
         let focus = if plan.grows { focus.faults_of(seed) } else { focus };

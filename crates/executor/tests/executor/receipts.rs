@@ -5,12 +5,20 @@ use std::sync::Arc;
 use hence_causal::{Stamp, Time, View};
 use hence_jobs::hash;
 use hence_wire::failure::Failure;
+use hence_wire::growth::Cutover;
+use hence_wire::map::COMPUTED_GUARD;
 use hence_wire::message::append::{Attempt, Purpose, Verdict};
-use hence_wire::message::invoke::{Invoke, Outcome};
+use hence_wire::message::invoke::{Invoke, Outcome, Refusal};
+use hence_wire::message::miss::Miss;
+use hence_wire::message::watch::Directory;
+use hence_wire::rerouting::Rerouting;
 use hence_wire::salt::Salts;
+use hence_wire::{Machine, Peer};
 
 use crate::guards::{judge, with_call, with_key, with_salt};
-use crate::rig::Outbox;
+use crate::rig::{Outbox, address};
+
+const DATED: &str = "01901234-abcd-7000-8000-000000000000";
 
 fn earlier(outcome: Outcome) -> Verdict {
     Verdict::Earlier { outcome, token: View::default(), barrier: None }
@@ -75,6 +83,83 @@ fn nor_does_the_name_of_a_computed_guards_first_receipt() {
     assert!(saved.claim.key != guessed.claim.key && saved.claim.key != other.claim.key);
     assert_eq!(saved.claim.without_secret(), other.claim.without_secret());
     assert!(guessed.marks.contains(&saved.claim.without_secret()));
+}
+
+#[test]
+fn nor_does_the_ledger_that_saves_it() {
+    let guard = |key: &str, salt, password: &str| {
+        let io = &mut Outbox::default();
+        let arguments = format!(r#"{{"password":"{password}"}}"#);
+        judge(&mut with_salt((key, salt), "computed", &arguments, io), saved(), io).routing_key()
+    };
+    let [one, other] = [1, 2].map(|secret| Salts::new(&[secret; 32]).of("sign-up"));
+    assert_eq!(guard("sign-up", one, "a"), guard("sign-up", other, "b"));
+    assert_eq!(guard(DATED, None, "a"), guard(DATED, None, "b"));
+    assert_ne!(guard(DATED, None, "a"), guard("sign-up", one, "a"));
+}
+
+/// The attempts of a call with a computed guard that get these verdicts after an upgrade, and its answer if it has one.
+fn after_upgrade<const N: usize>(
+    key: &str,
+    rerouting: Rerouting,
+    verdicts: [Verdict; N],
+) -> ([Arc<Attempt>; N], Option<Result<Outcome, Refusal>>) {
+    let io = &mut Outbox::default();
+    let executor = &mut with_key(key, "computed", "{}", io);
+    let directory =
+        Directory { ledgers: vec![vec![address(20)]], rerouting: Some(rerouting), ..Directory::default() };
+    executor.receive(Peer::At(address(1)), Miss::Ready(directory.into()).into(), io);
+    let attempts = verdicts.map(|verdict| judge(executor, verdict, io));
+    let answer = io.sent.drain(..).find_map(|(_, message)| match message {
+        Invoke::Reply { reply, .. } => Some(reply.map(|answer| answer.outcome)),
+        _ => None,
+    });
+    (attempts, answer)
+}
+
+/// The guard under which 6e8331e6 saved that call's first receipt.
+fn former_guard() -> Option<u128> {
+    let arguments = hash(&[COMPUTED_GUARD.as_bytes(), b"", b"{}"]);
+    Some(hash(&[b"app", &arguments.to_le_bytes()]))
+}
+
+#[test]
+fn rule_673_a_first_receipt_is_saved_only_once_the_earlier_releases_ledger_has_none() {
+    let ([question, moved, wrote], _) =
+        after_upgrade(DATED, Rerouting::default(), [Verdict::NoReceipt, saved(), saved()]);
+    assert!(question.only_asks() && question.guard == former_guard());
+    assert!(moved.commit().is_some() && moved.claim == question.claim && moved.guard != question.guard);
+    assert_eq!(wrote.writes().len(), 1);
+
+    let outcome = Outcome::Returned("7".into());
+    let (_, answer) = after_upgrade(DATED, Rerouting::default(), [earlier(outcome.clone())]);
+    assert_eq!(answer, Some(Ok(outcome)));
+}
+
+#[test]
+fn a_move_that_is_found_there_is_saved_again_in_this_releases_ledger() {
+    let verdicts = [earlier(Failure::Moved(7).into()), saved()];
+    let ([question, renewal], _) = after_upgrade("order 7", Rerouting::default(), verdicts);
+    assert!(matches!(renewal.purpose, Purpose::Renew) && renewal.outcome == Failure::Moved(7).into());
+    let io = &mut Outbox::default();
+    let usual = judge(&mut with_key("order 7", "computed", "{}", io), saved(), io);
+    assert_eq!((question.guard, renewal.guard), (former_guard(), usual.guard));
+}
+
+#[test]
+fn a_key_that_may_have_expired_there_is_only_asked_about() {
+    let verdicts = [Verdict::KeyExpired, Verdict::NoReceipt, Verdict::NoReceipt];
+    let (attempts, answer) = after_upgrade(DATED, Rerouting::default(), verdicts);
+    assert!(attempts.iter().all(|attempt| attempt.only_asks()));
+    assert_eq!(answer, Some(Err(Refusal::KeyExpired)));
+}
+
+#[test]
+fn a_key_that_is_newer_than_the_upgrade_costs_no_question() {
+    let cutover = Some(Cutover { time: Time(1), dates: Default::default() });
+    let asks =
+        |key, expired_by| after_upgrade(key, Rerouting { cutover, expired_by }, [saved()]).0[0].only_asks();
+    assert_eq!([asks(DATED, None), asks("order 7", Some(Time::ZERO))], [false; 2]);
 }
 
 #[test]

@@ -74,6 +74,7 @@ pub fn map(controllers: &[Address]) -> Map {
         nodes: (1..).zip(controllers.iter().map(node)).collect(),
         ledgers: Vec::new(),
         growths: Vec::new(),
+        rerouting: None,
         ranges: Vec::new(),
         restoring: None,
         apps: ["app", "other"].map(|name| (name.into(), app(name))).into(),

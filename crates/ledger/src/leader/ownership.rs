@@ -63,7 +63,7 @@ impl Ownership {
 
     pub fn report(&self, closed: Time, replica: &mut Replica, cx: &Context) -> LeaderReport {
         let (saved, horizon) = (replica.marks().saved, replica.marks().horizon);
-        let is_wanted = cx.map.growths.last().is_some_and(|growth| growth.cutover.is_none());
+        let is_wanted = cx.map.lacks_a_cutover();
         let cutover = (is_wanted && saved >= self.inherited && replica.has_all_receipts()).then(|| Cutover {
             time: self.began_above,
             dates: expiry::cover(

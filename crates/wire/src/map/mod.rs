@@ -24,6 +24,7 @@ use crate::ballot::Ballot;
 use crate::growth::Growth;
 use crate::import::Import;
 use crate::level::Level;
+use crate::rerouting::Rerouting;
 use crate::{Address, Settings};
 
 pub type NodeId = u32;
@@ -67,6 +68,9 @@ pub struct Map {
     /// Each time that ledgers were added, the oldest first.
     #[serde(default)]
     pub growths: Vec<Growth>,
+    /// Present if an earlier release has saved receipts in this cluster, or in one that it was restored from.
+    #[serde(default = "Rerouting::begun")]
+    pub rerouting: Option<Rerouting>,
     /// In order, covering every place. Empty until the cluster has enough stores.
     pub ranges: Vec<Range>,
     #[serde(default)]
@@ -117,6 +121,7 @@ impl Map {
             nodes: BTreeMap::new(),
             ledgers: Vec::new(),
             growths: Vec::new(),
+            rerouting: None,
             ranges: Vec::new(),
             restoring: None,
             apps: BTreeMap::new(),

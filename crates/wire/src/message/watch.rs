@@ -120,6 +120,7 @@ pub struct Directory {
     /// Each ledger's members, the leader first.
     pub ledgers: Vec<Vec<Address>>,
     pub growths: Vec<crate::growth::Growth>,
+    pub rerouting: Option<crate::rerouting::Rerouting>,
     /// See [`Map::imports_forgotten_by`](crate::map::Map::imports_forgotten_by).
     pub imports_forgotten_by: Time,
 }

@@ -144,12 +144,9 @@ impl Cluster {
             .zip(1..=founders as NodeId)
             .for_each(|(node, id)| (node.invited, node.id) = (true, Some(id)));
         let entries = nodes[..founders].iter().map(Node::entry).collect();
-        let registry = hence_registry::Memory::new(hence_control::found(
-            SECRET,
-            plan.settings.clone(),
-            plan.ledgers,
-            entries,
-        ));
+        let mut map = hence_control::found(SECRET, plan.settings.clone(), plan.ledgers, entries);
+        map.rerouting = plan.reroutes.then(Default::default);
+        let registry = hence_registry::Memory::new(map);
 
         let (history, mailbox) = (Rc::new(RefCell::new(History::new())), Rc::<RefCell<Mailbox>>::default());
         tap(&mut world, plan.focus, history.clone(), mailbox.clone());

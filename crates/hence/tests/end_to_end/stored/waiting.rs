@@ -139,6 +139,22 @@ fn a_cluster_of_6e8331e6_opens_whole() {
     open("6e8331e6-waiting", "a_cluster_of_6e8331e6_opens_whole");
 }
 
+/// Only the first receipt, which that release saved in a ledger of the arguments' choosing, leads to the outcome now.
+#[test]
+fn rule_673_a_call_to_6e8331e6_is_applied_once_though_its_guards_value_has_changed() {
+    let (cluster, facts) = unpack("6e8331e6-waiting");
+    cluster.up("");
+    let source = APP.replace("handle.toLowerCase()", "handle.toUpperCase()");
+    assert_ne!(source, APP);
+    let mut client = cluster.deploy(&cluster.write_app("waiting", &source));
+    for count in [3, 5] {
+        cluster.run(&format!("ledger grow {count}"));
+        facts.other_receipts["waiting"].iter().for_each(|receipt| receipt.assert_is_kept(&mut client));
+    }
+    client.send("claim", "another", json!("Ada")).ok();
+    assert_eq!(client.call("state", json!({})).ok()["counts"][5], 2);
+}
+
 #[test]
 fn a_backup_of_6e8331e6_is_restored_whole() {
     restore("6e8331e6-waiting", "a_backup_of_6e8331e6_is_restored_whole");
