@@ -61,6 +61,37 @@ The same work found two more ways in: an object that the app put on `globalThis`
 Its test then showed that a CommonJS file which a call required was never fixed at all, as the caller's `require` was taken for a load that was still under way. Nor was what one late module added to an earlier one's objects.
 An independent check by a model then got repeats from objects that the app had made and a named package held, so for those packages the maker alone now decides. What is left is the stated meaning of an entry: a counter that the named package itself keeps (which takes in what a late module hands it during a call, and does not hold), or makes under `+instances`.
 
+## Counters inside packages
+
+**Could a package on the list repeat ids?** Yes. Two searches looked, under Node. One read every listed package for `++` and `+=` on what hangs from a module's variables. The other called each export, and each method of its results,
+three times with nine kinds of argument, in two processes, and kept what differed within a process and agreed between them. It gave no result for nine packages, which threw or hung, and `@ark/schema` and `@ark/util` are no part of the arktype that was installed.
+
+| Found | Done |
+|---|---|
+| immutable's `hash({})`, and `hashCode()` of a collection with such a member, is a count. It looks like a hash of the contents, so it could well be taken for an id | Only its cache of strings and its empty collections are trusted now. The survey's sample has such a member, so it needs the line, and 204 of 211 need none |
+| lunr's `TokenSet` has an `id` | The bundler makes it random, and lunr has left the list |
+| A top-level `Fuse` could be added to, and counted | Only `search` is trusted |
+| Names such as arktype's `anonymousScope1`, protobufjs's `Enum0`, and the variables in code that ajv, nunjucks and handlebars generate | **Left.** Those packages need them for a plain call. They would all need the line, which allows the same, and the known issues say so |
+
+`popular/counters.txt` has the forms, with the makers of ids after one use at the top level. Each must be refused, or give 50 different values.
+
+**Could a named package's counter be refused by a sound rule?** Not without refusing the caches that the entry is for. These two make the same reads and writes, and return what they wrote:
+
+```js
+export const square = (n) => cache.get(n) ?? (cache.set(n, n * n), n * n);
+export const idOf = (name) => ids.get(name) ?? (ids.set(name, ids.size), ids.size - 1);
+```
+
+| Rule | Why not |
+|---|---|
+| Refuse a call that leaves a number changed | `ids.size`, a string's length and an array's are counters too. To cover those is to refuse every cache |
+| Follow changed values to the call's writes | `while (taken.has(n)) n++` passes its count through a branch alone, as a cache's hit does. Tracking branches taints all that follows any lookup |
+| Run the call again on its own changes, and compare | That was the trials. `idOf` gives the same twice, and differs only for another argument |
+| Let changes last, as in Node | Each executor would count by itself, and again after each restart |
+| Allow the entry only in queries | A client can write under an id that a query gave it. It would also end most uses of the entry |
+
+Whether a package's results depend on its earlier calls is a property of its meaning, so someone has to say. For a named package that is the app's author.
+
 ## Finding affected code
 
 `hence upgrade --check` already loads each deployed app, so it also reads its code for writes to a module's variables from within functions. It only warns, as it cannot tell a helper that only the top level calls.

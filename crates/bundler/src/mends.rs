@@ -29,6 +29,10 @@ const MENDS: &[(&str, &[(&str, &str)])] = &[
         "node_modules/uuid/",
         &[("updateV1State(_state, now, rnds);", "const _state = updateV1State({}, now, rnds);")],
     ),
+    (
+        "node_modules/lunr/",
+        &[("this.id = lunr.TokenSet._nextId", "this.id = Math.random()"), ("lunr.TokenSet._nextId += 1", "")],
+    ),
     // Versions 7, and then 5 and 6. All 64 bits after an id's time become random.
     (
         "node_modules/bson/",

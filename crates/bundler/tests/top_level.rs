@@ -199,3 +199,17 @@ fn popular_packages_need_no_set_up_or_the_line_that_the_error_gives() {
     println!("{} of {} need no set-up", lines.len() - set_up, lines.len());
     assert!(set_up * 20 <= lines.len());
 }
+
+#[test]
+#[ignore = "scripts/survey-packages installs them, and runs this"]
+fn no_counter_of_a_package_that_needs_no_set_up_gives_one_value_twice() {
+    let mut repeating = Vec::new();
+    for line in include_str!("popular/counters.txt").lines().skip(1) {
+        match sample_calls(Vec::from_iter(line.splitn(3, '|')).try_into().unwrap(), &[]) {
+            Ok(answers) if std::collections::BTreeSet::from_iter(&answers).len() == answers.len() => {}
+            Ok(answers) => repeating.push(format!("{line} gives {} again", answers[0])),
+            Err(error) => assert!(error.contains("which is fixed"), "{line}: {error}"),
+        }
+    }
+    assert!(repeating.is_empty(), "{repeating:#?}");
+}
