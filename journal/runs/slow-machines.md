@@ -106,7 +106,12 @@ The ledger's `fleet::times_to_leave` copies them at that speed in simulation, wi
 
 So **both rows would miss 5 s**. A successor asks the second backup first, and keeps any source that answers within a second, even the slow member. When it was made to begin with the first backup, those two columns changed places.
 The leader's did not change. From the code, that is because backups turn down a stretch that they do not yet know to be saved, and the successor moves on to the leader.
-To pass over the slow member would take the worst cases to about 7 and 16 s, and still miss. It was not built.
+To pass over the slow member would take the worst cases to about 7 and 16 s, and still miss.
+
+**That was built later.** A copy turns from a member whose answer took 20 ms, and four times as long as the quickest. All three columns are now 3.0, 4.0, 6.6 and 16.3 s at most, so the worst case fell from 57 s to 16.
+
+Leaving the member before the copy was tried too, and took 1.5 s for a backup at any size. It was not kept: `hence verify` then finds two whole copies with nothing failed, which is [the bug that waiting had mended](../bugs/ledger-moves-delay-convergence.md), and three tests of moves failed.
+Asking both sound members at once might halve the copy, and was not built.
 
 ## On a crowded host
 

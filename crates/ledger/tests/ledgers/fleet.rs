@@ -219,6 +219,14 @@ fn time_to_leave(place: usize, tables: u64) -> Duration {
     fleet.cluster.world.now() - began
 }
 
+/// It took 19 s for the leader and for the second backup, while the copy was made from them.
+#[test]
+fn a_slow_members_successor_copies_from_another() {
+    for place in 0..3 {
+        assert!(time_to_leave(place, 700) < seconds(8), "at place {place}");
+    }
+}
+
 /// 700 tables are an hour's receipts at 2,900 writes a second.
 #[test]
 #[should_panic(expected = "the member is left in time")]
