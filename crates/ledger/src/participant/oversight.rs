@@ -55,6 +55,9 @@ impl Participant {
                 epoch.number
             )
         }));
+        if let Duty::Sealed(recovery) = &mut self.duty {
+            recovery.log_delay(&self.replica.entered, cx);
+        }
         match &self.duty {
             Duty::Aside { .. } if self.has_diverged(cx) => report.waiting_for.push(format!(
                 "ledger {ledger} has forked, and is stopped: it went on without writes that this disk knows of. \
