@@ -24,5 +24,24 @@ After the fixes that share passed on two cores. `scenario failover --rounds 5`, 
 **Cost.** Where a node is in k ledgers, a failure is noticed later by 2k − 3 usual syncs. No message or format changed.
 
 **What is left.** Syncs that jumped to seconds still caused failovers until the estimates caught up, as a member that had not yet met the stall could not tell it from one failed disk.
-It now times a sync of its own first (`ledgers_do_not_fail_over_when_all_syncs_jump_to_seconds`). Turns that jump to seconds for another reason are not covered (`known_issue_ledgers_fail_over_when_all_turns_jump_to_seconds`).
+It now times a sync of its own first (`ledgers_do_not_fail_over_when_all_syncs_jump_to_seconds`). Turns that jump to seconds for another reason are [below](#when-every-thread-stalls).
 With a whole cluster on one core, `hence-check` also failed `progress`, as a guarded write waited 16 s. The likely cause, that [a slow guarded call could lose every race](slow-guarded-call-starves.md), has since been fixed. Two more runs on one core were cut short before their verdicts.
+
+## When every thread stalls
+
+Two rules were added, both in `canvass.rs`. A member seals for silence only once two other nodes have answered a probe. And a node that keeps stalling allows others twice as long as its own stalls.
+
+These are new epochs, moves included, of four ledgers on six simulated nodes in a minute. In the first column one node runs at a time, for 300 ms. In the others each runs for 100 to 500 ms, and then stalls for a random time (`epochs_under_random_stalls`, three seeds).
+
+| | In turns | Stalls of 0.1 to 0.5 s | 0.5 to 2.5 s | 2 to 8 s |
+|---|--:|--:|--:|--:|
+| Before | 43 | 73 to 77 | 46 to 58 | 17 to 19 |
+| The probe alone | 0 | 76 to 84 | 34 to 45 | 4 to 7 |
+| Allowing for one stall of its own, alone | 5 | 50 to 66 | 6 to 12 | 3 to 4 |
+| Both | 0 | 52 to 54 | 5 to 12 | 0 to 5 |
+| **Both, and only after two stalls** | 0 | 0 to 21 | 8 to 11 | 0 to 5 |
+
+**The wrong guess** was that the probe would do. With random stalls, two other nodes are soon awake. But nothing else helps the first node to wake, which has no stall of its own to go by.
+Allowing for a single stall failed `backups_that_were_frozen_with_their_leader…`, and rightly: one pause says nothing of the next. The last row also remembers stalls for longer.
+
+**The cost.** A failover for silence takes one more round trip. With only three ledger nodes the seal comes 1.2 s later, but no failover could be made there anyway. Stalls under 100 ms do not count, and a process that has exited is replaced as before.

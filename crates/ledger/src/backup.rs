@@ -8,6 +8,7 @@ use hence_wire::map::NodeId;
 use hence_wire::message::replicate::{Batch, Step};
 use hence_wire::{Moment, Peer};
 
+use crate::canvass::Canvass;
 use crate::context::Context;
 use crate::replica::Replica;
 
@@ -52,6 +53,7 @@ pub struct Backup {
     timeout: Option<Duration>,
     /// It has found the leader overdue since it last heard from it.
     is_overdue: bool,
+    pub canvass: Canvass,
     /// Connections with the leader that have broken or failed since its last batch.
     losses: u32,
     /// When it passed on the first and the last of the attempts since the leader's last verdict. The last stays
@@ -70,6 +72,7 @@ impl Backup {
             heard: now,
             timeout: None,
             is_overdue: false,
+            canvass: Canvass::default(),
             losses: 0,
             unanswered: None,
             batches: 0,
@@ -89,6 +92,7 @@ impl Backup {
             leader: Some(from),
             heard: cx.now(),
             is_overdue: false,
+            canvass: Canvass::default(),
             losses: 0,
             batches: self.batches.saturating_add(1),
             ..*self
@@ -99,7 +103,7 @@ impl Backup {
     /// Takes the leader's word for how long it may now be silent.
     pub fn expect_within(&mut self, timeout: Duration, now: Moment) {
         self.heard = now;
-        self.is_overdue = false;
+        (self.is_overdue, self.canvass) = (false, Canvass::default());
         self.timeout = Some(timeout);
     }
 
@@ -145,6 +149,11 @@ impl Backup {
 
     pub fn leader_is_gone(&self) -> bool {
         self.losses >= LOSSES
+    }
+
+    /// Whether it has nothing against the leader but its silence.
+    pub fn leader_is_only_late(&self, now: Moment) -> bool {
+        !(self.leader_is_gone() || self.leader_is_deaf() || self.leader_is_cut_off(now))
     }
 
     /// When to give up on the leader. `default` holds until the leader has named a timeout.

@@ -16,6 +16,8 @@
 //! - **Many writes.** A [loaded](crate::Tuning::loaded_writes) ledger's failover takes longer than its network's stalls do, and is
 //!   followed by a large copy. One round may then be late by the whole of `suspect_after`, but not two in a row.
 //!
+//! A member that is late by this timeout is not given up while the other nodes are no quicker: see [`canvass`](crate::canvass).
+//!
 //! The leader works the timeout out, and tells the backups with each batch. It syncs on its own thread,
 //! so to them a leader with a slow disk is merely late, as a frozen one is.
 //!

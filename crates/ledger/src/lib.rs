@@ -8,8 +8,8 @@
 //! - Any one member holds all that was saved, and by **sealing** itself it stops anything more
 //!   from being saved.
 //!
-//! A member that suspects another (`detector`) seals itself, copies the end of its log to three nodes
-//! that answer, and asks the registry to make them the next epoch. Several may try at once; the
+//! A member that suspects another (`detector`), and finds other nodes quicker (`canvass`), seals itself. It copies the end of
+//! its log to three nodes that answer, and asks the registry to make them the next epoch. Several may try at once; the
 //! compare-and-swap picks one. The new epoch says where the old one ended, and everyone cuts their
 //! log there. Nothing is cut before that, so a recovery that loses has done no harm.
 //!
@@ -29,6 +29,7 @@ mod archive;
 mod audit;
 mod backfill;
 mod backup;
+mod canvass;
 mod clock;
 mod context;
 mod detector;

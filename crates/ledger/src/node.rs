@@ -465,6 +465,8 @@ impl Machine for LedgerNode {
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
         self.speeds.wakeups.work(|| io.now());
+        let now = io.now();
+        self.speeds.stalls.add(self.speeds.wakeups.deaf_for(now), now);
         if let State::Running { files, .. } = &mut self.state {
             files.poll().unwrap_or_else(|error| self.halt(error, io));
         }

@@ -13,6 +13,7 @@ use hence_wire::flow::{EJECTION, Outliers, Wakeups};
 use hence_wire::map::NodeId;
 use hence_wire::message::replicate::{Health, Step};
 
+use crate::canvass::RecentStalls;
 use crate::context::Context;
 
 /// A batch that takes every member less than this is held against none. Writes can spare that, and a move copies the whole
@@ -27,6 +28,7 @@ const MAX_EJECTION: Duration = Duration::from_secs(240);
 #[derive(Default)]
 pub struct Speeds {
     pub wakeups: Wakeups,
+    pub stalls: RecentStalls,
     members: Outliers<NodeId>,
     /// The least time that each has ever needed beyond its sync. A node in a far zone is not slow, and the next one there would be no nearer.
     distances: BTreeMap<NodeId, Duration>,

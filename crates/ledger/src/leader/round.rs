@@ -11,6 +11,7 @@ use hence_wire::{Moment, Peer};
 
 use super::Requester;
 use crate::backup::{self, LOSSES};
+use crate::canvass::Canvass;
 use crate::context::Context;
 use crate::slow_members::BatchTimes;
 
@@ -26,6 +27,7 @@ pub struct Round {
     pub verdicts: Vec<(Requester, Verdict)>,
     /// It is overdue, but the leader's own disk is as slow.
     pub is_excused: bool,
+    pub canvass: Canvass,
     pub times: BatchTimes,
     joint_members: Vec<Member>,
     /// The backups that have not synced it yet.
@@ -54,6 +56,7 @@ impl Round {
             progressed: now,
             verdicts: Vec::new(),
             is_excused: false,
+            canvass: Canvass::default(),
             times: BatchTimes::new(now),
             joint_members: joint_members.to_vec(),
             awaited,

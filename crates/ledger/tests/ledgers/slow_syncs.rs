@@ -144,8 +144,7 @@ fn ledgers_do_not_fail_over_when_all_syncs_jump_to_seconds() {
 
 /// Each node stalls for 1.5 s of every 1.8, though its syncs are quick.
 #[test]
-#[should_panic(expected = "failovers that cannot help")]
-fn known_issue_ledgers_fail_over_when_all_turns_jump_to_seconds() {
+fn ledgers_do_not_fail_over_when_all_turns_jump_to_seconds() {
     let mut cluster = Cluster::new(1, 6, 4, Tuning::default());
     let (before, hosts) = (epochs(&cluster), Vec::from_iter((0..6).map(|node| cluster.host(node))));
     hosts.iter().for_each(|&host| cluster.world.pause(host));
@@ -195,4 +194,46 @@ fn a_frozen_node_is_replaced_within_a_second_though_it_has_many_ledgers() {
     cluster.world.run_for(seconds(1));
     let map = cluster.map();
     assert!(map.ledgers.iter().flat_map(|epoch| &epoch.members).all(|member| member.node != 0));
+}
+
+#[test]
+fn a_node_that_has_died_is_replaced_though_the_others_have_stalled_twice() {
+    for place in 0..3 {
+        let mut cluster = Cluster::new(1, 6, 1, Tuning::default());
+        let victim = cluster.map().ledgers[0].members[place].node;
+        for _ in 0..2 {
+            cluster.world.run_for(millis(20));
+            (0..6).for_each(|node| cluster.world.pause(cluster.host(node)));
+            cluster.world.run_for(seconds(8));
+            (0..6).filter(|&node| node != victim).for_each(|node| cluster.world.resume(cluster.host(node)));
+        }
+        cluster.world.run_for(seconds(5));
+        assert!(cluster.map().ledgers[0].members.iter().all(|it| it.node != victim), "at place {place}");
+    }
+}
+
+/// Each node runs for 100 to 500 ms at a time, and then stalls for a span from this range.
+#[test]
+#[ignore = "prints a table for journal/bugs/failovers-feed-each-other.md"]
+fn epochs_under_random_stalls() {
+    for stalls in [100..500, 500..2500, 2000..8000] {
+        let epochs = [1, 2, 3].map(|seed| {
+            let mut cluster = Cluster::new(seed, 6, 4, Tuning::default());
+            let (before, mut turns) = (epochs(&cluster), [(Duration::ZERO, true); 6]);
+            for _ in 0..6000 {
+                for (node, (until, is_stalled)) in (0..).zip(&mut turns) {
+                    let (host, now) = (cluster.host(node), cluster.world.now());
+                    if now >= *until {
+                        *is_stalled = !*is_stalled;
+                        let span = if *is_stalled { stalls.clone() } else { 100..500 };
+                        *until = now + millis(cluster.world.random().within(span));
+                        if *is_stalled { cluster.world.pause(host) } else { cluster.world.resume(host) }
+                    }
+                }
+                cluster.world.run_for(millis(10));
+            }
+            epochs(&cluster) - before
+        });
+        println!("stalls of {stalls:?} ms: {epochs:?}");
+    }
 }
