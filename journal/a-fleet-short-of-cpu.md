@@ -44,6 +44,8 @@ Stores already replay old records on a second stream, and relays now do the same
 | Moves | 18 | 18 |
 | Keys fetched again | 7,280, the whole shard | 0 |
 
+Forty seeds of `--focus caches` made 28 such replays, and passed. On real processes, once, a cache was paused for 6 s while its two relays froze. Each new relay fetched 6.8 s of records, no shard was emptied, and no answer was wrong.
+
 A whole cache was also emptied once its other shards had a million changes waiting for one. At the peak that is about ten seconds, which the longer waits above could reach. A cache now waits for one change to every four of its keys, if that is more. This was found by reading, and has no measurement.
 
 ## 3. Gateways failed their health checks

@@ -80,6 +80,10 @@ impl Backfill {
         if !self.is_fetching() {
             // Others are likely to follow, from about as far back.
             let start = (after - LOOK_BACK).max(earliest);
+            tracing::info!(
+                "fetching the last {:.1?} of records, for a cache that has come late",
+                frontier.since(start)
+            );
             let follower = Some(Follower::replay(start, vec![span]));
             self.past = Some(Past { span, records: Recent::new(start), follower, began: now });
         }
