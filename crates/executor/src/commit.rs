@@ -288,7 +288,10 @@ fn commit(job: &Job, outcome: &Outcome, mut writes: Vec<Write>, programs: &Progr
     Commit {
         barrier: job.run.barrier && matches!(outcome, Outcome::Returned(_)),
         now: job.scope.now,
-        fence: fence::of(&writes, &job.run.reads.dates, job.scope.now, job.restarts.is_punctual()),
+        fence: fence::of(&writes, &job.run.reads.dates, job.scope.now, job.restarts.is_punctual())
+            .into_iter()
+            .chain(job.fence_of_build())
+            .min(),
         upkeep: job.run.upkeep.clone(),
         code: has_run_under_guard.then(|| GuardedCode {
             app: programs.app.clone(),

@@ -1,21 +1,48 @@
 //! Schedules the sweeps that remove dead entries from [indexes](hence_wire::index).
 //!
 //! Invariant: **a record that writes to an indexed key has a job that sweeps the key.** The job's snapshot has all that was
-//! stamped earlier, so the last of some concurrent writers removes what the others have left.
+//! stamped earlier, so the last of some concurrent writers removes what the others have left. Only [puts that leave nothing
+//! to remove](Spared) have none.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hence_causal::Time;
-use hence_lattice::{Life, MAX_LATENESS, Op, Text, Write};
-use hence_wire::index::SWEEP;
+use hence_lattice::{Family, Life, MAX_LATENESS, Op, Text, Write};
+use hence_wire::index::{BUILD, SWEEP};
 use hence_wire::message::dispatch::Task;
 
-use crate::job::{Job, JobId, Work};
+use crate::job::{CallId, Job, JobId, Work};
 
 /// Two names each, so that a job's arguments stay small.
 const KEYS_A_SWEEP: usize = 25;
 
+/// A request that makes more ids sweeps the others.
+const MAX_NEW_IDS: usize = 10_000;
+
+/// What a run's calls here have learnt of which puts need no sweep. A sweep costs over twice what a put does.
+#[derive(Default)]
+pub struct Spared {
+    /// The first put under one of these replaces nothing, and no other request can race with it.
+    new_ids: BTreeSet<Text>,
+    /// Only a record that has gone leaves its stream something to do, and whatever ends a record has a sweep.
+    pub only_streamed: BTreeSet<Family>,
+}
+
+impl Spared {
+    pub fn note_new_id(&mut self, id: &str) {
+        if self.new_ids.len() < MAX_NEW_IDS {
+            self.new_ids.insert(id.into());
+        }
+    }
+}
+
 impl Job {
+    /// A sweep that finds an index unbuilt runs again once this has passed, and so finds what a racing build has added.
+    pub(crate) fn fence_of_build(&self) -> Option<Time> {
+        (self.run.tends_index && self.root.function == BUILD)
+            .then(|| self.scope.view.snapshot() + MAX_LATENESS)
+    }
+
     /// The time by which its reads tell whether a key has expired. A request that began in time may yet renew a key whose
     /// date has just passed, so an index keeps that key's entries, and its builds and sweeps still see the value.
     #[inline]
@@ -25,6 +52,11 @@ impl Job {
 }
 
 impl Work {
+    pub(crate) fn spared_sweeps(&mut self, call: CallId) -> Option<&mut Spared> {
+        let call = self.calls.get(&call).filter(|call| call.may_write)?;
+        Some(self.jobs.get_mut(&call.job)?.run.spared_sweeps.get_or_insert_default())
+    }
+
     /// Adds those for a request's writes. Like a delete, they are saved even if storage is full.
     pub(crate) fn add_sweeps(&mut self, id: JobId, writes: &mut Vec<Write>) {
         let manifest = self.jobs.get(&id).and_then(|job| job.run.manifest.as_ref());
@@ -32,14 +64,24 @@ impl Work {
         let writer = self.job_writer(id).into_owned();
         let indexed = manifest.indexed_families(writer.app());
         let mut due = BTreeMap::<_, BTreeSet<(Text, Option<Text>)>>::new();
+        let (spared, mut new) = (self.jobs[&id].run.spared_sweeps.as_deref(), BTreeSet::new());
         for Write { family, op, ids } in writes.iter() {
-            let Some(family) = indexed.get(family) else { continue };
+            let Some(name) = indexed.get(family) else { continue };
+            if let (Some(spared), Op::Assign(Some(_)) | Op::AssignField(_, Some(_)), [id]) =
+                (spared, op, &ids[..])
+            {
+                let is_new =
+                    [Some(id), op.element()].into_iter().flatten().any(|it| spared.new_ids.contains(it));
+                if spared.only_streamed.contains(family) || is_new && new.insert((family, id, op.element())) {
+                    continue;
+                }
+            }
             // Until then a late request may renew the key.
             let at = match *op {
                 Op::Expire(at) if at != Life::RETIRED => Some((at + MAX_LATENESS).as_millis()),
                 _ => None,
             };
-            due.entry((family, at))
+            due.entry((name, at))
                 .or_default()
                 .extend(ids.iter().map(|id| (id.clone(), op.element().cloned())));
         }

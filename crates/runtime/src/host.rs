@@ -98,6 +98,12 @@ pub trait Host {
         None
     }
 
+    /// Learns of an id that the call has made, in an app with indexes. No record can have it yet.
+    fn note_new_id(&mut self, _call: CallId, _id: &str) {}
+
+    /// Learns that a family has streams of changes, and no other index.
+    fn note_only_streamed(&mut self, _call: CallId, _family: Family) {}
+
     /// What the request's client had seen, for a write to a family of this kind that covers only that.
     fn seen(&self, _call: CallId, _kind: Kind) -> View {
         View::default()

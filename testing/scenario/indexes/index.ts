@@ -15,8 +15,8 @@ export const fill = mutation((ctx, { first, count }: { first: number; count: num
   for (let at = first; at < first + count; at++) posts.put(ctx, `post ${at}`, post(at % 1000 ? "long" : "short", at));
 });
 
-export const put = mutation((ctx, { at, isIndexed }: { at: number; isIndexed: boolean }) =>
-  (isIndexed ? posts : plain).put(ctx, `new ${at}`, post(`tag ${at % 100}`, at)),
+export const put = mutation((ctx, { at, isIndexed, isNew }: { at: number; isIndexed: boolean; isNew: boolean }) =>
+  (isIndexed ? posts : plain).put(ctx, isNew ? ctx.uuid() : `post ${at}`, post(`tag ${at % 100}`, at)),
 );
 
 /** These two read 20 posts `times` over, so that the call's own cost hardly counts. */

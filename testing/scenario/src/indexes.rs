@@ -68,11 +68,14 @@ pub async fn run(options: &Options) -> Result<()> {
         }
     }
 
-    let puts = async |is_indexed: bool| {
-        cost("put", (2000 * scale, 256), Rc::new(move |at| json!({"at": at, "isIndexed": is_indexed}))).await
-    };
-    let plain = puts(false).await?;
-    compare("CPU a call: an indexed put with its sweep, and a plain one", puts(true).await?, plain);
+    for (is_new, what) in [(true, "of a new id"), (false, "that replaces a record")] {
+        let puts = async |is_indexed: bool| {
+            let arguments = move |at| json!({"at": at, "isIndexed": is_indexed, "isNew": is_new});
+            cost("put", (2000 * scale, 256), Rc::new(arguments)).await
+        };
+        let plain = puts(false).await?;
+        compare(&format!("CPU: a put {what}, indexed and plain "), puts(true).await?, plain);
+    }
     Ok(())
 }
 

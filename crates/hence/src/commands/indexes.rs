@@ -1,13 +1,13 @@
 //! `hence indexes`, and what other commands do to keep indexes true. [`hence_wire::index`] has the design.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use hence_lattice::{Family, Key, Kind, Op, Selector, Text, Value, Write};
+use hence_lattice::{Family, Key, Kind, Op, Place, Selector, Text, Value, Write};
 use hence_wire::index::{self, BUILD, Change, Index, Phase};
 use hence_wire::map::{Manifest, Map};
 use hence_wire::message::admin::{Declined, Edit, Status};
@@ -28,8 +28,8 @@ const CALLS_AT_ONCE: usize = 8;
 /// Where there is no terminal, progress is printed this often.
 const LOG_EVERY: Duration = Duration::from_secs(10);
 
-/// An id, and in a map the field after which it is still to be done.
-type Unbuilt = (Text, Option<Text>);
+/// An id, whether it has entries from before, and in a map the field after which it is still to be done.
+type Unbuilt = (Text, bool, Option<Text>);
 
 /// Lists an app's indexes, and says which are built
 #[derive(clap::Args)]
@@ -216,7 +216,7 @@ impl Build<'_> {
             )));
         }
         await_barrier(cluster)?;
-        self.add_all(ids.into_iter().map(|id| (id, None)).collect())?;
+        self.add_all(ids)?;
         let done = raise(map.namespace(app), name, index, mark);
         let status = publish(cluster, vec![done], &status_after_all_writes(cluster)?)?;
         ensure!(is_built(cluster, &status, app, name)?, "another command has overtaken this one");
@@ -224,21 +224,22 @@ impl Build<'_> {
     }
 
     /// The ids that have records, and those that have entries. An import may have emptied one of the latter.
-    fn list(&self, map: &Map) -> Result<BTreeSet<Text>> {
+    /// They are in the stores' order, so that a call reads few blocks.
+    fn list(&self, map: &Map) -> Result<Vec<Unbuilt>> {
         let (manifest, [_, records]) = (&app_named(map, self.app)?.manifest, index::families_of(self.name));
         let family = |name: &str, kind| Family::new(map.namespace(self.app), name, kind);
         let families = [
             family(&self.index.family, manifest.families[&self.index.family].kind),
             family(&records, Kind::Set),
         ];
-        let (status, mut ids) = (status_after_all_writes(self.cluster)?, BTreeSet::new());
+        let (status, mut ids) = (status_after_all_writes(self.cluster)?, BTreeMap::new());
         scan(self.cluster, &status, Selection::keys_of(families).with_renewable(), |page| {
-            ids.extend(
-                page.keys()?.into_iter().filter(|key| families.contains(&key.family)).map(|key| key.id),
-            );
+            for Key { family, id } in page.keys()?.into_iter().filter(|key| families.contains(&key.family)) {
+                *ids.entry((Place::of(&id), id)).or_default() |= family == families[1];
+            }
             Ok(())
         })?;
-        Ok(ids)
+        Ok(ids.into_iter().map(|((_, id), has_entries)| (id, has_entries, None)).collect())
     }
 
     fn add_all(&self, mut left: Vec<Unbuilt>) -> Result<()> {

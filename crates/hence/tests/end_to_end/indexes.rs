@@ -244,6 +244,69 @@ fn a_build_waits_for_no_expiry_and_lists_the_keys_that_could_still_be_renewed() 
 }
 
 #[test]
+fn only_a_first_put_of_a_new_id_or_a_put_that_is_just_streamed_has_no_sweep() {
+    let (cluster, mut client) = serving(
+        r#"import { changes, index, map, mutation, register } from "hence";
+        const posts = register<string>("posts"), chats = map<string>("chats"), rows = register("rows");
+        index("byTag", posts, (tag) => [{ in: tag }]);
+        index("said", chats, (word) => [{ in: word }]);
+        changes("ofRows", rows);
+        changes("ofPosts", posts);
+        export const spared = mutation((ctx) => {
+          const id = ctx.uuid();
+          posts.put(ctx, id, "first");
+          chats.put(ctx, "chat", ctx.orderedId(), "word");
+          rows.put(ctx, "row", 1);
+          return id;
+        });
+        export const edit = mutation((ctx, id: string) => posts.put(ctx, id, "edited"));
+        export const twice = mutation((ctx) => { const id = ctx.uuid(); posts.put(ctx, id, "draft"); posts.put(ctx, id, "final"); });
+        export const remove = mutation((ctx) => rows.delete(ctx, "row"));"#,
+    );
+    let due = || serde_json::from_str::<Value>(&cluster.run("jobs app --json")).unwrap()["due"].clone();
+    cluster.run("jobs app --pause");
+    let id = client.call("spared", json!({})).ok();
+    for (function, jobs) in [("edit", 1), ("twice", 2), ("remove", 3)] {
+        client.call(function, id.clone()).ok();
+        // This has the count wait for the client's writes.
+        cluster.run("indexes app");
+        assert_eq!(due(), jobs, "{function}");
+    }
+    cluster.run("jobs app --resume");
+    eventually("the sweeps", || (due() == 0).then_some(()));
+    let mut lists: Vec<String> = serde_json::from_value(stored(&cluster, "byTag")[0].clone()).unwrap();
+    lists.sort();
+    assert_eq!(lists, ["edited", "final"]);
+    assert_eq!(stored(&cluster, "ofRows")[1], json!([]));
+}
+
+#[test]
+fn records_that_are_deleted_as_a_build_passes_them_leave_no_entry() {
+    let (cluster, client) = serving(&unindexed());
+    let post =
+        |id: usize| json!({ "family": "posts", "id": id.to_string(), "value": { "tags": ["x"], "at": 1 } });
+    succeeds(cluster.command("import app").arg(lines(&cluster, (0..20_000).map(post))));
+    // A slow function leaves time for a delete and its sweep between a build's read and its commit.
+    let slow =
+        APP.replace("=> post.tags;", "=> { for (let turn = 0; turn < 5000; turn++); return post.tags; };");
+    together(5, |number| {
+        if number == 0 {
+            return drop(succeeds(cluster.command("deploy").arg(cluster.write_app("app", &slow))));
+        }
+        let mut client = client.stranger();
+        eventually("the first entries", || {
+            let listed = cluster.command("state app $index/byTag/entries").output().unwrap();
+            (!listed.stdout.is_empty()).then_some(())
+        });
+        let delete = |id: usize| json!(["posts", "delete", id.to_string()]);
+        (0..50).for_each(|call| {
+            write(&mut client, (0..100).map(|at| delete((call * 100 + at) * 4 + number - 1)).collect())
+        });
+    });
+    eventually("the sweeps", || (stored(&cluster, "byTag") == [json!([]), json!([])]).then_some(()));
+}
+
+#[test]
 fn a_page_that_is_shown_again_is_the_same_until_its_records_change() {
     let (_cluster, mut client) = serving(
         r#"import { index, register, mutation, query } from "hence";

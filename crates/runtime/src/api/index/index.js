@@ -5,10 +5,13 @@
  * @typedef {{ name: string, family: string, isMap: boolean, shards: number, source: any, entries: any, records: any, marks: any }} Parts
  * @typedef {Parts & { number: number }} Index
  * @typedef {[id: string, field: string | null, after?: string | null, onlyIndex?: string]} Key
+ * @typedef {[id: string, hasLines: boolean, after: string | null]} Unbuilt
  * @param {Record<string, (...values: any[]) => any>} natives
  */
 ({ snapshotOf, markOf, plan, within, atHand, gives, cursor, file, listed, isLive, startOf, dateRead, sweepLater }) => {
-  const MAX_BATCH = 1024, SWEEP_PAGE = 64, BUILD_FIELDS = 512;
+  const MAX_BATCH = 1024, SWEEP_PAGE = 64, BUILD_FIELDS = 512, KEYS_A_SWEEP = 25, BUILD_FENCE_MS = 30_000;
+  /** The `settled` of a sweep that follows its keys' build, and so need not run again. */
+  const NO_RACE = 1;
   /** @type {Index[]} */
   const indexes = [];
 
@@ -36,8 +39,7 @@
     let [after, limit, reverse, low, high] = plan(group, options), last = "";
     // One more than the page shows whether another follows.
     let batch = Math.min(limit + 1, MAX_BATCH), next = entries.members(ctx, group, { after, limit: batch, reverse });
-    const [mark] = await Promise.all([marks.get(ctx, markOf(number)), next]);
-    if (mark % 2 !== 0) throw new Error(`the index "${index.name}" is not built yet: see \`hence indexes\``);
+    if ((await marks.get(ctx, markOf(number))) % 2 !== 0) throw new Error(`the index "${index.name}" is not built yet: see \`hence indexes\``);
     for (;;) {
       const members = await next, wanted = /** @type {number} */ (limit + 1 - items.length);
       const found = atHand(ctx, number, group, members, low, high, wanted) ?? await fetchItems(index, ctx, group, members, low, high, wanted);
@@ -91,15 +93,24 @@
     if (lines.length === SWEEP_PAGE) sweepLater(ctx, index.family, [[id, field, lines.at(-1), index.name]]);
   };
 
-  /** Adds the entries of a key, or of its next fields. Gives the field to go on after, if there may be more. */
-  const buildKey = async (/** @type {Index} */ index, /** @type {unknown} */ ctx, /** @type {[string, string | null]} */ [id, after], /** @type {number} */ limit) => {
-    /** @type {[string, unknown][]} */
-    const found = index.isMap ? await index.source.entries(ctx, id, { after, limit }) : [["", await index.source.get(ctx, id)]];
-    for (const [field, value] of found) file(ctx, index.number, id, field, value);
-    const [, lapse] = dateRead(ctx, index.number, id) ?? [];
-    if (index.isMap && found.length === limit) return { again: true, after: found[limit - 1][0] };
-    if (lapse) sweepLater(ctx, index.family, [[id, null]], lapse);
-    return { again: false, after };
+  /** @type {(index: Index, ctx: unknown) => Promise<boolean>} */
+  const isBuilt = async ({ marks, number }, ctx) => (await marks.get(ctx, markOf(number))) % 2 === 0;
+
+  /** Adds the entries of some keys, or of their next fields. Gives the field to go on after, for each that may have more.
+   * @type {(index: Index, ctx: unknown, keys: Unbuilt[]) => Promise<(string | undefined)[]>} */
+  const fileAll = async ({ isMap, source, number }, ctx, keys) => {
+    if (!isMap) {
+      const values = await source.getMany(ctx, keys.map(([id]) => id));
+      for (let at = 0; at < keys.length; at++) file(ctx, number, keys[at][0], "", values[at]);
+      return [];
+    }
+    const limit = Math.ceil(BUILD_FIELDS / keys.length);
+    return Promise.all(keys.map(async ([id, , after]) => {
+      /** @type {[string, unknown][]} */
+      const found = await source.entries(ctx, id, { after, limit });
+      for (const [field, value] of found) file(ctx, number, id, field, value);
+      return found[limit - 1]?.[0];
+    }));
   };
 
   return {
@@ -108,10 +119,18 @@
       indexes.push(index);
       return { page: (/** @type {unknown} */ ctx, /** @type {string} */ group, /** @type {unknown} */ options) => page(index, ctx, group, options) };
     },
-    /** @type {(ctx: unknown, args: { family: string, keys: Key[] }) => Promise<void>} */
-    sweep: async (ctx, { family, keys }) => {
+    /**
+     * A call of a build may have read a record before the write that is being swept, and add its entries after this sweep. It is fenced, so
+     * one more sweep finds those, on a snapshot that has reached `settled`.
+     * @type {(ctx: any, args: { family: string, keys: Key[], settled?: number }) => Promise<void>}
+     */
+    sweep: async (ctx, { family, keys, settled }) => {
+      const snapshot = snapshotOf(ctx) / 1000, ofFamily = indexes.filter((index) => index.family === family);
+      if (settled && snapshot < settled) return sweepLater(ctx, family, keys, ctx.now() + 1000, settled);
       const sweepIndex = (/** @type {Index} */ index) => keys.filter((key) => (key[3] ?? index.name) === index.name).map((key) => sweepKey(index, ctx, key));
-      await Promise.all(indexes.filter((index) => index.family === family).flatMap(sweepIndex));
+      const [built] = await Promise.all([Promise.all(ofFamily.map((index) => isBuilt(index, ctx))), ...ofFamily.flatMap(sweepIndex)]);
+      const fence = Math.ceil(snapshot) + BUILD_FENCE_MS;
+      if (!settled && built.includes(false)) sweepLater(ctx, family, keys, fence + 1000, fence);
     },
     /** @type {(ctx: unknown, args: { name: string, shard: number, after: string | null, limit: number }) => Promise<unknown>} */
     read: async (ctx, { name, shard, after, limit }) => {
@@ -126,15 +145,20 @@
       const { entries } = streamOf(name, shard);
       for (const member of members) entries.remove(ctx, String(shard), member, { onlySeen: true });
     },
-    /** Gives the keys that are left to do. @type {(ctx: unknown, args: { name: string, keys: [string, string | null][] }) => Promise<unknown>} */
+    /** Gives the keys that are left to do. @type {(ctx: unknown, args: { name: string, keys: Unbuilt[] }) => Promise<Unbuilt[]>} */
     build: async (ctx, { name, keys }) => {
       const index = indexes.find((it) => it.name === name);
       if (!index) throw new Error(`the app no longer has an index "${name}"`);
-      const ends = await Promise.all(keys.map((key) => buildKey(index, ctx, key, Math.ceil(BUILD_FIELDS / keys.length))));
-      // A concurrent write's own sweep may miss the entries that are added here.
-      const done = keys.filter((_, at) => !ends[at].again).map(([id]) => [id, null]);
-      for (let at = 0; at < done.length; at += 25) sweepLater(ctx, index.family, done.slice(at, at + 25));
-      return keys.flatMap(([id], at) => (ends[at].again ? [[id, ends[at].after]] : []));
+      const [ends, isOvertaken] = await Promise.all([fileAll(index, ctx, keys), isBuilt(index, ctx)]);
+      const left = /** @type {Unbuilt[]} */ ([]), stale = [];
+      for (let at = 0; at < keys.length; at++) {
+        const [id, hasLines] = keys[at], after = ends[at], date = dateRead(ctx, index.number, id);
+        if (after !== undefined) left.push([id, hasLines, after]);
+        else if (hasLines || isOvertaken) stale.push([id, null]);
+        if (after === undefined && date) sweepLater(ctx, index.family, [[id, null]], date[1]);
+      }
+      for (let at = 0; at < stale.length; at += KEYS_A_SWEEP) sweepLater(ctx, index.family, stale.slice(at, at + KEYS_A_SWEEP), undefined, NO_RACE);
+      return left;
     },
   };
 };

@@ -256,7 +256,15 @@ pub(super) fn before_write(engine: &Engine, call: CallId, write: &Write) -> Atte
     if indexes.is_empty() {
         return Ok(());
     }
-    let value = engine.codec.decode_frozen(&engine.vm, json)?;
+    // A stream has no function to show the value to.
+    let value = if indexes.iter().all(|it| matches!(it.listing, Listing::Changes(_))) {
+        engine.with_host(|host| {
+            host.note_only_streamed(call, write.family);
+            Ok(Js::NULL)
+        })?
+    } else {
+        engine.codec.decode_frozen(&engine.vm, json)?
+    };
     let record = Record { id: &write.ids[0], field, value: value.get() };
     let found =
         indexes.iter().map(|index| entries::of(engine, index, &record)).collect::<Attempt<Vec<_>>>()?;
@@ -339,12 +347,14 @@ fn date_read(arguments: &Arguments) -> Attempt<Js> {
     engine.vm.array_of([Js::boolean(lapse <= now), Js::number((lapse.max(now) + 1000) as f64)].map(Ok))
 }
 
-/// Takes a `ctx`, a family's name, keys, and perhaps a date.
+/// Takes a `ctx`, a family's name, keys, and perhaps a date and the sweep's `settled`.
 fn sweep_later(arguments: &Arguments) -> Attempt<Js> {
     let (engine, vm) = (arguments.engine, &arguments.engine.vm);
     let (call, at) = (engine.call_of(arguments.get(0))?, arguments.get(3).as_number().map(|it| it as u64));
     let keys = context::encode_arguments(engine, "a sweep", arguments.get(2), 4 * MAX_ARGUMENT_BYTES)?;
-    let task = format!(r#"{{"family":{},"keys":{}}}"#, serde_json::Value::from(arguments.text(1)?), &*keys);
+    let (family, settled) =
+        (serde_json::Value::from(arguments.text(1)?), arguments.get(4).as_number().unwrap_or(0.0));
+    let task = format!(r#"{{"family":{family},"keys":{},"settled":{settled}}}"#, &*keys);
     engine.with_host(|host| {
         host.schedule(call, SWEEP, task.as_str().into(), at).map_err(|why| vm.throw_error(&why))
     })?;
