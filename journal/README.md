@@ -138,6 +138,7 @@ Begin with the first two.
 | [steering-by-queues](steering-by-queues.md) | Telling a queue from distance, and bursts and faults on separate machines |
 | [a-cold-start](a-cold-start.md) | Where a read waits in a step from nothing, and what a lost machine costs |
 | [a-committed-profile](a-committed-profile.md) | Every release build is trained, by a profile in the repository |
+| [stutter](stutter.md) | Why machines that lose time to their hosts refused calls while half idle, and never stopped |
 | [seniority-for-retries](seniority-for-retries.md) | A client that keeps trying gets its turn |
 | [what-a-killed-executor-costs](what-a-killed-executor-costs.md) | Little, and a rise in p99 that had another cause |
 | [local-routing](local-routing.md) | Gateways × executors, removed |

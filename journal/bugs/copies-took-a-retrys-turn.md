@@ -50,3 +50,6 @@ To answer them all from one run would break the promise of a run for each, and g
 
 **A query's key.** The shipped client sends an `Idempotency-Key` with every call, and keeps it across retries. A query with no token now has its own seniority by that key (`a_querys_key_keeps…`).
 Equal queries with neither are still a lottery, as nothing in them differs.
+
+**Connections and addresses.** A query with neither now has its own seniority by its connection. A visitor's shared one is by address too, which matters behind HAProxy, as that gives each attempt a new key.
+The tests are `an_equal_query_with_no_token_or_key_leaves…` and `a_visitors_query_leaves…`. What stays are callers with the app's key that share connections, as `hence-check`'s do. Nothing in their requests differs.

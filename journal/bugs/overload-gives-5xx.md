@@ -17,3 +17,7 @@ A call that uses up the whole 30 s still gets 504, as documented.
 
 **Queries.** The fix above reached only mutations, as it read the limit from a map that only they carried. A query whose time ends in the queue now gets 429 too.
 A call that an executor has been sent still gets 504: the gateway has had no answer yet to tell it of the queue, and the call may have run.
+
+**Calls that have begun.** These now get 429 too, if queues took over half of their time. The gateway adds the call's wait in its own queue to the wait of the latest answer that queued too long since it was sent. A call that had most of its time to run
+still gets 504, so the client still learns to allow it more. The tests are `calls_that_are_sent_into_an_overload_get_429…`, which was the expected failure, and `a_call_that_had_most_of_its_time_to_run…`.
+If no answer at all comes in a call's time, nothing tells an overload from a stall, and it gets 504. The 363 above were not measured again.

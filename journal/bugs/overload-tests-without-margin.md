@@ -77,3 +77,11 @@ From then on the overloads ran with free executors, and this one was only a shor
 
 The rig now reads the line's first word, and panics if that is no number. The bursts also assert that no more is answered than the executors can run. No limit, load or seed changed, and nothing in the platform did.
 All 54 overloads pass with the costs restored. The 109 ms with free executors was not looked into further.
+
+**Bursts that would have passed.** A queue need not know when an excess will end. It had three thresholds, of 150, 160 and 175 ms, which each left room for a flight of about 50 ms, whatever flights took.
+It now has one: some call would take 200 ms if all were served in order. The room that it leaves is a quarter more than the longest flight of late, so it is large while caches are cold and small while they are warm.
+The newest call goes first only once that holds, as passed-over calls had aged a queue of 180 ms into shedding.
+
+Six bursts, of 1.2 to 10 times the capacity, each leave 180 to 192 ms of work. All are now served whole, within 195 ms (`a_burst_that_would_have_passed_is_served_whole`, which was the expected failure with the first of them). Without the last change, the one at twice the capacity had 319 refusals.
+
+**One test changed.** `responses_that_wait_for_http_threads…` offered 10 calls a millisecond, which its narrowed window can just serve. It passed by this very bug: the new queue answers every call within 122 ms. It now offers 20, and asserts the same.

@@ -32,6 +32,8 @@ pub struct Call<Part> {
     pub bearer_hash: Option<[u8; 32]>,
     /// Where it comes from, if it has no credential.
     pub source: Option<std::net::IpAddr>,
+    /// Tells the connection that it came on from the gateway's others.
+    pub connection: Option<u32>,
     /// The user that the app's key acts for.
     pub user: Option<Part>,
     /// JSON. Empty stands for `{}`.
@@ -65,6 +67,7 @@ impl<Part> Call<Part> {
             bearer: convert(&self.bearer),
             bearer_hash: self.bearer_hash,
             source: self.source,
+            connection: self.connection,
             user: self.user.as_ref().map(&mut convert),
             arguments: convert(&self.arguments),
             session: self.session.as_ref().map(&mut convert),

@@ -28,9 +28,10 @@ pub type Fingerprint = u128;
 pub struct Sender(pub u128);
 
 impl Sender {
-    /// A balancer may give each attempt a new key, so this is no way to find copies.
-    pub fn by_key(key: &str) -> Sender {
-        Sender(Place::of(key).0.into())
+    /// A balancer may give each attempt a new key, and many clients one connection, so this is no way to find copies.
+    pub fn by_key_or_connection(call: &Call<&str>) -> Option<Sender> {
+        let connection = call.connection.map(|number| u64::from(number) + 1);
+        Some(Sender(call.key.map(|key| Place::of(key).0).or(connection)?.into()))
     }
 
     pub fn of(call: &Call<&str>, request: &Request) -> Option<Sender> {

@@ -39,6 +39,7 @@ mod rota;
 mod routing;
 mod secrets;
 mod sends;
+mod stutter;
 mod trace;
 mod window;
 mod witness;

@@ -32,7 +32,7 @@ const JOB_BYTES: usize = 2 << 10;
 pub struct Job {
     pub request: Request,
     pub sender: Option<Sender>,
-    /// Tells its retries from other clients' equal calls. A query with no token has one if it has an `Idempotency-Key`.
+    /// Tells its retries from other clients' equal calls. A query with no token goes by its `Idempotency-Key`, or else by its connection.
     pub retrier: Option<Sender>,
     /// Whether its client allows it less than the limit on a request.
     pub is_hurried: bool,

@@ -18,6 +18,7 @@
 //! [adaptive LIFO]: https://queue.acm.org/detail.cfm?id=2839461
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use hence_wire::Moment;
@@ -26,14 +27,14 @@ use crate::Ticket;
 use crate::lane::ROUND;
 use crate::retries::Retries;
 
-/// A queue does not begin to shed until its oldest call has waited this long.
-const LONG_WAIT: Duration = Duration::from_millis(150);
-/// Or until it has waited this long, if the newest is bound to wait longer still. That leaves time for the calls that are sent.
-const WARNING_WAIT: Duration = Duration::from_millis(110);
-const FORESEEN_WAIT: Duration = Duration::from_millis(160);
-/// Or until that call would take this long in all. Only so much of its time in flight counts, as it may be slow by nature.
-const LONG_CALL: Duration = Duration::from_millis(175);
-const MAX_FLIGHT: Duration = Duration::from_millis(85);
+/// A queue does not begin to shed until one of its calls, served in order, would take this long in all.
+const LONG_CALL: Duration = Duration::from_millis(200);
+/// Only so much of its time in flight counts, as it may be slow by nature.
+const MAX_FLIGHT: Duration = Duration::from_millis(90);
+/// That is foretold only once its oldest call has waited this long.
+const WARNING_WAIT: Duration = LONG_CALL.saturating_sub(MAX_FLIGHT);
+/// The newest call may go first while the oldest has waited this long.
+const PASSED_OVER: Range<Duration> = Duration::from_millis(75)..LONG_CALL;
 /// Nor until it has reached a new height in this many busy rounds. One stall can look like two or three.
 const GROWING_ROUNDS: u32 = 4;
 /// That count begins again after this long without one, so that clients who come and go do not add up.
@@ -75,8 +76,8 @@ pub struct Queue {
     calm_own: u64,
     calm_sent: u64,
     sent: u64,
-    /// A moving average of how long calls take once they are sent.
-    flight: Duration,
+    /// The longest that calls have lately taken once they were sent.
+    flight: Option<Duration>,
     shedding_until: Moment,
 }
 
@@ -94,9 +95,13 @@ impl Queue {
         now < self.shedding_until
     }
 
+    pub fn stop_shedding(&mut self) {
+        self.shedding_until = Moment(0);
+    }
+
     /// Notes how long an answered call took once it was sent.
     pub fn answered(&mut self, took: Duration) {
-        self.flight = (self.flight * 15 + took.min(MAX_FLIGHT)) / 16;
+        self.flight = self.flight.max(Some(took.min(MAX_FLIGHT)));
     }
 
     /// Of the calls that have not been refused before.
@@ -104,13 +109,21 @@ impl Queue {
         self.calls.front().map_or(Duration::ZERO, |call| now.since(call.arrived))
     }
 
-    /// By Little's law, the newest call will wait for as long as it takes to send them all at the rate of late.
-    fn is_long(&self, now: Moment) -> bool {
+    /// The longest wait after which a call can still be answered in time. Calls in flight may take a little longer than they have.
+    fn max_wait(&self) -> Duration {
+        LONG_CALL.saturating_sub(self.flight.map_or(MAX_FLIGHT, |it| (it + it / 4).min(MAX_FLIGHT)))
+    }
+
+    /// Whether the newest call would wait too long in order. By Little's law, that is the time to send them all at the rate of late.
+    fn is_too_full(&self, now: Moment) -> bool {
         let Some(oldest) = self.calls.front() else { return false };
-        let (wait, sent) = (now.since(oldest.arrived), (self.sent - oldest.sent_before) as u32);
-        wait >= LONG_WAIT
-            || wait + self.flight >= LONG_CALL
-            || wait >= WARNING_WAIT && wait * self.len() as u32 >= FORESEEN_WAIT * sent
+        let sent = (self.sent - oldest.sent_before) as u32;
+        now.since(oldest.arrived) * self.len() as u32 >= self.max_wait() * sent
+    }
+
+    fn is_long(&self, now: Moment) -> bool {
+        let wait = self.longest_wait(now);
+        wait >= self.max_wait() || wait >= WARNING_WAIT && self.is_too_full(now)
     }
 
     /// Begins to shed as soon as a growing queue is long, which is seldom just when a round ends. Chance may
@@ -169,7 +182,8 @@ impl Queue {
     fn pop_new(&mut self, now: Moment) -> Option<Ticket> {
         let is_newest_first = self.is_surging
             && self.growing_rounds > 1
-            && (LONG_WAIT / 2..LONG_WAIT + ROUND).contains(&self.longest_wait(now));
+            && PASSED_OVER.contains(&self.longest_wait(now))
+            && self.is_too_full(now);
         if is_newest_first { self.calls.pop_back() } else { self.calls.pop_front() }.map(|call| call.ticket)
     }
 
@@ -201,6 +215,7 @@ impl Queue {
     /// Judges a round. The app's `backlog` must grow too, since clients who wait for their answers may
     /// drift into one function's queue, but cannot make that grow.
     pub fn end_round(&mut self, in_flight: u32, backlog: u64, was_busy: bool, now: Moment) {
+        self.flight = self.flight.map(|it| it - it / 8);
         let own = u64::from(in_flight) + self.len() as u64 + self.unserved;
         let has_grown = backlog > self.highest_backlog && own > self.highest_own;
         let is_steep =

@@ -22,11 +22,14 @@ const MAX_BONUS: f32 = 10.0;
 const BEHIND: Range<Duration> = Duration::from_millis(40)..Duration::from_millis(100);
 /// A window that is little used is this wide, which leaves room for a burst.
 const AT_REST: f32 = 64.0;
+/// It is at most twice the most calls that were lately in flight. That count fades so, as calls may come in clumps.
+const PEAK_FADING: f32 = 0.9;
 
 /// A congestion window, counted in calls.
 pub struct Window {
     limit: f32,
     in_flight: u32,
+    usual_peak: f32,
     /// Until then a silence is explained by the queue that the latest answer waited in.
     silent_until: Moment,
     round: Round,
@@ -60,7 +63,13 @@ impl Waits {
 
 impl Default for Window {
     fn default() -> Window {
-        Window { limit: AT_REST, in_flight: 0, silent_until: Moment(0), round: Round::default() }
+        Window {
+            limit: AT_REST,
+            in_flight: 0,
+            usual_peak: 0.0,
+            silent_until: Moment(0),
+            round: Round::default(),
+        }
     }
 }
 
@@ -124,7 +133,8 @@ impl Window {
             // The calls in flight may be stuck, and others may not be.
             None => self.limit + INCREMENT,
         };
-        self.limit = limit.min(AT_REST.max(2.0 * peak as f32));
+        self.usual_peak = (self.usual_peak * PEAK_FADING).max(peak as f32);
+        self.limit = limit.min(AT_REST.max(2.0 * self.usual_peak));
         worst.is_some_and(|(pressure, _)| pressure > 0.5)
     }
 }

@@ -163,6 +163,7 @@ impl Calls<'_> {
                 .peer
                 .filter(|_| bearer.is_empty())
                 .map(|peer| source(peer, request.forwarded_for, self.proxies)),
+            connection: Some(new_ticket(0, self.outbox.worker(), self.slot) as u32),
             waiting_since: Some(waiting_since.min(self.waiting_since)),
             ..Call::default()
         }

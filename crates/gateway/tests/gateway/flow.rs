@@ -40,10 +40,10 @@ fn a_bottleneck_behind_the_executors_is_kept_busy_and_no_more() {
 #[test]
 fn responses_that_wait_for_http_threads_count_as_queueing_for_the_gateways_cpu() {
     let mut rig = rig(Duration::ZERO, 2 * MILLISECOND);
-    rig.offer(10, 1000);
+    rig.offer(20, 1000);
     assert!(rig.last_problem.is_none());
     rig.world.drive(rig.gateway, |gateway: &mut Gateway, _| gateway.set_http_lag(40 * MILLISECOND));
-    rig.offer(10, 1000);
+    rig.offer(20, 1000);
     let Some(Problem::Overloaded(cause)) = rig.last_problem else { panic!("{:?}", rig.last_problem) };
     assert!(cause.resource == Resource::Cpu && cause.node != rig.executors[0]);
 }
@@ -128,12 +128,27 @@ fn a_call_whose_time_ends_while_an_overload_keeps_it_from_running_gets_429() {
 
 /// A window starts wide, so these are sent before any answer has told of the queue.
 #[test]
-#[should_panic(expected = "some have timed out")]
-fn known_issue_calls_that_are_sent_into_an_overload_get_504() {
+fn calls_that_are_sent_into_an_overload_get_429_when_their_time_ends() {
     let mut rig = rig(10 * MILLISECOND, Duration::ZERO);
     (0..100).for_each(|_| _ = rig.send(Call { timeout: Some(200 * MILLISECOND), ..call("key", None) }));
     rig.run(300);
     assert!(rig.calls.iter().all(|sent| sent.status != Some(504)), "some have timed out");
+}
+
+/// Its client must learn that it needs more time, which a 429 would not tell it.
+#[test]
+fn a_call_that_had_most_of_its_time_to_run_gets_504_in_an_overload_too() {
+    let mut rig = rig(MILLISECOND / 5, Duration::ZERO);
+    rig.offer(10, 2000);
+    let slow = Call { arguments: STUCK, timeout: Some(200 * MILLISECOND), ..call("echo", None) };
+    let mut tickets = Vec::new();
+    for _ in 0..20 {
+        tickets.push(rig.send(slow));
+        rig.offer(10, 20);
+    }
+    rig.offer(10, 300);
+    tickets.retain(|&ticket| rig.calls[ticket].took >= 200 * MILLISECOND);
+    assert!(tickets.len() > 5 && tickets.iter().all(|&ticket| rig.calls[ticket].status == Some(504)));
 }
 
 #[test]
@@ -171,14 +186,15 @@ fn the_onset_of_a_mild_overload_keeps_slow_calls_for_under_200_ms() {
     assert!(longest < 200 * MILLISECOND, "the longest wait is {longest:?}");
 }
 
-/// A queue cannot tell that an excess is about to end. Served in order, none of these would take 200 ms.
+/// Served in order, none of these would take 200 ms.
 #[test]
-#[should_panic(expected = "Some(429)")]
-fn known_issue_a_burst_that_would_have_passed_is_refused_in_part() {
-    let mut rig = rig(MILLISECOND / 5, Duration::ZERO);
-    let burst = rig.offer(8, 320);
-    rig.run(500);
-    rig.slowest(burst);
+fn a_burst_that_would_have_passed_is_served_whole() {
+    for (rate, millis) in [(8, 320), (6, 900), (7, 450), (10, 180), (15, 90), (50, 20)] {
+        let mut rig = rig(MILLISECOND / 5, Duration::ZERO);
+        let burst = rig.offer(rate, millis);
+        rig.run(500);
+        assert!(rig.slowest(burst) < 200 * MILLISECOND);
+    }
 }
 
 #[test]

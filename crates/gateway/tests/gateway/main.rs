@@ -19,3 +19,4 @@ mod routing;
 mod seniority;
 mod stand_ins;
 mod starts;
+mod stutter;

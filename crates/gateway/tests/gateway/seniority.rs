@@ -100,6 +100,25 @@ fn a_querys_key_keeps_equal_queries_with_no_token_from_spending_its_seniority() 
 }
 
 #[test]
+fn an_equal_query_with_no_token_or_key_leaves_another_connection_its_seniority() {
+    let mut rig = shedding("echo");
+    let statuses = [0, 1, 0]
+        .map(|number| status_in_flood(&mut rig, Call { connection: Some(number), ..call("echo", None) }));
+    assert_eq!([statuses[0], statuses[2]], [429, 200]);
+}
+
+/// A balancer gives each attempt a new key.
+#[test]
+fn a_visitors_query_leaves_another_address_its_seniority() {
+    let mut rig = shedding("open");
+    let statuses = [(1, "a"), (2, "b"), (1, "c")].map(|(host, key)| {
+        let (source, key) = (Some([192, 0, 2, host].into()), Some(key));
+        status_in_flood(&mut rig, Call { bearer: "", source, key, ..call("open", None) })
+    });
+    assert_eq!(statuses, [429, 429, 200]);
+}
+
+#[test]
 #[should_panic(expected = "the first client starts again")]
 fn known_issue_an_equal_query_with_no_token_spends_anothers_seniority() {
     let mut rig = shedding("echo");

@@ -238,6 +238,11 @@ impl Default for Executor {
 }
 
 impl Executor {
+    /// Has it get no work done for a while.
+    pub fn lose(&mut self, time: Duration) {
+        self.queue.iter_mut().for_each(|(done, ..)| *done = *done + time);
+    }
+
     fn load(&self) -> Load {
         let step = if self.bottleneck == Resource::Cpu { self.cost } else { Duration::ZERO };
         let steps = if self.refusal == Some(BUSY) { self.room } else { self.queue.len() };

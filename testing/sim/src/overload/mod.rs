@@ -11,6 +11,7 @@ mod lagging_caches;
 mod large_responses;
 mod rig;
 mod slow_machines;
+mod stolen_time;
 mod timed_jobs;
 mod wide_fleet;
 
