@@ -35,8 +35,21 @@ pub struct Plan {
     early_receipts: ReceiptIndex,
 }
 
+impl Backup {
+    /// What it takes to restore `spans` as they were at `cut`.
+    pub fn plan(&self, cut: Time, spans: &Spans) -> Result<Plan> {
+        self.plan_some(cut, spans, spans)
+    }
+
+    /// The same for as much of `spans` as it has images of, which must include all that is `needed`.
+    pub fn plan_some(&self, cut: Time, spans: &Spans, needed: &Spans) -> Result<Plan> {
+        self.check_cut(cut)?;
+        Plan::new(self.clone(), cut, spans, needed)
+    }
+}
+
 impl Plan {
-    pub(crate) fn new(backup: Backup, cut: Time, spans: &Spans, needed: &Spans) -> Result<Plan> {
+    fn new(backup: Backup, cut: Time, spans: &Spans, needed: &Spans) -> Result<Plan> {
         let objects = &backup.objects;
         let commit = backup.first_commit(|commit| commit.end.time >= cut)?;
         let mut base = commit.clone();

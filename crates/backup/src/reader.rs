@@ -5,12 +5,11 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use hence_causal::Time;
-use hence_lattice::spans::Spans;
 use hence_wire::map::Map;
 
 use crate::format::{Commit, Fork, Head, Label, Link, Object, Point, Window};
 use crate::storage::{Pending, Storage};
-use crate::{Error, Flaw, Plan, Result};
+use crate::{Error, Flaw, Result};
 
 /// A restore reads a commit for each second of the log, and a round trip to a bucket takes tens of milliseconds.
 pub(crate) const COMMITS_AHEAD: usize = 32;
@@ -88,17 +87,6 @@ impl Backup {
     /// How far its log goes. That is past the window while new images are being taken.
     pub fn head(&self) -> Point {
         self.last.end
-    }
-
-    /// What it takes to restore `spans` as they were at `cut`.
-    pub fn plan(&self, cut: Time, spans: &Spans) -> Result<Plan> {
-        self.plan_some(cut, spans, spans)
-    }
-
-    /// The same for as much of `spans` as it has images of, which must include all that is `needed`.
-    pub fn plan_some(&self, cut: Time, spans: &Spans, needed: &Spans) -> Result<Plan> {
-        self.check_cut(cut)?;
-        Plan::new(self.clone(), cut, spans, needed)
     }
 
     pub(crate) fn check_cut(&self, cut: Time) -> Result<()> {

@@ -10,9 +10,10 @@ use hence_wire::message::read::Unable;
 use hence_wire::message::survey::{Content, Purpose, Survey};
 use hence_wire::{Io, Message, Moment, Peer};
 
-use super::{Copy, Uploads};
+use super::task::Copy;
+use crate::failure::Failure;
 use crate::format::{Contents, Rows};
-use crate::writer::Failure;
+use crate::uploads::Uploads;
 
 pub struct ImageCopy {
     id: u64,

@@ -9,9 +9,10 @@ use hence_wire::message::archive::{Archive, Bulk, Copied, Excerpt, Held, LogWork
 use hence_wire::message::replicate::{Entry, Part, Piece, Receipt, Stretch};
 use hence_wire::{Address, Io, Message, Moment, Peer};
 
-use super::{Copy, Uploads};
+use super::task::Copy;
+use crate::failure::Failure;
 use crate::format::{Entries, Receipts};
-use crate::writer::Failure;
+use crate::uploads::Uploads;
 
 /// How long to wait for the leader to close more of its log.
 const RETRY: Duration = Duration::from_millis(20);

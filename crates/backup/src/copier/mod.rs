@@ -4,7 +4,7 @@
 
 mod image;
 mod log;
-mod uploads;
+mod task;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,13 +15,13 @@ use hence_wire::message::archive::{Archive, Outcome, Task, Work};
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 use image::ImageCopy;
 use log::LogCopy;
-pub(crate) use uploads::Uploads;
+use task::Copy;
 
-use crate::OpenStorage;
+use crate::failure::Failure;
 use crate::format::{BackupId, Label};
 use crate::reader::Objects;
-use crate::storage::Storage;
-use crate::writer::Failure;
+use crate::storage::{OpenStorage, Storage};
+use crate::uploads::Uploads;
 
 /// A source that has lost its connection to the helper is told of it again after this long.
 const OFFER_AGAIN: Duration = Duration::from_millis(200);
@@ -58,20 +58,6 @@ pub(crate) struct Report {
     pub outcome: Result<Outcome, Failure>,
     /// With the last report. They have ended, but may have failed.
     pub uploads: Option<Uploads>,
-}
-
-/// One task's conversation with its source. Any outcome but [`Outcome::Working`] ends it.
-trait Copy {
-    /// Whether the message answers its last question.
-    fn expects(&self, message: &Message) -> bool;
-    fn receive(
-        &mut self,
-        message: Message,
-        uploads: &mut Uploads,
-        io: &mut dyn Io,
-    ) -> Result<Option<Outcome>, Failure>;
-    /// Asks if that is due. Returns when it next needs a turn, or else its outcome.
-    fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Outcome>;
 }
 
 impl Copier {

@@ -10,13 +10,13 @@ use std::time::Duration;
 
 pub use bucket::{Bucket, SCHEME};
 pub use folder::Folder;
-use hence_wire::backup::BucketAccess;
+use hence_wire::backup::{BucketAccess, Target};
 pub use memory::Memory;
 
 /// Far more than any object takes. No more of one is read.
 const MAX_OBJECT_BYTES: u64 = 1 << 30;
 
-/// The storage that a [`Target`](hence_wire::backup::Target) names. Nothing is touched yet. If a bucket's server is
+/// The storage that a [`Target`] names. Nothing is touched yet. If a bucket's server is
 /// silent or busy, a read is tried again for `patience`.
 pub fn open(to: &str, access: Option<&BucketAccess>, patience: Duration) -> io::Result<Arc<dyn Storage>> {
     Ok(match access {
@@ -49,6 +49,9 @@ impl<T> Pending<T> {
         }
     }
 }
+
+/// Gives the storage that a target names.
+pub type OpenStorage = Box<dyn Fn(&Target) -> io::Result<Arc<dyn Storage>>>;
 
 /// Immutable objects, whose names are paths with `/` between their parts. Every call may block.
 ///

@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use hence_causal::{Time, rules};
 
-use super::Failure;
-use crate::copier::Uploads;
+use crate::failure::Failure;
 use crate::format::{Commit, Fork, Head, Label, LedgerPart, Link, Object, Point, Sealed};
 use crate::reader::{Objects, unless_missing};
 use crate::storage::Storage;
+use crate::uploads::Uploads;
 use crate::{Backup, Error, Flaw, Result};
 
 pub struct Catalog {

@@ -6,11 +6,11 @@ use hence_causal::{LedgerId, Time};
 use hence_wire::Io;
 use hence_wire::message::replicate::Receipt;
 
-use super::Failure;
 use crate::Backup;
-use crate::copier::Uploads;
+use crate::failure::Failure;
 use crate::format::{Commit, Entries, Receipts};
 use crate::reader::OBJECTS_AHEAD;
+use crate::uploads::Uploads;
 
 /// A step ends with the commit at which it has read this many objects, or filled one.
 const READS_A_STEP: usize = 128;

@@ -19,8 +19,8 @@ use hence_wire::message::survey::Purpose;
 use hence_wire::{Address, Io, Moment};
 
 use super::tasks::Tasks;
-use crate::copier::Uploads;
 use crate::format::{Image, ImageIndex, Link};
+use crate::uploads::Uploads;
 
 /// The pause after a span's first failure. It grows with each of the next few.
 const RETRY: Duration = Duration::from_millis(20);

@@ -11,11 +11,11 @@ use hence_wire::map::Map;
 use hence_wire::message::survey::Purpose;
 use hence_wire::{Io, Moment};
 
-use super::Failure;
 use super::images::Images;
-use crate::copier::Uploads;
+use crate::failure::Failure;
 use crate::format::{ImageIndex, Link, Prepared};
 use crate::reader::Objects;
+use crate::uploads::Uploads;
 
 /// Rows that stay incomplete are not dropped sooner than this.
 const MIN_PATIENCE: Duration = Duration::from_secs(60);

@@ -10,9 +10,9 @@ use hence_wire::map::{CodeId, Map};
 use hence_wire::message::invoke::{Bundle, Invoke};
 use hence_wire::{Address, Io, Moment, Peer};
 
-use super::Failure;
-use crate::copier::Uploads;
+use crate::failure::Failure;
 use crate::format::{Link, SavedMap};
+use crate::uploads::Uploads;
 
 pub const ASK_AGAIN: Duration = Duration::from_millis(500);
 

@@ -17,13 +17,11 @@ mod maps;
 mod session;
 mod tail;
 mod tasks;
+mod tuning;
 mod watcher;
 
-use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
-use hence_causal::LedgerId;
 use hence_wire::backup::Target;
 use hence_wire::map::NodeId;
 use hence_wire::message::archive::Archive;
@@ -31,10 +29,12 @@ use hence_wire::message::invoke::Invoke;
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
 use crate::Scrub;
-use crate::storage::Storage;
+use crate::failure::Failure;
+use crate::storage::OpenStorage;
 pub use changes::Changes;
 use controllers::{Activity, Controllers};
 use session::Session;
+pub use tuning::Tuning;
 pub use watcher::Watcher;
 
 /// A writer that has stopped, or has heard of another at work, waits from one to three times this long.
@@ -50,49 +50,6 @@ const BACKLOG_AFTER: Duration = Duration::from_secs(6);
 /// A take-over throws away the images that are under way, and those may be what slows the writer down. So the others wait this much
 /// longer, and as long again as the images have taken.
 const IMAGING_GRACE: Duration = Duration::from_secs(1);
-
-/// The failure that writers report of a backup which can never have the cluster's writes.
-pub const DIVERGED: &str = "the backup has a history that the cluster has since lost, or that of a clone, so nothing is added to it: \
-                            keep it, and start one elsewhere";
-
-/// Sizes and times that affect cost and never correctness. Simulations shrink them.
-#[derive(Clone, Copy, Debug)]
-pub struct Tuning {
-    /// The time between commits. A restore loses about this much.
-    pub interval: Duration,
-    /// An object takes no more entries, receipts or rows once it is this large.
-    pub object_bytes: usize,
-}
-
-impl Default for Tuning {
-    fn default() -> Tuning {
-        Tuning { interval: Duration::from_secs(1), object_bytes: 4 << 20 }
-    }
-}
-
-/// Why a session has ended.
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum Failure {
-    #[error(transparent)]
-    Unreadable(#[from] crate::Error),
-    #[error("its storage cannot be written to: {0}")]
-    Unwritable(io::Error),
-    #[error("the folder is not there, or is not the one that the backup was started in")]
-    OtherFolder,
-    #[error("another writer has taken over")]
-    Overtaken,
-    #[error("{DIVERGED}")]
-    Diverged,
-    #[error("ledger {0} gives no more of its log")]
-    NoLog(LedgerId),
-    #[error("the controllers do not give the latest map, or its code")]
-    NoMap,
-    #[error("no store gives the rows that have no image")]
-    NoRows,
-}
-
-/// Gives the storage that a target names.
-pub type OpenStorage = Box<dyn Fn(&Target) -> io::Result<Arc<dyn Storage>>>;
 
 /// See the module's header.
 pub struct Writer {
@@ -270,9 +227,4 @@ impl Machine for Writer {
 fn activity(session: &Session, slowest_turn: Duration, now: Moment) -> Activity {
     let grace = session.imaging_since().map(|since| MAX_SLOW_TURN.min(IMAGING_GRACE + now.since(since)));
     Activity::Writing(STAND_BY + SLOW_TURNS * slowest_turn + grace.unwrap_or_default())
-}
-
-/// The next multiple of `period` after `now`. What is timed by this happens together.
-fn next_tick(now: Moment, period: Duration) -> Moment {
-    Moment((now.0 + 1).next_multiple_of(period.as_micros() as u64))
 }

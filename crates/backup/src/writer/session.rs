@@ -22,7 +22,8 @@ use super::import::ImportCopy;
 use super::maps::{Change, Maps};
 use super::tail::Tail;
 use super::tasks::Tasks;
-use super::{Failure, Tuning, next_tick};
+use super::tuning::{Tuning, next_tick};
+use crate::failure::Failure;
 use crate::format::{BackupId, Commit, ImageIndex, Label, Point, Prepared, ReceiptIndex, SavedMap, Window};
 use crate::storage::Storage;
 

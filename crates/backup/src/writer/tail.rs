@@ -11,9 +11,10 @@ use hence_wire::message::replicate::{Horizon, Part, Stretch};
 use hence_wire::{Address, Io, Moment};
 
 use super::tasks::Tasks;
-use super::{Failure, next_tick};
-use crate::copier::Uploads;
+use super::tuning::next_tick;
+use crate::failure::Failure;
 use crate::format::{LedgerPart, Link};
+use crate::uploads::Uploads;
 
 /// It asks this often while there is nothing to copy, or the leader gives nothing.
 const PERIOD: Duration = Duration::from_millis(100);

@@ -11,8 +11,9 @@ use hence_wire::backup::Target;
 use hence_wire::message::archive::{Archive, Outcome, Task, Work};
 use hence_wire::{Address, Io, Message, Moment, Peer};
 
-use super::Failure;
-use crate::copier::{Copier, Report, Uploads};
+use crate::copier::{Copier, Report};
+use crate::failure::Failure;
+use crate::uploads::Uploads;
 
 /// How much longer than its source a helper may be silent. It stores an object meanwhile.
 const HELPER_TIMEOUT: Duration = Duration::from_millis(1500);

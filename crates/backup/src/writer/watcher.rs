@@ -5,7 +5,7 @@ use hence_wire::message::archive::Archive;
 use hence_wire::message::invoke::Invoke;
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
-use super::Changes;
+use super::changes::Changes;
 use super::controllers::{Activity, Controllers};
 use super::maps::ASK_AGAIN;
 

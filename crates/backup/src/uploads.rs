@@ -5,10 +5,10 @@ use std::collections::VecDeque;
 use hence_causal::{Time, rules};
 use hence_wire::Io;
 
+use crate::failure::Failure;
 use crate::format::{Link, Object};
 use crate::reader::{Objects, unless_missing};
 use crate::storage::Pending;
-use crate::writer::Failure;
 
 const MAX_UNDER_WAY: usize = 32;
 /// The last rows of an image, and its contents.
