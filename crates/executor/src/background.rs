@@ -16,8 +16,10 @@ use hence_wire::message::dispatch::{Action, Task};
 use hence_wire::message::invoke::Outcome;
 use rand::Rng;
 
+use crate::call::{CallId, JobId};
 use crate::claim;
-use crate::job::{CallId, Job, JobId, Work};
+use crate::job::Job;
+use crate::work::Work;
 
 impl Work {
     /// The one for a job that is running.
@@ -72,7 +74,7 @@ impl Work {
         let (writer, request) = (self.job_writer(id).into_owned(), self.jobs.get_mut(&id)?);
         let (step, failure) = (request.step.as_deref()?, Failure::of(outcome));
         assert!(failure.is_none() || writes.is_empty(), "a job that threw has writes");
-        request.run.barrier &= failure.is_none();
+        request.run.terms.barrier &= failure.is_none();
         let (function, arguments) = (request.root.function.clone(), request.root.arguments.clone());
         let task = Task { function, arguments, user: request.scope.caller.user.clone() };
         let now = request.scope.now.as_millis();
@@ -85,7 +87,7 @@ impl Work {
         let own = writes.len();
         writes.extend(writer.conclude(step, task, failure, now));
         if step.action.runs_function() || matches!(step.action, Action::SetTimer { .. }) {
-            request.run.upkeep = own..writes.len();
+            request.run.terms.upkeep = own..writes.len();
         }
         Some(steps::Saved::new(step, failure, now).outcome())
     }
@@ -109,10 +111,10 @@ impl Job {
     pub(crate) fn begin_step(&mut self, manifest: &Manifest) -> Option<Outcome> {
         let step = self.step.as_deref()?;
         self.scope.guard = step.progress.guard.map(|guard| guard.as_u128());
-        self.moves = step.progress.moves.into();
-        self.own_moves.values = step.progress.moves;
+        self.moves.count = step.progress.moves.into();
+        self.moves.values = step.progress.moves;
         match step.action {
-            Action::Send { .. } => self.run.barrier = rules::holds(814),
+            Action::Send { .. } => self.run.terms.barrier = rules::holds(814),
             Action::Sent { .. }
                 if let Some(complaint) = Exchange::of(&self.root.function, &self.root.arguments)
                     .and_then(|it| it.complaint(step.number)) =>

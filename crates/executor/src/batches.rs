@@ -11,20 +11,13 @@ use hence_wire::message::invoke::Batch;
 use hence_wire::{Address, Moment, Table};
 use rand::Rng;
 
-use crate::write_log::Segment;
+use crate::write_log::{Receivers, Segment};
 
 /// A smaller segment is sent with each call.
 const MIN_NAMED_BYTES: usize = 1 << 10;
 /// For how long after a segment's last use its sender counts on the receiver to have it, who keeps it twice as long.
 const KNOWN_FOR: Duration = Duration::from_secs(1);
 const MAX_KEPT_BYTES: usize = 64 << 20;
-
-/// The executors that have been sent a segment.
-#[derive(Default)]
-pub struct Receivers {
-    name: Option<u128>,
-    known_until: Table<Address, Moment>,
-}
 
 impl Segment {
     pub fn batch_for(&self, to: Address, now: Moment, random: &mut impl Rng) -> Batch {

@@ -9,7 +9,9 @@
 use hence_wire::Io;
 use hence_wire::message::invoke::{Invoke, Outcome};
 
-use crate::job::{CallId, JobId, Stage, Work};
+use crate::call::{CallId, JobId};
+use crate::job::Stage;
+use crate::work::Work;
 
 pub const MAX_CALLS: u32 = 20_000;
 pub const MAX_DESCENDANTS: u32 = 100_000;
@@ -26,10 +28,10 @@ pub fn too_many_descendants() -> Outcome {
 pub fn report_descendants(work: &mut Work, io: &mut dyn Io) -> Vec<JobId> {
     let mut excessive = Vec::new();
     for (&id, job) in work.jobs.iter_mut().filter(|(_, job)| matches!(job.stage, Stage::Running)) {
-        let Some(descendants) = work.calls.get(&job.run.first_call).map(|it| it.descendants) else {
+        let Some(descendants) = work.calls.get(&job.run.first.id).map(|it| it.descendants) else {
             continue;
         };
-        let has_changed = std::mem::replace(&mut job.run.descendants, descendants) != descendants;
+        let has_changed = std::mem::replace(&mut job.run.first.descendants, descendants) != descendants;
         if descendants > MAX_DESCENDANTS {
             excessive.push(id);
         } else if has_changed && !job.is_request() {

@@ -15,6 +15,7 @@ use hence_wire::salt::{SALTED, SALTED_NAME, Salt, name_of_arguments};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use crate::guard_state::FirstGuard;
 use crate::job::{Job, Root, RootKind};
 use crate::{canonical, owner};
 
@@ -48,7 +49,7 @@ pub fn claim(namespace: &str, key: &IdempotencyKey, job: &Job) -> Claim {
         IdempotencyKey::Gateway { nonce, floor } => {
             let Root { function, arguments, .. } = &job.root;
             Claim {
-                key: if job.moves == 0 { *nonce } else { counted(*nonce, job.moves) },
+                key: if job.moves.count == 0 { *nonce } else { counted(*nonce, job.moves.count) },
                 // Only a step's key can come with other arguments.
                 fingerprint: unkeyed_fingerprint(
                     function,
@@ -70,7 +71,7 @@ fn name(namespace: &str, key: &str, job: &Job) -> u128 {
     match job.earlier_visits() {
         Some(0) => name,
         Some(visits) => hash(&[&name.to_le_bytes(), b"visit", &visits.to_le_bytes()]),
-        None => counted(name, job.moves),
+        None => counted(name, job.moves.count),
     }
 }
 
@@ -80,7 +81,7 @@ fn counted(name: u128, moves: u32) -> u128 {
 
 /// Whether the job is still under the guard that stands in for a computed one, which is a hash of its arguments.
 fn is_named_by_arguments(job: &Job) -> bool {
-    job.moves == 0 && job.own_moves.began_by_arguments
+    job.moves.count == 0 && job.moves.first == FirstGuard::StandIn
 }
 
 fn salted_name(namespace: &str, key: &str, arguments: u128, job: &Job) -> u128 {

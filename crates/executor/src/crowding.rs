@@ -10,13 +10,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hence_wire::flow::{Overloaded, Wait};
+use hence_wire::flow::Overloaded;
 use hence_wire::message::invoke::Refusal;
 use hence_wire::{Moment, Table};
 
+use crate::call::JobId;
 use crate::ending::Ending;
-use crate::job::{Job, JobId, Stage};
+use crate::job::{Job, Stage};
 use crate::run_queue::{QueueId, RunQueue};
+use crate::tally::Waits;
 
 const PERIOD: Duration = Duration::from_millis(250);
 /// A function gets a limit only while so many of its requests are this old.
@@ -42,31 +44,6 @@ enum Crowd {
     LongFunctions,
 }
 
-/// The waits that some runs have met in this period.
-#[derive(Clone, Copy, Default)]
-pub struct Waits {
-    total: Duration,
-    /// How many runs have met any.
-    runs: u32,
-    longest: Option<Wait>,
-}
-
-impl Waits {
-    pub fn add(&mut self, wait: Wait) {
-        self.join(Waits { total: wait.time, runs: u32::from(self.runs == 0), longest: Some(wait) });
-    }
-
-    fn join(&mut self, other: Waits) {
-        self.total = self.total.saturating_add(other.total);
-        self.runs += other.runs;
-        self.longest = Wait::longer(self.longest, other.longest);
-    }
-
-    fn shortage(&self) -> Option<Overloaded> {
-        self.longest.filter(|_| self.total > MAX_MEAN_WAIT * self.runs).map(|wait| wait.cause())
-    }
-}
-
 struct Limit {
     /// `None` after one crowded period, which the end of a stall may be.
     requests: Option<usize>,
@@ -87,6 +64,10 @@ pub struct Crowding {
     /// When each function last had a long request that was still queueing for its steps.
     long_functions: BTreeMap<QueueId, Moment>,
     period_ends: Moment,
+}
+
+fn shortage(waits: Waits) -> Option<Overloaded> {
+    waits.longest.filter(|_| waits.total > MAX_MEAN_WAIT * waits.runs).map(|wait| wait.cause())
 }
 
 fn is_running_for_client(job: &Job) -> bool {
@@ -155,7 +136,7 @@ impl Crowding {
         }
         self.period_ends = now + PERIOD;
         self.long_functions.retain(|_, seen| now.since(*seen) < LASTS);
-        let is_long = |job: &Job| now.since(job.dated.1) >= LONG && job.run.waits.runs > 0;
+        let is_long = |job: &Job| now.since(job.dated.1) >= LONG && job.run.tally.waits.runs > 0;
         let long = jobs.values().filter(|job| is_running_for_client(job) && is_long(job));
         self.long_functions.extend(long.map(|job| (job.queue, now)));
         let are_many = self.long_functions.len() >= MANY_FUNCTIONS;
@@ -165,7 +146,7 @@ impl Crowding {
         let mut crowds = BTreeMap::<Crowd, (Vec<(Moment, JobId, Moment)>, Waits)>::new();
         for (&id, job) in jobs.iter_mut().filter(|(_, job)| is_running_for_client(job)) {
             let is_shared = are_many && self.long_functions.contains_key(&job.queue);
-            let met = std::mem::take(&mut job.run.waits);
+            let met = std::mem::take(&mut job.run.tally.waits);
             for crowd in
                 [Crowd::Function(job.queue)].into_iter().chain(is_shared.then_some(Crowd::LongFunctions))
             {
@@ -188,7 +169,7 @@ impl Crowding {
             let limit = self.limits.get(&crowd).map(|limit| limit.requests);
             let is_backlogged =
                 matches!(crowd, Crowd::Function(queue) if ready.backlog(queue) > MAX_MEAN_WAIT);
-            let shortage = waits.shortage().or(is_backlogged.then_some(cpu));
+            let shortage = shortage(waits).or(is_backlogged.then_some(cpu));
             let Some(cause) = shortage.filter(|_| is_crowd) else { continue };
             let requests = limit.map(|it| MIN_LIMIT.max(running.len().min(it.unwrap_or(usize::MAX)) / 2));
             let beyond = running.iter().skip(requests.unwrap_or(usize::MAX).max(CROWD - 1));

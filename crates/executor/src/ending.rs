@@ -4,7 +4,7 @@ use hence_causal::View;
 use hence_lattice::Write;
 use hence_wire::message::invoke::{Outcome, Refusal};
 
-use crate::job::JobId;
+use crate::call::JobId;
 use crate::restarts::Cause;
 
 /// How a run of a job ends.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use hence_lattice::{Effect, Life, Op, Selector, Stretch, Text, Value};
 use smallvec::{SmallVec, smallvec};
 
-use crate::overlay::{Ops, Place};
+use crate::ops::{Ops, Place};
 
 /// One that has had this much added begins again, so that a call does not keep all that it pages through.
 const MAX_ADDED_BYTES: usize = 32 << 20;

@@ -28,7 +28,11 @@ use hence_wire::message::append::{Attempt, Follows, Link};
 use hence_wire::message::invoke::{BUSY_GUARD_LASTS, Refusal};
 use hence_wire::{Address, Io, Moment, SecretTable};
 
-use crate::job::{Job, JobId, Run, Stage, Work};
+use crate::call::JobId;
+use crate::guard_state::Standing;
+use crate::job::{Job, Stage};
+use crate::run::Run;
+use crate::work::Work;
 
 /// Beyond this many, or this weight, the next request waits for a verdict. Each is sent along with every remote callee.
 const MAX_UNSAVED: usize = 64;
@@ -43,26 +47,6 @@ const SHORT_QUEUE: usize = 128;
 const LONG_RUN: Duration = Duration::from_millis(600);
 /// So much of a token is left for a request's own record and the unsaved ones, which may end up in two batches.
 const NUMBERS_FOR_UNSAVED: usize = 4;
-
-/// A request's part in its guard's queue.
-#[derive(Default)]
-pub struct Place {
-    /// The guard in whose queue it waits, runs or has a link.
-    guard: Option<u128>,
-    /// Its first id, by which it keeps its rank when it runs again.
-    arrival: Option<JobId>,
-    /// The run whose writes are the last of its scope's unsaved ones.
-    follows: u64,
-    /// While it is rehearsed, the view that it came with.
-    rehearsed_from: Option<View>,
-    next_reservation: Option<Moment>,
-    /// Whether its view may have the references of a chain.
-    is_chained: bool,
-    /// It has a receipt under its present guard, and so needs no turn.
-    pub has_receipt: bool,
-    /// Its gateway has chosen this executor for the guard.
-    pub is_home: bool,
-}
 
 #[derive(Default)]
 pub struct GuardQueues {
@@ -133,7 +117,7 @@ impl GuardQueues {
     /// Returns whether a request may run now. If not, it will be admitted again in its turn.
     pub fn enter(&mut self, id: JobId, work: &mut Work, node: Address, now: Moment) -> Result<bool, Refusal> {
         let Some(job) = work.jobs.get_mut(&id) else { return Ok(false) };
-        let (Some(guard), None, false) = (job.scope.guard, job.place.guard, job.place.has_receipt) else {
+        let (Some(guard), Standing::Outside) = (job.scope.guard, &job.place.standing) else {
             return Ok(true);
         };
         let is_new = job.place.arrival.is_none();
@@ -156,12 +140,14 @@ impl GuardQueues {
         } else if is_new && queue.waiting.len() >= limit {
             return Err(Refusal::Overloaded(Overloaded { node, resource: Resource::Guard }));
         } else if let Some(job) = work.jobs.get_mut(&id) {
-            job.place.guard = Some(guard);
             queue.waiting.insert(arrival, id);
             self.due.push(guard);
             let is_rehearsed =
                 is_new && now < queue.rehearses_until && (queue.waiting.len() > 1 || queue.running.is_some());
-            job.place.rehearsed_from = is_rehearsed.then(|| job.scope.view.clone());
+            job.place.standing = match is_rehearsed {
+                true => Standing::Rehearsing { guard, view: job.scope.view.clone() },
+                false => Standing::Queued(guard),
+            };
             job.place.is_chained = is_home;
             return Ok(is_rehearsed);
         }
@@ -170,11 +156,15 @@ impl GuardQueues {
 
     /// Takes the end of a request's run. Returns whether that was only a rehearsal, after which it waits for its turn.
     pub fn end_rehearsal(&mut self, job: &mut Job, io: &dyn Io) -> bool {
-        let Some(guard) = job.place.guard else { return false };
-        if let Some(queue) = self.by_guard.get_mut(&guard).filter(|_| job.run.stats().misses > 0) {
+        let Some(guard) = job.place.guard() else { return false };
+        if let Some(queue) = self.by_guard.get_mut(&guard).filter(|_| job.run.tally.stats().misses > 0) {
             queue.rehearses_until = io.now() + BUSY_GUARD_LASTS;
         }
-        let Some(view) = job.place.rehearsed_from.take() else { return false };
+        let Standing::Rehearsing { view, .. } =
+            std::mem::replace(&mut job.place.standing, Standing::Queued(guard))
+        else {
+            return false;
+        };
         job.scope.view = view;
         job.stage = Stage::Waiting;
         job.run = Run::default();
@@ -195,10 +185,9 @@ impl GuardQueues {
     pub fn pass_turn(&mut self, guard: u128, work: &mut Work, now: Moment) -> Option<JobId> {
         let queue = self.by_guard.get_mut(&guard).filter(|queue| queue.running.is_none())?;
         let (_, &id) = queue.waiting.first_key_value()?;
-        let job = work
-            .jobs
-            .get_mut(&id)
-            .filter(|job| job.place.rehearsed_from.is_none() && queue.may_run(&job.scope.view))?;
+        let job = work.jobs.get_mut(&id).filter(|job| {
+            !matches!(job.place.standing, Standing::Rehearsing { .. }) && queue.may_run(&job.scope.view)
+        })?;
         queue.waiting.pop_first();
         queue.running = Some(id);
         queue.is_broken = false;
@@ -238,7 +227,7 @@ impl GuardQueues {
     /// The requests that are to reserve their guards now, with what they follow.
     pub fn long_running(&self, work: &mut Work, now: Moment) -> Vec<(JobId, Option<Follows>)> {
         let is_due = |job: &Job| {
-            job.place.guard.is_some()
+            job.place.guard().is_some()
                 && matches!(job.stage, Stage::Running)
                 && now >= job.place.next_reservation.unwrap_or(job.since + LONG_RUN)
         };
@@ -253,7 +242,7 @@ impl GuardQueues {
     /// Makes a link of the attempt of a request that has run in its turn, and is now called `id`.
     pub fn add_link(&mut self, id: JobId, job: &mut Job, attempt: &mut Attempt, run: u64) {
         let (follows, unsaved) = (job.follows(), std::mem::take(&mut job.scope.unsaved));
-        let Some((guard, queue)) = job.place.guard.and_then(|it| Some((it, self.by_guard.get_mut(&it)?)))
+        let Some((guard, queue)) = job.place.guard().and_then(|it| Some((it, self.by_guard.get_mut(&it)?)))
         else {
             return assert!(follows.is_none(), "a request has read unsaved writes outside its guard's queue");
         };
@@ -277,7 +266,7 @@ impl GuardQueues {
     }
 
     pub fn link_saved(&mut self, id: JobId, job: &Job, origin: &Origin) {
-        let Some(guard) = job.place.guard else { return };
+        let Some(guard) = job.place.guard() else { return };
         if let Some(queue) = self.by_guard.get_mut(&guard)
             && queue.links.pop_front_if(|link| link.job == id).is_some()
         {
@@ -292,7 +281,7 @@ impl GuardQueues {
     /// Notes that a request has lost a race to another executor's, unless it only followed one that did.
     pub fn lost_race(&mut self, job: &Job, now: Moment) {
         if job.submission().is_some_and(|it| it.attempt.follows().is_none())
-            && let Some(queue) = job.place.guard.and_then(|guard| self.by_guard.get_mut(&guard))
+            && let Some(queue) = job.place.guard().and_then(|guard| self.by_guard.get_mut(&guard))
         {
             queue.losses += 1;
             queue.kept_until = now + BUSY_GUARD_LASTS;
@@ -301,10 +290,10 @@ impl GuardQueues {
 
     /// Takes a request out of its queue, as it is over or must run again.
     pub fn leave(&mut self, id: JobId, job: &mut Job) {
-        job.place.has_receipt = false;
-        let Some(guard) = job.place.guard.take() else { return };
+        let guard = job.place.guard();
+        job.place.standing = Standing::Outside;
+        let Some(guard) = guard else { return };
         job.scope.unsaved.clear();
-        job.place.rehearsed_from = None;
         let Some(queue) = self.by_guard.get_mut(&guard) else { return };
         queue.waiting.remove(&job.place.arrival.unwrap_or(id));
         queue.running.take_if(|running| *running == id);
@@ -328,6 +317,6 @@ impl GuardQueues {
 
     /// A request's queue, and its rank there.
     fn queue_of(&self, job: &Job) -> Option<(&Queue, JobId)> {
-        self.by_guard.get(&job.place.guard?).zip(job.place.arrival)
+        self.by_guard.get(&job.place.guard()?).zip(job.place.arrival)
     }
 }

@@ -22,42 +22,21 @@
 //! - No move is much older than the outcome that it leads to (rule 672). A key with no date would count as new once the move
 //!   had expired, so an attempt with such a key saves each move again as it follows it.
 
-use std::time::Duration;
-
 use hence_causal::rules;
-use hence_wire::Moment;
 use hence_wire::failure::Failure;
 use hence_wire::map::{COMPUTED_GUARD, Manifest};
 use hence_wire::message::invoke::Outcome;
 
+use crate::call::CallId;
 use crate::claim;
-use crate::job::{CallId, Job, Work};
+use crate::guard_state::FirstGuard;
+use crate::job::Job;
+use crate::work::Work;
 
 /// A value that is new in every run, as a random one is, ends its request after this many.
 const MAX_VALUES: u8 = 8;
-const FIRST_PAUSE: Duration = Duration::from_millis(50);
-const MAX_PAUSE: Duration = Duration::from_secs(2);
 const UNSETTLED: &str =
     "the guard's value differs in every run: it must follow from the arguments and the user";
-
-/// One attempt's part in its request's moves.
-#[derive(Default)]
-pub struct OwnMoves {
-    /// The guard that it last lacked, and how often that has changed.
-    needed: Option<u128>,
-    pub values: u8,
-    /// When it saved the latest move, if it did.
-    saved: Option<Moment>,
-    pause: Duration,
-    pub paused_until: Option<Moment>,
-    /// The guards that it has been moved on from.
-    visited: Vec<u128>,
-    is_named_by_moves: bool,
-    /// Whether its first guard stands in for a computed one.
-    pub began_by_arguments: bool,
-    /// Whether it has no first guard, whichever its function declares.
-    pub begins_unguarded: bool,
-}
 
 /// What a caller is told whose callee needs another guard.
 pub fn not_held(function: &str, guard: &str) -> String {
@@ -78,7 +57,7 @@ impl Work {
                 job.scope.guard = Some(guard);
                 return Ok(());
             }
-            job.run.needed_guard = Some(guard);
+            job.run.first.needed_guard = Some(guard);
         }
         Err(not_held(&call.function, name))
     }
@@ -87,9 +66,15 @@ impl Work {
 impl Job {
     /// Takes the guard of this name that follows from the request, unless it has moved to another, or has a job's.
     pub(crate) fn take_guard(&mut self, name: Option<&str>) {
-        if self.moves == 0 && self.step.is_none() {
-            let name = name.filter(|_| !self.own_moves.begins_unguarded);
-            self.own_moves.began_by_arguments = name == Some(COMPUTED_GUARD);
+        if self.moves.count == 0 && self.step.is_none() {
+            let name = match (self.moves.first, name) {
+                (FirstGuard::Unguarded, _) => None,
+                (_, name) => {
+                    let is_computed = name == Some(COMPUTED_GUARD);
+                    self.moves.first = if is_computed { FirstGuard::StandIn } else { FirstGuard::Declared };
+                    name
+                }
+            };
             self.scope.guard =
                 name.map(|name| claim::guard(name, &self.root.lasting_arguments(), &self.scope.caller));
         }
@@ -97,7 +82,7 @@ impl Job {
 
     /// The outcome of a request that earlier code has left under another guard than its function's argument names.
     pub(crate) fn move_to_declared_guard(&self, manifest: &Manifest) -> Option<Outcome> {
-        if self.moves == 0 && self.step.is_none() && !self.own_moves.begins_unguarded {
+        if self.moves.count == 0 && self.step.is_none() && self.moves.first != FirstGuard::Unguarded {
             return None;
         }
         let declared = manifest.functions.get(&self.root.function).filter(|it| !it.computes_guard)?;
@@ -109,11 +94,11 @@ impl Job {
     pub(crate) fn outcome_of_run(&mut self, outcome: Outcome) -> Outcome {
         let guard = match Failure::of(&outcome) {
             Some(Failure::Moved(guard)) => Some(guard),
-            Some(Failure::Error { .. }) => self.run.needed_guard,
+            Some(Failure::Error { .. }) => self.run.first.needed_guard,
             None => None,
         };
         let Some(guard) = guard else { return outcome };
-        let own = &mut self.own_moves;
+        let own = &mut self.moves;
         if own.needed.replace(guard) != Some(guard) {
             own.values = own.values.saturating_add(1);
         }
@@ -122,25 +107,15 @@ impl Job {
 
     /// Takes the guard that an outcome names.
     pub(crate) fn follow_move(&mut self, guard: u128, outcome: &Outcome) {
-        let own = &mut self.own_moves;
-        own.visited.extend(self.scope.guard.replace(guard).filter(|_| !own.is_named_by_moves));
-        own.is_named_by_moves = self.moves > 0 && Failure::is_unsigned_move(outcome);
-        self.moves += 1;
+        let own = &mut self.moves;
+        own.visited.extend(self.scope.guard.replace(guard).filter(|_| !own.is_named_by_count));
+        own.is_named_by_count = own.count > 0 && Failure::is_unsigned_move(outcome);
+        own.count += 1;
     }
 
     /// How often it has been moved on from its guard. `None` if an earlier release's second or later move has led it there.
     pub(crate) fn earlier_visits(&self) -> Option<u32> {
-        let visits = self.own_moves.visited.iter().filter(|&&guard| Some(guard) == self.scope.guard);
-        (!self.own_moves.is_named_by_moves).then(|| visits.count() as u32)
-    }
-}
-
-impl OwnMoves {
-    /// Notes a move. It pauses before its next run if it has a live rival.
-    pub(crate) fn give_way(&mut self, is_own: bool, now: Moment) {
-        let earlier = std::mem::replace(&mut self.saved, is_own.then_some(now));
-        let Some(saved) = earlier.filter(|_| !is_own) else { return };
-        self.pause = (2 * self.pause).clamp(FIRST_PAUSE, MAX_PAUSE);
-        self.paused_until = Some(now + self.pause.max(now.since(saved)));
+        let visits = self.moves.visited.iter().filter(|&&guard| Some(guard) == self.scope.guard);
+        (!self.moves.is_named_by_count).then(|| visits.count() as u32)
     }
 }

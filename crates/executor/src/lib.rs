@@ -8,15 +8,20 @@
 //!    over it ([`overlay`]). What they miss goes to the cache server in one message ([`misses`]), and a call
 //!    with an affinity goes to another executor, view and all ([`remote`]), if that one is answering ([`callees`]).
 //!    Guarded callees take [`turns`], and guarded requests wait in [`guard_queues`].
-//! 3. [`commit`] hands a mutation's outcome to the ledger that its key picks ([`claim`]).
+//! 3. A mutation's outcome and writes become an attempt ([`attempts`]). [`commit`] sends that to the ledger that its key
+//!    picks ([`claim`]), and [`verdicts`] says what follows from the answer.
+//!
+//! Those parts share the state in [`work`]: each [`job`] has one [`run`] at a time, which has many a [`call`]. The state imports no part.
 //!
 //! Until step 3 nothing has happened that anyone else can see, and the ledger takes only one
 //! attempt. So any of this may be dropped and begun again, here or elsewhere, at any moment.
 
 mod admission;
+mod attempts;
 mod background;
 mod batches;
 mod cache_link;
+mod call;
 mod call_count;
 mod callees;
 mod canonical;
@@ -28,9 +33,11 @@ mod decoded;
 mod ending;
 mod executor;
 mod fence;
+mod fetches;
 mod folded;
 mod forecast;
 mod guard_queues;
+mod guard_state;
 mod guards;
 mod host;
 mod job;
@@ -41,13 +48,16 @@ mod memory;
 mod memos;
 mod misses;
 mod old_tokens;
+mod ops;
 mod overlay;
 pub mod owner;
 mod programs;
 mod references;
 mod remote;
+mod rerunning;
 mod reruns;
 mod restarts;
+mod run;
 mod run_queue;
 mod secrets;
 mod shared_runs;
@@ -57,9 +67,14 @@ mod step_clock;
 mod steps;
 mod submission;
 mod sweeps;
+mod tally;
 mod trace;
 mod turns;
+mod verdicts;
+mod work;
 mod write_log;
 
 pub use claim::guard;
-pub use executor::{Config, Executor, Log, SlowLane};
+pub use executor::{Config, Executor};
+pub use remote::SlowLane;
+pub use work::Log;

@@ -15,14 +15,18 @@ use hence_wire::message::span::Activity;
 use hence_wire::{Io, Moment, Peer};
 use rand::Rng;
 
-use crate::Executor;
 use crate::admission::{self, NotStarted};
-use crate::commit::{self, Next, Settled};
+use crate::call::JobId;
 use crate::cut_off::PASS_OVER;
 use crate::ending::Ending;
-use crate::job::{Job, JobId, RootKind, Run, Stage};
+use crate::executor::Executor;
+use crate::guard_state::Standing;
+use crate::job::{Job, RootKind, Stage};
 use crate::restarts::Cause;
+use crate::run::{FirstCall, Run};
 use crate::submission::Submission;
+use crate::verdicts::{self, Next, Settled};
+use crate::{attempts, commit};
 
 /// After this many steps or this long the turn ends, so that answers leave and new messages are seen.
 const STEPS_A_TURN: usize = 64;
@@ -88,7 +92,7 @@ impl Executor {
             }
         }
         self.admission.choose_view(id, &directory, now, link, work, io)?;
-        admission::start(id, manifest, now, &runner.remote, work)
+        admission::start(id, manifest, now, &runner.remote, &mut self.admission.crowding, work)
     }
 
     /// Starts the requests whose turns have come.
@@ -165,11 +169,11 @@ impl Executor {
         }
         let outcome = self.work.limit_jobs(id, outcome, &mut writes);
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
-        self.work.crowding.finished(job, || io.now());
+        self.admission.crowding.finished(job, || io.now());
         let outcome = job.outcome_of_run(outcome);
         if let (true, Some(Failure::Error { message, data })) = (job.is_request(), Failure::of(&outcome)) {
             let line = if job.scope.knows_secret { &hence_runtime::without_words(message) } else { message };
-            let line = RequestId::mark(job.scope.name, &format!("{line}{}", job.run.callers));
+            let line = RequestId::mark(job.scope.name, &format!("{line}{}", job.run.first.callers));
             (self.work.log)(&job.root.function, if data.is_some() { "info" } else { "error" }, &line);
         }
         if job.step.is_some() {
@@ -186,7 +190,7 @@ impl Executor {
         let has_key = matches!(job.root.kind, RootKind::Request { key: Some(_), .. });
         assert!(!has_key, "a mutation is answered without its ledger's verdict");
         let Some(mut job) = self.remove_job(id) else { return };
-        let (id, stats, spans) = (job.ticket, job.run.stats(), job.take_spans(io));
+        let (id, stats, spans) = (job.ticket, job.run.tally.stats(), job.take_spans(io));
         let (time_left, reads) = (job.deadline.since(io.now()), std::mem::take(&mut job.run.reads));
         let message = match job.root.kind {
             RootKind::Request { .. } => Invoke::Reply {
@@ -205,15 +209,15 @@ impl Executor {
                 load: self.work.ready.load(),
             },
             RootKind::Call { .. } => {
-                let mut executors = job.run.other_executors;
+                let mut executors = job.run.tally.other_executors;
                 executors.push(self.runner.remote.address);
-                let Run { barrier, is_guarded, calls_made, descendants, .. } = job.run;
+                let FirstCall { is_guarded, calls_made, descendants, .. } = job.run.first;
                 let returned = Returned {
                     reached: self.work.reached(),
                     knows_secret: job.scope.knows_secret,
                     outcome,
                     writes,
-                    barrier,
+                    barrier: job.run.terms.barrier,
                     is_guarded,
                     calls_made,
                     descendants,
@@ -231,7 +235,7 @@ impl Executor {
 
     fn commit(&mut self, id: JobId, outcome: Outcome, writes: Vec<Write>, io: &mut dyn Io) {
         let Some(job) = self.work.jobs.get(&id) else { return };
-        match commit::attempt(job, outcome, writes, &self.runner.programs, io.now()) {
+        match attempts::of_run(job, outcome, writes, &self.runner.programs, io.now()) {
             Some(attempt) => self.begin_attempt(id, attempt, io),
             None => self.refuse(id, Refusal::Unavailable, io),
         }
@@ -296,7 +300,7 @@ impl Executor {
             }
             Next::Saved(attempt, stamp) => {
                 let is_own = !matches!(attempt.purpose, Purpose::Renew);
-                let (settled, record) = commit::saved(attempt, stamp);
+                let (settled, record) = verdicts::saved(attempt, stamp);
                 if let Some(record) = record {
                     self.guard_queues.link_saved(id, job, &record.origin);
                     // The session's next request will most likely come here.
@@ -313,7 +317,7 @@ impl Executor {
             }
             Next::Refuse(refusal) => self.refuse(id, refusal, io),
             Next::RefuseIfNew(refusal) => {
-                match commit::question_after_move(job, refusal, &self.runner.programs) {
+                match attempts::question_after_move(job, refusal, &self.runner.programs) {
                     Some(question) => self.replace_attempt(id, question, io),
                     None => self.refuse(id, refusal, io),
                 }
@@ -328,7 +332,7 @@ impl Executor {
                 if self.work.jobs.get(&id).is_some_and(|job| self.guard_queues.is_waiting(job)) =>
             {
                 self.restart(id, Cause::HasReceipt, &View::default(), io);
-                self.work.jobs.entry(id).and_modify(|job| job.place.has_receipt = true);
+                self.work.jobs.entry(id).and_modify(|job| job.place.standing = Standing::HasReceipt);
             }
             Verdict::Behind(token)
                 if let Some(job) =
@@ -355,7 +359,7 @@ impl Executor {
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
         if let Some(Failure::Moved(guard)) = Failure::of(&outcome) {
             job.follow_move(guard, &outcome);
-            job.own_moves.give_way(is_own, io.now());
+            job.moves.give_way(is_own, io.now());
             return self.restart(id, Cause::Moved, &token, io);
         }
         let Some(mut job) = self.remove_job(id) else { return };
@@ -371,7 +375,7 @@ impl Executor {
             reached: self.work.reached(),
             barrier,
             time_left: job.deadline.since(io.now()),
-            stats: job.run.stats(),
+            stats: job.run.tally.stats(),
             spans: job.take_spans(io),
             reads: Default::default(),
         };
@@ -395,7 +399,7 @@ impl Executor {
         }
         job.scope.view.unite(token);
         job.stage = Stage::Waiting;
-        job.since = job.own_moves.paused_until.map_or(io.now(), |until| until.max(io.now()));
+        job.since = job.moves.paused_until.map_or(io.now(), |until| until.max(io.now()));
         job.run = Run::default();
     }
 

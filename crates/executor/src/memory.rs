@@ -14,11 +14,14 @@ use hence_wire::flow::Resource;
 use hence_wire::message::invoke::Outcome;
 use hence_wire::{Moment, Table};
 
+use crate::call::{Call, JobId};
 use crate::ending::Ending;
-use crate::job::{Call, Job, JobId, Work};
+use crate::job::Job;
 use crate::programs::Programs;
-use crate::reruns::{self, Rerun};
+use crate::rerunning;
+use crate::reruns::Rerun;
 use crate::steps::Runner;
+use crate::work::Work;
 
 const WEIGH_EVERY: Duration = Duration::from_millis(25);
 /// The bound, in calls that use all that one may.
@@ -93,7 +96,7 @@ impl Memory {
         if weight.own <= bound {
             return Some(Ending::Refused(job, runner.remote.overloaded(Resource::Memory)));
         }
-        let first = work.jobs.get(&job)?.run.first_call;
+        let first = work.jobs.get(&job)?.run.first.id;
         if !work.excuse_wait(first) {
             let complaint = format!(
                 "the request's calls held more than {} MiB at once: run fewer of them side by side",
@@ -108,7 +111,7 @@ impl Memory {
             reruns.note_time(now);
             reruns.excuse_breach(0.0);
             if reruns.next == Rerun::Exhausted {
-                return reruns::give_up(first, &complaint, work);
+                return rerunning::give_up(first, &complaint, work);
             }
         }
         runner.abandon(first, work);
@@ -136,8 +139,7 @@ fn weigh_jobs(work: &Work, programs: &mut Programs) -> Table<JobId, Weight> {
     let mut weights = Table::default();
     for (&id, call) in &work.calls {
         let Some(job) = work.jobs.get(&call.job) else { continue };
-        let incidental =
-            job.run.wants.weight() + job.run.asking_bytes + job.run.fetched_bytes + job.run.inserts.weight();
+        let incidental = job.run.fetches.weight() + job.run.old_token.inserts.weight();
         let first = Weight { own: size_of::<Job>(), missed: 0, incidental };
         let weight = weights.entry(call.job).or_insert(first);
         let mut own = size_of::<Call>() + call.arguments.len() + call.writes.log.bytes(call.caller.is_some());

@@ -11,7 +11,7 @@ use hence_wire::message::invoke::Scope;
 use hence_wire::message::wake::ReadSet;
 use rand::RngExt;
 
-use crate::job::Work;
+use crate::work::Work;
 
 impl Work {
     /// Answers [`hence_runtime::Host::recall`]. Each key that a result spares the call counts as a hit.
@@ -104,7 +104,7 @@ impl Work {
             &mut self.memos,
             (CodeId(job.scope.code.0 ^ salt.unwrap_or(0)), function),
             state,
-            &mut job.run.found,
+            &mut job.run.tally.found,
             &mut job.run.reads,
             &job.scope,
         );

@@ -9,39 +9,12 @@
 //! in its call's last run, and one that meets an import whose time is lost, with a token from when that may have been loading.
 
 use hence_causal::{Time, View, rules};
-use hence_lattice::{Adds, Key, Op, Selector, Tag, Value, Write};
-use hence_wire::SecretTable;
+use hence_lattice::{Key, Op, Selector, Tag, Write};
 use hence_wire::message::read::Want;
 
-use crate::job::{CallId, Work};
-
-/// The members that a job's removes have asked for, and the inserts of each once they have come. They are kept apart from
-/// its other copies, which may be dropped for their weight before the remove runs again (rule 353).
-#[derive(Default)]
-pub struct Inserts(SecretTable<Want, Option<Option<Adds>>>);
-
-impl Inserts {
-    pub fn note(&mut self, want: &Want, value: &Value) {
-        if value.answers(&want.selector)
-            && let Some(adds) = self.0.get_mut(want)
-        {
-            *adds = Some(inserts(value, &want.selector));
-        }
-    }
-
-    pub fn weight(&self) -> usize {
-        self.0.capacity() * size_of::<(Want, Adds)>()
-    }
-}
-
-/// The stamps that a write with `onlySeen` may overrule.
-fn inserts(value: &Value, selector: &Selector) -> Option<Adds> {
-    match (value.contents(), selector) {
-        (Value::Set(members), Selector::Element(member)) => members.element(member),
-        (Value::Versions(versions), _) => Some(versions.stamps().collect()),
-        _ => None,
-    }
-}
+use crate::call::CallId;
+use crate::run::inserts;
+use crate::work::Work;
 
 /// The mark is in the write, so that it comes back from a callee with that, or is dropped with a run that does not count.
 /// A call that throws keeps such writes, as its error may follow from having read them.
@@ -62,11 +35,11 @@ impl Work {
         let (run, snapshot) = (&mut job.run, job.scope.view.snapshot());
         let is_old = member.is_some()
             && !seen.references().is_empty()
-            && seen.snapshot() < run.distinct_since
+            && seen.snapshot() < run.old_token.distinct_since
             && rules::holds(8);
         let maybe_seen = job.scope.maybe_seen;
         let mut is_undecided = maybe_seen > seen.snapshot();
-        let forgotten_by = run.imports_forgotten_by;
+        let forgotten_by = run.old_token.imports_forgotten_by;
         let may_predate_import = Time::ZERO < seen.snapshot() && seen.snapshot() < forgotten_by;
         if !is_old && !is_undecided && !may_predate_import {
             return;
@@ -74,14 +47,14 @@ impl Work {
         let name = (Tag::of(write.family, id), write.family, id.as_str());
         let selector = member.cloned().map_or(Selector::Whole, Selector::Element);
         let cached = self.cache.value(name, snapshot, Some(std::slice::from_ref(&selector)));
-        let known = [cached.as_ref(), run.fetched.get(name).map(|(value, _)| value)]
+        let known = [cached.as_ref(), run.fetches.fetched.get(name).map(|(value, _)| value)]
             .into_iter()
             .flatten()
             .find(|it| it.answers(&selector));
         let want = Want { key: Key { family: write.family, id: id.clone() }, selector };
         let adds = match known {
             Some(value) => Some(inserts(value, &want.selector)),
-            None => run.inserts.0.entry(want.clone()).or_default().clone(),
+            None => run.old_token.inserts.0.entry(want.clone()).or_default().clone(),
         };
         let mut through = seen.snapshot();
         if let Some(adds) = adds {
@@ -100,9 +73,9 @@ impl Work {
                 }
             }
         } else if call.reruns.discount_run() {
-            run.wants.add(call_id, want);
-            if run.missing.last() != Some(&call_id) {
-                run.missing.push(call_id);
+            run.fetches.wants.add(call_id, want);
+            if run.fetches.missing.last() != Some(&call_id) {
+                run.fetches.missing.push(call_id);
                 self.missed.push(call.job);
             }
         } else {

@@ -11,7 +11,7 @@ use hence_wire::map::{CodeId, Manifest};
 use hence_wire::message::invoke::{Bundle, Invoke};
 use hence_wire::{Io, Moment, Peer};
 
-use crate::job::Work;
+use crate::work::Work;
 
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 

@@ -9,11 +9,7 @@
 
 use std::time::Duration;
 
-use hence_wire::message::invoke::{Refusal, RequestId};
-use hence_wire::{Moment, Table};
-
-use crate::ending::Ending;
-use crate::job::{Call, CallId, Wake, Work};
+use hence_wire::Moment;
 
 /// A function may name other keys in each run, or more without end.
 const MAX_RERUNS: u32 = 8;
@@ -40,7 +36,7 @@ pub struct Reruns {
     pub next: Rerun,
     /// Whether this run or a callee of it has missed a key, or it has left a memo's result for the next.
     pub has_missed: bool,
-    count: u32,
+    pub count: u32,
     /// How many more it may have, for those whose wants a read that was too large has held up.
     extra: u32,
     /// Of the runs that broke a limit, as a share of the limit.
@@ -85,62 +81,5 @@ impl Reruns {
 
     pub fn forget_run(&mut self) {
         (self.next, self.has_missed) = (Rerun::None, false);
-    }
-}
-
-impl Call {
-    /// Refuses the request of a call that may be out of CPU time only for its folds. Another run would have the same to do.
-    pub(crate) fn refuse_if_burdened(&mut self, cpu: f64) -> bool {
-        let is_burdened = cpu > 1.0 && self.writes.is_burdened();
-        if is_burdened {
-            self.reruns.next = Rerun::Exhausted;
-        }
-        is_burdened
-    }
-}
-
-/// Whether one of these calls could say again what it lacks only by using up a rerun (rule 353).
-pub fn any_will_rerun(ids: &[CallId], calls: &Table<CallId, Call>) -> bool {
-    ids.iter().any(|id| calls.get(id).is_some_and(|call| call.reruns.next != Rerun::None))
-}
-
-impl Work {
-    /// A miss counts for the call's callers too. They wait for it, and hold meanwhile what they would have let go.
-    pub(crate) fn note_miss(&mut self, id: CallId) {
-        let mut next = Some(id);
-        while let Some(call) = next.and_then(|id| self.calls.get_mut(&id)) {
-            call.reruns.has_missed = true;
-            next = call.caller;
-        }
-    }
-}
-
-/// Refuses the job of a call that is out of reruns.
-#[must_use]
-pub fn give_up(id: CallId, complaint: &str, work: &mut Work) -> Option<Ending> {
-    let call = work.calls.get(&id)?;
-    let line =
-        format!("refused as too_many_misses: it still missed the cache in its last run, and {complaint}");
-    let job = work.jobs.get(&call.job)?;
-    (work.log)(&call.function, "warn", &RequestId::mark(job.scope.name, &line));
-    Some(Ending::Refused(call.job, Refusal::TooManyMisses(job.run.stats.cpu)))
-}
-
-/// Has a call whose run was dropped begin again once its misses and its callees' are answered.
-pub fn schedule(id: CallId, work: &mut Work) {
-    let Work { calls, jobs, .. } = work;
-    let Some(job) = calls.get(&id).and_then(|call| jobs.get_mut(&call.job)) else { return };
-    let run = &mut job.run;
-    let has_dropped_readers = run.missing.extract_if(.., |it| !calls.contains_key(it)).count() > 0;
-    let is_answer_due = run.read.is_some() || !run.wants.is_empty();
-    if has_dropped_readers && is_answer_due && !run.missing.contains(&id) {
-        run.missing.push(id);
-    }
-    let Some(call) = calls.get_mut(&id) else { return };
-    call.reruns.count += 1;
-    run.stats.reruns += 1;
-    match run.missing.contains(&id) {
-        true => call.reruns.next = Rerun::Awaiting,
-        false => work.wake(id, Wake::Start),
     }
 }

@@ -10,7 +10,7 @@ use hence_lattice::Text;
 use hence_wire::flow::FairQueue;
 use hence_wire::message::invoke::Load;
 
-use crate::job::Wake;
+use crate::call::CallId;
 
 /// A mutation's time counts this many times, since it also makes work for ledgers, stores and caches.
 /// Without this, writes would crowd out reads under overload.
@@ -21,6 +21,16 @@ const PARTS_FOR_CLIENTS: u32 = 9;
 const MAX_SAMPLE: Duration = Duration::from_millis(10);
 /// Every step counts for something, so that queues take turns even on a coarse clock.
 const MIN_SAMPLE: Duration = Duration::from_micros(1);
+
+/// A reason to enter a function.
+pub enum Wake {
+    /// Decide where it runs, and start it.
+    Place(CallId),
+    Start(CallId),
+    Resume(CallId),
+    /// Show it the first of its callees that have ended.
+    Settle(CallId),
+}
 
 /// Names one function's queue.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]

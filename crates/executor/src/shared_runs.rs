@@ -16,10 +16,11 @@ use hence_lattice::Text;
 use hence_wire::flow::Resource;
 use hence_wire::{Io, Moment, TableSet};
 
+use crate::call::CallId;
 use crate::ending::Ending;
-use crate::job::{CallId, RootKind, Work};
+use crate::job::RootKind;
 use crate::remote::Remote;
-use crate::slow_lane;
+use crate::work::Work;
 
 const MAX_WAITING: usize = 1024;
 /// A line closes after so many slow runs in a row. Another executor's newer result can spoil a few.
@@ -94,7 +95,7 @@ impl SharedRuns {
             while let Some(&id) = line.waiting.front() {
                 let is_closed = io.now() < line.closed_until;
                 let call = work.calls.get(&id);
-                if !is_closed && call.is_some_and(|call| slow_lane::is_full_for(call, work, remote)) {
+                if !is_closed && call.is_some_and(|call| remote.slow_lane_is_full_for(call, work)) {
                     break;
                 }
                 line.waiting.pop_front();

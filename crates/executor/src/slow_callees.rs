@@ -4,17 +4,8 @@
 //! depends on another executor's cache, queue and health. So **only a run that waits for no other thread can be failed for
 //! its CPU time or memory.** Any other begins again with its callees nearer.
 
-use crate::job::{Call, CallId, Work};
-
-/// Where a call and all the calls beneath it run.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub enum Placement {
-    #[default]
-    ByAffinity,
-    /// On this executor. Those that compute for long still go to its slow lane.
-    Here,
-    SlowLane,
-}
+use crate::call::{Call, CallId, Placement};
+use crate::work::Work;
 
 impl Work {
     /// A call, and then each caller above it on this executor.

@@ -8,9 +8,12 @@ use hence_wire::message::invoke::Outcome;
 use hence_wire::{Moment, Table};
 
 use crate::cache_link::CacheLink;
+use crate::call::JobId;
 use crate::ending::Ending;
-use crate::job::{JobId, Stage, Work};
+use crate::job::Stage;
 use crate::remote::Remote;
+use crate::tally::MAX_HEALTHY_WAIT;
+use crate::work::Work;
 
 /// Runs that share the CPU give way to one of them once they have lasted this part of the limit on a request.
 const TIME_TO_SHARE: u32 = 10;
@@ -18,30 +21,8 @@ const TIME_TO_SHARE: u32 = 10;
 const LITTLE_CPU: u32 = 300;
 /// A step's function is stopped with this part of the limit on a request left, so that its failure can still be saved.
 const TIME_TO_SAVE: u32 = 15;
-/// Any more between two sweeps, or for one trip to storage, is a fault of the platform.
-const MAX_HEALTHY_WAIT: Duration = Duration::from_millis(50);
 
-/// For how long sweeps have seen a run under way, but for the platform's faults.
-#[derive(Default)]
-pub struct OwnTime {
-    pub total: Duration,
-    /// The read that it last waited for, and for how long.
-    read: Option<u64>,
-    waited: Duration,
-}
-
-impl OwnTime {
-    fn add(&mut self, time: Duration, read: Option<u64>) -> Duration {
-        let is_same_read = std::mem::replace(&mut self.read, read) == read && read.is_some();
-        self.waited = if is_same_read { self.waited + time } else { time };
-        if self.waited <= MAX_HEALTHY_WAIT {
-            self.total += time;
-        }
-        self.total
-    }
-}
-
-/// Keeps the [`OwnTime`] of the requests that take steps.
+/// Keeps the [`OwnTime`](crate::tally::OwnTime) of the requests that take steps.
 #[derive(Default)]
 pub struct StepClock {
     last_sweep: Moment,
@@ -59,7 +40,7 @@ impl StepClock {
             .extend(in_the_way.into_iter().map(|id| Ending::Refused(id, remote.overloaded(Resource::Cpu))));
         for id in others {
             let Some(job) = work.jobs.get_mut(&id) else { continue };
-            let own_time = job.run.own_time.add(gap, job.run.read).max(job.run.stats.cpu);
+            let own_time = job.run.tally.own_time.add(gap, job.run.fetches.read).max(job.run.tally.stats.cpu);
             if own_time > limit / 2 && job.deadline.since(now) < limit / TIME_TO_SAVE {
                 let complaint = format!("the job ran out of a request's {} s", limit.as_secs_f32());
                 overdue.push(Ending::Failed(id, Outcome::Threw(complaint)));
@@ -73,15 +54,15 @@ impl StepClock {
 /// back to their gateways, which costs them no try.
 fn split_off_those_in_the_way(running: Vec<JobId>, work: &Work, limit: Duration) -> (Vec<JobId>, Vec<JobId>) {
     let (run, function) = (|id: &JobId| &work.jobs[id].run, |id: &JobId| &work.jobs[id].root.function);
-    let is_long = |id: &JobId| run(id).own_time.total > limit / TIME_TO_SHARE;
+    let is_long = |id: &JobId| run(id).tally.own_time.total > limit / TIME_TO_SHARE;
     if !running.iter().any(is_long) {
         return (Vec::new(), running);
     }
     let mut cpu = Table::<&Text, Duration>::default();
-    running.iter().for_each(|id| *cpu.entry(function(id)).or_default() += run(id).stats.cpu);
+    running.iter().for_each(|id| *cpu.entry(function(id)).or_default() += run(id).tally.stats.cpu);
     let computes = |id: &JobId| cpu[function(id)] > limit / LITTLE_CPU;
     let is_crowded = cpu.values().sum::<Duration>() > limit / TIME_TO_SHARE / 2
         && running.iter().any(|id| is_long(id) && computes(id));
-    let furthest = running.iter().copied().filter(computes).max_by_key(|id| run(id).stats.cpu);
+    let furthest = running.iter().copied().filter(computes).max_by_key(|id| run(id).tally.stats.cpu);
     running.into_iter().partition(|id| is_crowded && computes(id) && Some(*id) != furthest)
 }

@@ -7,26 +7,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hence_causal::Time;
-use hence_lattice::{Family, Life, MAX_LATENESS, Op, Text, Write};
+use hence_lattice::{Life, MAX_LATENESS, Op, Text, Write};
 use hence_wire::index::{BUILD, SWEEP};
 use hence_wire::message::dispatch::Task;
 
-use crate::job::{CallId, Job, JobId, Work};
+use crate::call::{CallId, JobId};
+use crate::job::Job;
+use crate::run::Spared;
+use crate::work::Work;
 
 /// Two names each, so that a job's arguments stay small.
 const KEYS_A_SWEEP: usize = 25;
 
 /// A request that makes more ids sweeps the others.
 const MAX_NEW_IDS: usize = 10_000;
-
-/// What a run's calls here have learnt of which puts need no sweep. A sweep costs over twice what a put does.
-#[derive(Default)]
-pub struct Spared {
-    /// The first put under one of these replaces nothing, and no other request can race with it.
-    new_ids: BTreeSet<Text>,
-    /// Only a record that has gone leaves its stream something to do, and whatever ends a record has a sweep.
-    pub only_streamed: BTreeSet<Family>,
-}
 
 impl Spared {
     pub fn note_new_id(&mut self, id: &str) {
@@ -94,7 +88,7 @@ impl Work {
             }
         }
         if let Some(job) = self.jobs.get_mut(&id) {
-            let upkeep = &mut job.run.upkeep;
+            let upkeep = &mut job.run.terms.upkeep;
             *upkeep = if upkeep.end == own { upkeep.start } else { own }..writes.len();
         }
     }

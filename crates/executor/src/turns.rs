@@ -10,9 +10,11 @@
 //! other callee begins at once, since most never call a guarded function. If it does, its run counts only if it could
 //! have been a turn. Only queued callees wait for anything but their own work, so there is no deadlock.
 
-use crate::job::{Call, CallId, Wake, Work};
+use crate::call::{Call, CallId};
 use crate::overlay::OwnWrites;
 use crate::programs::Programs;
+use crate::run_queue::Wake;
+use crate::work::Work;
 
 impl Work {
     /// Begins a callee, or has it wait for its turn.

@@ -10,10 +10,8 @@ use std::rc::Rc;
 
 use hence_cache::Name;
 use hence_lattice::{MAX_WRITE_BYTES, Op, Text, Write};
-use hence_wire::{Table, secret_hash};
+use hence_wire::{Address, Moment, Table, secret_hash};
 use smallvec::SmallVec;
-
-use crate::batches::Receivers;
 
 /// A record carries a fan-out's entry once, but every store must make room for it in each feed.
 const MAX_SPREAD_BYTES: usize = 64 << 20;
@@ -86,6 +84,13 @@ impl Index {
             (write.family == family && write.ids[which as usize] == id).then_some((at, &write.op))
         })
     }
+}
+
+/// The executors that have been [sent](crate::batches) a segment.
+#[derive(Default)]
+pub struct Receivers {
+    pub name: Option<u128>,
+    pub known_until: Table<Address, Moment>,
 }
 
 pub struct Segment {

@@ -7,7 +7,8 @@ use hence_lattice::{Family, Kind, Op, Order, Origin, Record, Selector, Tag, Text
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::overlay::{OwnWrites, Referenced};
+use crate::ops::Referenced;
+use crate::overlay::OwnWrites;
 
 const SNAPSHOT: Time = Time(10);
 const NOW: Time = Time(16);

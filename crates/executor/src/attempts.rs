@@ -1,0 +1,104 @@
+//! Makes a request's attempts: the one that saves its run, and those that only ask.
+//!
+//! Only what a function did gets here. A fault of the platform is a [`Refusal`], which is never saved.
+
+use std::collections::BTreeMap;
+
+use hence_causal::rules;
+use hence_lattice::{Family, Op, Write};
+use hence_wire::Moment;
+use hence_wire::failure::Failure;
+use hence_wire::message::append::{Attempt, Commit, GuardedCode, Purpose};
+use hence_wire::message::invoke::{IdempotencyKey, Outcome, Refusal};
+
+use crate::job::{Job, RootKind, Stage};
+use crate::programs::Programs;
+use crate::{claim, fence, old_tokens};
+
+/// The attempt that saves what a run has done. `None` unless the job is a request with an idempotency key.
+pub fn of_run(
+    job: &Job,
+    outcome: Outcome,
+    writes: Vec<Write>,
+    programs: &Programs,
+    now: Moment,
+) -> Option<Attempt> {
+    let RootKind::Request { key: Some(key), retired } = &job.root.kind else { return None };
+    if rules::holds(8) {
+        assert!(matches!(job.stage, Stage::Running), "rule 8: an outcome of a function that is not running");
+    }
+    assert!(
+        matches!(outcome, Outcome::Returned(_)) || writes.iter().all(old_tokens::is_undecided),
+        "a function that threw has writes"
+    );
+    // An earlier attempt's outcome stands even so.
+    let is_undecided = writes.iter().any(old_tokens::is_undecided);
+    let purpose = match retired.is_some() || is_undecided {
+        true => Purpose::Ask,
+        false => Purpose::Commit(commit(job, &outcome, writes, programs)),
+    };
+    let rerun_within = Attempt::time_to_rerun(now.since(job.since), job.deadline.since(now))
+        .filter(|_| job.scope.guard.is_some());
+    Some(Attempt { outcome, purpose, rerun_within, ..question(job, key, programs) })
+}
+
+fn commit(job: &Job, outcome: &Outcome, mut writes: Vec<Write>, programs: &Programs) -> Commit {
+    hence_lattice::put_dates_first(&mut writes);
+    let has_run_under_guard =
+        job.scope.guard.is_some() && job.step.as_ref().is_none_or(|it| it.action.runs_function());
+    Commit {
+        barrier: job.run.terms.barrier && matches!(outcome, Outcome::Returned(_)),
+        now: job.scope.now,
+        fence: fence::of(&writes, &job.run.reads.dates, job.scope.now, job.restarts.is_punctual())
+            .into_iter()
+            .chain(job.fence_of_build())
+            .min(),
+        upkeep: job.run.terms.upkeep.clone(),
+        code: has_run_under_guard.then(|| GuardedCode {
+            app: programs.app.clone(),
+            id: job.scope.code,
+            computes_guards: job.run.manifest.as_ref().is_some_and(|it| it.computes_guards()),
+        }),
+        index_digest: job.run.manifest.as_ref().map(|it| it.index_digest()),
+        writes,
+    }
+}
+
+/// An attempt that saves nothing.
+pub fn question(job: &Job, key: &IdempotencyKey, programs: &Programs) -> Attempt {
+    let namespace = programs.namespace(job.scope.code);
+    Attempt {
+        guard: claim::ledgers_guard(namespace, key, job),
+        marks: claim::marks(namespace, key, job),
+        ..Attempt::new(claim::claim(namespace, key, job), job.scope.view.clone(), Purpose::Ask)
+    }
+}
+
+/// The attempt that replaces one whose run will not count.
+pub fn in_place_of(attempt: &Attempt, purpose: Purpose) -> Attempt {
+    let Attempt { claim, guard, rerun_within, .. } = *attempt;
+    Attempt { guard, rerun_within, ..Attempt::new(claim, attempt.view.clone(), purpose) }
+}
+
+/// A key that has a receipt gets it, whatever its date, and with no room too. So if it is a move that has been refused, this first asks for one
+/// under the guard that the move leads to.
+pub fn question_after_move(job: &mut Job, refusal: Refusal, programs: &Programs) -> Option<Attempt> {
+    let refused = job.submission()?.attempt.clone();
+    let Failure::Moved(guard) = Failure::of(&refused.outcome)? else { return None };
+    job.follow_move(guard, &refused.outcome);
+    job.run.terms.refusal_of_move = Some(refusal);
+    let RootKind::Request { key: Some(key), .. } = &job.root.kind else { return None };
+    Some(Attempt { view: refused.view.clone(), ..question(job, key, programs) })
+}
+
+/// Raises the `keep` of appends to what the ledger asks for. A ledger does not do this itself, as the executor's copy of
+/// the record must be the same as its own.
+pub fn keep_more(writes: &mut [Write], keeps: &BTreeMap<Family, u64>) {
+    for write in writes {
+        if let (Op::Append { keep, .. } | Op::AppendRanked { keep, .. }, Some(&more)) =
+            (&mut write.op, keeps.get(&write.family))
+        {
+            *keep = more;
+        }
+    }
+}
