@@ -43,6 +43,11 @@ pub fn of_run(
 }
 
 fn commit(job: &Job, outcome: &Outcome, mut writes: Vec<Write>, programs: &Programs) -> Commit {
+    assert!(job.run.terms.upkeep.end <= writes.len(), "a step's own writes are not among its writes");
+    assert!(
+        job.scope.unsaved.is_empty() || job.scope.guard.is_some(),
+        "it has read unsaved writes with no guard"
+    );
     hence_lattice::put_dates_first(&mut writes);
     let has_run_under_guard =
         job.scope.guard.is_some() && job.step.as_ref().is_none_or(|it| it.action.runs_function());

@@ -154,7 +154,8 @@ fn why_it_only_asked(claim: Claim, job: &Job, namespace: &str) -> Refusal {
 /// What an attempt that was saved at `stamp` has settled, and its record if any request can read that.
 pub fn saved(attempt: Attempt, stamp: Stamp) -> (Settled, Option<Record>) {
     let Attempt { view, outcome, link, purpose, .. } = attempt;
-    let Commit { writes, barrier, now, .. } = purpose.into_commit().unwrap_or_default();
+    let Commit { writes, barrier, now, fence, .. } = purpose.into_commit().unwrap_or_default();
+    assert!(fence.is_none_or(|fence| stamp.time() <= fence), "{stamp:?} is past its fence, {fence:?}");
     assert!(
         !rules::holds(12) || !view.contains(stamp),
         "rule 12: {stamp:?} is in the view that it was written on"

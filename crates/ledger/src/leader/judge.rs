@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use hence_causal::{Stamp, View, assert_rule, rules};
+use hence_causal::{Stamp, Time, View, assert_rule, rules};
 use hence_lattice::{Op, Origin, Record};
 use hence_wire::SecretTable;
 use hence_wire::failure::Failure;
@@ -177,7 +177,13 @@ impl PendingBatch {
 
     pub fn accept(&mut self, attempt: Attempt, stamp: Stamp) -> &Origin {
         let Attempt { claim, guard, view, outcome, purpose, .. } = attempt;
-        let Commit { writes, barrier, now, .. } = purpose.into_commit().expect("a question is not saved");
+        let Commit { writes, barrier, now, fence, .. } =
+            purpose.into_commit().expect("a question is not saved");
+        // No clock hears the greatest time, which only a faulty peer could send.
+        let (time, seen) = (stamp.time(), view.ceiling().max(now));
+        assert!(time > seen || seen == Time::MAX, "{stamp:?} is not above all that its request has seen");
+        assert!(self.entries.last().is_none_or(|last| last.time() < time), "{stamp:?} is out of order");
+        assert!(fence.is_none_or(|fence| time <= fence), "{stamp:?} is past its fence");
         self.claims.insert(claim.key, self.entries.len());
         self.guards.extend(guard.filter(|_| !writes.is_empty()).map(|guard| (guard, self.entries.len())));
         let record = Arc::new(Record { origin: Origin { stamp, view, now }, writes });
