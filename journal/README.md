@@ -57,6 +57,7 @@ Begin with the first two.
 | [damage-and-lost-keys](damage-and-lost-keys.md) | Read errors that pass, bad sectors, and giving up what has no good copy |
 | [other-builds](other-builds.md) | A fingerprint of the messages, which nobody has to remember |
 | [asserting-the-rules](asserting-the-rules.md) | What the ledger asserts, and what it must not |
+| [the-shape-of-a-write](the-shape-of-a-write.md) | The executor's state below its parts, and a file for each step of a commit |
 | [writes-on-a-fleet](writes-on-a-fleet.md) | Why writes were refused while no thread was full |
 | [adding-ledgers](adding-ledgers.md) | Moving keys to new ledgers without copying or stopping |
 | [ledger-commits](ledger-commits.md) | What a commit costs, and how seldom to make one |

@@ -67,6 +67,9 @@ The first five rows are of a release build from before the features, and the nex
 | ce2a1cd0, release, `--seed 7308 --short` | 13 | 16,574 | Passed. With executors killed, p99 was 130 ms for reads and 387 ms for writes |
 | The last release build, `--seed 7309 --short` | 13 | 15,054 | Passed |
 
+**The 11 s with no leader are still not explained.** That fault was run seven more times on later builds, on a crowded machine. Each time a ledger led within 0.6 s of the restart, while the stores still could not read, so it does not follow from the fault alone.
+A recovery that lasts 2 s now logs what it waits for.
+
 ## Other records of the release build of ce2a1cd0
 
 - All 94 outside cases of lost data, wrong answers and security passed. The other cases, `more_faults.py` and unused seeds were not run.
