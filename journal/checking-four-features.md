@@ -18,3 +18,25 @@ The stream's writers must leave each id. With the dozen ids of the indexes' clie
 Its audit does not wait for an expiry that is under 30 s old, as that would add up to 20 s to every run.
 
 The author of these checks had read the features' code, though not written it.
+
+## On a broken build
+
+One build had all four faults below. It was run twice with `--only 'kill executors'`, first on cores with a load of about 200, and then on quiet ones.
+
+| Fault | Checks that failed |
+|---|---|
+| `retire` gives a date in the past | 29 of 142, and 69 of 254 |
+| An ordered id begins with milliseconds | None in the starved run, and 2 of 135 |
+| The gateway forgets that a mutation once had no guard | 17 of 382, and 74 of 608 |
+| `done` removes entries without `onlySeen` | 2 of 24, and 1 of 36 |
+
+The judge's own tests give each checker histories that are wrong in one way.
+
+## On a sound build
+
+| `hence-check run --short` | Outcome |
+|---|---|
+| A development build, on six shared cores with a load of over 200 | Convergence and progress failed, and the run was cut short after three faults. No answer was wrong |
+| An optimized build, on the same cores | The same two failed, with waits of up to 22 s. No answer was wrong |
+| That build and seed on eight quiet cores, in two shares | Passed |
+| After the [sweeps were thinned](indexes.md#sweeps-that-had-nothing-to-remove), the same way with another seed | Passed |

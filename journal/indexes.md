@@ -51,16 +51,35 @@ An ordered id begins with its request's time in microseconds, which is above tha
 Within a request, the length of its log of writes gives the order. That log already goes to callees and comes back, so no message changed.
 Ninety seeds of the simulation (guards, clears, jobs) passed with that change.
 
+## Sweeps that had nothing to remove
+
+A profile of a build was flat, but over a third of its CPU went to sweeps: each reads two cold keys, and is a job and a commit of its own. The same made an indexed put cost 3.4 to 3.9 times a plain one.
+
+| Sweep | What became of it |
+|---|---|
+| After a build's call, of every key | Only of ids that the listing found with entries. The others were swept in case a write raced with the call. Now a sweep that finds the index unbuilt runs once more 30 s later, and a build's call is fenced at that. With the second sweep taken out, `records_that_are_deleted_as_a_build_passes_them…` fails |
+| After the first put under an id that the request made | None. No other request can know the id |
+| After a put to a family that has only streams | None. A stream's sweep acts only on a record that has gone |
+| After any other put | Kept. One job for each shard and second would need every indexed write fenced at that second's end. Not built |
+
+The runtime tells the executor of the second and third as it runs, so the manifest did not change. A callee on another executor tells nothing, and so is swept.
+
+Two races can still leave a dead entry until its record is next written. Neither changes a page, and both were found by reasoning. In one, a client with no token overwrites a new id, and a ledger with a slow clock stamps that below the first put.
+In the other, two commands build one index at once, and a call of the slower is under way just as the quicker finishes.
+
 ## Figures
 
-These are of a development build on three cores of a machine with a load of 300 to 800, in one run each. They are rough, and every goal is missed or unmeasured.
+All are from `scripts/scenario indexes`, on an optimized build without a profile and eight cores of a busy host. Some runs were under `perf`.
 
-| Goal | Seen |
-|---|---|
-| A cached page of 20 costs at most 1.5 times a `getMany` | 6 times: 608 µs of CPU against 103, in lists of 1,000. Ten million was not tried |
-| A put with one index costs at most twice a plain one | 3.2 times in the function: 17.8 µs against 5.6. Its sweep is a further commit |
-| A build does 100,000 records a second on 8 cores | 6,200 and 4,400 a second, with the whole cluster on those three cores. Its sweeps took twice the CPU of the build itself |
-| One busy `in` does not limit the cluster | Not built: one list lies on one range |
+| Goal | Before those changes | After |
+|---|---|---|
+| A cached page of 20 costs at most 1.5 times a `getMany` | 1.9 to 2.3 times for the read, and 0.9 to 1.8 for a whole call | **Missed** for the read: 2.0 to 2.2. A whole call is 0.9 to 1.5, which is mostly noise. A list of a million costs what one of a thousand does, and ten million was not tried |
+| A put with one index costs at most twice a plain one | 3.4 and 3.9 times, under a new id that the caller gave | 1.2 times under the request's own id. **Missed** otherwise: 3.0 to 3.8 under the caller's, and 4.6 when it replaces a record |
+| A build does 100,000 records a second on 8 cores | 55,000 and 37,000, at 103 and 124 µs a record | **Missed:** 68,000, 66,000, 71,000 and 54,000, at 64 to 86 µs. With the records in a thousand lists, one run did 89,000 at 41 µs |
+| One busy `in` does not limit the cluster | | Not built: one list lies on one range |
+
+A build's changes were measured only together: fewer sweeps, one `getMany` for a call, and ids in the stores' order. That order has a price, as entries then come in no order, and
+with one long list the stores' serving threads are the limit. They sort each change to a busy set by its member, to keep its size, which no index asks for. About 2 s of each deploy is the listing, during which nothing is built.
 
 ## Tests
 
@@ -69,7 +88,7 @@ One run of `hence-check run --short` made 3,521 comparisons, and none differed. 
 
 ## What is left
 
-- Speed. A page calls the function again for each item, and runs its loop in JavaScript. A put to an id from its own request's `ctx.uuid()` needs no sweep, nor does a record that no request touched during a build.
+- Speed. A page makes a string of each member and runs its loop in JavaScript. Each put that replaces a record is a job. Stores count the members of busy lists.
 - Spreading one list over several ranges.
 - The command line drives a build and holds its ids in memory. If it is interrupted, pages throw until someone runs it again, and it starts from the beginning.
 - An import could close only the indexes of the families that it names.

@@ -23,8 +23,30 @@ So each batch has its snapshot's time, and the receiver keeps the highest. This 
 ## Against PostgreSQL
 
 In one run, four readers with the guide's code kept a table in PostgreSQL 15, while 146,850 puts and deletes went to 20,000 ids in 33 s. Readers were killed twelve times, PostgreSQL was crashed once, and a storage node and a gateway were killed.
-No row differed 0.8 s after the last write. That is 4,500 changes a second, with everything on four cores of a machine with a load of over 100, and a development build. The goal of 50,000 has not been tried.
+No row differed 0.8 s after the last write. That is 4,500 changes a second, with everything on four cores of a machine with a load of over 100, and a development build.
+
+`scripts/scenario stream` then offered the goal of 50,000 a second to an optimized build on eight cores, through eight kills. The table was right after every run, and **the goal is missed**.
+
+| | Written a second | Until the table was equal |
+|---|--:|--:|
+| 8 shards, and a sweep for every put | 37,500 | 25,100 |
+| [No sweeps for puts](indexes.md#sweeps-that-had-nothing-to-remove), under `perf` | 34,400 | 28,500 |
+| 64 shards, and `psql` without Debian's wrapper, under `perf` | 36,800 | 32,800 |
+| The same, twice | 39,800 and 41,800 | 34,200 and 34,700 |
+
+We expected the sweeps to be the limit, and they were not. Stores took over half of the CPU. To read a page of a set on another thread, a store copies and sorts all of that key's changes since its last fold (`History::excerpt`).
+So each pass over the shards costs the stores all the stream's recent changes, however few it finds. More shards help only because a pass then carries more, and so there are fewer passes.
+The cure is an excerpt with only the changes that the page can reach. It is not built. PostgreSQL took up to 1.5 cores, a fifth of that for a new connection with each batch.
+
+## The command
+
+| How `hence changes` learns that a batch is stored | |
+|---|---|
+| It has been written to a pipe | A receiver that is killed loses what the pipe held |
+| The receiver answers each batch on a second pipe | No existing program speaks that |
+| **A program is run for the batch, and exits with 0** | Chosen. It works with `psql` and `curl`, at the price of a process for each batch |
 
 ## What is left
 
-Only registers have streams. A map's clear would have to name the fields that it removed. There is no command that reads a stream, and neither the simulation nor `hence-check` has one.
+Only registers have streams. A map's clear would have to name the fields that it removed. The simulation has no stream, but [`hence-check` does](checking-four-features.md).
+Rankings were not built in. The guide has a [tested recipe](../docs/guide/modelling.md#a-top-ten) for one.

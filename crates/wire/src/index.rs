@@ -7,7 +7,8 @@
 //!
 //! - A put adds all its value's entries to add-wins sets, in its own record, even those that are there already.
 //! - Only a **sweep** removes an entry, once it has seen a value that does not give it. That cancels just the adds that
-//!   it saw, whose puts have lost for good. Each request that writes to an indexed family schedules a sweep.
+//!   it saw, whose puts have lost for good. Each request that writes to an indexed family schedules a sweep,
+//!   unless it can leave no dead entry.
 //! - A key that has expired can be renewed until it has [lapsed](hence_lattice::Life::has_lapsed), so until then builds and sweeps
 //!   take it for live. Each date has a sweep at that time.
 //! - A ledger takes no such write from code with other indexes than its map has. A **build** waits for every ledger to

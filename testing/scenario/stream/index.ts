@@ -1,7 +1,7 @@
 import { changes, mutation, register } from "hence";
 
 const posts = register<{ n: number; text: string }>("posts");
-changes("out", posts, { shards: 8 });
+changes("out", posts, { shards: 64 });
 
 const TEXT = "What a post of the usual length might say, with a few words more. ".repeat(2);
 /** So that ids are not written in their order. */
