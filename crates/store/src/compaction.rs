@@ -51,7 +51,8 @@ const TIER_RATIO: f64 = 3.8;
 /// Folds wait for merges when there are this many runs.
 const MAX_RUNS: usize = 48;
 /// How long the background budget may delay a step. That shrinks to nothing as the runs near half of their limit.
-const MAX_STEP_DELAY: Duration = Duration::from_secs(4);
+/// With a dozen runs, merging then takes about a twelfth of a core on a full machine.
+const MAX_STEP_DELAY: Duration = Duration::from_secs(16);
 /// All the steps of a sweep are delayed by at most this part of `purge_after`, so it ends in time on a busy machine.
 const SWEEP_DELAY_SHARE: f64 = 1.0 / 16.0;
 /// The part of some bytes that may be dead before they are rewritten, on a full disk and on a roomy one.
