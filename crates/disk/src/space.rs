@@ -43,6 +43,15 @@ pub fn folder_bytes(folder: &Path) -> u64 {
     fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
 }
 
+/// Makes an extent of a file read as zeroes, and frees the blocks that lie wholly within it. Not every file system can.
+pub fn punch_hole(file: &File, extent: std::ops::Range<u64>) -> io::Result<()> {
+    let mode = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
+    let (descriptor, length) = (std::os::fd::AsRawFd::as_raw_fd(file), extent.end - extent.start);
+    // SAFETY: it takes no pointers.
+    let failed = unsafe { libc::fallocate(descriptor, mode, extent.start as _, length as _) } != 0;
+    if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
+}
+
 /// A file that holds nothing but space, and shrinks when a write that must succeed finds the disk full.
 pub struct Ballast {
     path: PathBuf,

@@ -13,8 +13,8 @@
 //!   and how often they begin, depends on the room that is left.
 //! - **Age.** Twice in `purge_after`, at times of its own, a store that has changed begins a **sweep**. It
 //!   audits all places at an even pace, and merges the spans in which anything at all has died. Then it
-//!   rewrites the tables that have been cut, and finishes emptying the files of blobs that hold a dead
-//!   value, at an even pace too. That is how deleted data leaves the disk. A key's expiry counts as a change.
+//!   rewrites the tables that have been cut, and [erases](crate::erasure) the dead values in files of blobs. Where it
+//!   cannot, it empties those files, at an even pace too. That is how deleted data leaves the disk. A key's expiry counts as a change.
 //! - **Waste.** A table that is damaged or largely cut away is rewritten, and so are blobs in files that
 //!   are largely dead. Files that rows which are set aside still need are left, as that would free nothing.
 //!
@@ -40,6 +40,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::engine::{
     Cell, Engine, Fault, Merge, Mode, Reader, Result, RowKey, Rows, Run, RunCursor, Slice, Sweep, Version,
 };
+use crate::erasure::{Eraser, Value};
 use crate::layout::Merger;
 use crate::layout::dates::Expired;
 use crate::workers::{Done, Lane, Workers};
@@ -129,6 +130,7 @@ pub struct Collector {
     /// Without it, files of blobs are emptied at full speed.
     pace: Option<Pace>,
     oversized: Oversized,
+    eraser: Eraser,
 }
 
 /// The places that are passed over, each with the free bytes that were too few for it. That is in merges, or else in
@@ -230,6 +232,8 @@ struct Audit {
     span: Span,
     /// The bytes that would be dropped, blobs included.
     dead: u64,
+    /// The part of all the bytes that those are.
+    dead_share: f64,
     /// The bytes of rows that would be written.
     rewritten: u64,
     /// The bytes of rows that were read to find this out, roughly.
@@ -242,7 +246,7 @@ struct Audit {
 
 impl Audit {
     fn of_nothing(span: Span) -> Audit {
-        Audit { span, dead: 0, rewritten: 0, read: 0, has_deleted: false, dead_in: BTreeSet::new() }
+        Audit { span, dead: 0, dead_share: 0.0, rewritten: 0, read: 0, has_deleted: false, dead_in: BTreeSet::new() }
     }
 }
 
@@ -253,9 +257,16 @@ pub fn step(engine: &Engine, limits: Limits, collector: &mut Collector) -> Resul
         collector.oversized.retain(|_, too_few| free <= *too_few + engine.sizes.table);
     }
     let (version, known) = (engine.version(), collector.oversized.len());
+    if collector.eraser.step(engine, &version, limits.garbage)? {
+        return Ok(true);
+    }
     let oversized = std::mem::take(&mut collector.oversized).into();
-    let mut planner = Planner { engine, version: &version, limits, relocated: BTreeSet::new(), oversized };
+    let listed = version.purge.blob_files.iter().copied();
+    let to_empty = listed.filter(|&file| !collector.eraser.has_taken(file)).collect();
+    let (relocated, dropped) = Default::default();
+    let mut planner = Planner { engine, version: &version, limits, to_empty, relocated, dropped, oversized };
     let outcome = planner.step(collector);
+    collector.eraser.note(planner.dropped.into_inner());
     collector.oversized = planner.oversized.into_inner();
     if collector.oversized.len() > known { Ok(true) } else { outcome }
 }
@@ -264,8 +275,11 @@ struct Planner<'a> {
     engine: &'a Engine,
     version: &'a Version,
     limits: Limits,
-    /// The files of blobs that are being emptied.
+    /// The files of blobs that are to be emptied, and those that are being emptied.
+    to_empty: Vec<u64>,
     relocated: BTreeSet<u64>,
+    /// The blobs that its step has dropped. Those that it has moved are not among them, as their files are being emptied.
+    dropped: RefCell<BTreeSet<Value>>,
     oversized: RefCell<Oversized>,
 }
 
@@ -354,7 +368,7 @@ impl Planner<'_> {
     /// table is rewritten once for each batch that it refers to.
     fn bytes_to_relocate(&self) -> f64 {
         let (usage, mut bytes, mut batches) = (self.version.blob_usage(), 0.0, BTreeMap::new());
-        for number in &self.version.purge.blob_files {
+        for number in &self.to_empty {
             batches.insert(number, (bytes / self.room_to_relocate()) as u64);
             bytes += usage[number].1 as f64;
         }
@@ -397,6 +411,17 @@ impl Planner<'_> {
         }
     }
 
+    /// Takes out those files of blobs whose dead values can be erased, unless they will soon be joined or be largely dead.
+    fn leave_for_erasing(&self, files: &mut BTreeSet<u64>, eraser: &Eraser) {
+        let usage = self.version.blob_usage();
+        files.retain(|&number| {
+            let (length, used) = usage[&number];
+            length < self.engine.sizes.table / SMALL_FILES_A_TABLE
+                || (used as f64) < (1.0 - self.limits.garbage / 4.0) * length as f64
+                || !eraser.knows(number)
+        });
+    }
+
     /// The oldest few of the files of blobs that are to be emptied.
     fn blob_files_to_empty(&self) -> BTreeSet<u64> {
         let usage = self.version.blob_usage();
@@ -406,7 +431,7 @@ impl Planner<'_> {
             room -= usage[number].1 as f64;
             fits
         };
-        self.version.purge.blob_files.iter().copied().take_while(fits).collect()
+        self.to_empty.iter().copied().take_while(fits).collect()
     }
 
     /// The next step of whichever merge has least left to do, be it under way or due.
@@ -598,6 +623,7 @@ impl Planner<'_> {
         Ok(Audit {
             span,
             dead,
+            dead_share: dead as f64 / merger.passed.total().max(1) as f64,
             rewritten,
             read: merger.passed.rows,
             has_deleted: merger.has_dropped,
@@ -660,9 +686,12 @@ impl Planner<'_> {
             version.purge.oldest_change = version.purge.oldest_change.or(is_partial.then_some(now));
         };
         for audits in 1.. {
-            let Audit { span, has_deleted, dead_in, .. } = self.audit(first)?;
+            let Audit { span, has_deleted, mut dead_in, dead_share, .. } = self.audit(first)?;
             if has_deleted {
-                // These files must be emptied in any case. To leave that would rewrite the same rows again.
+                if dead_share <= self.limits.garbage {
+                    self.leave_for_erasing(&mut dead_in, &collector.eraser);
+                }
+                // These files must soon be emptied in any case. To leave that would rewrite the same rows again.
                 self.empty_in_sweep(&mut collector.emptying, dead_in);
                 self.relocated.extend(&collector.emptying);
                 self.take(self.merge_of_all(span), pass)?;
@@ -744,6 +773,8 @@ impl Planner<'_> {
         let mut merger = self.merger(&inputs, span, is_bottom)?;
         let (mut writer, mut pacer) = (engine.writer(), Pacer::default());
         writer.is_over_others = !is_bottom;
+        let mut kept = BTreeSet::new();
+        merger.passed.values = Some(BTreeSet::new());
         writer.relocated = self.blob_files_to_move(&all);
         for rows in 0.. {
             // Rows that are dropped fill no table, so they are counted too.
@@ -755,6 +786,9 @@ impl Planner<'_> {
             }
             let mut push = |key: RowKey, cell: Cell| {
                 let is_moved = matches!(cell, Cell::Blob(it) if writer.relocated.contains(&it.file.number()));
+                if let Cell::Blob(blob) = cell {
+                    kept.insert((blob.file.number(), blob.offset, blob.length));
+                }
                 count(
                     key.place,
                     key.stored_bytes() + if is_moved { cell.length() } else { cell.stored_bytes() },
@@ -782,6 +816,7 @@ impl Planner<'_> {
             (number, (share - bytes as f64 / table.bytes_with_blobs() as f64).max(f64::EPSILON))
         };
         let shares_left = BTreeMap::from_iter(merger.passed.tables.iter().map(share_left));
+        let mut dropped = BTreeSet::new();
         engine.commit(|version| {
             // Part of the span may have been dropped, set aside or copied afresh meanwhile.
             let now = merge.inputs.iter().map(|&id| version.run(id).map(|run| run.within(&done)));
@@ -789,8 +824,10 @@ impl Planner<'_> {
                 version.advance_merge(merge, &done, slices);
                 version.limit_shares(&shares_left);
                 note(version, span.last);
+                dropped = &merger.passed.values.take().unwrap_or_default() - &kept;
             }
         })?;
+        self.dropped.replace(dropped);
         Ok(span.last)
     }
 }

@@ -37,6 +37,9 @@ pub trait Folder: Send + Sync {
     /// Removes a file. One that cannot be removed is tried again at the next start.
     fn remove(&self, name: &str);
 
+    /// Makes some extents of a file read as zeroes, durably, and returns whether it could. If not, some of them may.
+    fn erase(&self, name: &str, extents: &[Range<u64>]) -> bool;
+
     /// Gives a file another name atomically, in place of any file that had it.
     fn rename(&self, from: &str, to: &str) -> Result<()>;
 
@@ -106,7 +109,7 @@ impl dyn Folder {
     }
 }
 
-/// A file that is written once, from start to end. A read past its end returns fewer bytes, and what the
+/// A file that is written once, from start to end, though dead values may be [erased](Folder::erase). A read past its end returns fewer bytes, and what the
 /// disk has lost reads as zeroes.
 pub trait File: Send + Sync {
     /// Its length.

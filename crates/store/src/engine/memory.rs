@@ -55,6 +55,7 @@ pub enum Operation {
     Append,
     SyncFile,
     Read,
+    Erase,
     Rename,
     Remove,
     SyncFolder,
@@ -381,6 +382,19 @@ impl Folder for MemoryFolder {
             lock(&self.directory).change(Change { removed: Some(name.into()), added: None });
             self.account();
         }
+    }
+
+    fn erase(&self, name: &str, extents: &[Range<u64>]) -> bool {
+        let file = self.begin(Operation::Erase, name).map(|()| lock(&self.directory).names().get(name).cloned());
+        let is_not_kept = |file: &Inode| !lock(&self.device).kept.iter().any(|kept| Arc::ptr_eq(kept, file));
+        let Some(file) = file.ok().flatten().filter(is_not_kept) else { return false };
+        let mut contents = lock(&file);
+        let bytes = Arc::make_mut(&mut contents.bytes);
+        for extent in extents {
+            let [start, end] = [extent.start, extent.end].map(|offset| bytes.len().min(offset as usize));
+            bytes[start..end].fill(0);
+        }
+        true
     }
 
     fn rename(&self, from: &str, to: &str) -> Result<()> {

@@ -43,9 +43,10 @@ mod volatile;
 mod writer;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 pub use cursor::{Cursor, RunCursor};
 pub use files::Disk;
@@ -177,9 +178,26 @@ pub struct Engine {
     /// This is locked only for a moment, so the serving thread may take it.
     current: Mutex<Arc<Version>>,
     /// This is held while the manifest is written.
-    committing: Mutex<()>,
+    committing: Mutex<Replaced>,
     /// What any thread has found, and the serving thread has yet to act on.
     damage: Mutex<Vec<Damage>>,
+}
+
+/// Files that have left the manifest. A reader of an earlier version may still have them.
+#[derive(Clone, Default)]
+pub struct Replaced(Vec<Weak<Claim>>);
+
+impl Replaced {
+    /// Whether nothing can read them any more.
+    pub fn are_gone(&mut self) -> bool {
+        self.forget_gone();
+        self.0.is_empty()
+    }
+
+    fn forget_gone(&mut self) {
+        self.0.retain(|claim| claim.strong_count() > 0);
+        self.0.shrink_to_fit();
+    }
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -206,7 +224,7 @@ impl Engine {
             sizes,
             index_budget: cache_bytes,
             current: Mutex::new(Arc::new(version)),
-            committing: Mutex::new(()),
+            committing: Mutex::default(),
             damage: Mutex::new(Vec::from_iter(damage)),
         };
         engine.size_cache(&engine.version());
@@ -247,7 +265,7 @@ impl Engine {
     /// Applies `edit` to the current version. On return the result is synced, and after a crash all of
     /// it is there or none.
     pub fn commit(&self, edit: impl FnOnce(&mut Version)) -> Result<()> {
-        let _committing = lock(&self.committing);
+        let mut replaced = lock(&self.committing);
         let old = self.version();
         let mut new = Version::clone(&old);
         edit(&mut new);
@@ -260,13 +278,24 @@ impl Engine {
             after.values().for_each(|claim| claim.set_listed(true));
         }
         outcome?;
-        before
-            .iter()
-            .filter(|(number, _)| !after.contains_key(number))
-            .for_each(|(_, claim)| claim.set_listed(false));
+        replaced.forget_gone();
+        for (_, claim) in before.iter().filter(|(number, _)| !after.contains_key(number)) {
+            claim.set_listed(false);
+            replaced.0.push(Arc::downgrade(claim));
+        }
         *lock(&self.current) = new.clone();
         self.size_cache(&new);
         Ok(())
+    }
+
+    /// The files that have left the manifest so far.
+    pub fn replaced(&self) -> Replaced {
+        lock(&self.committing).clone()
+    }
+
+    /// Does as [`Folder::erase`] does to the file of blobs with this number.
+    pub fn erase(&self, number: u64, extents: &[Range<u64>]) -> bool {
+        self.shared.folder.erase(&file_name(number), extents)
     }
 
     /// Begins some tables on the disk.

@@ -28,6 +28,10 @@ impl Roster {
         }
     }
 
+    pub fn shrink_to_fit(&mut self) {
+        self.0.shrink_to_fit();
+    }
+
     pub fn ids(&self) -> usize {
         self.0.len()
     }

@@ -111,6 +111,7 @@ impl Run {
     pub fn replace(&mut self, spans: &Spans, slices: Vec<Slice>) {
         self.slices = self.within(&spans.complement());
         self.slices.extend(slices);
+        self.slices.shrink_to_fit();
         self.slices.sort_by_key(|slice| slice.span);
         let is_disjoint = self.slices.is_sorted_by(|a, b| a.span.last < b.span.first);
         assert!(is_disjoint, "a run has one table for each place");
@@ -347,6 +348,16 @@ impl Version {
             }
         }
         usage
+    }
+
+    /// The bytes that rows refer to in each file of blobs, if that is known exactly.
+    pub fn exact_blob_usage(&self) -> Option<BTreeMap<u64, u64>> {
+        (self.set_aside.is_empty() && self.staging.is_none() && self.cut_tables().is_empty()).then(|| {
+            let mut usage = BTreeMap::new();
+            let referred = self.tables().into_values().flat_map(|(table, _)| &table.footer.blobs);
+            referred.for_each(|&(number, bytes)| *usage.entry(number).or_default() += bytes);
+            usage
+        })
     }
 
     /// Has the files of blobs emptied that hold a dead value. That is known exactly where no table is cut.

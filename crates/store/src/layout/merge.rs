@@ -2,7 +2,7 @@
 //! comparison, which is why those agree however each replica's runs happen to lie.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hence_lattice::{Kind, Order, Place};
 
@@ -14,6 +14,7 @@ use super::scalar::Number;
 use crate::engine::{
     Cell, Cursor, Fault, Mode, Reader, Result, RowKey, RowKeyBuf, Rows, RunCursor, Sink, Slice,
 };
+use crate::erasure::Value;
 
 /// Turns the rows of adjacent runs into those of one. It can be put down between any two steps.
 pub struct Merger {
@@ -53,6 +54,8 @@ pub struct Passed {
     pub rows: u64,
     /// Those of each file of blobs, by its number.
     pub blobs: BTreeMap<u64, u64>,
+    /// Each of the blobs, if it is given a set for them.
+    pub values: Option<BTreeSet<Value>>,
 }
 
 impl Passed {
@@ -62,6 +65,7 @@ impl Passed {
         self.rows += key_bytes + cell.stored_bytes();
         if let Cell::Blob(blob) = cell {
             *self.blobs.entry(blob.file.number()).or_default() += blob.length;
+            self.values.as_mut().map(|values| values.insert((blob.file.number(), blob.offset, blob.length)));
         }
         match self.tables.iter_mut().rfind(|(table, _)| *table == row.table_number()) {
             Some((_, sum)) => *sum += key_bytes + cell.length(),

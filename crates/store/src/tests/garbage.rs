@@ -9,7 +9,7 @@ use hence_wire::Space;
 
 use super::rows::{NEVER, get, hashes, open, put, write};
 use crate::compaction::{self, Collector, Limits};
-use crate::engine::{Engine, MemoryDisk, RealDisk};
+use crate::engine::{Engine, MemoryDisk, RealDisk, Rows};
 
 /// A store that folds once a second, and compacts in between.
 struct Rig {
@@ -180,6 +180,83 @@ fn a_purge_rewrites_only_where_something_has_died() {
         assert!(!rig.disk.holds(b"secret"));
         assert!(quiet < 200_000 && purged < 2_000_000);
     }
+}
+
+/// A store of 2,000 large values, in which every file of blobs has one that says `old`, and is about to be overwritten.
+fn with_old_values() -> (Rig, Vec<(String, Op)>) {
+    let mut rig = Rig::new(Duration::from_secs(DAY));
+    let values = |first| (first..first + 100).map(|id| put(id, if id % 20 == 0 { "old" } else { "kept" }, 3000));
+    (0..2000).step_by(100).for_each(|first| _ = rig.second(Kind::Register, values(first)));
+    rig.idle(DAY);
+    (rig, (0..2000).step_by(20).map(|id| put(id, "new", 3000)).collect())
+}
+
+#[track_caller]
+fn assert_has(rows: Rows, text_of_a_twentieth: &str) {
+    for id in 0..2000 {
+        let text = if id % 20 == 0 { text_of_a_twentieth } else { "kept" };
+        assert_eq!(get(rows.clone(), id).unwrap().as_deref(), Some(text));
+    }
+}
+
+#[test]
+fn overwritten_large_values_are_erased_where_they_lie_and_their_files_rewritten_only_after_a_restart() {
+    for restarts in [false, true] {
+        let (mut rig, overwrites) = with_old_values();
+        let (size, mut written) = (rig.space().used, rig.second(Kind::Register, overwrites));
+        for _ in 0..DAY {
+            rig.collector = if restarts { Collector::default() } else { std::mem::take(&mut rig.collector) };
+            written += rig.idle(1)[0];
+        }
+        println!("a purge wrote {written} bytes in a store of {size}");
+        assert!(!rig.disk.holds(b"old"));
+        assert!(if restarts { written > size / 2 } else { written < size / 10 });
+        assert_has(open(&rig.disk.fork()).version().rows(), "new");
+
+        // The same files add up again, with what has been erased.
+        rig.second(Kind::Register, [put(1, "other", 3000)]);
+        assert!(rig.idle(DAY).iter().sum::<u64>() < size / 10);
+    }
+}
+
+#[test]
+fn a_real_disk_erases_a_value_between_live_ones_unless_its_file_has_another_name() {
+    for is_linked in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let (engine, mut collector) = (open(&RealDisk(folder.path().into())), Collector::default());
+        let text = |id| if id == 7 { "secret" } else { "kept" };
+        write(&engine, Kind::Register, (0..20).map(|id| put(id, text(id), 9001)));
+        let name = format!("{:08}.data", engine.version().blob_usage().into_keys().next().unwrap());
+        let (blobs, link) = (folder.path().join("rows-1").join(&name), folder.path().join(name));
+        let reader = std::fs::File::open(&blobs).unwrap();
+        is_linked.then(|| std::fs::hard_link(&blobs, link).unwrap());
+        for second in 0..10 {
+            write(&engine, Kind::Register, (second == 0).then(|| delete(7)));
+            let limits = Limits::new(u64::MAX, Duration::from_secs(8), None, 1);
+            while compaction::step(&engine, limits, &mut collector).unwrap() {}
+        }
+        let has_secret = std::io::read_to_string(reader).unwrap().contains("secret");
+        let is_in_use =
+            engine.version().blob_usage().keys().any(|number| blobs.ends_with(format!("{number:08}.data")));
+        assert_eq!((has_secret, is_in_use), (is_linked, !is_linked));
+        assert!((0..20).all(|id| get(engine.version().rows(), id).unwrap().as_deref() == (id != 7).then_some("kept")));
+    }
+}
+
+#[test]
+fn no_value_is_erased_while_an_earlier_snapshot_can_read_it() {
+    let (mut rig, overwrites) = with_old_values();
+    let (size, earlier) = (rig.space().used, rig.engine.version().rows());
+    let mut written = rig.second(Kind::Register, overwrites);
+    let is_waiting = |rig: &Rig| !rig.engine.version().purge.blob_files.is_empty();
+    while !is_waiting(&rig) {
+        written += rig.idle(1)[0];
+    }
+    written += rig.idle(DAY / 10).iter().sum::<u64>();
+    assert_has(earlier, "old");
+    written += rig.idle(1)[0];
+    assert!(!rig.disk.holds(b"old") && written < size / 10);
+    assert_has(rig.engine.version().rows(), "new");
 }
 
 #[test]
