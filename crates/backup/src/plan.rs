@@ -104,17 +104,24 @@ impl Plan {
     /// Every ledger's records in `after < time <= cut` that write anything, in the order of their stamps.
     /// But a bulk record comes after the others of its time. The log must go back to `after`, as it does to each image.
     pub fn records(&self, after: Time) -> impl Iterator<Item = Result<Arc<Record>>> {
+        self.logs(after).flatten_ok().map(Result::flatten)
+    }
+
+    /// The same records, a commit at a time. Each commit's are checked and decoded by the thread that goes through them.
+    pub fn logs(
+        &self,
+        after: Time,
+    ) -> impl Iterator<Item = Result<impl Iterator<Item = Result<Arc<Record>>> + Send>> {
         assert!(after >= self.commit.log_start, "the log does not go back to {after:?}");
         let order = |entry: &Result<Entry>| {
             entry.as_ref().ok().map(|it| (it.time(), it.record.is_bulk(), it.record.stamp()))
         };
         let logs = self.commits(after, self.backup.clone()).map_ok(move |commit| {
-            Vec::from_iter(commit.ledgers.into_iter().map(|part| self.entries(part.log, after)))
+            let logs = Vec::from_iter(commit.ledgers.into_iter().map(|part| self.entries(part.log, after)));
+            let merged = [logs].into_iter().flat_map(move |it| it.into_iter().kmerge_by(move |a, b| order(a) < order(b)));
+            merged.map_ok(|entry| entry.record).filter_ok(|record| !record.writes.is_empty())
         });
-        let merged = ahead(COMMITS_AHEAD.div_ceil(self.commit.ledgers.len().max(1)), logs)
-            .map_ok(move |logs| logs.into_iter().kmerge_by(move |a, b| order(a) < order(b)));
-        let records = merged.flatten_ok().map(|entry| Ok(entry??.record));
-        records.filter_ok(|record| !record.writes.is_empty())
+        ahead(COMMITS_AHEAD.div_ceil(self.commit.ledgers.len().max(1)), logs)
     }
 
     /// How the copy of a ledger's log ends, unless that was added later. The cut must be the end of a commit, as the backup's head is.

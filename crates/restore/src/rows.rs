@@ -1,12 +1,13 @@
 //! From a backup's images and log to the rows at a cut.
 
 use std::sync::Arc;
-use std::sync::mpsc::sync_channel;
+use std::sync::mpsc::{SyncSender, sync_channel};
 
 use hence_backup::Plan;
 use hence_backup::format::{Contents, Image};
-use hence_lattice::Record;
-use hence_store::rebuild::{Fault, ImageRows, Rebuild};
+use hence_lattice::spans::Spans;
+use hence_lattice::{Place, Record, Span};
+use hence_store::rebuild::{Fault, ImageRows, Parallelism, Rebuild};
 use itertools::Itertools;
 
 use crate::{Error, Result};
@@ -29,24 +30,50 @@ pub fn rebuild_rows(plan: &Plan, rebuild: &mut Rebuild) -> Result<()> {
     if *rebuild.whole() == imaged { Ok(()) } else { Err(Error::Unreplayable) }
 }
 
-/// Adds the records since the oldest image. With threads, another one reads them.
+/// Adds what the records since the oldest image write to the rebuilt places. With threads, those take turns at the commits,
+/// as every part of a restore must decode the whole log.
 fn replay(plan: &Plan, rebuild: &mut Rebuild) -> Result<()> {
     let oldest = plan.images.iter().map(|image| image.snapshot).min().unwrap_or(plan.cut);
-    if !rebuild.parallelism.has_threads {
-        return plan.records(oldest).try_for_each(|record| add(plan, record?, rebuild));
+    let (spans, Parallelism { ways, has_threads }) = (&rebuild.whole().clone(), rebuild.parallelism);
+    let own = |record| within(record, spans);
+    if !has_threads {
+        return plan.records(oldest).filter_map_ok(own).try_for_each(|record| add(plan, record?, rebuild));
     }
     std::thread::scope(|scope| {
-        let (sender, chunks) = sync_channel(CHUNKS_AHEAD);
+        // Each commit's chunks have a channel, and those wait in order. A thread ends when nothing receives from it.
+        let (sender, commits) = sync_channel(ways);
         scope.spawn(move || {
-            let mut bytes = 0;
-            let chunks = plan.records(oldest).chunk_by(|record| {
-                bytes += record.as_ref().map_or(0, |record| record.weight());
-                bytes / CHUNK_BYTES
-            });
-            _ = chunks.into_iter().try_for_each(|(_, chunk)| sender.send(Vec::from_iter(chunk)));
+            for log in plan.logs(oldest) {
+                let (chunks, receiver) = sync_channel(CHUNKS_AHEAD.div_ceil(ways));
+                if sender.send(receiver).is_err() {
+                    break;
+                }
+                let records = [log].into_iter().flatten_ok().map(std::result::Result::flatten);
+                scope.spawn(move || send_in_chunks(records.filter_map_ok(own), chunks));
+            }
         });
-        chunks.into_iter().flatten().try_for_each(|record| add(plan, record?, rebuild))
+        commits.into_iter().flatten().flatten().try_for_each(|record| add(plan, record?, rebuild))
     })
+}
+
+/// What a record writes to some spans, if anything.
+fn within(record: Arc<Record>, spans: &Spans) -> Option<Arc<Record>> {
+    if record.is_bulk() || spans.covers(Span::ALL) {
+        return Some(record);
+    }
+    record.filtered(|_, id| spans.contains(Place::of(id))).map(Arc::new)
+}
+
+fn send_in_chunks<E>(
+    records: impl Iterator<Item = std::result::Result<Arc<Record>, E>>,
+    sender: SyncSender<Vec<std::result::Result<Arc<Record>, E>>>,
+) {
+    let mut bytes = 0;
+    let chunks = records.chunk_by(|record| {
+        bytes += record.as_ref().map_or(0, |record| record.weight());
+        bytes / CHUNK_BYTES
+    });
+    _ = chunks.into_iter().try_for_each(|(_, chunk)| sender.send(Vec::from_iter(chunk)));
 }
 
 /// Adds a record, with all else that it takes if it is a bulk one.
