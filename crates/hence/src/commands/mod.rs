@@ -152,7 +152,7 @@ impl Hence {
             Command::Each(each) => each.run(&cluster()?),
             Command::Jobs(jobs) => jobs.run(&cluster()?),
             Command::Import(import) => import.run(&cluster()?),
-            Command::Export(export) => export.run(&cluster()?),
+            Command::Export(export) => export.run(cluster),
             Command::Delete(delete) => delete.run(&cluster()?),
             Command::Scale(scale) => scale.run(&cluster()?),
             Command::Bench(bench) => bench.run(&dir),

@@ -30,7 +30,7 @@ const WATCH_EVERY: Duration = Duration::from_millis(100);
 /// How often it says what it is waiting for, as a spinner shows only on a terminal.
 const REPORT_EVERY: Duration = Duration::from_secs(15);
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct Scratch {
     /// Where to rebuild the rows, which needs room for one copy of them [default: the cluster's folder]
     #[arg(long, value_name = "DIR")]

@@ -3,6 +3,7 @@
 //! All that is needed is read, and so checked, before anything is founded. From then on the map says that the cluster
 //! is being restored, and from which cut, so the same command goes on with one that was interrupted.
 
+use std::num::NonZeroUsize;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,9 +41,9 @@ pub struct Restore {
     at: Option<u64>,
     /// Which time that date was shown, if the cluster's clocks were put back: 1 for the first
     #[arg(long, value_name = "N", requires = "at")]
-    occurrence: Option<std::num::NonZeroUsize>,
+    occurrence: Option<NonZeroUsize>,
     // Off by default, as each part reads the whole log. It divides the images, so turn it on if they are more than one
-    // machine can read in good time. That gain was not measured. See journal/sharing-a-backup.md.
+    // machine can read in good time. See journal/restores-and-exports-at-size.md.
     /// Shares the work among N commands, on any machines. Part 0 founds the cluster, and returns when all is restored
     #[arg(long, value_name = "I/N", value_parser = super::import::part, requires = "at")]
     part: Option<(u32, u32)>,
@@ -70,26 +71,13 @@ impl Restore {
         Ok(())
     }
 
-    fn cut_at(&self, backup: &Backup, date_ms: u64) -> Result<Time> {
-        let Some(number) = self.occurrence else { return Ok(backup.cut_at(date_ms)?) };
-        let cut = backup.cuts_at(date_ms)?.get(number.get() - 1).copied();
-        cut.with_context(|| format!("the cluster's clocks did not show that date {number} times"))
-    }
-
-    /// The places that this command restores.
-    fn share(&self) -> Result<Spans> {
-        let (index, count) = self.part.unwrap_or((0, 1));
-        ensure!(count <= MAX_PARTS, "there may be {MAX_PARTS} parts at most");
-        Spans::from(Span::ALL).divide(count as usize).nth(index as usize).context("there is no such part")
-    }
-
     /// Any part but the first is a repair, of the cluster that the first founds.
     fn send_part(&self, dir: &Path) -> Result<()> {
         let (cluster, backup) =
             (Cluster::open(dir).context(ONLY_ON_MANY_MACHINES)?, Location::new(&self.to, None)?.open()?);
         ensure!(cluster.description.is_for_restore, ONLY_ON_MANY_MACHINES);
         let plan =
-            backup.plan(self.cut_at(&backup, self.at.expect("--part requires it"))?, &self.share()?)?;
+            backup.plan(cut_at(&backup, self.at.expect("--part requires it"), self.occurrence)?, &share(self.part)?)?;
         let rows = self.scratch.rebuild(dir, &plan)?;
         await_machines(&cluster)?;
         // The cluster must be restoring this very cut, as it would take rows of another date like any others.
@@ -103,7 +91,7 @@ impl Restore {
     /// Rebuilds the rows, and founds the cluster unless an earlier run has.
     fn prepare(&self, dir: &Path) -> Result<(Cluster, Plan, Rebuilt)> {
         let backup = Location::new(&self.to, None)?.open()?;
-        let chosen = self.at.map(|date_ms| self.cut_at(&backup, date_ms)).transpose()?;
+        let chosen = self.at.map(|date_ms| cut_at(&backup, date_ms, self.occurrence)).transpose()?;
         let latest = backup.window()?.latest;
         Cluster::make_folder(dir)?;
         let _turn = take_turn(dir)?;
@@ -111,7 +99,7 @@ impl Restore {
         ensure!(self.part.is_none() || cluster.description.local.is_none(), ONLY_ON_MANY_MACHINES);
         let begun = begun_in(&cluster, &backup, chosen)?;
         let cut = begun.or(chosen).unwrap_or(latest.time);
-        let mut plan = backup.plan(cut, &self.share()?)?;
+        let mut plan = backup.plan(cut, &share(self.part)?)?;
         if begun.is_some() {
             eprintln!("Going on with the restore that was begun in {}", dir.display());
             let rows = self.scratch.rebuild(dir, &plan)?;
@@ -171,8 +159,21 @@ impl Restore {
     }
 }
 
+pub(super) fn cut_at(backup: &Backup, date_ms: u64, occurrence: Option<NonZeroUsize>) -> Result<Time> {
+    let Some(number) = occurrence else { return Ok(backup.cut_at(date_ms)?) };
+    let cut = backup.cuts_at(date_ms)?.get(number.get() - 1).copied();
+    cut.with_context(|| format!("the cluster's clocks did not show that date {number} times"))
+}
+
+/// The places that a command with this `--part` is for.
+pub(super) fn share(part: Option<(u32, u32)>) -> Result<Spans> {
+    let (index, count) = part.unwrap_or((0, 1));
+    ensure!(count <= MAX_PARTS, "there may be {MAX_PARTS} parts at most");
+    Spans::from(Span::ALL).divide(count as usize).nth(index as usize).context("there is no such part")
+}
+
 /// Nothing tells a clone from its original, so only the operator knows which of two histories is wanted.
-fn check_latest(backup: &Backup, latest_ms: u64) -> Result<()> {
+pub(super) fn check_latest(backup: &Backup, latest_ms: u64) -> Result<()> {
     let Some(date_ms) = backup.other_history_ran_at()? else { return Ok(()) };
     bail!(
         "its cluster was running at {}, with another history, of which the backup has nothing. Either it was cloned, and the \

@@ -1,21 +1,27 @@
-//! `hence export`, from a cluster that is serving.
+//! `hence export`, from a cluster that is serving or from its backup.
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
+use itertools::Itertools;
 use serde_json::{Value, json};
 
 use crate::backups::assert_says;
 use crate::harness::{Cluster, Tallies, has_namespace, succeeds};
 use crate::offline_export::files_of_lines;
-use crate::restores::{read_every_kind, write_every_kind};
+use crate::restores::{destroy, read_every_kind, write_every_kind};
 
 /// The value of each line of a new export, by its family and id. No key may have two.
 #[track_caller]
 pub fn export(cluster: &Cluster, app: &str, name: &str) -> BTreeMap<String, Value> {
     cluster.run(&format!("export {app} {name}"));
-    let files = files_of_lines(&cluster.scratch.path().join(name));
+    values_in(&files_of_lines(&cluster.scratch.path().join(name)))
+}
+
+#[track_caller]
+fn values_in(files: &[PathBuf]) -> BTreeMap<String, Value> {
     let text = String::from_iter(files.iter().map(|file| fs::read_to_string(file).unwrap()));
     let mut values = BTreeMap::new();
     for line in text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()) {
@@ -51,6 +57,38 @@ fn it_is_one_snapshot_with_every_acknowledged_write_though_stores_die() {
     succeeds(new.command("import contract").args(files_of_lines(&cluster.scratch.path().join(last))));
     assert!(read_every_kind(&new_client) == read_every_kind(&client));
     assert!(Tallies::counts(&new_client).iter().any(|&count| count > 0));
+}
+
+#[test]
+fn parts_from_a_backup_need_no_cluster_and_are_together_the_export_of_their_date() {
+    let (old, mut client) = Cluster::serving_with("--storage 3 --ledgers 2");
+    write_every_kind(&mut client, 1);
+    old.back_up();
+    write_every_kind(&mut client, 2);
+    let (values, date) = (read_every_kind(&client), old.wait_until_backed_up());
+    let expected = export(&old, "contract", "expected");
+    write_every_kind(&mut client, 3);
+    let latest = export(&old, "contract", "expected-latest");
+    old.wait_until_backed_up();
+    destroy(&old);
+
+    let files_of = |name: &str, options: &str| {
+        old.run(&format!("export contract {name} --from {} {options}", old.backup_folder().display()));
+        files_of_lines(&old.scratch.path().join(name))
+    };
+    assert!(values_in(&files_of("latest", "")) == latest && latest != expected);
+    let files = [0, 1, 2].map(|part| files_of(&format!("part-{part}"), &format!("--at {date} --part {part}/3")));
+    assert!(files.iter().all(|files| !values_in(files).is_empty()));
+    assert!(values_in(&files.concat()) == expected);
+    assert!(files.iter().flatten().map(|file| file.file_name()).all_unique());
+    assert_says(
+        old.refuses(&format!("export unknown none --from {}", old.backup_folder().display())),
+        "there is no app",
+    );
+
+    let (new, new_client) = Cluster::serving_with("--storage 3");
+    succeeds(new.command("import contract").args(files.concat()));
+    assert!(read_every_kind(&new_client) == values);
 }
 
 #[test]

@@ -15,6 +15,7 @@
 mod donor;
 
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,12 +28,13 @@ use hence_wire::message::survey::Digest;
 
 pub use crate::engine::Fault;
 use crate::engine::{
-    Disk, Engine, FORMAT, Imports, MemoryDisk, RealDisk, Result, Rows, Run, RunWriter, Slice,
+    Disk, Engine, FORMAT, Imports, MemoryDisk, RealDisk, Result, Rows, Run, RunWriter, Sink, Slice,
 };
 use crate::export::{Export, read_page};
 use crate::fold::Backlog;
 use crate::history::weigh;
 pub use crate::import::Parallelism;
+use crate::jsonl::Lines;
 use crate::layout::dates::Expired;
 use crate::replica::Replay;
 use crate::survey::add_to_digest;
@@ -275,16 +277,23 @@ impl Rebuild {
 
     /// What all the rows add up to, as a store would answer a comparison at their `snapshot`.
     pub fn digest(&self, snapshot: Time) -> Result<Digest> {
-        let nothing = Backlog::new(self.whole.clone(), &[]);
-        let (mut export, mut digest) = (
-            Export::new(&self.engine, self.rows(), nothing)?.without(Expired::At(snapshot)),
-            Digest::default(),
-        );
-        while export.step_inline(&mut |key, cell| {
+        let mut digest = Digest::default();
+        self.each_row(self.whole.clone(), snapshot, &mut |key, cell| {
             add_to_digest(&mut digest, key, cell);
             Ok(())
-        })? {}
+        })?;
         Ok(digest)
+    }
+
+    /// Writes the keys in `spans` to each of `lines`, as they are at the rows' `snapshot`.
+    pub fn export(&self, spans: Spans, snapshot: Time, lines: &mut [Lines<impl Write>]) -> Result<()> {
+        self.each_row(spans, snapshot, &mut |key, cell| lines.iter_mut().try_for_each(|it| it.push(key, cell)))
+    }
+
+    fn each_row(&self, spans: Spans, snapshot: Time, sink: &mut Sink) -> Result<()> {
+        let mut export = Export::of_runs(self.rows().within(&spans))?.without(Expired::At(snapshot));
+        while export.step_inline(sink)? {}
+        Ok(())
     }
 
     fn rows(&self) -> Rows {

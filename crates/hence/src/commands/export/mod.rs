@@ -1,5 +1,6 @@
-//! `hence export`: an app's keys, as lines for `hence import`, from a running cluster or the folders of a stopped one.
+//! `hence export`: an app's keys, as lines for `hence import`, from a running cluster, a backup, or the folders of a stopped cluster.
 
+mod from_backup;
 mod offline;
 mod online;
 mod report;
@@ -42,6 +43,18 @@ pub struct Export {
     /// The storage nodes' data folders, or copies or mounts of them [default: those of a local cluster]
     #[arg(long, value_name = "FOLDER", num_args = 1.., requires = "offline")]
     data: Vec<PathBuf>,
+    /// Read this backup, a folder or s3://BUCKET/PREFIX, and no cluster
+    #[arg(long, value_name = "BACKUP", conflicts_with = "offline")]
+    from: Option<String>,
+    /// The date to export, in milliseconds since 1970; `hence backup status BACKUP` shows the choice [default: the latest]
+    #[arg(long, value_name = "MS", requires = "from")]
+    at: Option<u64>,
+    /// Which time that date was shown, if the cluster's clocks were put back: 1 for the first
+    #[arg(long, value_name = "N", requires = "at")]
+    occurrence: Option<std::num::NonZeroUsize>,
+    /// Shares the work among N commands, on any machines. Each makes a folder of its own
+    #[arg(long, value_name = "I/N", value_parser = super::import::part, requires = "at")]
+    part: Option<(u32, u32)>,
 }
 
 /// An export that is being written. It gets its name only once it is whole.
@@ -63,7 +76,7 @@ type Part = Vec<Lines<BufWriter<File>>>;
 type Written = (Draft, u64, Vec<String>);
 
 impl Export {
-    pub fn run(mut self, cluster: &Cluster) -> Result<()> {
+    pub fn run(mut self, cluster: impl FnOnce() -> Result<Cluster>) -> Result<()> {
         // The finished export is renamed to it, which neither follows a link nor enters a volume.
         self.out = if self.out.exists() || self.out.is_symlink() {
             self.out.canonicalize()
@@ -78,8 +91,11 @@ impl Export {
             !is_mount_point(&self.out),
             "{out} is a volume; name a new folder in it, such as {out}/export"
         );
-        let (draft, keys, findings) =
-            if self.offline { offline::write(&self, cluster) } else { online::write(&self, cluster) }?;
+        let (draft, keys, findings) = match &self.from {
+            Some(backup) => from_backup::write(&self, backup).with_context(|| format!("cannot export from {backup}")),
+            None if self.offline => offline::write(&self, &cluster()?),
+            None => online::write(&self, &cluster()?),
+        }?;
         draft.outputs.iter().try_for_each(|(folder, _)| File::open(folder)?.sync_all())?;
         let named =
             fs::rename(draft.folder.path(), &self.out).and_then(|()| File::open(self.parent())?.sync_all());
