@@ -118,7 +118,9 @@ impl Plan {
         };
         let logs = self.commits(after, self.backup.clone()).map_ok(move |commit| {
             let logs = Vec::from_iter(commit.ledgers.into_iter().map(|part| self.entries(part.log, after)));
-            let merged = [logs].into_iter().flat_map(move |it| it.into_iter().kmerge_by(move |a, b| order(a) < order(b)));
+            let merged = [logs]
+                .into_iter()
+                .flat_map(move |it| it.into_iter().kmerge_by(move |a, b| order(a) < order(b)));
             merged.map_ok(|entry| entry.record).filter_ok(|record| !record.writes.is_empty())
         });
         ahead(COMMITS_AHEAD.div_ceil(self.commit.ledgers.len().max(1)), logs)

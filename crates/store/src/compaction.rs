@@ -246,7 +246,15 @@ struct Audit {
 
 impl Audit {
     fn of_nothing(span: Span) -> Audit {
-        Audit { span, dead: 0, dead_share: 0.0, rewritten: 0, read: 0, has_deleted: false, dead_in: BTreeSet::new() }
+        Audit {
+            span,
+            dead: 0,
+            dead_share: 0.0,
+            rewritten: 0,
+            read: 0,
+            has_deleted: false,
+            dead_in: BTreeSet::new(),
+        }
     }
 }
 

@@ -140,7 +140,7 @@ impl Store {
 
     fn survey(&mut self, from: Peer, message: Survey, io: &mut dyn Io) {
         match (message, self.replica.as_mut().filter(|_| !self.is_closing)) {
-            (question @ (Survey::Begin { .. } | Survey::Next { .. }), replica) => {
+            (question @ (Survey::Begin { .. } | Survey::Next { .. } | Survey::Hold { .. }), replica) => {
                 self.surveys.receive(from, question, replica.and_then(Replica::source), &mut self.workers, io)
             }
             // A store that has nothing whole follows the ledgers only from its start, and one that is away for long is not

@@ -76,8 +76,10 @@ impl Restore {
         let (cluster, backup) =
             (Cluster::open(dir).context(ONLY_ON_MANY_MACHINES)?, Location::new(&self.to, None)?.open()?);
         ensure!(cluster.description.is_for_restore, ONLY_ON_MANY_MACHINES);
-        let plan =
-            backup.plan(cut_at(&backup, self.at.expect("--part requires it"), self.occurrence)?, &share(self.part)?)?;
+        let plan = backup.plan(
+            cut_at(&backup, self.at.expect("--part requires it"), self.occurrence)?,
+            &share(self.part)?,
+        )?;
         let rows = self.scratch.rebuild(dir, &plan)?;
         await_machines(&cluster)?;
         // The cluster must be restoring this very cut, as it would take rows of another date like any others.

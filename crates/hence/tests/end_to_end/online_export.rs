@@ -77,7 +77,8 @@ fn parts_from_a_backup_need_no_cluster_and_are_together_the_export_of_their_date
         files_of_lines(&old.scratch.path().join(name))
     };
     assert!(values_in(&files_of("latest", "")) == latest && latest != expected);
-    let files = [0, 1, 2].map(|part| files_of(&format!("part-{part}"), &format!("--at {date} --part {part}/3")));
+    let files =
+        [0, 1, 2].map(|part| files_of(&format!("part-{part}"), &format!("--at {date} --part {part}/3")));
     assert!(files.iter().all(|files| !values_in(files).is_empty()));
     assert!(values_in(&files.concat()) == expected);
     assert!(files.iter().flatten().map(|file| file.file_name()).all_unique());

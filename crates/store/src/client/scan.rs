@@ -1,11 +1,12 @@
 //! Reads all the rows of some families from the stores, at one snapshot.
 //!
 //! One replica of every range is asked at the start, and holds on to that snapshot's files, so a scan may take far longer
-//! than the history lasts. If a store fails, other replicas go on from the very row that it had come to, provided that they
-//! still have the snapshot. That works because fully merged rows are the same on every replica.
+//! than the history lasts. All the other stores hold it too, until they restart. If a store fails, they go on from the very
+//! row that it had come to. That works because fully merged rows are the same on every replica.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use hence_causal::{Time, rules};
@@ -13,7 +14,7 @@ use hence_lattice::spans::Spans;
 use hence_lattice::{Key, Place, Span};
 use hence_wire::map::{Map, NodeId, Role};
 use hence_wire::message::admin::Status;
-use hence_wire::message::survey::{Content, Digest, MAX_RANGES_A_SURVEY, Purpose, Selection};
+use hence_wire::message::survey::{Content, Digest, MAX_RANGES_A_SURVEY, Purpose, Selection, Survey};
 use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use super::errand::{Errand, Failure};
@@ -23,6 +24,9 @@ use crate::export::read_page;
 use crate::jsonl::Lines;
 use crate::layout;
 use crate::survey::add_to_digest;
+
+/// Often enough that a store which is a little behind still has the snapshot in its history when it is next asked.
+const HOLD_EVERY: Duration = Duration::from_secs(1);
 
 /// See the module's header.
 pub struct Scan {
@@ -35,6 +39,7 @@ pub struct Scan {
     unassigned: Vec<Stream>,
     surveys: Vec<(NodeId, Errand, Stream)>,
     streams: usize,
+    next_hold: Moment,
     pages: Vec<Page>,
     failure: Option<ScanFailure>,
 }
@@ -80,6 +85,7 @@ impl Scan {
             unassigned: vec![Stream::new(0, Span::ALL.into())],
             surveys: Vec::new(),
             streams: 1,
+            next_hold: Moment(0),
             pages: Vec::new(),
             failure: status
                 .map
@@ -128,6 +134,17 @@ impl Scan {
             }
         }
         Ok(())
+    }
+
+    /// Has every store keep the snapshot from the place that the last of the streams has come to.
+    fn hold(&mut self, io: &mut dyn Io) {
+        self.next_hold = io.now() + HOLD_EVERY;
+        let place = |stream: &Stream| Some(stream.spans.iter().next()?.first.max(stream.handed.0));
+        let Some(from) = self.surveys.iter().filter_map(|(_, _, stream)| place(stream)).min() else { return };
+        for (_, store) in self.map.with_role(Role::Store).filter(|(node, _)| !self.failed.contains_key(node))
+        {
+            io.send(Peer::At(store), Survey::Hold { snapshot: self.snapshot, from }.into());
+        }
     }
 
     fn explain(&self, replicas: &[NodeId]) -> ScanFailure {
@@ -185,6 +202,9 @@ impl Machine for Scan {
         while let Some(stream) = self.unassigned.pop() {
             self.failure = self.failure.take().or_else(|| self.assign(stream, io).err());
         }
+        if io.now() >= self.next_hold {
+            self.hold(io);
+        }
         let next = self.surveys.iter_mut().map(|(_, errand, _)| errand.poll(io)).min();
         for (node, errand, stream) in self.surveys.extract_if(.., |(_, errand, _)| errand.end.is_some()) {
             if let Some(Err(failure)) = errand.end {
@@ -192,7 +212,11 @@ impl Machine for Scan {
                 self.unassigned.push(stream);
             }
         }
-        if self.unassigned.is_empty() { next.unwrap_or(Moment::NEVER) } else { io.now() }
+        if self.unassigned.is_empty() {
+            next.map_or(Moment::NEVER, |next| next.min(self.next_hold))
+        } else {
+            io.now()
+        }
     }
 }
 

@@ -385,7 +385,8 @@ impl Folder for MemoryFolder {
     }
 
     fn erase(&self, name: &str, extents: &[Range<u64>]) -> bool {
-        let file = self.begin(Operation::Erase, name).map(|()| lock(&self.directory).names().get(name).cloned());
+        let file =
+            self.begin(Operation::Erase, name).map(|()| lock(&self.directory).names().get(name).cloned());
         let is_not_kept = |file: &Inode| !lock(&self.device).kept.iter().any(|kept| Arc::ptr_eq(kept, file));
         let Some(file) = file.ok().flatten().filter(is_not_kept) else { return false };
         let mut contents = lock(&file);

@@ -432,6 +432,12 @@ impl Rows {
         })
     }
 
+    /// The same rows in `spans`, and none elsewhere.
+    pub fn restricted_to(&self, spans: &Spans) -> Rows {
+        let restrict = |run: &Arc<Run>| Arc::new(Run { slices: run.within(spans), ..**run });
+        Rows { runs: self.runs.iter().map(restrict).collect(), ..self.clone() }
+    }
+
     /// The families in which any key has a life.
     pub fn dated_families(&self) -> BTreeSet<Family> {
         let slices = self.runs.iter().flat_map(|run| &run.slices);

@@ -287,7 +287,9 @@ impl Rebuild {
 
     /// Writes the keys in `spans` to each of `lines`, as they are at the rows' `snapshot`.
     pub fn export(&self, spans: Spans, snapshot: Time, lines: &mut [Lines<impl Write>]) -> Result<()> {
-        self.each_row(spans, snapshot, &mut |key, cell| lines.iter_mut().try_for_each(|it| it.push(key, cell)))
+        self.each_row(spans, snapshot, &mut |key, cell| {
+            lines.iter_mut().try_for_each(|it| it.push(key, cell))
+        })
     }
 
     fn each_row(&self, spans: Spans, snapshot: Time, sink: &mut Sink) -> Result<()> {

@@ -185,7 +185,8 @@ fn a_purge_rewrites_only_where_something_has_died() {
 /// A store of 2,000 large values, in which every file of blobs has one that says `old`, and is about to be overwritten.
 fn with_old_values() -> (Rig, Vec<(String, Op)>) {
     let mut rig = Rig::new(Duration::from_secs(DAY));
-    let values = |first| (first..first + 100).map(|id| put(id, if id % 20 == 0 { "old" } else { "kept" }, 3000));
+    let values =
+        |first| (first..first + 100).map(|id| put(id, if id % 20 == 0 { "old" } else { "kept" }, 3000));
     (0..2000).step_by(100).for_each(|first| _ = rig.second(Kind::Register, values(first)));
     rig.idle(DAY);
     (rig, (0..2000).step_by(20).map(|id| put(id, "new", 3000)).collect())

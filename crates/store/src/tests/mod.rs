@@ -27,4 +27,5 @@ mod repairs;
 mod restore;
 mod room;
 mod rows;
+mod scans;
 mod serving;

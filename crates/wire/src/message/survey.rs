@@ -50,6 +50,12 @@ pub enum Survey {
     FindLater(Vec<Span>),
     /// Some of those ids, if there are any, or else what has failed.
     Later(Result<Vec<Text>, String>),
+    /// The store keeps what it has of this snapshot from a place on, for scans that this connection may yet begin. It does
+    /// so for as long as this is repeated, and does not answer.
+    Hold {
+        snapshot: Time,
+        from: Place,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

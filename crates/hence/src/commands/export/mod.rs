@@ -92,7 +92,9 @@ impl Export {
             "{out} is a volume; name a new folder in it, such as {out}/export"
         );
         let (draft, keys, findings) = match &self.from {
-            Some(backup) => from_backup::write(&self, backup).with_context(|| format!("cannot export from {backup}")),
+            Some(backup) => {
+                from_backup::write(&self, backup).with_context(|| format!("cannot export from {backup}"))
+            }
             None if self.offline => offline::write(&self, &cluster()?),
             None => online::write(&self, &cluster()?),
         }?;
