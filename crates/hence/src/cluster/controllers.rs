@@ -1,5 +1,6 @@
 //! Commands go to whichever controller is alive and has the newest map.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
@@ -19,6 +20,7 @@ const SECOND_OPINIONS: Duration = Duration::from_millis(50);
 const WAIT_FOR_ROLES: Duration = Duration::from_secs(10);
 const EDIT_TIMEOUT: Duration = Duration::from_secs(10);
 const GIVE_UP: Duration = Duration::from_secs(30);
+const TO_RESTART: Duration = Duration::from_secs(60);
 /// A registry that freezes while it writes makes the change on waking. It is never made after a later one.
 const OUTCOME_UNKNOWN: &str = "outcome unknown: the change may have been made, or may yet be";
 
@@ -117,8 +119,25 @@ impl Cluster {
         }
     }
 
+    /// From now on it waits for the controllers if none answers. That is for a command that would leave work unfinished.
+    pub fn outlast_restarts(&self) {
+        self.is_patient.store(true, Relaxed);
+    }
+
     /// The controllers that answer, at least one, with the newest map first.
     fn reach(&self) -> Result<Vec<(hence_net::Client, Status)>> {
+        let began = Instant::now();
+        loop {
+            match self.reach_now() {
+                Err(_) if self.is_patient.load(Relaxed) && began.elapsed() < TO_RESTART => {
+                    std::thread::sleep(Duration::from_millis(100))
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn reach_now(&self) -> Result<Vec<(hence_net::Client, Status)>> {
         let mut answered = self.ask_all(&self.controllers(), STATUS_TIMEOUT)?;
         if answered.is_empty() && self.description.local.is_some() {
             bail!("no controller answers; start the cluster with `hence up`");

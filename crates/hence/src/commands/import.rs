@@ -151,6 +151,7 @@ impl Import {
             parsed: Vec::new(),
             taken: 0,
         };
+        cluster.outlast_restarts();
         let mut ended = cluster.run_with(
             |waker| Importer::new(map, request, input(waker)),
             |importer| {

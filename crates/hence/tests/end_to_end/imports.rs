@@ -217,6 +217,20 @@ fn an_import_goes_by_the_families_that_are_deployed() {
 }
 
 #[test]
+fn an_import_whose_lines_end_while_every_controller_is_down_waits_for_them() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 3 --serving 1");
+    let text = numbered(1);
+    let mut import = Running(begin(&cluster, &text));
+    let controllers = cluster.nodes("controller");
+    controllers.iter().for_each(|node| node.kill());
+    import.0.stdin.take().unwrap().write_all(&text.as_bytes()[text.len() * 3 / 4..]).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    controllers.iter().for_each(|node| drop(cluster.run(&format!("node start {}", node.id))));
+    assert!(import.0.wait().unwrap().success());
+    assert_eq!(common_value(&mut client), 1);
+}
+
+#[test]
 fn a_registry_that_is_restored_to_the_middle_of_an_import_learns_that_it_is_over() {
     for last in [1, 2] {
         let (cluster, mut client) = Cluster::serving_with("--storage 3 --serving 1");
