@@ -73,6 +73,8 @@ Begin with the first two.
 | [full-disks](full-disks.md) | Why losing one store filled the rest, and what a cluster does with no room |
 | [store-engine](store-engine.md) | Choosing the first engine |
 | [garbage](garbage.md) | How a store finds dead bytes, purges deleted data, and keeps its files few |
+| [cheaper-stores](cheaper-stores.md) | Merging ordered feeds by copying, and filters of keys |
+| [restores-and-exports-at-size](restores-and-exports-at-size.md) | Erasing dead values in place, and exports that have parts and outlast a restart |
 | [sorted-runs](sorted-runs.md) | Why the store has an engine of its own, and what that gained and cost |
 | [one-background-budget](one-background-budget.md) | Folds, merges, copies and scrubs that give way, and the huge pages that stopped reads |
 | [a-cold-key](a-cold-key.md) | Searching all runs at once, and not asking the kernel twice |
