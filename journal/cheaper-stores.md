@@ -26,8 +26,9 @@ All six stores of the yardstick load alike, so they would meet such a merge toge
   We had expected to save all of it. The same commit stopped looking for a date in families that have none.
 - **Filters of keys: 30% off folding in the steady load, and about a tenth off reads.** A follow has to read its author's set, and that read a block of every run in which the author's inbox had an entry.
   The index cannot help, as it knows ids and not families. A filter takes 1.6 bytes a key, is only in memory, and changes no file. Reads gained less than we hoped, as their time is in the runs that do have the key.
-- **A step of a merge may give way for 16 s, and not 4. This was worked out, and not measured.** On a full machine a step of `w` seconds that may be delayed by `d` takes `sqrt(w / d) / 2` of a core, so that share halves and the merge lasts twice as long.
-  No work is saved. The delay still shrinks to nothing as runs pile up.
+- **A step of a merge may give way for 16 s, and not 4. Its gain is unmeasured, and only worked out.** On a full machine a step of `w` seconds that may be delayed by `d` takes `sqrt(w / d) / 2` of a core, so that share halves and the merge lasts twice as long.
+  No work is saved. The delay still shrinks to nothing as runs pile up. `tests/garbage.rs` delays every step all that it may, on a modelled clock. With half a table folded every 20 s a store then has 11 runs on average and at most 18, against 10 and 18 before.
+  With one every 5 s it has 18 and 26, against 17 and 24.
 
 **Reads as a whole were not shown to be cheaper than before.** The number of runs moved them by more than any change did.
 

@@ -116,6 +116,40 @@ fn steps_give_way_to_requests_only_while_the_disk_has_room() {
     }
 }
 
+/// The mean and the most runs of a store that folds half a table every `period` seconds, on a machine so full that each step is
+/// delayed for as long as the budget allows. Merging a table takes half a second of work.
+fn runs_on_a_full_machine(period: f64) -> (usize, usize) {
+    const FOLDS: usize = 300;
+    const HISTORY_SECONDS: f64 = 40.0;
+    let (mut rig, mut now, mut counts) = (Rig::new(NEVER), 0.0, Vec::new());
+    for fold in 0..FOLDS {
+        write(&rig.engine, Kind::Register, (0..125).map(|id| put(125 * fold + id, "value", 500)));
+        rig.note_files();
+        counts.push(rig.engine.version().runs.len());
+        let oldest_needed = rig.engine.version().folds.saturating_sub((HISTORY_SECONDS / period) as u64);
+        let (limits, next_fold) =
+            (Limits::new(oldest_needed, NEVER, None, rig.node), period * (fold + 1) as f64);
+        while now < next_fold {
+            let (delay, before) = (limits.max_delay(&rig.engine).as_secs_f64(), rig.written());
+            let has_worked = compaction::step(&rig.engine, limits, &mut rig.collector).unwrap();
+            rig.note_files();
+            let work = 0.5 * (rig.written() - before) as f64 / rig.engine.sizes.table as f64;
+            now = if has_worked { now + work.max(2.0 * (delay * work).sqrt()) } else { next_fold };
+        }
+    }
+    (counts.iter().sum::<usize>() / FOLDS, counts.into_iter().max().unwrap())
+}
+
+#[test]
+fn merges_that_give_way_all_they_may_keep_up_with_a_steady_load() {
+    for period in [20.0, 5.0] {
+        let (mean, most) = runs_on_a_full_machine(period);
+        println!("with a fold every {period} s there are {mean} runs, and at most {most}");
+        // At 24 no step is delayed any more, and at 48 folds would wait.
+        assert!(most < 30);
+    }
+}
+
 #[test]
 fn a_full_disk_frees_one_large_key_that_is_deleted() {
     for (bytes, is_oldest) in [(1000, false), (1000, true), (20_000, false), (20_000, true)] {
