@@ -1,0 +1,87 @@
+# Every promise, before the release
+
+A model that wrote none of the code ran the outside cases, and recorded what clients sent and got while nodes failed. It used real processes on one machine, and changed nothing in the product.
+Builds and other tests shared its cores, and the load average was from 60 to 290. So no time here is a measurement. None of its scripts is in the repository.
+
+**It found one wrong answer, which is fixed. No record lost an acknowledged write.**
+
+## Found
+
+| Finding | Afterwards |
+|---|---|
+| A gateway with no map or no lease gave a route a final 404, and not 503. It did so 37 times in two records, just as gateways started, and to retries of writes too. A gateway that was cut off before a host was added gave 404 to all 300 requests | Fixed in 504a29a1 |
+| `hence etcd` exits if its name does not resolve yet, or still gives its old address. With names 10 s late, each control pod of the chart restarted twice before it ran | Open. It costs only Kubernetes' back-off |
+| A `memoryMb` of a million or more in a file of the chart's values comes out as `--memory-mb=1.048576e+06` | Open |
+| The guide says that an index's entry of 1,000 bytes throws. One of exactly that size was taken, as the code's limit is 1,016 with its separators | Open, and harmless |
+
+## The outside cases on 527333a6
+
+| Run | Result |
+|---|---|
+| 309 cases, six at a time | 279 passed. Seven expected an earlier design, and passed once [set up anew](#changes-to-the-cases). The other 23 are below |
+| 25 cases of older bugs, four at a time | 24 passed. `huge_key` could not make its key, as its writes got 503 and 504. It passed alone |
+| 20 further scenarios of faults, under `hence-check`'s load and judge | All passed, with 662,498 operations and 196,041 acknowledged writes |
+
+Each of those 23 was run once more, unchanged and one at a time, and 22 passed. The first runs were at a load of 150 to 290, and the second at 80 to 150. That makes busy cores their likely cause, but does not prove it.
+
+| Case | Among six | One at a time |
+|---|---|---|
+| `first_sweep_doubles_an_import` | 9 of 22 writes got 503 or 504 | All 623 got 200 |
+| `hot_memo_refuses_most_callers` | 1,620 of 3,000 calls were answered | All were |
+| `orderly_stop_stalls_barriers` | It ended with no time to report | 87 ms at the median |
+| `colliding_ids_stop_cluster` | 8.1 s with no answer | 0.35 s |
+| `large_map_rewritten_each_tick` | 27 of 40 s in long waits | 5 s |
+| `hot_missed_key_hoards_changes` | The heap grew from 75 to 593 MB, while only 19 reads ended in a minute. What held that memory is not traced | At most 185 MB, over 7,589 reads |
+| `large_calls_cut_executor_link` | 2 of 165 calls got 503 | None of 182 |
+| `large_versions_stop_the_cache` | 19 of 25 reads got 503 | None of 144 |
+| `calls_in_a_row_copy_all_writes` | 503 after 10 s | 200 |
+| `relays_pause_and_caches_collapse` | No key was dropped, but 21,255 calls were late or refused | None was |
+| `recover_leaves_replicas_apart` | Not set up: it needs stores that have yet to fold its last writes | Not set up again. A third run, which also printed two times, was set up and passed |
+| Twelve others | Not set up, as they could not make their load or start their nodes in time | Passed |
+
+## What earlier checks had left out
+
+These are of 527333a6. Clients counted up under one key for each write, and read imported keys, throughout the first five.
+
+| Subject | What was done | Result |
+|---|---|---|
+| A zone that reboots | A zone with 1.15 GB was down for 6 s, within its reprieve of 9. Then another was. Then one was down for 20 s, and last while a disk of another zone was lost | In the first two, no storage machine took in over 16 MB. In the third, the copies stopped at 145 MB each and were removed. Every store ended with as many ranges as it began with. 20,742 writes counted once |
+| The first sweep after an import | 634 MB of large values filled 45% of each store. A tenth was erased, and stores were killed three times | 778 MB at the peak, and no write of 6,091 was refused. The erased bytes left the files |
+| Placement | Seven storage nodes on six machines were drained down to three machines, and filled again. Five times, the disks of two machines were emptied at once | At each of 11 looks, all copies were on three machines in at least two zones. 9,783 writes counted once |
+| Full disks | Another file filled one, two and then all six real file systems. The storage nodes were killed and started on them | Writes went on, and then got 507, which applied nothing. Reads, a retry and a clear got 200. Writes were back 0.3 s after the room |
+| The Helm chart | Helm 4.2 rendered it. A script ran each container as process 1, with Kubernetes' probes, signals and restarts, and with new addresses. It followed the guide's installing and upgrading, and then deleted every pod at once | 3,713 writes counted once. The longest wait in the upgrade was 0.8 s. No kubelet was run |
+| Limits | 64 calls, four deploys and two secrets, at and past the limits | No refusal applied anything. A read of just under 32 MiB got 503 six times, which fits [a known issue](../bugs/busy-cache-server-taken-for-frozen.md). The entry of 1,000 bytes is above |
+| Power cuts, damaged stores and expiring receipts | The records below | Kept |
+
+The first tries of placement, full disks and power cuts were void, through mistakes in their scripts.
+
+## Records under faults
+
+Eleven machines, each a network namespace, served two loads while faults and an operator's commands came at random. Each mutation also appends to a log that every request reads, so a judge knows each request's view and works out what every read must give.
+
+- The first load is an earlier check's. It has every kind of key, callees, memos, guards, barriers, retries, jobs, sends, watches, users and imports, and restores its backup at the end.
+- The second is new. It has expiry for every kind, rate limits, the clock, ordered feeds and their merges, indexes that are rebuilt every 20 s, retired keys, ordered ids, routes, and streams whose readers race and give up.
+  Its judge caught each of five planted errors.
+
+| Build | Faults | Number | Writes acknowledged | Checks | Broken |
+|---|---|--:|--:|--:|---|
+| 527333a6 | Serving machines that join, die and are replaced | 4 | 1,539 | 77,185 | None |
+| 527333a6 | Power cuts on disks that lose unsynced files and names, with wiped, rotten and full disks | 27 | 8,398 | 489,750 | The routes' 404, 35 times |
+| 527333a6 | Receipts of 20 s, with rotten and lost stores, old images, and steps of the clocks | 45 | 18,876 | 969,792 | The routes' 404, twice |
+| 527333a6 | Brokered leases, with long pauses, cut links and lost registries | 18 | 7,873 | 376,199 | None |
+| 7f6f98fc, development | Caches of 1 MB and frequent folds, with kills, drains and wiped disks | 9 | 7,143 | 386,542 | None. The second judge first took every number for six digits, and was mended |
+| 5c951861, development | Brokered leases, with slow disks, pauses and failovers | 33 | 14,773 | 768,907 | None |
+
+On that last build, 10,188 writes raced with 14 builds of two indexes. Once the records were deleted, none of their 6,120 tags was left in the stores' files.
+
+## Changes to the cases
+
+They were made in a copy, and nobody else has checked them. No assertion, limit, load or seed changed.
+
+| Where | Change |
+|---|---|
+| Seven rigs of many machines, and `renewed_certificate_is_not_served` | They give `hence found` once |
+| Three cases and three loads that send | Each request has an `Idempotency-Key` |
+| `scratch_buffer_is_billed_for_each_memo`, `seeded_callees_double_at_each_depth` | Their package is named in `mayChangeTopLevel` |
+| `emptying_a_top_level_map_is_quadratic`, `weak_map_copies_kill_executors`, `memo_leaks_module_variable`, `module_state_is_shared` | The code that changes the top level has moved into such a package. As the app's own, it gets 422 |
+| `recover_strands_every_store` | Its key is a random UUID. Any other gets 410 after a restore |
