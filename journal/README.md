@@ -114,6 +114,7 @@ Begin with the first two.
 | [what-each-mechanism-earns](what-each-mechanism-earns.md) | Rings, packing, huge pages and memos switched off in turn, and the two that went |
 | [gateway-cpu](gateway-cpu.md) | A target that was missed |
 | [http-2](http-2.md) | It costs more CPU, not less; why HTTP/1.1 is our own, and HTTP/2 is not |
+| [no-probes-on-one-machine](no-probes-on-one-machine.md) | The probes that a local cluster did not need, and what else a gateway's time goes to |
 | [a-lean-gateway](a-lean-gateway.md) | What is left to gain between a client and its executor |
 | [a-busy-memo](a-busy-memo.md) | Queries that share one slow run of a memo |
 | [tuning](tuning.md) | The whole cluster's CPU on one machine, step by step |

@@ -46,11 +46,13 @@ On real processes, a program at real-time priority took 40% of each of six cores
 | Count an excused wait as 8 ms, so that windows open gently | The overload's p99 fell to 182 ms, but it served 82%, and 75 calls were refused at 70% |
 | Let a shedding queue hold more, and for longer, by what is excused | 2.2% were still refused after the overload |
 | A queue stands after 200 ms; at most 40 or 60 ms is excused | The first refused 0.3% at 70%. The second changed little |
+| Let a window double only once in a round trip | The overload's p99 was 210 and 262 ms, against 254 and 255 |
 | A target of 30 ms for all | It [helped on real machines](runs/the-peak-with-full-caches.md) up to 40% of stolen time. It was not built in, as every overload would wait 20 ms longer |
 | Count only the least wait of late, as on the way to stores | Reasoned. It sees an overload 100 ms late, by when a window has grown fourfold |
 
 **Wrong guess:** that refusals had become dearer than answers. A gateway's time for a request hardly changes with its answer, since most of it is TCP. Cost for each *answered* request rises only because the refused ones are charged to it.
 
-## Not done
+## With storage that stutters too
 
-Waits for a ledger or a store are excused only by as much as the waits for CPU show. A ledger that stutters alone still narrows the windows of writes.
+The scenario was run once more with a quarter of its calls writes, some cold pages, and the storage machines stalling in the same way. Nothing was refused at 70%. The overload's p99 was 309 and 450 ms, at the two distances, and 5 and 0 calls of 15,560 were refused after it.
+With only storage stalling, nothing was refused at all. Waits for a ledger or a store are excused only by as much as the waits for CPU show.

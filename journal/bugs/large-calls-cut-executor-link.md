@@ -6,7 +6,7 @@
 
 **The fix.** An executor is passed over while its link holds 48 MiB, less eight times the call's size. So large calls wait in their queue, and smaller ones still find room.
 
-**Tests.** `large_calls_wait_in_their_queue_and_leave_the_link_to_small_ones`.
+**Tests.** `large_calls_wait_in_their_queue_and_leave_the_link_to_small_ones`, `large_mutations_leave_the_link_to_small_ones` and `a_small_mutation_overtakes_large_queries`.
 
 **What it cost.** A look-up for each executor that is weighed; not measured. Results on their way back are not held in this way.
 

@@ -84,4 +84,6 @@ The newest call goes first only once that holds, as passed-over calls had aged a
 
 Six bursts, of 1.2 to 10 times the capacity, each leave 180 to 192 ms of work. All are now served whole, within 195 ms (`a_burst_that_would_have_passed_is_served_whole`, which was the expected failure with the first of them). Without the last change, the one at twice the capacity had 319 refusals.
 
+Both scenarios of this page passed with each of seeds 1 to 70.
+
 **One test changed.** `responses_that_wait_for_http_threads…` offered 10 calls a millisecond, which its narrowed window can just serve. It passed by this very bug: the new queue answers every call within 122 ms. It now offers 20, and asserts the same.

@@ -382,16 +382,22 @@ fn a_queued_calls_headers_count_against_its_apps_memory() {
 
 #[test]
 fn large_calls_wait_in_their_queue_and_leave_the_link_to_small_ones() {
-    send_large_calls_and_then_a_small_one("echo", "open");
+    send_large_calls_and_then_a_small_one("echo", "open", 0);
 }
 
-/// A mutation waits for its lease's probe, which queries do not, and a simulated link empties within that time.
 #[test]
 fn large_mutations_leave_the_link_to_small_ones() {
-    send_large_calls_and_then_a_small_one("throw", "key");
+    send_large_calls_and_then_a_small_one("throw", "key", 0);
 }
 
-fn send_large_calls_and_then_a_small_one(of_large: &str, of_small: &str) {
+/// A mutation waits for its lease's probe, which queries do not. A real link takes longer than that to carry
+/// 200 MB, but a simulated one does not, so it is held up meanwhile.
+#[test]
+fn a_small_mutation_overtakes_large_queries() {
+    send_large_calls_and_then_a_small_one("echo", "key", 15);
+}
+
+fn send_large_calls_and_then_a_small_one(of_large: &str, of_small: &str, held_millis: u32) {
     let mut rig = Rig::new(1, Duration::ZERO);
     let large = format!("\"{}\"", "x".repeat(4_000_000));
     // The window has widened by the time that the large calls come.
@@ -400,7 +406,10 @@ fn send_large_calls_and_then_a_small_one(of_large: &str, of_small: &str) {
     rig.run(100);
     let (first, seen) = (rig.calls.len(), rig.seen(0).len());
     (0..50).for_each(|_| _ = rig.send(Call { arguments: &large, ..call(of_large, None) }));
-    let small = rig.send(call(of_small, None));
+    let (small, host) = (rig.send(call(of_small, None)), rig.world.host_of(rig.executors[0]));
+    rig.world.pause(host);
+    rig.run(held_millis);
+    rig.world.resume(host);
     rig.run(5000);
     rig.slowest(first..small + 1);
     assert_eq!(rig.seen(0).len() - seen, 51);

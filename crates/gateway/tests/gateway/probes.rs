@@ -148,6 +148,20 @@ fn only_a_trusted_balancers_clock_confirms_a_call_with_no_probe() {
 }
 
 #[test]
+fn a_gateway_whose_cluster_is_all_on_its_machine_asks_no_clock() {
+    let (mut rig, peers) = rig_with_peers(&[true, true]);
+    rig.world.drive(rig.gateway, |gateway: &mut Gateway, _| gateway.share_machine_with_cluster());
+    rig.set(&[0, 1, 2], |controller| controller.map.version += 1);
+    rig.run(1000);
+    cut_off_controllers(&mut rig);
+    let before = probes(&rig, &peers);
+    let tickets = rig.offer(1, 100);
+    rig.run(10);
+    assert!(rig.slowest(tickets) <= 3 * MILLISECOND);
+    assert_eq!(probes(&rig, &peers), before);
+}
+
+#[test]
 fn a_balancers_clock_shows_an_unseen_pause() {
     let mut rig = rig_behind_balancer();
     pause_unseen(&mut rig, &[]);
