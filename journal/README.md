@@ -154,6 +154,7 @@ Begin with the first two.
 | [stalls-near-the-top-rate](stalls-near-the-top-rate.md) | A driver that starts late, and why a local cluster no longer divides its cores |
 | [a-flat-profile](a-flat-profile.md) | Pinned executors, cheaper recalls, and remedies for a burst that were not kept |
 | [inside-a-call](inside-a-call.md) | Cheaper promises and recalls, zod's first use, pages of an index, and a spare executor |
+| [reads-in-executors](reads-in-executors.md) | A trip that threads need not make, prefetches that overlap, what else was tried, and why a cold page was not halved |
 | [gateway-threads](gateway-threads.md) | One gateway with several threads for HTTP, and a window that stretches |
 | [replace-at-the-same-address](replace-at-the-same-address.md) | Deaths that change no roster |
 | [local-clusters](local-clusters.md) | Starting and stopping processes with no supervisor |
