@@ -72,4 +72,6 @@ A move that is found in the old ledger is saved again in the new one. If the old
 
 **What is left.** Receipts that an earlier release saved stay in its backups. A guard's own value is hashed with no secret, as every request with that value must reach one ledger, after a restore too.
 
-**Tests.** Five in the executor's `receipts`. `rule_673_a_call_to_6e8331e6…` opens that release's folder, changes the guard's value, and retries. One seed in seven now begins as after an upgrade, though with no old receipts.
+**Tests.** Five in the executor's `receipts`. `a_call_to_6e8331e6…` opens that release's folder, changes the guard's value, and retries. It passes without the question too, so both ways must lead to one of its two ledgers.
+So the question was checked once on real processes: 527333a6 saved 24 calls in four ledgers, and they were retried after an upgrade and a change of the guard's value. The count stayed at 24, and rose to 43 on a build that did not ask.
+One seed in seven now begins as after an upgrade, though with no old receipts.

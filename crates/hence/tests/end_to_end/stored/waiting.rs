@@ -139,9 +139,9 @@ fn a_cluster_of_6e8331e6_opens_whole() {
     open("6e8331e6-waiting", "a_cluster_of_6e8331e6_opens_whole");
 }
 
-/// Only the first receipt, which that release saved in a ledger of the arguments' choosing, leads to the outcome now.
+/// Only the first receipt leads to the outcome now. Its key and its arguments happen to choose one ledger, so this does not show rule 673.
 #[test]
-fn rule_673_a_call_to_6e8331e6_is_applied_once_though_its_guards_value_has_changed() {
+fn a_call_to_6e8331e6_is_applied_once_though_its_guards_value_has_changed() {
     let (cluster, facts) = unpack("6e8331e6-waiting");
     cluster.up("");
     let source = APP.replace("handle.toLowerCase()", "handle.toUpperCase()");
