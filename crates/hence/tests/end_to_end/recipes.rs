@@ -79,6 +79,7 @@ fn transfers_keep_the_total_and_overdraw_nobody() {
     let (_cluster, mut client) = serving();
     let users = ["ann", "bob", "cyd"];
     client.call("deposit", json!({ "payee": "ann", "cents": 100 })).ok();
+    client.call("deposit", json!({ "payee": "bob", "cents": -1 })).thrown();
     let funded = client.clone();
     let paid = race(&mut client, |racer, number| {
         racer.join(&funded);
@@ -101,6 +102,7 @@ fn transfers_keep_the_total_and_overdraw_nobody() {
 #[test]
 fn the_top_ten_is_exact_once_the_adds_stop() {
     let (_cluster, mut client) = serving();
+    client.call("useTag", json!({ "tag": "x".repeat(1000) })).thrown();
     // Enough tags for several pages, of which the busiest come last.
     race(&mut client, |racer, number| {
         let once = (0..80).map(|tag| format!("rare {number} {tag}"));
