@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use hence_gateway::Call;
+use hence_gateway::{Call, Gateway, Problem};
 use hence_wire::message::floors::Round;
 
 use crate::rig::{MILLISECOND, Rig, call};
@@ -59,6 +59,25 @@ fn nothing_starts_without_a_majority() {
     rig.run(1);
     assert!(rig.calls[refused].iter().all(|sent| sent.status == Some(503)));
     assert_eq!(rig.seen(0).len(), served.len());
+}
+
+#[test]
+fn health_outlasts_a_lease_by_a_second_and_a_half_in_which_no_call_starts() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    let lacks_lease = |rig: &mut Rig| {
+        let verdicts =
+            |it: &mut Gateway, io: &mut dyn hence_wire::Io| [it.readiness(io.now()), it.health(io.now())];
+        rig.world.drive(rig.gateway, verdicts).unwrap().map(|it| matches!(it, Err(Problem::NoLease)))
+    };
+    rig.world.isolate(&Vec::from_iter(rig.controllers.iter().map(|&it| rig.world.host_of(it))));
+    while lacks_lease(&mut rig) == [false, false] {
+        rig.run(1);
+    }
+    rig.offer(1, 1490);
+    assert_eq!(lacks_lease(&mut rig), [true, false]);
+    rig.run(10);
+    assert_eq!(lacks_lease(&mut rig), [true, true]);
+    assert!(rig.seen(0).is_empty());
 }
 
 #[test]

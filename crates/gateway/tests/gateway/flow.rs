@@ -132,7 +132,8 @@ fn calls_that_are_sent_into_an_overload_get_429_when_their_time_ends() {
     let mut rig = rig(10 * MILLISECOND, Duration::ZERO);
     (0..100).for_each(|_| _ = rig.send(Call { timeout: Some(200 * MILLISECOND), ..call("key", None) }));
     rig.run(300);
-    assert!(rig.calls.iter().all(|sent| sent.status != Some(504)), "some have timed out");
+    assert!(rig.calls.iter().all(|sent| matches!(sent.status, Some(200 | 429))), "some have timed out");
+    assert_eq!(rig.calls[99].status, Some(429));
 }
 
 /// Its client must learn that it needs more time, which a 429 would not tell it.

@@ -178,11 +178,12 @@ impl Evening {
 }
 
 /// `storage` has the numbers of ledger nodes, stores and relays.
-fn begin_an_evening(few: usize, storage: [usize; 3], leasing: Leasing) -> Evening {
+fn begin_an_evening(few: usize, storage: [usize; 3], leasing: Leasing, gateway_load: f32) -> Evening {
     let shards = 3;
     let fleet = Fleet::start(Setup {
         guests_of: Some(storage),
         leasing,
+        gateway_load,
         shards,
         tick: Duration::from_millis(20),
         ..SMALL
@@ -196,8 +197,8 @@ fn begin_an_evening(few: usize, storage: [usize; 3], leasing: Leasing) -> Evenin
     evening
 }
 
-fn pass_an_evening(few: usize, peak: usize, storage: [usize; 3], leasing: Leasing) {
-    let mut evening = begin_an_evening(few, storage, leasing);
+fn pass_an_evening(few: usize, peak: usize, storage: [usize; 3], leasing: Leasing, gateway_load: f32) {
+    let mut evening = begin_an_evening(few, storage, leasing, gateway_load);
     let rest = |evening: &mut Evening| evening.run_for(4 * SECOND);
     let before = evening.measure("At rest", rest);
     let growth = evening.measure("Growing", |evening| {
@@ -257,14 +258,14 @@ fn pass_an_evening(few: usize, peak: usize, storage: [usize; 3], leasing: Leasin
 
 #[test]
 fn a_fleet_grows_loses_machines_and_shrinks_with_no_lapse_and_no_long_barrier() {
-    with_stack(|| pass_an_evening(4, 40, [3, 3, 3], Leasing::Brokered));
+    with_stack(|| pass_an_evening(4, 40, [3, 3, 3], Leasing::Brokered, 0.0));
 }
 
 /// A host with no idle time delays its packets, whichever thread they are for.
 #[test]
 fn no_lease_lapses_while_the_networks_of_all_brokers_hosts_fall_behind() {
     with_stack(|| {
-        let mut evening = begin_an_evening(12, [3, 3, 3], Leasing::Brokered);
+        let mut evening = begin_an_evening(12, [3, 3, 3], Leasing::Brokered, 0.0);
         let relays = Vec::from_iter(evening.fleet.registry.map().with_role(Role::Relay).map(|(_, at)| at));
         for longest in [50, 100, 150, 300].map(Duration::from_millis) {
             let part = evening.measure(&format!("Packets take up to {longest:?}"), |evening| {
@@ -290,5 +291,5 @@ fn an_evening_as_large_as_asked() {
     let leasing =
         setting("LEASING").map_or(Leasing::Auto, |it| serde_json::from_value(it.into()).expect("a way"));
     let few = setting("FEWEST").map_or(usize::max(peak / 10, 3), |text| text.parse().expect("a number"));
-    with_stack(move || pass_an_evening(few, peak, [12, 12, 36], leasing));
+    with_stack(move || pass_an_evening(few, peak, [12, 12, 36], leasing, crate::BUSY));
 }

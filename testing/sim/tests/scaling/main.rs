@@ -91,12 +91,18 @@ struct Setup {
     /// Whether round trips take 2 to 13 ms, and hosts stop their machines for a tenth of the time.
     is_crowded: bool,
     leasing: Leasing,
+    /// The share of its one core that each gateway is told is busy. An idle one probes most often.
+    gateway_load: f32,
     /// If present, it starts with only so many ledger nodes, stores and relays, and lightly loaded guests join it.
     guests_of: Option<[usize; 3]>,
 }
 
+/// Large fleets keep to their limits only with gateways that are this busy, as their requests would make them.
+const BUSY: f32 = 0.8;
+
 const SMALL: Setup = Setup {
     machines: 60,
+    gateway_load: 0.0,
     shards: 0,
     tick: TICK,
     barriers: 4,
@@ -367,9 +373,8 @@ impl Fleet {
                     world.start(host, at, hence_cache_server::CacheServer::new(me, regions.clone()))
                 }
                 Role::Gateway => {
-                    // Its requests, of which most are not simulated, keep its one core busy.
                     let mut gateway = Gateway::new(me);
-                    gateway.set_load(0.8, 1);
+                    gateway.set_load(self.setup.gateway_load, 1);
                     let clients = Clients {
                         gateway,
                         mix: match is_guest(node) {
@@ -678,6 +683,7 @@ fn caches_that_were_cut_off_come_back_to_their_own_shards_relays() {
 fn a_fleet_of_any_size_keeps_to_its_budgets() {
     let number = |name| std::env::var(name).ok().map(|text| text.parse().expect("a number"));
     assert_within_budgets(Setup {
+        gateway_load: BUSY,
         machines: number("MACHINES").unwrap_or(200),
         shards: number("SHARDS").unwrap_or(0) as u8,
         tick: number("TICK_MS").map_or(TICK, |millis| Duration::from_millis(millis as u64)),
@@ -690,5 +696,5 @@ fn a_fleet_of_any_size_keeps_to_its_budgets() {
 #[test]
 #[ignore = "takes minutes, as `scripts/scaling 1000` does"]
 fn a_thousand_machines_are_within_their_budgets() {
-    assert_within_budgets(Setup { machines: 1000, ..SMALL });
+    assert_within_budgets(Setup { machines: 1000, gateway_load: BUSY, ..SMALL });
 }
