@@ -120,4 +120,4 @@ The numbers are those of [the list](../promises.md).
 | `crowded_relays.rs` | Its limits on moves and misses were raised after it first failed. It still compares every cached value |
 | `large_feeds_are_dropped…`, and placement's `settle` | As strict, with the same limits. The second waits out the new reprieve, which has tests of its own |
 
-The changes to `hence-check` and the simulation were made by this check, and have had no other.
+The changes to `hence-check` and the simulation were made by this check, and have had no other. [A later reading](read-by-a-newcomer.md#five-checks-that-were-looser) tried to restore the looser ones.

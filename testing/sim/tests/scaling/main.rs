@@ -97,7 +97,7 @@ struct Setup {
     guests_of: Option<[usize; 3]>,
 }
 
-/// Large fleets keep to their limits only with gateways that are this busy, as their requests would make them.
+/// As their requests would make them. The probes of idle ones put a thousand machines over their budget.
 const BUSY: f32 = 0.8;
 
 const SMALL: Setup = Setup {
