@@ -14,7 +14,7 @@ It ran development builds on shared cores, so nothing here is a measurement of s
 | In the recipes, one tag of 1,000 bytes failed every later copy of the scores, so the top ten stopped changing | The recipe refuses it, and is tested |
 | The recipes' `deposit` took a negative amount, which overdrew an account with no guard | The same |
 | `a_thousand_machines_are_within_their_budgets` fails on 5c951861: a store has 8,062 packets a second, of 8,000. The manual said 7,800 | **Open, and not traced.** The manual has the new figures, and the limit is unchanged |
-| `an_evening_as_large_as_asked` fails there at 300 machines: a gateway has 70 peers, of 50. The manual said 14 | **Open, and not traced.** The manual says so, and the limit is unchanged |
+| `an_evening_as_large_as_asked` fails there at 300 machines: a gateway has 70 peers, of 50. The manual said 14 | **Open.** Probes cause it: with those left out of the count, the most is 34, and the test passes. The test is unchanged |
 | An export `--from` a backup, `--at` a date when nothing was being written, had a key that had expired 2 s earlier. Such a date has the cut of the last write | Left. The line has its `expires`, so an import does not revive it |
 
 The suite leaves those two tests out, as they take minutes. Neither was run on an earlier build.
