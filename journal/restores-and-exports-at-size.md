@@ -19,6 +19,9 @@ Overwriting one value in two hundred leaves a dead one in nearly every file of b
 | Bytes that a purge writes, after a twentieth of 6.2 MB is overwritten | 5,688,000 | 157,000 |
 | The worst steady day of a store whose values are mostly small | 25.1 MB | 23.5 MB |
 
+A local cluster on ext4 imported 4,000 values of 50 KB, and then had 0.5% of them overwritten before each of four purges. A store's new files took 193, 193, 191 and 200 MB before, and **126, 66, 3 and 1 MB** with erasing.
+The import had left files of 8 MB, which the first two purges joined. No overwritten text was left in any file, and the replicas agreed.
+
 **What we got wrong.** At first every file was left for erasing. The ageing test then wrote 28.3 MB, as files that were largely dead had to be emptied after the sweep, which rewrote their rows again. It also broke its limit on memory, as those files stayed longer.
 A sweep now empties a file on its way if it is small, or over a ninth dead. With a limit of two ninths the test still had twenty more files, and failed. We had blamed the list of dead values, and to shorten that changed nothing.
 
