@@ -53,7 +53,7 @@ Ninety seeds of the simulation (guards, clears, jobs) passed with that change.
 
 ## Sweeps that had nothing to remove
 
-A profile of a build was flat, but over a third of its CPU went to sweeps: each reads two cold keys, and is a job and a commit of its own. The same made an indexed put cost 3.4 to 3.9 times a plain one.
+A profile of a build was flat, so we went by the work that it asks for. Sweeps stood out, as each reads two cold keys, and is a job and a commit of its own. The same made an indexed put cost 3.4 to 3.9 times a plain one.
 
 | Sweep | What became of it |
 |---|---|
