@@ -40,3 +40,6 @@ The judge's own tests give each checker histories that are wrong in one way.
 | An optimized build, on the same cores | The same two failed, with waits of up to 22 s. No answer was wrong |
 | That build and seed on eight quiet cores, in two shares | Passed |
 | After the [sweeps were thinned](indexes.md#sweeps-that-had-nothing-to-remove), the same way with another seed | Passed |
+
+A run of ten other faults passed on the shared cores: deploys, rollbacks, jumps of the clocks, old registries, a lost id and a long freeze. With `--receipt-life-s 90` and a load of 400, convergence and progress
+failed after `freeze a machine past its receipts`, and no answer was wrong. That run was not repeated on quiet cores.

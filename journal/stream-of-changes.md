@@ -46,6 +46,12 @@ The cure is an excerpt with only the changes that the page can reach. It is not 
 | The receiver answers each batch on a second pipe | No existing program speaks that |
 | **A program is run for the batch, and exits with 0** | Chosen. It works with `psql` and `curl`, at the price of a process for each batch |
 
+## Changing the shards
+
+An independent try went from 8 shards to 16 under a running reader, which silently went on with the first 8. Going down would also have stranded the deletions that waited in the higher shards.
+A reader that exits when the number changes would mend neither that, nor a reader that is given its shard and started again. So such a deploy is refused.
+The number is in the name of an empty family, which the map already remembers after its code has gone.
+
 ## What is left
 
 Only registers have streams. A map's clear would have to name the fields that it removed. The simulation has no stream, but [`hence-check` does](checking-four-features.md).

@@ -3,7 +3,7 @@
 //! Commands write the marks that [`hence_wire::index`] describes. The map only puts their steps in one order.
 
 use hence_lattice::Text;
-use hence_wire::index::{Change, Phase};
+use hence_wire::index::{Change, Phase, shards_in};
 use hence_wire::map::{App, Manifest, Map};
 
 const OVERTAKEN: &str = "another command is changing the app's indexes: try again";
@@ -27,8 +27,18 @@ pub fn apply(name: &Text, changes: &[Change], map: &mut Map) -> Result<(), Strin
     Ok(())
 }
 
-/// Refuses to go on to code with the manifest `new` if that would leave an open index behind.
+/// Refuses to go on to code with the manifest `new` if that would leave an open index behind, or change a stream's shards.
 pub fn switch(app: &mut App, new: &Manifest) -> Result<(), String> {
+    let earlier =
+        || app.manifest.families.keys().chain(app.retired.families.keys()).filter_map(|it| shards_in(it));
+    for (stream, to) in new.families.keys().filter_map(|it| shards_in(it)) {
+        if let Some((_, from)) = earlier().find(|&(name, from)| name == stream && from != to) {
+            return Err(format!(
+                "this would change the shards of {stream} from {from} to {to}, so its readers would miss changes: \
+                 add a stream with a new name, and move the readers to that"
+            ));
+        }
+    }
     let stays = |name: &Text| app.manifest.indexes.get(name) == new.indexes.get(name);
     let left = app.index_phases.extract_if(.., |name, _| !stays(name));
     require_closed(Vec::from_iter(left.map(|(_, phase)| phase)))

@@ -78,6 +78,17 @@ pub fn families_of(index: &str) -> [Text; 2] {
     ["entries", "records"].map(|part| format!("{MARKS}/{index}/{part}").into())
 }
 
+/// A stream also declares this family, which stays empty. So the map remembers its number of shards, even while no code has it.
+pub fn family_of_shards(stream: &str, shards: u64) -> Text {
+    format!("{MARKS}/{stream}/shards/{shards}").into()
+}
+
+/// The stream and the number in such a family's name.
+pub fn shards_in(family: &str) -> Option<(&str, u64)> {
+    let (stream, shards) = family.strip_prefix(MARKS)?.strip_prefix('/')?.rsplit_once("/shards/")?;
+    Some((stream, shards.parse().ok()?))
+}
+
 pub fn is_upkeep(function: &str) -> bool {
     [SWEEP, BUILD].contains(&function)
 }

@@ -79,6 +79,7 @@ impl Call {
             arguments,
             idempotency_key,
             user,
+            is_idempotent: false,
             is_divisible: false,
             on_retry: Some(&on_retry),
         };

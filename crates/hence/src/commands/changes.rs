@@ -87,6 +87,8 @@ impl Changes {
         }
         let mut client = Client::new(cluster, &status, &self.app, false, std::mem::take(&mut self.way))?;
         let place = |shard, limit| Place { shard, after: None, limit, session: Session::default() };
+        self.shards.sort_unstable();
+        self.shards.dedup();
         if self.shards.is_empty() {
             let empty = self.read(&mut client, &mut place(0, 0))?;
             self.shards = (0..serde_json::from_str::<Batch>(&empty)?.shards).collect();
@@ -125,7 +127,8 @@ impl Changes {
             self.hand_over(&String::from_iter(items.iter().map(|item| line(item) + "\n")))?;
             let arguments =
                 &json!({ "name": self.stream, "shard": place.shard, "members": members }).to_string();
-            let request = Request { function: FINISH_CHANGES, arguments, ..Request::default() };
+            let request =
+                Request { function: FINISH_CHANGES, arguments, is_idempotent: true, ..Request::default() };
             // Such a batch just comes again.
             let unless_too_old = |error| if has_code(&error, "token_too_old") { Ok(()) } else { Err(error) };
             client.call(request, &mut place.session).map(drop).or_else(unless_too_old)?;
@@ -146,8 +149,13 @@ impl Changes {
             let Place { shard, after, limit, session } = place;
             let arguments =
                 &json!({ "name": self.stream, "shard": shard, "after": after, "limit": limit }).to_string();
-            let request =
-                Request { function: READ_CHANGES, arguments, is_divisible: *limit > 1, ..Request::default() };
+            let request = Request {
+                function: READ_CHANGES,
+                arguments,
+                is_idempotent: true,
+                is_divisible: *limit > 1,
+                ..Request::default()
+            };
             match client.call(request, session) {
                 Err(error) if *limit > 1 && may_be_too_large(&error) => *limit = limit.div_ceil(4),
                 outcome => return outcome,

@@ -63,6 +63,8 @@ pub struct Request<'a> {
     pub arguments: &'a str,
     pub idempotency_key: Option<String>,
     pub user: Option<&'a HeaderValue>,
+    /// It does no harm if it is applied twice, so its key needs no date, and nobody need know that key.
+    pub is_idempotent: bool,
     /// Its sender would rather ask for less than wait for caches to have all that it reads.
     pub is_divisible: bool,
     /// Is told what went wrong with an attempt, before the next.
@@ -149,7 +151,13 @@ impl Client {
     /// Tries until the outcome is known or time is up. Returns the result, as JSON.
     pub fn call(&mut self, request: Request, session: &mut Session) -> Result<String> {
         let Client { app, key, http, gateways, may_be_balanced, receipt_life } = self;
-        let Request { function, arguments, idempotency_key, user, is_divisible, on_retry } = request;
+        let Request { function, arguments, idempotency_key, user, is_idempotent, is_divisible, on_retry } =
+            request;
+        let idempotency_key = idempotency_key.or_else(|| is_idempotent.then(crate::random_hex::<16>));
+        let unknown = |problem: &str, key: &str| match is_idempotent {
+            true => format!("no gateway has answered ({problem})"),
+            false => format!("the outcome is unknown ({problem}); call again with --idempotency-key {key}"),
+        };
         let (may_be_retry, on_retry) = (idempotency_key.is_some(), on_retry.unwrap_or(&|_| {}));
         let mut may_change_key = !may_be_retry && !*may_be_balanced;
         // A key that has no date would count as new once its receipt has gone.
@@ -264,10 +272,6 @@ impl<T: Send + 'static> Attempts<T> {
         self.free.push_back(gateway);
         Some(outcome)
     }
-}
-
-fn unknown(problem: &str, idempotency_key: &str) -> String {
-    format!("the outcome is unknown ({problem}); call again with --idempotency-key {idempotency_key}")
 }
 
 /// A key with a date, by which a retry that comes too late is refused, and not applied again.

@@ -275,8 +275,13 @@ impl Build<'_> {
     /// Returns what is left to do of these keys. Large records may break a call's limits, so a call that fails is halved.
     fn add(&self, client: &mut Client, keys: &[Unbuilt]) -> Result<Vec<Unbuilt>> {
         let arguments = &serde_json::json!({ "name": self.name, "keys": keys }).to_string();
-        let request =
-            Request { function: BUILD, arguments, is_divisible: keys.len() > 1, ..Request::default() };
+        let request = Request {
+            function: BUILD,
+            arguments,
+            is_idempotent: true,
+            is_divisible: keys.len() > 1,
+            ..Request::default()
+        };
         match client.call(request, &mut Session::default()) {
             Ok(rest) => Ok(serde_json::from_str(&rest)?),
             Err(error) if keys.len() > 1 && may_be_too_large(&error) => {

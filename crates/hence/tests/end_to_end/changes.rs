@@ -78,3 +78,20 @@ fn a_reader_follows_puts_and_deletes_until_it_is_stopped() {
     reader.kill().unwrap();
     reader.wait().unwrap();
 }
+
+#[test]
+fn a_stream_keeps_its_number_of_shards_even_through_code_without_it() {
+    let (cluster, mut client) = serving();
+    let deploy = |from: &str, to: &str| {
+        let mut command = cluster.command("deploy");
+        command.arg(cluster.write_app("app", &APP.replace(from, to)));
+        command
+    };
+    client.call("put", json!({ "a": 1, "b": 2, "c": 3, "d": 4 })).ok();
+    assert!(fails(&mut deploy("shards: 3", "shards: 4")).contains("shards of out from 3 to 4"));
+    assert!(!cluster.run("indexes app").contains("not built"));
+    succeeds(&mut deploy(r#""out", posts, { shards: 3 }"#, r#""wider", posts, { shards: 4 }"#));
+    assert!(fails(&mut deploy("shards: 3", "shards: 2")).contains("shards of out from 3 to 2"));
+    cluster.run("rollback app");
+    assert_eq!(cluster.run("changes app out --shards 0,1,1,2,0").lines().count(), 4);
+}

@@ -206,6 +206,11 @@ pub(super) fn add_to(engine: &Engine, manifest: &mut Manifest) -> Attempt<()> {
     let all = engine.declarations.borrow().indexes.all.clone();
     for index in all {
         manifest.indexes.insert(index.name.clone(), define(engine, &index)?);
+        if let Listing::Changes(shards) = index.listing {
+            manifest
+                .families
+                .insert(names::family_of_shards(&index.name, shards), Declaration::of(Kind::Max));
+        }
         manifest.families.extend([Hidden::Jobs, Hidden::Failed].map(Hidden::declaration));
     }
     Ok(())
