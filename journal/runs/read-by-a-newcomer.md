@@ -1,6 +1,6 @@
 # The manual, the changed tests and the new features, read by a newcomer
 
-A model that had not seen Hence followed the manual, read every test that changed from 527333a6 to 29302294, and used the new features from their pages alone.
+A model that had not seen Hence followed the manual, read every test that changed from 527333a6 to b5357073, and used the new features from their pages alone.
 It ran development builds on shared cores, so nothing here is a measurement of speed.
 
 **It found no lost write, no leak and no wrong answer from the platform.** A stream's reader could go stale in silence, two recipes went wrong, and two slow tests fail.
@@ -9,8 +9,8 @@ It ran development builds on shared cores, so nothing here is a measurement of s
 
 | Finding | Afterwards |
 |---|---|
-| A deploy raised a stream from 8 shards to 16. A running `hence changes` went on reading 8, and 93 of 200 new records had not come 12 s later. They came after its restart | Reported. Its author will refuse such a deploy |
-| With its clock 400 days ahead, `hence changes` exited during a deploy, and advised a flag that it lacks. `--shards 0,0` gave each change twice | The same |
+| A deploy raised a stream from 8 shards to 16. A running `hence changes` went on reading 8, and 93 of 200 new records had not come 12 s later. They came after its restart | Fixed in 6257a552, which refuses that deploy. The same steps then passed |
+| With its clock 400 days ahead, `hence changes` exited during a deploy, and advised a flag that it lacks. `--shards 0,0` gave each change twice | Fixed there too, and tried again |
 | In the recipes, one tag of 1,000 bytes failed every later copy of the scores, so the top ten stopped changing | The recipe refuses it, and is tested |
 | The recipes' `deposit` took a negative amount, which overdrew an account with no guard | The same |
 | `a_thousand_machines_are_within_their_budgets` fails on 5c951861: a store has 8,062 packets a second, of 8,000. The manual said 7,800 | **Open, and not traced.** The manual has the new figures, and the limit is unchanged |
