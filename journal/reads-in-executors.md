@@ -27,7 +27,14 @@ All of Murmurline's changes together took a request from 181 µs to 176, on one 
 Executors went from 62.1 to 60.6, caches from 20.0 to 18.3, and stores from 21.6 to 20.1. That is 3%, and less than the steps' own times had promised.
 
 To wait for the card gives a cold thread with replies a third trip, which `cold_pages_take_few_trips` caught. So the list is skipped only if the card is at hand.
-One check of `hence bench` is the weaker for it: a thread whose count was wrongly zero would now list no replies, where it would have listed more than it counted. Its checks of each session's own writes and counts still apply.
+
+**The skip weakened a check of `hence bench`:** a count that was wrongly zero gave an empty list, which agrees with it. Other checks caught that only for the reply's own author, for tallied posts and for the archive.
+So `thread` takes `recount`, which reads the list anyway. The audit always passes it, and 2% of the load's threads do. `--recount 1` checks every thread as before, and gives up the gain.
+The skip itself is right, by reading. In every release, `reply` and `addOldThreads` write the list and the count in one request, and nothing subtracts. Hiding or erasing a reply changes neither. Erasing the post clears both, and its card then has no count.
+An import must bring both families: a list without its count is not shown.
+
+**Three `LostWrite`s in an overloaded run with `--settle 0`** were not kept, but the audit could be made to report the same. With 12 threads writing to viral posts, 8 counts fell short in one run of four, and all were whole 2 s later.
+The audit read with no token, and one thread could begin it while writes that the others still counted were in flight. It now waits for those, and calls a write lost only if a token that covers it does not show it. One that is merely late still fails the run, as `LateWrite`.
 
 ## The log's huge pages: not kept
 

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::anomaly::{Anomaly, Kind};
 use crate::archive::{self, OldThread};
-use crate::audit::Expected;
+use crate::audit::{Expected, GRACE};
 use crate::balancer::Route;
 use crate::client::{Miss, new_key};
 use crate::http::{Request, Response};
@@ -105,7 +105,7 @@ impl Visit<'_> {
 
     async fn old_thread(&mut self, old: &OldThread) -> Outcome {
         let id = old.post.id();
-        let response = self.send(Action::Thread, json!({"user": self.session.name, "post": id})).await?;
+        let response = self.open(&id).await?;
         let found = page::thread(response.body(), &id)?;
         // Earlier runs' hides and blocks are not known, but all came from authors on this user's timeline.
         let may_hide =
@@ -118,7 +118,7 @@ impl Visit<'_> {
 
     /// `own` is a reply that the user has just made.
     async fn thread(&mut self, post: &Post, own: Option<&str>) -> Outcome {
-        let response = self.send(Action::Thread, json!({"user": self.session.name, "post": post.id})).await?;
+        let response = self.open(&post.id).await?;
         let Some(thread) = page::thread(response.body(), &post.id)? else {
             return Err(self.vanished(&post.id));
         };
@@ -129,6 +129,14 @@ impl Visit<'_> {
         }
         self.observe(&thread.replies)?;
         Ok(self.observe(&[thread.post])?)
+    }
+
+    async fn open(&mut self, id: &str) -> Outcome<Response> {
+        let mut arguments = json!({"user": self.session.name, "post": id});
+        if self.rng.f64() < self.lane.args.traffic.recount {
+            arguments["recount"] = true.into();
+        }
+        self.send(Action::Thread, arguments).await
     }
 
     /// A post just made must be listed, unless a full page of newer ones has pushed it out.
@@ -158,7 +166,7 @@ impl Visit<'_> {
         let (nonce, text) = self.compose("");
         let response = self.send(Action::Post, json!({"user": self.session.name, "text": text})).await?;
         let id = page::created(response.body())?;
-        self.expect(Expected::Present { id: id.into(), nonce });
+        self.expect(Expected::Present { id: id.into(), nonce, token: self.session.token.clone() });
         if self.rereads() { self.timeline(Action::Timeline, Some(id)).await } else { Ok(()) }
     }
 
@@ -167,7 +175,7 @@ impl Visit<'_> {
         let arguments = json!({"user": self.session.name, "parent": parent.id, "text": text});
         let response = self.add_to(parent, Counts::REPLY, Action::Reply, arguments).await?;
         let id = page::created(response.body())?;
-        self.expect(Expected::Present { id: id.into(), nonce });
+        self.expect(Expected::Present { id: id.into(), nonce, token: self.session.token.clone() });
         if self.rereads() { self.thread(parent, Some(id)).await } else { Ok(()) }
     }
 
@@ -185,9 +193,12 @@ impl Visit<'_> {
         arguments: Value,
     ) -> Outcome<Response> {
         self.lane.tally(post, |tally| tally.sent = tally.sent.plus(added));
-        let response = self.send(action, arguments).await?;
+        let response = self.send(action, arguments).await;
+        // Even without an answer, the audit needs a token that covers the post and the counts that were seen.
+        self.lane.tally(post, |_| self.lane.written.borrow_mut().cover(self.session));
+        let response = response?;
         // Other lanes begin to audit at a fixed time, however late this one's answers are.
-        if Instant::now() < self.lane.end + Duration::from_millis(500) {
+        if Instant::now() < self.lane.end + GRACE {
             self.lane.tally(post, |tally| tally.acknowledged = tally.acknowledged.plus(added));
         }
         self.session.added(post, added);

@@ -28,8 +28,10 @@ pub enum Kind {
     AppliedTwice,
     /// Two attempts under one key got different answers.
     DuplicateDiffers,
-    /// The audit misses something that was acknowledged.
+    /// Something that was acknowledged is missing from an answer that must show it.
     LostWrite,
+    /// Something that was acknowledged is there, but a reader with no token still lacked it after `--settle`.
+    LateWrite,
     UnexpectedStatus,
 }
 

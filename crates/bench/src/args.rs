@@ -170,13 +170,16 @@ pub(crate) struct Traffic {
     /// Share of writes that are read back at once
     #[arg(long, global = true, default_value_t = 0.3)]
     pub reread: f64,
+    /// Share of threads that read their list of replies even if they count none, to check that count
+    #[arg(long, global = true, default_value_t = 0.02, value_parser = share)]
+    pub recount: f64,
     /// Share of writes sent twice at once under one key
     #[arg(long, global = true, default_value_t = 0.005)]
     pub duplicate: f64,
     /// Arrivals are rounded up to this many microseconds, so that one wake-up and one packet serve several
     #[arg(long, global = true, default_value_t = 250, value_parser = clap::value_parser!(u64).range(1..))]
     pub grain_us: u64,
-    /// Seconds between the end of the load and the audit
+    /// Seconds between the end of the load and the audit, by when every write must show with no token
     #[arg(long, global = true, default_value_t = 3)]
     pub settle: u32,
 }

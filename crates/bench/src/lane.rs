@@ -2,10 +2,11 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use fastrand::Rng;
 use indicatif::ProgressBar;
 use rustix::time::{ClockId, clock_gettime};
@@ -176,31 +177,50 @@ impl Lane {
             .map(drop)
     }
 
-    /// Fails unless every lane is about to start. Each reacts to one post, and waits for the others' reactions.
+    /// Fails unless every lane is about to start.
     /// A lane that ran at another time would take the others' posts and counts for anomalies.
     async fn rendezvous(&self, run: &Run) -> Result<()> {
-        let (user, name) = (&self.population.name("drivers"), format!("drivers-{}", run.lanes));
+        // The more drivers there are, the slower is the slowest.
+        let from = self.start - RENDEZVOUS * (1 + self.args.drivers.driver.count / 8);
+        if let Err(ready) = self.meet(run, "drivers", "", from..self.start).await? {
+            bail!(
+                "only {ready} of {} driver threads were ready in time: give every driver the same options, a \
+                 --start-at that leaves it time to prepare, and a clock that is right",
+                run.lanes
+            );
+        }
+        Ok(())
+    }
+
+    /// Each lane reacts to one post, and waits for the others' reactions. Returns a token that covers every lane's
+    /// `token`, or else how many lanes had come.
+    pub async fn meet(
+        &self,
+        run: &Run,
+        name: &str,
+        token: &str,
+        time: Range<Instant>,
+    ) -> Result<Result<String, u32>> {
+        let (user, name) = (&self.population.name("drivers"), format!("{name}-{}", run.lanes));
         let posted = self.post_once(run, &name, user, self.common_nonce(run, &name), "").await?;
         let id = page::created(posted.body()).map_err(|anomaly| anyhow!("{anomaly:?}"))?;
-        let (key, token) = (&format!("{id}-{}", self.part.index), &posted.token);
+        let key = &format!("{id}-{}", self.part.index);
+        let token =
+            &if token.is_empty() { posted.token.clone() } else { format!("{},{token}", posted.token) };
         let arguments = &json!({"user": user, "post": id}).to_string();
         let request = Request { function: "thread", arguments, token, ..Request::default() };
-        // The more drivers there are, the slower is the slowest.
-        sleep_until((self.start - RENDEZVOUS * (1 + self.args.drivers.driver.count / 8)).into()).await;
+        sleep_until(time.start.into()).await;
         self.client.insist(Request { function: "react", key, ..request }).await?;
         loop {
             sleep(RENDEZVOUS / 10).await;
             let response = self.client.insist(request).await?;
             let thread = page::thread(response.body(), id).map_err(|anomaly| anyhow!("{anomaly:?}"))?;
             let ready = thread.map_or(0, |thread| thread.post.counts.reactions);
-            ensure!(
-                Instant::now() < self.start,
-                "only {ready} of {} driver threads were ready in time: give every driver the same options, a \
-                 --start-at that leaves it time to prepare, and a clock that is right",
-                run.lanes
-            );
+            if Instant::now() >= time.end {
+                return Ok(Err(ready));
+            }
             if ready == run.lanes {
-                return Ok(());
+                return Ok(Ok(response.token));
             }
         }
     }
@@ -221,6 +241,7 @@ impl Lane {
         }
         // Users hear of these posts out of band, so they must be handed what that depends on.
         self.sessions.get_mut().iter_mut().flatten().for_each(|session| session.token.clone_from(&token));
+        self.written.get_mut().began_with = token;
         Ok(())
     }
 
@@ -248,8 +269,9 @@ impl Lane {
         self.report.borrow_mut().totals.retries = self.client.retries.get();
         self.report.borrow_mut().totals.held_back = self.client.held_back.get();
         bar.set_message("auditing");
-        // The audit has no token, so an answer that came late needs as long to become visible as any other.
-        sleep_until((self.end.max(Instant::now()) + Duration::from_secs(traffic.settle.into())).into()).await;
+        // The audit first reads with no token, so an answer that came late needs as long to become visible as any other.
+        let settled = self.end.max(Instant::now()) + Duration::from_secs(traffic.settle.into());
+        sleep_until(settled.max(self.end + audit::GRACE).into()).await;
         audit::audit(&self).await;
         Ok(self.report.borrow().clone())
     }

@@ -90,6 +90,8 @@ fn a_thread_with_no_replies_needs_only_what_a_timeline_has_read() {
     let thread = app.call("thread", json!({ "user": "ann", "post": post }));
     assert_eq!((&thread["post"]["text"], &thread["replies"]), (&json!("first"), &json!([])));
     assert_eq!(app.0.host.cached, cached);
+    assert_eq!(app.call("thread", json!({ "user": "ann", "post": post, "recount": true })), thread);
+    assert_ne!(app.0.host.cached, cached, "a recount must read the list");
 }
 
 #[test]

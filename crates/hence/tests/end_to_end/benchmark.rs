@@ -35,6 +35,29 @@ fn a_failed_run_says_why_and_keeps_its_report() {
 }
 
 #[test]
+fn the_audit_catches_an_app_that_counts_nothing() {
+    let cluster = loaded();
+    let app = cluster.scratch.path().join("murmurline");
+    std::fs::create_dir(&app).unwrap();
+    let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/murmurline")).unwrap();
+    for file in files.map(Result::unwrap).filter(|it| it.path().is_file()) {
+        let source = std::fs::read_to_string(file.path()).unwrap();
+        let source = source.replace("state.replyCounts.add(ctx, parent, 1);", "");
+        // The drivers find each other by their reactions.
+        let source = source
+            .replace("state.reactionCounts.add(", "user.includes('drivers') && state.reactionCounts.add(");
+        std::fs::write(app.join(file.file_name()), source).unwrap();
+    }
+    cluster.deploy(&app);
+    // Nobody opens a thread, so only the audit compares a count with its list.
+    let options = "--mix timeline=40,reply=20,react=40 --reread 0 --old-threads 0 --threads 2 --no-limits";
+    let mut run = cluster.command(&format!("bench run {SMALL} {options}"));
+    let complaint = fails(run.env("TMPDIR", cluster.scratch.path()));
+    assert!(complaint.contains("ReplyCount") && complaint.contains("LostWrite"), "{complaint}");
+    assert!(!complaint.contains("LateWrite") && !complaint.contains("could not be read"), "{complaint}");
+}
+
+#[test]
 fn a_merge_shows_how_many_drivers_kept_the_limits() {
     let cluster = loaded();
     let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 5;
