@@ -95,3 +95,9 @@ Each machine changed its target every 12 s, and its packing every 48. That gave 
 - Even on sound machines, nine pages in ten took over 5 ms in the gateway, and one in five over 20. The first is probably the [lease's probe](../unseen-pauses.md), as a round trip took at least 3 ms. The second is about the share that missed the cache, and waited for stores that were losing time too.
 
 It cost 51 core-hours. **Another 33 were wasted on a first try:** 13 stores do not divide evenly among three zones, so the deploy step refused, and we had already queued the steps after it.
+
+## A fifth, with the changes that those led to
+
+**The question, written before the machines were borrowed.** Gateways now tell a machine that stutters from one that is full, ledgers and caches stay where they are while all machines stall, and reads and stores are cheaper.
+With twice the drivers, do 28 serving machines hold 14,300 calls a second each, answering 99.9% with every role's thread under 50%? If so, the whole peak follows.
+The brief counts function calls, so with 1% of requests going through ten functions that is 368,000 requests/s. A second step offers 400,000 requests/s, as the earlier rehearsals did, and loses a zone's relays.
