@@ -101,3 +101,17 @@ It cost 51 core-hours. **Another 33 were wasted on a first try:** 13 stores do n
 **The question, written before the machines were borrowed.** Gateways now tell a machine that stutters from one that is full, ledgers and caches stay where they are while all machines stall, and reads and stores are cheaper.
 With twice the drivers, do 28 serving machines hold 14,300 calls a second each, answering 99.9% with every role's thread under 50%? If so, the whole peak follows.
 The brief counts function calls, so with 1% of requests going through ten functions that is 368,000 requests/s. A second step offers 400,000 requests/s, as the earlier rehearsals did, and loses a zone's relays.
+
+**They held the rate and refused nothing, but the busiest executor's thread was over 50%.** It was one run of the trained build of ef8b8635, with 10 ledgers and 42 drivers, and cost 67 core-hours. No answer was wrong, no lease lapsed and no shard was emptied.
+
+| Requests/s; calls | Answered | The median driver's p99 by window: reads; writes, ms | µs a request: whole machines; Hence | The busiest thread: executor; cache; store; gateway, % | Stolen: median; worst |
+|---|--:|--:|--:|--:|--:|
+| 368,000; 400,000 | All | 51 to 94; 74 to 124 | 419; 258 | **54**; 48; 47; 38 | 8; 42% |
+| 400,000; 435,000, and a zone's relays lost for 15 s | All | 44 to 72; 74 to 111 | 390; 237 | **50.2**; 43; 44; 40 | 5; 43% |
+
+These hosts took half as much time as the third rehearsal's, so not all of the gain is the changes'. Losing the relays raised the p99 of reads from 59 ms to between 76 and 85.
+
+## A sixth, with looser packing
+
+**The question, written before the machines were borrowed.** Gateways packed executors to 65% of a core even where most cores were idle, so their threads could not be under 50%. They now pack to 33% until the machine is two thirds busy.
+Does the same layout then hold 14,300 calls a second a serving machine, with every role's thread under 50%? If so, the whole peak follows. If not, it is not run.
