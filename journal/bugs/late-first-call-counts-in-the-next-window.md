@@ -1,6 +1,6 @@
 # A late first call counts in the next window
 
-An independent check found this in a record of the guide's rate limit, and then repeated it with no fault. It is open.
+An independent check found this in a record of the guide's rate limit, and then repeated it with no fault. It is fixed.
 
 ## What happens
 
@@ -11,9 +11,15 @@ Nothing makes the late call run again, as `executor/src/fence.rs` lets the date 
 
 ## Ways to mend it
 
-Neither has been tried.
-
 | Way | Its price |
 |---|---|
 | Fence a run at each date that it gives to a key which it also changes, read or not | Only a request's first two runs can be fenced so, or a life of 1 ms could never be saved. A third late run would still count wrongly |
-| Drop a record's writes to a key if its own date had passed when the key was given a later one | It is exact, but changes what stored records mean. Stores, caches, relays and the simulation's model must all agree |
+| Drop a record's writes to a key if its own date had passed when the key was given a later one | It loses a write that outlasts its own date while other requests keep the key alive |
+| **Drop them only if that date had passed before the key's present life was first given one** | Chosen. `Life` keeps that time in place of the time of its latest date, so its form on disk is the same. The late date becomes the end of the previous life, just as if its record had come first |
+
+Only the last was built. Stores, caches and executors all judge records by `Life::take`, so they agree. The tests are in `lattice/tests/lives.rs`.
+
+## A second fault in the same rule
+
+The old rule ignored any date that had passed when the key was last given one, even if the request had seen that. So `clear(ctx, id, { at })` with a date long past left a dated key as it was, where the guide says that it empties the key at once.
+We found that while reading the rule, and it went with it.

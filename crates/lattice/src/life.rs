@@ -40,8 +40,8 @@ pub struct Life {
     date: Option<Date>,
     /// Stands for the others, which concurrent requests gave. It counts if a request replaces only `date`.
     rival: Option<Date>,
-    /// The time of the request that last moved the date.
-    dated: Time,
+    /// The time of the earliest request that gave this life a date.
+    began: Time,
     /// When the previous life ended. Writes from before then are late.
     ended: Time,
 }
@@ -156,10 +156,12 @@ impl Life {
             // It was meant to outlast the old life, so its writes join this one.
             self.ended = Time::ZERO;
         }
-        // It had already passed when the key was given a later one.
-        if new.at <= self.dated && self.date.is_some_and(|date| date.given_by != origin.stamp) {
+        // Its request belongs to a life that was over before this one began, though none of that had been saved.
+        if origin.time() < new.at && new.at <= self.began {
+            self.ended = self.ended.max(new.at);
             return;
         }
+        self.began = if self.date.is_some() { self.began.min(origin.time()) } else { origin.time() };
         let unseen = |date: Option<Date>| date.filter(|date| !origin.saw(date.given_by));
         let mut dates = [unseen(self.date), unseen(self.rival), Some(new)];
         dates.sort();
@@ -170,9 +172,6 @@ impl Life {
             }
             [_, only, _] => only,
         };
-        if self.date == Some(new) {
-            self.dated = origin.time();
-        }
     }
 }
 
