@@ -55,12 +55,12 @@ The run's samples do not say why. There were three ways for a gateway that had p
 | Why | Before | After |
 |---|---|---|
 | `slow_machine` | Up to half of the fleet. Of 110 machines, of which 44 lose a third of their time, all 44 are out | A tenth: 11, and always the same ones |
-| `no_lease` | At any lapse | Once calls have waited 1.5 s and are refused. Lapses are rarer too |
+| `no_lease` | At any lapse | The same, but lapses are rarer. For a time it passed for 1.5 s more, while calls waited. That broke promise P68 and had no measured gain, so it was taken back |
 | `cache_stuck` | After 2 s with no relay | Not before that is an unusual stall |
 
 The first row is a unit test of the controllers' rule, and is what [the second rehearsal](runs/the-peak-with-full-caches.md) met, with 12 of 28 machines robbed. The other two were not measured by themselves.
 
-**The cost.** A machine that falls very sick while a tenth are out stays in, until its balancer or its neighbours' gateways go round it. One that is cut off from the controllers is sent calls for 1.5 s longer.
+**The cost.** A machine that falls very sick while a tenth are out stays in, until its balancer or its neighbours' gateways go round it.
 
 ## 4. Leases lapsed
 

@@ -117,7 +117,7 @@ The first seven judged an earlier wording of P6, P7, P10, P12, P13, P22, P26, P3
 | P65 | A cache keeps its keys and goes on serving when it changes relay. If all of a shard's relays fail, others stand in. | operating (The machine's cache); scaling | *large cache*; *settings (shards)* |
 | P66 | Overload is refused with 429, a client that keeps trying gets its turn, a flood of one function waits behind itself, and background work never starves. | flow-control; operating (Background work) | progress, under overload; *floods* |
 | P67 | A request ends within its limit (30 s, or `Hence-Timeout`), with an answer or a 504. | contract; flow-control | statuses, progress |
-| P68 | `/health` is 200 only while the gateway can start calls, and for the first 1.5 s after its lease lapses, while calls wait; `/health/live` and `/health/ready` tell a stuck or waiting role. The gateways' URLs never change. | operating (Watching it); contract | *health* |
+| P68 | `/health` is 200 only while the gateway can start calls; `/health/live` and `/health/ready` tell a stuck or waiting role. The gateways' URLs never change. | operating (Watching it); contract | *health* |
 
 ## Scale
 

@@ -46,7 +46,7 @@ Every assertion, rule's check and long test name of 527333a6 was also looked for
 
 These were read, and not put under new faults.
 
-**`/health` passes for 1.5 s after a lease lapses.** Calls do not consult it, so it can cost time only. It had no test, and now has one, which also shows that no call starts meanwhile.
+**`/health` passes for 1.5 s after a lease lapses.** Calls do not consult it, so it can cost time only. It had no test, and now has one, which also shows that no call starts meanwhile. It weakened a promise, and was later taken back.
 It does weaken the promise P68, whose wording now says so.
 
 **A relay replays a late cache's gap from the ledgers.** The old records can overlap the relay's own, but `catch_up` leaves out all up to the cache's frontier, so nothing counts twice.

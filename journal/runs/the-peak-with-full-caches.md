@@ -115,3 +115,17 @@ These hosts took half as much time as the third rehearsal's, so not all of the g
 
 **The question, written before the machines were borrowed.** Gateways packed executors to 65% of a core even where most cores were idle, so their threads could not be under 50%. They now pack to 33% until the machine is two thirds busy.
 Does the same layout then hold 14,300 calls a second a serving machine, with every role's thread under 50%? If so, the whole peak follows. If not, it is not run.
+
+**It did not, so the peak was not run.** These hosts took a median of 19% of the machines' time, and up to 55%. Of 368,000 requests/s, 99.56% were answered. The refusals were nearly all in the first 20 s, and no answer was wrong.
+
+| The median driver's p99 by window: reads; writes, ms | µs a request: whole machines; Hence; executors | The busiest thread: executor; store; cache; gateway, % | Pages of present users that missed |
+|---|--:|--:|--:|
+| 157 to 418; 204 to 457 | 447; 311; 131 | **64; 57**; 46; 41 | 19% |
+
+It was one step of 45 s, and cost 79 core-hours. The serving machines ran ef8b8635 with [this patch](looser-packing.patch), and the rest ef8b8635.
+
+- **Looser packing did not do its job, and was not kept.** The busiest executor was busier than before. We think that stolen time made the fullest machines count as full, so that they packed tightly again, but did not check.
+- **With this much stolen time, the changes show their worth.** At about the same share, the third rehearsal refused 3 to 6%, at a rate 9% higher and with half the drivers. This refused 0.4%.
+- **The hosts decide whether 14,300 calls a machine can be held.** At a median of 5 to 8% stolen, it is. At 19%, users move between machines, a fifth of their pages miss, and stores fill too.
+
+**What the peak needs next** is fewer misses when users move, and cheaper ones: a cold page still fetches about 16 keys, from as many stores. Or it needs hosts that are not shared.

@@ -62,7 +62,7 @@ fn nothing_starts_without_a_majority() {
 }
 
 #[test]
-fn health_outlasts_a_lease_by_a_second_and_a_half_in_which_no_call_starts() {
+fn health_fails_from_the_moment_that_no_call_can_start() {
     let mut rig = Rig::new(1, Duration::ZERO);
     let lacks_lease = |rig: &mut Rig| {
         let verdicts =
@@ -73,9 +73,8 @@ fn health_outlasts_a_lease_by_a_second_and_a_half_in_which_no_call_starts() {
     while lacks_lease(&mut rig) == [false, false] {
         rig.run(1);
     }
-    rig.offer(1, 1490);
-    assert_eq!(lacks_lease(&mut rig), [true, false]);
-    rig.run(10);
+    assert_eq!(lacks_lease(&mut rig), [true, true]);
+    rig.offer(1, 1500);
     assert_eq!(lacks_lease(&mut rig), [true, true]);
     assert!(rig.seen(0).is_empty());
 }
