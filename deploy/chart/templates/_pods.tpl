@@ -62,8 +62,8 @@ env:
 name: node
 {{ include "hence.container" . }}
 resources:
-  requests: { cpu: {{ $size.cores }}, memory: {{ $size.memoryMb }}Mi }
-  limits: { cpu: {{ $size.cores }}, memory: {{ $size.memoryMb }}Mi }
+  requests: { cpu: {{ $size.cores }}, memory: {{ int64 $size.memoryMb }}Mi }
+  limits: { cpu: {{ $size.cores }}, memory: {{ int64 $size.memoryMb }}Mi }
 livenessProbe:
   httpGet: { path: /health/live, port: 7707 }
   timeoutSeconds: 5
@@ -74,5 +74,5 @@ args:
   - --zone={{ .zone.name }}
   - --data=/var/lib/hence/node
   - --cores={{ $size.cores }}
-  - --memory-mb={{ $size.memoryMb }}
+  - --memory-mb={{ int64 $size.memoryMb }}
 {{- end }}
