@@ -19,7 +19,7 @@ Nothing makes the late call run again, as `executor/src/fence.rs` lets the date 
 
 Only the last was built. Stores, caches and executors all judge records by `Life::take`, so they agree. The tests are in `lattice/tests/lives.rs`.
 
-## A second fault in the same rule
+## A wrong guess
 
-The old rule ignored any date that had passed when the key was last given one, even if the request had seen that. So `clear(ctx, id, { at })` with a date long past left a dated key as it was, where the guide says that it empties the key at once.
-We found that while reading the rule, and it went with it.
+The time of the latest date served another rule: a date changes nothing if it had passed when the key was given a later one. We took that for a second fault, and our first fix dropped it. But 6e8331e6 documents it.
+It is back, and now goes by when the later date was saved, which its stamp tells. The simulation's own model of lives has both changes.

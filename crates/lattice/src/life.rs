@@ -162,6 +162,11 @@ impl Life {
             return;
         }
         self.began = if self.date.is_some() { self.began.min(origin.time()) } else { origin.time() };
+        // It had already passed when a later one was saved.
+        let outdates = |date: Date| new.at < date.at && new.at.as_millis() < date.given_by.time().as_millis();
+        if self.date.is_some_and(|date| date.given_by != origin.stamp && outdates(date)) {
+            return;
+        }
         let unseen = |date: Option<Date>| date.filter(|date| !origin.saw(date.given_by));
         let mut dates = [unseen(self.date), unseen(self.rival), Some(new)];
         dates.sort();

@@ -46,8 +46,10 @@ fn a_write_that_outlasts_its_own_date_stays_if_others_kept_the_key_alive() {
 }
 
 #[test]
-fn a_date_long_past_empties_a_key_whose_date_its_request_saw() {
-    assert_counts(&[[0, 50, 51, 900], [60, 61, 62, 10]], &[(63, 0)]);
+fn a_past_date_empties_a_key_unless_it_had_passed_when_a_later_one_was_saved() {
+    let first = [0, 50_000, 51_500, 900_000];
+    assert_counts(&[first, [51_500, 51_600, 52_000, 51_000]], &[(53_000, 0)]);
+    assert_counts(&[first, [51_500, 51_600, 52_000, 50_000]], &[(53_000, 2)]);
 }
 
 #[test]
